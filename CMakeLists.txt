@@ -1,0 +1,46 @@
+cmake_minimum_required(VERSION 3.25)
+project(sheaf VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+option(SHEAF_TESTS "Build the tests" ON)
+set(SHEAF_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror -fno-omit-frame-pointer)
+add_compile_definitions(SHEAF_VERSION="${PROJECT_VERSION}")
+include_directories(src)
+if(SHEAF_SANITIZE)
+  add_compile_options(-fsanitize=${SHEAF_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${SHEAF_SANITIZE})
+endif()
+
+find_package(Boost 1.81 REQUIRED COMPONENTS context)
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(COMMON REQUIRED IMPORTED_TARGET fmt libzstd libcrypto libxxhash)
+
+# Each folder of src/ is a library with a CMakeLists.txt of its own, and uses only those before it.
+function(sheaf_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_library(sheaf_${name} STATIC ${sources})
+  target_link_libraries(sheaf_${name} PUBLIC ${ARGN})
+endfunction()
+
+foreach(folder base crypto store ledger simfs source table repository engine browse backup restore upkeep cli)
+  if(EXISTS ${CMAKE_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
+    add_subdirectory(src/${folder})
+  endif()
+endforeach()
+
+if(SHEAF_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,1 @@
+sheaf_library(base Boost::context Threads::Threads PkgConfig::COMMON)

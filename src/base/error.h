@@ -1,0 +1,45 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cerrno>
+#include <cstdint>
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+namespace sheaf {
+
+enum class Fault : uint8_t {
+  kFailed,       // anything without a kind of its own
+  kUsage,        // the user asked for something that makes no sense
+  kNotFound,     // no such object, snapshot or path
+  kDamaged,      // bytes that fail authentication or do not parse
+  kUnavailable,  // a server cannot be reached for now; trying again later is right
+  kNoSpace,      // the disk or the quota is full
+};
+
+// An operating error. The message is a sentence fragment for the user that names the cause.
+class Error : public std::runtime_error {
+ public:
+  Error(Fault fault, const std::string& message) : std::runtime_error(message), fault_(fault) {}
+  Fault fault() const { return fault_; }
+
+ private:
+  Fault fault_;
+};
+
+template <typename... Args>
+[[noreturn]] void fail(Fault fault, fmt::format_string<Args...> format, Args&&... args) {
+  throw Error(fault, fmt::format(format, std::forward<Args>(args)...));
+}
+
+// Throws "<what>: <strerror>", with the fault that fits `code`.
+[[noreturn]] void failSystem(const std::string& what, int code = errno);
+
+[[noreturn]] void brokenInvariant(const char* condition, const char* file, int line);
+
+}  // namespace sheaf
+
+// Checks an invariant, in release builds too. Never for input: that throws an Error.
+#define SHEAF_ASSERT(condition) ((condition) ? void() : ::sheaf::brokenInvariant(#condition, __FILE__, __LINE__))

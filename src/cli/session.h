@@ -1,0 +1,29 @@
+#pragma once
+
+#include "repository/repository.h"
+
+namespace sheaf {
+
+// The options that every command takes, and the repository that they name.
+class Session {
+ public:
+  std::string location;
+  std::string password_file;
+  std::string ledger;  // in place of the one that the repository names
+  bool json = false;
+  bool quiet = false;
+
+  // From SHEAF_PASSWORD, --password-file or a prompt, which asks twice for a new one.
+  Bytes password(bool is_new = false) const;
+  // Throws Error(kUsage) if none was given.
+  const std::string& requireLocation() const;
+  // These unlock the repository on first use.
+  const RepositoryAccess& access();
+  Repository& repository();
+
+ private:
+  std::optional<RepositoryAccess> access_;
+  std::unique_ptr<Repository> repository_;
+};
+
+}  // namespace sheaf

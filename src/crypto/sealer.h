@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.h"
+
+namespace sheaf {
+
+// A repository's secret. Without encryption it still authenticates.
+struct MasterKey {
+  Bytes secret;  // 32 random bytes
+  bool encrypt = true;
+};
+
+// Compresses, encrypts and authenticates blocks. For one thread; no call waits.
+class Sealer {
+ public:
+  explicit Sealer(const MasterKey& key);
+  Sealer(const Sealer&) = delete;
+  Sealer& operator=(const Sealer&) = delete;
+  ~Sealer();
+
+  // Appends the sealed block, which names its format version, to `out`. `context` says where the
+  // block belongs, such as its object's key and its number: it opens under no other.
+  void seal(ByteView context, ByteView plain, Bytes& out);
+  Bytes seal(ByteView context, ByteView plain);
+  // Throws Error(kDamaged), or kFailed for a newer format.
+  Bytes open(ByteView context, ByteView sealed);
+
+  // A keyed cryptographic hash, which decides whether two chunks are equal.
+  Bytes digest(ByteView bytes);
+  // A key for another use, such as one connection between jobs. It always encrypts.
+  MasterKey derive(ByteView purpose) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,30 @@
+#pragma once
+
+// Merging segments is a kind of task that every walker can run, whatever the program.
+
+#include "engine/program.h"
+
+namespace sheaf {
+
+constexpr uint8_t kMergeKind = kFirstEngineKind;
+
+// Tasks that rewrite `inputs` as segments of table `output`. Stamps stay. If `inputs` is deeper than
+// one merge can take, the result is shallower but not yet flat. Deletions may be dropped
+// (Deletions::kHide) only where no other segment can hold an older row; a merge that is not the
+// last pass keeps them regardless.
+std::vector<Task> mergeTasks(TableId output, Table inputs, Deletions deletions);
+
+// For advance(): if the table is deeper than `depth`, moves segments of it into merge tasks of
+// `stage`, keeping deletions, and returns true. Ask again after that stage. Large flat parts stay.
+bool planMerge(Stage& stage, TableId table, size_t depth);
+
+// For a shard: takes small segments out of `tables` once there are many of one size, and returns
+// the tasks that merge them.
+std::vector<Task> takeTierMerges(Tables& tables);
+
+// The share of a walker that a merge task takes while it runs, as 1 / kMergesAtOnce of its width.
+constexpr size_t kMergesAtOnce = 2;
+
+void runMerge(const Task& task, Step& step, Services& services, ObjectSink& sink);
+
+}  // namespace sheaf

@@ -1,0 +1,80 @@
+#pragma once
+
+// What the engine runs: a backup, a restore, a check or a prune. A run is a series of stages. In
+// each, tasks run in any order on any walker, read the tables that earlier stages left, and write
+// rows. Between stages the lead asks the program what comes next.
+
+#include <memory>
+
+#include "engine/step.h"
+#include "table/reader.h"
+
+namespace sheaf {
+
+struct Stage {
+  std::string name;         // the phase that users see
+  uint64_t stamp = 1;       // the engine adds one for each stage
+  Bytes state;              // the program's own; small
+  std::vector<Task> tasks;  // empty when advance() is called
+  Tables tables;            // the engine adds what each stage wrote
+  Counters counters;        // likewise; they run on through the stages
+  bool last = false;        // the run is over, and `state` is its result
+};
+
+// What a process offers to the program. It outlives programs and workers.
+struct Services {
+  std::string run;      // the run's id, which the keys of its objects hold
+  Sealer& sealer;       // of the store that holds the run's tables
+  SegmentCache& cache;  // likewise
+};
+
+// Caps for one walker, or for a whole run. 0 is no cap.
+struct Limits {
+  uint64_t operations_per_second = 0;  // to each metadata server
+  uint64_t bytes_per_second = 0;
+  bool operator==(const Limits&) const = default;
+};
+
+// Runs the tasks of one stage in one walker, many at a time, each on its own fiber.
+class Worker {
+ public:
+  virtual ~Worker() = default;
+
+  // The total weight of the tasks that may run at once.
+  virtual size_t width() const = 0;
+  // Error(kUnavailable) puts the task back, to be tried later or elsewhere. Any other exception
+  // stops this job, and leaves the run to be resumed.
+  virtual void run(const Task& task, Step& step) = 0;
+  // Called instead of run() for a task that keeps killing its walker: spawn its halves, or report
+  // its one entry as an error.
+  virtual void salvage(const Task& task, Step& step);
+  // Called before finished tasks are reported: hand the sink all that their rows refer to. It must
+  // not wait. Counters that belong to no one task go to `step`.
+  virtual void flush(Step& /*step*/) {}
+  // Called after flush(), before the report leaves: make effects outside the store durable. May wait.
+  virtual void sync() {}
+  virtual void limit(const Limits& /*limits*/) {}
+};
+
+class Program {
+ public:
+  virtual ~Program() = default;
+
+  // On the lead: turns the stage that has ended into the next, by setting `name`, `state` and
+  // `tasks`, or `last`. With neither it is called again at once, so empty stages cost nothing. A
+  // result may be lost and the call repeated, also on another job; Error(kUnavailable) repeats it.
+  virtual void advance(Stage& stage) = 0;
+  // In each walker. `stage` has no tasks; it and `sink` outlive the worker.
+  virtual std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) = 0;
+  // On the lead, beside a stage's tasks, and cancelled when they are done. Two may overlap.
+  virtual void accompany(const Stage& /*stage*/) {}
+  // Once the last stage is committed in the ledger: make the result known, and clean up. It is
+  // repeated until it has returned once, and no other run of the same name starts before.
+  virtual void conclude(const Stage& /*last*/) {}
+};
+
+// Made once in every job and walker. `kind` and `parameters` are the run's (engine/run.h).
+using ProgramFactory =
+    std::function<std::unique_ptr<Program>(const std::string& kind, ByteView parameters, Services& services)>;
+
+}  // namespace sheaf

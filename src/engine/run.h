@@ -1,0 +1,56 @@
+#pragma once
+
+// A run's record in the ledger. Runs have names, such as "backup-<source>" or "prune", and of each
+// name one is open at a time.
+
+#include "engine/program.h"
+#include "ledger/ledger.h"
+
+namespace sheaf {
+
+// Where a run keeps its stages, checkpoints and tables: the repository for a backup or a prune, and
+// a scratch directory for a command that only reads the repository.
+struct Workspace {
+  Store& store;
+  Ledger& ledger;
+  Sealer& sealer;
+};
+
+struct Run {
+  enum State : uint8_t {
+    kOpen,
+    kDecided,  // the last stage is committed; Program::conclude() has yet to return
+    kClosed,
+    kAborted,
+  };
+  std::string name;
+  std::string id;  // random; its objects are "<kind>/<id>/..."
+  std::string kind;
+  Bytes parameters;
+  Time started;
+  State state = kOpen;
+  std::string stage_object;  // while it is open or decided
+  uint64_t stamp = 0;        // of that stage
+  Bytes result;              // the last stage's state
+  Counters counters;         // of the stages that have ended
+
+  bool live() const { return state == kOpen || state == kDecided; }
+};
+
+// The latest run of that name, and of every name.
+std::optional<Run> findRun(Workspace& workspace, const std::string& name);
+std::vector<Run> listRuns(Workspace& workspace);
+
+// Opens a run, whose program is first asked to advance() from `start`, and returns it. If one of
+// that name is live, returns that one instead. Another may open and close just before, so choose
+// what to build on (a base snapshot, say) in the first advance(), not here.
+Run openRun(Workspace& workspace, const std::string& name, const std::string& kind, Bytes parameters,
+            const Stage& start = {});
+
+// Gives up the open run, after which it can commit nothing. False if there was none.
+bool abortRun(Workspace& workspace, const std::string& name);
+
+// The stage that a live run is in. Throws Error(kNotFound) if it has moved on and been cleaned up.
+Stage loadStage(Workspace& workspace, const Run& run);
+
+}  // namespace sheaf

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "engine/task.h"
+#include "table/writer.h"
+
+namespace sheaf {
+
+// Collects what one task does. All of it is committed together with the end of the task, or none
+// of it if the task throws or its walker dies. The task's fibers may share it; no call waits.
+class Step {
+ public:
+  explicit Step(uint64_t stamp) : stamp_(stamp) {}
+
+  // Rows carry the stage's stamp, so they beat those of earlier stages. Later stages can read them.
+  void put(TableId table, ByteView key, ByteView value) { rows_[table].add({key, value, stamp_, false}); }
+  void erase(TableId table, ByteView key) { rows_[table].add({key, {}, stamp_, true}); }
+  // Segments that the task wrote itself, through the worker's sink.
+  void attach(TableId table, const Table& segments) { addTables(segments_, {{table, segments}}); }
+  // The last one spawned runs first.
+  void spawn(Task task) { spawned_.push_back(std::move(task)); }
+  // `name` must be a literal.
+  void count(std::string_view name, uint64_t amount = 1);
+
+  uint64_t stamp() const { return stamp_; }
+
+ private:
+  friend class Output;
+
+  uint64_t stamp_;
+  std::map<TableId, RowBuffer> rows_;
+  Tables segments_;
+  std::vector<Task> spawned_;
+  std::vector<std::pair<std::string_view, uint64_t>> counts_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,114 @@
+#pragma once
+
+// The filesystem that is backed up. Calls wait as fibers, and many run at once.
+
+#include <memory>
+#include <string>
+
+#include "source/attributes.h"
+#include "source/change_log.h"
+
+namespace sheaf {
+
+struct CaptureRequest {
+  // Contents are read only for a regular file of at most this size; 0 reads none.
+  uint64_t read_limit = 0;
+  // They are not read if the file still has this version, which must have been `settled`.
+  std::optional<uint64_t> known_version;
+  // They are not read if the file has several links.
+  bool skip_linked = false;
+};
+
+struct Capture {
+  Handle handle;
+  Attributes attributes;
+  // Of a regular file. Equal versions mean equal contents, provided that the first was `settled`.
+  uint64_t version = 0;
+  // False if the file changed lately or may be open for writing: the next run must look again.
+  bool settled = true;
+  // True if an equal version does not prove that ranges existed together, so that after the last
+  // range all must be read again, and match.
+  bool needs_second_read = false;
+  // If set, all of the file, as it was at one instant together with its size.
+  std::optional<Contents> contents;
+};
+
+struct DirectoryEntry {
+  Bytes name;
+  FileType type = FileType::kUnknown;  // kUnknown where the listing does not tell
+  ObjectId id;                         // zero where the listing does not tell
+  uint64_t next_cookie = 0;            // of the entry after this one
+};
+
+struct DirectoryPage {
+  std::vector<DirectoryEntry> entries;  // without "." and ".."
+  // Where to go on so that nothing is missed, which may repeat the last few entries. Unset at the end.
+  std::optional<uint64_t> resume;
+};
+
+// What a directory's cookies are good for. Cookie 0 is always the start.
+struct Cookies {
+  enum Kind : uint8_t {
+    kComputed,  // they ascend, spread evenly over [low, high), and any value can be sought
+    kSaved,     // only one that was returned can be used, by any process; it may go stale
+    kStream,    // only the `resume` of this Directory's last page can be used
+  };
+  Kind kind = kStream;
+  uint64_t low = 0;
+  uint64_t high = 0;
+};
+
+// An open directory. It stays the same directory when it is renamed.
+class Directory {
+ public:
+  virtual ~Directory() = default;
+  virtual Cookies cookies() const = 0;
+  // One page, of about `most` entries at most. kOk vouches for the page, also against errors that
+  // the filesystem reports only on close.
+  virtual Outcome list(uint64_t cookie, size_t most, DirectoryPage& page) = 0;
+  // What has this name now. Fills the handle and the type, and nothing else.
+  virtual Outcome lookUp(ByteView name, Handle& handle, FileType& type) = 0;
+  // Captures a listed entry: by its id where it has one, else whatever has the name now.
+  virtual Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) = 0;
+};
+
+struct SourceInfo {
+  // Equal on every machine for the same root of the same filesystem, and only then.
+  Bytes identity;
+  Handle root;
+  bool opens_by_id = false;
+  // How many captures one process should have in flight.
+  size_t width = 1;
+};
+
+class Source {
+ public:
+  virtual ~Source() = default;
+  virtual const SourceInfo& info() const = 0;
+  // Null if there is none. A source with a log opens by id.
+  virtual ChangeLog* changeLog() = 0;
+
+  // May put off finding that the directory is gone until its first call.
+  virtual Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) = 0;
+  // An object of any type; `type` is kUnknown or a hint that saves a request. With kBusy, and with
+  // kFailed where possible, the handle and the attributes are still filled.
+  virtual Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) = 0;
+  // The data inside `range`, if the file had `version` before and after the read; else kBusy.
+  // `next_data` becomes the offset of the first data at or after the range's end, or any lower bound.
+  virtual Outcome read(const Handle& handle, uint64_t version, Span range, Contents& contents, uint64_t& next_data) = 0;
+
+  // The requests made so far.
+  virtual uint64_t operations() const = 0;
+  // Caps this process's requests a second to each metadata server, and its bytes a second. 0 is no cap.
+  virtual void limit(double operations_per_second, double bytes_per_second) = 0;
+};
+
+struct SourceOptions {
+  std::string location;  // an absolute path, or simfs://host:port/path
+  bool cross_mounts = false;
+};
+
+// Throws an Error that names the cause if there is no such directory.
+std::unique_ptr<Source> openSource(const SourceOptions& options);
+
+}  // namespace sheaf

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace sheaf {
+
+// Write-once objects. Keys are paths of [a-z0-9._-] parts, and every key has one writer, ever.
+//
+// Calls wait as fibers, and any number may run at once. A missing object throws Error(kNotFound),
+// a full disk kNoSpace, and a store that stays out of reach for some seconds kUnavailable; the
+// caller may then repeat the same call.
+class Store {
+ public:
+  struct Entry {
+    std::string key;
+    uint64_t size = 0;
+  };
+
+  virtual ~Store() = default;
+
+  // Durable on return. Readers see the whole object or none of it.
+  virtual void put(const std::string& key, ByteView bytes) = 0;
+  virtual Bytes get(const std::string& key) = 0;
+  // Exactly `size` bytes; an object that is too short throws kDamaged.
+  virtual Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) = 0;
+  // Every object below `folder` (which ends in '/'), at any depth, in no order and in bounded memory.
+  virtual void list(const std::string& folder, const std::function<void(const Entry&)>& visit) = 0;
+  // Missing keys are no error.
+  virtual void remove(const std::vector<std::string>& keys) = 0;
+  // The bytes that are as cheap to read along as a second request would be.
+  virtual size_t requestCostBytes() const = 0;
+};
+
+// A directory, or "s3:URL/bucket/prefix". It touches nothing until it is used.
+std::unique_ptr<Store> openStore(const std::string& location);
+// For tests and simulations: never waits.
+std::unique_ptr<Store> makeMemoryStore();
+
+}  // namespace sheaf

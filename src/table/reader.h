@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "crypto/sealer.h"
+#include "store/store.h"
+#include "table/table.h"
+
+namespace sheaf {
+
+// Fetches, opens and caches the blocks and indexes of segments, for all fibers of one thread.
+class SegmentCache {
+ public:
+  SegmentCache(Store& store, Sealer& sealer, size_t capacity_bytes = 48 * kMiB);
+  ~SegmentCache();
+
+  struct State;
+  State& state() { return *state_; }
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+// The winning rows of a key range, in order. For one fiber; moving it may wait for the store.
+class Cursor {
+ public:
+  struct State;
+  explicit Cursor(std::unique_ptr<State> state);
+  Cursor(Cursor&& other) noexcept;
+  Cursor& operator=(Cursor&& other) noexcept;
+  ~Cursor();
+
+  // Null at the end. Valid until the cursor moves.
+  const Row* row() const;
+  void next();
+  // Moves forward to the first key at or after `key`, reading only the blocks that it needs. With
+  // ascending keys this is a join that is cheap for few keys and for many.
+  void seek(ByteView key);
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+enum class Deletions : uint8_t { kHide, kShow };
+
+// Reads one table. Any number of fibers may share it; it must outlive its cursors.
+class TableReader {
+ public:
+  TableReader(SegmentCache& cache, Table table);
+  ~TableReader();
+
+  std::optional<Bytes> get(ByteView key);
+  Cursor scan(const KeyRange& range, Deletions deletions = Deletions::kHide);
+
+  // Cuts `range` into at most `most` ranges that cover it, of about equal rows and no fewer than
+  // about `rows` each. Keys that share their first `group_bytes` stay together (0: any cut will do).
+  // It reads indexes only. One range comes back if there is too little to cut.
+  std::vector<KeyRange> divide(const KeyRange& range, uint64_t rows, size_t most, size_t group_bytes);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sheaf
