@@ -1,0 +1,22 @@
+#include "source/simfs/simfs.h"
+
+namespace sheaf {
+
+std::unique_ptr<Source> openPosixSource(const SourceOptions& options);
+std::unique_ptr<Target> openPosixTarget(const TargetOptions& options);
+
+namespace {
+
+bool isSimfs(const std::string& location) { return location.starts_with("simfs://"); }
+
+}  // namespace
+
+std::unique_ptr<Source> openSource(const SourceOptions& options) {
+  return isSimfs(options.location) ? openSimfsSource(options) : openPosixSource(options);
+}
+
+std::unique_ptr<Target> openTarget(const TargetOptions& options) {
+  return isSimfs(options.location) ? openSimfsTarget(options) : openPosixTarget(options);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,13 @@
+#pragma once
+
+// The simulated filesystem as a source and a target, through its client library alone.
+
+#include "source/source.h"
+#include "source/target.h"
+
+namespace sheaf {
+
+std::unique_ptr<Source> openSimfsSource(const SourceOptions& options);
+std::unique_ptr<Target> openSimfsTarget(const TargetOptions& options);
+
+}  // namespace sheaf
