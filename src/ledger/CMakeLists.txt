@@ -1,0 +1,1 @@
+sheaf_library(ledger sheaf_store)

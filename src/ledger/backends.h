@@ -1,0 +1,17 @@
+#pragma once
+
+// The ledgers behind openLedger().
+
+#include "ledger/ledger.h"
+
+namespace sheaf {
+
+std::unique_ptr<Ledger> makeDirectoryLedger(const std::string& path);
+
+// The outcome of a swap that did not find the version that it expected.
+inline std::optional<Ledger::Version> versionIfOwn(const Ledger::Value& found, ByteView own) {
+  if (found.version == Ledger::kAbsent || found.bytes != own) return std::nullopt;
+  return found.version;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,210 @@
+// The key "a/b" is the folder "a/b@". It holds a file for each version, named by its number, and the
+// highest is the value. The folder is renamed into place with its first version, whose number is
+// random, and renamed away to remove the key. A swap is link(2) from a draft to the next number.
+//
+// Old versions are removed, which frees their names for a writer that was paused. Two rules stop it:
+//  1. A writer makes its draft first, and only then checks the version that it expects.
+//  2. The winner of a version lists the folder, removes every draft up to that version, and only
+//     then the older versions, lowest first.
+// So either the paused writer sees the newer version, or its draft is gone before the name is free.
+
+#include <sys/stat.h>
+
+#include <charconv>
+
+#include "base/fiber.h"
+#include "ledger/backends.h"
+#include "store/file_tree.h"
+#include "store/key.h"
+
+namespace sheaf {
+namespace {
+
+using Version = Ledger::Version;
+
+// An attempt is repeated only when another writer has changed the key or its folder meanwhile.
+constexpr int kMaxAttempts = 1000;
+constexpr char kKeySuffix = '@';
+
+std::string versionPath(const std::string& folder, Version version) { return fmt::format("{}/{}", folder, version); }
+
+// What a key's folder holds. A draft is named "<version>~<token>".
+struct Versions {
+  Versions(const FileTree& tree, const std::string& folder) {
+    FolderReader reader(tree.absolute(folder));
+    exists = reader.exists();
+    while (const char* found = reader.next()) {
+      const std::string_view name = found;
+      Version version = Ledger::kAbsent;
+      const char* rest = std::from_chars(name.begin(), name.end(), version).ptr;
+      if (version == Ledger::kAbsent) continue;
+      if (*rest == '\0') linked.insert(version);
+      if (*rest == '~') drafts.emplace(version, folder + '/' + found);
+    }
+  }
+
+  Version newest() const { return linked.empty() ? Ledger::kAbsent : *linked.rbegin(); }
+
+  bool exists = false;
+  std::set<Version> linked;
+  std::multimap<Version, std::string> drafts;
+};
+
+class DirectoryLedger final : public Ledger {
+ public:
+  explicit DirectoryLedger(const std::string& path) : tree_(path) {}
+
+  Value get(const std::string& key) override {
+    checkKey(key);
+    Value value;
+    offload([&] { value = read(key + kKeySuffix); });
+    return value;
+  }
+
+  std::map<std::string, Value> list(const std::string& folder) override {
+    checkFolder(folder);
+    std::map<std::string, Value> values;
+    offload([&] { collect(folder, values); });
+    return values;
+  }
+
+  std::optional<Version> swap(const std::string& key, Version expected, ByteView bytes) override {
+    checkKey(key);
+    const std::string folder = key + kKeySuffix;
+    const std::string token = randomName();
+    const Version next = expected == kAbsent ? (randomNumber() >> 2) + 1 : expected + 1;
+    std::optional<Version> result;
+    offload([&] {
+      for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+        if (expected == kAbsent ? create(folder, next, token, bytes, attempt > 0)
+                                : append(folder, next, token, bytes)) {
+          result = next;
+          return;
+        }
+        if (const Value found = read(folder); found.version != expected) {
+          result = versionIfOwn(found, bytes);
+          return;
+        }
+      }
+      failUnsettled(folder);
+    });
+    return result;
+  }
+
+  void remove(const std::string& key) override {
+    checkKey(key);
+    const std::string token = randomName();
+    offload([&] {
+      const std::string doomed = fmt::format("{}/{}", FileTree::kDrafts, token);
+      tree_.makeFolder(FileTree::kDrafts, true);
+      if (::rename(tree_.absolute(key + kKeySuffix).c_str(), tree_.absolute(doomed).c_str()) != 0) {
+        if (isGone()) return;
+        failSystem("cannot remove " + tree_.absolute(key + kKeySuffix));
+      }
+      tree_.syncFolder(parentOf(key));
+      discard(doomed);
+      tree_.trimFolders(parentOf(key));
+      tree_.sweepDrafts(token);
+    });
+  }
+
+ private:
+  [[noreturn]] void failUnsettled(const std::string& folder) const {
+    fail(Fault::kUnavailable, "the ledger's key {} keeps changing, or has lost its value", tree_.absolute(folder));
+  }
+
+  Value read(const std::string& folder) const {
+    for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+      const Versions versions(tree_, folder);
+      if (!versions.exists) return {};
+      // If the listing missed a newer version, that one was removed meanwhile, and so this one is.
+      const Version newest = versions.newest();
+      std::optional<Bytes> bytes = tree_.readFile(versionPath(folder, newest));
+      if (!bytes) continue;
+      // A draft stays until its version is durable. Nobody may act on a value that can still be lost.
+      if (versions.drafts.contains(newest)) {
+        tree_.syncFolder(folder);
+        tree_.syncFolder(parentOf(folder));
+      }
+      return {std::move(*bytes), newest};
+    }
+    failUnsettled(folder);
+  }
+
+  void collect(const std::string& folder, std::map<std::string, Value>& values) const {
+    FolderReader reader(tree_.absolute(folder));
+    while (const char* name = reader.next()) {
+      const std::string path = folder + name;
+      if (const std::string key = path.substr(0, path.size() - 1); path.ends_with(kKeySuffix) && isKey(key)) {
+        if (Value value = read(path); value.version != kAbsent) values[key] = std::move(value);
+      } else if (isKey(path)) {
+        collect(path + '/', values);
+      }
+    }
+  }
+
+  // False if the name is taken or the draft has gone.
+  bool link(const std::string& draft, const std::string& path) const {
+    if (::link(tree_.absolute(draft).c_str(), tree_.absolute(path).c_str()) == 0) return true;
+    if (errno != EEXIST && !isGone()) failSystem("cannot write " + tree_.absolute(path));
+    return false;
+  }
+
+  bool create(const std::string& folder, Version first, const std::string& token, ByteView bytes, bool again) {
+    const std::string staged = fmt::format("{}/{}", FileTree::kDrafts, token);
+    const std::string draft = fmt::format("/{}~{}", first, token);
+    tree_.makeFolder(FileTree::kDrafts, again);
+    tree_.makeFolder(parentOf(folder), again);
+    if (::mkdir(tree_.absolute(staged).c_str(), S_IRWXU) != 0 && !isGone()) {
+      failSystem("cannot write " + tree_.absolute(staged));
+    }
+    if (tree_.writeFile(staged + draft, bytes) && link(staged + draft, versionPath(staged, first)) &&
+        tree_.syncFolder(staged)) {
+      // This fails on a folder that holds anything, as a key's always does.
+      if (::rename(tree_.absolute(staged).c_str(), tree_.absolute(folder).c_str()) == 0) {
+        tree_.syncFolder(parentOf(folder));
+        tree_.removeFile(folder + draft);
+        return true;
+      }
+      if (errno != ENOTEMPTY && errno != EEXIST && !isGone()) failSystem("cannot write " + tree_.absolute(folder));
+    }
+    discard(staged);
+    return false;
+  }
+
+  bool append(const std::string& folder, Version next, const std::string& token, ByteView bytes) const {
+    const std::string draft = fmt::format("{}/{}~{}", folder, next, token);
+    if (!tree_.writeFile(draft, bytes)) return false;
+    if (Versions(tree_, folder).newest() != next - 1 || !link(draft, versionPath(folder, next))) {
+      tree_.removeFile(draft);
+      return false;
+    }
+    tree_.syncFolder(folder);
+    // Without this version the folder is a later winner's to clean, or another key's of the same name.
+    if (const Versions versions(tree_, folder); versions.linked.contains(next)) cleanBelow(folder, versions, next);
+    return true;
+  }
+
+  void cleanBelow(const std::string& folder, const Versions& versions, Version kept) const {
+    for (const auto& [version, draft] : versions.drafts) {
+      if (version <= kept) tree_.removeFile(draft);
+    }
+    for (const Version version : versions.linked) {
+      if (version < kept) tree_.removeFile(versionPath(folder, version));
+    }
+  }
+
+  // Drafts go first here too: a link(2) that began before the rename may still reach the folder.
+  void discard(const std::string& folder) const {
+    cleanBelow(folder, Versions(tree_, folder), UINT64_MAX);
+    ::rmdir(tree_.absolute(folder).c_str());
+  }
+
+  FileTree tree_;
+};
+
+}  // namespace
+
+std::unique_ptr<Ledger> makeDirectoryLedger(const std::string& path) { return std::make_unique<DirectoryLedger>(path); }
+
+}  // namespace sheaf

@@ -1,0 +1,1 @@
+sheaf_library(store sheaf_base)

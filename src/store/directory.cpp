@@ -1,0 +1,156 @@
+// An object is a file. It is written as a draft, synced, and then renamed to its key.
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/fiber.h"
+#include "store/backends.h"
+#include "store/file_tree.h"
+#include "store/key.h"
+
+namespace sheaf {
+namespace {
+
+// A put starts again only when its folder or its draft was cleaned away just then.
+constexpr int kMaxPutAttempts = 100;
+constexpr size_t kListBatch = 1024;
+constexpr size_t kRemoveBatch = 64;
+constexpr size_t kRemovesAtOnce = 8;
+
+// A depth-first listing that can stop after any name.
+class Listing {
+ public:
+  Listing(const FileTree& tree, const std::string& folder) : tree_(tree), start_(folder) {}
+
+  // Empty at the end.
+  std::vector<Store::Entry> nextBatch() {
+    if (start_) enter(*std::exchange(start_, std::nullopt));
+    std::vector<Store::Entry> batch;
+    while (!open_.empty() && batch.size() < kListBatch) {
+      const char* name = open_.back().reader.next();
+      if (name == nullptr) {
+        open_.pop_back();
+      } else if (std::string key = open_.back().folder + name; isKey(key)) {
+        add(name, std::move(key), batch);
+      }
+    }
+    return batch;
+  }
+
+ private:
+  struct Level {
+    std::string folder;
+    FolderReader reader;
+  };
+
+  void enter(const std::string& folder) { open_.push_back({folder, FolderReader(tree_.absolute(folder))}); }
+
+  void add(const char* name, std::string key, std::vector<Store::Entry>& batch) {
+    struct stat status{};
+    if (fstatat(open_.back().reader.descriptor(), name, &status, 0) != 0) {
+      if (!isGone()) failSystem("cannot list " + tree_.absolute(key));
+    } else if (S_ISDIR(status.st_mode)) {
+      enter(key + '/');
+    } else if (S_ISREG(status.st_mode)) {
+      batch.push_back({std::move(key), static_cast<uint64_t>(status.st_size)});
+    }
+  }
+
+  const FileTree& tree_;
+  std::optional<std::string> start_;
+  std::vector<Level> open_;
+};
+
+class DirectoryStore final : public Store {
+ public:
+  explicit DirectoryStore(const std::string& path) : tree_(path) {}
+
+  void put(const std::string& key, ByteView bytes) override {
+    checkKey(key);
+    const std::string token = randomName();
+    offload([&] {
+      tree_.sweepDrafts(token);
+      for (int attempt = 0; attempt < kMaxPutAttempts; ++attempt) {
+        if (tryPut(key, bytes, fmt::format("{}/{}", FileTree::kDrafts, token), attempt > 0)) return;
+      }
+      fail(Fault::kUnavailable, "cannot write {}: its folder keeps vanishing", tree_.absolute(key));
+    });
+  }
+
+  Bytes get(const std::string& key) override { return read(key, 0, UINT64_MAX); }
+
+  Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
+    Bytes bytes = read(key, offset, size);
+    if (bytes.size() != size) failShortObject(key);
+    return bytes;
+  }
+
+  void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
+    checkFolder(folder);
+    Listing listing(tree_, folder);
+    std::vector<Entry> batch;
+    do {
+      offload([&] { batch = listing.nextBatch(); });
+      for (const Entry& entry : batch) visit(entry);
+    } while (batch.size() == kListBatch);
+  }
+
+  void remove(const std::vector<std::string>& keys) override {
+    if (keys.empty()) return;
+    std::set<std::string> folders;
+    for (const std::string& key : keys) {
+      checkKey(key);
+      folders.insert(parentOf(key));
+    }
+    parallelFor((keys.size() + kRemoveBatch - 1) / kRemoveBatch, kRemovesAtOnce, [&](size_t batch) {
+      const size_t end = std::min(keys.size(), (batch + 1) * kRemoveBatch);
+      offload([&] {
+        for (size_t i = batch * kRemoveBatch; i < end; ++i) tree_.removeFile(keys[i]);
+      });
+    });
+    const std::string token = randomName();
+    offload([&] {
+      tree_.sweepDrafts(token);
+      for (const std::string& folder : folders) {
+        // A key that was revoked must not come back after a power cut.
+        tree_.syncFolder(folder);
+        tree_.trimFolders(folder);
+      }
+    });
+  }
+
+  size_t requestCostBytes() const override { return 64 * kKiB; }
+
+ private:
+  bool tryPut(const std::string& key, ByteView bytes, const std::string& draft, bool again) {
+    const std::string folder = parentOf(key);
+    tree_.makeFolder(FileTree::kDrafts, again);
+    if (!tree_.writeFile(draft, bytes)) return false;
+    try {
+      tree_.makeFolder(folder, again);
+      if (::rename(tree_.absolute(draft).c_str(), tree_.absolute(key).c_str()) == 0) return tree_.syncFolder(folder);
+      if (!isGone()) failSystem("cannot write " + tree_.absolute(key));
+    } catch (const Error&) {
+      tree_.removeFile(draft);
+      throw;
+    }
+    tree_.removeFile(draft);
+    return false;
+  }
+
+  Bytes read(const std::string& key, uint64_t offset, uint64_t size) {
+    checkKey(key);
+    std::optional<Bytes> bytes;
+    offload([&] { bytes = tree_.readFile(key, offset, size); });
+    if (!bytes) failMissingObject(key);
+    return std::move(*bytes);
+  }
+
+  FileTree tree_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> makeDirectoryStore(const std::string& path) { return std::make_unique<DirectoryStore>(path); }
+
+}  // namespace sheaf

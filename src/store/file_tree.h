@@ -1,0 +1,79 @@
+#pragma once
+
+// Durable files below one directory, for the directory store and the directory ledger. Every call
+// blocks, so it belongs inside offload(), and any number of threads may call at once.
+
+#include <dirent.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/descriptor.h"
+#include "base/error.h"
+
+namespace sheaf {
+
+// Whether errno means that the path names nothing, or no longer does.
+inline bool isGone(int code = errno) { return code == ENOENT || code == ESTALE; }
+
+// Up to the last '/', which is left out; empty if there is none.
+std::string parentOf(const std::string& path);
+
+class FolderReader {
+ public:
+  // A missing folder has no names.
+  explicit FolderReader(std::string path);
+
+  bool exists() const { return folder_ != nullptr; }
+  int descriptor() const { return dirfd(folder_.get()); }
+  // Null at the end. It leaves out "." and "..".
+  const char* next();
+
+ private:
+  std::string path_;
+  std::unique_ptr<DIR, int (*)(DIR*)> folder_;
+};
+
+// Paths are relative to the root, which is made when the first file is.
+class FileTree {
+ public:
+  // Holds what is not yet, or no longer, under its real name. Whatever a crash leaves there is
+  // swept away later, so a writer that was paused may find its draft gone, and must start again.
+  static constexpr const char* kDrafts = "~drafts";
+
+  explicit FileTree(const std::string& root);
+
+  std::string absolute(const std::string& path) const { return path.empty() ? root_ : root_ + '/' + path; }
+
+  // Makes a new file and syncs its contents, or leaves nothing. False if its folder is missing.
+  bool writeFile(const std::string& path, ByteView bytes) const;
+  // Up to `size` bytes, fewer only at the end of the file. Nothing if there is no such file.
+  std::optional<Bytes> readFile(const std::string& path, uint64_t offset = 0, uint64_t size = UINT64_MAX) const;
+  // A missing file is no error.
+  void removeFile(const std::string& path) const;
+
+  // Makes the folder and those above it, durably. It remembers having done so, and asks the
+  // filesystem only if told that the folder may have gone since.
+  void makeFolder(const std::string& path, bool may_be_gone);
+  // False if it is missing.
+  bool syncFolder(const std::string& path) const;
+  // Removes the folder and those above it for as long as they are empty. The root stays.
+  void trimFolders(std::string path) const;
+
+  // Removes old drafts, the first time that it is called. `token` is a random name.
+  void sweepDrafts(const std::string& token);
+
+ private:
+  std::string root_;
+  std::atomic<bool> swept_ = false;
+  std::mutex mutex_;
+  std::set<std::string> durable_folders_;
+};
+
+}  // namespace sheaf
