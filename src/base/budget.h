@@ -33,11 +33,18 @@ class Budget {
   size_t used() const { return used_; }
 
  private:
-  void wakeFirst();
+  struct Waiter {
+    size_t amount = 0;
+    bool granted = false;
+    Signal signal;
+  };
+
+  bool fits(size_t amount) const { return used_ == 0 || used_ + amount <= capacity_; }
+  void wakeWaiters();
 
   size_t capacity_;
   size_t used_ = 0;
-  std::deque<Signal*> queue_;
+  std::deque<Waiter*> queue_;
 };
 
 }  // namespace sheaf

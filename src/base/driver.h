@@ -10,13 +10,19 @@
 
 namespace sheaf {
 
-class Driver {
+// Clocks and randomness: the machine's, unless they are overridden.
+class Environment {
  public:
-  virtual ~Driver() = default;
+  virtual ~Environment() = default;
+  virtual Instant now();
+  virtual Time wallClock();
+  virtual void fillRandom(char* out, size_t size);
+};
 
-  virtual Instant now() = 0;
-  virtual Time wallClock() = 0;
-  virtual void fillRandom(char* out, size_t size) = 0;
+Environment& systemEnvironment();
+
+class Driver : public Environment {
+ public:
   virtual void offload(const std::function<void()>& call) = 0;
   virtual bool waitDescriptor(int fd, bool writing, std::optional<Duration> timeout) = 0;
   // Whether a fiber that computes has held the thread for too long since the last poll().

@@ -24,6 +24,7 @@ struct Cancelled {};
 // Runs `main` as a fiber on the real clock, and returns or throws as it does.
 void runFibers(const std::function<void()>& main);
 
+// These two, yieldIfBusy() and the random functions also work outside fibers.
 Instant now();
 Time wallClock();
 void sleepFor(Duration duration);
@@ -48,6 +49,7 @@ bool waitReadable(int fd, std::optional<Duration> timeout = std::nullopt);
 bool waitWritable(int fd, std::optional<Duration> timeout = std::nullopt);
 
 struct Fiber;
+class Scheduler;
 
 // A condition variable. It allocates nothing, and wakes in the order of arrival.
 class Signal {

@@ -37,7 +37,7 @@ class Network {
 
 Network& tcpNetwork();
 
-// Takes over a connected socket, and makes it non-blocking.
+// Takes over a connected socket.
 std::unique_ptr<Stream> socketStream(Descriptor socket);
 
 }  // namespace sheaf

@@ -73,6 +73,9 @@ class Program {
   virtual void conclude(const Stage& /*last*/) {}
 };
 
+// Advances from a stage that has ended to the next one with tasks, or to the last.
+void advanceStage(Program& program, Stage& stage);
+
 // Made once in every job and walker. `kind` and `parameters` are the run's (engine/run.h).
 using ProgramFactory =
     std::function<std::unique_ptr<Program>(const std::string& kind, ByteView parameters, Services& services)>;

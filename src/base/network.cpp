@@ -1,0 +1,159 @@
+#include "base/network.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <system_error>
+
+#include "base/error.h"
+#include "base/fiber.h"
+
+namespace sheaf {
+namespace {
+
+[[noreturn]] void failConnection(const std::string& what, int code = errno) {
+  fail(Fault::kUnavailable, "{}: {}", what, std::generic_category().message(code));
+}
+
+void enable(const Descriptor& socket, int level, int option) {
+  const int on = 1;
+  setsockopt(socket.get(), level, option, &on, sizeof on);
+}
+
+class SocketStream : public Stream {
+ public:
+  explicit SocketStream(Descriptor socket) : socket_(std::move(socket)) {}
+
+  size_t read(char* out, size_t capacity) override {
+    while (true) {
+      const ssize_t count = recv(socket_.get(), out, capacity, MSG_DONTWAIT);
+      if (count >= 0) return count;
+      if (errno != EAGAIN && errno != EINTR) failConnection("connection lost");
+      waitReadable(socket_.get());
+    }
+  }
+
+  void write(ByteView bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count = send(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+      if (count < 0 && errno != EAGAIN && errno != EINTR) failConnection("connection lost");
+      if (count > 0) bytes.remove_prefix(count);
+      if (!bytes.empty()) waitWritable(socket_.get());
+    }
+  }
+
+ private:
+  Descriptor socket_;
+};
+
+class TcpListener : public Listener {
+ public:
+  explicit TcpListener(Descriptor socket) : socket_(std::move(socket)) {}
+
+  std::unique_ptr<Stream> accept() override {
+    while (true) {
+      Descriptor peer(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+      if (peer) {
+        enable(peer, IPPROTO_TCP, TCP_NODELAY);
+        return socketStream(std::move(peer));
+      }
+      // Any other error is one connection's, or a passing lack of descriptors.
+      if (errno != EAGAIN) sleepFor(10ms);
+      waitReadable(socket_.get());
+    }
+  }
+
+  uint16_t port() const override {
+    sockaddr_in6 address{};  // the port is in the same place in both families
+    socklen_t size = sizeof address;
+    getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address), &size);
+    return ntohs(address.sin6_port);
+  }
+
+ private:
+  Descriptor socket_;
+};
+
+using AddressList = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+AddressList resolve(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  if (colon == std::string::npos) fail(Fault::kUsage, "the address '{}' is not HOST:PORT", address);
+  std::string host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* list = nullptr;
+  int code = 0;
+  const auto look_up = [&] { code = getaddrinfo(host.c_str(), &address[colon + 1], &hints, &list); };
+  look_up();
+  if (code != 0) {
+    hints.ai_flags = AI_NUMERICSERV;
+    offload(look_up);
+  }
+  if (code != 0) fail(Fault::kUnavailable, "cannot resolve {}: {}", address, gai_strerror(code));
+  return {list, freeaddrinfo};
+}
+
+Descriptor openSocket(const addrinfo& address) {
+  return Descriptor(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
+// Returns an errno.
+int connectSocket(const Descriptor& socket, const addrinfo& address) {
+  if (!socket || (::connect(socket.get(), address.ai_addr, address.ai_addrlen) != 0 && errno != EINPROGRESS)) {
+    return errno;
+  }
+  waitWritable(socket.get());
+  int code = 0;
+  socklen_t size = sizeof code;
+  getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &code, &size);
+  return code;
+}
+
+class TcpNetwork : public Network {
+ public:
+  std::unique_ptr<Listener> listen(const std::string& address) override {
+    const AddressList list = resolve(address);
+    Descriptor socket = openSocket(*list);
+    enable(socket, SOL_SOCKET, SO_REUSEADDR);
+    if (bind(socket.get(), list->ai_addr, list->ai_addrlen) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {
+      failSystem("cannot listen on " + address);
+    }
+    return std::make_unique<TcpListener>(std::move(socket));
+  }
+
+  std::unique_ptr<Stream> connect(const std::string& address) override {
+    const AddressList list = resolve(address);
+    int code = 0;
+    for (const addrinfo* candidate = list.get(); candidate != nullptr; candidate = candidate->ai_next) {
+      Descriptor socket = openSocket(*candidate);
+      code = connectSocket(socket, *candidate);
+      if (code != 0) continue;
+      enable(socket, IPPROTO_TCP, TCP_NODELAY);
+      return socketStream(std::move(socket));
+    }
+    failConnection("cannot connect to " + address, code);
+  }
+};
+
+}  // namespace
+
+void Stream::readExactly(char* out, size_t size) {
+  while (size > 0) {
+    const size_t count = read(out, size);
+    if (count == 0) fail(Fault::kUnavailable, "the other end closed the connection");
+    out += count;
+    size -= count;
+  }
+}
+
+Network& tcpNetwork() {
+  static TcpNetwork network;
+  return network;
+}
+
+std::unique_ptr<Stream> socketStream(Descriptor socket) { return std::make_unique<SocketStream>(std::move(socket)); }
+
+}  // namespace sheaf

@@ -1,0 +1,93 @@
+#include "base/process.h"
+
+#include <sched.h>
+#include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+#include <thread>
+
+#include "base/error.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int kParentSocket = 3;
+constexpr int kSocketBufferBytes = 4 * kMiB;
+
+class ChildProcess : public Process {
+ public:
+  ChildProcess(pid_t pid, Descriptor socket) : pid_(pid), stream_(socketStream(std::move(socket))) {}
+  ~ChildProcess() override { ChildProcess::stop(); }
+
+  Stream& stream() override { return *stream_; }
+
+  bool stop() override {
+    if (pid_ == 0) return false;
+    const pid_t pid = std::exchange(pid_, 0);
+    kill(pid, SIGKILL);
+    int status = 0;
+    // A process that hangs in the kernel dies only when its call returns, so nobody waits for it.
+    if (waitpid(pid, &status, WNOHANG) == 0) {
+      std::thread([pid] { waitpid(pid, nullptr, 0); }).detach();
+      return false;
+    }
+    return WIFSIGNALED(status) && WTERMSIG(status) != SIGKILL && WTERMSIG(status) != SIGTERM;
+  }
+
+ private:
+  pid_t pid_;
+  std::unique_ptr<Stream> stream_;
+};
+
+}  // namespace
+
+std::unique_ptr<Process> spawnSelf(const std::vector<std::string>& arguments) {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) failSystem("cannot make a socket");
+  Descriptor ours(ends[0]);
+  const Descriptor theirs(ends[1]);
+  setsockopt(theirs.get(), SOL_SOCKET, SO_SNDBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes);
+
+  std::vector<char*> argv{program_invocation_short_name};
+  for (const std::string& argument : arguments) argv.push_back(const_cast<char*>(argument.c_str()));
+  argv.push_back(nullptr);
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, theirs.get(), kParentSocket);
+  pid_t pid = 0;
+  const int code = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, argv.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (code != 0) failSystem("cannot start a process", code);
+  return std::make_unique<ChildProcess>(pid, std::move(ours));
+}
+
+std::unique_ptr<Stream> parentStream() {
+  struct stat status{};
+  if (fstat(kParentSocket, &status) != 0 || !S_ISSOCK(status.st_mode)) {
+    fail(Fault::kUsage, "this command is started by other commands only");
+  }
+  // A parent that died before this call shows as a closed socket.
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  prctl(PR_SET_NAME, program_invocation_short_name);
+  return socketStream(Descriptor(kParentSocket));
+}
+
+unsigned usableCores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : std::thread::hardware_concurrency();
+}
+
+std::string hostName() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,188 @@
+#include <openssl/rand.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <unordered_map>
+
+#include "base/descriptor.h"
+#include "base/driver.h"
+#include "base/error.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMaxThreads = 128;
+constexpr Duration kTimeSlice = 5ms;
+// While fibers are ready, looking for events more often than this only burns system calls.
+constexpr Duration kLookInterval = 50us;
+
+// Runs blocking calls, on as many threads as there are calls.
+class ThreadPool {
+ public:
+  ThreadPool() : finished_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+    if (!finished_event_) failSystem("cannot make an event descriptor");
+  }
+
+  ~ThreadPool() {
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+    }
+    queued_.notify_all();
+    for (std::thread& thread : threads_) thread.join();
+  }
+
+  int finishedEvent() const { return finished_event_.get(); }
+
+  void run(const std::function<void()>& body) {
+    if (calls_ >= threads_.size() && threads_.size() < kMaxThreads) threads_.emplace_back([this] { serve(); });
+    ++calls_;
+    Call call{body};
+    {
+      const std::lock_guard lock(mutex_);
+      queue_.push_back(&call);
+    }
+    queued_.notify_one();
+    call.done.waitUncancellable();
+    if (call.failure) std::rethrow_exception(call.failure);
+  }
+
+  void collect() {
+    eventfd_t ignored = 0;
+    eventfd_read(finished_event_.get(), &ignored);
+    const std::lock_guard lock(mutex_);
+    for (Call* call : finished_) call->done.notifyOne();
+    calls_ -= finished_.size();
+    finished_.clear();
+  }
+
+ private:
+  struct Call {
+    const std::function<void()>& body;
+    std::exception_ptr failure;
+    Signal done;
+  };
+
+  void serve() {
+    std::unique_lock lock(mutex_);
+    while (true) {
+      queued_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
+      if (stopping_) return;
+      Call* call = queue_.front();
+      queue_.pop_front();
+      lock.unlock();
+      try {
+        call->body();
+      } catch (...) {
+        call->failure = std::current_exception();
+      }
+      lock.lock();
+      finished_.push_back(call);
+      if (finished_.size() == 1) eventfd_write(finished_event_.get(), 1);
+    }
+  }
+
+  Descriptor finished_event_;
+  size_t calls_ = 0;
+  std::vector<std::thread> threads_;
+  std::mutex mutex_;  // guards all that follows
+  std::condition_variable queued_;
+  std::deque<Call*> queue_;
+  std::vector<Call*> finished_;
+  bool stopping_ = false;
+};
+
+class SystemDriver : public Driver {
+ public:
+  SystemDriver() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+    epoll_event event{.events = EPOLLIN, .data = {.fd = pool_.finishedEvent()}};
+    if (!epoll_ || epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, pool_.finishedEvent(), &event) != 0) failSystem("epoll");
+  }
+
+  void offload(const std::function<void()>& call) override { pool_.run(call); }
+
+  bool waitDescriptor(int fd, bool writing, std::optional<Duration> timeout) override {
+    Watch& watch = watches_[fd];
+    const uint32_t event = writing ? EPOLLOUT : EPOLLIN;
+    watch.wanted |= event;
+    if (!arm(fd, watch)) return true;
+    Signal& signal = writing ? watch.writable : watch.readable;
+    if (timeout) return signal.waitFor(*timeout);
+    signal.wait();
+    return true;
+  }
+
+  bool overdue() override { return now() - polled_ > kTimeSlice; }
+
+  void poll(std::optional<Instant> deadline) override {
+    const Instant time = now();
+    const Duration wait = deadline && *deadline > time ? *deadline - time : Duration::zero();
+    if (deadline == Instant::min() && time - polled_ < kLookInterval) return;
+    const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
+    std::array<epoll_event, 256> events;
+    const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), deadline ? &timeout : nullptr, nullptr);
+    if (count < 0 && errno != EINTR) failSystem("epoll");
+    polled_ = now();
+    for (int i = 0; i < count; ++i) dispatch(events[i].data.fd, events[i].events);
+  }
+
+ private:
+  struct Watch {
+    uint32_t wanted = 0;
+    Signal readable;
+    Signal writable;
+  };
+
+  // Armed anew for each wait, so nobody has to tell the driver that a descriptor was closed.
+  // False for a regular file, which is always ready.
+  bool arm(int fd, const Watch& watch) {
+    epoll_event event{.events = watch.wanted | EPOLLONESHOT, .data = {.fd = fd}};
+    if (epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, fd, &event) == 0) return true;
+    if (errno == ENOENT && epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) == 0) return true;
+    if (errno != EPERM) failSystem("epoll");
+    return false;
+  }
+
+  void dispatch(int fd, uint32_t events) {
+    if (fd == pool_.finishedEvent()) return pool_.collect();
+    if ((events & (EPOLLERR | EPOLLHUP)) != 0) events = EPOLLIN | EPOLLOUT;
+    Watch& watch = watches_[fd];
+    if ((events & EPOLLIN) != 0) watch.readable.notifyAll();
+    if ((events & EPOLLOUT) != 0) watch.writable.notifyAll();
+    watch.wanted &= ~events;
+    if (watch.wanted != 0) arm(fd, watch);
+  }
+
+  ThreadPool pool_;
+  Descriptor epoll_;
+  std::unordered_map<int, Watch> watches_;
+  Instant polled_ = std::chrono::steady_clock::now();
+};
+
+}  // namespace
+
+Instant Environment::now() { return std::chrono::steady_clock::now(); }
+
+Time Environment::wallClock() {
+  timespec time{};
+  clock_gettime(CLOCK_REALTIME, &time);
+  return {time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
+}
+
+void Environment::fillRandom(char* out, size_t size) {
+  SHEAF_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(out), static_cast<int>(size)) == 1);
+}
+
+Environment& systemEnvironment() {
+  static Environment environment;
+  return environment;
+}
+
+std::unique_ptr<Driver> makeSystemDriver() { return std::make_unique<SystemDriver>(); }
+
+}  // namespace sheaf

@@ -1,0 +1,1 @@
+sheaf_library(engine sheaf_table sheaf_ledger)

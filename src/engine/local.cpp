@@ -1,0 +1,70 @@
+#include "engine/local.h"
+
+#include "engine/output.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kRowBytes = 64 * kMiB;
+constexpr size_t kPutsAtOnce = 16;
+
+void storeObjects(Output& output, Store& store) {
+  const std::vector<Object> objects = output.takeObjects();
+  parallelFor(objects.size(), kPutsAtOnce, [&](size_t i) { store.put(objects[i].key, objects[i].bytes); });
+}
+
+Results runTasks(Output& output, std::vector<Task> queue, Store& store) {
+  Results results;
+  size_t busy = 0;
+  std::exception_ptr failure;
+  Signal finished;
+  Group group;
+  while (!queue.empty() || busy > 0) {
+    if (queue.empty() || busy + output.weight(queue.back()) > output.worker().width()) {
+      finished.wait();
+    } else {
+      busy += output.weight(queue.back());
+      group.spawn([&, task = std::move(queue.back())] {
+        try {
+          for (Task& spawned : output.run(task)) queue.push_back(std::move(spawned));
+        } catch (const std::exception&) {
+          failure = std::current_exception();
+        }
+        busy -= output.weight(task);
+        finished.notifyOne();
+      });
+      queue.pop_back();
+    }
+    if (output.rowBytes() > kRowBytes) results.add(output.seal());
+    storeObjects(output, store);
+    if (failure) std::rethrow_exception(failure);
+  }
+  results.add(output.seal());
+  output.worker().sync();
+  storeObjects(output, store);
+  return results;
+}
+
+}  // namespace
+
+Stage runLocally(Program& program, Stage start, Services& services, Store& store) {
+  Stage stage = std::move(start);
+  for (advanceStage(program, stage); !stage.last; advanceStage(program, stage)) {
+    std::vector<Task> tasks = std::exchange(stage.tasks, {});
+    Results results;
+    race({[&] {
+            Output output(program, stage, services);
+            results = runTasks(output, std::move(tasks), store);
+          },
+          [&] {
+            program.accompany(stage);
+            Signal().wait();
+          }});
+    addTables(stage.tables, results.tables);
+    addCounters(stage.counters, results.counters);
+  }
+  program.conclude(stage);
+  return stage;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,69 @@
+#include "engine/output.h"
+
+#include "engine/merge.h"
+
+namespace sheaf {
+
+Output::Output(Program& program, const Stage& stage, Services& services)
+    : services_(services), stamp_(stage.stamp), worker_(program.makeWorker(stage, *this)) {}
+
+size_t Output::weight(const Task& task) const {
+  const size_t width = worker_->width();
+  return std::clamp<size_t>(task.kind == kMergeKind ? width / kMergesAtOnce : task.weight, 1, width);
+}
+
+std::vector<Task> Output::run(const Task& task, bool salvage) {
+  Step step(stamp_);
+  if (task.kind == kMergeKind) {
+    if (salvage) worker_->Worker::salvage(task, step);
+    runMerge(task, step, services_, *this);
+  } else if (salvage) {
+    worker_->salvage(task, step);
+  } else {
+    worker_->run(task, step);
+  }
+  keep(step);
+  return std::move(step.spawned_);
+}
+
+void Output::keep(const Step& step) {
+  for (const auto& [table, rows] : step.rows_) {
+    rows_[table].append(rows);
+    row_bytes_ += rows.memoryBytes();
+  }
+  addTables(results_.tables, step.segments_);
+  for (const auto& [name, amount] : step.counts_) {
+    auto found = results_.counters.find(name);
+    if (found == results_.counters.end()) found = results_.counters.emplace(name, 0).first;
+    found->second += amount;
+  }
+}
+
+Results Output::seal() {
+  Step step(stamp_);
+  worker_->flush(step);
+  keep(step);
+  for (auto& [table, rows] : rows_) {
+    if (!rows.empty()) addTables(results_.tables, {{table, rows.drain(services_.sealer, *this)}});
+  }
+  row_bytes_ = 0;
+  return std::exchange(results_, {});
+}
+
+std::vector<Object> Output::takeObjects() {
+  object_bytes_ = 0;
+  return std::exchange(objects_, {});
+}
+
+std::string Output::newKey(std::string_view kind) {
+  return fmt::format("{}/{}/{}-{}", kind, services_.run, writer_, next_object_++);
+}
+
+void Output::add(std::string key, Bytes bytes) {
+  results_.counters["bytes_stored"] += bytes.size();
+  object_bytes_ += bytes.size();
+  objects_.push_back({std::move(key), std::move(bytes)});
+  filled_.notifyAll();
+}
+
+}  // namespace sheaf

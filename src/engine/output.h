@@ -1,0 +1,64 @@
+#pragma once
+
+#include "base/fiber.h"
+#include "engine/program.h"
+
+namespace sheaf {
+
+struct Object {
+  std::string key;
+  Bytes bytes;
+};
+
+// What finished tasks have left, once it is sealed.
+struct Results {
+  Tables tables;
+  Counters counters;
+
+  void add(const Results& more) {
+    addTables(tables, more.tables);
+    addCounters(counters, more.counters);
+  }
+};
+
+// One stage's worker, and what its finished tasks have written but not yet handed on.
+class Output : public ObjectSink {
+ public:
+  // The arguments must outlive it.
+  Output(Program& program, const Stage& stage, Services& services);
+
+  Worker& worker() { return *worker_; }
+  // A task's share of the worker's width.
+  size_t weight(const Task& task) const;
+  // Runs a task, keeps what it wrote, and returns the tasks that it spawned. Nothing waits between
+  // the end of the task and the return.
+  std::vector<Task> run(const Task& task, bool salvage = false);
+
+  // Seals the rows and contents of all finished tasks into objects. It does not wait.
+  Results seal();
+  std::vector<Object> takeObjects();
+  size_t objectBytes() const { return object_bytes_; }
+  size_t rowBytes() const { return row_bytes_; }
+  // Notified when an object is added.
+  Signal& filled() { return filled_; }
+
+  std::string newKey(std::string_view kind) override;
+  void add(std::string key, Bytes bytes) override;
+
+ private:
+  void keep(const Step& step);
+
+  Services& services_;
+  uint64_t stamp_;
+  std::string writer_ = randomName();
+  uint32_t next_object_ = 0;
+  std::vector<Object> objects_;
+  size_t object_bytes_ = 0;
+  std::map<TableId, RowBuffer> rows_;
+  size_t row_bytes_ = 0;
+  Results results_;
+  Signal filled_;
+  std::unique_ptr<Worker> worker_;
+};
+
+}  // namespace sheaf

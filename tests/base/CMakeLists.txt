@@ -1,0 +1,1 @@
+sheaf_test(base sheaf_base)
