@@ -3,6 +3,7 @@
 // A run's record in the ledger. Runs have names, such as "backup-<source>" or "prune", and of each
 // name one is open at a time.
 
+#include "base/time.h"
 #include "engine/program.h"
 #include "ledger/ledger.h"
 
