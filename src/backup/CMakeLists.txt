@@ -1,0 +1,1 @@
+sheaf_library(backup sheaf_engine sheaf_repository sheaf_source)

@@ -1,0 +1,45 @@
+#pragma once
+
+// How the catch-up has objects captured and directories walked, from inside its own tasks.
+
+#include "backup/catalog_view.h"
+
+namespace sheaf {
+
+// Calls wait, and any number may run at once, also on one Step: the visitor bounds what is in flight.
+// What takes long (listing, large, linked and busy files) is left to tasks that it spawns and to
+// further stages, which all end before the catch-up is asked to advance again. By then each object
+// that was visited and not gone has a record, if only kMissing with a note, and each directory below
+// it has been listed or has a kUnlisted note. Walks give names to objects that the catalog knows,
+// and do not visit them.
+//
+// A name that one stage listed twice may leave a backlink whose row in `names` is another object's.
+class Visitor {
+ public:
+  struct Visit {
+    ObjectId id;
+    FileType type = FileType::kUnknown;  // a hint
+    // The object's record in the catalog. With one, the object is captured again: contents are read
+    // only if their version changed, and a directory is listed only if its ranges have a gap.
+    const ObjectRecord* known = nullptr;
+    // Where it is or was, for the exclude rules below a directory. Needed only if hasRules().
+    Bytes path;
+  };
+
+  virtual ~Visitor() = default;
+  virtual CatalogView& catalog() = 0;
+
+  // Writes no name for the object itself. Returns its type, or nothing if it is gone, in which case
+  // nothing is written.
+  virtual std::optional<FileType> visit(const Visit& visit, Step& step) = 0;
+  // Walks a known directory and all below it, making the catalog's names match under the exclude
+  // rules. Objects that lose their last name are dropped.
+  virtual void rescan(ObjectId directory, const Bytes& path, Step& step) = 0;
+
+  // Whether what is left out depends on paths.
+  virtual bool hasRules() const = 0;
+  // Whether the entry gets a stub. `path` ends with its name, and is needed only if hasRules().
+  virtual bool excluded(ByteView path, const Handle& handle, FileType type) = 0;
+};
+
+}  // namespace sheaf
