@@ -1,0 +1,38 @@
+#pragma once
+
+// Every change that a server has made. Its journal is a sequence of these, and so is ground truth.
+
+#include "simfs/client/types.h"
+
+namespace sheaf::simfs {
+
+// A true time, in about nanoseconds since 1970 and free of the simulated skew. If one change could
+// have caused another, its stamp is smaller. Events with equal stamps are one atomic change.
+using Stamp = uint64_t;
+
+struct NameEvent {
+  Id parent = 0;
+  Bytes name;
+  Entry entry;  // what has the name from now on; id 0 for nothing
+  Id previous = 0;
+  int64_t time = 0;  // becomes the mtime and ctime of the parent's stripe; the latest stripe's show
+};
+
+struct InodeEvent {
+  Id id = 0;
+  Attributes attributes;  // from now on: whole but for the size. With no links the object is dead.
+  Id parent = 0;          // of a directory
+};
+
+struct DataEvent {
+  enum Kind : uint8_t { kWrite, kTruncate, kForgetMtime };
+  Kind kind = kWrite;
+  Id id = 0;
+  uint32_t object = 0;  // counts the stripes of all extents
+  uint64_t offset = 0;  // in the file; for kTruncate, the new size
+  int64_t time = 0;
+  bool keep_mtime = false;
+  ByteView bytes;  // valid only during the call that hands the event over
+};
+
+}  // namespace sheaf::simfs
