@@ -1,0 +1,88 @@
+"""Fixtures of the whole-system tests. Whatever they start is stopped, and removed, when the test ends."""
+
+import itertools
+import os
+import shutil
+
+import pytest
+
+from programs import Sheaf, Simfs, run
+from servers import Etcd, Minio
+
+
+def require(program, how):
+    if shutil.which(program) is None:
+        reason = f"{program} is not on PATH: {how}"
+        pytest.fail(reason) if os.environ.get("CI") else pytest.skip(reason)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    item.failed = (yield).get_result().failed or getattr(item, "failed", False)
+
+
+@pytest.fixture(autouse=True)
+def remove_files_unless_failed(request, tmp_path):
+    yield
+    if not request.node.failed:
+        run("chmod", "-R", "u+rwx", tmp_path, code=None)
+        run("rm", "-rf", "--one-file-system", tmp_path, code=None)
+
+
+@pytest.fixture
+def owned(request, tmp_path):
+    """owned(Class, ...) makes Class(a new folder, ...), and stops it after the test."""
+    numbers = itertools.count()
+
+    def make(kind, *arguments, **options):
+        thing = kind(tmp_path / f"{kind.__name__.lower()}-{next(numbers)}", *arguments, **options)
+        request.addfinalizer(thing.stop)
+        return thing
+    return make
+
+
+@pytest.fixture
+def sheaf(owned, tmp_path):
+    """The command, pointed at a directory that holds no repository yet."""
+    return owned(Sheaf, tmp_path / "repo")
+
+
+@pytest.fixture
+def repo(sheaf):
+    """The command, pointed at a new directory repository."""
+    sheaf("init")
+    return sheaf
+
+
+@pytest.fixture
+def simfs_up(owned):
+    """simfs_up("--files", 1000, ...) starts a cluster."""
+    return lambda *options: owned(Simfs, *options)
+
+
+@pytest.fixture
+def needs_minio():
+    require("minio", "./dev installs it from conda-forge if micromamba, mamba or conda is installed")
+
+
+@pytest.fixture
+def needs_etcd():
+    require("etcd", "it is in Debian's etcd-server")
+
+
+@pytest.fixture
+def minio(owned, needs_minio):
+    return owned(Minio)
+
+
+@pytest.fixture
+def etcd(owned, needs_etcd):
+    return owned(Etcd)
+
+
+@pytest.fixture
+def s3_repo(owned, minio, etcd):
+    """The command, pointed at a new repository on MinIO, with its ledger in etcd."""
+    command = owned(Sheaf, minio.location(), minio.env)
+    command("init", "--ledger", etcd.location)
+    return command
