@@ -37,4 +37,14 @@ class Sealer {
   std::unique_ptr<State> state_;
 };
 
+// The cost of scrypt, which turns a password into a key.
+struct PasswordCost {
+  uint64_t n = 1 << 15;
+  uint64_t r = 8;
+  uint64_t p = 1;
+};
+
+// Throws Error(kDamaged) for a cost that is absurd.
+MasterKey keyFromPassword(ByteView password, ByteView salt, const PasswordCost& cost);
+
 }  // namespace sheaf

@@ -16,7 +16,9 @@ std::vector<Task> mergeTasks(TableId output, Table inputs, Deletions deletions);
 
 // For advance(): if the table is deeper than `depth`, moves segments of it into merge tasks of
 // `stage`, keeping deletions, and returns true. Ask again after that stage. Large flat parts stay.
-bool planMerge(Stage& stage, TableId table, size_t depth);
+// The smallest layers go first, so with a depth of 6 to 8 a night pays only for its changes.
+// `if_whole` is for a merge that takes every segment: kHide if no older rows exist elsewhere.
+bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole = Deletions::kShow);
 
 // For a shard: takes small segments out of `tables` once there are many of one size, and returns
 // the tasks that merge them.

@@ -44,7 +44,14 @@ class Cursor {
 
 enum class Deletions : uint8_t { kHide, kShow };
 
-// Reads one table. Any number of fibers may share it; it must outlive its cursors.
+// What it takes to rewrite rows: their stored bytes bound the memory, and their plain bytes the time.
+inline uint64_t mergeWork(uint64_t stored_size, uint64_t plain_size) { return stored_size + plain_size / 16; }
+
+// Reads and authenticates every byte of a segment. Throws Error(kDamaged) if it is missing or unsound.
+void verifySegment(Store& store, Sealer& sealer, const Segment& segment);
+
+// Reads one table. A segment that is missing or unsound throws Error(kDamaged).
+// Any number of fibers may share it; it must outlive its cursors.
 class TableReader {
  public:
   TableReader(SegmentCache& cache, Table table);
@@ -53,10 +60,16 @@ class TableReader {
   std::optional<Bytes> get(ByteView key);
   Cursor scan(const KeyRange& range, Deletions deletions = Deletions::kHide);
 
+  // For a range that will be read to its end, and is small enough to hold: one request for each
+  // segment, and nothing is left in the cache.
+  Cursor scanWhole(const KeyRange& range, Deletions deletions);
+
   // Cuts `range` into at most `most` ranges that cover it, of about equal rows and no fewer than
   // about `rows` each. Keys that share their first `group_bytes` stay together (0: any cut will do).
   // It reads indexes only. One range comes back if there is too little to cut.
   std::vector<KeyRange> divide(const KeyRange& range, uint64_t rows, size_t most, size_t group_bytes);
+  // Likewise, into ranges of equal mergeWork().
+  std::vector<KeyRange> divideWork(const KeyRange& range, uint64_t work, size_t most);
 
  private:
   struct State;

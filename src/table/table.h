@@ -19,8 +19,15 @@ struct Row {
   bool deleted = false;
 };
 
+// Whether `row` wins over another row with the same key.
+inline bool beats(const Row& row, const Row& other) {
+  if (row.stamp != other.stamp) return row.stamp > other.stamp;
+  if (row.deleted != other.deleted) return other.deleted;
+  return row.value > other.value;
+}
+
 struct Segment {
-  std::string object;  // its key in the store
+  std::string object;  // its key in the store, "segments/<run>/<writer>-<number>"; empty if it is inlined
   Bytes inlined;       // a tiny segment is held here, and is not in the store
   Bytes first_key;
   Bytes last_key;
@@ -30,6 +37,9 @@ struct Segment {
   uint64_t index_size = 0;
   uint64_t min_stamp = 0;
   uint64_t max_stamp = 0;
+  uint64_t deletions = 0;  // among the rows
+  uint64_t layer = 0;      // the same for all that one merge wrote; 0 for a layer of its own
+  bool operator==(const Segment&) const = default;
 };
 
 using Table = std::vector<Segment>;
@@ -45,6 +55,8 @@ struct KeyRange {
 KeyRange prefixRange(ByteView prefix);
 // The most segments that overlap at one key: what a lookup may have to read.
 size_t overlapDepth(const Table& table);
+// Deals the segments out into overlapDepth() chains, each in key order and free of overlaps.
+std::vector<Table> splitIntoChains(Table table);
 // The segments that may hold keys in `range`.
 Table overlapping(const Table& table, const KeyRange& range);
 
@@ -52,7 +64,8 @@ Table overlapping(const Table& table, const KeyRange& range);
 class ObjectSink {
  public:
   virtual ~ObjectSink() = default;
-  // A key that nobody else will use: "<kind>/<run>/<writer>-<number>".
+  // A key that nobody else will use: "<kind>/<run>/<writer>-<number>". The run and the writer are
+  // 16 hexadecimal digits, and the number is decimal.
   virtual std::string newKey(std::string_view kind) = 0;
   virtual void add(std::string key, Bytes bytes) = 0;
 };

@@ -1,0 +1,1 @@
+sheaf_library(crypto sheaf_base)

@@ -1,0 +1,191 @@
+#include "engine/merge.h"
+
+#include <algorithm>
+#include <bit>
+#include <span>
+
+#include "base/fiber.h"
+
+namespace sheaf {
+namespace {
+
+// The most overlapping segments that one merge reads.
+constexpr size_t kFanIn = 512;
+constexpr size_t kFanOut = 16;
+// A step rewrites between one and two pieces. A merge aims at so many that every walker gets some, but
+// a piece takes a few blocks of each input, since the blocks at its ends are read twice.
+constexpr uint64_t kPiecesWanted = 96;
+constexpr uint64_t kLeastPiece = 256 * kKiB;
+constexpr uint64_t kLeastPiecePerInput = 16 * kKiB;
+constexpr uint64_t kMostPiece = 8 * kMiB;
+// A shard's layers of one tier differ in size by less than 2^kTierBits.
+constexpr int kTierBits = 4;
+constexpr size_t kLayersPerTier = 256;
+constexpr uint64_t kMostTieredLayer = 256 * kMiB;
+
+struct Merge {
+  TableId output = 0;
+  Deletions deletions = Deletions::kShow;
+  uint64_t layer = 0;
+  uint64_t piece = 0;  // 0: the inputs stay as they are
+  KeyRange range;
+  Table inputs;
+};
+
+struct Layer {
+  uint64_t work = 0;
+  Table segments;
+};
+
+uint64_t workOf(const Segment& segment) { return mergeWork(segment.size, segment.plain_size); }
+
+void append(Table& table, const Table& more) { table.insert(table.end(), more.begin(), more.end()); }
+
+// The smallest first.
+std::vector<Layer> layersOf(const Table& table) {
+  std::vector<Layer> layers;
+  std::map<uint64_t, size_t> places;
+  for (const Segment& segment : table) {
+    const size_t place =
+        segment.layer == 0 ? layers.size() : places.try_emplace(segment.layer, layers.size()).first->second;
+    if (place == layers.size()) layers.emplace_back();
+    layers[place].work += workOf(segment);
+    layers[place].segments.push_back(segment);
+  }
+  std::ranges::stable_sort(layers, {}, &Layer::work);
+  return layers;
+}
+
+Table segmentsOf(std::span<const Layer> layers) {
+  Table table;
+  for (const Layer& layer : layers) append(table, layer.segments);
+  return table;
+}
+
+size_t mergesFor(size_t depth) { return (depth + kFanIn - 1) / kFanIn; }
+
+// One merge, whose inputs are at most kFanIn deep. Large segments that overlap no other stay, and
+// each stretch between them is a task.
+void addMerge(std::vector<Task>& tasks, TableId output, Table inputs, Deletions deletions) {
+  uint64_t work = 0;
+  for (const Segment& segment : inputs) work += workOf(segment);
+  const uint64_t least = std::max(kLeastPiece, overlapDepth(inputs) * kLeastPiecePerInput);
+  Merge staying{output, deletions, randomNumber() | 1};
+  Merge stretch = staying;
+  stretch.piece = std::min(std::max(work / kPiecesWanted, least), kMostPiece);
+  const auto finish = [&](Merge& merge) {
+    if (!merge.inputs.empty()) tasks.push_back(makeTask(kMergeKind, merge));
+    merge.inputs.clear();
+  };
+
+  std::ranges::stable_sort(inputs, {}, &Segment::first_key);
+  ByteView reach;
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    const Segment& segment = inputs[i];
+    const bool alone =
+        (i == 0 || reach < segment.first_key) && (i + 1 == inputs.size() || segment.last_key < inputs[i + 1].first_key);
+    const bool stays =
+        alone && workOf(segment) >= kLeastPiece && (deletions == Deletions::kShow || segment.deletions == 0);
+    if (stays) finish(stretch);
+    (stays ? staying : stretch).inputs.push_back(segment);
+    reach = std::max<ByteView>(reach, segment.last_key);
+  }
+  finish(stretch);
+  finish(staying);
+}
+
+// The fewest of the smallest layers whose merging leaves the table no deeper than `depth`.
+size_t layersToMerge(std::span<const Layer> layers, size_t depth) {
+  size_t too_few = 0;
+  size_t enough = layers.size();
+  while (too_few + 1 < enough) {
+    const size_t count = (too_few + enough) / 2;
+    const bool fits = overlapDepth(segmentsOf(layers.subspan(count))) + mergesFor(count) <= depth;
+    (fits ? enough : too_few) = count;
+  }
+  return enough;
+}
+
+}  // namespace
+
+std::vector<Task> mergeTasks(TableId output, Table inputs, Deletions deletions) {
+  const std::vector<Table> chains = splitIntoChains(std::move(inputs));
+  std::vector<Table> groups(mergesFor(chains.size()));
+  for (size_t i = 0; i < chains.size(); ++i) append(groups[i % groups.size()], chains[i]);
+  std::vector<Task> tasks;
+  for (Table& group : groups)
+    addMerge(tasks, output, std::move(group), groups.size() > 1 ? Deletions::kShow : deletions);
+  return tasks;
+}
+
+bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole) {
+  SHEAF_ASSERT(depth > 0);
+  const auto found = stage.tables.find(table);
+  if (found == stage.tables.end() || overlapDepth(found->second) <= depth) return false;
+  const std::vector<Layer> all = layersOf(found->second);
+  const std::span layers(all);
+
+  // A layer that is no larger than all below it goes along. Sizes then grow geometrically, and a row
+  // is rewritten a logarithmic number of times.
+  size_t count = layersToMerge(layers, depth);
+  uint64_t work = 0;
+  for (size_t i = 0; i < layers.size(); work += layers[i++].work) {
+    if (i >= count && layers[i].work <= work) count = i + 1;
+  }
+  // With two passes to go, the first rewrites only as much as makes the second fit.
+  const bool last_pass = overlapDepth(segmentsOf(layers.first(count))) <= kFanIn;
+  if (!last_pass) count = layersToMerge(layers.first(count), kFanIn);
+
+  found->second = segmentsOf(layers.subspan(count));
+  const Deletions deletions = found->second.empty() ? if_whole : Deletions::kShow;
+  for (Task& task : mergeTasks(table, segmentsOf(layers.first(count)), deletions))
+    stage.tasks.push_back(std::move(task));
+  return true;
+}
+
+std::vector<Task> takeTierMerges(Tables& tables) {
+  std::vector<Task> tasks;
+  for (auto& [id, table] : tables) {
+    if (table.size() < kLayersPerTier) continue;
+    std::map<int, std::vector<Layer>> tiers;
+    for (Layer& layer : layersOf(table)) {
+      tiers[static_cast<int>(std::bit_width(layer.work)) / kTierBits].push_back(std::move(layer));
+    }
+    table.clear();
+    for (const auto& [tier, layers] : tiers) {
+      if (layers.size() < kLayersPerTier || layers.front().work > kMostTieredLayer) {
+        append(table, segmentsOf(layers));
+        continue;
+      }
+      for (Task& task : mergeTasks(id, segmentsOf(layers), Deletions::kShow)) tasks.push_back(std::move(task));
+    }
+  }
+  return tasks;
+}
+
+void runMerge(const Task& task, Step& step, Services& services, ObjectSink& sink) {
+  auto merge = decode<Merge>(task.state);
+  Table result = std::exchange(merge.inputs, {});
+  if (merge.piece > 0) {
+    const Table inputs = std::move(result);
+    TableReader reader(services.cache, inputs);
+    const std::vector<KeyRange> ranges = reader.divideWork(merge.range, merge.piece, kFanOut);
+    if (ranges.size() > 1) {
+      for (const KeyRange& range : ranges) {
+        merge.range = range;
+        merge.inputs = overlapping(inputs, range);
+        step.spawn(makeTask(kMergeKind, merge));
+      }
+      return;
+    }
+    SegmentWriter writer(services.sealer, sink);
+    for (Cursor rows = reader.scanWhole(merge.range, merge.deletions); rows.row() != nullptr; rows.next()) {
+      writer.add(*rows.row());
+    }
+    result = writer.finish();
+  }
+  for (Segment& segment : result) segment.layer = merge.layer;
+  step.attach(merge.output, result);
+}
+
+}  // namespace sheaf

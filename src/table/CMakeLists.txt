@@ -1,0 +1,1 @@
+sheaf_library(table sheaf_crypto sheaf_store)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include "base/fiber.h"
+#include "store/store.h"
+#include "table/table.h"
+
+namespace sheaf {
+
+// Holds objects until it is told to store them: for writing outside the engine.
+class BufferedSink : public ObjectSink {
+ public:
+  explicit BufferedSink(std::string run = randomName()) : run_(std::move(run)) {}
+
+  std::string newKey(std::string_view kind) override {
+    return fmt::format("{}/{}/{}-{}", kind, run_, writer_, next_++);
+  }
+  void add(std::string key, Bytes bytes) override { objects_.emplace_back(std::move(key), std::move(bytes)); }
+
+  void storeIn(Store& store) {
+    for (const auto& [key, bytes] : std::exchange(objects_, {})) store.put(key, bytes);
+  }
+
+ private:
+  std::string run_;
+  std::string writer_ = randomName();
+  uint32_t next_ = 0;
+  std::vector<std::pair<std::string, Bytes>> objects_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,133 @@
+#include "table/chain_cursor.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kReadaheadGrowth = 4;
+
+// Dense joins move a row or two at a time, so look nearby first.
+const Row* firstAtOrAfter(const Row* from, const Row* end, ByteView key) {
+  ptrdiff_t stride = 1;
+  while (stride < end - from && from[stride - 1].key < key) {
+    from += stride;
+    stride *= 2;
+  }
+  return std::ranges::lower_bound(from, from + std::min(stride, end - from), key, {}, &Row::key);
+}
+
+}  // namespace
+
+void ChainCursor::standBefore(ByteView key, bool guessing) {
+  row_ = nullptr;
+  bound_ = key;
+  guessing_ = guessing;
+  ended_ = !plan_->to.empty() && key >= plan_->to;
+}
+
+void ChainCursor::leaveBlock() {
+  row_ = nullptr;
+  ended_ = !following_;
+  if (following_) standBefore(*following_, false);
+}
+
+void ChainCursor::skipTo(ByteView key) {
+  if (row_ != nullptr) {
+    row_ = firstAtOrAfter(row_, rows_end_, key);
+    if (row_ != rows_end_) return;
+    if (!following_ || key <= *following_) return leaveBlock();
+  }
+  const auto lastKey = [](const Segment& segment) { return ByteView(segment.last_key); };
+  if (place_ < chain_->size() && (*chain_)[place_].last_key < key) {
+    place_ = std::ranges::lower_bound(*chain_, key, {}, lastKey) - chain_->begin();
+  }
+  if (place_ == chain_->size()) {
+    row_ = nullptr;
+    ended_ = true;
+    return;
+  }
+  const ByteView first = (*chain_)[place_].first_key;
+  standBefore(std::max(key, first), key > first);
+}
+
+void ChainCursor::load() {
+  yieldIfBusy();
+  if ((*chain_)[place_].last_key < bound_) ++place_;
+  SHEAF_ASSERT(place_ < chain_->size());
+  enterSegment((*chain_)[place_]);
+  following_.reset();
+  if (place_ + 1 < chain_->size()) following_ = (*chain_)[place_ + 1].first_key;
+  block_ = index_ ? findBlock(bound_) : std::make_shared<const Block>(segment_->inlined);
+
+  const std::vector<Row>& rows = block_->rows();
+  if (following_ && (*following_ <= bound_ || *following_ <= rows.back().key)) Decoder::malformed();
+  rows_end_ = rows.data() + rows.size();
+  row_ = std::ranges::lower_bound(rows.data(), rows_end_, ByteView(bound_), {}, &Row::key);
+  guessing_ = false;
+  if (row_ == rows_end_) leaveBlock();
+}
+
+void ChainCursor::enterSegment(const Segment& segment) {
+  if (segment_ == &segment) return;
+  index_ = segment.object.empty() ? nullptr : plan_->cache.index(segment);
+  // A scan that ran off the end of one segment keeps its pace in the next.
+  const bool continues = segment_ != nullptr && read_until_ == segment_->size - segment_->index_size;
+  read_until_ = continues ? std::optional<uint64_t>(0) : std::nullopt;
+  segment_ = &segment;
+  leaf_ = nullptr;
+  window_ = {};
+}
+
+BlockHandle ChainCursor::findBlock(ByteView key) {
+  const Block& top = index_->top;
+  const size_t number = top.floor(key);
+  if (!leaf_ || number != leaf_number_) leaf_ = plan_->cache.leaf(*segment_, *index_, number);
+  leaf_number_ = number;
+  const size_t slot = leaf_->floor(key);
+  if (slot + 1 < leaf_->rows().size()) {
+    following_ = leaf_->rows()[slot + 1].key;
+  } else if (number + 1 < top.rows().size()) {
+    following_ = top.rows()[number + 1].key;
+  }
+  return readBlock(pointerAt(*leaf_, slot));
+}
+
+BlockHandle ChainCursor::readBlock(const BlockPointer& pointer) {
+  const auto open = [&] {
+    const bool held =
+        pointer.offset >= window_offset_ && pointer.offset + pointer.size <= window_offset_ + window_.size();
+    if (!held) fillWindow(pointer);
+    return plan_->cache.openBlock(*segment_, pointer.offset,
+                                  ByteView(window_).substr(pointer.offset - window_offset_, pointer.size));
+  };
+  // A long scan would only push out what lookups need.
+  const bool streaming = plan_->whole || readahead_ >= plan_->most_readahead;
+  BlockHandle block =
+      streaming ? open() : plan_->cache.blocks.get(blockContext(segment_->object, pointer.offset), open);
+  read_until_ = pointer.offset + pointer.size;
+  return block;
+}
+
+void ChainCursor::fillWindow(const BlockPointer& pointer) {
+  const bool near = read_until_ && pointer.offset - *read_until_ <= plan_->cache.store.requestCostBytes();
+  readahead_ = near ? std::min(std::max(readahead_, pointer.size) * kReadaheadGrowth, plan_->most_readahead) : 0;
+  uint64_t end = pointer.offset + pointer.size;
+  if (plan_->whole) {
+    end = std::max(end, endOfRange());
+  } else if (near) {
+    end = std::max(end, std::min(pointer.offset + readahead_, endOfRange()));
+  }
+  window_ = plan_->cache.fetch(*segment_, pointer.offset, end - pointer.offset);
+  window_offset_ = pointer.offset;
+}
+
+uint64_t ChainCursor::endOfRange() {
+  const Bytes& to = plan_->to;
+  if (to.empty() || to > segment_->last_key) return segment_->size - segment_->index_size;
+  const BlockHandle leaf = plan_->cache.leaf(*segment_, *index_, index_->top.floor(to));
+  const BlockPointer last = pointerAt(*leaf, leaf->floor(to));
+  return last.offset + last.size;
+}
+
+}  // namespace sheaf

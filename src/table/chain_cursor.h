@@ -1,0 +1,69 @@
+#pragma once
+
+#include "table/segment_cache.h"
+
+namespace sheaf {
+
+// What the chain cursors of one Cursor share.
+struct ScanPlan {
+  SegmentCache::State& cache;
+  Bytes to;
+  bool whole = false;
+  uint64_t most_readahead = 0;
+};
+
+// A position in a chain of segments that do not overlap. Only load() reads: in between blocks the
+// cursor stands on a lower bound of its next key, so a block that a seek jumps over costs nothing.
+class ChainCursor {
+ public:
+  ChainCursor(const ScanPlan& plan, const Table& chain) : plan_(&plan), chain_(&chain) {}
+
+  bool ended() const { return ended_; }
+  bool loaded() const { return row_ != nullptr; }
+  // Whether key() is only a lower bound, rather than the key of a row.
+  bool guessing() const { return guessing_; }
+  ByteView key() const { return row_ != nullptr ? row_->key : ByteView(bound_); }
+  // It stays valid until the next load().
+  const Row& row() const { return *row_; }
+
+  void step() {
+    if (++row_ == rows_end_) leaveBlock();
+  }
+  // `key` must be beyond key(), except in the first call.
+  void skipTo(ByteView key);
+  // Reads the block of the bound. Afterwards the cursor is on a row, on a later bound, or at its end.
+  void load();
+
+ private:
+  void leaveBlock();
+  void standBefore(ByteView key, bool guessing);
+  void enterSegment(const Segment& segment);
+  BlockHandle findBlock(ByteView key);
+  BlockHandle readBlock(const BlockPointer& pointer);
+  void fillWindow(const BlockPointer& pointer);
+  uint64_t endOfRange();
+
+  const ScanPlan* plan_;
+  const Table* chain_;
+  size_t place_ = 0;  // in the chain
+
+  const Row* row_ = nullptr;
+  const Row* rows_end_ = nullptr;
+  Bytes bound_;
+  bool guessing_ = false;
+  bool ended_ = false;
+  std::optional<ByteView> following_;  // the first key after `block_`
+
+  const Segment* segment_ = nullptr;
+  std::shared_ptr<const SegmentIndex> index_;
+  BlockHandle leaf_;
+  size_t leaf_number_ = 0;
+  BlockHandle block_;
+
+  Bytes window_;  // sealed blocks, read ahead
+  uint64_t window_offset_ = 0;
+  uint64_t readahead_ = 0;
+  std::optional<uint64_t> read_until_;  // the end of the last block that was wanted
+};
+
+}  // namespace sheaf

@@ -1,0 +1,165 @@
+#include "table/reader.h"
+
+#include <algorithm>
+
+#include "table/chain_cursor.h"
+#include "table/divide.h"
+
+namespace sheaf {
+namespace {
+
+// What the chains of one cursor read ahead: together, and each.
+constexpr uint64_t kCursorReadahead = 4 * kMiB;
+constexpr uint64_t kLeastReadahead = 32 * kKiB;
+constexpr uint64_t kMostReadahead = kMiB;
+
+// A chain in the heap, with enough of its key to settle most comparisons.
+struct Contender {
+  explicit Contender(ChainCursor* chain)
+      : high(keyWord(chain->key(), 0)), low(keyWord(chain->key(), 8)), chain(chain) {}
+
+  bool operator<(const Contender& other) const {
+    if (high != other.high) return high < other.high;
+    if (low != other.low) return low < other.low;
+    return chain->key() < other.chain->key();
+  }
+
+  uint64_t high;
+  uint64_t low;
+  ChainCursor* chain;
+};
+
+}  // namespace
+
+struct Cursor::State {
+  State(SegmentCache::State& cache, const std::vector<Table>& table, const KeyRange& range, Deletions deletions,
+        bool whole)
+      : plan{cache, range.to, whole}, deletions(deletions) {
+    const uint64_t share =
+        std::min<uint64_t>(kCursorReadahead / (table.size() + 1), 4 * cache.store.requestCostBytes());
+    plan.most_readahead = std::clamp(share, kLeastReadahead, kMostReadahead);
+    chains.reserve(table.size());
+    for (const Table& chain : table) chains.emplace_back(plan, chain).skipTo(range.from);
+    loadTogether(whole);
+    advance();
+  }
+
+  // Chains that stand on a guess all have to be read before any row is known, so they wait as one.
+  void loadTogether(bool all) {
+    std::vector<ChainCursor*> waiting;
+    for (ChainCursor& chain : chains) {
+      if (!chain.ended() && !chain.loaded() && (all || chain.guessing())) waiting.push_back(&chain);
+    }
+    if (waiting.size() == 1) waiting[0]->load();
+    if (waiting.size() > 1) parallelFor(waiting.size(), kSegmentReadsAtOnce, [&](size_t i) { waiting[i]->load(); });
+    heap.clear();
+    for (ChainCursor& chain : chains) {
+      if (!chain.ended()) heap.emplace_back(&chain);
+    }
+    std::sort(heap.begin(), heap.end());
+  }
+
+  // The first chain has moved on.
+  void reorder() {
+    ChainCursor* chain = heap[0].chain;
+    const Contender moved = chain->ended() ? heap.back() : Contender(chain);
+    if (chain->ended()) heap.pop_back();
+    if (heap.empty()) return;
+    size_t place = 0;
+    for (size_t child = 1; child < heap.size(); child = 2 * place + 1) {
+      if (child + 1 < heap.size() && heap[child + 1] < heap[child]) ++child;
+      if (!(heap[child] < moved)) break;
+      heap[place] = heap[child];
+      place = child;
+    }
+    heap[place] = moved;
+  }
+
+  // Moves every chain past the least key, and keeps its winner. The row's block stays, because a chain
+  // has each key once and so does not load again here.
+  bool takeLeast() {
+    bool found = false;
+    while (!heap.empty()) {
+      ChainCursor& first = *heap[0].chain;
+      if (found ? first.key() != row.key : !plan.to.empty() && first.key() >= plan.to) break;
+      if (!first.loaded()) {
+        first.load();
+      } else {
+        if (!found || beats(first.row(), row)) row = first.row();
+        found = true;
+        first.step();
+      }
+      reorder();
+    }
+    return found;
+  }
+
+  void advance() {
+    valid = false;
+    bool found = takeLeast();
+    while (found && row.deleted && deletions == Deletions::kHide) found = takeLeast();
+    valid = found;
+  }
+
+  void seek(ByteView key) {
+    if (!valid || row.key >= key) return;
+    size_t guesses = 0;
+    while (!heap.empty() && heap[0].chain->key() < key) {
+      ChainCursor& first = *heap[0].chain;
+      first.skipTo(key);
+      if (!first.ended() && first.guessing()) ++guesses;
+      reorder();
+    }
+    if (guesses > 1) loadTogether(false);
+    advance();
+  }
+
+  ScanPlan plan;
+  Deletions deletions;
+  std::vector<ChainCursor> chains;
+  std::vector<Contender> heap;
+  Row row;
+  bool valid = false;
+};
+
+Cursor::Cursor(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Cursor::Cursor(Cursor&& other) noexcept = default;
+Cursor& Cursor::operator=(Cursor&& other) noexcept = default;
+Cursor::~Cursor() = default;
+
+const Row* Cursor::row() const { return state_->valid ? &state_->row : nullptr; }
+void Cursor::next() { state_->advance(); }
+void Cursor::seek(ByteView key) { state_->seek(key); }
+
+struct TableReader::State {
+  SegmentCache::State& cache;
+  std::vector<Table> chains;
+};
+
+TableReader::TableReader(SegmentCache& cache, Table table)
+    : state_(new State{cache.state(), splitIntoChains(std::move(table))}) {}
+TableReader::~TableReader() = default;
+
+std::optional<Bytes> TableReader::get(ByteView key) {
+  const Cursor cursor = scan({Bytes(key), Bytes(key) + '\0'});
+  if (cursor.row() == nullptr) return std::nullopt;
+  return Bytes(cursor.row()->value);
+}
+
+Cursor TableReader::scan(const KeyRange& range, Deletions deletions) {
+  return Cursor(std::make_unique<Cursor::State>(state_->cache, state_->chains, range, deletions, false));
+}
+
+Cursor TableReader::scanWhole(const KeyRange& range, Deletions deletions) {
+  return Cursor(std::make_unique<Cursor::State>(state_->cache, state_->chains, range, deletions, true));
+}
+
+std::vector<KeyRange> TableReader::divide(const KeyRange& range, uint64_t rows, size_t most, size_t group_bytes) {
+  return divideChains(state_->cache, state_->chains, range, {Division::kRows, rows, most, group_bytes});
+}
+
+std::vector<KeyRange> TableReader::divideWork(const KeyRange& range, uint64_t work, size_t most) {
+  return divideChains(state_->cache, state_->chains, range, {Division::kWork, work, most, 0});
+}
+
+}  // namespace sheaf

@@ -1,0 +1,82 @@
+#include "table/segment_cache.h"
+
+namespace sheaf {
+namespace {
+
+// Names the segment in whatever goes wrong with it.
+template <typename Read>
+auto reading(const Segment& segment, Read&& read) {
+  try {
+    return read();
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kNotFound) fail(Fault::kDamaged, "{} is missing", segment.object);
+    if (error.fault() == Fault::kDamaged) fail(Fault::kDamaged, "{}: {}", segment.object, error.what());
+    throw;
+  }
+}
+
+ByteView part(ByteView bytes, uint64_t offset, uint64_t size) {
+  Decoder in(bytes);
+  in.raw(offset);
+  return in.raw(size);
+}
+
+}  // namespace
+
+SegmentCache::SegmentCache(Store& store, Sealer& sealer, size_t capacity_bytes)
+    : state_(new State{store, sealer, LoadingCache<SegmentIndex>(capacity_bytes / 2),
+                       LoadingCache<Block>(capacity_bytes / 2)}) {}
+SegmentCache::~SegmentCache() = default;
+
+std::shared_ptr<const SegmentIndex> SegmentCache::State::index(const Segment& segment) {
+  return indexes.get(segment.object, [&] {
+    const Bytes bytes = fetch(segment, segment.size - segment.index_size, segment.index_size);
+    return reading(segment, [&] {
+      Decoder trailer(bytes);
+      Decoder body(trailer.raw(bytes.size() - sizeof(uint32_t)));
+      const ByteView leaves = body.raw(trailer.fixed32());
+      Bytes top = sealer.open(blockContext(segment.object + "/top", leaves.size()), body.rest());
+      return std::make_shared<const SegmentIndex>(Bytes(leaves), std::move(top));
+    });
+  });
+}
+
+BlockHandle SegmentCache::State::leaf(const Segment& segment, const SegmentIndex& index, size_t number) {
+  const BlockPointer pointer = pointerAt(index.top, number);
+  const Bytes context = blockContext(segment.object + "/leaf", pointer.offset);
+  return blocks.get(context, [&] {
+    return reading(segment, [&] {
+      return std::make_shared<const Block>(sealer.open(context, part(index.leaves, pointer.offset, pointer.size)));
+    });
+  });
+}
+
+Bytes SegmentCache::State::fetch(const Segment& segment, uint64_t offset, uint64_t size) {
+  return reading(segment, [&] { return store.getRange(segment.object, offset, size); });
+}
+
+BlockHandle SegmentCache::State::openBlock(const Segment& segment, uint64_t offset, ByteView sealed) {
+  return reading(segment, [&] {
+    return std::make_shared<const Block>(sealer.open(blockContext(segment.object, offset), sealed));
+  });
+}
+
+void verifySegment(Store& store, Sealer& sealer, const Segment& segment) {
+  if (segment.object.empty()) return;
+  SegmentCache cache(store, sealer, 0);
+  SegmentCache::State& parts = cache.state();
+  const auto index = parts.index(segment);
+  const Bytes data = parts.fetch(segment, 0, segment.size - segment.index_size);
+  uint64_t rows = 0;
+  for (size_t number = 0; number < index->top.rows().size(); ++number) {
+    const BlockHandle leaf = parts.leaf(segment, *index, number);
+    for (size_t slot = 0; slot < leaf->rows().size(); ++slot) {
+      const BlockPointer pointer = pointerAt(*leaf, slot);
+      rows += parts.openBlock(segment, pointer.offset, part(data, pointer.offset, pointer.size))->rows().size();
+    }
+    yieldIfBusy();
+  }
+  if (rows != segment.rows) fail(Fault::kDamaged, "{} has {} rows, not {}", segment.object, rows, segment.rows);
+}
+
+}  // namespace sheaf
