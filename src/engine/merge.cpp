@@ -52,7 +52,7 @@ std::vector<Layer> layersOf(const Table& table) {
     layers[place].work += workOf(segment);
     layers[place].segments.push_back(segment);
   }
-  std::ranges::stable_sort(layers, {}, &Layer::work);
+  std::ranges::sort(layers, {}, &Layer::work);
   return layers;
 }
 
@@ -78,7 +78,7 @@ void addMerge(std::vector<Task>& tasks, TableId output, Table inputs, Deletions 
     merge.inputs.clear();
   };
 
-  std::ranges::stable_sort(inputs, {}, &Segment::first_key);
+  std::ranges::sort(inputs, {}, &Segment::first_key);
   ByteView reach;
   for (size_t i = 0; i < inputs.size(); ++i) {
     const Segment& segment = inputs[i];

@@ -3,6 +3,7 @@
 // File contents, in blocks, in packs ("packs/<run>/<writer>-<number>").
 
 #include <memory>
+#include <optional>
 
 #include "crypto/sealer.h"
 #include "store/store.h"
@@ -21,6 +22,8 @@ struct PackId {
 };
 
 std::string packKey(const PackId& pack);
+// The pack that a key under "packs/" or "moved/" holds.
+std::optional<PackId> parsePackKey(std::string_view key);
 
 // Some bytes inside a block. It stays good when prune moves them. Reading in this order is cheapest.
 struct ContentRef {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/error.h"
 #include "crypto/sealer.h"
 #include "ledger/ledger.h"
 #include "repository/snapshot.h"
@@ -17,12 +18,18 @@ struct RepositoryAccess {
   MasterKey key;
 };
 
+// The format of repositories that this release makes, and the newest that it reads.
+constexpr uint64_t kRepositoryFormat = 1;
+
 // An empty `ledger` means one inside a directory repository. Refuses a place that holds a repository.
 RepositoryAccess initRepository(const std::string& location, const std::string& ledger, bool encrypt,
                                 ByteView password);
 // Names the cause if there is no repository, its format is newer, or the password is wrong.
 // `password` is asked only if the repository needs one.
 RepositoryAccess unlockRepository(const std::string& location, const std::function<Bytes()>& password);
+
+// Makes `ledger` the one that the repository names from now on, and returns its full location.
+std::string recordLedger(const RepositoryAccess& access, const std::string& ledger);
 
 // An open repository, for the fibers of one thread. Reading snapshots never touches the ledger.
 class Repository {
@@ -32,11 +39,12 @@ class Repository {
   Repository(Store& store, Ledger& ledger, const MasterKey& key);
 
   Store& store() { return store_; }
-  Ledger& ledger() { return ledger_; }
+  Ledger& ledger();
   Sealer& sealer() { return sealer_; }
 
-  // Those that are published and not forgotten, oldest first.
-  std::vector<SnapshotInfo> snapshots();
+  // Those that are published and not forgotten, oldest first. A damaged entry goes to `damaged` if
+  // there is one, and is thrown otherwise.
+  std::vector<SnapshotInfo> snapshots(const std::function<void(const Error&)>& damaged = {});
   // An id, a prefix of one, or "latest"; `source` narrows the choice unless it is empty.
   SnapshotInfo findSnapshot(const std::string& name, const std::string& source = {});
   Snapshot load(const SnapshotInfo& info);
@@ -47,12 +55,28 @@ class Repository {
   SnapshotInfo stageManifest(const Snapshot& snapshot);
   // Makes it the source's head in the ledger, then lists it in the store. Bears repeating.
   void publish(const SnapshotInfo& info);
+  // Removes the segments that a snapshot's own run wrote and that its manifest does not name.
+  void removeUnusedSegments(const Snapshot& snapshot);
+
+  // The head of every source. Throws if the ledger is older than the store.
+  std::vector<SnapshotInfo> heads();
+  // Makes the ledger agree with the store, and returns the heads that it had to set.
+  std::vector<SnapshotInfo> rebuildHeads();
+
+  // The files whose stored contents a check found damaged, as rows idKey(id) with empty values. The
+  // source's next backup reads them again, and then clears what it has seen.
+  Table damagedFiles(const std::string& source);
+  void clearDamage(const std::string& source, const Table& seen);
 
  private:
+  void requireOwnLedger();
+
   std::unique_ptr<Store> own_store_;
   std::unique_ptr<Ledger> own_ledger_;
   Store& store_;
-  Ledger& ledger_;
+  Ledger* ledger_ = nullptr;
+  std::string ledger_location_;
+  std::string id_;  // empty over the caller's ledger
   Sealer sealer_;
 };
 

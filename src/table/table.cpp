@@ -10,7 +10,7 @@ namespace {
 std::vector<std::pair<size_t, size_t>> assignChains(const Table& table, size_t& chains) {
   std::vector<std::pair<size_t, size_t>> places(table.size());
   for (size_t i = 0; i < table.size(); ++i) places[i].first = i;
-  std::ranges::stable_sort(places, {}, [&](const auto& place) { return ByteView(table[place.first].first_key); });
+  std::ranges::sort(places, {}, [&](const auto& place) { return ByteView(table[place.first].first_key); });
   using End = std::pair<ByteView, size_t>;
   std::priority_queue<End, std::vector<End>, std::greater<>> ends;
   chains = 0;

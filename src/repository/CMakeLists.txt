@@ -1,0 +1,1 @@
+sheaf_library(repository sheaf_table sheaf_ledger)

@@ -1,0 +1,139 @@
+#include "repository/contents.h"
+
+#include "base/codec.h"
+#include "repository/pack.h"
+#include "table/loading_cache.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kBlockBytes = kMiB;
+constexpr size_t kPackBytes = 16 * kMiB;
+// A pack may move again between finding its copy and reading it, and a listing may miss it meanwhile.
+constexpr int kMostLookups = 4;
+
+// The copy of a pack that a reader uses.
+struct PackCopy {
+  size_t memoryBytes() const { return header.slots.size() * sizeof(BlockSlot); }
+
+  std::string key;
+  PackHeader header;
+};
+
+}  // namespace
+
+struct ContentWriter::State {
+  PackBuilder& openPack() {
+    if (!pack) pack.emplace(sealer, parsePackKey(sink.newKey("packs")).value(), kPackBytes + kBlockBytes);
+    return *pack;
+  }
+
+  void closePack() {
+    sink.add(packKey(pack->pack()), pack->finish());
+    pack.reset();
+  }
+
+  void addBlock(ByteView contents) {
+    pack->add(contents);
+    if (pack->blocks() == kMostBlocksInPack || pack->size() + kBlockBytes > kPackBytes) closePack();
+  }
+
+  void closeBlock() {
+    if (!block.empty()) addBlock(block);
+    block.clear();
+  }
+
+  Sealer& sealer;
+  ObjectSink& sink;
+  std::optional<PackBuilder> pack;
+  Bytes block;
+};
+
+ContentWriter::ContentWriter(Sealer& sealer, ObjectSink& sink) : state_(new State{sealer, sink}) {}
+ContentWriter::~ContentWriter() = default;
+
+ContentRef ContentWriter::add(ByteView bytes) {
+  SHEAF_ASSERT(bytes.size() <= kChunkBytes);
+  if (bytes.empty()) return {};
+  State& state = *state_;
+  if (state.block.size() + bytes.size() > kBlockBytes) state.closeBlock();
+  // A chunk must not make the pack outgrow its buffer.
+  if (state.pack && state.block.empty() && state.pack->size() + bytes.size() > kPackBytes) state.closePack();
+  const PackBuilder& pack = state.openPack();
+  const ContentRef ref{pack.pack(), pack.blocks(), static_cast<uint32_t>(state.block.size()),
+                       static_cast<uint32_t>(bytes.size())};
+  if (bytes.size() >= kBlockBytes) {
+    state.addBlock(bytes);
+  } else {
+    state.block += bytes;
+  }
+  return ref;
+}
+
+void ContentWriter::flush() {
+  state_->closeBlock();
+  if (state_->pack) state_->closePack();
+}
+
+struct ContentReader::State {
+  std::shared_ptr<const PackCopy> openCopy(const PackId& pack, const std::string& key) {
+    return std::make_shared<const PackCopy>(
+        PackCopy{key, PackHeader(sealer, pack, store.getRange(key, 0, kPackHeaderBytes))});
+  }
+
+  std::shared_ptr<const PackCopy> findCopy(const PackId& pack) {
+    std::string key = packKey(pack);
+    try {
+      return openCopy(pack, key);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNotFound) throw;
+    }
+    store.list(movedFolder(pack), [&](const Store::Entry& entry) {
+      if (isLaterCopy(entry.key, key)) key = entry.key;
+    });
+    return openCopy(pack, key);
+  }
+
+  std::shared_ptr<const ContentBlock> loadBlock(const PackId& pack, uint32_t number) {
+    const std::string name = packKey(pack);
+    for (int lookups = 1;; ++lookups) {
+      try {
+        const auto copy = copies.get(name, [&] { return findCopy(pack); });
+        if (number >= kMostBlocksInPack || copy->header.slots[number].stored_size == 0) {
+          fail(Fault::kDamaged, "block {} is missing", number);
+        }
+        const BlockSlot& slot = copy->header.slots[number];
+        const Bytes sealed = store.getRange(copy->key, slot.offset, slot.stored_size);
+        return std::make_shared<const ContentBlock>(sealer, pack, number, slot, sealed);
+      } catch (const Error& error) {
+        if (error.fault() == Fault::kDamaged) fail(Fault::kDamaged, "{}: {}", name, error.what());
+        if (error.fault() != Fault::kNotFound) throw;
+        if (lookups == kMostLookups) fail(Fault::kDamaged, "{} is missing", name);
+        copies.erase(name);
+      }
+    }
+  }
+
+  Store& store;
+  Sealer& sealer;
+  LoadingCache<PackCopy> copies;
+  LoadingCache<ContentBlock> blocks;
+};
+
+ContentReader::ContentReader(Store& store, Sealer& sealer, size_t cache_bytes)
+    : state_(new State{store, sealer, LoadingCache<PackCopy>(cache_bytes / 8),
+                       LoadingCache<ContentBlock>(cache_bytes - cache_bytes / 8)}) {}
+ContentReader::~ContentReader() = default;
+
+Bytes ContentReader::read(const ContentRef& ref) {
+  if (ref.size == 0) return {};
+  State& state = *state_;
+  const auto load = [&] { return state.loadBlock(ref.pack, ref.block); };
+  // Contents of this size have their block to themselves, and nobody else will ask for it.
+  const auto block = ref.size >= kBlockBytes ? load() : state.blocks.get(encode(std::pair(ref.pack, ref.block)), load);
+  const std::optional<ByteView> bytes = block->find({ref.offset, ref.size});
+  if (!bytes) fail(Fault::kDamaged, "{}: block {} lacks the bytes at {}", packKey(ref.pack), ref.block, ref.offset);
+  return Bytes(*bytes);
+}
+
+}  // namespace sheaf

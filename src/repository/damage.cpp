@@ -1,0 +1,73 @@
+// A report, "damage/<source>/<writer>", is a table whose segments are under "damage-rows/".
+
+#include "repository/damage.h"
+
+#include <algorithm>
+
+#include "base/fiber.h"
+#include "repository/catalog.h"
+#include "repository/sealed_object.h"
+#include "table/buffered_sink.h"
+#include "table/writer.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kIdsInReport = 1 << 20;
+
+// Keeps the segments out of "segments/", which prune sweeps.
+class ReportSink : public BufferedSink {
+ public:
+  std::string newKey(std::string_view /*kind*/) override { return BufferedSink::newKey("damage-rows"); }
+};
+
+void forEachReport(Repository& repository, const std::string& source,
+                   const std::function<void(const std::string& key, const Table& rows)>& visit) {
+  for (const std::string& key : listKeys(repository.store(), fmt::format("damage/{}/", source))) {
+    Table rows;
+    try {
+      rows = getSealed<Table>(repository.store(), repository.sealer(), key);
+    } catch (const Error& error) {
+      // A lost report must not stop backups. The next check writes it again.
+      if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
+    }
+    visit(key, rows);
+  }
+}
+
+}  // namespace
+
+void reportDamage(Repository& repository, const std::string& source,
+                  const std::function<std::optional<ObjectId>()>& next) {
+  ReportSink sink;
+  SegmentWriter writer(repository.sealer(), sink);
+  for (std::optional<ObjectId> id = next(); id;) {
+    for (size_t count = 0; id && count < kIdsInReport; ++count, id = next()) writer.add({idKey(*id), {}});
+    Table rows = writer.finish();
+    // Sets the report apart from an earlier one with the same ids, which a backup may be clearing.
+    for (Segment& segment : rows) segment.layer = randomNumber();
+    sink.storeIn(repository.store());
+    putSealed(repository.store(), repository.sealer(), fmt::format("damage/{}/{}", source, randomName()), rows);
+  }
+}
+
+Table Repository::damagedFiles(const std::string& source) {
+  Table all;
+  forEachReport(*this, source,
+                [&](const std::string&, const Table& rows) { all.insert(all.end(), rows.begin(), rows.end()); });
+  return all;
+}
+
+void Repository::clearDamage(const std::string& source, const Table& seen) {
+  forEachReport(*this, source, [&](const std::string& key, const Table& rows) {
+    std::vector<std::string> objects;
+    for (const Segment& segment : rows) {
+      if (std::ranges::count(seen, segment) == 0) return;
+      if (!segment.object.empty()) objects.push_back(segment.object);
+    }
+    store_.remove({key});
+    store_.remove(objects);
+  });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "repository/repository.h"
+
+namespace sheaf {
+
+// Adds ids to Repository::damagedFiles(). `next` gives them in ascending order, and then nothing.
+void reportDamage(Repository& repository, const std::string& source,
+                  const std::function<std::optional<ObjectId>()>& next);
+
+}  // namespace sheaf

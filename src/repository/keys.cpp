@@ -1,0 +1,88 @@
+#include "repository/keys.h"
+
+#include <algorithm>
+
+#include "base/fiber.h"
+#include "base/process.h"
+#include "repository/sealed_object.h"
+
+namespace sheaf {
+namespace {
+
+const std::string kKeys = "keys/";
+constexpr size_t kSaltBytes = 16;
+// Each one that is tried costs a tenth of a second.
+constexpr size_t kMostKeys = 64;
+
+struct KeyFile {
+  uint64_t format = kRepositoryFormat;
+  Time created;
+  std::string host;
+  PasswordCost cost;
+  Bytes salt;
+  Bytes sealed_secret;
+};
+
+Bytes contextOf(const std::string& repository_id) { return "master key " + repository_id; }
+
+// Nothing if it is damaged, or has just been removed.
+template <typename Read>
+auto ifSound(Read&& read) -> std::optional<decltype(read())> {
+  try {
+    return read();
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
+    return std::nullopt;
+  }
+}
+
+std::optional<KeyFile> readKey(Store& store, const std::string& key) {
+  return ifSound([&] { return decode<KeyFile>(store.get(key)); });
+}
+
+}  // namespace
+
+std::string addKey(Store& store, const RepositoryAccess& access, ByteView password) {
+  if (password.empty()) fail(Fault::kUsage, "the password is empty");
+  if (listKeys(store, kKeys).size() >= kMostKeys) fail(Fault::kFailed, "a repository has at most {} keys", kMostKeys);
+  KeyFile file{kRepositoryFormat, wallClock(), hostName(), {}, randomBytes(kSaltBytes)};
+  file.sealed_secret =
+      Sealer(keyFromPassword(password, file.salt, file.cost)).seal(contextOf(access.id), access.key.secret);
+  std::string id = randomName();
+  store.put(kKeys + id, encode(file));
+  return id;
+}
+
+std::vector<KeyInfo> listPasswordKeys(Store& store) {
+  std::vector<KeyInfo> keys;
+  for (const std::string& key : listKeys(store, kKeys)) {
+    const KeyFile file = readKey(store, key).value_or(KeyFile{});
+    keys.push_back({key.substr(kKeys.size()), file.created, file.host});
+  }
+  std::ranges::sort(keys, {}, &KeyInfo::created);
+  return keys;
+}
+
+void removeKey(Store& store, const std::string& id) { store.remove({kKeys + id}); }
+
+OpenedKey openKey(Store& store, const std::string& repository_id, ByteView password) {
+  size_t tried = 0;
+  std::string damaged;
+  for (const std::string& key : listKeys(store, kKeys)) {
+    const std::optional<KeyFile> file = readKey(store, key);
+    const auto wrapping =
+        file ? ifSound([&] { return keyFromPassword(password, file->salt, file->cost); }) : std::nullopt;
+    if (!wrapping) {
+      damaged = key;
+      continue;
+    }
+    const auto secret = ifSound([&] { return Sealer(*wrapping).open(contextOf(repository_id), file->sealed_secret); });
+    if (secret) return {key.substr(kKeys.size()), {*secret, true}};
+    if (++tried == 2 * kMostKeys) break;
+  }
+  if (!damaged.empty()) fail(Fault::kDamaged, "{} is damaged, and the password opens no other key", damaged);
+  if (tried == 0) fail(Fault::kDamaged, "the repository has lost its keys: nothing is under {}", kKeys);
+  fail(Fault::kFailed, "wrong password: it opens none of the repository's keys");
+}
+
+}  // namespace sheaf

@@ -1,0 +1,29 @@
+#pragma once
+
+// Passwords. Each has an object under "keys/" that holds the master key, sealed under that password.
+
+#include "repository/repository.h"
+
+namespace sheaf {
+
+struct KeyInfo {
+  std::string id;
+  Time created;
+  std::string host;
+};
+
+// Returns the new key's id. Refuses an empty password.
+std::string addKey(Store& store, const RepositoryAccess& access, ByteView password);
+// Oldest first. One that is damaged has only its id.
+std::vector<KeyInfo> listPasswordKeys(Store& store);
+void removeKey(Store& store, const std::string& id);
+
+struct OpenedKey {
+  std::string id;
+  MasterKey master;
+};
+
+// Throws if the password opens no key.
+OpenedKey openKey(Store& store, const std::string& repository_id, ByteView password);
+
+}  // namespace sheaf

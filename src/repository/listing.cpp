@@ -1,0 +1,91 @@
+#include "repository/listing.h"
+
+#include <charconv>
+
+#include "base/fiber.h"
+#include "repository/sealed_object.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::string_view kSnapshots = "snapshots/";
+constexpr std::string_view kForgotten = ".forgotten";
+constexpr size_t kSequenceDigits = 10;
+
+std::string newKey(const std::string& source, uint64_t sequence, const std::string& id) {
+  return fmt::format("{}{}/{:0{}}-{}-{}", kSnapshots, source, sequence, kSequenceDigits, id, randomName());
+}
+
+// Nothing for a stray file.
+std::optional<Listed> parseKey(std::string_view key) {
+  key.remove_prefix(kSnapshots.size());
+  const size_t slash = key.find('/');
+  if (slash == std::string_view::npos) return std::nullopt;
+  Listed listed{std::string(key.substr(0, slash))};
+  key.remove_prefix(slash + 1);
+  const size_t digits = std::from_chars(key.data(), key.data() + key.size(), listed.sequence).ptr - key.data();
+  const size_t dash = key.rfind('-');
+  if (digits != kSequenceDigits || dash == std::string_view::npos || dash <= digits) return std::nullopt;
+  listed.id = key.substr(digits + 1, dash - digits - 1);
+  return listed;
+}
+
+}  // namespace
+
+std::vector<Listed> readListing(Store& store, const std::string& source) {
+  std::vector<Listed> listing;
+  for (std::string& key : listKeys(store, fmt::format("{}{}{}", kSnapshots, source, source.empty() ? "" : "/"))) {
+    std::optional<Listed> listed = parseKey(key);
+    if (!listed) continue;
+    if (listing.empty() || listing.back().id != listed->id || listing.back().source != listed->source) {
+      listing.push_back(std::move(*listed));
+    }
+    (key.ends_with(kForgotten) ? listing.back().tombstones : listing.back().entries).push_back(std::move(key));
+  }
+  return listing;
+}
+
+const Listed& findListed(const std::vector<Listed>& listing, const std::string& name) {
+  if (name.empty()) fail(Fault::kUsage, "the snapshot's name is empty: give an id, a prefix of one, or \"latest\"");
+  const Listed* found = nullptr;
+  bool forgotten = false;
+  for (const Listed& listed : listing) {
+    if (!listed.id.starts_with(name)) continue;
+    if (listed.forgotten()) {
+      forgotten = true;
+    } else if (found != nullptr) {
+      fail(Fault::kUsage, "\"{}\" could be snapshot {} or {}: give more of the id", name, found->id, listed.id);
+    } else {
+      found = &listed;
+    }
+  }
+  if (found != nullptr) return *found;
+  if (forgotten) fail(Fault::kNotFound, "snapshot {} has been forgotten", name);
+  fail(Fault::kNotFound, "there is no snapshot \"{}\"", name);
+}
+
+std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Listed& listed) {
+  std::optional<Error> damage;
+  for (const std::string& key : listed.entries) {
+    try {
+      return getSealed<SnapshotInfo>(store, sealer, key);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
+      if (error.fault() == Fault::kDamaged) damage = error;
+    }
+  }
+  if (damage) fail(Fault::kDamaged, "snapshot {}: {}", listed.id, damage->what());
+  return std::nullopt;
+}
+
+void addListed(Store& store, Sealer& sealer, const SnapshotInfo& info) {
+  putSealed(store, sealer, newKey(info.source, info.sequence, info.id), info);
+}
+
+void forgetListed(Store& store, const Listed& listed) {
+  // It is empty so that it takes no block of a full disk.
+  if (!listed.forgotten()) store.put(newKey(listed.source, listed.sequence, listed.id).append(kForgotten), {});
+  store.remove(listed.entries);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,34 @@
+#pragma once
+
+// The store's list of snapshots: "snapshots/<source>/<sequence>-<id>-<writer>" holds a SnapshotInfo,
+// and a key with ".forgotten" appended is a tombstone. Publishing may be repeated, so a snapshot may
+// have several entries; one tombstone outweighs them all.
+
+#include "crypto/sealer.h"
+#include "repository/snapshot.h"
+#include "store/store.h"
+
+namespace sheaf {
+
+// What the keys alone tell of a snapshot.
+struct Listed {
+  std::string source;
+  uint64_t sequence = 0;
+  std::string id;
+  std::vector<std::string> entries;
+  std::vector<std::string> tombstones;
+
+  bool forgotten() const { return !tombstones.empty(); }
+};
+
+// By source and sequence. An empty `source` means all.
+std::vector<Listed> readListing(Store& store, const std::string& source = {});
+// The one that an id or a prefix names, of those that are not forgotten.
+const Listed& findListed(const std::vector<Listed>& listing, const std::string& name);
+// Nothing if it has been forgotten since. Throws Error(kDamaged).
+std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Listed& listed);
+void addListed(Store& store, Sealer& sealer, const SnapshotInfo& info);
+// Leaves a tombstone, then removes the entries. Bears repeating.
+void forgetListed(Store& store, const Listed& listed);
+
+}  // namespace sheaf

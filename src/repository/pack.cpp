@@ -1,0 +1,170 @@
+#include "repository/pack.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/codec.h"
+#include "base/fiber.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint8_t kPackVersion = 1;
+constexpr size_t kHeaderTagBytes = 16;
+constexpr uint32_t kForwardedBit = 1;
+constexpr std::string_view kPacks = "packs/";
+constexpr std::string_view kMoved = "moved/";
+
+std::string packName(const PackId& pack) {
+  return fmt::format("{:016x}/{:016x}-{}", pack.run, pack.writer, pack.number);
+}
+
+Bytes contextOf(const PackId& pack, uint32_t block, bool forwarded) {
+  return fmt::format("{} {} {}", forwarded ? "extents" : "contents", packName(pack), block);
+}
+
+Bytes headerTag(Sealer& sealer, const PackId& pack, ByteView header) {
+  return sealer.digest(fmt::format("header {} {}", packName(pack), header)).substr(0, kHeaderTagBytes);
+}
+
+// Takes a number and the separator after it off the front.
+template <typename Number>
+bool takeNumber(std::string_view& text, Number& number, int base) {
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number, base);
+  text.remove_prefix(std::min<size_t>(text.size(), end - text.data() + 1));
+  return error == std::errc();
+}
+
+// How often the pack was rewritten before this copy.
+uint64_t generationOf(std::string_view key) {
+  if (!key.starts_with(kMoved)) return 0;
+  key.remove_prefix(key.rfind('/') + 1);
+  uint64_t generation = 0;
+  takeNumber(key, generation, 10);
+  return generation;
+}
+
+}  // namespace
+
+std::string packKey(const PackId& pack) { return fmt::format("{}{}", kPacks, packName(pack)); }
+
+std::string movedFolder(const PackId& pack) { return fmt::format("{}{}/", kMoved, packName(pack)); }
+
+std::optional<PackId> parsePackKey(std::string_view key) {
+  if (!key.starts_with(kPacks) && !key.starts_with(kMoved)) return std::nullopt;
+  std::string_view rest = key.substr(key.find('/') + 1);
+  PackId pack;
+  if (!takeNumber(rest, pack.run, 16) || !takeNumber(rest, pack.writer, 16) || !takeNumber(rest, pack.number, 10)) {
+    return std::nullopt;
+  }
+  if (key == packKey(pack) || (key.starts_with(movedFolder(pack)) && generationOf(key) > 0)) return pack;
+  return std::nullopt;
+}
+
+std::string successorKey(const std::string& replaced) {
+  return fmt::format("{}{}-{}", movedFolder(parsePackKey(replaced).value()), generationOf(replaced) + 1, randomName());
+}
+
+bool isLaterCopy(const std::string& key, const std::string& other) {
+  return std::pair(generationOf(key), ByteView(key)) > std::pair(generationOf(other), ByteView(other));
+}
+
+PackHeader::PackHeader(Sealer& sealer, const PackId& pack, ByteView copy) : slots(kMostBlocksInPack) {
+  Decoder whole(copy);
+  Decoder in(whole.raw(kPackHeaderBytes - kHeaderTagBytes));
+  if (whole.raw(kHeaderTagBytes) != headerTag(sealer, pack, in.rest())) {
+    fail(Fault::kDamaged, "the header is damaged: it fails authentication");
+  }
+  if (const uint8_t version = in.byte(); version != kPackVersion) {
+    fail(Fault::kFailed, "{} has format version {}, which needs a newer Sheaf", packKey(pack), version);
+  }
+  uint64_t offset = kPackHeaderBytes;
+  for (BlockSlot& slot : slots) {
+    slot = {offset, in.fixed32(), in.fixed32(), (in.fixed32() & kForwardedBit) != 0};
+    offset += slot.stored_size;
+  }
+}
+
+ContentBlock::ContentBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView sealed)
+    : plain_(sealer.open(contextOf(pack, number, slot.forwarded), sealed)) {
+  if (!slot.forwarded) {
+    pieces_.push_back({{0, static_cast<uint32_t>(plain_.size())}, 0});
+    return;
+  }
+  Decoder in(plain_);
+  Decoder table(in.sized());
+  uint64_t end = 0;
+  while (!table.done()) {
+    const uint64_t offset = end + table.get<uint32_t>();
+    const ByteView bytes = in.raw(table.varint());
+    end = offset + bytes.size();
+    if (end > UINT32_MAX) Decoder::malformed();
+    pieces_.push_back({{static_cast<uint32_t>(offset), static_cast<uint32_t>(bytes.size())},
+                       static_cast<size_t>(bytes.data() - plain_.data())});
+  }
+}
+
+std::optional<ByteView> ContentBlock::find(Extent extent) const {
+  const auto after =
+      std::ranges::upper_bound(pieces_, extent.offset, {}, [](const Piece& piece) { return piece.extent.offset; });
+  if (after == pieces_.begin()) return std::nullopt;
+  const Piece& piece = *std::prev(after);
+  const uint64_t skip = extent.offset - piece.extent.offset;
+  if (skip + extent.size > piece.extent.size) return std::nullopt;
+  return ByteView(plain_).substr(piece.place + skip, extent.size);
+}
+
+PackBuilder::PackBuilder(Sealer& sealer, const PackId& pack, size_t expected_bytes) : sealer_(sealer), pack_(pack) {
+  header_.push_back(kPackVersion);
+  bytes_.reserve(kPackHeaderBytes + expected_bytes);
+  bytes_.resize(kPackHeaderBytes);
+}
+
+void PackBuilder::add(ByteView contents) { seal(contents, contents.size(), false); }
+
+void PackBuilder::addExtents(const ContentBlock& block, std::span<const Extent> extents) {
+  Bytes table;
+  uint32_t end = 0;
+  uint32_t content_size = 0;
+  for (const Extent& extent : extents) {
+    SHEAF_ASSERT(extent.offset >= end);
+    Encoder(table).varint(extent.offset - end);
+    Encoder(table).varint(extent.size);
+    end = extent.offset + extent.size;
+    content_size += extent.size;
+  }
+  Bytes plain;
+  Encoder(plain).sized(table);
+  for (const Extent& extent : extents) plain += block.find(extent).value();
+  seal(plain, content_size, true);
+}
+
+void PackBuilder::addSealed(const BlockSlot& slot, ByteView sealed) {
+  SHEAF_ASSERT(sealed.size() == slot.stored_size);
+  bytes_ += sealed;
+  addSlot(slot);
+}
+
+void PackBuilder::seal(ByteView plain, uint32_t content_size, bool forwarded) {
+  const size_t offset = bytes_.size();
+  sealer_.seal(contextOf(pack_, blocks_, forwarded), plain, bytes_);
+  addSlot({offset, static_cast<uint32_t>(bytes_.size() - offset), content_size, forwarded});
+}
+
+void PackBuilder::addSlot(const BlockSlot& slot) {
+  SHEAF_ASSERT(blocks_ < kMostBlocksInPack);
+  ++blocks_;
+  Encoder out(header_);
+  out.fixed32(slot.stored_size);
+  out.fixed32(slot.content_size);
+  out.fixed32(slot.forwarded ? kForwardedBit : 0);
+}
+
+Bytes PackBuilder::finish() {
+  header_.resize(kPackHeaderBytes - kHeaderTagBytes);
+  header_ += headerTag(sealer_, pack_, header_);
+  header_.copy(bytes_.data(), header_.size());
+  return std::move(bytes_);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,93 @@
+#pragma once
+
+// One stored copy of a pack: a header of fixed size, then sealed blocks (docs/format.md).
+//
+// A backup writes the first copy, at packKey(). Prune may write a smaller one below movedFolder(), in
+// which the blocks keep their numbers and forward the offsets of what is left in them. Each copy holds
+// all of its pack that any snapshot still needs, so a reader may use whichever it finds.
+
+#include <span>
+
+#include "repository/contents.h"
+
+namespace sheaf {
+
+constexpr size_t kMostBlocksInPack = 64;
+constexpr size_t kPackHeaderBytes = 1 + kMostBlocksInPack * 12 + 16;
+
+std::string movedFolder(const PackId& pack);
+// The key for a copy that is to replace the one at `replaced`.
+std::string successorKey(const std::string& replaced);
+// Orders the copies of one pack. A copy may be deleted only once a later one is known to exist.
+bool isLaterCopy(const std::string& key, const std::string& other);
+
+// Some bytes of a block, at the offsets that they were first written at.
+struct Extent {
+  uint32_t offset = 0;
+  uint32_t size = 0;
+  auto operator<=>(const Extent&) const = default;
+};
+
+struct BlockSlot {
+  uint64_t offset = 0;       // in the copy
+  uint32_t stored_size = 0;  // 0: there is no such block
+  uint32_t content_size = 0;
+  bool forwarded = false;  // it holds only some extents
+};
+
+struct PackHeader {
+  // Throws Error(kDamaged) unless `copy` starts with this pack's header.
+  PackHeader(Sealer& sealer, const PackId& pack, ByteView copy);
+  uint64_t copySize() const { return slots.back().offset + slots.back().stored_size; }
+
+  std::vector<BlockSlot> slots;  // kMostBlocksInPack of them
+};
+
+// An opened block.
+class ContentBlock {
+ public:
+  // Throws Error(kDamaged).
+  ContentBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView sealed);
+
+  // Nothing if the block does not hold all of it.
+  std::optional<ByteView> find(Extent extent) const;
+  size_t memoryBytes() const { return plain_.size() + pieces_.size() * sizeof(Piece); }
+
+ private:
+  struct Piece {
+    Extent extent;
+    size_t place;  // in `plain_`
+  };
+
+  Bytes plain_;
+  std::vector<Piece> pieces_;
+};
+
+// Builds a copy, block after block.
+class PackBuilder {
+ public:
+  PackBuilder(Sealer& sealer, const PackId& pack, size_t expected_bytes);
+
+  const PackId& pack() const { return pack_; }
+  uint32_t blocks() const { return blocks_; }
+  size_t size() const { return bytes_.size(); }
+
+  void add(ByteView contents);
+  // The part of `block` in `extents`, which ascend, do not overlap, and are all there.
+  void addExtents(const ContentBlock& block, std::span<const Extent> extents);
+  // A block of another copy of this pack, as it is. An empty slot leaves the number unused.
+  void addSealed(const BlockSlot& slot, ByteView sealed);
+  Bytes finish();
+
+ private:
+  void seal(ByteView plain, uint32_t content_size, bool forwarded);
+  void addSlot(const BlockSlot& slot);
+
+  Sealer& sealer_;
+  PackId pack_;
+  uint32_t blocks_ = 0;
+  Bytes header_;
+  Bytes bytes_;
+};
+
+}  // namespace sheaf

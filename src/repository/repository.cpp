@@ -1,0 +1,225 @@
+#include "repository/repository.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/fiber.h"
+#include "repository/listing.h"
+#include "repository/sealed_object.h"
+
+namespace sheaf {
+namespace {
+
+const std::string kHeads = "heads/";
+// In the ledger: the id of the repository that it serves.
+const std::string kOwner = "repository";
+constexpr size_t kReadsAtOnce = 32;
+constexpr size_t kRemovalsAtOnce = 1000;
+
+bool isOlder(const SnapshotInfo& a, const SnapshotInfo& b) {
+  return std::tie(a.finished, a.source, a.sequence) < std::tie(b.finished, b.source, b.sequence);
+}
+
+// The newest of each source. Forgotten ones count only if `with_forgotten`.
+std::vector<Listed> newestOf(const std::vector<Listed>& listing, bool with_forgotten) {
+  std::vector<Listed> newest;
+  for (const Listed& listed : listing) {
+    if (listed.forgotten() && !with_forgotten) continue;
+    if (!newest.empty() && newest.back().source == listed.source) newest.pop_back();
+    newest.push_back(listed);
+  }
+  return newest;
+}
+
+// Each source's snapshots stay in the order of their sequence, whatever the clocks said.
+std::vector<SnapshotInfo> readAll(Store& store, Sealer& sealer, const std::vector<Listed>& listing,
+                                  const std::function<void(const Error&)>& damaged) {
+  std::vector<std::optional<SnapshotInfo>> read(listing.size());
+  parallelFor(listing.size(), kReadsAtOnce, [&](size_t i) {
+    try {
+      if (!listing[i].forgotten()) read[i] = readListed(store, sealer, listing[i]);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kDamaged || !damaged) throw;
+      damaged(error);
+    }
+  });
+  std::vector<SnapshotInfo> infos;
+  std::map<std::string, std::vector<size_t>> by_source;
+  for (size_t i = read.size(); i-- > 0;) {
+    if (!read[i]) continue;
+    infos.push_back(*read[i]);
+    by_source[read[i]->source].push_back(i);
+  }
+  std::ranges::sort(infos, isOlder);
+  for (SnapshotInfo& info : infos) {
+    std::vector<size_t>& left = by_source[info.source];
+    info = *read[left.back()];
+    left.pop_back();
+  }
+  return infos;
+}
+
+std::optional<SnapshotInfo> openHead(Sealer& sealer, const std::string& key, const Ledger::Value& value) {
+  if (value.version == Ledger::kAbsent) return std::nullopt;
+  try {
+    return decode<SnapshotInfo>(sealer.open(key, value.bytes));
+  } catch (const Error& error) {
+    fail(error.fault(), "{} in the ledger: {}; `sheaf rebuild-ledger` mends it", key, error.what());
+  }
+}
+
+bool knows(const std::optional<SnapshotInfo>& head, const Listed& newest) {
+  return head && (head->sequence > newest.sequence || head->id == newest.id);
+}
+
+// A snapshot reaches the ledger first, so the listing must be read before the head.
+void requireFresh(const std::optional<SnapshotInfo>& head, const Listed& newest) {
+  if (knows(head, newest)) return;
+  fail(Fault::kFailed,
+       "the ledger is older than the store: it does not know snapshot {}. Give the right one with --ledger, or, if "
+       "that is lost, run `sheaf rebuild-ledger`",
+       newest.id);
+}
+
+}  // namespace
+
+Repository::Repository(const RepositoryAccess& access)
+    : own_store_(openStore(access.location)),
+      store_(*own_store_),
+      ledger_location_(access.ledger),
+      id_(access.id),
+      sealer_(access.key) {}
+
+Repository::Repository(Store& store, Ledger& ledger, const MasterKey& key)
+    : store_(store), ledger_(&ledger), sealer_(key) {}
+
+Ledger& Repository::ledger() {
+  if (ledger_ != nullptr) return *ledger_;
+  if (ledger_location_.empty()) {
+    fail(Fault::kDamaged, "the repository no longer names its ledger: give --ledger, or run `sheaf rebuild-ledger`");
+  }
+  own_ledger_ = openLedger(ledger_location_, id_);
+  return *(ledger_ = own_ledger_.get());
+}
+
+void Repository::requireOwnLedger() {
+  if (id_.empty() || ledger().get(kOwner).bytes == id_) return;
+  fail(Fault::kFailed,
+       "{} is not this repository's ledger, or has been emptied. Give the right one with --ledger, or, if that is "
+       "lost, run `sheaf rebuild-ledger`",
+       ledger_location_);
+}
+
+std::vector<SnapshotInfo> Repository::snapshots(const std::function<void(const Error&)>& damaged) {
+  return readAll(store_, sealer_, readListing(store_), damaged);
+}
+
+SnapshotInfo Repository::findSnapshot(const std::string& name, const std::string& source) {
+  const std::vector<Listed> listing = readListing(store_, source);
+  const std::vector<Listed> candidates =
+      name == "latest" ? newestOf(listing, false) : std::vector{findListed(listing, name)};
+  const std::vector<SnapshotInfo> found = readAll(store_, sealer_, candidates, {});
+  if (!found.empty()) return found.back();
+  if (name != "latest") fail(Fault::kNotFound, "snapshot {} has been forgotten", name);
+  fail(Fault::kNotFound, "there is no snapshot{}{} yet", source.empty() ? "" : " of ", source);
+}
+
+Snapshot Repository::load(const SnapshotInfo& info) {
+  try {
+    auto snapshot = getSealed<Snapshot>(store_, sealer_, info.manifest);
+    snapshot.info.manifest = info.manifest;
+    return snapshot;
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kNotFound) throw;
+  }
+  for (const Listed& listed : readListing(store_, info.source)) {
+    if (listed.id == info.id && listed.forgotten()) fail(Fault::kNotFound, "snapshot {} has been forgotten", info.id);
+  }
+  fail(Fault::kDamaged, "{} is missing", info.manifest);
+}
+
+std::optional<SnapshotInfo> Repository::head(const std::string& source) {
+  const std::vector<Listed> listing = readListing(store_, source);
+  std::optional<SnapshotInfo> head = openHead(sealer_, kHeads + source, ledger().get(kHeads + source));
+  if (!listing.empty()) requireFresh(head, listing.back());
+  requireOwnLedger();
+  return head;
+}
+
+std::vector<SnapshotInfo> Repository::heads() {
+  const std::vector<Listed> listing = readListing(store_);
+  std::map<std::string, std::optional<SnapshotInfo>> by_source;
+  std::vector<SnapshotInfo> heads;
+  for (const auto& [key, value] : ledger().list(kHeads)) {
+    heads.push_back(openHead(sealer_, key, value).value());
+    by_source[heads.back().source] = heads.back();
+  }
+  for (const Listed& newest : newestOf(listing, true)) requireFresh(by_source[newest.source], newest);
+  requireOwnLedger();
+  return heads;
+}
+
+std::vector<SnapshotInfo> Repository::rebuildHeads() {
+  const auto set = [&](const std::string& key, const Ledger::Value& old, ByteView bytes) {
+    if (!ledger().swap(key, old.version, bytes)) fail(Fault::kFailed, "the ledger is in use: {} has just changed", key);
+  };
+  const Ledger::Value owner = ledger().get(kOwner);
+  if (owner.version != Ledger::kAbsent && owner.bytes != id_) {
+    fail(Fault::kFailed, "{} is the ledger of another repository", ledger_location_);
+  }
+  std::vector<SnapshotInfo> changed;
+  for (const Listed& newest : newestOf(readListing(store_), true)) {
+    const std::string key = kHeads + newest.source;
+    const Ledger::Value old = ledger().get(key);
+    try {
+      if (knows(openHead(sealer_, key, old), newest)) continue;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kDamaged) throw;
+    }
+    changed.push_back(findSnapshot(newest.id, newest.source));
+    set(key, old, sealer_.seal(key, encode(changed.back())));
+  }
+  if (owner.version == Ledger::kAbsent) set(kOwner, owner, id_);
+  return changed;
+}
+
+SnapshotInfo Repository::stageManifest(const Snapshot& snapshot) {
+  SnapshotInfo info = snapshot.info;
+  info.manifest = fmt::format("manifests/{}/{}", info.id, randomName());
+  putSealed(store_, sealer_, info.manifest, snapshot);
+  return info;
+}
+
+void Repository::publish(const SnapshotInfo& info) {
+  const std::vector<Listed> listing = readListing(store_, info.source);
+  if (std::ranges::count(listing, info.id, &Listed::id) > 0) return;
+  const std::string key = kHeads + info.source;
+  // A swap fails only because another has succeeded, after which this snapshot is the head or too late.
+  for (;;) {
+    const Ledger::Value old = ledger().get(key);
+    const std::optional<SnapshotInfo> head = openHead(sealer_, key, old);
+    if (!listing.empty()) requireFresh(head, listing.back());
+    if (head && head->id == info.id) break;
+    if (head && head->sequence >= info.sequence) {
+      if (std::ranges::count(readListing(store_, info.source), info.id, &Listed::id) > 0) return;
+      fail(Fault::kFailed, "snapshot {} cannot be published: {} has taken its place", info.id, head->id);
+    }
+    if (ledger().swap(key, old.version, sealer_.seal(key, encode(info)))) break;
+  }
+  addListed(store_, sealer_, info);
+}
+
+void Repository::removeUnusedSegments(const Snapshot& snapshot) {
+  std::set<std::string> used;
+  for (const auto& [id, table] : snapshot.tables) {
+    for (const Segment& segment : table) used.insert(segment.object);
+  }
+  std::vector<std::string> unused;
+  store_.list(fmt::format("segments/{}/", snapshot.info.id), [&](const Store::Entry& entry) {
+    if (!used.contains(entry.key)) unused.push_back(entry.key);
+    if (unused.size() == kRemovalsAtOnce) store_.remove(std::exchange(unused, {}));
+  });
+  store_.remove(unused);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,14 @@
+#include "repository/sealed_object.h"
+
+#include <algorithm>
+
+namespace sheaf {
+
+std::vector<std::string> listKeys(Store& store, const std::string& folder) {
+  std::vector<std::string> keys;
+  store.list(folder, [&](const Store::Entry& entry) { keys.push_back(entry.key); });
+  std::ranges::sort(keys);
+  return keys;
+}
+
+}  // namespace sheaf

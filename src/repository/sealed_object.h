@@ -1,0 +1,29 @@
+#pragma once
+
+// Objects that are one sealed record, bound to their key.
+
+#include "base/codec.h"
+#include "crypto/sealer.h"
+#include "store/store.h"
+
+namespace sheaf {
+
+template <typename T>
+void putSealed(Store& store, Sealer& sealer, const std::string& key, const T& value) {
+  store.put(key, sealer.seal(key, encode(value)));
+}
+
+template <typename T>
+T getSealed(Store& store, Sealer& sealer, const std::string& key) {
+  const Bytes sealed = store.get(key);
+  try {
+    return decode<T>(sealer.open(key, sealed));
+  } catch (const Error& error) {
+    fail(error.fault(), "{}: {}", key, error.what());
+  }
+}
+
+// In order. Only for folders that hold few objects.
+std::vector<std::string> listKeys(Store& store, const std::string& folder);
+
+}  // namespace sheaf
