@@ -38,7 +38,7 @@ class Ledger {
   virtual void remove(const std::string& key) = 0;
 };
 
-// A directory, or "etcd://HOST:PORT,...". `scope` keeps repositories apart on shared servers.
+// A directory, or "etcd://HOST:PORT,..." ("etcds://" for TLS). `scope` keeps repositories apart on shared servers.
 std::unique_ptr<Ledger> openLedger(const std::string& location, const std::string& scope);
 // For tests and simulations: never waits.
 std::unique_ptr<Ledger> makeMemoryLedger();

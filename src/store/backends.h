@@ -7,6 +7,8 @@
 namespace sheaf {
 
 std::unique_ptr<Store> makeDirectoryStore(const std::string& path);
+// "URL/bucket/prefix", where the URL may name several hosts: "https://a:9000,b:9000".
+std::unique_ptr<Store> makeS3Store(std::string_view location);
 
 [[noreturn]] void failMissingObject(const std::string& key);
 [[noreturn]] void failShortObject(const std::string& key);

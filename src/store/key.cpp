@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
 #include "base/error.h"
+#include "store/http/message.h"
 
 namespace sheaf {
 namespace {
@@ -14,11 +14,7 @@ constexpr size_t kMaxPartBytes = 240;
 
 bool isKeyByte(char c) { return (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || c == '.' || c == '_' || c == '-'; }
 
-[[noreturn]] void refuse(std::string_view key) {
-  std::string shown(key.substr(0, kMaxKeyBytes));
-  std::ranges::replace_if(shown, [](char c) { return c < ' ' || c > '~'; }, '?');
-  fail(Fault::kDamaged, "\"{}\" is not a valid key", shown);
-}
+[[noreturn]] void refuse(std::string_view key) { fail(Fault::kDamaged, "\"{}\" is not a valid key", printable(key)); }
 
 }  // namespace
 

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <curl/curl.h>
+
+#include <array>
+#include <memory>
+
+#include "base/time.h"
+#include "store/http/message.h"
+
+namespace sheaf {
+
+// One request at a time through libcurl, over a connection that is kept open. The request advances
+// only inside pump(), which any thread may call. Destroying it abandons the request.
+class HttpConnection {
+ public:
+  explicit HttpConnection(const HttpCredentials& credentials);
+  HttpConnection(const HttpConnection&) = delete;
+  HttpConnection& operator=(const HttpConnection&) = delete;
+  ~HttpConnection();
+
+  // The request's body must stay until it has ended.
+  void start(const std::string& endpoint, const HttpRequest& request);
+  // Blocks for up to `limit`. True once the request has ended.
+  bool pump(Duration limit);
+  // Grows while the request makes headway.
+  uint64_t bytesMoved() const;
+  HttpResponse takeResponse() { return std::move(response_); }
+
+ private:
+  template <typename T>
+  void set(CURLoption option, T value);
+  static size_t receive(char* bytes, size_t, size_t size, void* self);
+  void finish(CURLcode code);
+
+  std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers_{nullptr, curl_slist_free_all};
+  std::array<char, CURL_ERROR_SIZE> error_{};
+  HttpResponse response_;
+  std::unique_ptr<CURL, void (*)(CURL*)> easy_;
+  std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> multi_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,80 @@
+#include "store/http/message.h"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <cctype>
+#include <cstdlib>
+
+#include "base/error.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMaxPrintedBytes = 512;
+
+bool isAlphanumericOr(char c, std::string_view others) {
+  return std::isalnum(static_cast<unsigned char>(c)) != 0 || others.find(c) != std::string_view::npos;
+}
+
+}  // namespace
+
+std::vector<std::string> parseEndpoints(std::string_view list, std::string_view first_scheme) {
+  std::vector<std::string> urls;
+  std::string_view scheme = first_scheme;
+  for (size_t start = 0; start <= list.size();) {
+    std::string_view host = list.substr(start, list.find(',', start) - start);
+    start += host.size() + 1;
+    for (const std::string_view named : {"http://", "https://"}) {
+      if (!host.starts_with(named)) continue;
+      scheme = named;
+      host.remove_prefix(named.size());
+    }
+    if (host.find('@') != std::string_view::npos) {
+      fail(Fault::kUsage, "a server's address holds no user or password: set them in the environment");
+    }
+    if (host.empty() || !std::ranges::all_of(host, [](char c) { return isAlphanumericOr(c, ".-_:[]"); })) {
+      fail(Fault::kUsage, "\"{}\" is not a server's address, such as HOST:PORT", printable(host));
+    }
+    urls.push_back(fmt::format("{}{}", scheme, host));
+  }
+  return urls;
+}
+
+std::string escapeUrlPart(std::string_view text) {
+  std::string escaped;
+  for (const char c : text) {
+    escaped += isAlphanumericOr(c, "-._~") ? std::string(1, c) : fmt::format("%{:02X}", static_cast<unsigned char>(c));
+  }
+  return escaped;
+}
+
+std::string toBase64(ByteView bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4, '\0');
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()), reinterpret_cast<const unsigned char*>(bytes.data()),
+                  static_cast<int>(bytes.size()));
+  return text;
+}
+
+Bytes fromBase64(std::string_view text) {
+  Bytes bytes(text.size(), '\0');
+  const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
+                                   reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()));
+  const int padding = text.ends_with("==") ? 2 : static_cast<int>(text.ends_with('='));
+  if (size < padding) fail(Fault::kDamaged, "a server sent malformed base64");
+  bytes.resize(size - padding);
+  return bytes;
+}
+
+std::string printable(std::string_view text) {
+  std::string shown(text.substr(0, kMaxPrintedBytes));
+  std::ranges::replace_if(shown, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return shown;
+}
+
+std::string environmentVariable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/budget.h"
+#include "store/http/connection.h"
+
+namespace sheaf {
+
+// Several endpoints that give the same answers. Requests are spread over those that are well, and
+// repeated until one answers, so each must bear repeating.
+//
+// A slow request and a dead server look alike. So when a request goes quiet, a cheap probe asks the
+// same endpoint: if that goes unanswered too, the endpoint is left out until a later probe gets through.
+// Nobody waits for a probe; it is advanced in passing.
+class HttpService {
+ public:
+  struct Options {
+    std::string name;  // for messages, as "the S3 store"
+    std::vector<std::string> endpoints;
+    HttpCredentials credentials;
+    // Needs as much of the server as real requests do. Any status below 500 means that it is well.
+    HttpRequest probe;
+    // How long an endpoint that is well may leave a request quiet. It doubles with each repeat.
+    Duration stall_limit;
+    // The server's reason, if a response means "try again".
+    std::function<std::optional<std::string>(const HttpResponse&)> refusal;
+  };
+
+  explicit HttpService(Options options);
+
+  // Waits as a fiber, and can be cancelled. Throws Error(kUnavailable) after some seconds without an answer.
+  HttpResponse send(const HttpRequest& request);
+
+ private:
+  struct Endpoint {
+    std::string url;
+    std::vector<std::unique_ptr<HttpConnection>> idle;
+    size_t busy = 0;
+    bool down = false;
+    Instant heard;  // when it last answered
+    std::unique_ptr<HttpConnection> probe;
+    Instant probed;  // when the last probe began
+  };
+
+  Endpoint& choose();
+  HttpResponse attempt(Endpoint& endpoint, const HttpRequest& request, Duration stall_limit);
+  void advanceProbe(Endpoint& endpoint);
+  bool anyWell() const;
+
+  Options options_;
+  std::vector<Endpoint> endpoints_;
+  size_t turn_;
+  Budget requests_;
+};
+
+}  // namespace sheaf
