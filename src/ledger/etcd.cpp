@@ -96,15 +96,17 @@ class EtcdLedger final : public Ledger {
 
   std::optional<Version> swap(const std::string& key, Version expected, ByteView bytes) override {
     const std::string name = wireKey(key);
-    const Json compare = {{"key", name}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", std::to_string(expected)}};
+    const Json compare = {
+        {"key", name}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", std::to_string(expected)}};
     const Json write = {{"request_put", {{"key", name}, {"value", toBase64(bytes)}}}};
     const Json read = {{"request_range", {{"key", name}}}};
     const Json transaction = {
         {"compare", Json::array({compare})}, {"success", Json::array({write})}, {"failure", Json::array({read})}};
-    const std::optional<Version> version = call("kv/txn", transaction, [&](const Json& answer) -> std::optional<Version> {
-      if (answer.value("succeeded", false)) return number(answer.at("header"), "revision");
-      return versionIfOwn(firstValueOf(answer.at("responses").at(0).at("response_range")), bytes);
-    });
+    const std::optional<Version> version =
+        call("kv/txn", transaction, [&](const Json& answer) -> std::optional<Version> {
+          if (answer.value("succeeded", false)) return number(answer.at("header"), "revision");
+          return versionIfOwn(firstValueOf(answer.at("responses").at(0).at("response_range")), bytes);
+        });
     if (version) compactAt(*version);
     return version;
   }

@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <pugixml.hpp>
 #include <span>
 #include <sstream>
@@ -45,7 +46,8 @@ S3Location parseLocation(std::string_view text) {
     }
   }
   if (location.bucket.empty()) fail(Fault::kUsage, "the S3 location names no bucket: write s3:URL/BUCKET/PREFIX");
-  if (location.prefix.size() > kMaxPrefixBytes) fail(Fault::kUsage, "an S3 prefix has {} bytes at most", kMaxPrefixBytes);
+  if (location.prefix.size() > kMaxPrefixBytes)
+    fail(Fault::kUsage, "an S3 prefix has {} bytes at most", kMaxPrefixBytes);
   return location;
 }
 
@@ -74,7 +76,8 @@ HttpCredentials credentials() {
 
 Bytes digest(const EVP_MD* kind, ByteView bytes) {
   Bytes out(EVP_MD_get_size(kind), '\0');
-  if (EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(out.data()), nullptr, kind, nullptr) != 1) {
+  if (EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(out.data()), nullptr, kind, nullptr) !=
+      1) {
     fail(Fault::kFailed, "OpenSSL cannot compute {}", EVP_MD_get0_name(kind));
   }
   return out;
@@ -99,7 +102,9 @@ struct Complaint {
     }
     return status == 408 || status == 429 || (status >= 500 && status != 501 && !full());
   }
-  std::string text() const { return code.empty() ? fmt::format("HTTP status {}", status) : printable(code + ": " + message); }
+  std::string text() const {
+    return code.empty() ? fmt::format("HTTP status {}", status) : printable(code + ": " + message);
+  }
 
   [[noreturn]] void raise(const std::string& action) const {
     fail(full()      ? Fault::kNoSpace
@@ -268,7 +273,8 @@ class S3Store final : public Store {
     HttpRequest deletion = request("POST", bucket_ + "?delete=", body);
     deletion.headers.push_back("Content-MD5: " + toBase64(digest(EVP_md5(), body)));
     // The status is 200 even if some keys failed.
-    for (const pugi::xml_node error : parse(document, send(deletion), "DeleteResult", "remove objects").children("Error")) {
+    for (const pugi::xml_node error :
+         parse(document, send(deletion), "DeleteResult", "remove objects").children("Error")) {
       const Complaint complaint(error);
       if (complaint.code != "NoSuchKey") complaint.raise("remove " + printable(error.child_value("Key")));
     }
@@ -284,6 +290,8 @@ class S3Store final : public Store {
 
 }  // namespace
 
-std::unique_ptr<Store> makeS3Store(std::string_view location) { return std::make_unique<S3Store>(parseLocation(location)); }
+std::unique_ptr<Store> makeS3Store(std::string_view location) {
+  return std::make_unique<S3Store>(parseLocation(location));
+}
 
 }  // namespace sheaf

@@ -8,6 +8,7 @@ namespace sheaf {
 namespace {
 
 constexpr long kBufferBytes = 256 * kKiB;
+constexpr long kContinueWaitMs = 100;
 constexpr curl_off_t kMaxReservedBytes = 256 * kMiB;
 // No object is larger.
 constexpr size_t kMaxResponseBytes = 5 * kGiB;
@@ -43,6 +44,7 @@ HttpConnection::HttpConnection(const HttpCredentials& credentials)
   set(CURLOPT_USERAGENT, "sheaf/" SHEAF_VERSION);
   set(CURLOPT_BUFFERSIZE, kBufferBytes);
   set(CURLOPT_UPLOAD_BUFFERSIZE, kBufferBytes);
+  set(CURLOPT_EXPECT_100_TIMEOUT_MS, kContinueWaitMs);
   set(CURLOPT_ERRORBUFFER, error_.data());
   set(CURLOPT_WRITEFUNCTION, &receive);
   set(CURLOPT_WRITEDATA, this);
@@ -62,9 +64,10 @@ HttpConnection::~HttpConnection() { curl_multi_remove_handle(multi_.get(), easy_
 void HttpConnection::start(const std::string& endpoint, const HttpRequest& request) {
   response_ = {};
   error_[0] = '\0';
-  // Waiting for "100 Continue" would cost each upload a round trip.
-  headers_.reset(curl_slist_append(nullptr, "Expect:"));
-  for (const std::string& header : request.headers) curl_slist_append(headers_.get(), header.c_str());
+  // "Expect:" can't be among them to turn off "100 Continue": libcurl 7.88 would sign it and not send it.
+  headers_.reset();
+  for (const std::string& header : request.headers)
+    headers_.reset(curl_slist_append(headers_.release(), header.c_str()));
   set(CURLOPT_HTTPHEADER, headers_.get());
   set(CURLOPT_URL, (endpoint + request.target).c_str());
   set(CURLOPT_CUSTOMREQUEST, request.method.c_str());

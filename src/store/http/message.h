@@ -19,7 +19,7 @@ struct HttpRequest {
 struct HttpResponse {
   long status = 0;
   Bytes body;
-  std::string failure;  // why there is no status
+  std::string failure;   // why there is no status
   bool lasting = false;  // whether that will not mend by itself, as a wrong certificate won't
 };
 

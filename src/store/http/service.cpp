@@ -64,7 +64,8 @@ HttpService::Endpoint& HttpService::choose() {
   for (size_t i = 0; i < endpoints_.size(); ++i) {
     Endpoint& endpoint = endpoints_[(turn_ + i) % endpoints_.size()];
     if (endpoint.down && endpoints_.size() > 1) advanceProbe(endpoint);
-    if (best == nullptr || std::pair(endpoint.down, endpoint.busy) < std::pair(best->down, best->busy)) best = &endpoint;
+    if (best == nullptr || std::pair(endpoint.down, endpoint.busy) < std::pair(best->down, best->busy))
+      best = &endpoint;
   }
   return *best;
 }

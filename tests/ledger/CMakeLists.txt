@@ -1,0 +1,1 @@
+sheaf_test(ledger sheaf_ledger)

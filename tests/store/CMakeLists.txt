@@ -1,0 +1,1 @@
+sheaf_test(store sheaf_store)

@@ -1,0 +1,131 @@
+// What every store must do. tests/system/test_backends.py runs this on MinIO, through SHEAF_TEST_STORE.
+
+#include <map>
+
+#include "store/fixtures.h"
+#include "store/store.h"
+
+namespace sheaf {
+namespace {
+
+using Sizes = std::map<std::string, uint64_t>;
+
+class StoreContract : public testing::TestWithParam<std::string> {
+ protected:
+  void SetUp() override {
+    const char* server = std::getenv("SHEAF_TEST_STORE");
+    store_ = GetParam() == "memory" ? makeMemoryStore()
+                                    : openStore(server != nullptr ? server + ('/' + randomName()) : scratch_.path);
+  }
+
+  Sizes listed(const std::string& folder) {
+    Sizes sizes;
+    store_->list(folder, [&](const Store::Entry& entry) { EXPECT_TRUE(sizes.emplace(entry.key, entry.size).second); });
+    return sizes;
+  }
+
+  ScratchPath scratch_;
+  std::unique_ptr<Store> store_;
+};
+
+TEST_P(StoreContract, StartsEmpty) {
+  runFibers([&] {
+    EXPECT_EQ(faultOf([&] { store_->get("config"); }), Fault::kNotFound);
+    EXPECT_EQ(faultOf([&] { store_->getRange("a/b", 0, 1); }), Fault::kNotFound);
+    EXPECT_EQ(faultOf([&] { store_->getRange("a/b", 0, 0); }), Fault::kNotFound);
+    EXPECT_EQ(listed(""), Sizes());
+    EXPECT_EQ(listed("a/"), Sizes());
+  });
+}
+
+TEST_P(StoreContract, ReturnsObjectsOfEverySize) {
+  runFibers([&] {
+    for (const size_t size : {size_t{0}, size_t{1}, 64 * kKiB, 8 * kMiB, 11 * kMiB + 4097}) {
+      const Bytes bytes = randomBytes(size);
+      const std::string key = fmt::format("packs/run/{}", size);
+      store_->put(key, bytes);
+      EXPECT_TRUE(store_->get(key) == bytes) << size;
+      EXPECT_TRUE(store_->getRange(key, size / 3, size / 2) == bytes.substr(size / 3, size / 2)) << size;
+    }
+  });
+}
+
+TEST_P(StoreContract, BearsARepeatedPut) {
+  runFibers([&] {
+    store_->put("a", "same");
+    store_->put("a", "same");
+    EXPECT_EQ(listed(""), (Sizes{{"a", 4}}));
+  });
+}
+
+TEST_P(StoreContract, CallsAShortObjectDamaged) {
+  runFibers([&] {
+    store_->put("a", "0123456789");
+    EXPECT_EQ(store_->getRange("a", 9, 1), "9");
+    EXPECT_EQ(store_->getRange("a", 10, 0), "");
+    using Range = std::pair<uint64_t, uint64_t>;
+    for (const Range& range : {Range{9, 2}, {10, 1}, {99, 1}, {0, UINT64_MAX}, {UINT64_MAX, 2}, {1, 4 * kGiB}}) {
+      EXPECT_EQ(faultOf([&] { store_->getRange("a", range.first, range.second); }), Fault::kDamaged) << range.first;
+    }
+  });
+}
+
+TEST_P(StoreContract, ListsOneFolderAtAnyDepth) {
+  runFibers([&] {
+    for (const char* key : {"a/x", "a/b/c/y", "a.b/z", "ab/z", "top"}) store_->put(key, key);
+    EXPECT_EQ(listed("a/"), (Sizes{{"a/x", 3}, {"a/b/c/y", 7}}));
+    EXPECT_EQ(listed("").size(), 5);
+  });
+}
+
+TEST_P(StoreContract, ListsAndRemovesMoreThanAPage) {
+  runFibers([&] {
+    std::vector<std::string> keys(1100);
+    parallelFor(keys.size(), 100, [&](size_t i) { store_->put(keys[i] = fmt::format("many/{}/{}", i % 3, i), "x"); });
+    EXPECT_EQ(listed("many/").size(), keys.size());
+    const std::string kept = std::exchange(keys[7], "many/never/written");
+    store_->remove(keys);
+    store_->remove({});
+    EXPECT_EQ(listed(""), (Sizes{{kept, 1}}));
+    EXPECT_EQ(faultOf([&] { store_->get(keys.back()); }), Fault::kNotFound);
+  });
+}
+
+TEST_P(StoreContract, WritesIntoAFolderThatIsBeingEmptied) {
+  runFibers([&] {
+    parallelFor(4, 4, [&](size_t writer) {
+      for (int i = 0; i < 25; ++i) {
+        const std::string key = fmt::format("a/b/{}-{}", writer, i);
+        store_->put(key, key);
+        EXPECT_EQ(store_->get(key), key);
+        store_->remove({key});
+      }
+    });
+  });
+}
+
+TEST_P(StoreContract, RefusesKeysThatCouldLeaveIt) {
+  runFibers([&] {
+    for (const char* key : {"", "../a", "a/../b", "/a", "a//b", "a/", "A", "a?b", "a b"}) {
+      EXPECT_EQ(faultOf([&] { store_->put(key, "x"); }), Fault::kDamaged) << key;
+      EXPECT_EQ(faultOf([&] { store_->get(key); }), Fault::kDamaged) << key;
+      EXPECT_EQ(faultOf([&] { store_->remove({key}); }), Fault::kDamaged) << key;
+    }
+  });
+}
+
+TEST_P(StoreContract, WorksOnAfterACancelledCall) {
+  runFibers([&] {
+    const Bytes bytes = randomBytes(16 * kMiB);
+    within(1ms, [&] { store_->put("big", bytes); });
+    store_->put("small", "x");
+    EXPECT_EQ(store_->get("small"), "x");
+    if (listed("").contains("big")) EXPECT_TRUE(store_->get("big") == bytes);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(, StoreContract, testing::ValuesIn(kindsToTest("SHEAF_TEST_STORE")),
+                         [](const auto& info) { return info.param; });
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,72 @@
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "store/fixtures.h"
+#include "store/store.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(DirectoryStore, TouchesNothingUntilItIsWrittenTo) {
+  const ScratchPath scratch;
+  runFibers([&] {
+    const auto store = openStore(scratch.path);
+    store->list("", [](const Store::Entry&) {});
+    store->remove({"a/b"});
+    EXPECT_EQ(faultOf([&] { store->get("a"); }), Fault::kNotFound);
+  });
+  EXPECT_FALSE(fs::exists(scratch.path));
+}
+
+TEST(DirectoryStore, LeavesNothingOfAFailedWrite) {
+  const ScratchPath scratch;
+  runFibers([&] {
+    const auto store = openStore(scratch.path);
+    store->put("first", "x");
+    const size_t names = scratch.names();
+    rlimit before{};
+    getrlimit(RLIMIT_FSIZE, &before);
+    const rlimit small{kMiB, before.rlim_max};
+    signal(SIGXFSZ, SIG_IGN);
+    setrlimit(RLIMIT_FSIZE, &small);
+    const auto buffered = faultOf([&] { store->put("a", Bytes(2 * kMiB, 'x')); });
+    const auto direct = faultOf([&] { store->put("b", Bytes(16 * kMiB, 'x')); });
+    setrlimit(RLIMIT_FSIZE, &before);
+    EXPECT_TRUE(buffered && direct);
+    EXPECT_EQ(scratch.names(), names);
+  });
+}
+
+TEST(DirectoryStore, SweepsOldDraftsAndEmptyFolders) {
+  const ScratchPath scratch;
+  runFibers([&] {
+    openStore(scratch.path)->put("a/b/c", "x");
+    const fs::path old = scratch.path + "/~drafts/old";
+    const fs::path fresh = scratch.path + "/~drafts/fresh";
+    std::ofstream(old) << "x";
+    std::ofstream(fresh) << "x";
+    fs::last_write_time(old, fs::file_time_type::clock::now() - 1h);
+    const auto store = openStore(scratch.path);
+    store->list("", [](const Store::Entry& entry) { EXPECT_EQ(entry.key, "a/b/c"); });
+    store->remove({"a/b/c"});
+    EXPECT_TRUE(fs::exists(fresh));
+    EXPECT_EQ(scratch.names(), 2);
+  });
+}
+
+TEST(OpenStore, RefusesLocationsThatMakeNoSense) {
+  setenv("AWS_ACCESS_KEY_ID", "id", 0);
+  setenv("AWS_SECRET_ACCESS_KEY", "secret", 0);
+  for (const char* location :
+       {"", "s3:", "s3://bucket/a", "s3:http://127.0.0.1", "s3:http://127.0.0.1/", "s3:/bucket",
+        "s3:http://u:p@127.0.0.1/b", "s3:127.0.0.1,/b", "s3:127.0.0.1/b/../c", "ftp://127.0.0.1/b"}) {
+    EXPECT_EQ(faultOf([&] { openStore(location); }), Fault::kUsage) << location;
+  }
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,100 @@
+"""The C++ contract tests of stores and ledgers, on real MinIO and etcd, well and unwell."""
+
+import json
+import signal
+
+import pytest
+
+from faulty_proxy import FaultyProxy, SilentServer
+from programs import BIN, run
+from servers import Etcd, Minio, free_port
+
+pytestmark = pytest.mark.sanitized
+
+
+def contract(part, location, env, only="*", code=0):
+    result = run(BIN / f"{part}_test", f"--gtest_filter=*Contract.{only}", code=code,
+                 env={f"SHEAF_TEST_{part.upper()}": location, **env})
+    assert "/server" in result.stdout
+    return result.stdout
+
+
+def etcdctl(etcd, *arguments):
+    return run("etcdctl", "--endpoints", etcd.urls[0], *arguments).stdout
+
+
+def test_store_with_an_odd_prefix_and_a_new_bucket(minio):
+    contract("store", f"s3:{minio.url}/new-bucket/Odd prefix+&<é>%41/", minio.env)
+
+
+def test_store_over_tls(owned, needs_minio):
+    minio = owned(Minio, tls=True)
+    contract("store", minio.location(), minio.env, "*EverySize*")
+    assert "certificate" in contract("store", minio.location(), {**minio.env, "AWS_CA_BUNDLE": None}, "StartsEmpty*", 1)
+
+
+def test_store_retries_what_s3_says_to_retry(owned, minio):
+    faults = [(503, "SlowDown"), "lose", (500, "InternalError"), "cut", (400, "RequestTimeout"), (429, "")]
+    proxy = owned(FaultyProxy, minio.address, lambda n, _: faults[n // 7 % len(faults)] if n % 7 == 0 else None)
+    contract("store", f"s3:http://{proxy.address}/sheaf", minio.env)
+
+
+@pytest.mark.parametrize("status, code", [(403, "AccessDenied"), (507, "XMinioStorageFull"), (501, "NotImplemented")])
+def test_store_does_not_retry_a_lasting_error(owned, minio, status, code):
+    proxy = owned(FaultyProxy, minio.address, lambda *_: (status, code))
+    assert code in contract("store", f"s3:http://{proxy.address}/sheaf", minio.env, "BearsARepeatedPut*", 1)
+    assert next(proxy.numbers) == 1
+
+
+def test_store_names_a_wrong_secret(minio):
+    env = {**minio.env, "AWS_SECRET_ACCESS_KEY": "wrong"}
+    assert "SignatureDoesNotMatch" in contract("store", minio.location(), env, "BearsARepeatedPut*", 1)
+
+
+def test_store_leaves_out_dead_and_silent_endpoints(owned, minio):
+    silent = owned(SilentServer)
+    location = f"s3:http://127.0.0.1:{free_port()},{silent.address},{minio.address}/sheaf"
+    contract("store", location, minio.env, "WritesIntoAFolder*")
+    assert 0 < silent.connections() < 15  # of 300 requests
+
+
+def test_store_gives_up_when_nothing_answers(minio):
+    minio.stop()
+    assert f"cannot use the S3 store at {minio.url}" in contract("store", minio.location(), minio.env, "BearsA*", 1)
+
+
+def test_ledger_over_tls_with_a_client_certificate(owned, needs_etcd):
+    etcd = owned(Etcd, tls=True)
+    contract("ledger", etcd.location, etcd.env)
+
+
+def test_ledger_decides_swaps_whose_answers_are_lost(owned, etcd):
+    proxy = owned(FaultyProxy, etcd.addresses[0], lambda n, _: "cut" if n % 7 == 0 else None)
+    contract("ledger", f"etcd://{proxy.address}", {}, "*:-*MoreThanAPage*")
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_ledger_outlives_its_leader(owned, needs_etcd, fault):
+    etcd = owned(Etcd, ["127.0.0.1"] * 3)
+    rows = json.loads(etcdctl(etcd, "endpoint", "status", "--cluster", "-w", "json"))
+    leader = next(row["Endpoint"] for row in rows if row["Status"]["leader"] == row["Status"]["header"]["member_id"])
+    etcd.members[etcd.urls.index(leader)].background.signal_all(fault)
+    contract("ledger", etcd.location, {}, "HasOneWinner*")
+
+
+def test_ledger_logs_in(etcd):
+    for command in ("user add root:root", "user add nightly:secret", "role add backup", "user grant-role nightly backup",
+                    "role grant-permission --prefix backup readwrite sheaf/", "auth enable"):
+        etcdctl(etcd, *command.split())
+    user = {"SHEAF_ETCD_USER": "nightly", "SHEAF_ETCD_PASSWORD": "secret"}
+    contract("ledger", etcd.location, user, "HasOneWinner*:*ListsOneFolder*")
+    assert "needs SHEAF_ETCD_USER" in contract("ledger", etcd.location, {}, "KeepsAnyBytes*", 1)
+    wrong = {**user, "SHEAF_ETCD_PASSWORD": "wrong"}
+    assert "authentication failed" in contract("ledger", etcd.location, wrong, "KeepsAnyBytes*", 1)
+
+
+def test_ledger_compacts_its_history(etcd):
+    for _ in range(3):
+        contract("ledger", etcd.location, {}, "ListsMoreThanAPage*")
+    refused = run("etcdctl", "--endpoints", etcd.urls[0], "get", "--rev", 2, "sheaf", code=1)
+    assert "compacted" in refused.stderr
