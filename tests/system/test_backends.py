@@ -83,8 +83,8 @@ def test_ledger_outlives_its_leader(owned, needs_etcd, fault):
 
 
 def test_ledger_logs_in(etcd):
-    for command in ("user add root:root", "user add nightly:secret", "role add backup", "user grant-role nightly backup",
-                    "role grant-permission --prefix backup readwrite sheaf/", "auth enable"):
+    for command in ("user add root:root", "user add nightly:secret", "role add own", "user grant-role nightly own",
+                    "role grant-permission --prefix own readwrite sheaf/", "auth enable"):
         etcdctl(etcd, *command.split())
     user = {"SHEAF_ETCD_USER": "nightly", "SHEAF_ETCD_PASSWORD": "secret"}
     contract("ledger", etcd.location, user, "HasOneWinner*:*ListsOneFolder*")
