@@ -1,1 +1,1 @@
-sheaf_library(source sheaf_base $<TARGET_NAME_IF_EXISTS:sheaf_simfs>)
+sheaf_library(source sheaf_base sheaf_simfs_client)

@@ -1,10 +1,7 @@
+#include "source/posix/posix.h"
 #include "source/simfs/simfs.h"
 
 namespace sheaf {
-
-std::unique_ptr<Source> openPosixSource(const SourceOptions& options);
-std::unique_ptr<Target> openPosixTarget(const TargetOptions& options);
-
 namespace {
 
 bool isSimfs(const std::string& location) { return location.starts_with("simfs://"); }

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "source/change_log.h"
+#include "source/simfs/connection.h"
+
+namespace sheaf {
+
+std::unique_ptr<ChangeLog> makeSimfsChangeLog(SimfsConnection& connection);
+
+}  // namespace sheaf

@@ -1,0 +1,106 @@
+#include "base/codec.h"
+#include "source/simfs/capture.h"
+#include "source/simfs/change_log.h"
+#include "source/simfs/simfs.h"
+
+namespace sheaf {
+namespace {
+
+// Requests that are made together travel together, so a wide process also spends less on each.
+constexpr size_t kCapturesInFlight = 1024;
+
+class SimfsDirectory final : public Directory {
+ public:
+  SimfsDirectory(SimfsConnection& connection, simfs::Id id) : connection_(connection), id_(id) {}
+
+  Cookies cookies() const override {
+    if (connection_.settings().opaque_cookies) return {Cookies::kSaved};
+    return {Cookies::kComputed, 0, simfs::kEndCookie};
+  }
+
+  Outcome list(uint64_t cookie, size_t most, DirectoryPage& page) override {
+    page.entries.clear();
+    page.resume.reset();
+    simfs::Page listed;
+    const simfs::Errno error = connection_.list(id_, cookie, most, listed);
+    if (error == ESTALE) return {Outcome::kStaleCookie};
+    if (error != 0) return outcomeOf(error);
+    page.entries.reserve(listed.entries.size());
+    for (auto& [name, entry, next_cookie] : listed.entries) {
+      page.entries.push_back({std::move(name), entry.type, connection_.objectId(entry.id), next_cookie});
+    }
+    if (listed.resume != simfs::kEndCookie) page.resume = listed.resume;
+    return {};
+  }
+
+  Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
+    simfs::Entry entry;
+    if (const simfs::Errno error = connection_.lookUp(id_, name, entry)) return outcomeOf(error);
+    handle = {connection_.objectId(entry.id)};
+    type = entry.type;
+    return {};
+  }
+
+  Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) override {
+    simfs::Entry object{connection_.localId(entry.id), entry.type};
+    if (!entry.id) {
+      if (const simfs::Errno error = connection_.lookUp(id_, entry.name, object)) return outcomeOf(error);
+    }
+    return captureSimfsObject(connection_, object.id, object.type, request, capture);
+  }
+
+ private:
+  SimfsConnection& connection_;
+  simfs::Id id_;
+};
+
+class SimfsSource final : public Source {
+ public:
+  SimfsSource(const std::string& location, const simfs::Url& url) : connection_(url.address) {
+    simfs::Entry root;
+    simfs::Errno error = connection_.resolve(url.path, root);
+    if (error == 0 && root.type != FileType::kDirectory) error = ENOTDIR;
+    if (error != 0) failSystem("cannot open the source " + location, error);
+    info_.root.id = connection_.objectId(root.id);
+    info_.identity = "simfs" + encode(info_.root.id);
+    info_.opens_by_id = true;
+    info_.exact_versions = true;
+    info_.width = kCapturesInFlight;
+    if (connection_.settings().change_log) log_ = makeSimfsChangeLog(connection_);
+  }
+
+  const SourceInfo& info() const override { return info_; }
+  ChangeLog* changeLog() override { return log_.get(); }
+
+  Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override {
+    directory = std::make_unique<SimfsDirectory>(connection_, connection_.localId(handle.id));
+    return {};
+  }
+
+  Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override {
+    return captureSimfsObject(connection_, connection_.localId(handle.id), type, request, capture);
+  }
+
+  Outcome read(const Handle& handle, uint64_t version, Span range, Contents& contents, uint64_t& next_data) override {
+    return readSimfsRange(connection_, connection_.localId(handle.id), version, range, contents, next_data);
+  }
+
+  uint64_t operations() const override { return connection_.operations(); }
+
+  void limit(double operations_per_second, double bytes_per_second) override {
+    connection_.limit(operations_per_second, bytes_per_second);
+  }
+
+ private:
+  SimfsConnection connection_;
+  SourceInfo info_;
+  std::unique_ptr<ChangeLog> log_;
+};
+
+}  // namespace
+
+std::unique_ptr<Source> openSimfsSource(const SourceOptions& options) {
+  return std::make_unique<SimfsSource>(options.location, simfs::parseUrl(options.location));
+}
+
+}  // namespace sheaf
