@@ -23,6 +23,7 @@ struct BackupParameters {
   bool rescan = false;
   std::string reader;  // the name of the change log registration
   Time started;
+  uint8_t omitted_rule = 0;  // a ChurnRule, which only tests leave out
 };
 
 // Snapshot::resume.

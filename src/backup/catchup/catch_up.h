@@ -24,6 +24,9 @@ CatchUp advanceCatchUp(BackupContext& context, Stage& stage, BackupState& state)
 std::unique_ptr<Worker> makeCatchUpWorker(BackupContext& context, const Stage& stage, const BackupState& state,
                                           Visitor& visitor, ObjectSink& sink);
 
+// Has the next run look the name up again, whatever the logs say.
+void carryPlace(Step& step, const Place& place);
+
 // Program::accompany(), for every stage.
 void accompanyLogs(BackupContext& context, const Stage& stage, const BackupState& state);
 // BackupResume::logs of the new snapshot.

@@ -1,0 +1,51 @@
+#include "backup/catchup/ancestry.h"
+
+#include <bit>
+
+#include "backup/catchup/marks.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMostRemembered = 65536;
+
+}  // namespace
+
+std::optional<Place> Ancestry::placeOf(ObjectId directory) {
+  if (const auto found = pinned_.find(directory); found != pinned_.end()) return found->second;
+  if (const auto found = remembered_.find(directory); found != remembered_.end()) return found->second;
+  std::optional<Place> place;
+  if (std::vector<Place> places = catalog_.places(directory, 1); !places.empty()) {
+    place = std::move(places[0]);
+  } else if (late_ != nullptr) {
+    const Cursor departures = late_->scan(prefixRange(latePrefix(directory, LateMark::kDeparted)));
+    if (const Row* row = departures.row()) place = parseLateMark(row->key, row->value).place;
+  }
+  if (remembered_.size() >= kMostRemembered) remembered_.clear();
+  remembered_[directory] = place;
+  return place;
+}
+
+ObjectId Ancestry::climb(ObjectId directory, std::vector<Bytes>* names) {
+  // Rows seen at different times can form a cycle. A landmark that moves ever more rarely meets it.
+  ObjectId landmark;
+  for (uint64_t steps = 1; directory != catalog_.root; ++steps) {
+    if (directory == landmark) return {};
+    if (std::has_single_bit(steps)) landmark = directory;
+    std::optional<Place> place = placeOf(directory);
+    if (!place) break;
+    if (names != nullptr) names->push_back(std::move(place->name));
+    directory = place->parent;
+  }
+  return directory;
+}
+
+Bytes Ancestry::path(const Place& place) {
+  std::vector<Bytes> names;
+  Bytes path;
+  if (climb(place.parent, &names) != catalog_.root) path = Bytes("\0/", 2);
+  for (auto name = names.rbegin(); name != names.rend(); ++name) path += *name + '/';
+  return path + place.name;
+}
+
+}  // namespace sheaf

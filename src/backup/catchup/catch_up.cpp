@@ -1,0 +1,240 @@
+// The order of the catch-up's stages. All of it runs on the lead, and may be repeated.
+
+#include "backup/catchup/catch_up.h"
+
+#include "backup/catchup/worker.h"
+#include "engine/merge.h"
+
+namespace sheaf {
+namespace {
+
+// Every batch reads a block of each segment that overlaps it, so deeper tables are merged first.
+constexpr size_t kDeepestInput = 48;
+
+// Takes one step. Most steps plan a stage, which has no tasks if there is nothing to do.
+class Planner {
+ public:
+  Planner(BackupContext& context, Stage& stage, const BackupState& backup, CatchUpState& state)
+      : context_(context), stage_(stage), backup_(backup), state_(state), logs_(context, state.logs) {}
+
+  CatchUp step() {
+    switch (state_.next) {
+      case CatchUpState::kReadEarly:
+        return readEarly() ? CatchUp::kWorking : CatchUp::kGap;
+      case CatchUpState::kReadLate:
+        return readLate() ? CatchUp::kWorking : CatchUp::kGap;
+      case CatchUpState::kCheckEarly:
+        return checkReading(CatchUpState::kRefreshObjects) ? CatchUp::kWorking : CatchUp::kGap;
+      case CatchUpState::kCheckLate:
+        return checkReading(CatchUpState::kFollow) ? CatchUp::kWorking : CatchUp::kGap;
+      case CatchUpState::kFinish:
+        finish();
+        return CatchUp::kDone;
+      default:
+        planJoin();
+        return CatchUp::kWorking;
+    }
+  }
+
+ private:
+  bool obeys(ChurnRule rule) const { return sheaf::obeys(context_.parameters, rule); }
+  bool has(TableId table) const { return !tableOf(stage_.tables, table).empty(); }
+
+  void carryIn(TableId from, TableId to) {
+    const Table table = tableOf(context_.base(backup_).tables, from);
+    if (!table.empty()) addTables(stage_.tables, {{to, table}});
+  }
+
+  void beginReading(std::vector<Cut> to_check, CatchUpState::Next next) {
+    stage_.name = "reading logs";
+    state_.to_check = std::move(to_check);
+    state_.records_due = counter(stage_.counters, kRecordsCounter);
+    state_.counted = counter(stage_.counters, kGapsCounter);
+    state_.next = next;
+  }
+
+  // What is due comes from the cuts alone, so a stretch that no task covers is noticed.
+  void read(const Cut& from, const Cut& to, const std::vector<Stretch>& stretches, uint8_t uses) {
+    for (const Stretch& whole : stretchesBetween(from, to)) state_.records_due += whole.to - whole.from;
+    for (const Stretch& stretch : stretches) {
+      for (Task& task : digestTasks(context_, {stretch, uses})) stage_.tasks.push_back(std::move(task));
+    }
+  }
+  void read(const Cut& from, const Cut& to, uint8_t uses) { read(from, to, stretchesBetween(from, to), uses); }
+
+  bool readEarly() {
+    const bool walked = backup_.mode != BackupMode::kLog;
+    const LogCopies::Copied copied =
+        walked ? LogCopies(context_, logs_, state_.epoch, state_.opened).stop() : LogCopies::Copied{state_.opened};
+    // Some real instant lies between the two cuts.
+    const std::optional<Cut> first = logs_.cut();
+    const std::optional<Cut> second = obeys(ChurnRule::kTwoCuts) ? logs_.cut() : first;
+    if (!first || !second) return false;
+    state_.first = state_.read = *first;
+    state_.second = *second;
+    beginReading({copied.end, *first, *second}, CatchUpState::kCheckEarly);
+    read(state_.opened, copied.end, copied.stretches, Digest::kDirt | Digest::kWriters);
+    read(copied.end, *first, Digest::kDirt | Digest::kWriters);
+    read(*first, *second, Digest::kDirt);
+    carryIn(kCarriedWriters, kDirtyObjects);
+    if (!walked) carryIn(kRevisitTable, kDirtyObjects);
+    if (!walked && obeys(ChurnRule::kCarryOver)) carryIn(kCarriedPlaces, kDirtyPlaces);
+    return true;
+  }
+
+  // Births come from a further cut than departures. Otherwise a job that creates files on one log and
+  // renames them on another would give every round something to follow.
+  bool readLate() {
+    stage_.tables.erase(kDirtyPlaces);
+    const std::optional<Cut> departures = logs_.cut();
+    const std::optional<Cut> births = logs_.cut();
+    if (!departures || !births) return false;
+    Cut from = state_.read;
+    beginReading({from, state_.second, *departures, *births}, CatchUpState::kCheckLate);
+    if (state_.follow_rounds == 0) read(std::exchange(from, state_.second), state_.second, Digest::kMoves);
+    read(from, *departures, Digest::kMoves | Digest::kBirths);
+    read(*departures, *births, Digest::kBirths);
+    state_.read = *departures;
+    return true;
+  }
+
+  bool checkReading(CatchUpState::Next next) {
+    if (counter(stage_.counters, kGapsCounter) != state_.counted) return false;
+    state_.to_check.erase(std::unique(state_.to_check.begin(), state_.to_check.end()), state_.to_check.end());
+    for (const Cut& cut : std::exchange(state_.to_check, {})) {
+      if (!logs_.continues(cut)) return false;
+    }
+    const uint64_t handled = counter(stage_.counters, kRecordsCounter);
+    if (handled != state_.records_due) {
+      fail(Fault::kFailed, "{} change log records were handled where {} were due", handled, state_.records_due);
+    }
+    state_.next = next;
+    return true;
+  }
+
+  // Plans tasks over all of a table, unless it must be merged first, in which case the step comes again.
+  bool join(const char* name, CatchUpTask kind, TableId table, CatchUpState::Next next) {
+    stage_.name = name;
+    if (has(table)) {
+      if (planMerge(stage_, table, kDeepestInput)) return false;
+      TableReader reader(context_.services.cache, stage_.tables[table]);
+      stage_.tasks = sliceTasks(context_, kind, reader, {});
+    }
+    state_.next = next;
+    return true;
+  }
+
+  void planJoin() {
+    switch (state_.next) {
+      case CatchUpState::kRefreshObjects:
+        join("refreshing", CatchUpTask::kRefreshObjects, kDirtyObjects, CatchUpState::kRefreshNames);
+        break;
+      case CatchUpState::kRefreshNames:
+        stage_.tables.erase(kDirtyObjects);
+        join("refreshing", CatchUpTask::kRefreshNames, kDirtyPlaces, CatchUpState::kReadLate);
+        break;
+      case CatchUpState::kFollow:
+        state_.counted = counter(stage_.counters, kFollowedCounter);
+        state_.follow_rounds += join("following", CatchUpTask::kFollow, kLateMarks, CatchUpState::kEndRound);
+        break;
+      case CatchUpState::kEndRound:
+        // A round that read nothing has left every row older than its cut.
+        state_.next = counter(stage_.counters, kFollowedCounter) == state_.counted ? CatchUpState::kApplyRules
+                                                                                   : CatchUpState::kReadLate;
+        break;
+      case CatchUpState::kApplyRules:
+        join("excluding", CatchUpTask::kFindMoved, kMovedDirectories, CatchUpState::kEndRules);
+        break;
+      case CatchUpState::kEndRules:
+        state_.next = has(kDirtyPlaces) && ++state_.rule_rounds <= kMostRuleRounds ? CatchUpState::kRefreshNames
+                                                                                   : CatchUpState::kUnpin;
+        break;
+      default:
+        planSettling();
+    }
+  }
+
+  void planSettling() {
+    if (state_.next == CatchUpState::kUnpin) {
+      join("settling", CatchUpTask::kUnpin, kLateMarks, CatchUpState::kSettleDirectories);
+    } else if (state_.next == CatchUpState::kSettleDirectories) {
+      stage_.name = "settling";
+      stage_.tables.erase(kLateMarks);
+      if (has(kUnsettledDirectories)) stage_.tasks = {makeTask(CatchUpTask::kSettleDirectories, Slice{})};
+      state_.next = CatchUpState::kSettleFiles;
+    } else if (!has(kUnsettledFiles)) {
+      state_.next = CatchUpState::kFinish;
+    } else if (!planMerge(stage_, kUnsettledFiles, kDeepestInput) && !planMerge(stage_, kClaims, kDeepestInput)) {
+      stage_.tables[kClaimants] = std::move(stage_.tables.extract(kUnsettledFiles).mapped());
+      state_.claim_rounds += join("settling", CatchUpTask::kSettleFiles, kClaimants, CatchUpState::kSettleFiles);
+    }
+  }
+
+  void finish() {
+    if (has(kUnnamed)) addTables(stage_.tables, {{kLooseTable, stage_.tables[kUnnamed]}});
+    stage_.tables.erase(stage_.tables.lower_bound(kFirstCatchUpTable), stage_.tables.lower_bound(kEndOfCatchUpTables));
+  }
+
+  BackupContext& context_;
+  Stage& stage_;
+  const BackupState& backup_;
+  CatchUpState& state_;
+  Logs logs_;
+};
+
+}  // namespace
+
+bool openLogs(BackupContext& context, BackupState& state, ByteView resume) {
+  ChangeLog& log = *context.source.changeLog();
+  CatchUpState own{.logs = log.logs(), .epoch = randomName()};
+  Logs logs(context, own.logs);
+  bool continues = false;
+  if (!resume.empty()) {
+    auto last = decode<LogsResume>(resume);
+    // Before enrolling, which would hide that the registration was lost.
+    continues = last.logs == own.logs && logs.cut() && logs.continues(last.position);
+    own.opened = std::move(last.position);
+  }
+  if (!continues) {
+    log.enroll(context.parameters.reader);
+    const std::optional<Cut> ends = logs.cut();
+    if (!ends) fail(Fault::kUnavailable, "the change logs dropped a registration that was just made");
+    own.opened = *ends;
+  }
+  state.catch_up = encode(own);
+  return continues;
+}
+
+CatchUp advanceCatchUp(BackupContext& context, Stage& stage, BackupState& state) {
+  auto own = decode<CatchUpState>(state.catch_up);
+  const CatchUp result = Planner(context, stage, state, own).step();
+  state.catch_up = encode(own);
+  return result;
+}
+
+void accompanyLogs(BackupContext& context, const Stage& /*stage*/, const BackupState& state) {
+  const auto own = decode<CatchUpState>(state.catch_up);
+  // What follows the first cut stays in the logs, for the next run.
+  if (own.next != CatchUpState::kReadEarly || state.mode == BackupMode::kLog) return;
+  Logs logs(context, own.logs);
+  LogCopies(context, logs, own.epoch, own.opened).follow();
+}
+
+Bytes resumeLogs(BackupContext& context, const BackupState& state) {
+  const auto own = decode<CatchUpState>(state.catch_up);
+  SHEAF_ASSERT(own.next == CatchUpState::kFinish);
+  return context.source.changeLog()->persistent() ? encode(LogsResume{own.logs, own.first}) : Bytes();
+}
+
+void concludeLogs(BackupContext& context, const BackupState& state) {
+  const auto own = decode<CatchUpState>(state.catch_up);
+  ChangeLog& log = *context.source.changeLog();
+  if (!log.persistent()) {
+    log.withdraw(context.parameters.reader);
+  } else if (Logs logs(context, own.logs); log.logs() == own.logs && logs.continues(own.first)) {
+    logs.clear(own.first);
+  }
+  if (state.mode != BackupMode::kLog) LogCopies::removeAll(context);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,88 @@
+// Reads what left a listed directory after the first cut, before the run could see it there.
+
+#include <set>
+
+#include "backup/catchup/worker.h"
+
+namespace sheaf {
+namespace {
+
+struct Leaver {
+  ObjectId id;
+  std::vector<Place> places;
+};
+
+bool isDead(CatchUpTools& tools, ObjectId id) {
+  return tools.obeys(ChurnRule::kKeepDeadParents) && tools.table(kDeadObjects).get(idKey(id));
+}
+
+// A record names it as a parent, so it was a directory, and its children may live on. Its attributes
+// went with it, so it gets the most private ones.
+void keepDeadParent(ObjectId id, Step& step) {
+  const ObjectRecord record{.attributes = {.type = FileType::kDirectory, .mode = 0700}};
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  step.put(kObjectsTable, listedKey(id, 0, UINT64_MAX), {});
+}
+
+// Editors write a new file and rename it over the old. The path must survive that.
+bool takeHeir(CatchUpTools& tools, const Place& place, Step& step) {
+  std::unique_ptr<Directory> directory;
+  Handle heir;
+  FileType type = FileType::kUnknown;
+  if (!tools.context.source.openDirectory({place.parent}, directory).ok()) return false;
+  if (!directory->lookUp(place.name, heir, type).ok()) return false;
+  if (type == FileType::kUnknown) type = tools.probe(heir.id).value_or(FileType::kDirectory);
+  if (type == FileType::kDirectory || tools.excluded(place, heir.id, type)) return false;
+  if (!tools.catalog.record(heir.id) && !tools.visitor.visit({heir.id, type}, step)) return false;
+  markLate(step, heir.id, {LateMark::kHeir, place});
+  return true;
+}
+
+void follow(CatchUpTools& tools, Leaver& leaver, Step& step) {
+  std::erase_if(leaver.places, [&](const Place& place) {
+    return !tools.catalog.record(place.parent) && !isDead(tools, place.parent);
+  });
+  if (leaver.places.empty()) return;
+  const FileType type = tools.excludes() ? tools.probe(leaver.id).value_or(FileType::kUnknown) : FileType::kUnknown;
+  std::erase_if(leaver.places, [&](const Place& place) { return tools.excluded(place, leaver.id, type); });
+  if (leaver.places.empty()) return;
+  const Place& place = leaver.places[0];
+  if (tools.state.follow_rounds >= kMostFollowRounds) {
+    return putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = EAGAIN});
+  }
+  step.count(kFollowedCounter);
+  if (tools.visitor.visit({leaver.id, type, nullptr, tools.rulePath(place)}, step)) return;
+  step.put(kDeadObjects, idKey(leaver.id), {});
+  // Its last place is where a successor would be, and any place may be its last.
+  for (const Place& left : leaver.places) {
+    if (!takeHeir(tools, left, step)) putNote(step, {.reason = Note::kVanished, .id = leaver.id, .place = left});
+  }
+}
+
+}  // namespace
+
+void followDepartures(CatchUpTools& tools, Rows rows, Step& step) {
+  std::vector<Leaver> leavers;
+  std::set<ObjectId> parents;
+  Cursor objects = tools.catalog.objects.scan(idSpan(rows));
+  for (const Rows group : groupById(rows)) {
+    Leaver leaver{keyId(group[0].key)};
+    bool newborn = false;
+    for (const BatchRow& row : group) {
+      LateMark mark = parseLateMark(row.key, row.value);
+      newborn = newborn || mark.kind == LateMark::kNewborn;
+      if (mark.kind != LateMark::kDeparted) continue;
+      parents.insert(mark.place.parent);
+      leaver.places.push_back(std::move(mark.place));
+    }
+    if (newborn || leaver.places.empty() || seekRecord(objects, leaver.id)) continue;
+    if (!tools.table(kDeadObjects).get(idKey(leaver.id))) leavers.push_back(std::move(leaver));
+  }
+  for (const ObjectId parent : parents) {
+    if (isDead(tools, parent) && !tools.catalog.record(parent)) keepDeadParent(parent, step);
+  }
+  if (!tools.obeys(ChurnRule::kFollowDepartures)) return;
+  tools.fanOut(leavers.size(), [&](size_t i) { follow(tools, leavers[i], step); });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,78 @@
+// Turns a stretch of one log into marks. A record only says where to look again.
+
+#include <boost/container_hash/hash.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "backup/catchup/worker.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kRecordsPerTask = 32768;
+constexpr uint64_t kMostPieces = 64;
+// Digests mostly compute, so a few at a time keep a walker busy.
+constexpr size_t kDigestsAtOnce = 4;
+
+struct IdHash {
+  size_t operator()(ObjectId id) const { return boost::hash_value(std::pair(id.high, id.low)); }
+};
+
+// Most records of a busy log are about an object that it has just mentioned, so they are summed here.
+using DirtById = boost::unordered_flat_map<ObjectId, Dirt, IdHash>;
+
+void noteDirt(const Change& change, bool count_writers, DirtById& dirt, Step& step) {
+  for (const std::optional<Place>* place : {&change.from, &change.to}) {
+    if (!*place) continue;
+    step.put(kDirtyPlaces, placeKey(**place), {});
+    dirt[(*place)->parent].flags |= Dirt::kChanged;
+  }
+  Dirt& own = dirt[change.id];
+  if (change.from) own.flags |= Dirt::kLostName;
+  if (change.to) own.flags |= Dirt::kTookName;
+  if (!change.from && !change.to) own.flags |= Dirt::kChanged;
+  if (count_writers && change.kind == Change::kOpenedForWriting) own.writers.then({1, 0});
+  if (count_writers && change.kind == Change::kClosedAfterWriting) own.writers.then({-1, 0});
+}
+
+void noteMoves(const Change& change, Step& step) {
+  if (change.from) markLate(step, change.id, {LateMark::kDeparted, *change.from, change.time});
+  if (change.to) markLate(step, change.id, {LateMark::kArrived, *change.to});
+}
+
+}  // namespace
+
+std::vector<Task> digestTasks(const BackupContext& context, const Digest& digest) {
+  const auto weight = static_cast<uint32_t>(std::max<size_t>(1, context.source.info().width / kDigestsAtOnce));
+  const Stretch& whole = digest.stretch;
+  if (!whole.copy.empty()) return {makeTask(CatchUpTask::kDigest, digest, weight)};
+  const uint64_t size = std::max(kRecordsPerTask, (whole.to - whole.from + kMostPieces - 1) / kMostPieces);
+  std::vector<Task> tasks;
+  for (uint64_t from = whole.from; from < whole.to; from += size) {
+    const Digest piece{{whole.log, from, std::min(whole.to, from + size)}, digest.uses};
+    tasks.push_back(makeTask(CatchUpTask::kDigest, piece, weight));
+  }
+  return tasks;
+}
+
+void runDigest(CatchUpTools& tools, const Digest& digest, Step& step) {
+  const Stretch& stretch = digest.stretch;
+  if (std::vector<Task> pieces = digestTasks(tools.context, digest); pieces.size() > 1) {
+    for (Task& piece : pieces) step.spawn(std::move(piece));
+    return;
+  }
+  DirtById dirt;
+  const bool whole = Logs(tools.context, tools.state.logs).read(stretch, [&](const std::vector<Change>& changes) {
+    for (const Change& change : changes) {
+      if (digest.uses & Digest::kDirt) noteDirt(change, digest.uses & Digest::kWriters, dirt, step);
+      if (digest.uses & Digest::kMoves) noteMoves(change, step);
+      if ((digest.uses & Digest::kBirths) && change.kind == Change::kBorn) markLate(step, change.id, {});
+    }
+  });
+  for (const auto& [id, sum] : dirt) {
+    markObject(step, id, sum.flags);
+    if (sum.writers.delta != 0 || sum.writers.floor != 0) markWriters(step, id, stretch.log, stretch.from, sum.writers);
+  }
+  step.count(whole ? kRecordsCounter : kGapsCounter, whole ? stretch.to - stretch.from : 1);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,172 @@
+#include "backup/catchup/logs.h"
+
+#include "base/retry.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kLogsAtOnce = 64;
+constexpr size_t kGetsAtOnce = 32;
+constexpr size_t kCopiesAtOnce = 4;
+constexpr uint64_t kRecordsPerCopy = 32768;
+constexpr Duration kCopyInterval = 10s;
+
+std::string runFolder(const BackupContext& context) { return "logs/" + context.services.run + "/"; }
+
+Bytes getSealed(BackupContext& context, const std::string& key) {
+  return context.repository.sealer().open(key, context.repository.store().get(key));
+}
+
+}  // namespace
+
+std::vector<Stretch> stretchesBetween(const Cut& from, const Cut& to) {
+  std::vector<Stretch> stretches;
+  for (uint32_t log = 0; log < from.size(); ++log) {
+    if (from[log].index < to[log].index) stretches.push_back({log, from[log].index, to[log].index});
+  }
+  return stretches;
+}
+
+Logs::Logs(BackupContext& context, std::vector<Bytes> names)
+    : context_(context),
+      log_(*context.source.changeLog()),
+      reader_(context.parameters.reader),
+      names_(std::move(names)) {}
+
+std::optional<Cut> Logs::cut() {
+  bool whole = log_.logs() == names_;
+  if (!whole) return std::nullopt;
+  Cut cut(names_.size());
+  parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) {
+    const std::optional<LogPosition> end = log_.end(reader_, log);
+    whole = whole && end;
+    cut[log] = end.value_or(LogPosition{});
+  });
+  return whole ? std::optional(std::move(cut)) : std::nullopt;
+}
+
+bool Logs::continues(const Cut& cut) {
+  bool whole = true;
+  parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) {
+    if (!log_.continues(reader_, log, cut[log])) whole = false;
+  });
+  return whole;
+}
+
+bool Logs::read(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take) {
+  if (!stretch.copy.empty()) {
+    // The source no longer has these records, but a rescan can do without them.
+    std::vector<Change> changes;
+    bool found = false;
+    const auto get = [&] { changes = decode<std::vector<Change>>(getSealed(context_, stretch.copy)); };
+    if (!tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, get); }) || !found) return false;
+    take(changes);
+    return true;
+  }
+  std::vector<Change> changes;
+  for (uint64_t at = stretch.from; at < stretch.to; changes.clear()) {
+    const std::optional<uint64_t> reached = log_.read(reader_, stretch.log, at, stretch.to, changes);
+    if (!reached || *reached <= at || *reached > stretch.to) return false;
+    take(changes);
+    at = *reached;
+  }
+  return true;
+}
+
+void Logs::clear(const Cut& cut) {
+  parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) { log_.clear(reader_, log, cut[log].index); });
+}
+
+LogCopies::LogCopies(BackupContext& context, Logs& logs, const std::string& epoch, Cut opened)
+    : context_(context), logs_(logs), folder_(runFolder(context) + epoch + "/"), opened_(std::move(opened)) {}
+
+std::vector<std::string> LogCopies::keysIn(const std::string& folder) {
+  std::vector<std::string> keys;
+  context_.repository.store().list(folder_ + folder, [&](const Store::Entry& entry) { keys.push_back(entry.key); });
+  return keys;
+}
+
+std::string LogCopies::put(const std::string& folder, ByteView bytes) {
+  std::string key = folder_ + folder + randomName();
+  context_.repository.store().put(key, context_.repository.sealer().seal(key, bytes));
+  return key;
+}
+
+// Each batch starts where an earlier one ended, but two copiers make the chain fork.
+LogCopies::Copied LogCopies::load() {
+  const std::vector<std::string> keys = keysIn("batches/");
+  std::vector<Batch> batches(keys.size());
+  parallelFor(keys.size(), kGetsAtOnce, [&](size_t i) { batches[i] = decode<Batch>(getSealed(context_, keys[i])); });
+  Copied copied{opened_};
+  for (uint32_t log = 0; log < opened_.size(); ++log) {
+    std::map<std::pair<uint64_t, uint64_t>, const Batch*> by_end;
+    for (const Batch& batch : batches) {
+      if (batch.from[log] != batch.to[log]) by_end[{batch.to[log].index, batch.to[log].hash}] = &batch;
+    }
+    if (by_end.empty()) continue;
+    copied.end[log] = by_end.rbegin()->second->to[log];
+    for (LogPosition at = copied.end[log]; at != opened_[log];) {
+      const auto found = by_end.find({at.index, at.hash});
+      if (found == by_end.end()) return {opened_};  // reading from the source will show the gap
+      for (const Stretch& stretch : found->second->stretches) {
+        if (stretch.log == log) copied.stretches.push_back(stretch);
+      }
+      at = found->second->from[log];
+    }
+  }
+  return copied;
+}
+
+std::optional<Cut> LogCopies::copyFrom(const Cut& from) {
+  std::optional<Cut> to = logs_.cut();
+  if (!to || *to == from) return to;
+  Batch batch{from, *to};
+  for (const Stretch& whole : stretchesBetween(from, *to)) {
+    for (uint64_t at = whole.from; at < whole.to; at += kRecordsPerCopy) {
+      batch.stretches.push_back({whole.log, at, std::min(whole.to, at + kRecordsPerCopy)});
+    }
+  }
+  bool whole = true;
+  parallelFor(batch.stretches.size(), kCopiesAtOnce, [&](size_t i) {
+    std::vector<Change> changes;
+    const auto keep = [&](const std::vector<Change>& more) { changes.insert(changes.end(), more.begin(), more.end()); };
+    if (whole && logs_.read(batch.stretches[i], keep)) {
+      batch.stretches[i].copy = put("records/", encode(changes));
+    } else {
+      whole = false;
+    }
+  });
+  if (!whole || !logs_.continues(from) || !logs_.continues(*to)) return std::nullopt;
+  put("batches/", encode(batch));
+  return to;
+}
+
+void LogCopies::follow() {
+  std::optional<Cut> copied;
+  for (bool stopped = false; !stopped;) {
+    sleepFor(kCopyInterval);
+    // A gap is left for the catch-up to find, since this may only be another copier's clearing.
+    tolerate(Fault::kUnavailable, [&] {
+      const Cut from = copied ? *copied : load().end;
+      copied = copyFrom(from);
+      if (!copied || *copied == from) return;
+      // The batch is durable, so if there is no mark yet, stop() will find it.
+      stopped = !keysIn("stop/").empty();
+      if (!stopped) logs_.clear(*copied);
+    });
+  }
+}
+
+LogCopies::Copied LogCopies::stop() {
+  put("stop/", {});
+  return load();
+}
+
+void LogCopies::removeAll(BackupContext& context) {
+  std::vector<std::string> keys;
+  Store& store = context.repository.store();
+  store.list(runFolder(context), [&](const Store::Entry& entry) { keys.push_back(entry.key); });
+  store.remove(keys);
+}
+
+}  // namespace sheaf

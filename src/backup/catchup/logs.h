@@ -1,0 +1,80 @@
+#pragma once
+
+// Positions in the change logs, and the copies that let a long walk clear them.
+
+#include "backup/context.h"
+
+namespace sheaf {
+
+// One position in each log.
+using Cut = std::vector<LogPosition>;
+
+// Records [from, to) of one log.
+struct Stretch {
+  uint32_t log = 0;
+  uint64_t from = 0;
+  uint64_t to = 0;
+  std::string copy;  // the object that holds exactly these, if one does
+};
+
+// What lies between two cuts: a stretch for each log that has grown.
+std::vector<Stretch> stretchesBetween(const Cut& from, const Cut& to);
+
+// All logs of the source, through the run's registration. Wherever a call returns nothing or false,
+// there is a gap.
+class Logs {
+ public:
+  // `names` is the list of logs that the run started with.
+  Logs(BackupContext& context, std::vector<Bytes> names);
+
+  std::optional<Cut> cut();
+  // Whether no log has lost or rewritten what came before its position.
+  bool continues(const Cut& cut);
+  // Hands over the changes in order, some at a time.
+  bool read(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
+  void clear(const Cut& cut);
+
+ private:
+  BackupContext& context_;
+  ChangeLog& log_;
+  const std::string& reader_;
+  std::vector<Bytes> names_;
+};
+
+// Copies of the records that follow one opening, under "logs/<run>/<epoch>/". Any number of copiers
+// may work at once, also ones that do not know that their job was replaced.
+class LogCopies {
+ public:
+  struct Copied {
+    Cut end;                         // nothing has been cleared past it
+    std::vector<Stretch> stretches;  // from the opening to `end`
+  };
+
+  LogCopies(BackupContext& context, Logs& logs, const std::string& epoch, Cut opened);
+
+  // Copies and clears until it is cancelled, or until someone has called stop().
+  void follow();
+  // After this no copier clears past the result's `end`, which lies before any cut taken later.
+  Copied stop();
+  static void removeAll(BackupContext& context);
+
+ private:
+  // Its object is written after those of its stretches, so whatever it names is durable.
+  struct Batch {
+    Cut from;
+    Cut to;
+    std::vector<Stretch> stretches;
+  };
+
+  std::vector<std::string> keysIn(const std::string& folder);
+  std::string put(const std::string& folder, ByteView bytes);
+  Copied load();
+  std::optional<Cut> copyFrom(const Cut& from);
+
+  BackupContext& context_;
+  Logs& logs_;
+  std::string folder_;
+  Cut opened_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,70 @@
+#include "backup/catchup/marks.h"
+
+#include "backup/catchup/catch_up.h"
+
+namespace sheaf {
+namespace {
+
+// The byte after the id, in kDirtyObjects. Writers sort in the order in which they are summed.
+enum DirtPart : uint8_t { kFlags, kWritersBefore, kWritersInLog };
+
+Bytes dirtKey(ObjectId id, DirtPart part) { return idKey(id) + static_cast<char>(part); }
+
+// Of equal keys the greater value wins, so earlier times must be greater.
+constexpr uint64_t kSecondsMask = ~uint64_t{0} >> 1;
+
+}  // namespace
+
+Bytes placeKey(const Place& place) { return nameKey(place.parent, place.name) + '\0'; }
+
+std::pair<Place, ObjectId> parsePlaceKey(ByteView key) {
+  const size_t end = key.find('\0', kIdBytes);
+  if (end == ByteView::npos) Decoder::malformed();
+  const bool has_id = key.size() > end + kIdBytes;
+  return {parseNameKey(key.substr(0, end)), has_id ? keyId(key.substr(key.size() - kIdBytes)) : ObjectId{}};
+}
+
+void carryPlace(Step& step, const Place& place) { step.put(kCarriedPlaces, placeKey(place), {}); }
+
+void Dirt::add(ByteView key, ByteView value) {
+  if (key.size() == kIdBytes) {
+    flags |= kChanged;
+  } else if (key[kIdBytes] == kFlags) {
+    flags |= static_cast<uint8_t>(key.back());
+  } else {
+    flags |= kChanged;
+    writers.then(decode<Writers>(value));
+  }
+}
+
+void markObject(Step& step, ObjectId id, uint8_t flags) {
+  step.put(kDirtyObjects, dirtKey(id, kFlags) + static_cast<char>(flags), {});
+}
+
+void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Writers& writers) {
+  Bytes key = dirtKey(id, kWritersInLog);
+  Encoder(key).fixed32(log);
+  Encoder(key).fixed64(index);
+  step.put(kDirtyObjects, key, encode(writers));
+}
+
+void carryWriters(Step& step, ObjectId id, int64_t count) {
+  step.put(kCarriedWriters, dirtKey(id, kWritersBefore), encode(Writers{count, 0}));
+}
+
+Bytes latePrefix(ObjectId id, LateMark::Kind kind) { return idKey(id) + static_cast<char>(kind); }
+
+void markLate(Step& step, ObjectId id, const LateMark& mark) {
+  Bytes value;
+  Encoder(value).fixed64(static_cast<uint64_t>(mark.time.seconds) ^ kSecondsMask);
+  Encoder(value).fixed32(~mark.time.nanoseconds);
+  step.put(kLateMarks, latePrefix(id, mark.kind) + nameKey(mark.place.parent, mark.place.name), value);
+}
+
+LateMark parseLateMark(ByteView key, ByteView value) {
+  Decoder in(value);
+  const auto seconds = static_cast<int64_t>(in.fixed64() ^ kSecondsMask);
+  return {static_cast<LateMark::Kind>(key[kIdBytes]), parseNameKey(key.substr(kIdBytes + 1)), {seconds, ~in.fixed32()}};
+}
+
+}  // namespace sheaf

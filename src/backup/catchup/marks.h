@@ -1,0 +1,98 @@
+#pragma once
+
+// The catch-up's sets. Each is a table, so that it is sorted, free of repeats and joined by key range.
+
+#include "backup/state.h"
+#include "engine/step.h"
+
+namespace sheaf {
+
+// Rows of kDirtyPlaces and kDirtyObjects, for the next run.
+constexpr TableId kCarriedPlaces = kFirstCarriedCatchUpTable;
+constexpr TableId kCarriedWriters = kFirstCarriedCatchUpTable + 1;
+
+enum : TableId {
+  // What the records up to the second cut say of each object. See Dirt.
+  kDirtyObjects = kFirstCatchUpTable,
+  // placeKey(), and then perhaps an id whose backlink claims the place: names to look up again.
+  kDirtyPlaces,
+  // What the records after the first cut say of each object. See LateMark.
+  kLateMarks,
+  // idKey(): objects that left a listed directory, and were gone before they could be opened.
+  kDeadObjects,
+  // idKey(): directories below which the exclude rules must be applied again.
+  kMovedDirectories,
+  // idKey() -> Mover: objects that need a place. The files that a round leaves are the next one's claimants.
+  kUnsettledDirectories,
+  kUnsettledFiles,
+  kClaimants,
+  // placeKey(), priority, id: files that ask for a free name. The first row of a place wins it.
+  kClaims,
+  // idKey(): objects that may be left without a name. Nothing is dropped before all is settled.
+  kUnnamed,
+  kEndOfCatchUpTables,
+};
+
+// Sorts as nameKey() does, and is no prefix of another place's key.
+Bytes placeKey(const Place& place);
+// The place that a key starts with, and the id that it ends in, or zero.
+std::pair<Place, ObjectId> parsePlaceKey(ByteView key);
+
+// How some consecutive records change the count of a file's open writers: n -> max(n + delta, floor).
+// The floor is for closes whose opens came before the registration.
+struct Writers {
+  int64_t delta = 0;
+  int64_t floor = 0;
+
+  void then(const Writers& later) { *this = {delta + later.delta, std::max(floor + later.delta, later.floor)}; }
+  int64_t open() const { return std::max(delta, floor); }
+};
+
+// The sum of one object's rows in kDirtyObjects. A row of kRevisitTable counts as kChanged.
+struct Dirt {
+  enum Flag : uint8_t {
+    kChanged = 1,
+    kLostName = 2,
+    kTookName = 4,
+  };
+  uint8_t flags = 0;
+  Writers writers;
+
+  // Rows must come in key order.
+  void add(ByteView key, ByteView value);
+};
+
+void markObject(Step& step, ObjectId id, uint8_t flags);
+// For the records of one log from `index` on.
+void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Writers& writers);
+void carryWriters(Step& step, ObjectId id, int64_t count);
+
+struct LateMark {
+  enum Kind : uint8_t {
+    kNewborn,
+    kHeir,      // it holds the name of a file that died unread
+    kDeparted,  // by a record
+    kArrived,
+    kDoubted,  // the catalog has this name, and looking it up failed
+  };
+  Kind kind = kNewborn;
+  Place place;
+  Time time;  // of the earliest departure
+};
+
+void markLate(Step& step, ObjectId id, const LateMark& mark);
+LateMark parseLateMark(ByteView key, ByteView value);
+// The prefix of an object's marks of one kind.
+Bytes latePrefix(ObjectId id, LateMark::Kind kind);
+
+struct Mover {
+  FileType type = FileType::kUnknown;
+  bool newborn = false;
+  bool empty = false;  // it has no contents from this run
+  bool doubted = false;
+  std::vector<Place> choices;  // places that it had, the best first
+  bool claiming = false;       // the round before claimed choices[next - 1]
+  uint64_t next = 0;
+};
+
+}  // namespace sheaf

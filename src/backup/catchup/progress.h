@@ -1,0 +1,87 @@
+#pragma once
+
+// What the catch-up keeps in its stages and tasks.
+
+#include "backup/catchup/logs.h"
+
+namespace sheaf {
+
+struct CatchUpState {
+  // What advanceCatchUp() does next.
+  enum Next : uint8_t {
+    kReadEarly,
+    kCheckEarly,
+    kRefreshObjects,
+    kRefreshNames,
+    kReadLate,
+    kCheckLate,
+    kFollow,
+    kEndRound,
+    kApplyRules,
+    kEndRules,
+    kUnpin,
+    kSettleDirectories,
+    kSettleFiles,
+    kFinish,
+  };
+  Next next = kReadEarly;
+  std::vector<Bytes> logs;
+  std::string epoch;  // names this opening's copies
+  Cut opened;
+  Cut first;
+  Cut second;
+  Cut read;                   // late records up to here are in kLateMarks
+  std::vector<Cut> to_check;  // the logs must still continue from these once the stage has read them
+  uint64_t records_due = 0;   // what kRecordsCounter must then show
+  uint64_t counted = 0;       // the counter that the stage is watched by, before it ran
+  uint32_t follow_rounds = 0;
+  uint32_t rule_rounds = 0;
+  uint32_t claim_rounds = 0;
+};
+
+// BackupResume::logs.
+struct LogsResume {
+  std::vector<Bytes> logs;
+  Cut position;
+};
+
+enum class CatchUpTask : uint8_t {
+  kDigest = kFirstCatchUpKind,  // a Digest; the rest are a Slice of the table named
+  kRefreshObjects,              // kDirtyObjects
+  kRefreshNames,                // kDirtyPlaces
+  kFollow,                      // kLateMarks
+  kFindMoved,                   // kMovedDirectories
+  kApplyRules,                  // kNamesTable, within one directory
+  kUnpin,                       // kLateMarks
+  kSettleDirectories,           // kUnsettledDirectories, all of it
+  kSettleFiles,                 // kClaimants
+};
+
+struct Digest {
+  enum Use : uint8_t {
+    kDirt = 1,     // up to the second cut
+    kWriters = 2,  // up to the first, where the next run takes over
+    kMoves = 4,    // after the first
+    kBirths = 8,   // after the second
+  };
+  Stretch stretch;
+  uint8_t uses = 0;
+};
+
+struct Slice {
+  KeyRange range;
+  bool small = false;  // it is known to be one batch
+};
+
+constexpr std::string_view kRecordsCounter = "log_records";
+constexpr std::string_view kGapsCounter = "log_gaps";
+constexpr std::string_view kFollowedCounter = "departures_followed";
+
+// After so many rounds, what is still unread is reported as an error.
+constexpr uint32_t kMostFollowRounds = 100;
+// After so many, a file that has lost every claim gets name~id.
+constexpr uint32_t kMostClaimRounds = 8;
+// Only directories that keep moving need more, and the next run applies the rules below those.
+constexpr uint32_t kMostRuleRounds = 8;
+
+}  // namespace sheaf

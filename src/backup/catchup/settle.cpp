@@ -1,0 +1,196 @@
+// Gives each object that moved after the first cut one place that it had: directories from the root
+// down, and then files.
+
+#include <algorithm>
+#include <queue>
+#include <set>
+
+#include "backup/catchup/worker.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kLongestName = 255;
+
+struct LateObject {
+  ObjectId id;
+  Mover mover;
+  std::vector<Place> unpinned;
+};
+
+bool taken(CatalogView& catalog, const Place& place) {
+  const std::optional<NameRow> row = catalog.name(place);
+  return row && !row->excluded;
+}
+
+// Clocks only rank the choices: heirs' places, places left from the earliest on, then the catalog's.
+std::optional<LateObject> weigh(const CatchUpTools& tools, Rows group, Cursor& objects) {
+  LateObject object{keyId(group[0].key)};
+  const std::optional<ObjectRecord> record = seekRecord(objects, object.id);
+  if (!record || object.id == tools.catalog.root) return std::nullopt;
+  Mover& mover = object.mover;
+  mover.type = record->attributes.type;
+  mover.empty = record->old || record->data == ObjectRecord::kMissing;
+  const bool directory = mover.type == FileType::kDirectory;
+
+  std::vector<LateMark> marks;
+  for (const BatchRow& row : group) marks.push_back(parseLateMark(row.key, row.value));
+  std::ranges::sort(marks, {}, [](const LateMark& mark) { return std::tie(mark.kind, mark.time, mark.place); });
+  std::set<Place> touched;
+  std::set<Place> doubted;
+  for (const LateMark& mark : marks) {
+    if (mark.kind == LateMark::kNewborn) mover.newborn = true;
+    if (mark.kind == LateMark::kHeir || mark.kind == LateMark::kDeparted) mover.choices.push_back(mark.place);
+    if (mark.kind == LateMark::kDeparted || mark.kind == LateMark::kArrived) touched.insert(mark.place);
+    if (mark.kind == LateMark::kDoubted && (directory || record->attributes.links <= 1)) doubted.insert(mark.place);
+  }
+  mover.doubted = !doubted.empty();
+  const bool unpin_all = directory && tools.obeys(ChurnRule::kUnpinMovedDirectories);
+  forEachBacklink(objects, object.id, [&](const Place& place) {
+    if (unpin_all || touched.contains(place) || doubted.contains(place)) object.unpinned.push_back(place);
+  });
+  std::ranges::partition(object.unpinned, [&](const Place& place) { return !doubted.contains(place); });
+  mover.choices.insert(mover.choices.end(), object.unpinned.begin(), object.unpinned.end());
+  return object;
+}
+
+// Stores the object as name~id, shortened to what filesystems take, and lists it.
+Place putRenamed(CatalogView& catalog, ObjectId id, const Mover& mover, const Place& wanted, Step& step) {
+  Place place;
+  for (Bytes suffix = "~" + formatId(id); place.name.empty() || taken(catalog, place); suffix.insert(0, "~")) {
+    place = {wanted.parent, wanted.name.substr(0, kLongestName - suffix.size()) + suffix};
+  }
+  putName(step, place, {id, mover.type});
+  putNote(step, {.reason = Note::kRenamed, .id = id, .place = place});
+  // The next run corrects the others when it reads their records again.
+  if (mover.doubted) carryPlace(step, place);
+  return place;
+}
+
+// One choice of one directory. The least is tried first.
+struct Option {
+  bool taken = false;
+  size_t rank = 0;
+  ObjectId id;
+  auto operator<=>(const Option&) const = default;
+};
+
+// Whether the file still has a name that no late record touched, and that the root reaches.
+bool stillNamed(CatchUpTools& tools, ObjectId id) {
+  bool named = false;
+  Cursor objects = tools.catalog.objects.scan(prefixRange(idKey(id)));
+  forEachBacklink(objects, id, [&](const Place& place) { named = named || tools.ancestry.reached(place.parent); });
+  return named;
+}
+
+// The file that has won the place in an earlier round, or zero.
+ObjectId winnerOf(CatchUpTools& tools, const Place& place) {
+  const Cursor claims = tools.table(kClaims).scan(prefixRange(placeKey(place)));
+  return claims.row() != nullptr ? parsePlaceKey(claims.row()->key).second : ObjectId{};
+}
+
+// Files with contents go first, and of those the ones that the snapshot must hold.
+void claim(ObjectId id, const Mover& mover, Step& step) {
+  Bytes key = placeKey(mover.choices[mover.next - 1]);
+  Encoder out(key);
+  out.byte(2 * mover.empty + mover.newborn);
+  out.fixed64(mover.next);
+  step.put(kClaims, key + idKey(id), {});
+  step.put(kUnsettledFiles, idKey(id), encode(mover));
+}
+
+void settleFile(CatchUpTools& tools, ObjectId id, Mover mover, Step& step) {
+  if (mover.claiming) {
+    const Place& claimed = mover.choices[mover.next - 1];
+    if (winnerOf(tools, claimed) == id) return putName(step, claimed, {id, mover.type});
+  } else {
+    if (stillNamed(tools, id)) return;
+    std::erase_if(mover.choices, [&](const Place& place) {
+      return !tools.ancestry.reached(place.parent) || tools.excluded(place, id, mover.type);
+    });
+  }
+  while (mover.next < mover.choices.size() && tools.state.claim_rounds < kMostClaimRounds) {
+    const Place& place = mover.choices[mover.next++];
+    if (taken(tools.catalog, place) || winnerOf(tools, place)) continue;
+    mover.claiming = true;
+    return claim(id, mover, step);
+  }
+  if (!mover.choices.empty() && !mover.newborn && tools.probe(id)) {
+    putRenamed(tools.catalog, id, mover, mover.choices[0], step);
+  }
+}
+
+}  // namespace
+
+void unpin(CatchUpTools& tools, Rows rows, Step& step) {
+  std::vector<LateObject> late;
+  Cursor objects = tools.catalog.objects.scan(idSpan(rows));
+  for (const Rows group : groupById(rows)) {
+    if (std::optional<LateObject> object = weigh(tools, group, objects)) late.push_back(std::move(*object));
+  }
+  tools.fanOut(late.size(), [&](size_t i) {
+    const auto& [id, mover, unpinned] = late[i];
+    for (const Place& place : unpinned) {
+      step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
+      const std::optional<NameRow> row = tools.catalog.name(place);
+      if (row && row->id == id && !row->excluded) step.erase(kNamesTable, nameKey(place.parent, place.name));
+    }
+    for (const Place& place : mover.choices) carryPlace(step, place);
+    step.put(kUnnamed, idKey(id), {});
+    const bool directory = mover.type == FileType::kDirectory;
+    if (mover.choices.empty() || (directory && mover.newborn)) return;
+    step.put(directory ? kUnsettledDirectories : kUnsettledFiles, idKey(id), encode(mover));
+  });
+}
+
+void settleDirectories(CatchUpTools& tools, Step& step) {
+  tools.ancestry.forgetPins();  // of an attempt that failed
+  std::map<ObjectId, Mover> movers;
+  std::vector<Option> options;
+  for (Cursor cursor = tools.table(kUnsettledDirectories).scan({}); cursor.row() != nullptr; cursor.next()) {
+    const ObjectId id = keyId(cursor.row()->key);
+    const Mover& mover = movers[id] = decode<Mover>(cursor.row()->value);
+    for (size_t rank = 0; rank < mover.choices.size(); ++rank) options.push_back({false, rank, id});
+  }
+  const auto placeOf = [&](const Option& option) -> const Place& { return movers.at(option.id).choices[option.rank]; };
+
+  // An option opens once the nameless directory that it hangs from has been placed.
+  std::map<ObjectId, std::vector<Option>> waiting;
+  tools.fanOut(options.size(), [&](size_t i) {
+    if (tools.ancestry.placeOf(options[i].id)) return;
+    options[i].taken = taken(tools.catalog, placeOf(options[i]));
+    const ObjectId top = tools.ancestry.top(placeOf(options[i]).parent);
+    waiting[top].push_back(options[i]);
+  });
+
+  std::priority_queue<Option, std::vector<Option>, std::greater<>> open;
+  std::set<ObjectId> placed;
+  std::set<Place> given;
+  const auto reach = [&](ObjectId id) {
+    placed.insert(id);
+    for (const Option& option : waiting[id]) open.push(option);
+  };
+  for (reach(tools.catalog.root); !open.empty(); yieldIfBusy()) {
+    const Option option = open.top();
+    open.pop();
+    Place place = placeOf(option);
+    if (placed.contains(option.id) || tools.excluded(place, option.id, FileType::kDirectory)) continue;
+    if (option.taken) {
+      place = putRenamed(tools.catalog, option.id, movers.at(option.id), place, step);
+    } else if (given.insert(place).second) {
+      putName(step, place, {option.id, FileType::kDirectory});
+    } else {
+      open.push({true, option.rank, option.id});
+      continue;
+    }
+    tools.ancestry.pin(option.id, place);
+    reach(option.id);
+  }
+}
+
+void settleFiles(CatchUpTools& tools, Rows rows, Step& step) {
+  tools.fanOut(rows.size(),
+               [&](size_t i) { settleFile(tools, keyId(rows[i].key), decode<Mover>(rows[i].value), step); });
+}
+
+}  // namespace sheaf

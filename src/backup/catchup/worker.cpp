@@ -1,0 +1,194 @@
+#include "backup/catchup/worker.h"
+
+#include "source/exclude.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kBatchRows = 512;
+// Below this many rows a range is cut by reading it, since indexes are too coarse.
+constexpr uint64_t kIndexedRows = 32 * kBatchRows;
+constexpr size_t kMostPieces = 256;
+constexpr size_t kMostFanOut = 128;
+
+uint32_t fanOutOf(const BackupContext& context) {
+  return static_cast<uint32_t>(std::min(context.source.info().width, kMostFanOut));
+}
+
+struct SliceKind {
+  TableId table;
+  size_t group_bytes;
+  void (*run)(CatchUpTools&, Rows, Step&);
+};
+
+SliceKind sliceKind(CatchUpTask kind) {
+  switch (kind) {
+    case CatchUpTask::kRefreshObjects:
+      return {kDirtyObjects, kIdBytes, refreshObjects};
+    case CatchUpTask::kRefreshNames:
+      return {kDirtyPlaces, 0, refreshNames};
+    case CatchUpTask::kFollow:
+      return {kLateMarks, kIdBytes, followDepartures};
+    case CatchUpTask::kFindMoved:
+      return {kMovedDirectories, kIdBytes, findMoved};
+    case CatchUpTask::kApplyRules:
+      return {kNamesTable, 0, applyRules};
+    case CatchUpTask::kUnpin:
+      return {kLateMarks, kIdBytes, unpin};
+    case CatchUpTask::kSettleFiles:
+      return {kClaimants, kIdBytes, settleFiles};
+    default:
+      Decoder::malformed();
+  }
+}
+
+class CatchUpWorker : public Worker {
+ public:
+  CatchUpWorker(BackupContext& context, const Stage& stage, const BackupState& state, Visitor& visitor)
+      : tools_(context, stage, state, visitor) {}
+
+  size_t width() const override { return tools_.context.source.info().width; }
+
+  void run(const Task& task, Step& step) override {
+    const auto kind = static_cast<CatchUpTask>(task.kind);
+    if (kind == CatchUpTask::kDigest) return runDigest(tools_, decode<Digest>(task.state), step);
+    if (kind == CatchUpTask::kSettleDirectories) return settleDirectories(tools_, step);
+    const std::vector<BatchRow> rows = takeBatch(task, kBatchRows, step);
+    if (!rows.empty()) sliceKind(kind).run(tools_, rows, step);
+  }
+
+  // Halves the batch until one object or name is left, which is then an error of the snapshot.
+  void salvage(const Task& task, Step& step) override {
+    const auto kind = static_cast<CatchUpTask>(task.kind);
+    if (kind != CatchUpTask::kRefreshObjects && kind != CatchUpTask::kRefreshNames) return run(task, step);
+    const std::vector<BatchRow> rows = takeBatch(task, 1, step);
+    if (rows.empty()) return;
+    Note note{.reason = Note::kLookupFailed, .error = EIO};
+    if (kind == CatchUpTask::kRefreshNames) {
+      note.place = parsePlaceKey(rows[0].key).first;
+      carryPlace(step, note.place);
+    } else {
+      note.id = keyId(rows[0].key);
+      step.put(kRevisitTable, idKey(note.id), encode(FileType::kUnknown));
+    }
+    putNote(step, note);
+  }
+
+ private:
+  // The task's rows if they are one batch. Otherwise it spawns the pieces, and returns none.
+  std::vector<BatchRow> takeBatch(const Task& task, size_t batch_rows, Step& step) {
+    const auto kind = static_cast<CatchUpTask>(task.kind);
+    const size_t group_bytes = sliceKind(kind).group_bytes;
+    TableReader& table = tools_.table(sliceKind(kind).table);
+    const auto slice = decode<Slice>(task.state);
+    std::vector<Task> pieces = slice.small ? std::vector<Task>{} : sliceTasks(tools_.context, kind, table, slice.range);
+    std::vector<BatchRow> rows;
+    if (pieces.size() <= 1) {
+      pieces.clear();
+      Bytes from = slice.range.from;
+      for (Cursor cursor = table.scan(slice.range); cursor.row() && pieces.size() < kMostPieces; cursor.next()) {
+        const Row& row = *cursor.row();
+        const ByteView group = group_bytes == 0 ? row.key : row.key.substr(0, group_bytes);
+        if (rows.size() >= batch_rows && !rows.back().key.starts_with(group)) {
+          pieces.push_back(makeTask(kind, Slice{{std::exchange(from, Bytes(group)), Bytes(group)}, true}, task.weight));
+          rows.clear();
+        }
+        rows.push_back({Bytes(row.key), Bytes(row.value)});
+      }
+      if (pieces.empty()) return rows;
+      pieces.push_back(makeTask(kind, Slice{{from, slice.range.to}, pieces.size() < kMostPieces}, task.weight));
+    }
+    // In key order here, so that each finds the blocks of the one before in the cache.
+    for (auto piece = pieces.rbegin(); piece != pieces.rend(); ++piece) step.spawn(std::move(*piece));
+    return {};
+  }
+
+  CatchUpTools tools_;
+};
+
+}  // namespace
+
+CatchUpTools::CatchUpTools(BackupContext& context, const Stage& stage, const BackupState& state, Visitor& visitor)
+    : context(context),
+      state(decode<CatchUpState>(state.catch_up)),
+      visitor(visitor),
+      catalog(visitor.catalog()),
+      rules_depend_on_path(ExcludeRules(context.parameters.excludes).dependsOnPath()),
+      tables_(stage.tables),
+      ancestry(catalog, this->state.next <= CatchUpState::kUnpin ? &table(kLateMarks) : nullptr) {}
+
+TableReader& CatchUpTools::table(TableId id) {
+  if (id == kNamesTable) return catalog.names;
+  const auto found = readers_.find(id);
+  if (found != readers_.end()) return found->second;
+  return readers_.try_emplace(id, context.services.cache, tableOf(tables_, id)).first->second;
+}
+
+void CatchUpTools::fanOut(size_t count, const std::function<void(size_t)>& body) const {
+  parallelFor(count, fanOutOf(context), body);
+}
+
+Bytes CatchUpTools::rulePath(const Place& place) {
+  if (rules_depend_on_path) return ancestry.path(place);
+  return visitor.hasRules() ? place.name : Bytes();
+}
+
+bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type) {
+  return excludes() && visitor.excluded(rulePath(place), {id}, type);
+}
+
+bool CatchUpTools::excludes() const {
+  const BackupParameters& parameters = context.parameters;
+  return !parameters.excludes.empty() || parameters.exclude_caches || !parameters.own_directories.empty();
+}
+
+std::optional<FileType> CatchUpTools::probe(ObjectId id) {
+  Capture capture;
+  if (context.source.capture({id}, FileType::kUnknown, {}, capture).code == Outcome::kGone) return std::nullopt;
+  return capture.attributes.type;
+}
+
+std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& table,
+                             const KeyRange& range) {
+  std::vector<Task> tasks;
+  for (KeyRange& piece : table.divide(range, kIndexedRows, kMostPieces, sliceKind(kind).group_bytes)) {
+    tasks.push_back(makeTask(kind, Slice{std::move(piece)}, fanOutOf(context)));
+  }
+  return tasks;
+}
+
+std::vector<Rows> groupById(Rows rows) {
+  std::vector<Rows> groups;
+  for (size_t begin = 0, end = 0; begin < rows.size(); begin = end) {
+    const ByteView id = ByteView(rows[begin].key).substr(0, kIdBytes);
+    while (end < rows.size() && rows[end].key.starts_with(id)) ++end;
+    groups.push_back(rows.subspan(begin, end - begin));
+  }
+  return groups;
+}
+
+KeyRange idSpan(Rows rows) {
+  return {rows.front().key.substr(0, kIdBytes), prefixRange(ByteView(rows.back().key).substr(0, kIdBytes)).to};
+}
+
+std::optional<ObjectRecord> seekRecord(Cursor& objects, ObjectId id) {
+  const Bytes key = recordKey(id);
+  objects.seek(key);
+  if (objects.row() == nullptr || objects.row()->key != key) return std::nullopt;
+  return decodeRecord(objects.row()->value);
+}
+
+void forEachBacklink(Cursor& objects, ObjectId id, const std::function<void(const Place&)>& visit) {
+  for (objects.seek(recordKey(id)); objects.row() != nullptr; objects.next()) {
+    const ObjectKey key = parseObjectKey(objects.row()->key);
+    if (key.id != id || key.part > ObjectPart::kBacklink) return;
+    if (key.part == ObjectPart::kBacklink) visit({key.parent, Bytes(key.name)});
+  }
+}
+
+std::unique_ptr<Worker> makeCatchUpWorker(BackupContext& context, const Stage& stage, const BackupState& state,
+                                          Visitor& visitor, ObjectSink& /*sink*/) {
+  return std::make_unique<CatchUpWorker>(context, stage, state, visitor);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,86 @@
+#pragma once
+
+// The catch-up's tasks. Each kind is one function, in the file that it is listed under.
+
+#include <span>
+
+#include "backup/catchup/ancestry.h"
+#include "backup/catchup/catch_up.h"
+#include "backup/catchup/marks.h"
+#include "backup/catchup/progress.h"
+#include "backup/catchup/rule.h"
+#include "base/fiber.h"
+
+namespace sheaf {
+
+struct BatchRow {
+  Bytes key;
+  Bytes value;
+};
+using Rows = std::span<const BatchRow>;
+
+// What the tasks of one stage share in one walker.
+class CatchUpTools {
+ public:
+  CatchUpTools(BackupContext& context, const Stage& stage, const BackupState& state, Visitor& visitor);
+
+  // As it was when the stage began.
+  TableReader& table(TableId id);
+  bool obeys(ChurnRule rule) const { return sheaf::obeys(context.parameters, rule); }
+  // Calls body(0) to body(count - 1), as many at a time as a task's weight stands for.
+  void fanOut(size_t count, const std::function<void(size_t)>& body) const;
+
+  // For the visitor: empty unless exclude rules need it.
+  Bytes rulePath(const Place& place);
+  bool excluded(const Place& place, ObjectId id, FileType type);
+  // Whether anything can be excluded at all.
+  bool excludes() const;
+  // The object's type, or nothing if it is gone. It reads no contents.
+  std::optional<FileType> probe(ObjectId id);
+
+  BackupContext& context;
+  const CatchUpState state;
+  Visitor& visitor;
+  CatalogView& catalog;
+  const bool rules_depend_on_path;
+
+ private:
+  const Tables& tables_;
+  std::map<TableId, TableReader> readers_;
+
+ public:
+  Ancestry ancestry;
+};
+
+// Tasks of one kind for the pieces of a range, cut by the table's indexes.
+std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& table, const KeyRange& range);
+// The runs of rows that share an id.
+std::vector<Rows> groupById(Rows rows);
+// Moves an objects cursor forward to the id's record.
+std::optional<ObjectRecord> seekRecord(Cursor& objects, ObjectId id);
+// Moves it on through the id's backlinks.
+void forEachBacklink(Cursor& objects, ObjectId id, const std::function<void(const Place&)>& visit);
+// The keys of all ids from the first row's to the last's.
+KeyRange idSpan(Rows rows);
+
+// digest.cpp
+std::vector<Task> digestTasks(const BackupContext& context, const Digest& digest);
+void runDigest(CatchUpTools& tools, const Digest& digest, Step& step);
+
+// refresh.cpp
+void refreshObjects(CatchUpTools& tools, Rows rows, Step& step);
+void refreshNames(CatchUpTools& tools, Rows rows, Step& step);
+
+// departures.cpp
+void followDepartures(CatchUpTools& tools, Rows rows, Step& step);
+
+// excludes.cpp
+void findMoved(CatchUpTools& tools, Rows rows, Step& step);
+void applyRules(CatchUpTools& tools, Rows rows, Step& step);
+
+// settle.cpp
+void unpin(CatchUpTools& tools, Rows rows, Step& step);
+void settleDirectories(CatchUpTools& tools, Step& step);
+void settleFiles(CatchUpTools& tools, Rows rows, Step& step);
+
+}  // namespace sheaf
