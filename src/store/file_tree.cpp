@@ -1,6 +1,7 @@
 #include "store/file_tree.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -18,7 +19,7 @@ constexpr mode_t kFileMode = 0600;
 constexpr mode_t kFolderMode = 0700;
 
 // Large objects bypass the page cache (journal/directory-store.md). Small ones are soon read again.
-constexpr size_t kDirectFromBytes = 8 * kMiB;
+constexpr size_t kDirectFromBytes = 4 * kMiB;
 constexpr size_t kDirectWriteBytes = 2 * kMiB;
 constexpr size_t kDirectAlignment = 64 * kKiB;
 
@@ -38,15 +39,17 @@ void writeAll(int file, ByteView bytes, const std::string& path) {
 // Returns the tail that is left for the page cache: all of it where the filesystem has no direct I/O.
 ByteView writeDirectly(int file, ByteView bytes, const std::string& path) {
   if (bytes.size() < kDirectFromBytes || fcntl(file, F_SETFL, O_DIRECT) != 0) return bytes;
-  struct alignas(kDirectAlignment) Buffer {
+  struct alignas(kDirectWriteBytes) Buffer {
     char bytes[kDirectWriteBytes];
   };
   const auto buffer = std::make_unique_for_overwrite<Buffer>();
+  // One huge page is one segment of a request to the disk, where small pages are 512.
+  madvise(buffer->bytes, kDirectWriteBytes, MADV_HUGEPAGE);
   while (bytes.size() >= kDirectAlignment) {
     const size_t size = std::min(kDirectWriteBytes, bytes.size() / kDirectAlignment * kDirectAlignment);
     std::memcpy(buffer->bytes, bytes.data(), size);
     const ssize_t written = ::write(file, buffer->bytes, size);
-    // The buffered write of the rest reports a lasting error.
+    // EINVAL: this filesystem wants another alignment.
     if (written < 0 && errno != EINTR && errno != EINVAL) failSystem("cannot write " + path);
     bytes.remove_prefix(std::max<ssize_t>(written, 0));
     if (written != static_cast<ssize_t>(size)) break;
