@@ -17,6 +17,8 @@ struct CaptureRequest {
   std::optional<uint64_t> known_version;
   // They are not read if the file has several links.
   bool skip_linked = false;
+  // The caller also has the attributes that go with `known_version`, so the source may answer `unchanged`.
+  bool known_attributes = false;
 };
 
 struct Capture {
@@ -24,13 +26,15 @@ struct Capture {
   Attributes attributes;
   // Of a regular file. Equal versions mean equal contents, provided that the first was `settled`.
   uint64_t version = 0;
-  // False if the file changed lately or may be open for writing: the next run must look again.
+  // False if the object changed lately or may be open for writing: the next run must look again.
   bool settled = true;
   // True if an equal version does not prove that ranges existed together, so that after the last
   // range all must be read again, and match.
   bool needs_second_read = false;
   // If set, all of the file, as it was at one instant together with its size.
   std::optional<Contents> contents;
+  // The entry's object still has the known version and attributes. Only the handle and the version are filled.
+  bool unchanged = false;
 };
 
 struct DirectoryEntry {

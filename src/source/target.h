@@ -25,12 +25,14 @@ class TargetDirectory {
   virtual Outcome makeFile(ByteView name, const Attributes& attributes, const Contents& contents, Handle& made) = 0;
   // An empty regular file of the right size and layout, under a temporary name that depends on
   // `name` and the restore alone. Target::write() fills it, and publish() or discard() ends it.
+  // A repeated call keeps what was written. If the name already is that file, `staged.id` is zero.
   virtual Outcome stage(ByteView name, const Attributes& attributes, Handle& staged) = 0;
   virtual Outcome publish(ByteView name, const Attributes& attributes, Handle& made) = 0;
   virtual void discard(ByteView name) = 0;
   virtual Outcome link(ByteView name, const Handle& existing, const Attributes& attributes) = 0;
-  // Gives this directory its own attributes, once nothing more will be made in it.
-  virtual Outcome finish(const Attributes& attributes) = 0;
+  // Gives this directory its own attributes, once nothing more will be made in it. With
+  // `only_if_made`, one that no restore made keeps its own, and gives kExists if they differ.
+  virtual Outcome finish(const Attributes& attributes, bool only_if_made) = 0;
 };
 
 class Target {

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "source/posix/node.h"
+#include "source/posix/traits.h"
+
+namespace sheaf::posix {
+
+// Finds out whether a local file can change without a change to its ctime.
+//
+// A store through a mapping moves the ctime only if it faults, and it does not fault if that process has
+// the page mapped and the page is dirty. Both can be seen without disturbing anyone: cachestat(2) counts
+// dirty pages, and /proc/self/pagemap tells whether a page that we map is mapped elsewhere too.
+class Mappings {
+ public:
+  enum Finding : uint8_t {
+    kClean,   // any store will move the ctime
+    kDirty,   // so it should here, but it costs little to make sure
+    kShared,  // someone may be storing into it unseen
+  };
+
+  Mappings() : page_map_(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC), O_RDONLY) {}
+
+  Finding examine(const Node& file, uint64_t size, const Traits& traits) const;
+
+ private:
+  bool mappedElsewhere(const Node& file, Span span) const;
+
+  Node page_map_;
+};
+
+// The parts of `range` that are not holes. Sets `next_data` as Source::read() does.
+std::vector<Span> dataSpans(const Node& file, Span range, uint64_t& next_data);
+
+}  // namespace sheaf::posix

@@ -1,0 +1,138 @@
+#include "source/posix/reading.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace sheaf::posix {
+namespace {
+
+// The kernel stamps a write before it copies the bytes. These are how long such a write may go on
+// where no call can wait for it: a direct one here, or any on another machine.
+constexpr Duration kLongestLocalWrite = 10s;
+constexpr Duration kLongestRemoteWrite = 10min;
+// Far longer than a runnable writer is kept off its core.
+constexpr Duration kStandStill = 250ms;
+constexpr size_t kBlock = 4 * kKiB;
+constexpr size_t kCompareBytes = 32 * kKiB;
+
+Duration age(Time then, Time now) {
+  constexpr int64_t kYear = 365 * 86400;
+  return std::chrono::seconds(now.seconds - std::clamp(then.seconds, now.seconds - kYear, now.seconds + kYear)) +
+         Duration(int64_t{now.nanoseconds} - then.nanoseconds);
+}
+
+bool allZero(ByteView bytes) { return bytes[0] == 0 && bytes.substr(1) == bytes.substr(0, bytes.size() - 1); }
+
+Contents withoutZeroBlocks(const Contents& dense) {
+  Contents sparse;
+  ByteView rest = dense.bytes;
+  for (const Span& span : dense.spans) {
+    for (uint64_t at = span.offset, end = at + span.size; at < end;) {
+      const ByteView block = rest.substr(0, std::min(kBlock - at % kBlock, end - at));
+      if (!allZero(block)) {
+        if (sparse.spans.empty() || sparse.spans.back().offset + sparse.spans.back().size != at)
+          sparse.spans.push_back({at, 0});
+        sparse.spans.back().size += block.size();
+        sparse.bytes += block;
+      }
+      rest.remove_prefix(block.size());
+      at += block.size();
+    }
+  }
+  return sparse;
+}
+
+}  // namespace
+
+uint64_t versionOf(const Status& status) {
+  const uint64_t fields[] = {status.stx_ino,
+                             status.stx_size,
+                             static_cast<uint64_t>(status.stx_mtime.tv_sec),
+                             static_cast<uint64_t>(status.stx_ctime.tv_sec),
+                             uint64_t{status.stx_mtime.tv_nsec} << 32 | status.stx_ctime.tv_nsec,
+                             uint64_t{status.stx_uid} << 32 | status.stx_gid,
+                             uint64_t{status.stx_nlink} << 32 | status.stx_mode};
+  return XXH3_64bits(fields, sizeof fields);
+}
+
+Caution cautionByAge(const Found& found, Time now) {
+  const Traits& traits = found.volume->traits();
+  const Duration since = age(timeOf(found.status.stx_ctime), now);
+  // Small inodes of ext4 hold whole seconds only.
+  const Duration tick = traits.tick + (found.status.stx_ctime.tv_nsec == 0 && traits.tick < 1s ? 1s : 0s);
+  Caution caution{.settled = since > tick,
+                  .second_read = since < (traits.local ? kLongestLocalWrite : kLongestRemoteWrite)};
+  if (!traits.local && !caution.settled) caution.pause = kStandStill;
+  return caution;
+}
+
+Caution cautionForReading(const Found& file, Time now, const Mappings& mappings) {
+  Caution caution = cautionByAge(file, now);
+  const Traits& traits = file.volume->traits();
+  // An overlay's pages belong to the file beneath it, so only a second read can tell.
+  if (traits.type == "overlay") caution.second_read = true;
+  if (!traits.local) return caution;
+  const Mappings::Finding finding = mappings.examine(file.node, file.status.stx_size, traits);
+  if (finding == Mappings::kShared) return {.settled = false, .second_read = true, .pause = kStandStill};
+  caution.second_read |= finding == Mappings::kDirty;
+  return caution;
+}
+
+Contents readRange(const Found& file, Span range, uint64_t& next_data) {
+  const Traits& traits = file.volume->traits();
+  const uint64_t size = file.status.stx_size;
+  next_data = range.offset + std::min(range.size, UINT64_MAX - range.offset);
+  if (range.offset >= size) return {};
+  range.size = std::min(range.size, size - range.offset);
+
+  Contents contents;
+  // On a server, asking for holes costs a request, which a file with all its blocks is not worth.
+  if (traits.local || file.status.stx_blocks * 512 < size) {
+    uint64_t next = 0;
+    contents.spans = dataSpans(file.node, range, next);
+    next_data = std::max(next_data, std::min(next, size));
+  } else {
+    contents.spans = {range};
+  }
+  uint64_t total = 0;
+  for (const Span& span : contents.spans) total += span.size;
+  contents.bytes.resize(total);
+  char* out = contents.bytes.data();
+  for (const Span& span : contents.spans) {
+    if (!file.node.readAt(span.offset, out, span.size)) refuse(Outcome::kBusy);
+    out += span.size;
+  }
+  return traits.hides_holes && size > kBlock ? withoutZeroBlocks(contents) : std::move(contents);
+}
+
+void requireSameContents(const Found& file, const Contents& contents) {
+  const uint64_t size = file.status.stx_size;
+  uint64_t next_data = 0;
+  // A write that began before the first read ends before this call does.
+  const bool local = file.volume->traits().local;
+  const std::vector<Span> spans = local ? dataSpans(file.node, {0, size}, next_data) : std::vector<Span>{{0, size}};
+  if (!local || spans != contents.spans) {
+    // Preallocated blocks turn from holes into zeros just by being cached.
+    const Contents again = readRange(file, {0, size}, next_data);
+    if (again != contents && withoutZeroBlocks(again) != withoutZeroBlocks(contents)) refuse(Outcome::kBusy);
+    return;
+  }
+  char again[kCompareBytes];
+  const char* first = contents.bytes.data();
+  for (const Span& span : spans) {
+    for (uint64_t done = 0; done < span.size; done += kCompareBytes) {
+      const size_t part = std::min(kCompareBytes, span.size - done);
+      if (!file.node.readAt(span.offset + done, again, part) || std::memcmp(again, first, part) != 0)
+        refuse(Outcome::kBusy);
+      first += part;
+    }
+  }
+}
+
+void requireSameVersion(const Found& file) {
+  if (versionOf(file.node.status(AT_STATX_FORCE_SYNC)) != versionOf(file.status)) refuse(Outcome::kBusy);
+}
+
+}  // namespace sheaf::posix

@@ -1,0 +1,38 @@
+#pragma once
+
+// What is known of each kind of filesystem. The table in docs/filesystems.md says the same in words.
+
+#include <string_view>
+
+#include "base/time.h"
+
+namespace sheaf::posix {
+
+class LayoutFormat;
+
+struct Traits {
+  // How a file handle is built. The first four can be rebuilt from an id.
+  enum Handles : uint8_t { kExt4, kXfs, kBtrfs, kTmpfs, kFuse, kOpaque };
+  enum Listing : uint8_t { kStream, kSaved, kHashed, kOffsets, kCephHash };
+
+  std::string_view type;  // as in /proc/self/mountinfo
+  Handles handles = kOpaque;
+  Listing listing = kStream;
+  // Only this kernel writes to it, and seeking for a hole waits for a write that is under way.
+  bool local = false;
+  // A change may leave a ctime as it is for this long, with the skew of other machines' clocks.
+  Duration tick = 12s;
+  bool projects = false;
+  bool stamps_mapped_writes = true;  // the first store to a clean page moves the ctime
+  bool hides_holes = false;
+  bool fresh_lookups = false;  // looking a name up always fetches its attributes
+  bool syncs_as_whole = true;  // syncfs(2) reaches the server
+  const LayoutFormat* layouts = nullptr;
+
+  bool rebuildsHandles() const { return handles < kFuse; }
+};
+
+// An unknown type gets the most careful treatment.
+const Traits& traitsOf(std::string_view type);
+
+}  // namespace sheaf::posix
