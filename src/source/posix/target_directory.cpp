@@ -71,7 +71,7 @@ bool PosixTargetDirectory::mayReplace(const Status& existing, const Attributes& 
   const Overwrite overwrite = root_.options.overwrite;
   if (overwrite == Overwrite::kAlways || overwrite == Overwrite::kIfChanged) return true;
   // A power loss can leave our own file with its name and its time, but without its contents.
-  if (unfinished() && !path_.empty() && timeOf(existing.stx_mtime) == attributes.mtime) return true;
+  if (unfinished() && timeOf(existing.stx_mtime) == attributes.mtime) return true;
   return overwrite == Overwrite::kIfNewer && attributes.mtime > timeOf(existing.stx_mtime);
 }
 
