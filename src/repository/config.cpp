@@ -25,17 +25,6 @@ std::string fullLocation(const std::string& location) {
   return std::filesystem::absolute(location);
 }
 
-std::string resolveLedger(const std::string& location, const std::string& ledger) {
-  if (isS3(ledger)) fail(Fault::kUsage, "a ledger cannot be in S3: give a directory or etcd://HOST:PORT");
-  if (!ledger.empty()) return fullLocation(ledger);
-  if (isS3(location)) {
-    fail(Fault::kUsage,
-         "an S3 repository needs a ledger: give --ledger etcd://HOST:PORT,... or --ledger DIR, with a directory that "
-         "every machine can reach");
-  }
-  return location + "/ledger";
-}
-
 std::optional<Bytes> readConfig(Store& store) {
   try {
     return store.get(kConfig);
@@ -64,20 +53,6 @@ void parseConfig(ByteView text, RepositoryAccess& access) {
   }
 }
 
-// A ledger inside the repository is noted as empty, so that the repository can be moved or copied.
-void noteLedger(Store& store, const RepositoryAccess& access, const std::string& ledger) {
-  const std::vector<std::string> older = listKeys(store, kLedgerNotes);
-  uint64_t number = 0;
-  if (!older.empty()) {
-    const std::string& last = older.back();
-    std::from_chars(last.data() + kLedgerNotes.size(), last.data() + last.size(), number);
-  }
-  Sealer sealer(access.key);
-  const bool inside = ledger == access.location + "/ledger";
-  putSealed(store, sealer, fmt::format("{}{:08}-{}", kLedgerNotes, number + 1, randomName()), inside ? "" : ledger);
-  store.remove(older);
-}
-
 // Reading needs no ledger, so a lost note only leaves it unknown.
 std::string notedLedger(Store& store, const RepositoryAccess& access) {
   const std::vector<std::string> notes = listKeys(store, kLedgerNotes);
@@ -93,6 +68,32 @@ std::string notedLedger(Store& store, const RepositoryAccess& access) {
 
 }  // namespace
 
+std::string resolveLedger(const std::string& location, const std::string& ledger) {
+  if (isS3(ledger)) fail(Fault::kUsage, "a ledger cannot be in S3: give a directory or etcd://HOST:PORT");
+  if (!ledger.empty()) return fullLocation(ledger);
+  if (isS3(location)) {
+    fail(Fault::kUsage,
+         "an S3 repository needs a ledger: give --ledger etcd://HOST:PORT,... or --ledger DIR, with a directory that "
+         "every machine can reach");
+  }
+  return location + "/ledger";
+}
+
+// A ledger inside the repository is noted as empty, so that the repository can be moved or copied.
+void recordLedger(Store& store, const RepositoryAccess& access) {
+  const std::vector<std::string> older = listKeys(store, kLedgerNotes);
+  uint64_t number = 0;
+  if (!older.empty()) {
+    const std::string& last = older.back();
+    std::from_chars(last.data() + kLedgerNotes.size(), last.data() + last.size(), number);
+  }
+  Sealer sealer(access.key);
+  const bool inside = access.ledger == access.location + "/ledger";
+  putSealed(store, sealer, fmt::format("{}{:08}-{}", kLedgerNotes, number + 1, randomName()),
+            inside ? "" : access.ledger);
+  store.remove(older);
+}
+
 RepositoryAccess initRepository(const std::string& location, const std::string& ledger, bool encrypt,
                                 ByteView password) {
   RepositoryAccess access{fullLocation(location), {}, randomName(), {randomBytes(kSecretBytes), encrypt}};
@@ -107,7 +108,7 @@ RepositoryAccess initRepository(const std::string& location, const std::string& 
 
   // The config comes last: until it is there, init may simply be repeated.
   repository.rebuildHeads();
-  noteLedger(store, access, access.ledger);
+  recordLedger(store, access);
   store.remove(listKeys(store, "keys/"));
   nlohmann::ordered_json config = {{"format", kRepositoryFormat}, {"id", access.id}, {"encrypted", encrypt}};
   if (encrypt) {
@@ -128,12 +129,6 @@ RepositoryAccess unlockRepository(const std::string& location, const std::functi
   if (access.key.encrypt) access.key = openKey(*store, access.id, password()).master;
   access.ledger = notedLedger(*store, access);
   return access;
-}
-
-std::string recordLedger(const RepositoryAccess& access, const std::string& ledger) {
-  std::string resolved = resolveLedger(access.location, ledger);
-  noteLedger(*openStore(access.location), access, resolved);
-  return resolved;
 }
 
 }  // namespace sheaf

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "base/fiber.h"
+#include "base/retry.h"
 #include "repository/listing.h"
 #include "repository/sealed_object.h"
 
@@ -163,10 +163,6 @@ std::vector<SnapshotInfo> Repository::rebuildHeads() {
   const auto set = [&](const std::string& key, const Ledger::Value& old, ByteView bytes) {
     if (!ledger().swap(key, old.version, bytes)) fail(Fault::kFailed, "the ledger is in use: {} has just changed", key);
   };
-  const Ledger::Value owner = ledger().get(kOwner);
-  if (owner.version != Ledger::kAbsent && owner.bytes != id_) {
-    fail(Fault::kFailed, "{} is the ledger of another repository", ledger_location_);
-  }
   std::vector<SnapshotInfo> changed;
   for (const Listed& newest : newestOf(readListing(store_), true)) {
     const std::string key = kHeads + newest.source;
@@ -179,7 +175,7 @@ std::vector<SnapshotInfo> Repository::rebuildHeads() {
     changed.push_back(findSnapshot(newest.id, newest.source));
     set(key, old, sealer_.seal(key, encode(changed.back())));
   }
-  if (owner.version == Ledger::kAbsent) set(kOwner, owner, id_);
+  if (const Ledger::Value owner = ledger().get(kOwner); owner.bytes != id_) set(kOwner, owner, id_);
   return changed;
 }
 
@@ -191,14 +187,14 @@ SnapshotInfo Repository::stageManifest(const Snapshot& snapshot) {
 }
 
 void Repository::publish(const SnapshotInfo& info) {
-  const std::vector<Listed> listing = readListing(store_, info.source);
-  if (std::ranges::count(listing, info.id, &Listed::id) > 0) return;
   const std::string key = kHeads + info.source;
   // A swap fails only because another has succeeded, after which this snapshot is the head or too late.
   for (;;) {
+    const std::vector<Listed> listing = readListing(store_, info.source);
     const Ledger::Value old = ledger().get(key);
     const std::optional<SnapshotInfo> head = openHead(sealer_, key, old);
     if (!listing.empty()) requireFresh(head, listing.back());
+    if (std::ranges::count(listing, info.id, &Listed::id) > 0) return;
     if (head && head->id == info.id) break;
     if (head && head->sequence >= info.sequence) {
       if (std::ranges::count(readListing(store_, info.source), info.id, &Listed::id) > 0) return;
@@ -210,8 +206,12 @@ void Repository::publish(const SnapshotInfo& info) {
 }
 
 void Repository::removeUnusedSegments(const Snapshot& snapshot) {
+  // A run that an old copy of the ledger revived has a manifest of its own. The listed one counts.
+  Snapshot published;
+  if (!tolerate(Fault::kNotFound, [&] { published = load(findSnapshot(snapshot.info.id, snapshot.info.source)); }))
+    return;
   std::set<std::string> used;
-  for (const auto& [id, table] : snapshot.tables) {
+  for (const auto& [id, table] : published.tables) {
     for (const Segment& segment : table) used.insert(segment.object);
   }
   std::vector<std::string> unused;

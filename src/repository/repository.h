@@ -28,8 +28,10 @@ RepositoryAccess initRepository(const std::string& location, const std::string& 
 // `password` is asked only if the repository needs one.
 RepositoryAccess unlockRepository(const std::string& location, const std::function<Bytes()>& password);
 
-// Makes `ledger` the one that the repository names from now on, and returns its full location.
-std::string recordLedger(const RepositoryAccess& access, const std::string& ledger);
+// The full location of a ledger; an empty one is inside a directory repository, and refused for S3.
+std::string resolveLedger(const std::string& location, const std::string& ledger);
+// Makes `access.ledger` the one that the repository names from now on.
+void recordLedger(Store& store, const RepositoryAccess& access);
 
 // An open repository, for the fibers of one thread. Reading snapshots never touches the ledger.
 class Repository {
@@ -55,7 +57,7 @@ class Repository {
   SnapshotInfo stageManifest(const Snapshot& snapshot);
   // Makes it the source's head in the ledger, then lists it in the store. Bears repeating.
   void publish(const SnapshotInfo& info);
-  // Removes the segments that a snapshot's own run wrote and that its manifest does not name.
+  // Removes the segments that a published snapshot's own run wrote and that its manifest does not name.
   void removeUnusedSegments(const Snapshot& snapshot);
 
   // The head of every source. Throws if the ledger is older than the store.

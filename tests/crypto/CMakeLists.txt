@@ -1,0 +1,1 @@
+sheaf_test(crypto sheaf_table)

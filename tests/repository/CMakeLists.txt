@@ -1,0 +1,1 @@
+sheaf_test(repository sheaf_repository)

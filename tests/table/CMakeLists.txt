@@ -1,0 +1,1 @@
+sheaf_test(table sheaf_engine)

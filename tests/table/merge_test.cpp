@@ -1,0 +1,131 @@
+#include "engine/merge.h"
+
+#include "engine/local.h"
+#include "table/model.h"
+
+namespace sheaf {
+namespace {
+
+class IdleWorker : public Worker {
+  size_t width() const override { return 8; }
+  void run(const Task& /*task*/, Step& /*step*/) override { FAIL(); }
+};
+
+// Runs the tasks that it is given, and then merges table 0 down to a depth.
+struct Merger : Program {
+  void advance(Stage& stage) override {
+    stage.tasks = std::exchange(first, {});
+    stage.last = stage.tasks.empty() && !planMerge(stage, 0, depth, if_whole);
+    passes += stage.last ? 0 : 1;
+  }
+  std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
+    return std::make_unique<IdleWorker>();
+  }
+
+  void run(Model& model) {
+    Services services{randomName(), model.sealer, model.cache};
+    model.table = runLocally(*this, {.tables = {{0, model.table}}}, services, model.store).tables[0];
+    EXPECT_LE(overlapDepth(model.table), depth);
+  }
+
+  size_t depth = 1;
+  Deletions if_whole = Deletions::kShow;
+  std::vector<Task> first;
+  int passes = 0;
+};
+
+void expectUnchanged(Model& model, Deletions deletions) {
+  TableReader reader(model.cache, model.table);
+  EXPECT_TRUE(Model::readAll(reader.scan({}, deletions)) == model.expected({}, deletions));
+}
+
+TEST(Merge, ChangesNoListingAndRevivesNothing) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    simulate(seed, [&] {
+      Model model(seed);
+      for (int layer = 0; layer < 12; ++layer) model.addRandomLayer(2 << model.random() % 13, 30000);
+      Merger merger;
+      merger.depth = 1 + seed % 4;
+      merger.if_whole = seed % 3 == 0 ? Deletions::kHide : Deletions::kShow;
+      merger.run(model);
+      expectUnchanged(model, merger.if_whole);
+      EXPECT_EQ(merger.passes, 1);
+    });
+  }
+}
+
+TEST(Merge, TakesTwoPassesOverAVeryDeepTableAndDropsDeletionsInTheLast) {
+  simulate(1, [] {
+    Model model(1);
+    for (int layer = 0; layer < 1500; ++layer) model.addRandomLayer(30, 5000);
+    Merger merger;
+    merger.if_whole = Deletions::kHide;
+    merger.run(model);
+    EXPECT_EQ(merger.passes, 2);
+    TableReader reader(model.cache, model.table);
+    EXPECT_TRUE(Model::readAll(reader.scan({}, Deletions::kShow)) == model.expected({}, Deletions::kHide));
+  });
+}
+
+TEST(Merge, LeavesLargeFlatParts) {
+  simulate(1, [] {
+    Model model(1);
+    for (const uint64_t start : {0, 5000, 100000, 200000, 205000}) {
+      for (uint64_t i = 0; i < 10000; ++i) model.add({Model::numberKey(start + i), randomBytes(50)});
+      model.drain();
+    }
+    const std::string flat = model.table.at(2).object;
+    Merger().run(model);
+    EXPECT_EQ(std::ranges::count(model.table, flat, &Segment::object), 1);
+    expectUnchanged(model, Deletions::kShow);
+  });
+}
+
+TEST(Merge, AYearOfNightsCostsAFewRewritesOfItsChanges) {
+  simulate(1, [] {
+    Model model(1);
+    constexpr uint64_t kKeys = 200000;
+    for (uint64_t i = 0; i < kKeys; ++i) model.add({Model::numberKey(i), randomBytes(30)});
+    model.drain();
+    const Segment base = model.table.at(0);
+    uint64_t changed = 0;
+    model.store.bytes_written = 0;
+    for (uint64_t night = 1; night <= 365; ++night) {
+      const uint64_t before = model.store.bytes_written;
+      for (int i = 0; i < 200; ++i) model.add({Model::numberKey(model.random() % kKeys), randomBytes(30), night});
+      model.drain();
+      changed += model.store.bytes_written - before;
+      Merger merger;
+      merger.depth = 6;
+      merger.run(model);
+    }
+    EXPECT_LT(model.store.bytes_written, 7 * changed);
+    EXPECT_EQ(std::ranges::count(model.table, base), 1);
+    expectUnchanged(model, Deletions::kShow);
+  });
+}
+
+TEST(Merge, AShardStaysSmall) {
+  simulate(1, [] {
+    Model model(1);
+    int merges = 0;
+    for (int checkpoint = 0; checkpoint < 2000; ++checkpoint) {
+      model.addRandomLayer(20, 100000);
+      Tables tables = {{0, model.table}};
+      Merger merger;
+      merger.depth = SIZE_MAX;
+      merger.first = takeTierMerges(tables);
+      model.table = tables[0];
+      if (merger.first.empty()) continue;
+      ++merges;
+      merger.run(model);
+      EXPECT_LT(model.table.size(), 512);
+    }
+    EXPECT_THAT(merges, testing::AllOf(testing::Ge(5), testing::Le(8)));
+    expectUnchanged(model, Deletions::kShow);
+  });
+}
+
+}  // namespace
+}  // namespace sheaf

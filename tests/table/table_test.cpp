@@ -1,0 +1,161 @@
+#include "table/model.h"
+
+namespace sheaf {
+namespace {
+
+void fillRandomly(Model& model, uint64_t keys) {
+  for (uint64_t layers = model.random() % 7; layers > 0; --layers) {
+    model.addRandomLayer(model.random() % (2 << model.random() % 13), keys);
+  }
+}
+
+KeyRange randomRange(Model& model, uint64_t keys) {
+  return {model.random() % 3 == 0 ? Bytes() : model.randomKey(keys),
+          model.random() % 3 == 0 ? Bytes() : model.randomKey(keys)};
+}
+
+void expectSeeksAgree(Model& model, Cursor cursor, const Model::Cells& expected, uint64_t keys) {
+  std::set<Bytes> targets;
+  for (uint64_t count = 2 << model.random() % 10; count > 0; --count) targets.insert(model.randomKey(keys));
+  auto place = expected.begin();
+  for (const Bytes& target : targets) {
+    cursor.seek(target);
+    if (place != expected.end() && place->first < target) place = expected.lower_bound(target);
+    if (place != expected.end() && model.random() % 3 == 0) {
+      ++place;
+      cursor.next();
+    }
+    ASSERT_EQ(cursor.row() == nullptr, place == expected.end());
+    if (cursor.row() != nullptr) {
+      ASSERT_TRUE(cursor.row()->key == place->first && Model::cellOf(*cursor.row()) == place->second);
+    }
+  }
+}
+
+TEST(Table, AgreesWithAMap) {
+  for (uint64_t seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(seed);
+    simulate(seed, [&] {
+      Model model(seed);
+      const uint64_t keys = 4 << model.random() % 14;
+      fillRandomly(model, keys);
+      TableReader reader(model.cache, model.table);
+      parallelFor(6, 6, [&](size_t i) {
+        const Deletions deletions = i % 2 == 0 ? Deletions::kHide : Deletions::kShow;
+        const KeyRange range = randomRange(model, keys);
+        const Model::Cells expected = model.expected(range, deletions);
+        EXPECT_TRUE(Model::readAll(i < 3 ? reader.scan(range, deletions) : reader.scanWhole(range, deletions)) ==
+                    expected);
+        expectSeeksAgree(model, reader.scan(range, deletions), expected, keys);
+        const Bytes key = model.randomKey(keys);
+        const auto cell = model.cells.find(key);
+        const bool present = cell != model.cells.end() && cell->second.present;
+        EXPECT_EQ(reader.get(key), present ? std::optional(cell->second.value) : std::nullopt);
+      });
+    });
+  }
+}
+
+// Rows 0, 2, 4 ... in several segments.
+Table writeLarge(Model& model, uint64_t rows) {
+  SegmentWriter writer(model.sealer, model.sink);
+  for (uint64_t i = 0; i < rows; ++i) writer.add({Model::numberKey(2 * i), randomBytes(100), 1});
+  Table table = writer.finish();
+  model.sink.storeIn(model.store);
+  return table;
+}
+
+TEST(Table, ReadsLittleForOneKeyAndMuchAtOnceForMany) {
+  simulate(1, [] {
+    Model model(1);
+    constexpr uint64_t kRows = 400000;
+    const Table table = writeLarge(model, kRows);
+    ASSERT_EQ(table.size(), 3);
+    EXPECT_EQ(overlapDepth(table), 1);
+    TableReader reader(model.cache, table);
+    WatchedStore& store = model.store;
+
+    EXPECT_TRUE(reader.get(Model::numberKey(kRows)));
+    EXPECT_EQ(store.reads, 2);
+    EXPECT_LT(store.bytes_read, 64 * kKiB);
+
+    const auto join = [&](uint64_t stride) {
+      store.reads = store.bytes_read = 0;
+      Cursor cursor = reader.scan({});
+      for (uint64_t i = 1; i < kRows; i += stride) {
+        cursor.seek(Model::numberKey(2 * i - 1));
+        ASSERT_EQ(cursor.row()->key, Model::numberKey(2 * i));
+      }
+    };
+    join(kRows / 20);
+    EXPECT_LT(store.bytes_read, kMiB);
+    for (const uint64_t stride : {1, 300}) {
+      join(stride);
+      EXPECT_LT(store.reads, 60);
+    }
+  });
+}
+
+TEST(Table, DividesEvenlyAndKeepsGroupsTogether) {
+  simulate(1, [] {
+    Model model(1);
+    for (int layer = 0; layer < 20; ++layer) {
+      for (int i = 0; i < 5000; ++i) model.add({Model::numberKey(model.random() % (1 << 24)), Bytes(40, 'v')});
+      model.drain();
+    }
+    TableReader reader(model.cache, model.table);
+    const KeyRange whole{Model::numberKey(1 << 22), {}};
+    const std::vector<KeyRange> ranges = reader.divide(whole, 1000, 4, 7);
+    ASSERT_EQ(ranges.size(), 4);
+    Bytes next = whole.from;
+    for (const KeyRange& range : ranges) {
+      EXPECT_EQ(std::exchange(next, range.to), range.from);
+      EXPECT_LE(range.to.size(), 7);
+      EXPECT_NEAR(Model::readAll(reader.scan(range)).size(), 75000.0 / 4, 5000);
+    }
+    EXPECT_EQ(next, whole.to);
+    EXPECT_EQ(reader.divide({}, 60000, 4, 0).size(), 1);
+    EXPECT_EQ(reader.divide({}, 1000, 4, 5).size(), 1);
+  });
+}
+
+TEST(Table, EveryKindOfDamageIsNamed) {
+  simulate(1, [] {
+    Model model(1);
+    const Segment segment = writeLarge(model, 1000).at(0);
+    const Bytes sound = model.store.get(segment.object);
+    const auto expectDamage = [&] {
+      SegmentCache cache(model.store, model.sealer);
+      TableReader reader(cache, {segment});
+      for (const Error& error : {errorOf([&] { Model::readAll(reader.scan({})); }),
+                                 errorOf([&] { verifySegment(model.store, model.sealer, segment); })}) {
+        EXPECT_EQ(error.fault(), Fault::kDamaged);
+        EXPECT_THAT(error.what(), testing::HasSubstr(segment.object));
+      }
+      model.store.replace(segment.object, sound);
+    };
+    verifySegment(model.store, model.sealer, segment);
+    const size_t index = segment.size - segment.index_size;
+    for (size_t offset = 0; offset < segment.size; offset += offset + 5000 < index ? 5000
+                                                             : offset < index      ? index - offset
+                                                                                   : 1) {
+      model.store.flip(segment.object, offset);
+      expectDamage();
+    }
+    model.store.replace(segment.object, sound.substr(0, sound.size() - 1));
+    expectDamage();
+    model.store.replace(segment.object, model.store.get(writeLarge(model, 1000).at(0).object));
+    expectDamage();
+    model.store.remove({segment.object});
+    expectDamage();
+  });
+}
+
+TEST(Table, PrefixRangesCarry) {
+  EXPECT_EQ(prefixRange("a\xff\xff").to, "b");
+  EXPECT_EQ(prefixRange("\xff").to, "");
+  EXPECT_EQ(prefixRange("a\x7f").to, "a\x80");
+}
+
+}  // namespace
+}  // namespace sheaf
