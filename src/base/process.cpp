@@ -13,30 +13,35 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/fiber.h"
 
 namespace sheaf {
 namespace {
 
 constexpr int kParentSocket = 3;
+constexpr Duration kDeathWait = 200ms;
 constexpr int kSocketBufferBytes = 4 * kMiB;
 
 class ChildProcess : public Process {
  public:
   ChildProcess(pid_t pid, Descriptor socket) : pid_(pid), stream_(socketStream(std::move(socket))) {}
-  ~ChildProcess() override { ChildProcess::stop(); }
+  ~ChildProcess() override {
+    if (pid_ == 0) return;
+    kill(pid_, SIGKILL);
+    // A process that hangs in the kernel dies only when its call returns, so nobody waits for it.
+    std::thread([pid = pid_] { waitpid(pid, nullptr, 0); }).detach();
+  }
 
   Stream& stream() override { return *stream_; }
 
   bool stop() override {
     if (pid_ == 0) return false;
-    const pid_t pid = std::exchange(pid_, 0);
-    kill(pid, SIGKILL);
+    kill(pid_, SIGKILL);
     int status = 0;
-    // A process that hangs in the kernel dies only when its call returns, so nobody waits for it.
-    if (waitpid(pid, &status, WNOHANG) == 0) {
-      std::thread([pid] { waitpid(pid, nullptr, 0); }).detach();
-      return false;
+    for (const Instant deadline = now() + kDeathWait; waitpid(pid_, &status, WNOHANG) == 0; sleepFor(1ms)) {
+      if (now() > deadline) return false;
     }
+    pid_ = 0;
     return WIFSIGNALED(status) && WTERMSIG(status) != SIGKILL && WTERMSIG(status) != SIGTERM;
   }
 

@@ -3,7 +3,7 @@
 // Running a program on the engine from the command line: jobs, progress and interruption.
 
 #include "cli/command.h"
-#include "engine/run.h"
+#include "cli/runner_options.h"
 
 namespace sheaf {
 
@@ -14,17 +14,6 @@ struct ProgramKind {
   static Make find(const std::string& kind);
 };
 
-struct RunnerOptions {
-  unsigned jobs = 0;     // 0: as the machine suggests
-  unsigned walkers = 0;  // in each job; likewise
-  std::string listen;    // the address for other machines' jobs
-  std::string stop_at;
-  // A directory or "s3:" location for the workspace; empty for the repository itself.
-  std::string scratch;
-};
-
-// --jobs, --walkers, --listen and --stop-at.
-void addRunnerOptions(CLI::App& app, RunnerOptions& options);
 // A directory under the user's cache for the run called `name`, the same each time.
 std::string defaultScratch(Session& session, const std::string& name);
 
@@ -32,9 +21,16 @@ struct RunReport {
   Run run;            // closed if it finished; then `run.result` is the last stage's state
   Counters counters;  // the part of `run.counters` that this invocation added
   double seconds = 0;
-  std::string failure;  // why it did not finish
+  std::string failure;          // why it did not finish
   Exit exit = Exit::kComplete;  // kIncomplete or kFailed if it did not
 };
+
+// The live runs in a workspace: all, or the one that `name` names, with or without "backup-".
+std::vector<Run> liveRuns(Workspace& workspace, const std::string& name);
+// The only one, or nothing. Throws Error(kUsage) if there are several.
+std::optional<Run> onlyLiveRun(Workspace& workspace, const std::string& name);
+// The positional RUN, and --scratch.
+void addRunChoice(CLI::App& app, std::string& name, RunnerOptions& options);
 
 // Holds a workspace, and drives runs in it.
 class Runner {
@@ -44,8 +40,11 @@ class Runner {
 
   Workspace& workspace();
   // Starts jobs on this machine, shows progress, and returns when the run has ended, a job has met
-  // a lasting error, or the user has interrupted. A scratch workspace is removed once the run ends.
+  // a lasting error, or the user has interrupted. A scratch workspace whose run has ended is
+  // emptied with the Runner, so the run's tables can be read until then.
   RunReport drive(const Run& run);
+  // The same for a run that another command drives: it shows no progress, and empties no scratch.
+  RunReport join(const Run& run);
 
  private:
   struct State;

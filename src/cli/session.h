@@ -4,6 +4,11 @@
 
 namespace sheaf {
 
+// The first line that is not blank, without a byte-order mark or a line end.
+Bytes readPasswordFile(const std::string& path);
+// Asks twice on the terminal.
+Bytes promptNewPassword();
+
 // The options that every command takes, and the repository that they name.
 class Session {
  public:

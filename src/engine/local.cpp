@@ -20,7 +20,7 @@ Results runTasks(Output& output, std::vector<Task> queue, Store& store) {
   Signal finished;
   Group group;
   while (!queue.empty() || busy > 0) {
-    if (queue.empty() || busy + output.weight(queue.back()) > output.worker().width()) {
+    if (queue.empty() || busy + output.weight(queue.back()) > output.width()) {
       finished.wait();
     } else {
       busy += output.weight(queue.back());

@@ -28,7 +28,8 @@ class Output : public ObjectSink {
   Output(Program& program, const Stage& stage, Services& services);
 
   Worker& worker() { return *worker_; }
-  // A task's share of the worker's width.
+  size_t width() const { return worker_->width(); }
+  // A task's share of that.
   size_t weight(const Task& task) const;
   // Runs a task, keeps what it wrote, and returns the tasks that it spawned. Nothing waits between
   // the end of the task and the return.

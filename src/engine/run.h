@@ -54,4 +54,8 @@ bool abortRun(Workspace& workspace, const std::string& name);
 // The stage that a live run is in. Throws Error(kNotFound) if it has moved on and been cleaned up.
 Stage loadStage(Workspace& workspace, const Run& run);
 
+// The caps on the run of that name, over all of its jobs. A change takes hold within seconds.
+Limits readLimits(Workspace& workspace, const std::string& name);
+void writeLimits(Workspace& workspace, const std::string& name, const Limits& limits);
+
 }  // namespace sheaf

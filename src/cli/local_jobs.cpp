@@ -1,0 +1,78 @@
+#include "cli/local_jobs.h"
+
+#include "base/retry.h"
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kMostTimeToStop = 10s;
+// A job that keeps dying this soon after its start is not replaced for ever.
+constexpr Duration kShortLife = 2s;
+constexpr int kMaxShortLives = 10;
+
+}  // namespace
+
+LocalJobs::LocalJobs(std::vector<JobLaunch> launches, std::function<void(const Notice&)> show)
+    : launches_(std::move(launches)), show_(std::move(show)) {}
+
+void LocalJobs::stop(bool all) {
+  stop_ = JobStop{all};
+  changed_.notifyAll();
+}
+
+JobMessage LocalJobs::run() {
+  Group jobs;
+  running_ = launches_.size();
+  for (const JobLaunch& launch : launches_) {
+    jobs.spawn([this, &launch] {
+      try {
+        keepRunning(launch);
+      } catch (const Error& error) {
+        outcome_.failure = {error.fault(), error.what()};
+      }
+      --running_;
+      changed_.notifyAll();
+    });
+  }
+  const auto over = [this] { return running_ == 0 || outcome_.ended || outcome_.failure; };
+  changed_.await([&] { return over() || stop_; });
+  changed_.awaitFor(kMostTimeToStop, over);
+  // The last notices may still be on their way from a job that watches.
+  if (outcome_.ended) changed_.awaitFor(1s, [this] { return watched_to_the_end_ || running_ == 0; });
+  return outcome_;
+}
+
+void LocalJobs::keepRunning(JobLaunch launch) {
+  const std::string host = launch.options.name;
+  for (int short_lives = 0; !stop_; sleepFor(kRetryPause)) {
+    const Instant started = now();
+    launch.options.name = fmt::format("{}-{}", host, randomName().substr(0, 6));
+    const std::unique_ptr<Process> job = spawnSelf({"job", launch.options.name});
+    JobMessage last;
+    if (tolerate(Fault::kUnavailable, [&] { last = converse(job->stream(), launch); })) {
+      if (last.ended || (last.failure && !outcome_.ended && !outcome_.failure)) outcome_ = last;
+      watched_to_the_end_ |= launch.options.watches;
+      return;
+    }
+    show_({.kind = Notice::kWarning, .message = fmt::format("job {} has died", launch.options.name)});
+    short_lives = now() - started < kShortLife ? short_lives + 1 : 0;
+    if (short_lives > kMaxShortLives) fail(Fault::kUnavailable, "jobs keep dying as they start");
+  }
+}
+
+JobMessage LocalJobs::converse(Stream& stream, const JobLaunch& launch) {
+  FrameStream frames(stream);
+  frames.send(encode(launch));
+  Group stopper;
+  stopper.spawn([&] {
+    changed_.await([this] { return stop_.has_value(); });
+    frames.send(encode(*stop_));
+  });
+  while (true) {
+    auto message = decode<JobMessage>(frames.receive().record);
+    if (!message.notice) return message;
+    show_(*message.notice);
+  }
+}
+
+}  // namespace sheaf

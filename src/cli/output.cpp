@@ -1,0 +1,93 @@
+#include "cli/output.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <boost/locale/utf.hpp>
+#include <cstdio>
+
+namespace sheaf {
+namespace {
+
+// Calls visit(bytes, code point) for each character, and with nothing for each byte that is not UTF-8.
+template <typename Visit>
+void forEachCharacter(ByteView bytes, const Visit& visit) {
+  namespace utf = boost::locale::utf;
+  for (const char* at = bytes.begin(); at != bytes.end();) {
+    const char* next = at;
+    const utf::code_point point = utf::utf_traits<char>::decode(next, bytes.end());
+    const bool valid = point != utf::illegal && point != utf::incomplete;
+    if (!valid) next = at + 1;
+    visit(ByteView(at, next), valid ? std::optional(point) : std::nullopt);
+    at = next;
+  }
+}
+
+// Control characters, and those that reorder or break a line.
+bool isPrintable(uint32_t point) {
+  return point >= 0x20 && (point < 0x7f || point >= 0xa0) && (point < 0x2028 || point > 0x202e) &&
+         (point < 0x2066 || point > 0x2069);
+}
+
+std::string escape(ByteView bytes, ByteView also) {
+  std::string text;
+  forEachCharacter(bytes, [&](ByteView character, std::optional<uint32_t> point) {
+    if (point && isPrintable(*point)) {
+      if (also.find(character) != ByteView::npos) text += '\\';
+      text += character;
+    } else if (character == "\n" || character == "\t") {
+      text += character == "\n" ? "\\n" : "\\t";
+    } else {
+      for (const char byte : character) text += fmt::format("\\x{:02x}", static_cast<uint8_t>(byte));
+    }
+  });
+  return text;
+}
+
+}  // namespace
+
+void printJson(const Json& line) {
+  fmt::print("{}\n", line.dump(-1, ' ', false, Json::error_handler_t::replace));
+  std::fflush(stdout);
+}
+
+void setBytes(Json& line, const std::string& field, ByteView bytes) {
+  std::string text;
+  forEachCharacter(bytes,
+                   [&](ByteView character, std::optional<uint32_t> point) { text += point ? character : "\ufffd"; });
+  line[field] = text;
+  if (text != bytes) line[field + "_hex"] = toHex(bytes);
+}
+
+void warn(std::string_view message) {
+  // On a terminal, a progress line may be in the way.
+  fmt::print(stderr, "{}sheaf: {}\n", isatty(STDERR_FILENO) != 0 ? "\r\x1b[K" : "", escape(message, ""));
+}
+
+std::string quoted(ByteView bytes) {
+  if (!bytes.starts_with('"') && escape(bytes, "") == bytes) return std::string(bytes);
+  return '"' + escape(bytes, "\"\\") + '"';
+}
+
+std::string formatBytes(uint64_t bytes) {
+  if (bytes < kKiB) return fmt::format("{} B", bytes);
+  double amount = static_cast<double>(bytes) / kKiB;
+  const char* unit = "KMGTPE";
+  for (; amount >= kKiB; amount /= kKiB) ++unit;
+  return fmt::format("{:.1f} {}iB", amount, *unit);
+}
+
+std::string formatTime(Time time, bool exact) {
+  // The calendar repeats every 400 years, which brings any time within the reach of gmtime_r().
+  constexpr int64_t kCycleSeconds = int64_t{146097} * 86400;
+  const time_t near = time.seconds % kCycleSeconds;
+  tm parts{};
+  gmtime_r(&near, &parts);
+  const int64_t year = parts.tm_year + 1900 + time.seconds / kCycleSeconds * 400;
+  const char* sign = year < 0 ? "-" : (year > 9999 ? "+" : "");
+  return fmt::format("{}{:04}-{:02}-{:02}T{:02}:{:02}:{:02}{}Z", sign, std::abs(year), parts.tm_mon + 1, parts.tm_mday,
+                     parts.tm_hour, parts.tm_min, parts.tm_sec,
+                     exact && time.nanoseconds != 0 ? fmt::format(".{:09}", time.nanoseconds) : "");
+}
+
+}  // namespace sheaf

@@ -1,0 +1,75 @@
+#include "cli/progress.h"
+
+#include <unistd.h>
+
+#include "cli/output.h"
+
+namespace sheaf {
+namespace {
+
+// Counts move with checkpoints, so rates are taken over several.
+constexpr Duration kRateWindow = 8s;
+constexpr Duration kLogInterval = 60s;
+
+}  // namespace
+
+ProgressDisplay::ProgressDisplay(const Session& session)
+    : json_(session.json), quiet_(session.quiet), terminal_(isatty(STDERR_FILENO) != 0) {}
+
+ProgressDisplay::~ProgressDisplay() {
+  if (terminal_ && !json_ && !quiet_) std::fputs("\r\x1b[K", stderr);
+}
+
+void ProgressDisplay::show(const Notice& notice) {
+  if (notice.kind == Notice::kWarning) {
+    if (std::exchange(last_warning_, notice.message) != notice.message) warn(notice.message);
+    if (json_) printJson({{"type", "warning"}, {"message", notice.message}});
+    return;
+  }
+  if (notice.number <= seen_[notice.lead]) return;
+  seen_[notice.lead] = notice.number;
+  if (notice.kind == Notice::kProgress) {
+    if (!quiet_) showProgress(notice);
+  } else if (json_) {
+    constexpr std::array kTypes{"progress", "checkpoint", "steal", "takeover"};
+    printJson({{"type", kTypes.at(notice.kind)},
+               {"phase", notice.phase},
+               {"shard", notice.shard},
+               {"job", notice.job},
+               {"saved", counter(notice.counters, "files")},
+               {"seconds", toSeconds(now() - started_)}});
+  }
+}
+
+void ProgressDisplay::showProgress(const Notice& notice) {
+  readings_.push_back({now(), counter(notice.counters, "files"), counter(notice.counters, "bytes_read")});
+  while (now() - readings_.front().time > kRateWindow) readings_.pop_front();
+  const Reading& first = readings_.front();
+  const Reading& last = readings_.back();
+  const auto rate = [&](uint64_t Reading::* count) {
+    if (last.*count <= first.*count || last.time <= first.time) return uint64_t{0};
+    return static_cast<uint64_t>(static_cast<double>(last.*count - first.*count) / toSeconds(last.time - first.time));
+  };
+  if (json_) {
+    return printJson({{"type", "progress"},
+                      {"phase", notice.phase},
+                      {"seconds", toSeconds(now() - started_)},
+                      {"saved", last.files},
+                      {"bytes_read", last.bytes},
+                      {"files_per_second", rate(&Reading::files)},
+                      {"bytes_per_second", rate(&Reading::bytes)},
+                      {"jobs", notice.jobs},
+                      {"walkers", notice.walkers},
+                      {"busy_walkers", notice.busy_walkers}});
+  }
+  if (!terminal_ && now() - logged_ < kLogInterval) return;
+  logged_ = now();
+  const auto seconds = (now() - started_) / 1s;
+  const std::string line = fmt::format("[{}:{:02}] {}: {} saved, {} files/s, {}/s, {}/{} walkers", seconds / 60,
+                                       seconds % 60, notice.phase, last.files, rate(&Reading::files),
+                                       formatBytes(rate(&Reading::bytes)), notice.busy_walkers, notice.walkers);
+  // Line wrapping is off meanwhile, so that a narrow terminal keeps it to one line.
+  fmt::print(stderr, "{}", terminal_ ? "\r\x1b[K\x1b[?7l" + line + "\x1b[?7h" : line + "\n");
+}
+
+}  // namespace sheaf

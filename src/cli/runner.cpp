@@ -1,0 +1,163 @@
+#include "cli/runner.h"
+
+#include <sys/eventfd.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "cli/local_jobs.h"
+#include "cli/progress.h"
+#include "engine/survey.h"
+
+namespace sheaf {
+namespace {
+
+// Turns the first SIGINT or SIGTERM into an event; the second ends the process.
+class Interruption {
+ public:
+  Interruption() {
+    struct sigaction action{};
+    action.sa_handler = [](int) { eventfd_write(kEvent.get(), 1); };
+    action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+    for (const int signal : kSignals) sigaction(signal, &action, nullptr);
+  }
+  ~Interruption() {
+    for (const int signal : kSignals) std::signal(signal, SIG_DFL);
+  }
+
+  static void wait() { waitReadable(kEvent.get()); }
+
+ private:
+  static constexpr std::array kSignals{SIGINT, SIGTERM};
+  static inline const Descriptor kEvent{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+};
+
+bool isDirectory(const std::string& location) { return !location.empty() && !location.starts_with("s3:"); }
+
+SiteAddress siteAddress(Session& session, const std::string& scratch) {
+  return {session.access(), scratch, isDirectory(scratch) ? scratch + "/ledger" : session.access().ledger};
+}
+
+// Only what runs put there, as the user may have named a directory that holds other things.
+void emptyScratch(const std::filesystem::path& scratch, const std::string& run) {
+  std::error_code ignored;
+  for (const char* folder : {"catalog", "packs", "history", "runs"}) {
+    std::filesystem::remove_all(scratch / folder / run, ignored);
+    std::filesystem::remove(scratch / folder, ignored);
+  }
+}
+
+}  // namespace
+
+struct Runner::State {
+  State(Session& session, RunnerOptions given)
+      : session(session), options(std::move(given)), address(siteAddress(session, options.scratch)), site(address) {}
+
+  RunReport work(const Run& run, bool joining);
+  JobMessage runJobs(const Run& run, bool joining, std::string& stopped);
+
+  Session& session;
+  RunnerOptions options;
+  SiteAddress address;
+  Site site;
+  std::vector<std::string> ended;
+};
+
+JobMessage Runner::State::runJobs(const Run& run, bool joining, std::string& stopped) {
+  std::vector<JobLaunch> launches;
+  for (JobOptions& job : planJobs(options, address.scratch.empty() ? address.access.ledger : address.scratch_ledger)) {
+    job.watches &= !joining;
+    launches.push_back({address, run, std::move(job)});
+  }
+  ProgressDisplay display(session);
+  LocalJobs jobs(std::move(launches), [&](const Notice& notice) { display.show(notice); });
+  const Interruption interruption;
+  Group stoppers;
+  stoppers.spawn([&] {
+    Interruption::wait();
+    stopped = "interrupted";
+    jobs.stop(false);
+  });
+  if (!options.stop_at.empty()) {
+    stoppers.spawn([&, wait = timeUntil(options.stop_at)] {
+      sleepFor(wait);
+      stopped = "stopped at the time that --stop-at gave";
+      jobs.stop(!joining);
+    });
+  }
+  return jobs.run();
+}
+
+RunReport Runner::State::work(const Run& run, bool joining) {
+  const Instant started = now();
+  const Counters before = surveyRun(site.workspace(), run).counters;
+  RunReport report{.run = run, .failure = "stopped by the command that drives the run", .exit = Exit::kIncomplete};
+  const JobMessage last = runJobs(run, joining, report.failure);
+  report.seconds = toSeconds(now() - started);
+
+  if (last.ended) {
+    report.run = *last.ended;
+    const bool closed = report.run.state == Run::kClosed;
+    report.failure = closed ? "" : "the run was aborted";
+    report.exit = closed ? Exit::kComplete : Exit::kFailed;
+    if (!joining) ended.push_back(run.id);
+  } else {
+    if (last.failure) {
+      report.failure = last.failure->message;
+      const Fault fault = last.failure->fault;
+      if (fault != Fault::kNoSpace && fault != Fault::kUnavailable) report.exit = Exit::kFailed;
+    }
+    report.run.counters = before;
+    try {
+      report.run.counters = surveyRun(site.workspace(), run).counters;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the first failure is the one to tell
+    }
+  }
+  report.counters = report.run.counters;
+  for (auto& [name, amount] : report.counters) amount -= counter(before, name);
+  return report;
+}
+
+Runner::Runner(Session& session, RunnerOptions options)
+    : state_(std::make_unique<State>(session, std::move(options))) {}
+
+Runner::~Runner() {
+  if (!isDirectory(state_->options.scratch)) return;
+  for (const std::string& run : state_->ended) emptyScratch(state_->options.scratch, run);
+}
+
+Workspace& Runner::workspace() { return state_->site.workspace(); }
+RunReport Runner::drive(const Run& run) { return state_->work(run, false); }
+RunReport Runner::join(const Run& run) { return state_->work(run, true); }
+
+std::string defaultScratch(Session& session, const std::string& /*name*/) {
+  const char* cache = std::getenv("XDG_CACHE_HOME");
+  const char* home = std::getenv("HOME");
+  if (cache != nullptr && *cache == '/') return fmt::format("{}/sheaf/{}", cache, session.access().id);
+  if (home != nullptr && *home == '/') return fmt::format("{}/.cache/sheaf/{}", home, session.access().id);
+  fail(Fault::kUsage, "there is no place for checkpoints: set HOME or XDG_CACHE_HOME, or give --scratch");
+}
+
+std::vector<Run> liveRuns(Workspace& workspace, const std::string& name) {
+  std::vector<Run> runs = listRuns(workspace);
+  std::erase_if(runs, [&](const Run& run) {
+    return !run.live() || (!name.empty() && run.name != name && run.name != "backup-" + name && run.id != name);
+  });
+  return runs;
+}
+
+std::optional<Run> onlyLiveRun(Workspace& workspace, const std::string& name) {
+  const std::vector<Run> runs = liveRuns(workspace, name);
+  if (runs.empty()) return std::nullopt;
+  if (runs.size() == 1) return runs.front();
+  std::string names;
+  for (const Run& run : runs) names += " " + run.name;
+  fail(Fault::kUsage, "several runs are open; name one of:{}", names);
+}
+
+void addRunChoice(CLI::App& app, std::string& name, RunnerOptions& options) {
+  app.add_option("run", name, "The run or its source, where several are open");
+  app.add_option("--scratch", options.scratch, "Where the run keeps its checkpoints, if it is a restore or a check");
+}
+
+}  // namespace sheaf

@@ -1,0 +1,70 @@
+#include "cli/session.h"
+
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/error.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMaxPasswordBytes = 4096;
+
+Bytes prompt(const char* question) {
+  if (isatty(STDIN_FILENO) == 0) fail(Fault::kUsage, "no password: set SHEAF_PASSWORD, or give --password-file");
+  const char* answer = getpass(question);
+  if (answer == nullptr) failSystem("cannot read the password");
+  return answer;
+}
+
+}  // namespace
+
+Bytes readPasswordFile(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) failSystem("cannot read the password file " + path);
+  Bytes text(kMaxPasswordBytes + 1, '\0');
+  text.resize(file.read(text.data(), static_cast<std::streamsize>(text.size())).gcount());
+  if (text.size() > kMaxPasswordBytes)
+    fail(Fault::kUsage, "the password file {} is over {} bytes", path, kMaxPasswordBytes);
+  if (text.find('\0') != Bytes::npos)
+    fail(Fault::kUsage, "the password file {} holds NUL bytes; save it as UTF-8", path);
+  if (text.starts_with("\xef\xbb\xbf")) text.erase(0, 3);
+  text.erase(0, text.find_first_not_of("\r\n"));
+  text = text.substr(0, text.find_first_of("\r\n"));
+  if (text.empty()) fail(Fault::kUsage, "the password file {} is empty", path);
+  return text;
+}
+
+Bytes promptNewPassword() {
+  Bytes password = prompt("New password: ");
+  if (password.empty()) fail(Fault::kUsage, "the password is empty");
+  if (password != prompt("The same again: ")) fail(Fault::kUsage, "the two passwords differ");
+  return password;
+}
+
+Bytes Session::password(bool is_new) const {
+  if (!password_file.empty()) return readPasswordFile(password_file);
+  if (const char* given = std::getenv("SHEAF_PASSWORD"); given != nullptr && *given != '\0') return given;
+  return is_new ? promptNewPassword() : prompt("Password: ");
+}
+
+const std::string& Session::requireLocation() const {
+  if (location.empty()) fail(Fault::kUsage, "no repository: give -r, or set SHEAF_REPOSITORY");
+  return location;
+}
+
+const RepositoryAccess& Session::access() {
+  if (!access_) {
+    access_ = unlockRepository(requireLocation(), [this] { return password(); });
+    if (!ledger.empty()) access_->ledger = ledger;
+  }
+  return *access_;
+}
+
+Repository& Session::repository() {
+  if (!repository_) repository_ = std::make_unique<Repository>(access());
+  return *repository_;
+}
+
+}  // namespace sheaf

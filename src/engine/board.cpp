@@ -1,0 +1,41 @@
+#include "engine/board.h"
+
+namespace sheaf {
+
+ShardBoard::ShardBoard(uint64_t stamp, const std::vector<std::string>& shards, bool fresh) : stamp_(stamp) {
+  for (const std::string& id : shards) add(id, Stint::kDealt, fresh);
+}
+
+ShardBoard ShardBoard::load(RunRecords& records, const StagePlan& plan) {
+  ShardBoard board(plan.stage.stamp, plan.shards, false);
+  if (board.done()) return board;
+  for (const ShardState& state : records.listShards(plan.stage.stamp)) board.update(state, false);
+  return board;
+}
+
+bool ShardBoard::add(const std::string& id, Stint::Origin origin, bool free) {
+  return !finished_.contains(id) && open_.try_emplace(id, Entry{RunRecords::newShard(stamp_, id), origin, free}).second;
+}
+
+std::optional<std::vector<std::string>> ShardBoard::update(const ShardState& state, bool fresh) {
+  if (state.stamp != stamp_ || finished_.contains(state.id)) return std::nullopt;
+  add(state.id, Stint::kStolen, false);
+  Entry& entry = open_.at(state.id);
+  if (state.record.generation <= entry.state.record.generation) return std::nullopt;
+
+  for (const auto& [name, amount] : entry.state.record.counters) counters_[name] -= amount;
+  addCounters(counters_, state.record.counters);
+  std::vector<std::string> named;
+  for (size_t i = entry.state.record.spawned.size(); i < state.record.spawned.size(); ++i) {
+    if (add(state.record.spawned[i], Stint::kStolen, fresh)) named.push_back(state.record.spawned[i]);
+  }
+  entry.state = state;
+  entry.free = false;
+  if (state.done()) {
+    open_.erase(state.id);
+    finished_.emplace(state.id, state);
+  }
+  return named;
+}
+
+}  // namespace sheaf

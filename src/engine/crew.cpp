@@ -1,0 +1,101 @@
+#include "engine/crew.h"
+
+#include "engine/merge.h"
+
+namespace sheaf {
+
+Crew::Crew(Host& host, Store& store, Trouble& trouble, WalkerSetup setup, size_t walkers)
+    : uploader_(store, trouble), floor_{host, trouble, uploader_, std::move(setup)} {
+  floor_.changed = [this] { feed(); };
+  while (lanes_.size() < walkers) lanes_.emplace_back(floor_);
+}
+
+void Crew::run() {
+  Group group;
+  group.spawn([this] { uploader_.awaitFailure(); });
+  for (Lane& lane : lanes_) group.spawn([&lane] { lane.run(); });
+  group.wait();
+}
+
+void Crew::begin(const Stage& stage, std::vector<Task> tasks, Results results) {
+  SHEAF_ASSERT(finished());
+  if (std::exchange(floor_.stamp, stage.stamp) != stage.stamp) {
+    floor_.stage = encode(stage);
+    floor_.blame.clear();
+  }
+  floor_.pool = std::move(tasks);
+  floor_.results = std::move(results);
+  demand_ = false;
+  feed();
+}
+
+void Crew::abandon() {
+  for (Lane& lane : lanes_) lane.abandon();
+  uploader_.discard();
+  floor_.pool.clear();
+  floor_.stamp = 0;
+  feed();
+}
+
+void Crew::limit(const Limits& limits) {
+  if (std::exchange(floor_.limits, limits) == limits) return;
+  for (Lane& lane : lanes_) lane.poke();
+}
+
+size_t Crew::busyWalkers() const { return std::ranges::count_if(lanes_, &Lane::busy); }
+
+uint64_t Crew::spareTasks() const {
+  uint64_t spare = floor_.pool.size();
+  for (const Lane& lane : lanes_) spare += lane.queued();
+  return spare;
+}
+
+std::vector<Task> Crew::tasks() const {
+  std::vector<Task> tasks = floor_.pool;
+  for (const Lane& lane : lanes_) lane.copyTasks(tasks);
+  return tasks;
+}
+
+void Crew::feed() {
+  // A job that cannot reach its servers keeps the pool for a thief who may.
+  const bool hoarding = demand_ && floor_.trouble.recent();
+  size_t shares = lanes_.size();
+  bool hungry = demand_;
+  for (Lane& lane : lanes_) {
+    if (!lane.ready() || lane.busy() || hoarding) continue;
+    if (floor_.pool.empty()) {
+      hungry = true;
+    } else {
+      lane.give(takeEvery(floor_.pool, shares--));
+    }
+  }
+  if (hungry && floor_.pool.empty()) {
+    for (Lane& lane : lanes_) lane.askToShare();
+  }
+  changed_.notifyAll();
+}
+
+void Crew::setDemand(bool demand) {
+  if (std::exchange(demand_, demand) != demand) feed();
+}
+
+std::vector<Task> Crew::takeLoot() {
+  changed_.awaitFor(kGatherLoot, [this] { return std::ranges::none_of(lanes_, &Lane::asked); });
+  return std::exchange(floor_.pool, {});
+}
+
+void Crew::mergeTiers() {
+  for (size_t turns = lanes_.size(); turns > 0; --turns) {
+    lanes_.splice(lanes_.end(), lanes_, lanes_.begin());
+    if (!lanes_.back().ready() || !lanes_.back().busy()) continue;
+    if (auto merges = takeTierMerges(floor_.results.tables); !merges.empty()) lanes_.back().give(std::move(merges));
+    return;
+  }
+}
+
+void Crew::collectReports() {
+  for (Lane& lane : lanes_) lane.askToReport();
+  changed_.await([this] { return std::ranges::none_of(lanes_, &Lane::reporting); });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <list>
+
+#include "engine/lane.h"
+
+namespace sheaf {
+
+// A job's walkers. It holds the tasks and results of one shard at a time, and keeps every walker fed.
+class Crew {
+ public:
+  Crew(Host& host, Store& store, Trouble& trouble, WalkerSetup setup, size_t walkers);
+
+  // Ends only by a lasting error.
+  void run();
+  // Notified after every change to the tasks.
+  Signal& changed() { return changed_; }
+  Uploader& uploader() { return uploader_; }
+
+  void begin(const Stage& stage, std::vector<Task> tasks, Results results);
+  // Drops the shard, with all that is not yet committed.
+  void abandon();
+  void limit(const Limits& limits);
+
+  bool finished() const { return floor_.pool.empty() && busyWalkers() == 0; }
+  size_t busyWalkers() const;
+  // About how many tasks are waiting.
+  uint64_t spareTasks() const;
+  std::vector<Task> tasks() const;
+  const Results& results() const { return floor_.results; }
+
+  // While set, walkers hand in half of their work whenever the pool is empty.
+  void setDemand(bool demand);
+  bool hasLoot() const { return !floor_.pool.empty(); }
+  // Waits a moment for more, then removes the tasks that no walker holds.
+  std::vector<Task> takeLoot();
+  // Hands small segments to a walker to merge, so that checkpoints stay small.
+  void mergeTiers();
+  // Waits for a report from every busy walker.
+  void collectReports();
+
+ private:
+  void feed();
+
+  Uploader uploader_;
+  Floor floor_;
+  std::list<Lane> lanes_;
+  bool demand_ = false;
+  Signal changed_;
+};
+
+}  // namespace sheaf

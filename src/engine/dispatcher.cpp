@@ -1,0 +1,200 @@
+#include "engine/dispatcher.h"
+
+#include <algorithm>
+
+#include "engine/timing.h"
+
+namespace sheaf {
+namespace {
+
+// With many jobs, messages are taken in batches, as each round looks at every member.
+constexpr Duration kPausePerMember = 10us;
+constexpr size_t kFencesAtOnce = 64;
+
+}  // namespace
+
+Dispatcher::Dispatcher(RunRecords& records, Listener& listener, Sealer& link_sealer, const std::string& run,
+                       std::string job)
+    : records_(records),
+      job_(std::move(job)),
+      roster_(listener, link_sealer, run, [this](Member* member) { hear(member); }) {}
+
+void Dispatcher::limit(const Limits& limits) {
+  limits_ = limits;
+  hear(nullptr);
+}
+
+size_t Dispatcher::hands() const {
+  return std::ranges::count_if(roster_.members(), [this](const Member* member) { return available(*member); });
+}
+
+bool Dispatcher::available(const Member& member) const {
+  return !member.status.stopping && !(member.status.troubled && any_healthy_);
+}
+
+void Dispatcher::hear(Member* member) {
+  dirty_ = true;
+  changed_.notifyAll();
+  if (member == nullptr) return;
+  for (const ShardState& state : member->status.committed) learn(state, true);
+  if (!member->status.stalled) member->stalled_since.reset();
+  if (member->status.stalled && !member->stalled_since) member->stalled_since = now();
+  stop_all_ |= member->status.stop_all;
+  member->order.stop = stop_all_;
+}
+
+void Dispatcher::learn(const ShardState& state, bool fresh) {
+  const auto spawned = board_.update(state, fresh);
+  if (!spawned || state.record.fenced) return;
+  announce({.kind = Notice::kCheckpoint, .shard = state.id, .job = state.record.writer});
+  for (const std::string& id : *spawned) announce({.kind = Notice::kSteal, .shard = id, .job = state.record.writer});
+}
+
+const ShardBoard& Dispatcher::runStage(const StagePlan& plan, const std::string& stage_object, bool fresh) {
+  board_ = fresh ? ShardBoard(plan.stage.stamp, plan.shards, true) : ShardBoard::load(records_, plan);
+  phase_ = plan.stage.name;
+  stage_object_ = stage_object;
+  earlier_ = plan.stage.counters;
+  const Instant roll_called = now() + (fresh ? 0s : kRollCall);
+  fencing_.clear();
+  announceProgress();
+
+  std::exception_ptr failure;
+  Group fences;
+  while (!board_.done()) {
+    if (failure) std::rethrow_exception(failure);
+    dirty_ = false;
+    Holders holders = findHolders();
+    for (const auto& [id, entry] : board_.open()) {
+      if (now() < roll_called || fencing_.size() >= kFencesAtOnce) break;
+      if (entry.free || holders.contains(id) || !fencing_.insert(id).second) continue;
+      fences.spawn([this, &failure, id] {
+        try {
+          fence(id);
+        } catch (const std::exception&) {
+          failure = std::current_exception();
+        }
+        fencing_.erase(id);
+        hear(nullptr);
+      });
+    }
+    assign(holders);
+    arrangeSteals(holders);
+    shareLimits();
+    sleepFor(kPausePerMember * roster_.members().size());
+    changed_.awaitFor(kHeartbeat, [this] { return dirty_; });
+  }
+  return board_;
+}
+
+Dispatcher::Holders Dispatcher::findHolders() {
+  any_healthy_ = std::ranges::any_of(
+      roster_.members(), [](const Member* member) { return !member->status.troubled && !member->status.stopping; });
+  Holders holders;
+  for (Member* member : roster_.members()) {
+    const std::string& id = member->shard();
+    if (id.empty()) continue;
+    const auto entry = board_.open().find(id);
+    const bool stuck = any_healthy_ && member->stalled_since && now() - *member->stalled_since > kRetryPause;
+    if (entry != board_.open().end() && !entry->second.free && !stuck && !fencing_.contains(id) &&
+        holders.emplace(entry->first, member).second) {
+      continue;
+    }
+    // A job that has just committed the end of its shard is about to say so.
+    const auto finished = board_.finished().find(id);
+    if (finished != board_.finished().end() && finished->second.record.writer == member->status.job) continue;
+    member->order.drop = id;  // goes out with the next heartbeat
+  }
+  return holders;
+}
+
+void Dispatcher::fence(const std::string& id) {
+  while (true) {
+    ShardState state = records_.readShard(board_.stamp(), id);
+    learn(state, false);
+    if (state.done()) return;
+    const std::string loser = std::exchange(state.record.writer, job_);
+    state.record.fenced = true;
+    ++state.record.generation;
+    const auto version =
+        prepareSwap(records_.workspace(), records_.shardKey(state.stamp, id), state.version, state.record)();
+    if (!version) continue;
+    state.version = *version;
+    learn(state, false);
+    if (const auto entry = board_.open().find(id); entry != board_.open().end()) {
+      entry->second.free = true;
+      entry->second.origin = Stint::kTakenOver;
+    }
+    announce({.kind = Notice::kTakeover, .shard = id, .job = loser});
+    return;
+  }
+}
+
+void Dispatcher::assign(Holders& holders) {
+  auto next = board_.open().begin();
+  for (Member* member : roster_.members()) {
+    if (!member->shard().empty() || !available(*member)) continue;
+    next = std::find_if(next, board_.open().end(), [](const auto& shard) { return shard.second.free; });
+    if (next == board_.open().end()) return;
+    next->second.free = false;
+    member->unanswered = Assignment{randomNumber(), stage_object_, next->second.state, next->second.origin};
+    member->order.assignment = member->unanswered;
+    member->order.drop.clear();
+    member->post();
+    holders.emplace(next->first, member);
+  }
+}
+
+void Dispatcher::arrangeSteals(const Holders& holders) {
+  size_t idle = 0;
+  std::vector<Member*> victims;
+  for (Member* member : roster_.members()) {
+    const auto holder = holders.find(member->shard());
+    if (holder != holders.end() && holder->second == member) {
+      victims.push_back(member);
+    } else {
+      member->order.thieves = 0;
+      idle += member->shard().empty() && available(*member);
+    }
+  }
+  // Some victims will have nothing to give, so twice as many are asked. Those already asked come
+  // first, or a change in the order would rob every job.
+  std::ranges::sort(victims, std::greater(), [](const Member* member) {
+    return std::tuple(member->status.spare_tasks > 0, member->order.thieves > 0, member->status.spare_tasks);
+  });
+  for (size_t i = 0; i < victims.size(); ++i) {
+    const auto thieves = static_cast<uint32_t>(i < 2 * idle ? (idle + victims.size() - 1) / victims.size() : 0);
+    const bool was_robbed = !std::exchange(victims[i]->status.committed, {}).empty();
+    if (std::exchange(victims[i]->order.thieves, thieves) != thieves || (was_robbed && thieves > 0)) victims[i]->post();
+  }
+}
+
+void Dispatcher::shareLimits() {
+  uint64_t busy = 0;
+  for (const Member* member : roster_.members()) {
+    busy += member->shard().empty() ? 0 : std::max(member->status.busy_walkers, 1U);
+  }
+  const auto share = [busy](uint64_t cap) {
+    return cap == 0 ? 0 : std::max<uint64_t>(cap / std::max<uint64_t>(busy, 1), 1);
+  };
+  const Limits each{share(limits_.operations_per_second), share(limits_.bytes_per_second)};
+  for (Member* member : roster_.members()) {
+    if (std::exchange(member->order.limits, each) != each) member->post();
+  }
+}
+
+void Dispatcher::announce(Notice notice) {
+  notice.phase = phase_;
+  notice.counters = earlier_;
+  addCounters(notice.counters, board_.counters());
+  if (notice.kind == Notice::kProgress) {
+    for (const Member* member : roster_.members()) {
+      ++notice.jobs;
+      notice.walkers += member->status.walkers;
+      notice.busy_walkers += member->status.busy_walkers;
+    }
+  }
+  roster_.announce(std::move(notice));
+}
+
+}  // namespace sheaf

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <set>
+
+#include "engine/board.h"
+#include "engine/roster.h"
+
+namespace sheaf {
+
+// Gets a stage's shards done: assigns them, pairs idle jobs with busy ones, and fences the shards
+// of jobs that have gone.
+class Dispatcher {
+ public:
+  Dispatcher(RunRecords& records, Listener& listener, Sealer& link_sealer, const std::string& run, std::string job);
+
+  Roster& roster() { return roster_; }
+  void limit(const Limits& limits);
+  // How many jobs could take a shard.
+  size_t hands() const;
+  void announceProgress() { announce({}); }
+
+  // Returns once every shard is done. `fresh`: this lead has just committed the stage.
+  const ShardBoard& runStage(const StagePlan& plan, const std::string& stage_object, bool fresh);
+
+ private:
+  using Holders = std::map<std::string_view, Member*>;
+
+  void hear(Member* member);
+  void learn(const ShardState& state, bool fresh);
+  Holders findHolders();
+  void fence(const std::string& id);
+  void assign(Holders& holders);
+  void arrangeSteals(const Holders& holders);
+  void shareLimits();
+  bool available(const Member& member) const;
+  void announce(Notice notice);
+
+  RunRecords& records_;
+  std::string job_;
+  Roster roster_;
+  Limits limits_;
+  bool stop_all_ = false;
+
+  std::string phase_;
+  std::string stage_object_;
+  Counters earlier_;
+  ShardBoard board_;
+  std::set<std::string> fencing_;
+  bool any_healthy_ = false;
+  bool dirty_ = false;
+  Signal changed_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,85 @@
+#include "engine/election.h"
+
+#include "engine/lead.h"
+
+namespace sheaf {
+
+Election::Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host, Trouble& trouble,
+                   const ProgramFactory& factory)
+    : workspace_(workspace),
+      run_(run),
+      options_(options),
+      host_(host),
+      trouble_(trouble),
+      factory_(factory),
+      link_sealer_(linkKey(workspace.sealer)) {}
+
+std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
+  const Instant searching_since = now();
+  for (Duration pause = 1ms;; pause = std::min(2 * pause, kHeartbeat)) {
+    try {
+      const auto lead = readRecord<LeadRecord>(workspace_, leadKey(run_.id));
+      const std::optional<Run> run = findRun(workspace_, run_.name);
+      if (!run || run->id != run_.id) fail(Fault::kFailed, "the run has ended, and another has taken its place");
+      if (!run->live()) {
+        ended = run;
+        return nullptr;
+      }
+      const std::string address = vacant(lead, searching_since) ? stand(lead.version) : lead.record.address;
+      if (auto link = address.empty() ? nullptr : dial(address)) {
+        may_oust_ = !listener_;
+        return link;
+      }
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kUnavailable) throw;
+      trouble_.note(error.what());
+    }
+    sleepFor(pause);
+  }
+}
+
+bool Election::vacant(const Versioned<LeadRecord>& lead, Instant searching_since) {
+  if (std::exchange(seen_version_, lead.version) != lead.version) seen_at_ = now();
+  if (listener_ || now() < abstain_until_) return false;
+  if (lead.version == Ledger::kAbsent || lead.record.job == options_.name || now() - seen_at_ > kLeadLapse) return true;
+  // A former lead does not strike back, or two jobs that cannot reach each other would take turns.
+  return lead.record.alone && may_oust_ && now() - searching_since > kLonelyLead;
+}
+
+std::string Election::stand(Ledger::Version version) {
+  std::unique_ptr<Listener> listener = host_.network().listen(options_.listen);
+  const LeadRecord record{options_.name, fmt::format("{}:{}", options_.advertised_host, listener->port()),
+                          randomNumber()};
+  const auto won = prepareSwap(workspace_, leadKey(run_.id), version, record)();
+  if (!won) return {};
+  won_ = {record, *won};
+  listener_ = std::move(listener);
+  elected_.notifyAll();
+  return record.address;
+}
+
+std::unique_ptr<Link> Election::dial(const std::string& address) {
+  std::unique_ptr<Link> link;
+  tolerate(Fault::kUnavailable, [&] {
+    within(kConnectTimeout,
+           [&] { link = std::make_unique<Link>(host_.network().connect(address), link_sealer_, run_.id, false); });
+  });
+  return link;
+}
+
+void Election::serve() {
+  while (true) {
+    elected_.await([this] { return listener_ != nullptr; });
+    try {
+      lead({workspace_, run_, factory_, *listener_, link_sealer_, won_});
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kUnavailable) throw;
+      // Let a job try that may reach what this one cannot.
+      trouble_.note(error.what());
+      abstain_until_ = now() + 2 * kLeadLapse;
+    }
+    listener_.reset();
+  }
+}
+
+}  // namespace sheaf

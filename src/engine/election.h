@@ -1,0 +1,45 @@
+#pragma once
+
+#include "engine/job.h"
+#include "engine/link.h"
+#include "engine/trouble.h"
+
+namespace sheaf {
+
+// Finds a job its lead, and takes the role when nobody has it. Two leads at once are harmless.
+class Election {
+ public:
+  Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host, Trouble& trouble,
+           const ProgramFactory& factory);
+
+  // Waits for a link to a lead, which may be this job. If the run ends first, sets `ended` instead.
+  std::unique_ptr<Link> connect(std::optional<Run>& ended);
+  // Does the lead's work whenever this job has the role. Ends only by a lasting error.
+  void serve();
+
+ private:
+  bool vacant(const Versioned<LeadRecord>& lead, Instant searching_since);
+  // Returns this job's address if it has won.
+  std::string stand(Ledger::Version version);
+  std::unique_ptr<Link> dial(const std::string& address);
+
+  Workspace& workspace_;
+  const Run& run_;
+  const JobOptions& options_;
+  Host& host_;
+  Trouble& trouble_;
+  const ProgramFactory& factory_;
+  Sealer link_sealer_;
+
+  Ledger::Version seen_version_ = Ledger::kAbsent;
+  Instant seen_at_;
+  Instant abstain_until_;
+  bool may_oust_ = true;
+
+  // Set while this job is the lead.
+  std::unique_ptr<Listener> listener_;
+  Versioned<LeadRecord> won_;
+  Signal elected_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,46 @@
+#include "engine/history.h"
+
+#include <algorithm>
+
+#include "base/fiber.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMaxSamples = 128;
+constexpr size_t kMaxStints = 20'000;
+
+}  // namespace
+
+void addSample(Stint& stint, const Stint::Sample& sample) {
+  auto& samples = stint.samples;
+  if (samples.size() >= kMaxSamples) {
+    size_t narrowest = 1;
+    const auto gap = [&](size_t i) { return samples[i + 1].time.seconds - samples[i - 1].time.seconds; };
+    for (size_t i = 2; i + 1 < samples.size(); ++i) {
+      if (gap(i) < gap(narrowest)) narrowest = i;
+    }
+    samples.erase(samples.begin() + static_cast<ptrdiff_t>(narrowest));
+  }
+  samples.push_back(sample);
+}
+
+void addHistory(History& history, const History& more) {
+  history.insert(history.end(), more.begin(), more.end());
+  if (history.size() <= kMaxStints) return;
+  std::ranges::sort(history, std::greater(), [](const Stint& stint) { return stint.samples.size(); });
+  history.resize(kMaxStints / 2);
+}
+
+void saveHistory(Store& store, Sealer& sealer, const std::string& run, const History& history) {
+  const std::string key = fmt::format("history/{}/{}", run, randomName());
+  store.put(key, sealer.seal(key, encode(history)));
+}
+
+History loadHistory(Store& store, Sealer& sealer, const std::string& run) {
+  std::string key;
+  store.list(fmt::format("history/{}/", run), [&](const Store::Entry& entry) { key = entry.key; });
+  return key.empty() ? History() : decode<History>(sealer.open(key, store.get(key)));
+}
+
+}  // namespace sheaf

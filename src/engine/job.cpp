@@ -1,0 +1,167 @@
+#include "engine/job.h"
+
+#include "engine/election.h"
+#include "engine/shard.h"
+
+namespace sheaf {
+namespace {
+
+// How long a job that has stopped waits for its last words to reach the lead.
+constexpr Duration kFarewell = 300ms;
+
+}  // namespace
+
+class Job::State {
+ public:
+  State(Workspace& workspace, const Run& run, JobOptions options, Host& host, const ProgramFactory& factory)
+      : run_(run),
+        options_(std::move(options)),
+        host_(host),
+        records_(workspace, run.id),
+        trouble_(host),
+        crew_(host, workspace.store, trouble_, {run.id, run.kind, run.parameters, options_.checkpoint_interval_ms},
+              options_.walkers),
+        shard_(
+            records_, crew_, trouble_, wishes_,
+            {options_.name, options_.checkpoint_interval_ms * 1ms, [this](const ShardState& state) { tell(state); }}),
+        election_(workspace, run_, options_, host, trouble_, factory) {}
+
+  std::optional<Run> run() {
+    race({[this] { crew_.run(); }, [this] { election_.serve(); }, [this] { follow(); }, [this] { work(); }});
+    return ended_;
+  }
+
+  void stop(bool all) {
+    wishes_.stop = true;
+    status_.stop_all |= all;
+    touch();
+  }
+
+ private:
+  void follow() {
+    while (!ended_) {
+      const std::unique_ptr<Link> link = election_.connect(ended_);
+      if (!link) return;
+      tolerate(Fault::kUnavailable, [&] { race({[&] { speak(*link); }, [&] { listen(*link); }}); });
+      wishes_.thieves = 0;
+    }
+  }
+
+  void speak(Link& link) {
+    status_.job = options_.name;
+    status_.watches = options_.watches;
+    status_.walkers = options_.walkers;
+    while (true) {
+      status_.busy_walkers = crew_.busyWalkers();
+      status_.spare_tasks = crew_.spareTasks();
+      status_.troubled = trouble_.recent();
+      status_.stalled = trouble_.stalled();
+      status_.stopping = wishes_.stop;
+      const Bytes message = encode(status_);
+      status_.committed.clear();
+      status_due_ = false;
+      link.send(message);
+      // The lead divides caps by the number of busy walkers.
+      crew_.changed().awaitFor(
+          kHeartbeat, [this] { return status_due_ || (capped_ && status_.busy_walkers != crew_.busyWalkers()); });
+    }
+  }
+
+  void listen(Link& link) {
+    while (!ended_) {
+      auto order = decode<LeadOrder>(link.receive());
+      for (const Notice& notice : order.notices) host_.notify(notice);
+      capped_ = order.limits != Limits{};
+      crew_.limit(order.limits);
+      wishes_.thieves = order.thieves;
+      if (!order.drop.empty() && order.drop == status_.shard) dropped_ = true;
+      if (order.assignment) accept(std::move(*order.assignment));
+      if (order.stop && !wishes_.stop) stop(false);
+      ended_ = std::move(order.ended);
+      crew_.changed().notifyAll();
+    }
+  }
+
+  void accept(Assignment assignment) {
+    status_.ticket = assignment.ticket;
+    if (status_.shard.empty() && !wishes_.stop) {
+      status_.shard = assignment.shard.id;
+      assignment_ = std::move(assignment);
+      dropped_ = false;
+    }
+    touch();
+  }
+
+  void work() {
+    while (true) {
+      crew_.changed().await([this] { return !status_.shard.empty() || wishes_.stop; });
+      if (status_.shard.empty()) break;
+      Shard::End end = Shard::End::kLost;
+      race({[&] { end = runShard(); }, [this] { crew_.changed().await([this] { return dropped_; }); }});
+      if (end == Shard::End::kStopped) break;
+      if (end == Shard::End::kLost) crew_.abandon();
+      status_.shard.clear();
+      touch();
+    }
+    sleepFor(kFarewell);
+  }
+
+  Shard::End runShard() {
+    try {
+      return shard_.run(assignment_);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNotFound) throw;
+      // The assignment was stale, unless the ledger still points at the missing object.
+      const ShardState& shard = assignment_.shard;
+      const auto version = trouble_.insist([&] { return records_.readShard(shard.stamp, shard.id).version; });
+      const auto run = trouble_.insist([&] { return findRun(records_.workspace(), run_.name); });
+      if (version == shard.version && run && run->live() && run->stage_object == assignment_.stage_object) {
+        fail(Fault::kDamaged, "{}; the run cannot go on, so give it up with 'sheaf abort'", error.what());
+      }
+      return Shard::End::kLost;
+    }
+  }
+
+  void tell(const ShardState& state) {
+    constexpr size_t kMaxUntold = 16;
+    if (status_.committed.size() >= kMaxUntold) status_.committed.erase(status_.committed.begin());
+    status_.committed.push_back(state);
+    // The lead renews the request if it still has idle jobs.
+    if (state.record.spawned.size() != std::exchange(spawned_, state.record.spawned.size())) wishes_.thieves = 0;
+    touch();
+  }
+
+  void touch() {
+    status_due_ = true;
+    crew_.changed().notifyAll();
+  }
+
+  Run run_;
+  JobOptions options_;
+  Host& host_;
+  RunRecords records_;
+  Trouble trouble_;
+  Crew crew_;
+  ShardWishes wishes_;
+  Shard shard_;
+  Election election_;
+
+  JobStatus status_;
+  bool status_due_ = false;
+  bool capped_ = false;
+  bool dropped_ = false;
+  size_t spawned_ = 0;
+  Assignment assignment_;
+  std::optional<Run> ended_;
+};
+
+Job::Job(Workspace& workspace, const Run& run, JobOptions options, Host& host, const ProgramFactory& factory)
+    : state_(std::make_unique<State>(workspace, run, std::move(options), host, factory)) {}
+
+Job::~Job() = default;
+
+std::optional<Run> Job::run() { return state_->run(); }
+
+void Job::stop(bool all) { state_->stop(all); }
+
+}  // namespace sheaf

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "engine/host.h"
+#include "engine/run.h"
+#include "engine/timing.h"
+
+namespace sheaf {
+
+struct JobOptions {
+  std::string name;  // unique, and telling to a user
+  uint32_t walkers = 1;
+  std::string listen;           // "host:port", used while it is the lead
+  std::string advertised_host;  // how other jobs reach that
+  bool watches = false;         // whether the host gets the run's notices
+  uint64_t checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
+};
+
+// A job daemon: works on whatever shard the lead assigns, and becomes the lead when there is none.
+class Job {
+ public:
+  // The arguments must outlive it.
+  Job(Workspace& workspace, const Run& run, JobOptions options, Host& host, const ProgramFactory& factory);
+  ~Job();
+
+  // Returns the run once it has ended, or nothing after a stop. A lasting error is thrown, and
+  // leaves the run to other jobs.
+  std::optional<Run> run();
+  // Commits what has been done, and ends. With `all`, so do the run's other jobs.
+  void stop(bool all);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/network.h"
+#include "engine/records.h"
+
+namespace sheaf {
+
+struct LeadTerm {
+  Workspace& workspace;
+  const Run& run;
+  const ProgramFactory& factory;
+  Listener& listener;
+  Sealer& link_sealer;
+  Versioned<LeadRecord> record;  // as this job has just committed it
+};
+
+// Takes the run through its stages. Returns when it has ended, or another job has the role. It holds
+// no truth: all that it decides is a compare-and-swap in the ledger.
+void lead(LeadTerm term);
+
+}  // namespace sheaf

@@ -1,0 +1,67 @@
+#include "engine/records.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kRemovalsAtOnce = 16;
+
+std::string shardFolder(const std::string& run) { return fmt::format("shards/{}/", run); }
+std::string stagePrefix(const std::string& run, uint64_t stamp) {
+  return fmt::format("{}{:016x}-", shardFolder(run), stamp);
+}
+
+void removeKeys(Ledger& ledger, const std::vector<std::string>& keys) {
+  parallelFor(keys.size(), kRemovalsAtOnce, [&](size_t i) { ledger.remove(keys[i]); });
+}
+
+}  // namespace
+
+std::string runKey(const std::string& name) { return "runs/" + name; }
+std::string limitsKey(const std::string& name) { return "limits/" + name; }
+std::string leadKey(const std::string& run) { return "leads/" + run; }
+
+std::string RunRecords::shardKey(uint64_t stamp, const std::string& id) const { return stagePrefix(run_, stamp) + id; }
+
+ShardState RunRecords::readShard(uint64_t stamp, const std::string& id) {
+  auto [record, version] = readRecord<ShardRecord>(workspace_, shardKey(stamp, id));
+  return version == Ledger::kAbsent ? newShard(stamp, id) : ShardState{stamp, id, version, std::move(record)};
+}
+
+std::vector<ShardState> RunRecords::listShards(uint64_t stamp) {
+  const std::string prefix = stagePrefix(run_, stamp);
+  std::vector<ShardState> shards;
+  for (const auto& [key, value] : workspace_.ledger.list(shardFolder(run_))) {
+    if (!key.starts_with(prefix)) continue;
+    shards.push_back(
+        {stamp, key.substr(prefix.size()), value.version, openRecord<ShardRecord>(workspace_, key, value).record});
+  }
+  return shards;
+}
+
+void RunRecords::removeShardsBefore(uint64_t stamp) {
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : workspace_.ledger.list(shardFolder(run_))) {
+    if (key < stagePrefix(run_, stamp)) keys.push_back(key);
+  }
+  removeKeys(workspace_.ledger, keys);
+}
+
+void RunRecords::removeAll() {
+  // Keys are listed before runs, so none can belong to a run that is yet to open.
+  std::vector<std::string> keys;
+  for (const char* folder : {"shards/", "leads/"}) {
+    for (const auto& [key, value] : workspace_.ledger.list(folder)) keys.push_back(key);
+  }
+  for (const Run& run : listRuns(workspace_)) {
+    if (!run.live()) continue;
+    std::erase_if(
+        keys, [&](const std::string& key) { return key.starts_with(shardFolder(run.id)) || key == leadKey(run.id); });
+  }
+  removeKeys(workspace_.ledger, keys);
+
+  std::vector<std::string> objects;
+  workspace_.store.list(objectKey(""), [&](const Store::Entry& entry) { objects.push_back(entry.key); });
+  workspace_.store.remove(objects);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,126 @@
+#pragma once
+
+// What the engine keeps of a run, all of it sealed.
+//
+//   ledger   runs/<name>                     Run
+//            limits/<name>                   Limits
+//            leads/<run>                     LeadRecord
+//            shards/<run>/<stamp>-<shard>    ShardRecord
+//   store    runs/<run>/<random>             StagePlan or Checkpoint
+
+#include "engine/history.h"
+#include "engine/output.h"
+
+namespace sheaf {
+
+struct Checkpoint {
+  std::vector<Task> tasks;
+  Results results;
+  History history;
+};
+
+struct StagePlan {
+  Stage stage;                      // without tasks
+  std::vector<std::string> shards;  // the ones that it starts with
+  History history;                  // of the stages before
+};
+
+// Whoever swaps a shard's key owns the shard. A shard is named after its first checkpoint, so one
+// without a key is simply at that checkpoint, and unfinished.
+struct ShardRecord {
+  std::string writer;  // the job that committed it, or the lead that fenced it
+  bool fenced = false;
+  uint64_t generation = 0;
+  std::string checkpoint;
+  uint64_t tasks = 1;  // 0: done, for good
+  std::vector<std::string> spawned;
+  Counters counters;
+};
+
+struct ShardState {
+  uint64_t stamp = 0;
+  std::string id;
+  Ledger::Version version = Ledger::kAbsent;
+  ShardRecord record;
+
+  bool done() const { return record.tasks == 0; }
+};
+
+struct LeadRecord {
+  std::string job;
+  std::string address;
+  uint64_t nonce = 0;
+  bool alone = false;  // no other job has reached it
+};
+
+std::string runKey(const std::string& name);
+std::string limitsKey(const std::string& name);
+std::string leadKey(const std::string& run);
+
+template <typename Record>
+struct Versioned {
+  Record record;
+  Ledger::Version version = Ledger::kAbsent;
+};
+
+// An absent key gives a default record.
+template <typename Record>
+Versioned<Record> openRecord(Workspace& workspace, const std::string& key, const Ledger::Value& value) {
+  if (value.version == Ledger::kAbsent) return {};
+  return {decode<Record>(workspace.sealer.open(key, value.bytes)), value.version};
+}
+
+template <typename Record>
+Versioned<Record> readRecord(Workspace& workspace, const std::string& key) {
+  return openRecord<Record>(workspace, key, workspace.ledger.get(key));
+}
+
+// A compare-and-swap that can be repeated until it is decided.
+template <typename Record>
+auto prepareSwap(Workspace& workspace, const std::string& key, Ledger::Version expected, const Record& record) {
+  return [&ledger = workspace.ledger, key, expected, bytes = workspace.sealer.seal(key, encode(record))] {
+    return ledger.swap(key, expected, bytes);
+  };
+}
+
+// The keys and objects of one run.
+class RunRecords {
+ public:
+  RunRecords(Workspace& workspace, std::string run) : workspace_(workspace), run_(std::move(run)) {}
+
+  Workspace& workspace() { return workspace_; }
+
+  // A put that can be repeated. `name` must be fresh from randomName().
+  template <typename Record>
+  auto preparePut(const std::string& name, const Record& record) {
+    const std::string key = objectKey(name);
+    return [&store = workspace_.store, key, bytes = workspace_.sealer.seal(key, encode(record))] {
+      store.put(key, bytes);
+    };
+  }
+  template <typename Record>
+  Record get(const std::string& name) {
+    const std::string key = objectKey(name);
+    return decode<Record>(workspace_.sealer.open(key, workspace_.store.get(key)));
+  }
+  void remove(const std::string& name) { workspace_.store.remove({objectKey(name)}); }
+
+  static ShardState newShard(uint64_t stamp, const std::string& id) { return {stamp, id, {}, {.checkpoint = id}}; }
+  std::string shardKey(uint64_t stamp, const std::string& id) const;
+  ShardState readShard(uint64_t stamp, const std::string& id);
+  // The shards of a stage that have a key.
+  std::vector<ShardState> listShards(uint64_t stamp);
+
+  // Removes the shard keys of the stages before `stamp`.
+  void removeShardsBefore(uint64_t stamp);
+  // For a run that has ended: removes its objects, and the keys of all runs that have ended.
+  void removeAll();
+
+ private:
+  std::string objectKey(const std::string& name) const { return fmt::format("runs/{}/{}", run_, name); }
+
+  Workspace& workspace_;
+  std::string run_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,64 @@
+#include "engine/run.h"
+
+#include "engine/records.h"
+
+namespace sheaf {
+
+std::optional<Run> findRun(Workspace& workspace, const std::string& name) {
+  auto [run, version] = readRecord<Run>(workspace, runKey(name));
+  if (version == Ledger::kAbsent) return std::nullopt;
+  return run;
+}
+
+std::vector<Run> listRuns(Workspace& workspace) {
+  std::vector<Run> runs;
+  for (const auto& [key, value] : workspace.ledger.list(runKey(""))) {
+    runs.push_back(openRecord<Run>(workspace, key, value).record);
+  }
+  return runs;
+}
+
+Run openRun(Workspace& workspace, const std::string& name, const std::string& kind, Bytes parameters,
+            const Stage& start) {
+  const Run run{.name = name,
+                .id = randomName(),
+                .kind = kind,
+                .parameters = std::move(parameters),
+                .started = wallClock(),
+                .stage_object = randomName(),
+                .stamp = start.stamp};
+  for (bool stored = false;; stored = true) {
+    const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
+    if (version != Ledger::kAbsent && latest.live()) return latest;
+    if (!stored) RunRecords(workspace, run.id).preparePut(run.stage_object, StagePlan{start})();
+    if (prepareSwap(workspace, runKey(name), version, run)()) return run;
+  }
+}
+
+bool abortRun(Workspace& workspace, const std::string& name) {
+  while (true) {
+    auto [run, version] = readRecord<Run>(workspace, runKey(name));
+    if (version == Ledger::kAbsent || run.state != Run::kOpen) return false;
+    run.state = Run::kAborted;
+    if (!prepareSwap(workspace, runKey(name), version, run)()) continue;
+    RunRecords(workspace, run.id).removeAll();
+    return true;
+  }
+}
+
+Stage loadStage(Workspace& workspace, const Run& run) {
+  return RunRecords(workspace, run.id).get<StagePlan>(run.stage_object).stage;
+}
+
+Limits readLimits(Workspace& workspace, const std::string& name) {
+  return readRecord<Limits>(workspace, limitsKey(name)).record;
+}
+
+void writeLimits(Workspace& workspace, const std::string& name, const Limits& limits) {
+  while (true) {
+    const auto [present, version] = readRecord<Limits>(workspace, limitsKey(name));
+    if (present == limits || prepareSwap(workspace, limitsKey(name), version, limits)()) return;
+  }
+}
+
+}  // namespace sheaf

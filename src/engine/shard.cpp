@@ -1,0 +1,107 @@
+#include "engine/shard.h"
+
+namespace sheaf {
+
+Shard::Shard(RunRecords& records, Crew& crew, Trouble& trouble, ShardWishes& wishes, Options options)
+    : records_(records), crew_(crew), trouble_(trouble), wishes_(wishes), options_(std::move(options)) {}
+
+Shard::End Shard::run(const Assignment& assignment) {
+  begin(assignment);
+  while (true) {
+    std::vector<Task> loot = awaitCheckpoint();
+    const bool stopping = wishes_.stop;
+    if (stopping) crew_.collectReports();
+    if (!commit(std::move(loot))) return End::kLost;
+    if (state_.done()) return End::kDone;
+    if (stopping) return End::kStopped;
+    crew_.mergeTiers();
+  }
+}
+
+void Shard::begin(const Assignment& assignment) {
+  state_ = assignment.shard;
+  Checkpoint checkpoint;
+  Group reads;
+  reads.spawn(
+      [&] { checkpoint = trouble_.insist([&] { return records_.get<Checkpoint>(state_.record.checkpoint); }); });
+  if (stage_object_ != assignment.stage_object) {
+    stage_ = trouble_.insist([&] { return records_.get<StagePlan>(assignment.stage_object).stage; });
+    stage_object_ = assignment.stage_object;
+  }
+  reads.wait();
+
+  history_ = std::move(checkpoint.history);
+  history_.push_back({options_.job, stage_.name, assignment.origin, wallClock()});
+  inherited_ = checkpoint.results.counters;
+  commit_at_ = now() + options_.checkpoint_interval;
+  keep_until_ = now() + kJobKeepsWork;
+  crew_.begin(stage_, std::move(checkpoint.tasks), std::move(checkpoint.results));
+}
+
+std::vector<Task> Shard::awaitCheckpoint() {
+  while (!crew_.finished() && !wishes_.stop) {
+    const bool robbed = wishes_.thieves > 0 && now() >= keep_until_;
+    crew_.setDemand(robbed);
+    if (robbed && crew_.hasLoot()) {
+      std::vector<Task> loot = crew_.takeLoot();
+      crew_.setDemand(false);
+      if (!loot.empty()) return loot;
+      continue;
+    }
+    if (now() >= commit_at_) break;
+    crew_.changed().waitFor((now() < keep_until_ ? std::min(keep_until_, commit_at_) : commit_at_) - now());
+  }
+  return {};
+}
+
+Stint::Sample Shard::sample() const {
+  const auto gained = [this](const char* name) {
+    return counter(crew_.results().counters, name) - counter(inherited_, name);
+  };
+  return {wallClock(), gained("files_read"), gained("bytes_read")};
+}
+
+bool Shard::commit(std::vector<Task> loot) {
+  const Instant started = now();
+  const bool robbed = !loot.empty();
+  // Nothing waits until the puts are spawned, so the checkpoint shows one instant.
+  addSample(history_.back(), sample());
+  const Checkpoint checkpoint{crew_.tasks(), crew_.results(), history_};
+  const uint64_t mark = crew_.uploader().mark();
+  ShardRecord record{.writer = options_.job,
+                     .generation = state_.record.generation + 1,
+                     .checkpoint = randomName(),
+                     .tasks = checkpoint.tasks.size(),
+                     .spawned = state_.record.spawned,
+                     .counters = checkpoint.results.counters};
+  Group puts;
+  const auto put = [&](const std::string& name, const Checkpoint& object) {
+    puts.spawn([this, call = records_.preparePut(name, object)] { trouble_.insist(call); });
+  };
+  put(record.checkpoint, checkpoint);
+  for (size_t thieves = std::max<size_t>(wishes_.thieves, 1); !loot.empty(); --thieves) {
+    record.spawned.push_back(randomName());
+    put(record.spawned.back(), {takeEvery(loot, thieves)});
+  }
+  // Nothing refers to these objects before the swap, so they may be written in any order.
+  puts.wait();
+  crew_.uploader().awaitDurable(mark);
+  const auto version = trouble_.insist(
+      prepareSwap(records_.workspace(), records_.shardKey(state_.stamp, state_.id), state_.version, record));
+  if (!version) return false;
+
+  // Whatever is left behind here goes with the end of the run.
+  if (record.tasks > 0) {
+    removals_.spawn(
+        [this, name = state_.record.checkpoint] { tolerate(Fault::kUnavailable, [&] { records_.remove(name); }); });
+  }
+  state_.version = *version;
+  state_.record = std::move(record);
+  options_.committed(state_);
+  commit_at_ = started + options_.checkpoint_interval;
+  // A steal costs the thief about two checkpoints, so steals at a faster pace cannot pay.
+  if (robbed) keep_until_ = now() + std::clamp<Duration>(now() - started, kJobKeepsWork, 10 * kJobKeepsWork);
+  return true;
+}
+
+}  // namespace sheaf

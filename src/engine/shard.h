@@ -1,0 +1,56 @@
+#pragma once
+
+#include "engine/crew.h"
+#include "engine/link.h"
+
+namespace sheaf {
+
+// What the lead and the user want of a job's shard. Notify the crew's signal after a change.
+struct ShardWishes {
+  uint32_t thieves = 0;
+  bool stop = false;
+};
+
+// One job's turn on one shard: commits the crew's progress in checkpoints, and feeds thieves.
+class Shard {
+ public:
+  enum class End : uint8_t { kDone, kStopped, kLost };
+
+  struct Options {
+    std::string job;
+    Duration checkpoint_interval;
+    // Called once a checkpoint is acknowledged.
+    std::function<void(const ShardState&)> committed;
+  };
+
+  Shard(RunRecords& records, Crew& crew, Trouble& trouble, ShardWishes& wishes, Options options);
+
+  // Unless it ends with kDone, the crew must abandon its work. Throws Error(kNotFound) if the
+  // assignment's objects are gone.
+  End run(const Assignment& assignment);
+
+ private:
+  void begin(const Assignment& assignment);
+  // Waits until a checkpoint is due, and returns the tasks that it is to give away.
+  std::vector<Task> awaitCheckpoint();
+  // False if the shard now belongs to another job.
+  bool commit(std::vector<Task> loot);
+  Stint::Sample sample() const;
+
+  RunRecords& records_;
+  Crew& crew_;
+  Trouble& trouble_;
+  ShardWishes& wishes_;
+  Options options_;
+
+  std::string stage_object_;
+  Stage stage_;
+  ShardState state_;
+  History history_;
+  Counters inherited_;
+  Instant commit_at_;
+  Instant keep_until_;
+  Group removals_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <list>
+
+#include "engine/frame.h"
+#include "engine/lane_messages.h"
+
+namespace sheaf {
+
+// A walker's line to its daemon, and what outlasts its stages.
+struct Uplink {
+  FrameStream frames;
+  WalkerSetup setup;
+  uint64_t queued = 0;
+  uint64_t tasks_run = 0;
+  bool ready = false;
+
+  void send(WalkerMessage message, ByteView payload = {});
+};
+
+// One walker's work in one stage: its queue, its running tasks, and the reports of both.
+class Shift {
+ public:
+  Shift(Uplink& uplink, Program& program, Services& services, Stage stage);
+
+  void obey(WalkerOrder order);
+  // Ends only by an exception.
+  void run();
+
+ private:
+  struct Entry {
+    HeldTask held;
+    bool reported = false;  // the daemon knows it
+  };
+  using Running = std::list<Entry>;
+
+  void dispatch();
+  void shareIfAsked();
+  bool canStart() const;
+  void startNewest(Group& steps);
+  void runTask(Running::iterator entry);
+
+  void deliver();
+  bool reportDue() const;
+  void report(uint64_t starting = 0);
+  void sendObjects(std::vector<Object> objects);
+
+  Uplink& uplink_;
+  Stage stage_;
+  Output output_;
+
+  std::vector<Entry> queue_;  // oldest first
+  Running running_;
+  std::vector<Entry> deferred_;  // could not reach a server
+  std::vector<Entry> leaving_;   // to be handed back in the next report
+  std::vector<uint64_t> finished_;
+  uint64_t next_number_ = 2;
+  size_t busy_weight_ = 0;
+  size_t sending_bytes_ = 0;
+
+  bool share_ = false;
+  bool report_now_ = false;
+  bool unreported_ = false;
+  Instant keep_until_;
+  Instant retry_at_;
+  Instant report_at_;
+  std::optional<Failure> trouble_;
+  std::exception_ptr failure_;
+  Signal changed_;
+  Budget delivery_{1};
+};
+
+}  // namespace sheaf

@@ -1,0 +1,37 @@
+#include "engine/survey.h"
+
+#include "base/retry.h"
+#include "engine/board.h"
+
+namespace sheaf {
+namespace {
+
+RunSurvey surveyStage(Workspace& workspace, const Run& run) {
+  RunRecords records(workspace, run.id);
+  const auto plan = records.get<StagePlan>(run.stage_object);
+  ShardBoard board = ShardBoard::load(records, plan);
+  RunSurvey survey{.phase = run.state == Run::kDecided ? "publish" : (plan.shards.empty() ? "open" : plan.stage.name),
+                   .lead = readRecord<LeadRecord>(workspace, leadKey(run.id)).record.job,
+                   .counters = run.counters,
+                   .shards_done = board.finished().size()};
+  addCounters(survey.counters, board.counters());
+  for (const auto& [id, entry] : board.open()) survey.open.push_back(entry.state);
+  return survey;
+}
+
+}  // namespace
+
+RunSurvey surveyRun(Workspace& workspace, const Run& run) {
+  // A stage's keys are removed when it ends, so a survey counts only if the stage has outlasted it.
+  for (Run seen = run; true;) {
+    std::optional<RunSurvey> survey;
+    tolerate(Fault::kNotFound, [&] { survey = surveyStage(workspace, seen); });
+    const std::optional<Run> latest = findRun(workspace, run.name);
+    if (!latest || latest->id != run.id) return {.phase = "ended", .counters = seen.counters};
+    if (!latest->live()) return {.phase = "ended", .counters = latest->counters};
+    if (latest->stage_object == seen.stage_object) return survey.value_or(RunSurvey{"damaged", {}, seen.counters});
+    seen = *latest;
+  }
+}
+
+}  // namespace sheaf

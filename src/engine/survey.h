@@ -1,0 +1,18 @@
+#pragma once
+
+#include "engine/records.h"
+
+namespace sheaf {
+
+// Where a run stands, by the ledger alone: it needs no job to be alive.
+struct RunSurvey {
+  std::string phase;
+  std::string lead;   // the job that had the role last
+  Counters counters;  // all that is acknowledged
+  std::vector<ShardState> open;
+  size_t shards_done = 0;
+};
+
+RunSurvey surveyRun(Workspace& workspace, const Run& run);
+
+}  // namespace sheaf

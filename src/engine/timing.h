@@ -1,0 +1,40 @@
+#pragma once
+
+// Every interval and timeout of the engine. They decide how soon things happen, never what is right.
+
+#include "base/time.h"
+
+namespace sheaf {
+
+// How often a busy walker reports, and a busy shard commits. A crash loses about twice this.
+constexpr Duration kDefaultCheckpointInterval = 2s;
+
+// A sign of life, between walker and daemon and between job and lead.
+constexpr Duration kHeartbeat = 250ms;
+// A walker that is silent for this long, or finishes no task for kIdlePatience times this long, is
+// replaced. It doubles if that walker got nothing done, so that slow work still ends.
+constexpr Duration kWalkerSilence = 5s;
+constexpr int kIdlePatience = 12;
+// A job or lead that is silent for this long is given up.
+constexpr Duration kLinkSilence = 3s;
+constexpr Duration kConnectTimeout = 1s;
+
+// The lead renews its record this often, and loses the role after kLeadLapse to a job that cannot reach it.
+constexpr Duration kLeadRenewal = 500ms;
+constexpr Duration kLeadLapse = 1500ms;
+// A new lead waits this long for jobs to say which shards they hold.
+constexpr Duration kRollCall = 1500ms;
+// A job that cannot reach a living lead for this long replaces it, if nobody else can either.
+constexpr Duration kLonelyLead = 5s;
+
+// Work stays where it is for this long before part of it is given away, so small stages stay put.
+constexpr Duration kWalkerKeepsWork = 5ms;
+constexpr Duration kJobKeepsWork = 30ms;
+// How long a robbed job waits for its slower walkers to hand in their halves.
+constexpr Duration kGatherLoot = 50ms;
+
+// After failing to reach a server: the pause before the next try, and how long the job counts as troubled.
+constexpr Duration kRetryPause = 1s;
+constexpr Duration kTroubleMemory = 15s;
+
+}  // namespace sheaf

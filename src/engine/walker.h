@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/network.h"
+#include "engine/program.h"
+
+namespace sheaf {
+
+// A walker's life: runs the tasks that its daemon sends over `daemon`, and streams back what they
+// write. It only reads `store`. Returns when the daemon has gone, or after telling it of an error.
+void runWalker(Stream& daemon, Store& store, Sealer& sealer, const ProgramFactory& factory);
+
+}  // namespace sheaf
