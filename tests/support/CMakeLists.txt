@@ -1,0 +1,1 @@
+sheaf_library(test_support sheaf_backup)

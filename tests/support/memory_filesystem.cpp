@@ -1,0 +1,194 @@
+#include "support/memory_filesystem.h"
+
+#include "base/error.h"
+#include "base/fiber.h"
+#include "repository/contents.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kSpanBytes = 16;
+constexpr uint64_t kLargeBytes = 2 * kChunkBytes + kSpanBytes;
+
+bool isDirectory(const MemoryFilesystem::Object& object) { return object.attributes.type == FileType::kDirectory; }
+
+template <typename Container>
+const auto& pick(std::mt19937_64& random, const Container& container) {
+  return *std::next(container.begin(), random() % container.size());
+}
+
+}  // namespace
+
+MemoryFilesystem::MemoryFilesystem(uint64_t seed, const Options& options)
+    : options(options), logs(options.servers), random(seed) {
+  for (Log& log : logs) log.skew = static_cast<int64_t>(std::uniform_real_distribution(-1., 1.)(random) * options.skew);
+  objects_[kTop] = {.attributes = {FileType::kDirectory, 0755}, .children = {{"root", kRoot}}};
+  objects_[kRoot] = {.attributes = {FileType::kDirectory, 0755}, .places = {{kTop, "root"}}};
+}
+
+void MemoryFilesystem::change(const ChurnMix& mix) {
+  enum Kind { kCreate, kMkdir, kRename, kLink, kRemove, kWrite, kChgrp, kHold };
+  const int kind = std::discrete_distribution(
+      {mix.create, mix.mkdir, mix.rename, mix.link, mix.remove, mix.write, mix.chgrp, mix.hold})(random);
+  std::vector<ObjectId> directories;
+  for (const auto& [id, object] : objects_) {
+    if (isDirectory(object)) directories.push_back(id);
+  }
+  const uint64_t letter = random() % options.names;
+  const Place target{pick(random, directories), Bytes(1 + letter / 26, static_cast<char>('a' + letter % 26))};
+  if (kind == kCreate || kind == kMkdir) {
+    const bool large = kind == kCreate && std::bernoulli_distribution(options.large_share)(random);
+    if (!at(target)) make(target, kind == kMkdir ? FileType::kDirectory : FileType::kRegular, large);
+    return;
+  }
+  const ObjectId id = pick(random, objects_).first;
+  if (id <= kRoot) return;
+  const Object& object = objects_.at(id);
+  const Place source = pick(random, object.places);
+  if (kind == kRename) rename(source, target);
+  if (kind == kRemove && object.children.empty()) remove(source);
+  if (kind == kChgrp) chgrp(id);
+  if (kind == kRename || kind == kRemove || isDirectory(object)) return;
+  if (kind == kLink && !at(target)) link(id, target);
+  if (kind == kWrite) write(id);
+  if (kind == kHold) object.writers > 0 && random() % 3 != 0 ? close(id) : openForWriting(id);
+}
+
+ObjectId MemoryFilesystem::make(const Place& place, FileType type, bool large) {
+  const ObjectId id{kRoot.high, ++last_id_};
+  objects_[id].attributes = {.type = type, .mode = 0755};
+  if (type == FileType::kRegular) objects_[id].attributes.size = large ? kLargeBytes : kSpanBytes;
+  move(serverOf(place.parent), {Change::kBorn, id, std::nullopt, place});
+  touch(id, true);
+  watch({Change::kBorn, id, std::nullopt, place});
+  return id;
+}
+
+bool MemoryFilesystem::rename(const Place& from, const Place& to) {
+  const ObjectId id = at(from);
+  const ObjectId victim = at(to);
+  if (victim == id || holds(id, to.parent)) return false;
+  if (victim && (isDirectory(*find(victim)) != isDirectory(*find(id)) || !find(victim)->children.empty())) return false;
+  const size_t server = serverOf(victim ? victim : to.parent);
+  if (victim) move(server, {Change::kOther, victim, to});
+  move(server, {Change::kOther, id, from, to});
+  if (victim) watch({Change::kOther, victim, to});
+  watch({Change::kOther, id, from, to});
+  return true;
+}
+
+void MemoryFilesystem::link(ObjectId id, const Place& to) {
+  move(serverOf(to.parent), {Change::kOther, id, std::nullopt, to});
+  watch({Change::kOther, id, std::nullopt, to});
+}
+
+void MemoryFilesystem::remove(const Place& place) {
+  const Change change{Change::kOther, at(place), place};
+  move(serverOf(place.parent), change);
+  watch(change);
+}
+
+void MemoryFilesystem::write(ObjectId id) {
+  const bool held = find(id)->writers > 0;
+  if (!held) openForWriting(id);
+  ++objects_.at(id).version;
+  touch(id, true);
+  watch({Change::kOther, id});
+  if (!held) close(id);
+}
+
+void MemoryFilesystem::chgrp(ObjectId id) {
+  ++objects_.at(id).attributes.gid;
+  touch(id, false);
+  record(serverOf(id), {Change::kOther, id});
+  watch({Change::kOther, id});
+}
+
+void MemoryFilesystem::openForWriting(ObjectId id) {
+  ++objects_.at(id).writers;
+  record(serverOf(id), {Change::kOpenedForWriting, id});
+}
+
+void MemoryFilesystem::close(ObjectId id) {
+  --objects_.at(id).writers;
+  record(serverOf(id), {Change::kClosedAfterWriting, id});
+}
+
+void MemoryFilesystem::closeAll() {
+  for (auto& [id, object] : objects_) {
+    while (object.writers > 0) close(id);
+  }
+}
+
+void MemoryFilesystem::dropReaders(size_t log) {
+  closeAll();
+  logs[log].readers.clear();
+  logs[log].hashes.back() = random();
+}
+
+void MemoryFilesystem::loseTail(size_t log, size_t records) {
+  closeAll();
+  Log& lost = logs[log];
+  lost.records.resize(lost.records.size() - std::min(records, lost.records.size()));
+  lost.hashes.resize(lost.records.size() + 1);
+  // A restarted server must show that records are missing, also to a reader that never saw them.
+  for (uint64_t& hash : lost.hashes) hash = random();
+}
+
+const MemoryFilesystem::Object* MemoryFilesystem::find(ObjectId id) const {
+  const auto found = objects_.find(id);
+  return found == objects_.end() ? nullptr : &found->second;
+}
+
+ObjectId MemoryFilesystem::at(const Place& place) const {
+  const Object* parent = find(place.parent);
+  return parent != nullptr && parent->children.contains(place.name) ? parent->children.at(place.name) : ObjectId{};
+}
+
+Contents MemoryFilesystem::contents(ObjectId id, uint64_t version, uint64_t size) {
+  Contents contents;
+  for (uint64_t offset = 0; offset < size; offset += kChunkBytes) {
+    contents.spans.push_back({offset, kSpanBytes});
+    contents.bytes += fmt::format("{:08}{:08}", id.low, version);
+  }
+  return contents;
+}
+
+void MemoryFilesystem::record(size_t server, const Change& change) {
+  Log& log = logs[server];
+  log.records.push_back(change);
+  log.records.back().time = {++clock_ + log.skew};
+  log.hashes.push_back(random());
+}
+
+void MemoryFilesystem::move(size_t server, Change change) {
+  Object& object = objects_.at(change.id);
+  if (change.from) {
+    objects_.at(change.from->parent).children.erase(change.from->name);
+    object.places.erase(*change.from);
+    touch(change.from->parent, true);
+  }
+  if (change.to) {
+    objects_.at(change.to->parent).children[change.to->name] = change.id;
+    object.places.insert(*change.to);
+    touch(change.to->parent, true);
+  }
+  object.attributes.links = object.places.size();
+  touch(change.id, false);
+  if (object.places.empty()) objects_.erase(change.id);
+  record(server, change);
+}
+
+// The nanoseconds tell changes apart that the virtual clock does not.
+void MemoryFilesystem::touch(ObjectId id, bool modified) {
+  Attributes& attributes = objects_.at(id).attributes;
+  attributes.ctime = {wallClock().seconds, static_cast<uint32_t>(++clock_)};
+  if (modified) attributes.mtime = attributes.ctime;
+}
+
+bool MemoryFilesystem::holds(ObjectId directory, ObjectId id) const {
+  while (id != directory && id != kTop) id = find(id)->places.begin()->parent;
+  return id == directory;
+}
+
+}  // namespace sheaf

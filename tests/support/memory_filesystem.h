@@ -1,0 +1,112 @@
+#pragma once
+
+// A small filesystem in memory with one change log for each metadata server, which changes at random
+// or as a test directs. It is no kinder than Lustre: logs have no common order and skewed clocks, a
+// rename is logged once, and writes are not logged. Use it on fibers.
+
+#include <functional>
+#include <map>
+#include <random>
+#include <set>
+
+#include "source/source.h"
+
+namespace sheaf {
+
+// How likely each kind of random change is.
+struct ChurnMix {
+  double create = 0;
+  double mkdir = 0;
+  double rename = 0;
+  double link = 0;
+  double remove = 0;
+  double write = 0;  // through a handle that is open already, or one that it opens and closes
+  double chgrp = 0;
+  double hold = 0;  // opens a file for writing and leaves it open, or closes one
+};
+
+constexpr ChurnMix kGrowingMix{5, 4, 2, 1};
+constexpr ChurnMix kEvenMix{3, 2, 4, 1, 3, 2, 1, 1};
+
+class MemoryFilesystem {
+ public:
+  // The root is what gets backed up. The top holds it and other things, which move in and out.
+  static constexpr ObjectId kTop{1, 3};
+  static constexpr ObjectId kRoot{1, 4};
+
+  struct Options {
+    size_t servers = 3;
+    double skew = 0;         // of their clocks, in changes
+    size_t names = 4;        // that random changes use in each directory: "a", "b", ...
+    double large_share = 0;  // of new files, which are sparse and span several chunks
+    bool logged = true;
+    bool persistent = true;
+    Cookies::Kind cookies = Cookies::kComputed;
+    size_t page_entries = 1;
+    size_t width = 4;
+  };
+
+  struct Object {
+    Attributes attributes;  // `gid` counts changes of attributes
+    uint64_t version = 0;
+    std::set<Place> places;
+    std::map<Bytes, ObjectId> children;
+    uint32_t writers = 0;
+  };
+
+  struct Log {
+    std::vector<Change> records;
+    std::vector<uint64_t> hashes{1};          // of each position
+    std::map<std::string, uint64_t> readers;  // how far each has cleared
+    int64_t skew = 0;
+  };
+
+  MemoryFilesystem(uint64_t seed, const Options& options);
+
+  // One random change, or none if the draw makes no sense.
+  void change(const ChurnMix& mix);
+
+  ObjectId make(const Place& place, FileType type, bool large = false);
+  // Replaces what has the name. False if a filesystem would refuse.
+  bool rename(const Place& from, const Place& to);
+  void link(ObjectId id, const Place& to);
+  void remove(const Place& place);
+  void write(ObjectId id);
+  void chgrp(ObjectId id);
+  void openForWriting(ObjectId id);
+  void close(ObjectId id);
+
+  // The two ways to a gap. They close all files, since nothing tells of a handle whose record is lost.
+  void dropReaders(size_t log);
+  void loseTail(size_t log, size_t records);
+
+  const Object* find(ObjectId id) const;
+  ObjectId at(const Place& place) const;
+  const std::map<ObjectId, Object>& objects() const { return objects_; }
+  size_t serverOf(ObjectId id) const { return id.low % logs.size(); }
+  // What a file of this size holds in a version. Every span names the file and the version.
+  static Contents contents(ObjectId id, uint64_t version, uint64_t size);
+
+  const Options options;
+  std::vector<Log> logs;
+  std::mt19937_64 random;
+  // Runs at the start of every call of a source, which it names. It may wait, throw, and change things.
+  std::function<void(std::string_view call)> before_call = [](std::string_view) {};
+  // Whether a call on this object fails with EIO.
+  std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
+  // Runs after every change, logged or not, once the filesystem is whole again.
+  std::function<void(const Change&)> watch = [](const Change&) {};
+
+ private:
+  void record(size_t server, const Change& change);
+  void move(size_t server, Change change);
+  void touch(ObjectId id, bool modified);
+  bool holds(ObjectId directory, ObjectId id) const;
+  void closeAll();
+
+  std::map<ObjectId, Object> objects_;
+  uint64_t last_id_ = kRoot.low;
+  int64_t clock_ = 0;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,87 @@
+#include "support/memory_site.h"
+
+#include "base/fiber.h"
+#include "engine/local.h"
+
+namespace sheaf {
+namespace {
+
+// No correct run comes near this, so a test that would loop fails instead.
+constexpr size_t kMostStages = 2000;
+
+bool repeats(MemorySite& site) {
+  return site.repeat_share > 0 && std::bernoulli_distribution(site.repeat_share)(site.filesystem.random);
+}
+
+class RepeatingWorker : public Worker {
+ public:
+  RepeatingWorker(MemorySite& site, std::unique_ptr<Worker> worker) : site_(site), worker_(std::move(worker)) {}
+
+  size_t width() const override { return worker_->width(); }
+  void run(const Task& task, Step& step) override {
+    if (Step lost(step.stamp()); repeats(site_)) worker_->run(task, lost);
+    worker_->run(task, step);
+  }
+  void flush(Step& step) override { worker_->flush(step); }
+
+ private:
+  MemorySite& site_;
+  std::unique_ptr<Worker> worker_;
+};
+
+class WatchedProgram : public Program {
+ public:
+  WatchedProgram(MemorySite& site, Program& program, std::vector<std::string>& stages)
+      : site_(site), program_(program), stages_(stages) {}
+
+  void advance(Stage& stage) override {
+    if (repeats(site_)) {
+      Stage lost = stage;
+      program_.advance(lost);
+    }
+    program_.advance(stage);
+  }
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    stages_.push_back(stage.name);
+    if (stages_.size() > kMostStages) fail(Fault::kFailed, "the run does not end");
+    site_.before_stage(stage);
+    return std::make_unique<RepeatingWorker>(site_, program_.makeWorker(stage, sink));
+  }
+  void accompany(const Stage& stage) override { program_.accompany(stage); }
+  void conclude(const Stage& last) override {
+    if (repeats(site_)) program_.conclude(last);
+    program_.conclude(last);
+  }
+
+ private:
+  MemorySite& site_;
+  Program& program_;
+  std::vector<std::string>& stages_;
+};
+
+}  // namespace
+
+MemorySite::MemorySite(uint64_t seed, const MemoryFilesystem::Options& options)
+    : filesystem(seed, options),
+      repository(*store, *ledger, {Bytes(32, 'k')}),
+      parameters{.name = "memory", .location = "/memory", .identity = "memory", .reader = "sheaf"} {}
+
+MemorySite::Night MemorySite::backUp() {
+  const Oracle oracle(filesystem, parameters.excludes);
+  const std::unique_ptr<Source> source = makeMemorySource(filesystem);
+  SegmentCache cache(*store, repository.sealer());
+  Services services{randomName(), repository.sealer(), cache};
+  parameters.started = wallClock();
+  const std::unique_ptr<Program> backup = makeBackup(repository, *source, parameters, services);
+  Night night;
+  WatchedProgram program(*this, *backup, night.stages);
+  const Stage last = runLocally(program, {}, services, *store);
+  night.info = decode<BackupState>(last.state).result;
+  night.counters = last.counters;
+  night.broken = oracle.check(repository, night.info);
+  night.changes = oracle.changes();
+  night.operations = source->operations();
+  return night;
+}
+
+}  // namespace sheaf

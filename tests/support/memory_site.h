@@ -1,0 +1,37 @@
+#pragma once
+
+#include "backup/program.h"
+#include "support/memory_source.h"
+#include "support/oracle.h"
+
+namespace sheaf {
+
+// A filesystem and a repository in memory, with the real backup between them. Use it on fibers.
+class MemorySite {
+ public:
+  struct Night {
+    SnapshotInfo info;
+    Counters counters;
+    std::string broken;  // what the oracle found, if anything
+    uint64_t changes = 0;
+    uint64_t operations = 0;          // on objects
+    std::vector<std::string> stages;  // the names of those that had tasks
+  };
+
+  MemorySite(uint64_t seed, const MemoryFilesystem::Options& options);
+
+  // One run, from its opening to its publication.
+  Night backUp();
+
+  MemoryFilesystem filesystem;
+  const std::unique_ptr<Store> store = makeMemoryStore();
+  const std::unique_ptr<Ledger> ledger = makeMemoryLedger();
+  Repository repository;
+  BackupParameters parameters;
+  // How often the result of a task or of advance() is lost, as in a crash, and it runs again.
+  double repeat_share = 0;
+  // Runs before the tasks of each stage.
+  std::function<void(const Stage&)> before_stage = [](const Stage&) {};
+};
+
+}  // namespace sheaf

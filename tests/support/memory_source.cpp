@@ -1,0 +1,199 @@
+#include "support/memory_source.h"
+
+#include "base/error.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kCookieEnd = uint64_t{1} << 48;
+// So that reading a stretch takes several calls.
+constexpr uint64_t kRecordsPerRead = 64;
+
+uint64_t cookieOf(ObjectId directory, const Bytes& name) {
+  return 1 + (std::hash<Bytes>()(name) + directory.low * 0x9e3779b97f4a7c15) % (kCookieEnd - 1);
+}
+
+class MemoryLog : public ChangeLog {
+ public:
+  explicit MemoryLog(MemoryFilesystem& filesystem) : filesystem_(filesystem) {}
+
+  std::vector<Bytes> logs() override {
+    std::vector<Bytes> names(filesystem_.logs.size());
+    for (size_t log = 0; log < names.size(); ++log) names[log] = std::to_string(log);
+    return names;
+  }
+  bool persistent() const override { return filesystem_.options.persistent; }
+
+  void enroll(const std::string& reader) override {
+    for (MemoryFilesystem::Log& log : filesystem_.logs) {
+      filesystem_.before_call("enroll");
+      log.readers.try_emplace(reader, log.records.size());
+    }
+  }
+  void withdraw(const std::string& reader) override {
+    for (MemoryFilesystem::Log& log : filesystem_.logs) log.readers.erase(reader);
+  }
+
+  std::optional<LogPosition> end(const std::string& reader, size_t log) override {
+    const MemoryFilesystem::Log* kept = reach("end", reader, log, UINT64_MAX);
+    return kept != nullptr ? std::optional(LogPosition{kept->records.size(), kept->hashes.back()}) : std::nullopt;
+  }
+
+  std::optional<uint64_t> read(const std::string& reader, size_t log, uint64_t from, uint64_t to,
+                               std::vector<Change>& changes) override {
+    const MemoryFilesystem::Log* kept = reach("records", reader, log, from);
+    if (kept == nullptr || to > kept->records.size()) return std::nullopt;
+    to = std::min(to, from + kRecordsPerRead);
+    changes.insert(changes.end(), kept->records.begin() + from, kept->records.begin() + to);
+    return to;
+  }
+
+  bool continues(const std::string& reader, size_t log, LogPosition position) override {
+    const MemoryFilesystem::Log* kept = reach("continues", reader, log, position.index);
+    return kept != nullptr && position.index < kept->hashes.size() && kept->hashes[position.index] == position.hash;
+  }
+
+  void clear(const std::string& reader, size_t log, uint64_t index) override {
+    if (MemoryFilesystem::Log* kept = reach("clear", reader, log, index)) {
+      kept->readers[reader] = std::min<uint64_t>(index, kept->records.size());
+    }
+  }
+
+ private:
+  // Null unless the log still keeps what follows `index` for the reader.
+  MemoryFilesystem::Log* reach(std::string_view call, const std::string& reader, size_t log, uint64_t index) {
+    filesystem_.before_call(call);
+    MemoryFilesystem::Log& kept = filesystem_.logs.at(log);
+    const auto cleared = kept.readers.find(reader);
+    return cleared != kept.readers.end() && cleared->second <= index ? &kept : nullptr;
+  }
+
+  MemoryFilesystem& filesystem_;
+};
+
+class MemorySource : public Source {
+ public:
+  explicit MemorySource(MemoryFilesystem& filesystem)
+      : filesystem(filesystem),
+        info_{.identity = "memory",
+              .root = {MemoryFilesystem::kRoot},
+              .opens_by_id = true,
+              .width = filesystem.options.width},
+        log_(filesystem) {}
+
+  const SourceInfo& info() const override { return info_; }
+  ChangeLog* changeLog() override { return filesystem.options.logged ? &log_ : nullptr; }
+  Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
+
+  Outcome capture(const Handle& handle, FileType /*type*/, const CaptureRequest& request, Capture& capture) override {
+    const MemoryFilesystem::Object* object = nullptr;
+    const Outcome outcome = reach("capture", handle.id, object);
+    if (object == nullptr) return outcome;
+    capture = {handle, object->attributes, object->version};
+    const Attributes& attributes = capture.attributes;
+    if (outcome.ok() && attributes.type == FileType::kRegular && attributes.size <= request.read_limit &&
+        request.known_version != object->version && !(request.skip_linked && attributes.links > 1)) {
+      capture.contents = MemoryFilesystem::contents(handle.id, object->version, attributes.size);
+    }
+    return outcome;
+  }
+
+  Outcome read(const Handle& handle, uint64_t version, Span range, Contents& contents, uint64_t& next_data) override {
+    const MemoryFilesystem::Object* object = nullptr;
+    if (const Outcome outcome = reach("read", handle.id, object); !outcome.ok()) return outcome;
+    if (object->version != version) return {Outcome::kBusy};
+    const Contents whole = MemoryFilesystem::contents(handle.id, version, object->attributes.size);
+    contents = {};
+    next_data = range.offset + range.size;
+    size_t at = 0;
+    for (const Span& span : whole.spans) {
+      const uint64_t from = std::max(span.offset, range.offset);
+      const uint64_t to = std::min(span.offset + span.size, next_data);
+      if (from < to) {
+        contents.spans.push_back({from, to - from});
+        contents.bytes += whole.bytes.substr(at + from - span.offset, to - from);
+      }
+      at += span.size;
+    }
+    return {};
+  }
+
+  uint64_t operations() const override { return operations_; }
+  void limit(double /*operations_per_second*/, double /*bytes_per_second*/) override {}
+
+  // The start of every call on an object, which is set unless it is gone.
+  Outcome reach(std::string_view call, ObjectId id, const MemoryFilesystem::Object*& object) {
+    ++operations_;
+    filesystem.before_call(call);
+    object = filesystem.find(id);
+    if (object == nullptr) return {Outcome::kGone};
+    return filesystem.failing(id) ? Outcome{Outcome::kFailed, EIO} : Outcome{};
+  }
+
+  MemoryFilesystem& filesystem;
+
+ private:
+  SourceInfo info_;
+  MemoryLog log_;
+  uint64_t operations_ = 0;
+};
+
+class MemoryDirectory : public Directory {
+ public:
+  MemoryDirectory(MemorySource& source, ObjectId id) : source_(source), id_(id) {}
+
+  Cookies cookies() const override { return {source_.filesystem.options.cookies, 0, kCookieEnd}; }
+
+  Outcome list(uint64_t cookie, size_t most, DirectoryPage& page) override {
+    const MemoryFilesystem::Object* directory = nullptr;
+    if (const Outcome outcome = source_.reach("list", id_, directory); !outcome.ok()) return outcome;
+    std::map<uint64_t, DirectoryEntry> rest;
+    for (const auto& [name, id] : directory->children) {
+      const uint64_t own = cookieOf(id_, name);
+      if (own >= cookie) rest[own] = {name, source_.filesystem.find(id)->attributes.type, id, kCookieEnd};
+    }
+    page = {};
+    for (auto& [own, entry] : rest) {
+      if (!page.entries.empty()) page.entries.back().next_cookie = own;
+      if (page.entries.size() == std::min(most, source_.filesystem.options.page_entries)) {
+        page.resume = own;
+        break;
+      }
+      page.entries.push_back(std::move(entry));
+    }
+    return {};
+  }
+
+  Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
+    const MemoryFilesystem::Object* directory = nullptr;
+    if (const Outcome outcome = source_.reach("lookUp", id_, directory); !outcome.ok()) return outcome;
+    handle = {source_.filesystem.at({id_, Bytes(name)})};
+    if (!handle.id) return {Outcome::kGone};
+    type = source_.filesystem.find(handle.id)->attributes.type;
+    return {};
+  }
+
+  Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) override {
+    Handle handle{entry.id};
+    FileType type = entry.type;
+    if (const Outcome outcome = entry.id ? Outcome{} : lookUp(entry.name, handle, type); !outcome.ok()) return outcome;
+    return source_.capture(handle, type, request, capture);
+  }
+
+ private:
+  MemorySource& source_;
+  ObjectId id_;
+};
+
+Outcome MemorySource::openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) {
+  directory = std::make_unique<MemoryDirectory>(*this, handle.id);
+  return {};
+}
+
+}  // namespace
+
+std::unique_ptr<Source> makeMemorySource(MemoryFilesystem& filesystem) {
+  return std::make_unique<MemorySource>(filesystem);
+}
+
+}  // namespace sheaf

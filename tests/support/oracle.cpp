@@ -1,0 +1,214 @@
+#include "support/oracle.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "table/reader.h"
+
+namespace sheaf {
+namespace {
+
+template <typename... Args>
+std::string about(ObjectId id, fmt::format_string<Args...> format, Args&&... args) {
+  return fmt::format("object {} {}", id.low, fmt::format(format, std::forward<Args>(args)...));
+}
+
+void append(Contents& contents, ContentReader& reader, const ContentRef& ref, std::vector<Span> spans,
+            uint64_t offset) {
+  if (ref.size == 0) return;
+  if (spans.empty()) spans = {{offset, ref.size}};
+  contents.spans.insert(contents.spans.end(), spans.begin(), spans.end());
+  contents.bytes += reader.read(ref);
+}
+
+bool hasNote(const SnapshotRows& rows, ObjectId id) {
+  return std::ranges::any_of(rows.notes, [&](const Note& note) { return note.id == id; });
+}
+
+bool wasBusy(const SnapshotRows& rows, ObjectId id) {
+  return std::ranges::any_of(rows.notes, [&](const Note& note) { return note.id == id && note.reason == Note::kBusy; });
+}
+
+// Whether the rows are one tree, whatever the filesystem held.
+std::string checkShape(const SnapshotRows& rows, const SnapshotInfo& info) {
+  std::map<ObjectId, std::set<Place>> mirror;
+  std::set<ObjectId> reached{rows.root};
+  uint64_t files = 0;
+  uint64_t directories = 0;
+  for (std::vector<ObjectId> open{rows.root}; !open.empty();) {
+    const ObjectId parent = open.back();
+    open.pop_back();
+    for (auto row = rows.names.lower_bound({parent}); row != rows.names.end() && row->first.parent == parent; ++row) {
+      const auto& [place, name] = *row;
+      const auto record = rows.records.find(name.id);
+      if (record == rows.records.end()) return about(name.id, "has a name and no record");
+      mirror[name.id].insert(place);
+      const bool again = !reached.insert(name.id).second;
+      if (name.type == FileType::kDirectory && again) return about(name.id, "is a directory with two names");
+      if (name.type == FileType::kDirectory) open.push_back(name.id);
+      directories += name.type == FileType::kDirectory;
+      files += name.type != FileType::kDirectory && record->second.data != ObjectRecord::kMissing;
+    }
+  }
+  for (const ObjectId id : rows.with_rows) {
+    if (!reached.contains(id)) return about(id, "has rows that the root does not reach");
+  }
+  if (mirror != rows.backlinks) return "the backlinks do not mirror the names";
+  if (files == info.files && directories == info.directories) return {};
+  return fmt::format("{} files and {} directories are counted as {} and {}", files, directories, info.files,
+                     info.directories);
+}
+
+}  // namespace
+
+SnapshotRows::SnapshotRows(Repository& repository, const SnapshotInfo& info) {
+  Snapshot snapshot = repository.load(info);
+  root = snapshot.root;
+  SegmentCache cache(repository.store(), repository.sealer());
+  ContentReader reader(repository.store(), repository.sealer());
+  const auto scan = [&](uint8_t table, const auto& visit) {
+    TableReader rows(cache, snapshot.tables[table]);
+    for (Cursor cursor = rows.scan({}); cursor.row() != nullptr; cursor.next()) visit(*cursor.row());
+  };
+  scan(kNamesTable, [&](const Row& row) {
+    with_rows.insert(keyId(row.key));
+    if (const NameRow name = decodeName(row.value); !name.excluded) names[parseNameKey(row.key)] = name;
+  });
+  scan(kObjectsTable, [&](const Row& row) {
+    const ObjectKey key = parseObjectKey(row.key);
+    with_rows.insert(key.id);
+    if (key.part == ObjectPart::kBacklink) backlinks[key.id].insert({key.parent, Bytes(key.name)});
+    if (key.part == ObjectPart::kRecord) {
+      const ObjectRecord& record = records[key.id] = decodeRecord(row.value);
+      if (record.data == ObjectRecord::kWhole) append(contents[key.id], reader, record.content, record.spans, 0);
+    }
+    const auto record = records.find(key.id);
+    if (key.part == ObjectPart::kChunk && record != records.end() && record->second.data == ObjectRecord::kChunked &&
+        key.first == record->second.attempt) {
+      const auto chunk = decode<Chunk>(row.value);
+      append(contents[key.id], reader, chunk.content, chunk.spans, key.second);
+    }
+  });
+  scan(kNotesTable, [&](const Row& row) { notes.push_back(decode<Note>(row.value)); });
+}
+
+ObjectId SnapshotRows::at(const std::vector<Bytes>& path) const {
+  ObjectId id = root;
+  for (const Bytes& name : path) id = names.contains({id, name}) ? names.at({id, name}).id : ObjectId{};
+  return id;
+}
+
+Oracle::Oracle(MemoryFilesystem& filesystem, const std::vector<std::string>& excludes)
+    : filesystem_(filesystem), rules_(excludes) {
+  for (const auto& [place, id] : inside()) {
+    always_.insert(id);
+    held_.insert({place, id});
+  }
+  for (const auto& [id, object] : filesystem.objects()) {
+    for (const Place& place : object.places) had_.insert({place, id});
+    if (object.places.size() > 1) linked_.insert(id);
+    oldest_[id] = newest_[id] = {object.version, object.attributes.gid};
+  }
+  filesystem.watch = [this](const Change& change) { observe(change); };
+}
+
+Oracle::~Oracle() {
+  filesystem_.watch = [](const Change&) {};
+}
+
+void Oracle::observe(const Change& change) {
+  ++changes_;
+  touched_.insert(change.id);
+  if (change.to) had_.insert({*change.to, change.id});
+  if (const MemoryFilesystem::Object* object = filesystem_.find(change.id)) {
+    newest_[change.id] = {object->version, object->attributes.gid};
+    if (object->places.size() > 1) linked_.insert(change.id);
+  }
+  if (!change.from) return;
+  const std::map<Place, ObjectId> names = inside();
+  std::set<ObjectId> ids;
+  for (const auto& [place, id] : names) ids.insert(id);
+  std::erase_if(always_, [&](ObjectId id) { return !ids.contains(id); });
+  std::erase_if(held_, [&](const auto& name) { return !names.contains(name.first); });
+}
+
+std::map<Place, ObjectId> Oracle::inside() const {
+  std::map<Place, ObjectId> names;
+  for (std::vector<std::pair<ObjectId, Bytes>> open{{MemoryFilesystem::kRoot, rules_.rootState()}}; !open.empty();) {
+    const auto [parent, state] = std::move(open.back());
+    open.pop_back();
+    for (const auto& [name, id] : filesystem_.find(parent)->children) {
+      const bool directory = filesystem_.find(id)->attributes.type == FileType::kDirectory;
+      if (rules_.match(state, name, directory)) continue;
+      names[{parent, name}] = id;
+      if (directory) open.emplace_back(id, rules_.descend(state, name));
+    }
+  }
+  return names;
+}
+
+std::string Oracle::check(Repository& repository, const SnapshotInfo& info) const {
+  const SnapshotRows rows(repository, info);
+  const bool complete = info.verdict == Verdict::kComplete;
+  if (complete == std::ranges::any_of(rows.notes, &Note::isError)) return "the verdict does not fit the notes";
+  std::string broken = checkShape(rows, info);
+  if (broken.empty() && complete) broken = checkNames(rows);
+  for (const auto& [id, record] : rows.records) {
+    if (broken.empty()) broken = checkObject(rows, id, complete);
+  }
+  return broken.empty() && complete && changes_ == 0 ? checkEqual(rows) : broken;
+}
+
+std::string Oracle::checkNames(const SnapshotRows& rows) const {
+  for (const auto& [place, row] : rows.names) {
+    const Place plain{place.parent, place.name.substr(0, place.name.find('~'))};
+    if (!had_.contains({plain, row.id})) return about(row.id, "has a name that it never had during the run");
+    if (plain != place && !hasNote(rows, row.id)) return about(row.id, "is renamed and not listed");
+    if (rows.backlinks.at(row.id).size() > 1 && !linked_.contains(row.id)) return about(row.id, "appears twice");
+  }
+  for (const ObjectId id : always_) {
+    if (!rows.backlinks.contains(id)) return about(id, "is missing");
+  }
+  for (const auto& [place, id] : held_) {
+    if (!touched_.contains(id) && !rows.backlinks.at(id).contains(place)) {
+      return about(id, "is untouched and has the wrong names");
+    }
+  }
+  return {};
+}
+
+std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool complete) const {
+  const ObjectRecord& record = rows.records.at(id);
+  const bool skipped = record.old || record.data == ObjectRecord::kMissing;
+  if (skipped && !hasNote(rows, id)) return about(id, "is skipped and not listed");
+  if (skipped && complete && filesystem_.find(id) != nullptr && !(touched_.contains(id) && wasBusy(rows, id))) {
+    return about(id, "is skipped though it can be read");
+  }
+  uint64_t version = 0;
+  if (record.data == ObjectRecord::kWhole || record.data == ObjectRecord::kChunked) {
+    if (!rows.contents.contains(id) || rows.contents.at(id).bytes.size() < 16) return about(id, "has no contents");
+    version = std::stoull(rows.contents.at(id).bytes.substr(8, 8));
+    if (rows.contents.at(id) != MemoryFilesystem::contents(id, version, record.attributes.size)) {
+      return about(id, "is torn");
+    }
+  }
+  if (skipped || !complete) return {};
+  if (!newest_.contains(id)) return about(id, "did not exist during the run");
+  const Revisions oldest = oldest_.contains(id) ? oldest_.at(id) : Revisions{};
+  if (version < oldest.version || version > newest_.at(id).version) return about(id, "has stale contents");
+  // The attributes of a directory that died before it was read are lost with it.
+  const bool lost = record.attributes.type == FileType::kDirectory && filesystem_.find(id) == nullptr;
+  return record.attributes.gid < oldest.gid && !lost ? about(id, "has stale attributes") : "";
+}
+
+std::string Oracle::checkEqual(const SnapshotRows& rows) const {
+  std::map<Place, ObjectId> names;
+  for (const auto& [place, row] : rows.names) names[place] = row.id;
+  if (names != inside()) return "a quiet run's names differ from the filesystem's";
+  for (const auto& [id, record] : rows.records) {
+    if (record.attributes != filesystem_.find(id)->attributes) return about(id, "has other attributes in a quiet run");
+  }
+  return rows.notes.empty() ? "" : about(rows.notes[0].id, "is listed in a quiet run");
+}
+
+}  // namespace sheaf

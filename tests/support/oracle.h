@@ -1,0 +1,66 @@
+#pragma once
+
+#include "repository/catalog.h"
+#include "repository/repository.h"
+#include "source/exclude.h"
+#include "support/memory_filesystem.h"
+
+namespace sheaf {
+
+// A snapshot's tables, read whole.
+struct SnapshotRows {
+  SnapshotRows(Repository& repository, const SnapshotInfo& info);
+  // The object at a path from the root, or zero.
+  ObjectId at(const std::vector<Bytes>& path) const;
+
+  ObjectId root;
+  std::map<Place, NameRow> names;  // without the stubs
+  std::map<ObjectId, ObjectRecord> records;
+  std::map<ObjectId, std::set<Place>> backlinks;
+  std::map<ObjectId, Contents> contents;
+  std::vector<Note> notes;
+  std::set<ObjectId> with_rows;  // every id that a key of the names or objects starts with
+};
+
+// Watches a filesystem through one run, and then checks the snapshot against the promises. Make it
+// before the run opens. A filesystem has one at a time.
+class Oracle {
+ public:
+  explicit Oracle(MemoryFilesystem& filesystem, const std::vector<std::string>& excludes = {});
+  Oracle(const Oracle&) = delete;
+  Oracle& operator=(const Oracle&) = delete;
+  ~Oracle();
+
+  // The first broken promise, or an empty string. A partial snapshot may lack things and hold stale
+  // ones, so the caller must know whether to accept that verdict. If nothing changed during the run,
+  // a complete one must equal the filesystem.
+  std::string check(Repository& repository, const SnapshotInfo& info) const;
+
+  uint64_t changes() const { return changes_; }
+
+ private:
+  struct Revisions {
+    uint64_t version = 0;
+    uint32_t gid = 0;
+  };
+
+  void observe(const Change& change);
+  // The names that the root reaches and the rules let in.
+  std::map<Place, ObjectId> inside() const;
+  std::string checkNames(const SnapshotRows& rows) const;
+  std::string checkObject(const SnapshotRows& rows, ObjectId id, bool complete) const;
+  std::string checkEqual(const SnapshotRows& rows) const;
+
+  MemoryFilesystem& filesystem_;
+  ExcludeRules rules_;
+  uint64_t changes_ = 0;
+  std::set<ObjectId> always_;                  // inside at every moment
+  std::set<std::pair<Place, ObjectId>> held_;  // names that were inside at every moment
+  std::set<std::pair<Place, ObjectId>> had_;   // names at any moment, anywhere
+  std::set<ObjectId> touched_;
+  std::set<ObjectId> linked_;  // with several names at some moment
+  std::map<ObjectId, Revisions> oldest_;
+  std::map<ObjectId, Revisions> newest_;
+};
+
+}  // namespace sheaf
