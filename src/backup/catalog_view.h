@@ -25,10 +25,35 @@ class CatalogView {
   const ObjectId root;
 };
 
+std::optional<ObjectRecord> findRecord(TableReader& objects, ObjectId id);
+
 // A name and its backlink. Within a stage a put beats an erase, so a name may be erased and put anew.
 void putName(Step& step, const Place& place, const NameRow& row);
 void eraseName(Step& step, const Place& place, const NameRow& row);
 void putNote(Step& step, const Note& note);
+
+// Whether a note of this reason can say why an object's record is old or missing.
+inline bool explainsSkip(Note::Reason reason) { return reason <= Note::kMountPoint || reason == Note::kUnreadable; }
+// Marks a directory whose listing failed, whatever ranges it has.
+void putUnlisted(Step& step, ObjectId id, int error);
+
+// The keys of one part of an object's rows.
+KeyRange partRange(ObjectId id, ObjectPart part);
+
+// Follows a directory's listed ranges, in key order.
+class Coverage {
+ public:
+  void add(uint64_t from, uint64_t to) {
+    // An empty range is putUnlisted()'s mark.
+    broken_ = broken_ || from > reached_ || from == to;
+    reached_ = std::max(reached_, to);
+  }
+  bool whole() const { return !broken_ && reached_ == UINT64_MAX; }
+
+ private:
+  uint64_t reached_ = 0;
+  bool broken_ = false;
+};
 
 // After this stage, if the object has no backlink, drops it with all that only it leads to.
 void dropIfNameless(Step& step, ObjectId id);

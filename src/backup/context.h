@@ -31,4 +31,9 @@ inline Table tableOf(const Tables& tables, TableId id) {
   return found == tables.end() ? Table{} : found->second;
 }
 
+inline bool hasRows(const Tables& tables, TableId id) {
+  const auto found = tables.find(id);
+  return found != tables.end() && !found->second.empty();
+}
+
 }  // namespace sheaf

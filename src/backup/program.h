@@ -11,4 +11,7 @@ std::unique_ptr<Program> makeBackup(Repository& repository, Source& source, Back
 // The same, over the source that the parameters name, which it opens on first use.
 std::unique_ptr<Program> openBackup(Repository& repository, ByteView parameters, Services& services);
 
+// Refuses a source that is not the one of its last snapshot, unless the parameters accept that.
+void requireSameSource(const BackupParameters& parameters, const SnapshotInfo& last, const BackupResume& resume);
+
 }  // namespace sheaf

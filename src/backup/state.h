@@ -23,6 +23,7 @@ struct BackupParameters {
   bool rescan = false;
   std::string reader;  // the name of the change log registration
   Time started;
+  bool accept_change = false;  // of identity
   uint8_t omitted_rule = 0;  // a ChurnRule, which only tests leave out
 };
 
@@ -45,6 +46,7 @@ struct BackupState {
   Time walk_ended;
   uint32_t passes = 0;        // of listing again, where there is no log
   uint32_t clean_passes = 0;  // in a row
+  uint64_t pass_stamp = 0;  // rows with a higher stamp are the last pass's, or later
   uint32_t repairs = 0;
   Counters counted;     // the stage's counters when the last pass or audit began
   SnapshotInfo result;  // with kDone
@@ -82,14 +84,15 @@ enum class BackupTask : uint8_t {
   kRange,
   kPending,
   kCompare,
+  kRemoveNames,
   kDescend,
   kTidy,
   kDrop,
-  kDropChunks,
   kStoreAgain,
   kAuditNames,
   kAuditObjects,
   kSweepNotes,
+  kMendBacklinks,
 };
 constexpr uint8_t kFirstCatchUpKind = 64;  // to 127
 

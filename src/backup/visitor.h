@@ -32,14 +32,14 @@ class Visitor {
   // Writes no name for the object itself. Returns its type, or nothing if it is gone, in which case
   // nothing is written.
   virtual std::optional<FileType> visit(const Visit& visit, Step& step) = 0;
-  // Walks a known directory and all below it, making the catalog's names match under the exclude
-  // rules. Objects that lose their last name are dropped.
-  virtual void rescan(ObjectId directory, const Bytes& path, Step& step) = 0;
 
   // Whether what is left out depends on paths.
   virtual bool hasRules() const = 0;
   // Whether the entry gets a stub. `path` ends with its name, and is needed only if hasRules().
-  virtual bool excluded(ByteView path, const Handle& handle, FileType type) = 0;
+  virtual bool excluded(ByteView path, const Place& place, const Handle& handle, FileType type) = 0;
+  bool excluded(ByteView path, const Handle& handle, FileType type) {
+    return excluded(path, {{}, Bytes(path.substr(path.rfind('/') + 1))}, handle, type);
+  }
 };
 
 }  // namespace sheaf

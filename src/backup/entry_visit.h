@@ -1,0 +1,43 @@
+#pragma once
+
+// One entry of a directory, from its listing to its rows.
+
+#include "backup/walk.h"
+
+namespace sheaf {
+
+class EntryVisit {
+ public:
+  EntryVisit(Walk& walk, Directory& directory, const Node& parent, const Entry& entry, Step& step);
+
+  // Returns the bytes of rows and contents that it cost.
+  size_t run();
+
+ private:
+  size_t takeForWalk();
+  size_t takeForPass();
+  // Each is true if it has dealt with the entry.
+  bool identify();
+  bool leaveOut(FileType type, ObjectId id);
+  bool isUnchanged();
+  bool capture();
+  bool dealWithFailure();
+
+  void name(const NameRow& row);
+  Node node() const;
+  size_t takeCaptured();
+
+  Walk& walk_;
+  Directory& directory_;
+  const Node& parent_;
+  const Entry& entry_;
+  Step& step_;
+  Place place_;
+  ObjectId id_;
+  FileType type_;
+  std::optional<Previous> previous_;
+  Capture capture_;
+  Outcome outcome_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "backup/tasks.h"
+#include "source/exclude.h"
+
+namespace sheaf {
+
+// Decides what a backup leaves out.
+class Filter {
+ public:
+  Filter(Source& source, const BackupParameters& parameters);
+
+  const ExcludeRules& rules() const { return rules_; }
+  bool excludesCaches() const { return parameters_.exclude_caches; }
+  // The state of the directory at `path`.
+  Bytes stateAt(ByteView path) const;
+  // Whether the directory's entries are left out, but for its tag.
+  bool isCache(Directory& directory) const;
+  bool isCache(const Handle& handle) const;
+  // The index in ruleNames() of the rule that leaves the entry out. `id` may be zero.
+  std::optional<size_t> match(const Node& parent, ByteView name, FileType type, ObjectId id) const;
+  std::vector<Bytes> ruleNames() const;
+
+ private:
+  Source& source_;
+  const BackupParameters& parameters_;
+  ExcludeRules rules_;
+};
+
+// BackupResume::rules.
+Bytes describeRules(const BackupParameters& parameters);
+
+}  // namespace sheaf

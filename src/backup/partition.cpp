@@ -1,0 +1,42 @@
+#include "backup/partition.h"
+
+#include "engine/merge.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMostParts = 512;
+
+}  // namespace
+
+void planPartitions(SegmentCache& cache, const Table& table, const Partitioning& how, std::vector<Task>& tasks) {
+  if (table.empty()) return;
+  for (const KeyRange& part : TableReader(cache, table).divide({}, how.rows, kMostParts, how.group_bytes)) {
+    tasks.push_back(makeTask(how.kind, part, how.weight));
+  }
+}
+
+bool spawnPartitions(TableReader& table, const KeyRange& range, const Partitioning& how, Step& step) {
+  const std::vector<KeyRange> parts = table.divide(range, how.rows, kMostParts, how.group_bytes);
+  if (parts.size() <= 2) return false;
+  for (const KeyRange& part : parts) step.spawn(makeTask(how.kind, part, how.weight));
+  return true;
+}
+
+Table newerThan(Table table, uint64_t stamp) {
+  std::erase_if(table, [&](const Segment& segment) { return segment.max_stamp <= stamp; });
+  return table;
+}
+
+bool planMerges(Stage& stage, std::initializer_list<TableId> tables, size_t depth) {
+  bool planned = false;
+  for (const TableId table : tables) planned |= hasRows(stage.tables, table) && planMerge(stage, table, depth);
+  return planned;
+}
+
+void moveTable(Tables& tables, TableId from, TableId to) {
+  tables[to] = std::move(tables[from]);
+  tables.erase(from);
+}
+
+}  // namespace sheaf

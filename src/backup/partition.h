@@ -1,0 +1,36 @@
+#pragma once
+
+// Tasks whose state is a KeyRange of some table.
+
+#include "backup/context.h"
+
+namespace sheaf {
+
+struct Partitioning {
+  BackupTask kind;
+  uint64_t rows;       // of one task
+  size_t group_bytes;  // keys that share this prefix stay together
+  uint32_t weight = 1;
+};
+
+// For advance(): adds tasks that cover the table.
+void planPartitions(SegmentCache& cache, const Table& table, const Partitioning& how, std::vector<Task>& tasks);
+// For such a task: if its range is too large for one, spawns its parts and returns true.
+bool spawnPartitions(TableReader& table, const KeyRange& range, const Partitioning& how, Step& step);
+
+// Gives a table another id, under which the next stage reads it while it writes the first anew.
+void moveTable(Tables& tables, TableId from, TableId to);
+
+// The segments that hold rows with a higher stamp.
+Table newerThan(Table table, uint64_t stamp);
+
+// planMerge() for several tables at once.
+bool planMerges(Stage& stage, std::initializer_list<TableId> tables, size_t depth);
+
+// The weight of a task of which a walker should run that many at once.
+inline uint32_t shareOf(size_t width, size_t at_once) { return (width - 1) / at_once + 1; }
+
+// How many segments may overlap in a table that a stage reads.
+constexpr size_t kWorkingDepth = 24;
+
+}  // namespace sheaf

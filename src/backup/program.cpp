@@ -1,0 +1,228 @@
+// The order of a backup's stages.
+
+#include "backup/program.h"
+
+#include "backup/catchup/catch_up.h"
+#include "backup/damage.h"
+#include "backup/partition.h"
+#include "backup/pending.h"
+#include "backup/seal.h"
+#include "backup/tidy.h"
+#include "backup/worker.h"
+#include "engine/merge.h"
+
+namespace sheaf {
+namespace {
+
+// After so many gaps in one run, the log is not worth trusting.
+constexpr uint32_t kMostGaps = 3;
+constexpr uint32_t kMostPasses = 12;
+// How many segments a lookup in a snapshot may have to read.
+constexpr size_t kSnapshotDepth = 8;
+constexpr size_t kMergedDepth = 5;
+
+// One call of Program::advance(). Its functions leave the stage without tasks to be called again.
+class Planner {
+ public:
+  Planner(BackupContext& context, Stage& stage, BackupState& state)
+      : context_(context), stage_(stage), state_(state), width_(context.source.info().width) {}
+
+  void advance() {
+    for (const TableId input : {kPendingInput, kSeenInput, kLooseInput, kNotesInput}) stage_.tables.erase(input);
+    if (state_.phase == BackupState::kOpen) return open();
+    if (state_.phase == BackupState::kAudit) return endAudit();
+    if (finishDeferredWork()) return;
+    if (state_.phase == BackupState::kWalk) {
+      state_.walk_ended = wallClock();
+      state_.phase = state_.logged ? BackupState::kCatchUp : BackupState::kRelist;
+    } else if (state_.phase == BackupState::kCatchUp) {
+      catchUp();
+    } else if (state_.phase == BackupState::kRelist) {
+      relist();
+    } else {
+      seal();
+    }
+  }
+
+ private:
+  SegmentCache& cache() { return context_.services.cache; }
+
+  void open() {
+    const BackupParameters& parameters = context_.parameters;
+    const std::optional<SnapshotInfo> head = context_.repository.head(parameters.name);
+    state_.result.sequence = head ? head->sequence + 1 : 1;
+    state_.base = head;
+    BackupResume resume;
+    if (head) {
+      resume = decode<BackupResume>(context_.base(state_).resume);
+      requireSameSource(parameters, *head, resume);
+      if (parameters.full || resume.identity != parameters.identity) state_.base.reset();
+    }
+    const Snapshot& base = context_.base(state_);
+    state_.base_stamp = base.stamp;
+    stage_.stamp = std::max(stage_.stamp, base.stamp + 1);
+    stage_.tables[kDamagedTable] = context_.repository.damagedFiles(parameters.name);
+    stage_.tables[kSpareTable] = tableOf(base.tables, kObjectsTable);
+
+    state_.logged = context_.source.changeLog() != nullptr;
+    const bool may_continue = state_.base && !parameters.rescan && resume.rules == describeRules(parameters);
+    const bool continues = state_.logged && openLogs(context_, state_, may_continue ? resume.logs : Bytes());
+    state_.mode = !state_.base ? BackupMode::kFull : continues ? BackupMode::kLog : BackupMode::kRescan;
+    startFromBase();
+    if (state_.mode != BackupMode::kLog) return walk(state_.base ? Way::kCompare : Way::kFresh);
+    stage_.tables.erase(kSpareTable);
+    stage_.tables[kNotesTable] = tableOf(base.tables, kNotesTable);
+    planStoreAgain(cache(), stage_, width_);
+  }
+
+  void startFromBase() {
+    std::erase_if(stage_.tables, [](const auto& table) { return table.first != kSpareTable && table.first != kDamagedTable; });
+    for (const TableId id : {kNamesTable, kObjectsTable}) stage_.tables[id] = tableOf(context_.base(state_).tables, id);
+    state_.phase = BackupState::kWalk;
+    stage_.name = "walk";
+  }
+
+  void walk(Way way) { stage_.tasks.push_back(makeTask(BackupTask::kRoot, RootTask{way})); }
+
+  // Whatever follows sees a catalog with nothing half done, and cheap to read.
+  bool finishDeferredWork() {
+    if (mergeCatalog(kWorkingDepth) || planMerges(stage_, {kRelistTable}, kWorkingDepth)) return true;
+    return planPending(cache(), stage_, width_) || planTidy(cache(), stage_, width_);
+  }
+
+  // A merge goes well below `deepest`, so that the next few stages need none.
+  bool mergeCatalog(size_t deepest) {
+    bool planned = false;
+    for (const TableId id : {kNamesTable, kObjectsTable}) {
+      if (overlapDepth(stage_.tables[id]) > deepest) planned |= planMerge(stage_, id, kMergedDepth, Deletions::kHide);
+    }
+    return planned;
+  }
+
+  void catchUp() {
+    stage_.name = "catch up";
+    const CatchUp result = advanceCatchUp(context_, stage_, state_);
+    if (result == CatchUp::kDone) state_.phase = BackupState::kSeal;
+    if (result != CatchUp::kGap) return;
+    // The rows cannot be trusted, but the contents that they refer to need not be read again.
+    moveTable(stage_.tables, kObjectsTable, kSpareTable);
+    stage_.tasks.clear();
+    state_.logged = ++state_.gaps < kMostGaps;
+    if (state_.logged) openLogs(context_, state_, {});
+    if (state_.base) state_.mode = BackupMode::kRescan;
+    startFromBase();
+    walk(Way::kCompare);
+  }
+
+  void relist() {
+    stage_.name = "list again";
+    if (state_.passes > 0) {
+      const auto grew = [&](std::string_view name) { return counter(stage_.counters, name) != counter(state_.counted, name); };
+      state_.clean_passes = grew(kMissedCounter) ? 0 : state_.clean_passes + 1;
+      // If no directory has changed since it was listed, all listings were true at the walk's end.
+      const bool proved = !grew(kRelistedCounter) || state_.clean_passes == 2;
+      if (proved || state_.passes == kMostPasses) {
+        state_.phase = BackupState::kSeal;
+        if (!proved) stage_.tasks.push_back(makeTask(BackupTask::kRoot, RootTask{.give_up = true}));
+        return;
+      }
+    }
+    ++state_.passes;
+    state_.counted = stage_.counters;
+    state_.pass_stamp = stage_.stamp - 1;
+    walk(Way::kRelist);
+  }
+
+  void seal() {
+    stage_.name = "seal";
+    bool merging = mergeCatalog(kSnapshotDepth);
+    for (TableId id = kNotesTable; id < kFirstScratchTable; ++id) merging |= planMerges(stage_, {id}, kWorkingDepth);
+    if (merging) return;
+    state_.phase = BackupState::kAudit;
+    planAudit(context_, stage_, state_);
+  }
+
+  void endAudit() {
+    state_.phase = BackupState::kSeal;
+    if (!acceptAudit(context_, stage_, state_)) return;
+    stageSnapshot(context_, stage_, state_);
+    state_.phase = BackupState::kDone;
+    stage_.name = "publish";
+    stage_.last = true;
+  }
+
+  BackupContext& context_;
+  Stage& stage_;
+  BackupState& state_;
+  size_t width_;
+};
+
+class Backup final : public Program {
+ public:
+  Backup(Repository& repository, Source* source, BackupParameters parameters, Services& services)
+      : repository_(repository), services_(services), parameters_(std::move(parameters)) {
+    if (source) context_.emplace(repository_, *source, services_, parameters_);
+  }
+
+  void advance(Stage& stage) override {
+    BackupState state = stage.state.empty() ? BackupState{} : decode<BackupState>(stage.state);
+    Planner(context(), stage, state).advance();
+    stage.state = encode(state);
+  }
+
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    return makeBackupWorker(context(), stage, sink);
+  }
+
+  void accompany(const Stage& stage) override {
+    const auto state = decode<BackupState>(stage.state);
+    if (state.logged) accompanyLogs(context(), stage, state);
+  }
+
+  void conclude(const Stage& last) override {
+    const auto state = decode<BackupState>(last.state);
+    repository_.publish(state.result);
+    if (state.logged) concludeLogs(context(), state);
+    repository_.removeUnusedSegments(repository_.load(state.result));
+    if (hasRows(last.tables, kDamagedTable)) repository_.clearDamage(parameters_.name, last.tables.at(kDamagedTable));
+  }
+
+ private:
+  BackupContext& context() {
+    const Budget::Lease turn = opening_.take();
+    if (context_) return *context_;
+    source_ = openSource({parameters_.location, parameters_.cross_mounts});
+    if (source_->info().identity != parameters_.identity) {
+      fail(Fault::kFailed, "{} is not the filesystem that the run began on: is it mounted here?", parameters_.location);
+    }
+    return context_.emplace(repository_, *source_, services_, parameters_);
+  }
+
+  Repository& repository_;
+  Services& services_;
+  BackupParameters parameters_;
+  Budget opening_{1};
+  std::unique_ptr<Source> source_;
+  std::optional<BackupContext> context_;
+};
+
+}  // namespace
+
+void requireSameSource(const BackupParameters& parameters, const SnapshotInfo& last, const BackupResume& resume) {
+  if (resume.identity == parameters.identity || parameters.accept_change) return;
+  fail(Fault::kFailed,
+       "{} is not the same filesystem and root as in snapshot {}: is it mounted? If it has really been replaced, "
+       "run once with --accept-new-filesystem, which makes a full backup",
+       parameters.location, last.id);
+}
+
+std::unique_ptr<Program> makeBackup(Repository& repository, Source& source, BackupParameters parameters,
+                                    Services& services) {
+  return std::make_unique<Backup>(repository, &source, std::move(parameters), services);
+}
+
+std::unique_ptr<Program> openBackup(Repository& repository, ByteView parameters, Services& services) {
+  return std::make_unique<Backup>(repository, nullptr, decode<BackupParameters>(parameters), services);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,142 @@
+#include "backup/tidy.h"
+
+#include <set>
+
+#include "backup/partition.h"
+
+namespace sheaf {
+namespace {
+
+// What follows the id in a key of kLooseTable.
+constexpr ByteView kChunks = "c";
+constexpr ByteView kSurplusNames = "s";
+
+constexpr size_t kRowsPerDrop = 16384;
+// An object is met in one more place only if it moves while it is walked.
+constexpr size_t kMostPlaces = 1024;
+
+struct DropTask {
+  bool entries = false;  // `range` is of the names table, and otherwise of the rows of `id`
+  KeyRange range;
+  ObjectId id;
+  std::optional<uint64_t> keep_attempt;
+};
+
+Partitioning tidying(size_t width) { return {BackupTask::kTidy, 4096, kIdBytes, shareOf(width, 16)}; }
+Partitioning mending(size_t width) { return {BackupTask::kMendBacklinks, 16384, 0, shareOf(width, 16)}; }
+
+}  // namespace
+
+void dropIfNameless(Step& step, ObjectId id) { step.put(kLooseTable, idKey(id), {}); }
+void dropUnusedChunks(Step& step, ObjectId id) { step.put(kLooseTable, idKey(id).append(kChunks), {}); }
+void keepOneName(Step& step, ObjectId id) { step.put(kLooseTable, idKey(id).append(kSurplusNames), {}); }
+
+bool planTidy(SegmentCache& cache, Stage& stage, size_t width) {
+  if (!hasRows(stage.tables, kLooseTable)) return false;
+  if (planMerges(stage, {kLooseTable}, kWorkingDepth)) return true;
+  moveTable(stage.tables, kLooseTable, kLooseInput);
+  planPartitions(cache, stage.tables[kLooseInput], tidying(width), stage.tasks);
+  return true;
+}
+
+void planMending(SegmentCache& cache, Stage& stage, uint64_t base_stamp, size_t width) {
+  planPartitions(cache, newerThan(stage.tables[kObjectsTable], base_stamp), mending(width), stage.tasks);
+}
+
+Tidier::Tidier(SegmentCache& cache, const Stage& stage, CatalogView& catalog, size_t width)
+    : catalog_(catalog), loose_(cache, tableOf(stage.tables, kLooseInput)), width_(width) {}
+
+void Tidier::tidy(const KeyRange& range, Step& step) {
+  if (spawnPartitions(loose_, range, tidying(width_), step)) return;
+  for (Cursor rows = loose_.scan(range); rows.row(); rows.next()) {
+    const ObjectId id = keyId(rows.row()->key);
+    const ByteView what = rows.row()->key.substr(kIdBytes);
+    if (what == kSurplusNames) {
+      trimNames(id, step);
+    } else if (what == kChunks) {
+      const std::optional<ObjectRecord> record = catalog_.record(id);
+      const bool chunked = record && record->data == ObjectRecord::kChunked;
+      dropRows(id, partRange(id, ObjectPart::kChunk), chunked ? std::optional(record->attempt) : std::nullopt, step);
+    } else if (id != catalog_.root && catalog_.places(id, 1).empty()) {
+      const std::optional<ObjectRecord> record = catalog_.record(id);
+      dropRows(id, prefixRange(idKey(id)), std::nullopt, step);
+      if (record && record->attributes.type != FileType::kDirectory) continue;
+      step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
+    }
+  }
+}
+
+void Tidier::drop(ByteView task, Step& step) {
+  const auto what = decode<DropTask>(task);
+  if (what.id) dropRows(what.id, what.entries ? prefixRange(idKey(what.id)) : what.range, what.keep_attempt, step);
+  if (what.entries) dropEntries(what.range, step);
+}
+
+void Tidier::dropRows(ObjectId id, const KeyRange& range, std::optional<uint64_t> keep_attempt, Step& step) {
+  size_t count = 0;
+  for (Cursor rows = catalog_.objects.scan(range); rows.row(); rows.next()) {
+    const ByteView key = rows.row()->key;
+    if (++count > kRowsPerDrop) {
+      const DropTask rest{false, {Bytes(key), range.to}, id, keep_attempt};
+      return step.spawn(makeTask(BackupTask::kDrop, rest, shareOf(width_, 16)));
+    }
+    if (!keep_attempt || parseObjectKey(key).first != *keep_attempt) step.erase(kObjectsTable, key);
+  }
+}
+
+void Tidier::dropEntries(const KeyRange& range, Step& step) {
+  const std::vector<KeyRange> parts = catalog_.names.divide(range, kRowsPerDrop, 256, 0);
+  if (parts.size() > 1) {
+    for (const KeyRange& part : parts) step.spawn(makeTask(BackupTask::kDrop, DropTask{true, part}, shareOf(width_, 16)));
+    return;
+  }
+  for (Cursor rows = catalog_.names.scan(range); rows.row(); rows.next()) {
+    const NameRow row = decodeName(rows.row()->value);
+    const Place place = parseNameKey(rows.row()->key);
+    eraseName(step, place, row);
+    if (row.excluded) continue;
+    // Going down within the stage spares a deep tree one stage for each level.
+    if (row.type == FileType::kDirectory && row.id != catalog_.root && catalog_.places(row.id, 2) == std::vector{place}) {
+      step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(row.id)), row.id}, shareOf(width_, 64)));
+    } else {
+      dropIfNameless(step, row.id);
+    }
+  }
+}
+
+// By the shortest way up; SIZE_MAX if there is none.
+size_t Tidier::depthOf(ObjectId directory) {
+  std::set<ObjectId> passed{directory};
+  std::vector<ObjectId> level{directory};
+  for (size_t depth = 0; !level.empty(); ++depth) {
+    for (const ObjectId id : std::exchange(level, {})) {
+      if (id == catalog_.root) return depth;
+      for (const Place& place : catalog_.places(id, kMostPlaces)) {
+        if (passed.insert(place.parent).second) level.push_back(place.parent);
+      }
+    }
+  }
+  return SIZE_MAX;
+}
+
+// Each object keeps the place nearest the root. Chosen so, separately, the places form a tree.
+void Tidier::trimNames(ObjectId id, Step& step) {
+  std::multimap<size_t, Place> by_depth;
+  for (Place& place : catalog_.places(id, kMostPlaces)) by_depth.emplace(depthOf(place.parent), std::move(place));
+  if (id != catalog_.root && !by_depth.empty()) by_depth.erase(by_depth.begin());
+  for (const auto& [depth, place] : by_depth) eraseName(step, place, {id});
+}
+
+void Tidier::mendBacklinks(const KeyRange& range, uint64_t base_stamp, Step& step) {
+  if (spawnPartitions(catalog_.objects, range, mending(width_), step)) return;
+  for (Cursor rows = catalog_.objects.scan(range); rows.row(); rows.next()) {
+    const ObjectKey key = parseObjectKey(rows.row()->key);
+    if (key.part != ObjectPart::kBacklink || rows.row()->stamp <= base_stamp) continue;
+    const std::optional<NameRow> row = catalog_.name({key.parent, Bytes(key.name)});
+    if (row && !row->excluded && row->id == key.id) continue;
+    step.erase(kObjectsTable, rows.row()->key);
+    dropIfNameless(step, key.id);
+  }
+}
+
+}  // namespace sheaf

@@ -1,0 +1,63 @@
+#include "backup/walk.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+// For the files and chunks that are tasks of their own.
+constexpr uint64_t kReadMemory = 32 * kMiB;
+
+}  // namespace
+
+Walk::Walk(BackupContext& context, const Stage& stage, const BackupState& state, ObjectSink& sink)
+    : source(context.source),
+      sealer(context.services.sealer),
+      sink(sink),
+      state(state),
+      filter(source, context.parameters),
+      catalog(context.services.cache, stage.tables, source.info().root.id),
+      spare(context.services.cache, tableOf(stage.tables, kSpareTable)),
+      damaged(context.services.cache, tableOf(stage.tables, kDamagedTable)),
+      relist(context.services.cache, tableOf(stage.tables, kRelistTable)),
+      pending(context.services.cache, tableOf(stage.tables, kPendingInput)),
+      seen(context.services.cache, tableOf(stage.tables, kSeenInput)),
+      contents(sealer, sink),
+      requests(source.info().width),
+      has_spare_(hasRows(stage.tables, kSpareTable)),
+      has_damage_(hasRows(stage.tables, kDamagedTable)) {}
+
+std::optional<Previous> Walk::previous(ObjectId id) {
+  std::optional<ObjectRecord> record = catalog.record(id);
+  return record ? asPrevious(id, std::move(*record)) : spareOf(id);
+}
+
+Previous Walk::asPrevious(ObjectId id, ObjectRecord record, bool is_spare) {
+  const bool is_damaged = has_damage_ && damaged.get(idKey(id));
+  const bool has_contents = record.data == ObjectRecord::kWhole || record.data == ObjectRecord::kChunked;
+  const bool vouches = has_contents && !is_damaged && (record.settled || source.info().exact_versions);
+  return {std::move(record), is_spare, is_damaged, vouches};
+}
+
+std::optional<Previous> Walk::spareOf(ObjectId id) {
+  std::optional<ObjectRecord> record = has_spare_ ? findRecord(spare, id) : std::nullopt;
+  return record ? std::optional(asPrevious(id, std::move(*record), true)) : std::nullopt;
+}
+
+void Walk::noteEntryCost(size_t bytes) {
+  constexpr size_t kLeast = 256;
+  // It rises fast, and falls slowly.
+  const size_t usual = entry_bytes;
+  entry_bytes = std::max(kLeast, bytes > 8 * usual ? usual + bytes / 16 : usual - usual / 64 + bytes / 64);
+}
+
+uint32_t Walk::weighRequests(size_t count) const {
+  // Two tasks at least, so that one's requests are in flight while the other lists.
+  return std::max<size_t>(1, std::min(count, source.info().width / 2));
+}
+
+uint32_t Walk::weighBytes(uint64_t bytes) const {
+  return 1 + (source.info().width - 1) * std::min(bytes, kChunkBytes) / kReadMemory;
+}
+
+}  // namespace sheaf

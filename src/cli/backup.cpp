@@ -1,0 +1,257 @@
+#include <xxhash.h>
+
+#include <filesystem>
+
+#include "backup/dry_run.h"
+#include "backup/program.h"
+#include "base/fiber.h"
+#include "cli/output.h"
+#include "cli/runner.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kLongestName = 64;
+
+struct Options {
+  BackupParameters parameters;
+  std::vector<std::string> exclude_files;
+  bool dry_run = false;
+  RunnerOptions runner;
+};
+
+const char* verdictName(const SnapshotInfo& info) {
+  return info.verdict == Verdict::kComplete ? "complete" : "partial";
+}
+const char* modeName(const SnapshotInfo& info) {
+  return std::array{"full", "log", "rescan"}.at(static_cast<size_t>(info.mode));
+}
+bool isUrl(const std::string& location) { return location.find("://") != std::string::npos; }
+
+std::string normalLocation(std::string location) {
+  if (location.empty()) fail(Fault::kUsage, "the source is empty: give a path, or simfs://host:port/path");
+  if (!isUrl(location)) {
+    std::error_code error;
+    const fs::path path = fs::canonical(location, error);
+    if (error) failSystem(fmt::format("cannot back up {}", sheaf::quoted(location)), error.value());
+    return path;
+  }
+  while (location.ends_with('/')) location.pop_back();
+  return location;
+}
+
+bool fitsName(char c) { return (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || c == '.' || c == '_' || c == '-'; }
+
+// The last part of the location, for people, and a hash of all of it, to tell sources apart.
+std::string defaultName(const std::string& location) {
+  std::string name;
+  for (const char c : location.substr(location.rfind('/') + 1, kLongestName / 2)) {
+    const char lower = static_cast<char>(c >= 'A' && c <= 'Z' ? c - 'A' + 'a' : c);
+    name += fitsName(lower) && lower != '.' ? lower : '_';
+  }
+  const auto hash = static_cast<uint32_t>(XXH3_64bits(location.data(), location.size()));
+  return fmt::format("{}-{:08x}", name.empty() ? "root" : name, hash);
+}
+
+void checkName(const std::string& name) {
+  if (name.size() <= kLongestName && std::ranges::all_of(name, fitsName) && !name.starts_with('.')) return;
+  fail(Fault::kUsage, "--name takes up to {} lower-case letters, digits and . _ -, and cannot start with a dot",
+       kLongestName);
+}
+
+// The directories that the backup itself writes to.
+std::vector<ObjectId> ownDirectories(const std::string& source, std::initializer_list<std::string> places) {
+  std::vector<ObjectId> ids;
+  for (const std::string& place : places) {
+    std::error_code error;
+    const std::string path = fs::canonical(place, error);
+    if (isUrl(source) || error) continue;
+    if (source == path || source.starts_with(path + '/')) {
+      fail(Fault::kUsage, "{} is part of the repository, which cannot be backed up into itself", sheaf::quoted(source));
+    }
+    ids.push_back(openSource({path})->info().root.id);
+  }
+  return ids;
+}
+
+void printRule(const Session& session, const char* type, const DryRun::Rule& rule, Json line = {}) {
+  if (!session.json) {
+    fmt::print("{}: {} files, {} directories, {}\n",
+               rule.name.empty() ? "would back up" : "left out by " + sheaf::quoted(rule.name), rule.files,
+               rule.directories, formatBytes(rule.bytes));
+    return;
+  }
+  Json whole{{"type", type}, {"files", rule.files}, {"directories", rule.directories}, {"bytes", rule.bytes}};
+  if (!rule.name.empty()) setBytes(whole, "rule", rule.name);
+  if (!line.empty()) whole.update(line);
+  printJson(whole);
+}
+
+Exit runDry(const Session& session, Source& source, const BackupParameters& parameters) {
+  const DryRun result = dryRun(source, parameters, [&](ByteView path, ByteView rule) {
+    if (session.quiet) return;
+    if (!session.json) return fmt::print("leave out {}  ({})\n", sheaf::quoted(path), sheaf::quoted(rule));
+    Json line{{"type", "excluded"}};
+    setBytes(line, "path", path);
+    setBytes(line, "rule", rule);
+    printJson(line);
+  });
+  for (size_t index = 0; index < result.rules.size(); ++index) {
+    const DryRun::Rule& rule = result.rules[index];
+    if (index < parameters.excludes.size() || rule.files + rule.directories > 0) printRule(session, "rule", rule);
+  }
+  printRule(session, "summary", result.kept, {{"dry_run", true}, {"errors", result.errors}});
+  if (result.errors == 0) return Exit::kComplete;
+  warn(fmt::format("{} entries could not be read", result.errors));
+  return Exit::kPartial;
+}
+
+void printForPeople(const SnapshotInfo& info, const RunReport& report) {
+  fmt::print("snapshot {} is {} ({}): {} files, {} directories, {}\n", info.id, verdictName(info), modeName(info),
+             info.files, info.directories, formatBytes(info.bytes));
+  fmt::print("read {} files, {}, and stored {}, in {:.1f} s\n", counter(report.counters, "files_read"),
+             formatBytes(counter(report.counters, "bytes_read")), formatBytes(counter(report.counters, "bytes_stored")),
+             report.seconds);
+  if (!info.proved_by_log) fmt::print("with no change log, completeness was checked by listing again\n");
+  if (info.skipped + info.errors > 0) {
+    fmt::print("{} skipped, {} unreadable: see `sheaf skipped {}`\n", info.skipped, info.errors, info.id);
+  }
+}
+
+Exit printSummary(const Session& session, const RunReport& report, const std::string& source, BackupMode mode) {
+  const bool finished = report.exit == Exit::kComplete;
+  SnapshotInfo info{.mode = mode};
+  if (finished) {
+    info = decode<BackupState>(report.run.result).result;
+  } else {
+    info.files = counter(report.run.counters, "files");
+    info.directories = counter(report.run.counters, "directories");
+    warn(report.run.live() ? fmt::format("incomplete: {}. The same command resumes the run", report.failure)
+                           : report.failure);
+  }
+  if (session.json) {
+    Json line{{"type", "summary"},
+              {"verdict", finished ? verdictName(info) : "incomplete"},
+              {"snapshot", finished ? Json(info.id) : Json()},
+              {"source", source},
+              {"mode", modeName(info)},
+              {"proof", finished ? Json(info.proved_by_log ? "log" : "relisting") : Json()},
+              {"files", info.files},
+              {"directories", info.directories},
+              {"bytes", info.bytes},
+              {"skipped", info.skipped},
+              {"errors", info.errors}};
+    for (const char* name : {"files_read", "bytes_read", "bytes_stored", "source_operations"}) {
+      line[name] = counter(report.counters, name);
+    }
+    line["seconds"] = report.seconds;
+    printJson(line);
+  } else if (finished && (!session.quiet || info.verdict == Verdict::kPartial)) {
+    printForPeople(info, report);
+  }
+  if (!finished) return report.exit;
+  return info.verdict == Verdict::kComplete ? Exit::kComplete : Exit::kPartial;
+}
+
+// A run keeps the parameters that it began with.
+void checkResumable(const Run& run, const BackupParameters& wanted) {
+  const auto open = decode<BackupParameters>(run.parameters);
+  if (open.identity != wanted.identity) {
+    fail(Fault::kFailed,
+         "{} is not the filesystem that the open run began on: is it mounted? `sheaf abort` gives the run up",
+         sheaf::quoted(wanted.location));
+  }
+  if (open.location != wanted.location || describeRules(open) != describeRules(wanted) || (wanted.full && !open.full) ||
+      (wanted.rescan && !open.rescan && !open.full)) {
+    fail(Fault::kUsage,
+         "the open run of {} began with other options. Repeat them to resume it, or give it up with `sheaf abort`",
+         sheaf::quoted(open.location));
+  }
+}
+
+BackupMode modeOf(Workspace& workspace, const Run& run, BackupMode guess) {
+  // Only a label is at stake, and the store may be the reason why the run stopped.
+  try {
+    const Stage stage = loadStage(workspace, run);
+    return stage.state.empty() ? guess : decode<BackupState>(stage.state).mode;
+  } catch (const Error&) {
+    return guess;
+  }
+}
+
+Exit backUp(Session& session, Options options) {
+  BackupParameters& parameters = options.parameters;
+  checkName(parameters.name);
+  std::vector<Bytes> patterns;
+  for (const std::string& file : options.exclude_files)
+    std::ranges::move(readExcludeFile(file), std::back_inserter(patterns));
+  parameters.excludes.insert(parameters.excludes.begin(), patterns.begin(), patterns.end());
+  const ExcludeRules checked(parameters.excludes);
+  parameters.location = normalLocation(parameters.location);
+  if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
+  const std::unique_ptr<Source> source = openSource({parameters.location, parameters.cross_mounts});
+  parameters.identity = source->info().identity;
+  if (options.dry_run) {
+    parameters.own_directories = ownDirectories(parameters.location, {session.location});
+    return runDry(session, *source, parameters);
+  }
+
+  const RepositoryAccess& access = session.access();
+  parameters.own_directories = ownDirectories(parameters.location, {access.location, access.ledger});
+  parameters.started = wallClock();
+  parameters.reader = fmt::format("sheaf-{}-{}", access.id, parameters.name);
+  Repository& repository = session.repository();
+  Runner runner(session, options.runner);
+  const std::string name = "backup-" + parameters.name;
+  std::optional<Run> run = findRun(runner.workspace(), name);
+  const std::optional<SnapshotInfo> head = repository.head(parameters.name);
+  if (!run || !run->live()) {
+    if (head) requireSameSource(parameters, *head, decode<BackupResume>(repository.load(*head).resume));
+    // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.
+    if (ChangeLog* log = source->changeLog(); log && !log->persistent()) {
+      parameters.reader = "sheaf-" + randomName();
+      log->enroll(parameters.reader);
+    }
+    run = openRun(runner.workspace(), name, kBackupKind, encode(parameters));
+  } else if (!session.quiet && !session.json) {
+    warn(fmt::format("resuming the run that began at {}", formatTime(run->started)));
+  }
+  checkResumable(*run, parameters);
+  const RunReport report = runner.drive(*run);
+  BackupMode mode = head && !parameters.full ? BackupMode::kRescan : BackupMode::kFull;
+  if (report.run.live()) mode = modeOf(runner.workspace(), report.run, mode);
+  return printSummary(session, report, parameters.name, mode);
+}
+
+const ProgramKind kKind(kBackupKind, openBackup);
+
+const Command kCommand("backup", "Back up a source, or resume its open run", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<Options>();
+  BackupParameters& parameters = options->parameters;
+  app.add_option("SOURCE", parameters.location, "A directory, or simfs://host:port/path")->required();
+  app.add_option("--name", parameters.name, "The source's name in the repository; by default made from its location");
+  CLI::Option* full = app.add_flag("--full", parameters.full, "Read and store everything again");
+  app.add_flag("--rescan", parameters.rescan,
+               "Compare every entry with the last snapshot, and not only what the log names")
+      ->excludes(full);
+  app.add_option("-e,--exclude", parameters.excludes, "Leave out what matches this gitignore pattern")
+      ->type_name("PATTERN")
+      ->allow_extra_args(false);
+  app.add_option("--exclude-file", options->exclude_files, "Read such patterns from a file")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+  app.add_flag("--exclude-caches", parameters.exclude_caches,
+               "Leave out the contents of directories with a CACHEDIR.TAG");
+  app.add_flag("--cross-mounts", parameters.cross_mounts,
+               "Go into other filesystems that are mounted below the source");
+  app.add_flag("--accept-new-filesystem", parameters.accept_change,
+               "Go on, with a full backup, if the source is not the filesystem that it was");
+  app.add_flag("-n,--dry-run", options->dry_run, "Store nothing, and show what each rule would leave out");
+  addRunnerOptions(app, options->runner);
+  return [options](Session& session) { return backUp(session, *options); };
+});
+
+}  // namespace
+}  // namespace sheaf
