@@ -1,0 +1,38 @@
+#pragma once
+
+// How one name differs between a snapshot and a later state.
+
+#include "repository/catalog.h"
+
+namespace sheaf {
+
+struct Difference {
+  enum Kind : uint8_t {
+    kAdded,
+    kRemoved,
+    kMoved,       // with all that lies below it
+    kModified,    // its contents, or for a regular file its time of modification
+    kAttributes,  // nothing but those
+    kUnreadable,  // in a live source
+    kKinds,
+  };
+  Kind kind = kAdded;
+  FileType type = FileType::kUnknown;
+  Bytes path;
+  Bytes from;                       // kMoved
+  std::vector<std::string> detail;  // the fields that differ, or why it is unreadable
+};
+
+std::string_view differenceName(Difference::Kind kind);
+
+enum class Likeness : uint8_t { kSame, kDifferent, kUnknown };
+
+// Whether two objects of one type hold the same, as far as that shows without reading them.
+// `one_object` says that their ids are equal, so that their versions can be compared.
+Likeness compareUnread(const ObjectRecord& before, const Attributes& after, uint64_t after_version, bool one_object);
+
+// Of kind kModified or kAttributes, with its type and detail. Left out are what a restore cannot set
+// (ctime, the link count, the servers that hold the stripes) and the times of directories.
+std::optional<Difference> compareAttributes(const Attributes& before, const Attributes& after, bool same_contents);
+
+}  // namespace sheaf

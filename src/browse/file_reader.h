@@ -1,0 +1,38 @@
+#pragma once
+
+// The bytes of a snapshot's regular files. Whatever is missing or does not authenticate throws Error(kDamaged).
+
+#include "browse/snapshot_reader.h"
+
+namespace sheaf {
+
+// What one stored piece holds: the part [offset, offset + chunk.size) of a file.
+struct FilePiece {
+  uint64_t offset = 0;
+  Chunk chunk;
+};
+
+// The pieces that overlap `range`, in order and without the holes. A small file is one piece. It
+// checks that they leave no gap, and stops early when `visit` returns false.
+void forEachPiece(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record, Span range,
+                  const std::function<bool(FilePiece)>& visit);
+
+// The first piece with data that ends after `offset`.
+std::optional<FilePiece> nextPiece(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record, uint64_t offset);
+
+Contents readPiece(ContentReader& reader, const FilePiece& piece);
+// Of a record whose data is not kChunked.
+Contents readWhole(ContentReader& reader, const ObjectRecord& record);
+
+// Copies what `contents` has of the bytes from `offset` on into `out`, and leaves the rest.
+void overlay(const Contents& contents, uint64_t offset, Bytes& out);
+// The part of `range` that lies in the file, with zeros for holes.
+Bytes readRange(SnapshotReader& snapshot, ContentReader& reader, ObjectId id, const ObjectRecord& record, Span range);
+
+// All of the file's data in order, in bounded memory, with several reads in flight.
+void streamFile(SnapshotReader& snapshot, ContentReader& reader, ObjectId id, const ObjectRecord& record,
+                const std::function<void(uint64_t offset, ByteView bytes)>& visit);
+
+void forEachSpan(const Contents& contents, const std::function<void(uint64_t offset, ByteView bytes)>& visit);
+
+}  // namespace sheaf

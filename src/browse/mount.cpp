@@ -1,0 +1,301 @@
+#include "browse/mount.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "browse/file_reader.h"
+#include "browse/tar.h"
+#include "browse/tree_walk.h"
+#include "fuse/session.h"
+#include "table/loading_cache.h"
+
+namespace sheaf {
+namespace {
+
+constexpr double kSnapshotCacheSeconds = 3600;
+constexpr double kIndexCacheSeconds = 1;
+constexpr size_t kCatalogCacheBytes = 128 * kMiB;
+constexpr size_t kWindowCacheBytes = 128 * kMiB;
+constexpr size_t kFirstPageNames = 256;
+constexpr size_t kLargestPageNames = 16384;
+constexpr off_t kDotEntries = 2;
+
+// What the kernel knows by one number, for as long as it does.
+struct Node {
+  Bytes key;
+  std::shared_ptr<SnapshotReader> snapshot;  // null in the index
+  ObjectId id;
+  Bytes index_path;
+  ObjectRecord record;
+  uint64_t lookups = 0;
+};
+
+// An open directory. The offset of an entry is its number in the listing.
+struct Listing {
+  std::vector<Node> page;
+  std::vector<Bytes> names;
+  off_t first = kDotEntries;  // of the page
+  std::optional<KeyRange> rest;
+  bool started = false;
+};
+
+struct Window {
+  size_t memoryBytes() const { return bytes.size(); }
+  Bytes bytes;
+};
+
+Node objectNode(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, ObjectRecord record) {
+  return {snapshot->snapshot().info.id + idKey(id), snapshot, id, {}, std::move(record)};
+}
+
+struct stat describe(const Node& node) {
+  const Attributes& attributes = node.record.attributes;
+  struct stat status{};
+  status.st_ino = XXH3_64bits(node.key.data(), node.key.size());
+  status.st_mode = typeBits(attributes.type) | attributes.mode;
+  // The kernel cannot weigh the denials of an NFSv4 ACL, so such a file is for its owner alone.
+  if (std::ranges::count(attributes.xattrs, "system.nfs4_acl", &Xattr::name) != 0)
+    status.st_mode &= ~(S_IRWXG | S_IRWXO);
+  status.st_nlink = attributes.type == FileType::kDirectory ? 1 : std::max(attributes.links, 1U);
+  status.st_uid = attributes.uid;
+  status.st_gid = attributes.gid;
+  status.st_rdev = attributes.device;
+  status.st_size = static_cast<off_t>(attributes.size + attributes.link_target.size());
+  status.st_blocks = static_cast<blkcnt_t>((attributes.size + 511) / 512);
+  status.st_blksize = kMiB;
+  status.st_atim = status.st_mtim = {attributes.mtime.seconds, attributes.mtime.nanoseconds};
+  status.st_ctim = {attributes.ctime.seconds, attributes.ctime.nanoseconds};
+  return status;
+}
+
+double cacheSeconds(const Node& node) { return node.snapshot ? kSnapshotCacheSeconds : kIndexCacheSeconds; }
+
+void replyBytes(fuse_req_t request, ByteView bytes, size_t room) {
+  if (room == 0) return void(fuse_reply_xattr(request, bytes.size()));
+  if (bytes.size() > room) throw FuseRefusal(ERANGE);
+  fuse_reply_buf(request, bytes.data(), bytes.size());
+}
+
+class SnapshotTree {
+ public:
+  SnapshotTree(Repository& repository, const MountOptions& options)
+      : repository_(repository),
+        index_(repository, options.format_time),
+        catalog_(repository.store(), repository.sealer(), kCatalogCacheBytes),
+        contents_(repository.store(), repository.sealer()),
+        root_(indexNode({}, {})) {}
+
+  void lookUp(fuse_req_t request, fuse_ino_t parent, const char* name) {
+    const Node& directory = node(parent);
+    fuse_entry_param entry{};
+    if (std::optional<Node> found = findChild(directory, name)) entry = adopt(std::move(*found));
+    entry.entry_timeout = cacheSeconds(directory);
+    if (fuse_reply_entry(request, &entry) != 0 && entry.ino != 0) release(entry.ino, 1);
+  }
+
+  void forget(fuse_req_t request, fuse_ino_t number, uint64_t lookups) {
+    release(number, lookups);
+    fuse_reply_none(request);
+  }
+
+  void getAttributes(fuse_req_t request, fuse_ino_t number, fuse_file_info* /*file*/) {
+    const struct stat status = describe(node(number));
+    fuse_reply_attr(request, &status, cacheSeconds(node(number)));
+  }
+
+  void readLink(fuse_req_t request, fuse_ino_t number) {
+    fuse_reply_readlink(request, node(number).record.attributes.link_target.c_str());
+  }
+
+  void getXattr(fuse_req_t request, fuse_ino_t number, const char* name, size_t room) {
+    const std::vector<Xattr>& xattrs = node(number).record.attributes.xattrs;
+    const auto found = std::ranges::find(xattrs, name, &Xattr::name);
+    if (found == xattrs.end()) throw FuseRefusal(ENODATA);
+    replyBytes(request, found->value, room);
+  }
+
+  void listXattrs(fuse_req_t request, fuse_ino_t number, size_t room) {
+    Bytes names;
+    for (const Xattr& xattr : node(number).record.attributes.xattrs) {
+      if (fuse_req_ctx(request)->uid == 0 || !xattr.name.starts_with("trusted.")) names += xattr.name + '\0';
+    }
+    replyBytes(request, names, room);
+  }
+
+  void open(fuse_req_t request, fuse_ino_t /*number*/, fuse_file_info* file) {
+    if ((file->flags & O_ACCMODE) != O_RDONLY) throw FuseRefusal(EROFS);
+    file->keep_cache = 1;
+    file->noflush = 1;
+    fuse_reply_open(request, file);
+  }
+
+  // The kernel asks for far less than a stored piece holds, so whole pieces are kept for a while.
+  void read(fuse_req_t request, fuse_ino_t number, size_t size, off_t offset, fuse_file_info* /*file*/) {
+    const Node file = node(number);
+    const uint64_t end = std::min(offset + size, file.record.attributes.size);
+    Bytes bytes;
+    for (uint64_t at = offset; at < end; at = offset + bytes.size()) {
+      const Span span{at - at % kChunkBytes, kChunkBytes};
+      const auto window = windows_.get(file.key + encode(span.offset), [&] {
+        return std::make_shared<Window>(Window{readRange(*file.snapshot, contents_, file.id, file.record, span)});
+      });
+      bytes.append(window->bytes, at - span.offset, end - at);
+    }
+    fuse_reply_buf(request, bytes.data(), bytes.size());
+  }
+
+  void openDirectory(fuse_req_t request, fuse_ino_t /*number*/, fuse_file_info* file) {
+    file->fh = ++last_listing_;
+    fuse_reply_open(request, file);
+  }
+
+  void closeDirectory(fuse_req_t request, fuse_ino_t /*number*/, fuse_file_info* file) {
+    listings_.erase(file->fh);
+    fuse_reply_err(request, 0);
+  }
+
+  void list(fuse_req_t request, fuse_ino_t number, size_t room, off_t offset, fuse_file_info* file) {
+    Listing& listing = listings_[file->fh];
+    seek(node(number), listing, std::max(offset, kDotEntries));
+    Bytes reply(room, '\0');
+    size_t used = 0;
+    for (; offset < listing.first + std::ssize(listing.page); ++offset) {
+      const char* name = offset == 0 ? "." : offset == 1 ? ".." : listing.names[offset - listing.first].c_str();
+      if (used + fuse_add_direntry_plus(request, nullptr, 0, name, nullptr, 0) > room) break;
+      fuse_entry_param entry{.attr = describe(node(number))};
+      if (offset >= kDotEntries) entry = adopt(listing.page[offset - listing.first]);
+      entry.entry_timeout = cacheSeconds(node(number));
+      used += fuse_add_direntry_plus(request, reply.data() + used, room - used, name, &entry, offset + 1);
+    }
+    fuse_reply_buf(request, reply.data(), used);
+  }
+
+ private:
+  Node& node(fuse_ino_t number) { return number == FUSE_ROOT_ID ? root_ : *reinterpret_cast<Node*>(number); }
+
+  fuse_entry_param adopt(Node found) {
+    const Bytes key = found.key;
+    Node& known = nodes_.try_emplace(key, std::move(found)).first->second;
+    ++known.lookups;
+    return {.ino = reinterpret_cast<fuse_ino_t>(&known), .attr = describe(known), .attr_timeout = cacheSeconds(known)};
+  }
+
+  void release(fuse_ino_t number, uint64_t lookups) {
+    if (number != FUSE_ROOT_ID && (node(number).lookups -= lookups) == 0) nodes_.erase(Bytes(node(number).key));
+  }
+
+  Node indexNode(const Bytes& path, const SnapshotIndex::Entry& entry) {
+    if (!entry.snapshot) {
+      const Attributes attributes{.type = entry.type,
+                                  .mode = 0555,
+                                  .uid = ::getuid(),
+                                  .gid = ::getgid(),
+                                  .mtime = entry.time,
+                                  .link_target = entry.link_target};
+      // A link that points elsewhere by now is another node.
+      return {'/' + path + '\0' + entry.link_target, nullptr, {}, path, {attributes}};
+    }
+    std::shared_ptr<SnapshotReader> snapshot = snapshots_[entry.snapshot->id].lock();
+    if (!snapshot) snapshot = std::make_shared<SnapshotReader>(catalog_, repository_.load(*entry.snapshot));
+    snapshots_[entry.snapshot->id] = snapshot;
+    return objectNode(snapshot, snapshot->root(), snapshot->requireRecord(snapshot->root()));
+  }
+
+  std::optional<Node> findChild(const Node& directory, ByteView name) {
+    if (!directory.snapshot) {
+      const SnapshotIndex::Listing& entries = index_.list(directory.index_path);
+      const auto found = entries.find(name);
+      if (found == entries.end()) return std::nullopt;
+      return indexNode(joinPath(directory.index_path, name), SnapshotIndex::Entry(found->second));
+    }
+    const std::optional<NameRow> row = directory.snapshot->lookUp(directory.id, name);
+    if (!row) return std::nullopt;
+    ObjectRecord record = directory.snapshot->requireRecord(row->id);
+    if (record.data == ObjectRecord::kMissing) return std::nullopt;
+    return objectNode(directory.snapshot, row->id, std::move(record));
+  }
+
+  // Loads the page that holds `offset`, or else the last.
+  void seek(const Node& directory, Listing& listing, off_t offset) {
+    if (!listing.started || offset < listing.first) {
+      listing = {.rest = prefixRange(idKey(directory.id)), .started = true};
+    }
+    while (listing.rest && offset >= listing.first + std::ssize(listing.page)) {
+      Listing next{.first = listing.first + std::ssize(listing.page), .started = true};
+      if (directory.snapshot) {
+        std::vector<ListedName> page;
+        const size_t most = std::clamp<size_t>(next.first * 4, kFirstPageNames, kLargestPageNames);
+        next.rest = listPage(*directory.snapshot, *listing.rest, most, true, page);
+        for (ListedName& listed : page) {
+          next.page.push_back(objectNode(directory.snapshot, listed.row.id, decodeRecord(listed.record)));
+          next.names.push_back(std::move(listed.name));
+        }
+      } else {
+        listIndex(directory, next);
+      }
+      listing = std::move(next);
+    }
+  }
+
+  // A snapshot that cannot be opened is left out, so that it does not hide the others.
+  void listIndex(const Node& directory, Listing& listing) {
+    for (const auto& [name, entry] : SnapshotIndex::Listing(index_.list(directory.index_path))) {
+      try {
+        listing.page.push_back(indexNode(joinPath(directory.index_path, name), entry));
+        listing.names.push_back(name);
+      } catch (const Error& error) {
+        if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
+        fmt::print(stderr, "snapshot {}: {}\n", name, error.what());
+      }
+    }
+  }
+
+  Repository& repository_;
+  SnapshotIndex index_;
+  SegmentCache catalog_;
+  ContentReader contents_;
+  LoadingCache<Window> windows_{kWindowCacheBytes};
+  std::map<std::string, std::weak_ptr<SnapshotReader>> snapshots_;
+  Node root_;
+  std::unordered_map<Bytes, Node> nodes_;
+  std::unordered_map<uint64_t, Listing> listings_;
+  uint64_t last_listing_ = 0;
+};
+
+template <bool kShared>
+void negotiate(void* /*session*/, fuse_conn_info* connection) {
+  connection->want &= ~FUSE_CAP_READDIRPLUS_AUTO;
+  // If the kernel cannot check ACLs, libfuse refuses the mount.
+  if (kShared) connection->want |= FUSE_CAP_POSIX_ACL;
+}
+
+}  // namespace
+
+void serveSnapshots(Repository& repository, const MountOptions& options, const std::function<void()>& mounted) {
+  SnapshotTree tree(repository, options);
+  const fuse_lowlevel_ops operations{
+      .init = options.shared ? negotiate<true> : negotiate<false>,
+      .lookup = kFuseHandler<&SnapshotTree::lookUp>,
+      .forget = kFuseHandler<&SnapshotTree::forget>,
+      .getattr = kFuseHandler<&SnapshotTree::getAttributes>,
+      .readlink = kFuseHandler<&SnapshotTree::readLink>,
+      .open = kFuseHandler<&SnapshotTree::open>,
+      .read = kFuseHandler<&SnapshotTree::read>,
+      .opendir = kFuseHandler<&SnapshotTree::openDirectory>,
+      .releasedir = kFuseHandler<&SnapshotTree::closeDirectory>,
+      .getxattr = kFuseHandler<&SnapshotTree::getXattr>,
+      .listxattr = kFuseHandler<&SnapshotTree::listXattrs>,
+      .readdirplus = kFuseHandler<&SnapshotTree::list>,
+  };
+  const std::string always = "ro,nosuid,nodev,fsname=sheaf,subtype=sheaf";
+  FuseSession session(operations, options.directory,
+                      always + (options.shared ? ",allow_other,default_permissions" : ""));
+  mounted();
+  session.serve(&tree);
+}
+
+}  // namespace sheaf

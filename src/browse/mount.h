@@ -1,0 +1,18 @@
+#pragma once
+
+#include "browse/snapshot_index.h"
+
+namespace sheaf {
+
+struct MountOptions {
+  std::string directory;
+  // Lets all users in, and has the kernel hold each to the saved modes and ACLs. Otherwise only the
+  // mounting user gets in, and sees everything, as the repository's password allows.
+  bool shared = false;
+  SnapshotIndex::TimeFormat format_time;
+};
+
+// Serves all snapshots, read-only, until the directory is unmounted or the process is told to end.
+void serveSnapshots(Repository& repository, const MountOptions& options, const std::function<void()>& mounted);
+
+}  // namespace sheaf

@@ -1,0 +1,46 @@
+#pragma once
+
+// Reading a whole catalog on all cores. Each thread opens the repository for itself.
+
+#include <atomic>
+
+#include "browse/snapshot_reader.h"
+#include "repository/repository.h"
+
+namespace sheaf {
+
+// Ranges of ids, each of which goes to one thread.
+class RangeQueue {
+ public:
+  // Cuts `table` into enough ranges to keep all cores busy.
+  explicit RangeQueue(TableReader& table);
+
+  // Null at the end.
+  const KeyRange* take();
+  // Runs `body` as a fiber on each of several threads. The first exception empties the queue, and is rethrown.
+  void drain(const RepositoryAccess& access, const std::function<void(SegmentCache&, Repository&)>& body);
+
+ private:
+  std::vector<KeyRange> ranges_;
+  std::atomic<size_t> next_ = 0;
+};
+
+// One for each thread.
+class EntryVisitor {
+ public:
+  virtual ~EntryVisitor() = default;
+  // Asked before the entry's path is worked out, which costs more.
+  virtual bool wants(const SnapshotEntry& /*entry*/) { return true; }
+  // `directory` is the path of the entry's parent.
+  virtual void visit(SnapshotReader& snapshot, ByteView directory, const SnapshotEntry& entry) = 0;
+  // After its last visit. No two visitors finish at once.
+  virtual void finish() = 0;
+};
+
+// Every entry below the directory at the normal `path`, or the one that is there if it is no
+// directory. A small tree is walked, in name order. A large one comes in no order, from a scan by id,
+// whose cost does not depend on the size of directories.
+void scanEntries(const RepositoryAccess& access, SnapshotReader& snapshot, const Bytes& path,
+                 const std::function<std::unique_ptr<EntryVisitor>()>& make_visitor);
+
+}  // namespace sheaf

@@ -1,0 +1,28 @@
+#pragma once
+
+// Comparing two snapshots of one filesystem, by identity. A row can differ only if it is in a segment
+// that they do not share, so the cost follows the changes.
+
+#include "browse/difference.h"
+#include "browse/snapshot_reader.h"
+
+namespace sheaf {
+
+// The segments of the objects tables that only one of the two has.
+Table unsharedObjects(const Snapshot& before, const Snapshot& after);
+
+// Reports on the objects that have a row of `unshared` in `range`, which holds whole ids.
+void diffSnapshots(SnapshotReader& before, SnapshotReader& after, ContentReader& contents, TableReader& unshared,
+                   const KeyRange& range, const std::function<void(const Difference&)>& report);
+
+// One object, as one snapshot has it.
+struct SavedObject {
+  SnapshotReader& snapshot;
+  ObjectId id;
+  const ObjectRecord& record;
+};
+
+// As compareAttributes(), for two of one type. It reads contents only if nothing else tells.
+std::optional<Difference> compareSaved(ContentReader& contents, const SavedObject& before, const SavedObject& after);
+
+}  // namespace sheaf

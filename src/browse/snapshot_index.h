@@ -1,0 +1,46 @@
+#pragma once
+
+// The directories above the snapshots in a mount:
+//
+//   ids/ID/                  a snapshot's root
+//   sources/NAME/TIME        a link to it
+//   sources/NAME/latest      a link to the source's newest
+//   latest                   a link to the newest of all
+
+#include <map>
+
+#include "base/fiber.h"
+#include "repository/repository.h"
+
+namespace sheaf {
+
+class SnapshotIndex {
+ public:
+  struct Entry {
+    FileType type = FileType::kDirectory;
+    Bytes link_target;
+    std::optional<SnapshotInfo> snapshot;  // if it is a snapshot's root
+    Time time;
+  };
+  using Listing = std::map<Bytes, Entry, std::less<>>;
+  using TimeFormat = std::function<std::string(Time)>;
+
+  // How long it takes at most for a new or forgotten snapshot to show.
+  static constexpr Duration kFreshFor = 5s;
+
+  SnapshotIndex(Repository& repository, TimeFormat format_time)
+      : repository_(repository), format_time_(std::move(format_time)) {}
+
+  // Valid until this fiber waits. Empty if there is no such directory.
+  const Listing& list(const Bytes& path);
+
+ private:
+  void refresh();
+
+  Repository& repository_;
+  TimeFormat format_time_;
+  std::map<Bytes, Listing> directories_;
+  std::optional<Instant> refreshed_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,75 @@
+#pragma once
+
+// Reading one snapshot. Paths are relative to its root, which is the empty path.
+
+#include <map>
+
+#include "repository/catalog.h"
+#include "repository/snapshot.h"
+#include "table/reader.h"
+
+namespace sheaf {
+
+// One name of one object. The root has no place.
+struct SnapshotEntry {
+  Place place;
+  ObjectId id;
+  ObjectRecord record;
+
+  bool isDirectory() const { return record.attributes.type == FileType::kDirectory; }
+};
+
+// The names of a path as users type it: empty and "." parts mean nothing, and ".." takes one back.
+// Throws Error(kUsage) if it leads above the root.
+std::vector<ByteView> splitPath(ByteView path);
+Bytes normalPath(ByteView path);
+Bytes joinPath(ByteView directory, ByteView name);
+// Whether `path` is `directory` or lies below it. Both are normal.
+bool pathWithin(ByteView path, ByteView directory);
+
+// Moves a cursor of the objects table forward to the record of `id`. The view lasts until it moves again.
+std::optional<ByteView> seekRecord(Cursor& objects, ObjectId id);
+
+// For any number of fibers of one thread. Excluded stubs are never shown.
+class SnapshotReader {
+ public:
+  SnapshotReader(SegmentCache& cache, Snapshot snapshot);
+
+  const Snapshot& snapshot() const { return snapshot_; }
+  ObjectId root() const { return snapshot_.root; }
+  TableReader& names() { return names_; }
+  TableReader& objects() { return objects_; }
+  TableReader& notes() { return notes_; }
+
+  // These two also show files that were never read.
+  std::optional<ObjectRecord> record(ObjectId id);
+  std::optional<NameRow> lookUp(ObjectId parent, ByteView name);
+  // For an id that a name leads to: throws Error(kDamaged) if there is no record.
+  ObjectRecord requireRecord(ObjectId id);
+
+  // Symbolic links are not followed.
+  std::optional<SnapshotEntry> find(ByteView path);
+  // Throws an Error(kNotFound) that names the cause.
+  SnapshotEntry resolve(ByteView path);
+
+  // Every name of an object, in the order of (parent, name), until `visit` returns false.
+  void forEachPlace(ObjectId id, const std::function<bool(const Place&)>& visit);
+  // By the object's first name. Where no chain of names leads to the root, the path starts with "<id>".
+  // Cheap for ids that were asked for lately.
+  Bytes pathOf(ObjectId id);
+  Bytes pathOf(const Place& place) { return joinPath(pathOf(place.parent), place.name); }
+
+ private:
+  std::optional<SnapshotEntry> findAny(ByteView path);
+  std::optional<Place> firstPlace(ObjectId id);
+  void remember(ObjectId id, const Bytes& path);
+
+  Snapshot snapshot_;
+  TableReader names_;
+  TableReader objects_;
+  TableReader notes_;
+  std::map<ObjectId, Bytes> paths_;
+  size_t path_bytes_ = 0;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,245 @@
+#include "browse/source_diff.h"
+
+#include <algorithm>
+#include <system_error>
+
+#include "base/fiber.h"
+#include "browse/file_reader.h"
+#include "browse/tree_walk.h"
+#include "engine/merge.h"
+
+namespace sheaf {
+namespace {
+
+constexpr TableId kFound = kFirstScratchTable;
+constexpr size_t kFoundDepth = 32;
+constexpr uint32_t kWidth = 64;
+constexpr uint32_t kBytesWeight = kWidth / 8;
+constexpr size_t kPageNames = 4096;
+constexpr size_t kFanOut = 32;
+// A directory that can be listed only in one go is listed by one task, however long that takes.
+constexpr size_t kPagesPerTask = 16;
+
+enum class TaskKind : uint8_t {
+  kRoot,
+  kSaved,  // the snapshot's names in `range`: are they still there, and the same?
+  kLive,   // the live names from cookie `position` on: are they new?
+  kBytes,  // a file, from offset `position` on
+};
+
+// One path, in the snapshot or the live tree or both.
+struct Pair {
+  Bytes path;
+  ObjectId saved;
+  std::optional<Handle> live;
+  KeyRange range;
+  uint64_t position = 0;
+  uint64_t version = 0;  // of the live file
+};
+
+class SourceDiffWorker final : public Worker {
+ public:
+  SourceDiffWorker(SnapshotReader& snapshot, ContentReader& contents, Source& source, bool read_data)
+      : snapshot_(snapshot), contents_(contents), source_(source), read_data_(read_data) {}
+
+  size_t width() const override { return kWidth; }
+
+  void run(const Task& task, Step& step) override {
+    Pair pair = decode<Pair>(task.state);
+    const auto kind = static_cast<TaskKind>(task.kind);
+    if (kind == TaskKind::kRoot) return compareRoots(pair, step);
+    if (kind == TaskKind::kBytes) return compareBytes(std::move(pair), step);
+    std::unique_ptr<Directory> directory;
+    if (pair.live && !check(source_.openDirectory(*pair.live, directory), pair.path, step)) return;
+    if (kind == TaskKind::kLive) return findAdded(std::move(pair), *directory, step);
+    compareNames(pair, directory.get(), step);
+  }
+
+ private:
+  static void spawnDirectory(Pair pair, Step& step) {
+    pair.range = prefixRange(idKey(pair.saved));
+    if (pair.live) step.spawn(makeTask(TaskKind::kLive, pair));
+    if (pair.saved) step.spawn(makeTask(TaskKind::kSaved, pair));
+  }
+
+  size_t lanes() const { return std::max<size_t>(1, source_.info().width / 8); }
+
+  static void report(const Difference& difference, Step& step) {
+    Bytes key = difference.path;
+    // One line for a file whose attributes and contents both differ: the greater value wins.
+    const bool changed = difference.kind == Difference::kModified || difference.kind == Difference::kAttributes;
+    key.append({'\0', static_cast<char>(changed ? Difference::kKinds : Difference::kKinds - difference.kind)});
+    step.put(kFound, key, encode(std::pair(difference.kind == Difference::kModified, difference)));
+  }
+
+  static bool check(Outcome outcome, const Bytes& path, Step& step) {
+    if (outcome.ok()) return true;
+    const std::string cause = outcome.code == Outcome::kFailed ? std::generic_category().message(outcome.error)
+                                                               : "it changed or went away while it was compared";
+    report({Difference::kUnreadable, FileType::kUnknown, path, {}, {cause}}, step);
+    return false;
+  }
+
+  // Reports a name that only one side has, and then all below it.
+  static void reportAlone(const Pair& pair, FileType type, Step& step) {
+    report({pair.live ? Difference::kAdded : Difference::kRemoved, type, pair.path}, step);
+    if (type == FileType::kDirectory) spawnDirectory(pair, step);
+  }
+
+  void compareRoots(const Pair& pair, Step& step) {
+    Capture live;
+    if (!check(source_.capture(*pair.live, FileType::kDirectory, {}, live), pair.path, step)) return;
+    compareObjects(pair, snapshot_.requireRecord(pair.saved), live, true, step);
+  }
+
+  void compareNames(const Pair& pair, Directory* directory, Step& step) {
+    const std::vector<KeyRange> pieces = snapshot_.names().divide(pair.range, kPageNames / 2, kFanOut, 0);
+    const auto spawn = [&](const KeyRange& range) {
+      step.spawn(makeTask(TaskKind::kSaved, Pair{pair.path, pair.saved, pair.live, range}, kBytesWeight));
+    };
+    if (pieces.size() > 1) return void(std::ranges::for_each(pieces, spawn));
+    std::vector<ListedName> page;
+    if (const auto rest = listPage(snapshot_, pair.range, kPageNames, true, page)) spawn(*rest);
+    parallelFor(page.size(), lanes(), [&](size_t i) { compareName(pair, directory, page[i], step); });
+  }
+
+  void compareName(const Pair& parent, Directory* directory, const ListedName& saved, Step& step) {
+    Pair pair{joinPath(parent.path, saved.name), saved.row.id};
+    step.count(saved.row.type == FileType::kDirectory ? "directories" : "files");
+    Capture live;
+    const Outcome outcome = directory != nullptr ? directory->capture({saved.name}, {}, live) : Outcome{Outcome::kGone};
+    if (outcome.code == Outcome::kGone) return reportAlone(pair, saved.row.type, step);
+    if (outcome.code == Outcome::kMountPoint) return;
+    if (outcome.code != Outcome::kBusy && outcome.code != Outcome::kOffline && !check(outcome, pair.path, step)) return;
+    if (live.attributes.type != saved.row.type) {
+      reportAlone(pair, saved.row.type, step);
+      return reportAlone({pair.path, {}, live.handle}, live.attributes.type, step);
+    }
+    pair.live = live.handle;
+    pair.version = live.version;
+    compareObjects(pair, decodeRecord(saved.record), live, outcome.ok(), step);
+  }
+
+  void compareObjects(const Pair& pair, const ObjectRecord& record, const Capture& live, bool readable, Step& step) {
+    const bool one_object = pair.saved == live.handle.id;
+    const Likeness likeness = compareUnread(record, live.attributes, live.version, one_object);
+    if (auto difference = compareAttributes(record.attributes, live.attributes, likeness != Likeness::kDifferent)) {
+      difference->path = pair.path;
+      report(*difference, step);
+    }
+    if (live.attributes.type == FileType::kDirectory) {
+      spawnDirectory(pair, step);
+    } else if (readable && likeness != Likeness::kDifferent && live.attributes.size > 0 &&
+               (read_data_ || (one_object && likeness == Likeness::kUnknown))) {
+      step.spawn(makeTask(TaskKind::kBytes, pair, live.attributes.size > kMiB ? kBytesWeight : 1));
+    }
+  }
+
+  void findAdded(Pair pair, Directory& directory, Step& step) {
+    for (size_t pages = 0; pages < kPagesPerTask || directory.cookies().kind == Cookies::kStream; ++pages) {
+      DirectoryPage page;
+      if (!check(directory.list(pair.position, kPageNames, page), pair.path, step)) return;
+      std::ranges::sort(page.entries, {}, &DirectoryEntry::name);
+      if (pair.saved) dropSaved(pair.saved, page.entries);
+      parallelFor(page.entries.size(), lanes(), [&](size_t i) {
+        Pair added{joinPath(pair.path, page.entries[i].name), {}, Handle{}};
+        FileType type = FileType::kUnknown;
+        const Outcome outcome = directory.lookUp(page.entries[i].name, *added.live, type);
+        if (outcome.code == Outcome::kGone || outcome.code == Outcome::kMountPoint) return;
+        if (check(outcome, added.path, step)) reportAlone(added, type, step);
+      });
+      if (!page.resume) return;
+      pair.position = *page.resume;
+    }
+    step.spawn(makeTask(TaskKind::kLive, pair));
+  }
+
+  // An excluded name is not new. That of a file which was never read is.
+  void dropSaved(ObjectId directory, std::vector<DirectoryEntry>& entries) {
+    const bool any_skipped = !snapshot_.snapshot().tables.at(kNotesTable).empty();
+    Cursor names = snapshot_.names().scan(prefixRange(idKey(directory)));
+    std::erase_if(entries, [&](const DirectoryEntry& entry) {
+      const Bytes key = nameKey(directory, entry.name);
+      names.seek(key);
+      if (names.row() == nullptr || names.row()->key != key) return false;
+      const NameRow row = decodeName(names.row()->value);
+      return row.excluded || !any_skipped || !isNoted(row.id) ||
+             snapshot_.requireRecord(row.id).data != ObjectRecord::kMissing;
+    });
+  }
+
+  bool isNoted(ObjectId id) { return snapshot_.notes().scan(prefixRange(idKey(id))).row() != nullptr; }
+
+  void compareBytes(Pair pair, Step& step) {
+    const ObjectRecord record = snapshot_.requireRecord(pair.saved);
+    const uint64_t size = record.attributes.size;
+    const Span range{pair.position, std::min(kChunkBytes, size - pair.position)};
+    Contents contents;
+    uint64_t next_data = 0;
+    if (!check(source_.read(*pair.live, pair.version, range, contents, next_data), pair.path, step)) return;
+    step.count("bytes_read", contents.bytes.size());
+    Bytes live(range.size, '\0');
+    overlay(contents, range.offset, live);
+    if (live != readRange(snapshot_, contents_, pair.saved, record, range)) {
+      return report({Difference::kModified, FileType::kRegular, pair.path}, step);
+    }
+    pair.position += range.size;
+    const std::optional<FilePiece> next_saved = nextPiece(snapshot_, pair.saved, record, pair.position);
+    pair.position = std::max(pair.position, std::min(next_data, next_saved ? next_saved->offset : size));
+    if (pair.position < size) step.spawn(makeTask(TaskKind::kBytes, pair, kBytesWeight));
+  }
+
+  SnapshotReader& snapshot_;
+  ContentReader& contents_;
+  Source& source_;
+  bool read_data_;
+};
+
+class SourceDiffProgram final : public Program {
+ public:
+  SourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters, std::unique_ptr<Source> source)
+      : catalog_(repository.store(), repository.sealer()),
+        contents_(repository.store(), repository.sealer()),
+        snapshot_(catalog_, repository.load(parameters.snapshot)),
+        source_(std::move(source)),
+        read_data_(parameters.read_data) {}
+
+  void advance(Stage& stage) override {
+    if (stage.state.empty()) {
+      stage.name = stage.state = "comparing";
+      stage.tasks = {makeTask(TaskKind::kRoot, Pair{{}, snapshot_.root(), source_->info().root})};
+      return;
+    }
+    stage.name = "sorting";
+    if (planMerge(stage, kFound, kFoundDepth)) return;
+    stage.state = encode(stage.tables[kFound]);
+    stage.last = true;
+  }
+
+  std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
+    return std::make_unique<SourceDiffWorker>(snapshot_, contents_, *source_, read_data_);
+  }
+
+ private:
+  SegmentCache catalog_;
+  ContentReader contents_;
+  SnapshotReader snapshot_;
+  std::unique_ptr<Source> source_;
+  bool read_data_;
+};
+
+}  // namespace
+
+std::unique_ptr<Program> makeSourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters,
+                                               std::unique_ptr<Source> source) {
+  return std::make_unique<SourceDiffProgram>(repository, parameters, std::move(source));
+}
+
+void forEachDifference(SegmentCache& cache, ByteView result, const std::function<void(const Difference&)>& visit) {
+  TableReader found(cache, decode<Table>(result));
+  for (Cursor cursor = found.scan({}); cursor.row() != nullptr; cursor.next()) {
+    visit(decode<std::pair<bool, Difference>>(cursor.row()->value).second);
+  }
+}
+
+}  // namespace sheaf

@@ -1,0 +1,25 @@
+#pragma once
+
+// Comparing a snapshot with a live tree, path by path, as a program for the engine. The tree may be
+// the snapshot's source, or a restored copy.
+
+#include "browse/difference.h"
+#include "engine/program.h"
+#include "repository/repository.h"
+#include "source/source.h"
+
+namespace sheaf {
+
+struct SourceDiffParameters {
+  SnapshotInfo snapshot;
+  SourceOptions source;
+  bool read_data = false;  // also of files whose size, time and version agree
+};
+
+std::unique_ptr<Program> makeSourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters,
+                                               std::unique_ptr<Source> source);
+
+// What a comparison that has ended with `result` found, in path order. `cache` is the workspace's.
+void forEachDifference(SegmentCache& cache, ByteView result, const std::function<void(const Difference&)>& visit);
+
+}  // namespace sheaf

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "browse/snapshot_reader.h"
+
+namespace sheaf {
+
+// Writes what is at the normal `path`, and all below, as a pax archive with hard links, holes, xattrs
+// and ACLs. Members are named by their paths in the snapshot. `left_out` is told of sockets, which
+// the format cannot hold. After an error the archive has no end mark.
+void writeTar(SnapshotReader& snapshot, ContentReader& contents, const Bytes& path,
+              const std::function<void(ByteView)>& write, const std::function<void(const Bytes& path)>& left_out);
+
+// The file-type bits of st_mode.
+uint32_t typeBits(FileType type);
+
+}  // namespace sheaf
