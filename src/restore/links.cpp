@@ -1,0 +1,127 @@
+// The two passes over names in id order: choosing the first name of each file, and linking the others to it.
+
+#include <span>
+
+#include "restore/worker.h"
+
+namespace sheaf::restoring {
+namespace {
+
+Place placeOf(ByteView key) { return parseNameKey(key.substr(kIdBytes)); }
+
+bool restContinues(const Batch& batch) { return batch.rest && keyId(batch.rest->from) == keyId(batch.rows.back().key); }
+
+void spawnRest(TaskKind kind, const KeyRange& rest, std::optional<Handle> continued, Step& step) {
+  step.spawn(makeTask(kind, RangeTask{rest, /*divided=*/true, std::move(continued)}, kBatchWeight));
+}
+
+// Files of one block are neighbours, so that it is read once, and within it those of one directory.
+Bytes workKey(const ContentRef& content, ObjectId parent, ObjectId id) {
+  Bytes key;
+  Encoder out(key);
+  out.fixed64(content.pack.run);
+  out.fixed64(content.pack.writer);
+  out.fixed32(content.pack.number);
+  out.fixed32(content.block);
+  for (const uint64_t part : {parent.high, parent.low, id.high, id.low}) out.fixed64(part);
+  return key;
+}
+
+// Finds the records of ascending ids, and goes on after damage.
+class RecordJoin {
+ public:
+  RecordJoin(SnapshotReader& snapshot, ObjectId last) : snapshot_(snapshot), end_(prefixRange(idKey(last)).to) {}
+
+  // Nothing, with a remark, unless there is something to restore. `encoded` lasts until the next call.
+  std::optional<ObjectRecord> find(ObjectId id, const Place& place, ByteView& encoded, Step& step) {
+    std::optional<ObjectRecord> record;
+    const auto damage = catchDamage(place, [&] {
+      if (!cursor_) cursor_ = snapshot_.objects().scan({idKey(id), end_});
+      const std::optional<ByteView> value = seekRecord(*cursor_, id);
+      if (!value) fail(Fault::kDamaged, "the catalog has no record of object {}", formatId(id));
+      encoded = *value;
+      record = decodeRecord(encoded);
+    });
+    if (damage) {
+      cursor_.reset();
+      remark(step, *damage);
+    } else if (record->data == ObjectRecord::kMissing) {
+      record.reset();
+      remark(step, {RestoreRemark::kMissing, place});
+    }
+    return record;
+  }
+
+ private:
+  SnapshotReader& snapshot_;
+  Bytes end_;
+  std::optional<Cursor> cursor_;
+};
+
+// Some names of one file. If its first name was not restored, the next one that can be takes the contents.
+void linkNames(Context& context, std::span<const Batch::Entry> names, std::optional<Handle>& file, Step& step) {
+  const ObjectId id = keyId(names.front().key);
+  if (!file) {
+    if (const std::optional<Bytes> made = context.table(kMade).get(idKey(id))) file = decode<Handle>(*made);
+  }
+  RecordJoin join(context.snapshot, id);
+  OpenDirectory opener(context.target);
+  for (const auto& [key, value] : names) {
+    const Place place = placeOf(key);
+    ByteView encoded;
+    const std::optional<ObjectRecord> record = join.find(id, place, encoded, step);
+    TargetDirectory* directory = record ? opener.open(decode<Handle>(value), step, place) : nullptr;
+    if (directory == nullptr) continue;
+    if (!file) {
+      file = makeFileNow(context, *directory, id, place, *record, step);
+    } else if (settle(step, directory->link(place.name, *file, record->attributes), place)) {
+      countFile(step, place, *record);
+    }
+  }
+}
+
+}  // namespace
+
+void planFiles(Context& context, const RangeTask& task, Step& step) {
+  if (divideTask(context.table(kWanted), TaskKind::kPlan, task, step, kIdBytes)) return;
+  const Batch batch = readBatch(context.table(kWanted), task.range);
+  if (batch.rows.empty()) return;
+  RecordJoin join(context.snapshot, keyId(batch.rows.back().key));
+  ObjectId previous = task.continued ? keyId(task.range.from) : ObjectId{};
+  for (size_t i = 0; i < batch.rows.size(); ++i) {
+    const auto& [key, value] = batch.rows[i];
+    const ObjectId id = keyId(key);
+    if (id == std::exchange(previous, id)) {
+      step.put(kLinks, key, value);
+      continue;
+    }
+    FileWork work{id, placeOf(key), decode<Handle>(value)};
+    ByteView encoded;
+    const std::optional<ObjectRecord> record = join.find(id, work.place, encoded, step);
+    if (!record) continue;
+    work.record = encoded;
+    work.linked = i + 1 < batch.rows.size() ? keyId(batch.rows[i + 1].key) == id : restContinues(batch);
+    step.put(kWork, workKey(record->content, work.place.parent, id), encode(work));
+  }
+  if (!batch.rest) return;
+  spawnRest(TaskKind::kPlan, *batch.rest, restContinues(batch) ? std::optional(Handle{}) : std::nullopt, step);
+}
+
+void linkFiles(Context& context, const RangeTask& task, Step& step) {
+  if (divideTask(context.table(kLinks), TaskKind::kLink, task, step, kIdBytes)) return;
+  const Batch batch = readBatch(context.table(kLinks), task.range);
+  if (batch.rows.empty()) return;
+  std::vector<size_t> starts;
+  for (size_t i = 0; i < batch.rows.size(); ++i) {
+    if (i == 0 || keyId(batch.rows[i].key) != keyId(batch.rows[i - 1].key)) starts.push_back(i);
+  }
+  std::vector<std::optional<Handle>> files(starts.size());
+  files.front() = task.continued;
+  starts.push_back(batch.rows.size());
+  parallelFor(files.size(), context.lanes(), [&](size_t i) {
+    linkNames(context, std::span(batch.rows).subspan(starts[i], starts[i + 1] - starts[i]), files[i], step);
+  });
+  if (batch.rest) spawnRest(TaskKind::kLink, *batch.rest, restContinues(batch) ? files.back() : std::nullopt, step);
+}
+
+}  // namespace sheaf::restoring

@@ -1,0 +1,106 @@
+#pragma once
+
+// The tables and tasks of a restore. Each stage reads one table in key order, and so sorts the work
+// for the next:
+//
+//   selecting     kPaths      path                    ->
+//   directories   kChosen     parent, name            -> ChosenName; else the snapshot's names
+//   planning      kWanted     id, parent, name        -> Handle of the target's directory
+//   files         kWork       block, parent, id       -> FileWork
+//   publishing    kStaged     id                      -> FileWork, with kSpoiled: id -> RestoreRemark
+//   links         kLinks      id, parent, name        -> as kWanted, with kMade: id -> Handle
+//   attributes    kOpen       id                      -> MadeDirectory
+//   closing       kClosed     height, id              -> MadeDirectory
+
+#include "restore/restore.h"
+
+namespace sheaf::restoring {
+
+enum ScratchTable : TableId {
+  kPaths = kFirstScratchTable,
+  kChosen,
+  kWanted,
+  kWork,
+  kStaged,
+  kSpoiled,
+  kLinks,
+  kMade,
+  kOpen,
+  kClosed,  // directories that their owner may not enter, which must come after all below them
+  kRemarks,
+};
+
+enum class TaskKind : uint8_t {
+  kSelect,         // RangeTask
+  kMakeDirectory,  // DirectoryTask
+  kList,           // ListTask
+  kPlan,           // RangeTask
+  kMakeFiles,      // RangeTask
+  kFill,           // FillTask
+  kPublish,        // RangeTask
+  kLink,           // RangeTask
+  kFinish,         // RangeTask
+  kClose,          // RangeTask
+};
+
+// A weight is a share of kWidth. A batch runs the same share of the target's calls at once.
+constexpr uint32_t kWidth = 256;
+constexpr uint32_t kBatchWeight = kWidth / 4;
+constexpr uint32_t kFillWeight = kWidth / 8;
+
+constexpr size_t kBatchRows = 4096;
+constexpr size_t kBatchBytes = 4 * kMiB;
+// The most pieces that one task is cut into.
+constexpr size_t kFanOut = 32;
+
+// `whole` comes first, so that a selected directory beats the same one on the way to another path.
+struct ChosenName {
+  bool whole = false;
+  NameRow row;
+};
+
+struct RangeTask {
+  KeyRange range;
+  bool divided = false;
+  // Where the range starts among the names of one id: the file to link them to, if it is known yet.
+  std::optional<Handle> continued;
+};
+
+struct DirectoryTask {
+  ObjectId id;
+  Place place;    // zero for the root
+  Handle handle;  // in the target: the parent's until it is made, and then its own
+  uint32_t depth = 0;
+  bool whole = true;  // or only the chosen names in it
+};
+
+struct ListTask {
+  DirectoryTask directory;
+  KeyRange range;
+};
+
+struct MadeDirectory {
+  Place place;
+  Handle handle;
+  bool whole = true;
+  Bytes record;
+};
+
+// The first name of a file.
+struct FileWork {
+  ObjectId id;
+  Place place;
+  Handle directory;
+  Bytes record;
+  bool linked = false;  // more names follow
+};
+
+struct FillTask {
+  ObjectId id;
+  Handle staged;
+  uint64_t attempt = 0;
+  uint64_t size = 0;
+  Span range;
+};
+
+}  // namespace sheaf::restoring

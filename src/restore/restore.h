@@ -1,0 +1,66 @@
+#pragma once
+
+// Restoring a snapshot, as a program for the engine (docs/restore.md). It only reads the repository:
+// its own tables go to the run's workspace.
+
+#include "browse/snapshot_reader.h"
+#include "engine/program.h"
+#include "repository/repository.h"
+#include "source/target.h"
+
+namespace sheaf {
+
+struct RestoreParameters {
+  SnapshotInfo snapshot;
+  TargetOptions target;
+  Handle root;  // the target's, when the restore began
+};
+
+// The target is opened on first use. An empty start stage restores everything.
+std::unique_ptr<Program> makeRestoreProgram(Repository& repository, const RestoreParameters& parameters,
+                                            Services& services, std::function<std::shared_ptr<Target>()> open_target);
+
+// Any number of paths to restore, in bounded memory. They keep their places below the target.
+class RestoreSelection {
+ public:
+  // The workspace's, which must outlive it.
+  RestoreSelection(Sealer& sealer, Store& store) : sealer_(sealer), store_(store) {}
+
+  // Not the root: for that, select nothing.
+  void add(ByteView path);
+  Stage startStage();
+
+ private:
+  void spill();
+
+  Sealer& sealer_;
+  Store& store_;
+  RowBuffer paths_;
+  Table table_;
+};
+
+// A name that did not come back exactly as it was at the snapshot's time.
+struct RestoreRemark {
+  enum Kind : uint8_t {
+    kOld,       // restored, from an earlier night than the snapshot's
+    kMissing,   // the snapshot never read it
+    kKept,      // the target holds something else under the name
+    kInexact,   // the target would not take all attributes or the layout
+    kNotFound,  // a selected path that the snapshot does not hold
+    kDamaged,   // in the repository
+    kFailed,    // in the target
+    kKinds,
+  };
+  Kind kind = kFailed;
+  Place place;  // with kNotFound, the name is the whole path
+  std::string cause;
+};
+
+// The name of the run's counter of that kind. The others are "files", "directories", "bytes_read"
+// and "placed_anew".
+std::string_view remarkName(RestoreRemark::Kind kind);
+
+// The remarks of a restore that has ended with `result`. `cache` is the workspace's.
+void forEachRemark(SegmentCache& cache, ByteView result, const std::function<void(const RestoreRemark&)>& visit);
+
+}  // namespace sheaf
