@@ -1,0 +1,63 @@
+#pragma once
+
+// What the commands that read a snapshot share.
+
+#include "browse/snapshot_reader.h"
+#include "cli/command.h"
+#include "cli/output.h"
+
+namespace sheaf {
+
+struct SnapshotChoice {
+  std::string name;
+  std::string source;
+
+  SnapshotInfo find(Session& session) const { return session.repository().findSnapshot(name, source); }
+};
+
+// The SNAPSHOT argument, and --source.
+void addSnapshotChoice(CLI::App& app, SnapshotChoice& choice);
+
+struct OpenSnapshot {
+  OpenSnapshot(Repository& repository, const SnapshotInfo& info)
+      : cache(repository.store(), repository.sealer()), reader(cache, repository.load(info)) {}
+
+  SegmentCache cache;
+  SnapshotReader reader;
+};
+
+// Writes all of it to standard output, in one piece among threads.
+void writeOutput(ByteView bytes);
+
+// Gathers one thread's lines into large writes. Call flush() at the end.
+class LinePrinter {
+ public:
+  void print(ByteView line, char end = '\n');
+  void print(const Json& line) { print(ByteView(line.dump(-1, ' ', false, Json::error_handler_t::replace))); }
+  void print(const std::string& line, char end = '\n') { print(ByteView(line), end); }
+  void flush();
+
+ private:
+  Bytes held_;
+};
+
+struct EntryStyle {
+  bool detailed = false;
+  bool zero = false;
+  bool json = false;
+
+  bool needsRecords() const { return detailed || json; }
+};
+
+// -l and -0.
+void addEntryStyle(CLI::App& app, EntryStyle& style);
+void printEntry(LinePrinter& out, const EntryStyle& style, const Bytes& path, const SnapshotEntry& entry);
+
+// "file", "directory", "symlink", "fifo", "socket", "character" or "block".
+std::string_view kindName(FileType type);
+// "-rw-r--r--  1000  1000  4096 2026-01-31T12:00:00Z"
+std::string formatDetails(const Attributes& attributes);
+// For people: quoted where need be, and "." for the root.
+std::string shownPath(ByteView path);
+
+}  // namespace sheaf

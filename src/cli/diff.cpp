@@ -1,0 +1,158 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+
+#include "base/fiber.h"
+#include "browse/parallel_scan.h"
+#include "browse/snapshot_diff.h"
+#include "browse/source_diff.h"
+#include "cli/browsing.h"
+#include "cli/scratch_run.h"
+
+namespace sheaf {
+namespace {
+
+// So few lines are held back and sorted. More come in no order.
+constexpr size_t kLinesSorted = 100'000;
+
+struct DiffOptions {
+  SnapshotChoice before;
+  std::string after;
+  bool read_data = false;
+  RunnerOptions runner;
+};
+
+const ProgramKind kProgram("diff", [](Repository& repository, ByteView encoded, Services& /*services*/) {
+  const auto parameters = decode<SourceDiffParameters>(encoded);
+  return makeSourceDiffProgram(repository, parameters, openSource(parameters.source));
+});
+
+std::string formatDifference(const Difference& difference, bool json) {
+  if (json) {
+    Json line{{"type", "difference"}, {"change", differenceName(difference.kind)}, {"kind", kindName(difference.type)}};
+    setBytes(line, "path", difference.path);
+    if (difference.kind == Difference::kMoved) setBytes(line, "from", difference.from);
+    line["detail"] = difference.detail;
+    return line.dump();
+  }
+  constexpr std::array<char, Difference::kKinds> kMarks{'+', '-', 'R', 'M', 'A', '?'};
+  const auto show = [&](const Bytes& path) {
+    return shownPath(path) + (difference.type == FileType::kDirectory ? "/" : "");
+  };
+  std::string line{kMarks.at(difference.kind), ' '};
+  if (difference.kind == Difference::kMoved) line += show(difference.from) + " -> ";
+  line += show(difference.path);
+  if (!difference.detail.empty()) line += fmt::format(" ({})", fmt::join(difference.detail, ", "));
+  return line;
+}
+
+// For any number of threads.
+class DifferencePrinter {
+ public:
+  explicit DifferencePrinter(const Session& session) : session_(session) {}
+
+  void print(const Difference& difference) {
+    std::string line = formatDifference(difference, session_.json);
+    const std::scoped_lock lock(mutex_);
+    ++counts_.at(difference.kind);
+    if (++lines_ > kLinesSorted) return out_.print(line);
+    held_.emplace_back(difference.path, std::move(line));
+    if (lines_ == kLinesSorted) printHeld();
+  }
+
+  Exit finish() {
+    printHeld();
+    Json summary{{"type", "summary"}};
+    std::vector<std::string> parts;
+    for (uint8_t kind = 0; kind < Difference::kKinds; ++kind) {
+      const std::string name(differenceName(Difference::Kind{kind}));
+      summary[name] = counts_[kind];
+      if (counts_[kind] > 0) parts.push_back(fmt::format("{}: {}", name, counts_[kind]));
+    }
+    if (session_.json) {
+      out_.print(summary);
+    } else if (!session_.quiet) {
+      out_.print(parts.empty() ? "no differences" : fmt::format("{}", fmt::join(parts, ", ")));
+    }
+    out_.flush();
+    return counts_[Difference::kUnreadable] == 0 ? Exit::kComplete : Exit::kPartial;
+  }
+
+ private:
+  void printHeld() {
+    std::ranges::sort(held_);
+    for (const auto& [path, line] : std::exchange(held_, {})) out_.print(line);
+  }
+
+  const Session& session_;
+  std::mutex mutex_;
+  LinePrinter out_;
+  std::vector<std::pair<Bytes, std::string>> held_;
+  uint64_t lines_ = 0;
+  std::array<uint64_t, Difference::kKinds> counts_{};
+};
+
+Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
+  if (options.read_data) fail(Fault::kUsage, "--read-data is for comparing with a live tree");
+  OpenSnapshot before(session.repository(), options.before.find(session));
+  const Snapshot& first = before.reader.snapshot();
+  const SnapshotChoice choice{options.after, options.after == "latest" ? first.info.source : options.before.source};
+  const OpenSnapshot after(session.repository(), choice.find(session));
+  const Snapshot& second = after.reader.snapshot();
+  if (first.root != second.root) {
+    fail(Fault::kUsage, "snapshots {} and {} are not of one directory of one filesystem", first.info.id,
+         second.info.id);
+  }
+  const Table unshared = unsharedObjects(first, second);
+  TableReader divided(before.cache, unshared);
+  RangeQueue ranges(divided);
+  DifferencePrinter printer(session);
+  ranges.drain(session.access(), [&](SegmentCache& cache, Repository& repository) {
+    SnapshotReader old_snapshot(cache, first);
+    SnapshotReader new_snapshot(cache, second);
+    TableReader candidates(cache, unshared);
+    ContentReader contents(repository.store(), repository.sealer(), 4 * kChunkBytes);
+    while (const KeyRange* range = ranges.take()) {
+      diffSnapshots(old_snapshot, new_snapshot, contents, candidates, *range,
+                    [&](const Difference& difference) { printer.print(difference); });
+    }
+  });
+  return printer.finish();
+}
+
+// It is not resumed, since what it had found would be out of date.
+Exit diffWithSource(Session& session, const DiffOptions& options) {
+  const SourceDiffParameters parameters{
+      options.before.find(session), {absoluteLocation(options.after)}, options.read_data};
+  openSource(parameters.source);
+  const SnapshotInfo& info = parameters.snapshot;
+  ScratchRun scratch(session, options.runner, "diff-" + randomName(),
+                     ScratchRun::isSmall(info.files + info.directories, options.read_data ? info.bytes : 0));
+  const RunReport report = scratch.drive("diff", encode(parameters), {});
+  if (report.exit != Exit::kComplete) {
+    scratch.abandon();
+    throw Error(Fault::kFailed, report.failure);
+  }
+  DifferencePrinter printer(session);
+  forEachDifference(scratch.cache(), report.run.result,
+                    [&](const Difference& difference) { printer.print(difference); });
+  return printer.finish();
+}
+
+const Command kCommand("diff", "Compare a snapshot with another, or with a live tree", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<DiffOptions>();
+  addSnapshotChoice(app, options->before);
+  app.add_option("OTHER", options->after, "A later snapshot; or a path or simfs://host:port/path")->required();
+  app.add_flag("--read-data", options->read_data, "Compare the bytes of all live files, even if they seem unchanged");
+  addScratchOptions(app, options->runner);
+  return [options](Session& session) {
+    const std::string& other = options->after;
+    const bool snapshot = other == "latest" || other.find_first_not_of("0123456789abcdef") == std::string::npos;
+    return snapshot ? diffWithSnapshot(session, *options) : diffWithSource(session, *options);
+  };
+});
+
+}  // namespace
+}  // namespace sheaf

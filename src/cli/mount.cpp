@@ -1,0 +1,38 @@
+#include "browse/mount.h"
+
+#include <filesystem>
+
+#include "cli/browsing.h"
+
+namespace sheaf {
+namespace {
+
+Exit mount(Session& session, MountOptions options) {
+  Repository& repository = session.repository();
+  std::error_code ignored;
+  if (!std::filesystem::is_directory(options.directory, ignored)) {
+    fail(Fault::kNotFound, "there is no directory {} to mount on", shownPath(options.directory));
+  }
+  options.format_time = [](Time time) { return formatTime(time); };
+  serveSnapshots(repository, options, [&] {
+    if (session.json) {
+      Json line{{"type", "mounted"}, {"shared", options.shared}};
+      setBytes(line, "directory", options.directory);
+      printJson(line);
+    } else if (!session.quiet) {
+      writeOutput(
+          fmt::format("The snapshots are in {}. To end, press Ctrl-C or unmount it.\n", shownPath(options.directory)));
+    }
+  });
+  return Exit::kComplete;
+}
+
+const Command kCommand("mount", "Show all snapshots as a read-only filesystem", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<MountOptions>();
+  app.add_option("DIRECTORY", options->directory, "Where to mount it")->required();
+  app.add_flag("--allow-other", options->shared, "Let every user see what the saved permissions allow them");
+  return [options](Session& session) { return mount(session, *options); };
+});
+
+}  // namespace
+}  // namespace sheaf

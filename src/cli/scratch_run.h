@@ -1,0 +1,42 @@
+#pragma once
+
+// Running a program that only reads the repository, and so keeps its tables elsewhere.
+
+#include "cli/runner.h"
+
+namespace sheaf {
+
+// addRunnerOptions(), and --scratch.
+void addScratchOptions(CLI::App& app, RunnerOptions& options);
+
+class ScratchRun {
+ public:
+  // Work that is small runs in this process and in memory, unless the options ask for jobs.
+  ScratchRun(Session& session, RunnerOptions options, const std::string& name, bool small);
+
+  Workspace& workspace() { return runner_ ? runner_->workspace() : *memory_; }
+  SegmentCache& cache() { return *cache_; }
+  // The run of this name that was left unfinished, if any.
+  std::optional<Run> unfinished();
+  // Resumes that one, or else starts a run with these arguments.
+  RunReport drive(const std::string& kind, const Bytes& parameters, const Stage& start);
+  // Gives up the unfinished run.
+  void abandon() { abortRun(workspace(), name_); }
+
+  // Less than this is not worth starting jobs for.
+  static bool isSmall(uint64_t entries, uint64_t bytes) { return entries <= 2000 && bytes <= 64 * kMiB; }
+
+ private:
+  Session& session_;
+  std::string name_;
+  std::unique_ptr<Store> store_ = makeMemoryStore();
+  std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
+  std::optional<Workspace> memory_;
+  std::optional<Runner> runner_;
+  std::optional<SegmentCache> cache_;
+};
+
+// A SOURCE or TARGET as every process can use it: a URL, or an absolute path.
+std::string absoluteLocation(const std::string& typed);
+
+}  // namespace sheaf
