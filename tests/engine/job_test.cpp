@@ -1,0 +1,209 @@
+// Jobs and walkers as fibers of one process, over real sockets, on a program that counts numbers.
+
+#include "engine/job.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include "base/retry.h"
+#include "engine/link.h"
+#include "engine/survey.h"
+#include "engine/walker.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kNumbers = 20'000;
+
+struct Numbers {
+  uint64_t from = 0;
+  uint64_t to = 0;
+};
+
+struct Crash {};
+
+// Called for each number.
+using Probe = std::function<void(uint64_t)>;
+
+class Counting : public Program {
+ public:
+  explicit Counting(Probe probe) : probe_(std::move(probe)) {}
+
+  void advance(Stage& stage) override {
+    stage.last = !stage.name.empty();
+    stage.name = "count";
+    if (!stage.last) stage.tasks.push_back(makeTask(0, Numbers{0, kNumbers}));
+  }
+
+  std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
+    return std::make_unique<Counter>(probe_);
+  }
+
+ private:
+  struct Counter : Worker {
+    explicit Counter(Probe probe) : probe(std::move(probe)) {}
+    size_t width() const override { return 2; }
+
+    void run(const Task& task, Step& step) override {
+      const auto [from, to] = decode<Numbers>(task.state);
+      if (to - from > 16) return salvage(task, step);
+      sleepFor(2ms);
+      for (uint64_t number = from; number < to; ++number) {
+        probe(number);
+        step.count("files");
+        step.count("sum", number);
+      }
+    }
+
+    void salvage(const Task& task, Step& step) override {
+      const auto [from, to] = decode<Numbers>(task.state);
+      if (to - from == 1) return step.count("salvaged", from);
+      step.spawn(makeTask(0, Numbers{(from + to) / 2, to}));
+      step.spawn(makeTask(0, Numbers{from, (from + to) / 2}));
+    }
+
+    Probe probe;
+  };
+
+  Probe probe_;
+};
+
+class FiberWalker : public Process {
+ public:
+  explicit FiberWalker(const std::function<void(Stream&)>& body) {
+    std::array<int, 2> ends{};
+    socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+    ours_ = socketStream(Descriptor(ends[0]));
+    fiber_.spawn([this, body, theirs = std::shared_ptr(socketStream(Descriptor(ends[1])))] {
+      try {
+        body(*theirs);
+      } catch (const Crash&) {
+        crashed_ = true;
+      }
+    });
+  }
+  Stream& stream() override { return *ours_; }
+  bool stop() override { return crashed_; }
+
+ private:
+  std::unique_ptr<Stream> ours_;
+  bool crashed_ = false;
+  Group fiber_;
+};
+
+class JobTest : public testing::Test, public Host {
+ protected:
+  std::unique_ptr<Process> startWalker() override {
+    return std::make_unique<FiberWalker>([this](Stream& daemon) {
+      if (!garbage_.empty()) {
+        daemon.write(std::exchange(garbage_, {}));
+        Signal().wait();
+      }
+      Signal crash;
+      const Probe probe = [&](uint64_t number) {
+        if (number != poison_) return;
+        crash.notifyAll();
+        Signal().wait();
+      };
+      race({[&] {
+              crash.wait();
+              throw Crash{};
+            },
+            [&] { runWalker(daemon, *store_, sealer_, factory(probe)); }});
+    });
+  }
+  Network& network() override { return tcpNetwork(); }
+  void notify(const Notice& notice) override {
+    notices_.push_back(notice);
+    notified_.notifyAll();
+  }
+
+  static ProgramFactory factory(const Probe& probe) {
+    return [probe](const std::string&, ByteView, Services&) { return std::make_unique<Counting>(probe); };
+  }
+  sheaf::Run open() { return openRun(workspace_, "count", "count", {}); }
+  std::unique_ptr<Job> makeJob(bool watches) {
+    const JobOptions options{randomName(), 3, "127.0.0.1:0", "127.0.0.1", watches, 20};
+    return std::make_unique<Job>(workspace_, open(), options, *this, factory_);
+  }
+  size_t noticed(Notice::Kind kind) const { return std::ranges::count(notices_, kind, &Notice::kind); }
+
+  Counters finish(size_t jobs) {
+    std::vector<std::unique_ptr<Job>> all;
+    while (all.size() < jobs) all.push_back(makeJob(all.empty()));
+    parallelFor(jobs, jobs, [&](size_t i) { EXPECT_EQ(all[i]->run()->state, sheaf::Run::kClosed); });
+    return findRun(workspace_, "count")->counters;
+  }
+
+  static void expectEachOnce(const Counters& counters) {
+    EXPECT_EQ(counter(counters, "files"), kNumbers);
+    EXPECT_EQ(counter(counters, "sum"), kNumbers * (kNumbers - 1) / 2);
+  }
+
+  std::unique_ptr<Store> store_ = makeMemoryStore();
+  std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
+  Sealer sealer_{{Bytes(32, 'k')}};
+  Workspace workspace_{*store_, *ledger_, sealer_};
+  std::optional<uint64_t> poison_;
+  ProgramFactory factory_ = factory({});
+  Bytes garbage_;
+  std::vector<Notice> notices_;
+  Signal notified_;
+};
+
+TEST_F(JobTest, JobsStealAndCountEachNumberOnce) {
+  runFibers([&] {
+    expectEachOnce(finish(4));
+    EXPECT_GT(noticed(Notice::kSteal), 0U);
+    EXPECT_TRUE(ledger_->list("shards/").empty());
+  });
+}
+
+TEST_F(JobTest, TaskThatKillsWalkersIsHalvedDownToItsEntry) {
+  poison_ = 777;
+  runFibers([&] {
+    const Counters counters = finish(1);
+    EXPECT_EQ(counter(counters, "salvaged"), 777U);
+    EXPECT_EQ(counter(counters, "files"), kNumbers - 1);
+  });
+}
+
+TEST_F(JobTest, GarbledFrameCostsOnlyThatWalker) {
+  garbage_ = Bytes("\x01\xff\xff\xff\xff", 5) + Bytes(20, 'x');
+  runFibers([&] {
+    expectEachOnce(finish(1));
+    ASSERT_EQ(noticed(Notice::kWarning), 1U);
+    EXPECT_NE(std::ranges::find(notices_, Notice::kWarning, &Notice::kind)->message.find("over the limit"),
+              Bytes::npos);
+  });
+}
+
+TEST_F(JobTest, KilledJobLeavesWhatWasAcknowledged) {
+  runFibers([&] {
+    const auto saved = [&] { return notices_.empty() ? 0 : counter(notices_.back().counters, "files"); };
+    race({[&] { makeJob(true)->run(); }, [&] { notified_.await([&] { return saved() > 0; }); }});
+    ASSERT_TRUE(findRun(workspace_, "count")->live());
+    EXPECT_GE(counter(surveyRun(workspace_, open()).counters, "files"), saved());
+    expectEachOnce(finish(2));
+    EXPECT_EQ(noticed(Notice::kTakeover), 1U);
+  });
+}
+
+TEST(Link, StrangerIsTurnedAway) {
+  runFibers([] {
+    for (const char key : {'k', 'x'}) {
+      Sealer ours({Bytes(32, 'k')});
+      Sealer theirs({Bytes(32, key)});
+      const auto listener = tcpNetwork().listen("127.0.0.1:0");
+      Group job;
+      job.spawn([&] {
+        Link(tcpNetwork().connect(fmt::format("127.0.0.1:{}", listener->port())), theirs, "run", false).send("hello");
+      });
+      Link link(listener->accept(), ours, "run", true);
+      EXPECT_EQ(tolerate(Fault::kUnavailable, [&] { EXPECT_EQ(link.receive(), "hello"); }), key == 'k');
+    }
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
