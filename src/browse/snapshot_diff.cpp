@@ -40,7 +40,7 @@ struct Side {
   void moveTo(ObjectId id) {
     record.reset();
     places.clear();
-    if (const std::optional<ByteView> value = seekRecord(cursor, id)) record = decodeRecord(*value);
+    if (const std::optional<ByteView> value = seekEncodedRecord(cursor, id)) record = decodeRecord(*value);
     if (record && record->data == ObjectRecord::kMissing) record.reset();
     if (!record) return;
     for (cursor.next(); cursor.row() != nullptr; cursor.next()) {

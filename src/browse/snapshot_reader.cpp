@@ -50,7 +50,7 @@ bool pathWithin(ByteView path, ByteView directory) {
   return path.starts_with(directory) && (path.size() == directory.size() || path[directory.size()] == '/');
 }
 
-std::optional<ByteView> seekRecord(Cursor& objects, ObjectId id) {
+std::optional<ByteView> seekEncodedRecord(Cursor& objects, ObjectId id) {
   const Bytes key = recordKey(id);
   objects.seek(key);
   const Row* row = objects.row();

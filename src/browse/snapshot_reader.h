@@ -28,7 +28,7 @@ Bytes joinPath(ByteView directory, ByteView name);
 bool pathWithin(ByteView path, ByteView directory);
 
 // Moves a cursor of the objects table forward to the record of `id`. The view lasts until it moves again.
-std::optional<ByteView> seekRecord(Cursor& objects, ObjectId id);
+std::optional<ByteView> seekEncodedRecord(Cursor& objects, ObjectId id);
 
 // For any number of fibers of one thread. Excluded stubs are never shown.
 class SnapshotReader {

@@ -35,7 +35,7 @@ bool joinRecords(SnapshotReader& snapshot, bool all, std::vector<ListedName>& pa
   size_t bytes = 0;
   Cursor objects = snapshot.objects().scan(range);
   for (ListedName* listed : by_id) {
-    const std::optional<ByteView> record = seekRecord(objects, listed->row.id);
+    const std::optional<ByteView> record = seekEncodedRecord(objects, listed->row.id);
     if (!record) fail(Fault::kDamaged, "the catalog has no record of object {}", formatId(listed->row.id));
     listed->record = *record;
     bytes += record->size();

@@ -37,7 +37,7 @@ class RecordJoin {
     std::optional<ObjectRecord> record;
     const auto damage = catchDamage(place, [&] {
       if (!cursor_) cursor_ = snapshot_.objects().scan({idKey(id), end_});
-      const std::optional<ByteView> value = seekRecord(*cursor_, id);
+      const std::optional<ByteView> value = seekEncodedRecord(*cursor_, id);
       if (!value) fail(Fault::kDamaged, "the catalog has no record of object {}", formatId(id));
       encoded = *value;
       record = decodeRecord(encoded);
