@@ -13,7 +13,7 @@ Exit abort(Session& session, const Options& options) {
   Runner runner(session, options.runner);
   const std::optional<Run> run = onlyLiveRun(runner.workspace(), options.name);
   if (!run) fail(Fault::kNotFound, "no run is open");
-  if (!abortRun(runner.workspace(), run->name)) {
+  if (!runner.abandon(*run)) {
     fail(Fault::kFailed, "{} has done all of its work; 'sheaf join' finishes it", run->name);
   }
   if (session.json) {

@@ -41,7 +41,7 @@ SiteAddress siteAddress(Session& session, const std::string& scratch) {
 // Only what runs put there, as the user may have named a directory that holds other things.
 void emptyScratch(const std::filesystem::path& scratch, const std::string& run) {
   std::error_code ignored;
-  for (const char* folder : {"catalog", "packs", "history", "runs"}) {
+  for (const char* folder : {"segments", "packs", "history", "runs"}) {
     std::filesystem::remove_all(scratch / folder / run, ignored);
     std::filesystem::remove(scratch / folder, ignored);
   }
@@ -124,6 +124,12 @@ Runner::Runner(Session& session, RunnerOptions options)
 Runner::~Runner() {
   if (!isDirectory(state_->options.scratch)) return;
   for (const std::string& run : state_->ended) emptyScratch(state_->options.scratch, run);
+}
+
+bool Runner::abandon(const Run& run) {
+  if (!abortRun(workspace(), run.name)) return false;
+  state_->ended.push_back(run.id);
+  return true;
 }
 
 Workspace& Runner::workspace() { return state_->site.workspace(); }

@@ -45,6 +45,8 @@ class Runner {
   RunReport drive(const Run& run);
   // The same for a run that another command drives: it shows no progress, and empties no scratch.
   RunReport join(const Run& run);
+  // Aborts the run, whose scratch then goes with the Runner. False if it was not open.
+  bool abandon(const Run& run);
 
  private:
   struct State;

@@ -19,9 +19,9 @@ std::vector<Run> listRuns(Workspace& workspace) {
 }
 
 Run openRun(Workspace& workspace, const std::string& name, const std::string& kind, Bytes parameters,
-            const Stage& start) {
+            const Stage& start, const std::string& id) {
   const Run run{.name = name,
-                .id = randomName(),
+                .id = id,
                 .kind = kind,
                 .parameters = std::move(parameters),
                 .started = wallClock(),

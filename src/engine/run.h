@@ -3,7 +3,7 @@
 // A run's record in the ledger. Runs have names, such as "backup-<source>" or "prune", and of each
 // name one is open at a time.
 
-#include "base/time.h"
+#include "base/fiber.h"
 #include "engine/program.h"
 #include "ledger/ledger.h"
 
@@ -46,7 +46,7 @@ std::vector<Run> listRuns(Workspace& workspace);
 // that name is live, returns that one instead. Another may open and close just before, so choose
 // what to build on (a base snapshot, say) in the first advance(), not here.
 Run openRun(Workspace& workspace, const std::string& name, const std::string& kind, Bytes parameters,
-            const Stage& start = {});
+            const Stage& start = {}, const std::string& id = randomName());
 
 // Gives up the open run, after which it can commit nothing. False if there was none.
 bool abortRun(Workspace& workspace, const std::string& name);
