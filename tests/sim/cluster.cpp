@@ -1,0 +1,167 @@
+#include "sim/cluster.h"
+
+#include "engine/walker.h"
+
+namespace sheaf::sim {
+namespace {
+
+constexpr Node kMaxMachines = 5;
+constexpr uint32_t kMaxWalkers = 3;
+
+ProgramFactory factoryOf(const MakeProgram& make, Repository& repository) {
+  return [&make, &repository](const std::string&, ByteView parameters, Services& services) {
+    return make(repository, parameters, services);
+  };
+}
+
+class Walker final : public Process {
+ public:
+  Walker(Cluster& cluster, const MakeProgram& make, std::string name)
+      : process_(cluster.world, SimProcess::current()->machine, std::move(name)) {
+    auto [near, far] = makeStreams(cluster.world, process_.machine, process_.machine);
+    stream_ = std::move(near);
+    process_.start([&cluster, &make, daemon = std::shared_ptr<Stream>(std::move(far))] {
+      Repository repository(cluster.store, cluster.ledger, cluster.key);
+      runWalker(*daemon, cluster.store, repository.sealer(), factoryOf(make, repository));
+    });
+  }
+
+  Stream& stream() override { return *stream_; }
+  bool stop() override {
+    process_.kill();
+    return false;
+  }
+
+ private:
+  std::unique_ptr<Stream> stream_;
+  SimProcess process_;
+};
+
+}  // namespace
+
+struct Cluster::Drive {
+  const MakeProgram& make;
+  Run run;
+  uint64_t files_acknowledged = 0;
+};
+
+class Cluster::JobHost final : public Host {
+ public:
+  JobHost(Cluster& cluster, Drive& drive) : cluster_(cluster), drive_(drive) {}
+
+  std::unique_ptr<Process> startWalker() override {
+    SimProcess::current()->checkAlive();
+    const std::string name = fmt::format("walker{}.{}", SimProcess::current()->machine, ++cluster_.processes_);
+    return std::make_unique<Walker>(cluster_, drive_.make, name);
+  }
+
+  Network& network() override { return cluster_.network_; }
+
+  void notify(const Notice& notice) override {
+    World& world = cluster_.world;
+    if (notice.kind == Notice::kWarning) world.trace("warns: {}", notice.message);
+    if (notice.kind == Notice::kSteal) ++world.seen["steal"];
+    if (notice.kind == Notice::kTakeover) ++world.seen["takeover"];
+    drive_.files_acknowledged = std::max(drive_.files_acknowledged, counter(notice.counters, "files_read"));
+  }
+
+ private:
+  Cluster& cluster_;
+  Drive& drive_;
+};
+
+Cluster::Cluster(World& world)
+    : world(world),
+      machines(static_cast<Node>(world.between(1, kMaxMachines))),
+      store(world),
+      ledger(world),
+      key{randomBytes(32)},
+      truth(store.contents(), ledger.contents(), key),
+      network_(world),
+      checkpoint_interval_ms_(world.spread(50ms, 2s) / 1ms) {
+  world.usual_latency = world.spread(200us, 10ms);
+  for (Node machine = 0; machine < machines; ++machine) {
+    world.skew_seconds[machine] = static_cast<int64_t>(world.below(600)) - 300;
+  }
+}
+
+bool Cluster::runProcess(Node machine, const char* role, const std::function<void(Repository&, Workspace&)>& body) {
+  while (now() < down_until_[machine]) sleepFor(down_until_[machine] - now());
+  bool finished = false;
+  SimProcess process(world, machine, fmt::format("{}{}.{}", role, machine, ++processes_));
+  process.start([&] {
+    Repository repository(store, ledger, key);
+    Workspace workspace{store, ledger, repository.sealer()};
+    try {
+      body(repository, workspace);
+      finished = true;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNoSpace && error.fault() != Fault::kUnavailable) throw;
+      world.trace("exits: {}", error.what());
+    }
+  });
+  process.wait();
+  return finished;
+}
+
+void Cluster::command(const std::function<void(Repository&, Workspace&)>& body) {
+  while (!runProcess(static_cast<Node>(world.below(machines)), "command", body)) sleepFor(world.spread(10ms, 1s));
+}
+
+Run Cluster::drive(const std::string& kind, const Bytes& parameters, const MakeProgram& make) {
+  Drive drive{make};
+  command([&](Repository&, Workspace& workspace) { drive.run = openRun(workspace, kind, kind, parameters); });
+  world.trace("the {} run {} is open", kind, drive.run.id);
+  Group jobs;
+  for (Node machine = 0; machine < machines; ++machine) {
+    jobs.spawn([this, machine, &drive] { keepJob(machine, drive); });
+  }
+  jobs.wait();
+  world.trace("the {} run {} has ended", kind, drive.run.id);
+  const uint64_t files = counter(drive.run.counters, "files_read");
+  if (drive.run.state == Run::kClosed && files < drive.files_acknowledged) {
+    world.complain(fmt::format("{} files were acknowledged, and the run ended with {}", drive.files_acknowledged, files));
+  }
+  return drive.run;
+}
+
+void Cluster::keepJob(Node machine, Drive& drive) {
+  if (machine > 0 && world.chance(0.3)) sleepFor(world.spread(1ms, 3s));
+  while (drive.run.live()) {
+    runProcess(machine, "job", [&](Repository& repository, Workspace& workspace) {
+      const std::optional<Run> ended = runJob(workspace, repository, drive);
+      if (!ended) return;
+      if (ended->live() || encode(*ended) != encode(findRun(records, ended->name).value())) {
+        world.complain("a job has told of an end that the ledger does not have");
+      }
+      drive.run = *ended;
+    });
+    if (drive.run.live()) sleepFor(world.spread(10ms, 4s));
+  }
+}
+
+std::optional<Run> Cluster::runJob(Workspace& workspace, Repository& repository, Drive& drive) {
+  const SimProcess& process = *SimProcess::current();
+  const JobOptions options{.name = process.name,
+                           .walkers = static_cast<uint32_t>(world.between(1, kMaxWalkers)),
+                           .advertised_host = std::to_string(process.machine),
+                           .watches = process.machine < 2,
+                           .checkpoint_interval_ms = checkpoint_interval_ms_};
+  const ProgramFactory factory = factoryOf(drive.make, repository);
+  const Run run = drive.run;
+  JobHost host(*this, drive);
+  Job job(workspace, run, options, host, factory);
+  jobs_.push_back(&job);
+  const std::shared_ptr<void> listed(nullptr, [&](void*) { std::erase(jobs_, &job); });
+  return job.run();
+}
+
+void Cluster::takeDown(Node machine, Duration duration) {
+  down_until_[machine] = std::max(down_until_[machine], now() + duration);
+}
+
+void Cluster::interrupt() {
+  if (!jobs_.empty()) world.pick(jobs_)->stop(world.chance(0.3));
+}
+
+}  // namespace sheaf::sim

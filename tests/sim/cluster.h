@@ -1,0 +1,54 @@
+#pragma once
+
+// Machines that run the real jobs and walkers, and an operator who keeps starting them.
+
+#include "engine/job.h"
+#include "repository/repository.h"
+#include "sim/network.h"
+#include "sim/servers.h"
+
+namespace sheaf::sim {
+
+// Makes a run's program in a process that has `repository` open.
+using MakeProgram = std::function<std::unique_ptr<Program>(Repository& repository, ByteView parameters, Services&)>;
+
+class Cluster {
+ public:
+  explicit Cluster(World& world);
+
+  // Runs `body` as a command on some machine, again and again until it gets through.
+  void command(const std::function<void(Repository&, Workspace&)>& body);
+  // Opens a run, and keeps a job on each machine until it has ended. Several may go on at once.
+  Run drive(const std::string& kind, const Bytes& parameters, const MakeProgram& make);
+
+  // A machine that is down starts no process.
+  void takeDown(Node machine, Duration duration);
+  // Asks one of the jobs to commit and end, as an interrupt does.
+  void interrupt();
+
+  World& world;
+  const Node machines;
+  SimStore store;
+  SimLedger ledger;
+  const MasterKey key;
+  // The same store and ledger without faults or waiting, for checks.
+  Repository truth;
+  Workspace records{truth.store(), truth.ledger(), truth.sealer()};
+
+ private:
+  class JobHost;
+  struct Drive;
+
+  // False if the process was killed, or met an error that a fault explains.
+  bool runProcess(Node machine, const char* role, const std::function<void(Repository&, Workspace&)>& body);
+  void keepJob(Node machine, Drive& drive);
+  std::optional<Run> runJob(Workspace& workspace, Repository& repository, Drive& drive);
+
+  SimNetwork network_;
+  uint64_t checkpoint_interval_ms_;
+  uint64_t processes_ = 0;
+  std::map<Node, Instant> down_until_;
+  std::vector<Job*> jobs_;
+};
+
+}  // namespace sheaf::sim

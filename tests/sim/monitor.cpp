@@ -1,0 +1,60 @@
+#include "sim/monitor.h"
+
+namespace sheaf::sim {
+
+Monitor::Monitor(Cluster& cluster) : cluster_(cluster), world_(cluster.world) {
+  cluster.ledger.watchers.emplace_back([this](const std::string& key, Node sender) {
+    try {
+      if (key.starts_with("runs/")) watchRun(key);
+      if (key.starts_with("shards/")) watchShard(key);
+      if (key.starts_with("leads/")) world_.trace("lead on machine {}", sender);
+    } catch (const Error& error) {
+      world_.complain(fmt::format("the commit of {} is unsound: {}", key, error.what()));
+    }
+  });
+  if (world_.plant == Plant::kPhaseEndsEarly) cluster.ledger.distort = [this](auto& listing) { hideSpawnedShards(listing); };
+}
+
+void Monitor::watchRun(const std::string& key) {
+  const Run run = readRecord<Run>(cluster_.records, key).record;
+  const Run before = std::exchange(runs_[run.id], run);
+  world_.trace("run {} is at stage {} ({}), state {}", run.id, run.stamp,
+               run.live() ? loadStage(cluster_.records, run).name : "", static_cast<int>(run.state));
+  if (run.stamp < before.stamp || run.state < before.state || !before.live()) world_.complain("a run has gone backwards");
+}
+
+void Monitor::watchShard(const std::string& key) {
+  const ShardRecord record = readRecord<ShardRecord>(cluster_.records, key).record;
+  const size_t start = key.find('/') + 1;
+  const Run& run = runs_.at(key.substr(start, key.rfind('/') - start));
+  RunRecords records(cluster_.records, run.id);
+  const bool current = run.state == Run::kOpen && key.starts_with(records.shardKey(run.stamp, ""));
+  world_.trace("{} {} {}: generation {}, {} tasks, {} spawned, checkpoint {}{}", record.writer,
+               record.fenced ? "fences" : "commits", key, record.generation, record.tasks, record.spawned.size(),
+               record.checkpoint, current ? "" : " (stale)");
+  if (!current) return;
+  committed(records.get<Checkpoint>(record.checkpoint));
+  for (const std::string& shard : record.spawned) {
+    if (spawned_.insert(shard).second && world_.plant == Plant::kStealDropsTask) dropTask(run.id, shard);
+  }
+}
+
+void Monitor::dropTask(const std::string& run, const std::string& shard) {
+  RunRecords records(cluster_.records, run);
+  auto checkpoint = records.get<Checkpoint>(shard);
+  checkpoint.tasks.pop_back();
+  records.preparePut(shard, checkpoint)();
+}
+
+// A new lead then sees only the shards that the stage began with.
+void Monitor::hideSpawnedShards(std::map<std::string, Ledger::Value>& listing) {
+  std::erase_if(listing, [this](const auto& pair) { return spawned_.contains(pair.first.substr(pair.first.rfind('-') + 1)); });
+  for (auto& [key, value] : listing) {
+    if (!key.starts_with("shards/")) continue;
+    ShardRecord record = openRecord<ShardRecord>(cluster_.records, key, value).record;
+    record.spawned.clear();
+    value.bytes = cluster_.records.sealer.seal(key, encode(record));
+  }
+}
+
+}  // namespace sheaf::sim

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "engine/records.h"
+#include "sim/cluster.h"
+
+namespace sheaf::sim {
+
+// Reads every commit as it lands in the ledger, and plants the bugs that need to understand one.
+class Monitor {
+ public:
+  explicit Monitor(Cluster& cluster);
+
+  // Called with each checkpoint that is committed for the stage that its run is in.
+  std::function<void(const Checkpoint&)> committed = [](const Checkpoint&) {};
+
+ private:
+  void watchRun(const std::string& key);
+  void watchShard(const std::string& key);
+  void dropTask(const std::string& run, const std::string& shard);
+  void hideSpawnedShards(std::map<std::string, Ledger::Value>& listing);
+
+  Cluster& cluster_;
+  World& world_;
+  std::map<std::string, Run> runs_;  // by id
+  std::set<std::string> spawned_;
+};
+
+}  // namespace sheaf::sim

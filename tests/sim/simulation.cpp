@@ -1,0 +1,20 @@
+#include "sim/simulation.h"
+
+namespace sheaf::sim {
+
+Outcome simulate(Workload workload, uint64_t seed, Plant plant, bool tracing) {
+  World world(seed, plant, tracing);
+  std::string failure;
+  try {
+    world.run([&] {
+      Simulation simulation(world);
+      const std::shared_ptr<void> stop(nullptr, [&](void*) { world.dropActions(); });
+      workload(simulation);
+    });
+  } catch (const std::exception& error) {
+    failure = error.what();
+  }
+  return {failure, world.fingerprint(), world.seen};
+}
+
+}  // namespace sheaf::sim

@@ -1,0 +1,32 @@
+#pragma once
+
+// The fault simulator (docs/testing.md). One seed fixes a cluster, its work and all of its faults.
+
+#include "sim/monitor.h"
+#include "sim/nemesis.h"
+
+namespace sheaf::sim {
+
+struct Simulation {
+  explicit Simulation(World& world) : world(world), cluster(world), monitor(cluster), nemesis(cluster) {}
+
+  World& world;
+  Cluster cluster;
+  Monitor monitor;
+  Nemesis nemesis;
+};
+
+// Each throws, or complains to the world, if a promise is broken.
+using Workload = void (*)(Simulation&);
+// The engine alone, with a program whose every task leaves a mark.
+void tallyWorkload(Simulation& simulation);
+
+struct Outcome {
+  std::string failure;  // empty if it passed
+  uint64_t fingerprint = 0;
+  std::map<std::string, uint64_t> seen;
+};
+
+Outcome simulate(Workload workload, uint64_t seed, Plant plant = Plant::kNone, bool tracing = false);
+
+}  // namespace sheaf::sim

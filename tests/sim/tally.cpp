@@ -1,0 +1,176 @@
+// A program that shows what the engine did with each task. Every entry stores some bytes that tell
+// which attempt wrote them. A second stage reads them all back, and copies them to another table.
+
+#include "engine/merge.h"
+#include "repository/contents.h"
+#include "sim/simulation.h"
+
+namespace sheaf::sim {
+namespace {
+
+enum Kind : uint8_t { kWrite, kCopy };
+constexpr TableId kWritten = 0;
+constexpr TableId kCopied = 1;
+
+struct Shape {
+  uint64_t entries = 0;
+  uint64_t fan_out = 0;
+  uint64_t width = 0;
+  uint64_t row_padding = 0;  // so that some segments are too large to be inlined
+  int64_t task_ns = 0;
+};
+
+struct Range {
+  uint64_t from = 0;
+  uint64_t to = 0;
+};
+
+struct Written {
+  uint64_t attempt = 0;
+  ContentRef contents;
+  Bytes padding;
+};
+
+Bytes keyOf(uint64_t entry) { return fmt::format("{:06}", entry); }
+
+Table tableOf(const Tables& tables, TableId id) { return tables.contains(id) ? tables.at(id) : Table(); }
+
+class TallyWorker final : public Worker {
+ public:
+  TallyWorker(const Shape& shape, Store& store, Services& services, const Stage& stage, ObjectSink& sink)
+      : shape_(shape),
+        writer_(services.sealer, sink),
+        reader_(store, services.sealer),
+        written_(services.cache, tableOf(stage.tables, kWritten)) {}
+
+  size_t width() const override { return shape_.width; }
+  void flush(Step& /*step*/) override { writer_.flush(); }
+  // The walkers here die through no fault of their tasks.
+  void salvage(const Task& task, Step& step) override { run(task, step); }
+
+  void run(const Task& task, Step& step) override {
+    World& world = SimProcess::current()->world;
+    const auto [from, to] = decode<Range>(task.state);
+    if (task.kind == kWrite) {
+      const uint64_t attempt = randomNumber();
+      step.put(kWritten, keyOf(from), encode(Written{attempt, writer_.add(encode(attempt)), randomBytes(shape_.row_padding)}));
+      step.count("files_read");
+    } else {
+      const std::optional<Bytes> row = written_.get(keyOf(from));
+      if (!row) fail(Fault::kFailed, "entry {} is missing", from);
+      step.put(kCopied, keyOf(from), reader_.read(decode<Written>(*row).contents));
+      step.count("copied");
+    }
+    const uint64_t share = (to - from) / shape_.fan_out + 1;
+    for (uint64_t next = from + 1; next < to; next += share) {
+      step.spawn(makeTask(task.kind, Range{next, std::min(next + share, to)}));
+    }
+    // Last, so that a task which fails has a half-filled step to throw away.
+    sleepFor(world.spread(Duration(shape_.task_ns / 8), Duration(shape_.task_ns)));
+    visit(world, kSource);
+  }
+
+ private:
+  const Shape& shape_;
+  ContentWriter writer_;
+  ContentReader reader_;
+  TableReader written_;
+};
+
+class Tally final : public Program {
+ public:
+  Tally(Store& store, const Shape& shape, Services& services) : store_(store), shape_(shape), services_(services) {}
+
+  void advance(Stage& stage) override {
+    visit(SimProcess::current()->world, kSource);
+    if (stage.name.empty()) {
+      stage.name = "write";
+      stage.tasks = {makeTask(kWrite, Range{0, shape_.entries})};
+    } else if (stage.name == "copy") {
+      stage.state = encode(stage.tables);
+      stage.last = true;
+    } else if (planMerge(stage, kWritten, 3)) {
+      stage.name = "merge";
+    } else {
+      stage.name = "copy";
+      const uint64_t half = shape_.entries / 2;
+      stage.tasks = {makeTask(kCopy, Range{0, half}), makeTask(kCopy, Range{half, shape_.entries})};
+    }
+  }
+
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    return std::make_unique<TallyWorker>(shape_, store_, services_, stage, sink);
+  }
+
+  void conclude(const Stage& last) override { store_.put("results/" + services_.run, last.state); }
+
+ private:
+  Store& store_;
+  Shape shape_;
+  Services& services_;
+};
+
+// The attempt that was committed for each entry. There can be only one.
+class Acknowledged {
+ public:
+  explicit Acknowledged(Cluster& cluster) : cache_(cluster.truth.store(), cluster.truth.sealer()) {}
+
+  void add(const Table& written) {
+    for (const Segment& segment : written) {
+      if (!read_.insert(segment.object + segment.inlined).second) continue;
+      forEach({segment}, [this](const Row& row) {
+        const uint64_t attempt = decode<Written>(row.value).attempt;
+        if (attempts_.emplace(row.key, attempt).first->second == attempt) return;
+        fail(Fault::kFailed, "entry {} was committed, and then done again", row.key);
+      });
+    }
+  }
+
+  void checkCopies(const Table& copied, uint64_t entries) {
+    std::map<Bytes, uint64_t> copies;
+    forEach(copied, [&](const Row& row) { copies.emplace(row.key, decode<uint64_t>(row.value)); });
+    if (copies.size() != entries) fail(Fault::kFailed, "the run ended with {} of {} entries", copies.size(), entries);
+    if (copies != attempts_) fail(Fault::kFailed, "the run ended with other entries than were committed");
+  }
+
+ private:
+  void forEach(const Table& table, const std::function<void(const Row&)>& visit) {
+    TableReader reader(cache_, table);
+    for (Cursor cursor = reader.scan({}); cursor.row() != nullptr; cursor.next()) visit(*cursor.row());
+  }
+
+  SegmentCache cache_;
+  std::set<Bytes> read_;
+  std::map<Bytes, uint64_t> attempts_;
+};
+
+}  // namespace
+
+void tallyWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  Cluster& cluster = simulation.cluster;
+  const Shape shape{.entries = world.between(2, 150),
+                    .fan_out = world.pick(std::array{2U, 3U, 10U, 100U}),
+                    .width = world.between(1, 4),
+                    .row_padding = world.chance(0.5) ? 0U : 600U,
+                    .task_ns = world.spread(20ms, 1s).count()};
+  Acknowledged acknowledged(cluster);
+  simulation.monitor.committed = [&](const Checkpoint& checkpoint) {
+    acknowledged.add(tableOf(checkpoint.results.tables, kWritten));
+  };
+  Run run;
+  simulation.nemesis.harass([&] {
+    run = cluster.drive("tally", encode(shape), [](Repository& repository, ByteView parameters, Services& services) {
+      return std::make_unique<Tally>(repository.store(), decode<Shape>(parameters), services);
+    });
+  });
+  cluster.store.losePower();
+  const auto tables = decode<Tables>(cluster.truth.store().get("results/" + run.id));
+  acknowledged.checkCopies(tableOf(tables, kCopied), shape.entries);
+  for (const char* name : {"files_read", "copied"}) {
+    const uint64_t counted = counter(run.counters, name);
+    if (counted != shape.entries) fail(Fault::kFailed, "{} is {} for {} entries", name, counted, shape.entries);
+  }
+}
+
+}  // namespace sheaf::sim
