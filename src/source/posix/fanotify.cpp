@@ -44,7 +44,8 @@ struct Reply {
 // In the abstract namespace, so that nothing is left behind.
 sockaddr_un addressOf(const std::string& reader) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(address.sun_path + 1, "sheaf-changes-{:016x}", XXH3_64bits(reader.data(), reader.size()));
+  const std::string name = fmt::format("sheaf-changes-{:016x}", XXH3_64bits(reader.data(), reader.size()));
+  name.copy(address.sun_path + 1, name.size());
   return address;
 }
 
