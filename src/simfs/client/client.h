@@ -123,6 +123,7 @@ class Client {
   Channel& metadataServer(Id id, uint32_t stripe = 0);
   Channel& serverOfName(Id directory, ByteView name);
   Channel& dataServer(uint32_t server);
+  Channel& logServer(uint32_t server);
   void paceBytes(uint64_t bytes);
 
   Cluster cluster_;
@@ -176,20 +177,19 @@ class Batch {
   friend class Channel;
   friend class Client;
 
-  struct Sent {
-    Channel* channel;
-    Call* call;
-  };
   struct SplitRead {
     Contents* whole;
-    std::vector<Contents> pieces;
+    std::vector<Contents> pieces;  // all but the first, which goes straight into the whole
   };
 
+  template <typename Visit>
+  void forEachObject(const Inode& file, const Visit& visit);
+  void forgetMtime(const Inode& file);
   void forget();
 
   Client* client_ = nullptr;
-  boost::container::small_vector<Sent, 6> sent_;
-  std::vector<SplitRead> split_reads_;
+  boost::container::small_vector<Call*, 6> sent_;
+  boost::container::small_vector<SplitRead, 1> reads_;
   size_t waiting_ = 0;
   Errno error_ = 0;
   std::exception_ptr failure_;

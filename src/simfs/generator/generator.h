@@ -106,12 +106,13 @@ class Generator {
   uint64_t subdirectories(uint64_t directory) const;
   std::pair<uint64_t, uint64_t> placeOf(uint64_t number) const;
   FileType typeOf(uint64_t file) const;
-  void spell(uint64_t number, uint64_t index, Bytes& name) const;
+  void spell(uint64_t directory, uint64_t number, uint64_t index, Bytes& name) const;
   void layOut(Id id, Layout& layout) const;
   uint64_t holePeriod(Id id, uint64_t size) const;
-  uint32_t extraXattrBytes(Id id, FileType type) const;
+  uint32_t noteBytes(uint64_t number, FileType type) const;
 
   Shape shape_;
+  uint64_t key_ = 0;
   uint64_t tree_files_ = 0;
   uint64_t tree_directories_ = 1;
 };

@@ -2,13 +2,15 @@
 
 // Every change that a server has made. Its journal is a sequence of these, and so is ground truth.
 
-#include "simfs/client/types.h"
+#include "simfs/client/protocol.h"
 
 namespace sheaf::simfs {
 
 // A true time, in about nanoseconds since 1970 and free of the simulated skew. If one change could
 // have caused another, its stamp is smaller. Events with equal stamps are one atomic change.
 using Stamp = uint64_t;
+
+inline Stamp toStamp(Time time) { return static_cast<Stamp>(time.seconds) * 1'000'000'000 + time.nanoseconds; }
 
 struct NameEvent {
   Id parent = 0;
@@ -25,7 +27,8 @@ struct InodeEvent {
 };
 
 struct DataEvent {
-  enum Kind : uint8_t { kWrite, kTruncate, kForgetMtime };
+  using Kind = ChangeData::Kind;
+  using enum ChangeData::Kind;
   Kind kind = kWrite;
   Id id = 0;
   uint32_t object = 0;  // counts the stripes of all extents

@@ -26,7 +26,7 @@ class Truth {
   // Changes that ended before this call have smaller stamps, and those that start after it larger
   // ones, whatever the machines' clocks say. On one machine, stampAt(wallClock()) does as well.
   Stamp mark();
-  static Stamp stampAt(Time time) { return static_cast<Stamp>(time.seconds) * 1'000'000'000 + time.nanoseconds; }
+  static Stamp stampAt(Time time) { return toStamp(time); }
 
   // Every event so far, one server after another: the events of one name, one inode or one data
   // object come in their order, and all else must be sorted by stamp. Unset visitors are skipped.

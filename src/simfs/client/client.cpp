@@ -1,0 +1,233 @@
+#include "simfs/client/client.h"
+
+#include <algorithm>
+
+#include "simfs/client/channel.h"
+
+namespace sheaf::simfs {
+namespace {
+
+constexpr Duration kSyncPoll = 1ms;
+constexpr Duration kByteBurst = 10ms;
+
+template <typename Add>
+Errno once(Client& client, const Add& add) {
+  Batch batch(client);
+  add(batch);
+  return batch.wait();
+}
+
+void readRecords(ByteView reply, void* result) {
+  auto& records = *static_cast<std::vector<Record>*>(result);
+  for (Decoder in(reply); !in.done();) in.get(records.emplace_back());
+}
+
+Errno checkName(ByteView name) { return name.size() > kMaxNameBytes ? ENAMETOOLONG : 0; }
+
+}  // namespace
+
+Client::Client(const std::string& address, const ClientOptions& options) {
+  auto welcome = Channel({address}, options).ask<Welcome>(Hello{});
+  cluster_ = std::move(welcome.cluster);
+  settings_ = std::move(welcome.settings);
+  if (cluster_.metadata_servers.empty() || cluster_.data_servers.empty()) Decoder::malformed();
+  for (const auto* servers : {&cluster_.metadata_servers, &cluster_.data_servers}) {
+    for (const std::string& server : *servers) {
+      const Channel::Peer peer{server, cluster_.filesystem, static_cast<uint32_t>(channels_.size())};
+      channels_.push_back(std::make_unique<Channel>(peer, options));
+    }
+  }
+}
+
+Client::~Client() = default;
+
+Channel& Client::metadataServer(Id id, uint32_t stripe) {
+  return *channels_[(serverOf(id) + stripe) % static_cast<uint32_t>(cluster_.metadata_servers.size())];
+}
+
+Channel& Client::serverOfName(Id directory, ByteView name) {
+  return *channels_[simfs::serverOfName(directory, name, cluster_.metadata_servers.size())];
+}
+
+Channel& Client::dataServer(uint32_t server) {
+  if (server >= cluster_.data_servers.size()) fail(Fault::kUsage, "there is no data server {}", server);
+  return *channels_[cluster_.metadata_servers.size() + server];
+}
+
+Channel& Client::logServer(uint32_t server) {
+  if (server >= cluster_.metadata_servers.size()) fail(Fault::kUsage, "there is no metadata server {}", server);
+  return *channels_[server];
+}
+
+uint64_t Client::operations() const {
+  uint64_t sum = 0;
+  for (size_t i = 0; i < cluster_.metadata_servers.size(); ++i) sum += channels_[i]->requests();
+  return sum;
+}
+
+void Client::limit(double operations_per_second, double bytes_per_second) {
+  for (size_t i = 0; i < cluster_.metadata_servers.size(); ++i) channels_[i]->limit(operations_per_second);
+  bytes_per_second_ = bytes_per_second;
+}
+
+void Client::paceBytes(uint64_t bytes) {
+  if (bytes_per_second_ <= 0) return;
+  const Instant time = now();
+  bytes_free_at_ = std::max(bytes_free_at_, time - kByteBurst) +
+                   Duration(static_cast<int64_t>(1e9 * static_cast<double>(bytes) / bytes_per_second_));
+  if (bytes_free_at_ > time) sleepFor(bytes_free_at_ - time);
+}
+
+Errno Client::lookUp(Id directory, ByteView name, Entry& entry) {
+  if (const Errno error = checkName(name)) return error;
+  return serverOfName(directory, name).call(Named<Op::kLookUp>{directory, name}, entry);
+}
+
+Errno Client::getAttributes(Id id, Inode& inode) {
+  return once(*this, [&](Batch& batch) { batch.getAttributes(id, inode); });
+}
+
+Errno Client::getXattrs(Id id, std::vector<Xattr>& xattrs) {
+  return once(*this, [&](Batch& batch) { batch.getXattrs(id, xattrs); });
+}
+
+Errno Client::readLink(Id id, Bytes& target) {
+  return once(*this, [&](Batch& batch) { batch.readLink(id, target); });
+}
+
+Errno Client::open(Id id, Access access, File& file) {
+  file.access = access;
+  Inode& inode = file;
+  if (access == Access::kWrite) return metadataServer(id).call(Plain<Op::kOpenForWriting>{id}, inode);
+  return stripesOf(id) > 1 ? getAttributes(id, inode) : metadataServer(id).call(Plain<Op::kOpen>{id}, inode);
+}
+
+Errno Client::close(const File& file) {
+  return once(*this, [&](Batch& batch) { batch.close(file); });
+}
+
+Errno Client::resolve(ByteView path, Entry& entry) {
+  entry = {cluster_.root, FileType::kDirectory};
+  while (!path.empty()) {
+    const ByteView name = path.substr(0, path.find('/'));
+    path.remove_prefix(std::min(path.size(), name.size() + 1));
+    if (name.empty() || name == ".") continue;
+    if (entry.type != FileType::kDirectory) return ENOTDIR;
+    if (const Errno error = lookUp(entry.id, name, entry)) return error;
+  }
+  return 0;
+}
+
+Errno Client::stat(Id id, Attributes& attributes) {
+  Inode inode;
+  if (const Errno error = getAttributes(id, inode)) return error;
+  attributes = inode.attributes;
+  DataState data;
+  Batch batch(*this);
+  if (attributes.type == FileType::kRegular) batch.getData(inode, data);
+  if (attributes.type == FileType::kSymlink) batch.readLink(id, attributes.link_target);
+  if (inode.more_xattrs) batch.getXattrs(id, attributes.xattrs);
+  const Errno error = batch.wait();
+  merge(attributes, data);
+  return error;
+}
+
+Errno Client::getData(const Inode& file, DataState& state) {
+  return once(*this, [&](Batch& batch) { batch.getData(file, state); });
+}
+
+Errno Client::read(const File& file, Span range, Contents& contents) {
+  return once(*this, [&](Batch& batch) { batch.read(file, range, contents); });
+}
+
+Errno Client::write(const File& file, uint64_t offset, ByteView bytes, bool keep_mtime) {
+  return once(*this, [&](Batch& batch) { batch.write(file, offset, bytes, keep_mtime); });
+}
+
+Errno Client::truncate(const File& file, uint64_t size, bool keep_mtime) {
+  return once(*this, [&](Batch& batch) { batch.truncate(file, size, keep_mtime); });
+}
+
+Errno Client::create(Id directory, ByteView name, const Attributes& attributes, bool set_mtime, Access access,
+                     File& made) {
+  if (const Errno error = checkName(name)) return error;
+  const Bytes encoded = encode(attributes);
+  if (encoded.size() > 2 * kMaxXattrTotalBytes) return E2BIG;
+  made.access = attributes.type == FileType::kRegular ? access : Access::kRead;
+  const Create request{directory, name, encoded, set_mtime, made.access == Access::kWrite};
+  Inode& inode = made;
+  const Errno error = serverOfName(directory, name).call(request, inode);
+  // The answer to a request that had to be sent again has only the id.
+  return error == 0 && made.attributes.type == FileType::kUnknown ? getAttributes(made.id, inode) : error;
+}
+
+Errno Client::link(Id id, Id directory, ByteView name) {
+  if (const Errno error = checkName(name)) return error;
+  return serverOfName(directory, name).call(Link{id, directory, name});
+}
+
+Errno Client::unlink(Id directory, ByteView name) {
+  if (const Errno error = checkName(name)) return error;
+  return serverOfName(directory, name).call(Named<Op::kUnlink>{directory, name});
+}
+
+Errno Client::rename(Id old_directory, ByteView old_name, Id directory, ByteView name, bool replace) {
+  if (checkName(old_name) != 0 || checkName(name) != 0) return ENAMETOOLONG;
+  return serverOfName(directory, name).call(Rename{old_directory, old_name, directory, name, replace});
+}
+
+Errno Client::setAttributes(Id id, const AttributeChange& change) {
+  if (change.layout && change.layout->extents.size() > kMaxExtents) return EINVAL;
+  if (change.mtime) {
+    // The data servers go first, so that the change is whole once its record can be read.
+    Inode inode;
+    if (const Errno error = getAttributes(id, inode)) return error;
+    Batch batch(*this);
+    if (inode.attributes.type == FileType::kRegular) batch.forgetMtime(inode);
+    if (const Errno error = batch.wait()) return error;
+  }
+  return metadataServer(id).call(SetAttributes{id, change});
+}
+
+Errno Client::setXattr(Id id, ByteView name, std::optional<ByteView> value) {
+  if (name.size() > kMaxNameBytes) return ERANGE;
+  if (value && value->size() > kMaxXattrBytes) return E2BIG;
+  return metadataServer(id).call(SetXattr{id, name, value});
+}
+
+void Client::sync() {
+  parallelFor(channels_.size(), channels_.size(), [this](size_t server) {
+    Channel& channel = *channels_[server];
+    if (channel.requests() == 0) return;
+    auto state = channel.ask<SyncState>(Plain<Op::kSync>{UINT64_MAX});
+    for (const uint64_t goal = state.written; state.durable < std::min(goal, state.written);) {
+      sleepFor(kSyncPoll);
+      state = channel.ask<SyncState>(Plain<Op::kSync>{goal});
+    }
+  });
+}
+
+Errno Client::registerReader(uint32_t server, ByteView reader) {
+  if (const Errno error = checkName(reader)) return error;
+  return logServer(server).call(LogRequest{LogRequest::kRegister, reader});
+}
+
+Errno Client::deregisterReader(uint32_t server, ByteView reader) {
+  return logServer(server).call(LogRequest{LogRequest::kDeregister, reader});
+}
+
+Errno Client::logPoint(uint32_t server, ByteView reader, std::optional<uint64_t> index, LogPoint& point) {
+  return logServer(server).call(LogRequest{LogRequest::kPoint, reader, index}, point);
+}
+
+Errno Client::readLog(uint32_t server, ByteView reader, uint64_t from, uint64_t to, std::vector<Record>& records) {
+  Batch batch;
+  batch.send(logServer(server), LogRequest{LogRequest::kRead, reader, from, to}, readRecords, &records);
+  return batch.wait();
+}
+
+Errno Client::clearLog(uint32_t server, ByteView reader, uint64_t index) {
+  return logServer(server).call(LogRequest{LogRequest::kClear, reader, index});
+}
+
+}  // namespace sheaf::simfs

@@ -1,0 +1,115 @@
+// A metadata server making a client's change: at once if all of it is local, else as peer_protocol.h tells.
+
+#include "base/retry.h"
+#include "simfs/server/metadata_server.h"
+
+namespace sheaf::simfs {
+namespace {
+
+constexpr size_t kMaxChangesUnderWay = 4096;
+
+// The reply to a change that is being made.
+void describePlan(Op op, Plan& plan, Bytes& out) {
+  if (op != Op::kCreate) return;
+  InodeEvent& made = (plan.local.inodes.empty() ? plan.remote.begin()->second : plan.local).inodes.front();
+  Inode inode{made.id, std::move(made.attributes)};
+  summarize(inode);
+  Encoder(out).put(inode);
+}
+
+}  // namespace
+
+Errno MetadataServer::makeChange(Request& request, Bytes& out) {
+  const std::pair key(request.client, request.once.number);
+  if (under_way_.contains(key)) return EAGAIN;
+  Plan plan({names_, locks_, config_.shape, config_.server, counters_}, seconds());
+  const Errno error = plan.run(request.op, request.body);
+  if (error == 0 && plan.remote.empty()) {
+    commit(request, plan);
+    describePlan(request.op, plan, out);
+    return request.op == Op::kOpenForWriting ? describeChange(request.op, plan.subject, out) : 0;
+  }
+  if (error != 0 && error != Plan::kNeedsPeer) return error;
+  if (under_way_.size() >= kMaxChangesUnderWay) return EAGAIN;
+  under_way_.insert(key);
+  fibers_->spawn([this, request, body = Bytes(request.body), plan = std::move(plan)]() mutable {
+    request.body = body;
+    coordinate(request, plan);
+  });
+  return kLater;
+}
+
+Stamp MetadataServer::commit(Request& request, const Plan& plan) {
+  const Stamp stamp = nextStamp();
+  for (const Record& record : plan.records) {
+    if (!log_.wanted()) break;
+    journal_.add(Note::kRecord, stamp, record);
+    log_.append(stamp, record);
+  }
+  apply(plan.local, stamp);
+  noteAnswered(request, plan.subject);
+  for (uint64_t i = 0; i < plan.extra_operations; ++i) occupySlot(request);
+  return stamp;
+}
+
+void MetadataServer::coordinate(Request& request, Plan& plan) {
+  const ChangeId change{config_.server, next_change_++};
+  undecided_.insert(change.number);
+  std::map<uint32_t, Prepare> parts;
+  Errno error = 0;
+  const bool reached = tolerate(Fault::kUnavailable, [&] {
+    error = fetch(change, request, plan, parts);
+    if (error == 0) error = prepare(request, plan, parts, change);
+  });
+  if (!reached) error = EAGAIN;
+
+  Finish outcome{change};
+  Bytes reply;
+  if (error == 0) {
+    outcome.stamp = commit(request, plan);
+    describePlan(request.op, plan, reply);
+    decided_[change.number] = outcome.stamp;
+    journal_.add(Note::kDecided, outcome.stamp, change.number);
+    journal_.flush();
+  }
+  undecided_.erase(change.number);
+  Batch batch;
+  for (const auto& [server, part] : parts) batch.send(*peers_[server], outcome);
+  // The locks keep the others' parts hidden until they are made, so the client need not wait for that.
+  answerLater(request, error == EDEADLK ? EAGAIN : error, reply);
+  under_way_.erase({request.client, request.once.number});
+  bool finished = false;
+  tolerate(Fault::kUnavailable, [&] { finished = batch.wait() == 0; });
+  if (finished && decided_.erase(change.number) > 0) journal_.add(Note::kForgotten, change.number);
+}
+
+// Runs the plan until it has seen all that it needs.
+Errno MetadataServer::fetch(ChangeId change, const Request& request, Plan& plan, std::map<uint32_t, Prepare>& parts) {
+  Errno error = 0;
+  while ((error = plan.run(request.op, request.body)) == Plan::kNeedsPeer) {
+    const auto [server, id, name, lock] = plan.question;
+    if (lock) parts[server].locks.push_back(id);
+    error = peers_[server]->call(Inspect{change, id, name, lock}, plan.sights[plan.question]);
+    if (error != 0) break;
+  }
+  return error;
+}
+
+// Returns 0 only with the plan freshly run, and nothing waited for since.
+Errno MetadataServer::prepare(const Request& request, Plan& plan, std::map<uint32_t, Prepare>& parts, ChangeId change) {
+  const Bytes promised = encode(plan.remote);
+  for (const auto& [server, effects] : plan.remote) parts[server].effects = effects;
+  std::vector<Stamp> clocks(parts.size());
+  Batch batch;
+  Stamp* clock = clocks.data();
+  for (auto& [server, part] : parts) {
+    part.change = change;
+    batch.send(*peers_[server], part, Channel::readReply<Stamp>, clock++);
+  }
+  if (const Errno error = batch.wait()) return error;
+  for (const Stamp stamp : clocks) witness(stamp);
+  const Errno error = plan.run(request.op, request.body);
+  return error == Plan::kNeedsPeer || (error == 0 && encode(plan.remote) != promised) ? EAGAIN : error;
+}
+
+}  // namespace sheaf::simfs
