@@ -1,0 +1,1 @@
+sheaf_test(posix sheaf_source)

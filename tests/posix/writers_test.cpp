@@ -1,0 +1,116 @@
+// No capture may be torn by a program that keeps rewriting the file, and that program must not suffer.
+// SHEAF_CAPTURES sets how many captures each test makes.
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <atomic>
+#include <cstring>
+#include <random>
+#include <thread>
+
+#include "base/descriptor.h"
+#include "posix/fixture.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kFileBytes = 64 * kKiB;
+
+class Writers : public InDirectory {
+ protected:
+  void SetUp() override {
+    InDirectory::SetUp();
+    put("file", Bytes(kFileBytes, 'a'));
+    path_ = root_ / "file";
+  }
+
+  // Calls `round` with ever new values in a process of its own, resting for up to `rest` now and then.
+  template <typename Round>
+  void startWriter(Duration rest, Round round) {
+    writer_ = ::fork();
+    if (writer_ != 0) return;
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    std::minstd_rand random(1);
+    for (char value = 0; round(value++);) {
+      if (random() % 4 == 0) std::this_thread::sleep_for(Duration(random() % rest.count()));
+    }
+    ::_exit(1);
+  }
+
+  // Returns how many captures were accepted.
+  size_t captureMany() {
+    const char* given = std::getenv("SHEAF_CAPTURES");
+    const size_t captures = given != nullptr ? std::stoul(given) : 1500;
+    open();
+    size_t accepted = 0;
+    size_t torn = 0;
+    parallelFor(captures, 500, [&](size_t i) {
+      sleepFor(i % 500 * 200us);
+      Capture found;
+      const Outcome::Code code = capture("file", found);
+      EXPECT_TRUE(code == Outcome::kOk || code == Outcome::kBusy) << int{code};
+      if (code != Outcome::kOk) return;
+      ++accepted;
+      torn += found.contents->bytes != Bytes(kFileBytes, found.contents->bytes[0]) ? 1 : 0;
+    });
+    EXPECT_EQ(torn, 0);
+    EXPECT_EQ(::waitpid(writer_, nullptr, WNOHANG), 0) << "a call of the writer failed";
+    ::kill(writer_, SIGKILL);
+    ::waitpid(writer_, nullptr, 0);
+    std::cout << GetParam() << ": " << captures << " captures, " << accepted << " accepted, " << torn << " torn\n";
+    return accepted;
+  }
+
+  char* map() const {
+    const Descriptor file(::open(path_.c_str(), O_RDWR));
+    return static_cast<char*>(::mmap(nullptr, kFileBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0));
+  }
+
+  std::string path_;
+  pid_t writer_ = 0;
+};
+
+POSIX_TEST(Writers, LongWriteTearsNoCopy) {
+  Bytes bytes(kFileBytes, 0);
+  startWriter(1ms, [&](char value) {
+    std::memset(bytes.data(), value, bytes.size());
+    // A lease would make this open fail.
+    const Descriptor file(::open(path_.c_str(), O_WRONLY | O_NONBLOCK));
+    return ::pwrite(file.get(), bytes.data(), bytes.size(), 0) == kFileBytes;
+  });
+  const size_t accepted = captureMany();
+  if (source_->info().opens_by_id) EXPECT_GT(accepted, 0);
+}
+
+POSIX_TEST(Writers, MappingTearsNoCopy) {
+  char* bytes = map();
+  startWriter(600ms, [&](char value) { return std::memset(bytes, value, kFileBytes) != nullptr; });
+  captureMany();
+  ::munmap(bytes, kFileBytes);
+}
+
+POSIX_TEST(Writers, RestlessMappingTearsNoCopy) {
+  char* bytes = map();
+  startWriter(1us, [&](char value) { return std::memset(bytes, value, kFileBytes) != nullptr; });
+  captureMany();
+  ::munmap(bytes, kFileBytes);
+}
+
+POSIX_TEST(Writers, MappedFileIsSavedButLookedAtAgain) {
+  char* bytes = map();
+  bytes[0] = 'b';
+  sleepFor(100ms);
+  open();
+  Capture found;
+  ASSERT_EQ(capture("file", found), Outcome::kOk);
+  EXPECT_EQ(found.contents->bytes[0], 'b');
+  // The next store will move no timestamp.
+  EXPECT_FALSE(found.settled);
+  ::munmap(bytes, kFileBytes);
+}
+
+}  // namespace
+}  // namespace sheaf
