@@ -12,12 +12,7 @@ namespace {
 // The most overlapping segments that one merge reads.
 constexpr size_t kFanIn = 512;
 constexpr size_t kFanOut = 16;
-// A step rewrites between one and two pieces. A merge aims at so many that every walker gets some, but
-// a piece takes a few blocks of each input, since the blocks at its ends are read twice.
-constexpr uint64_t kPiecesWanted = 96;
-constexpr uint64_t kLeastPiece = 256 * kKiB;
-constexpr uint64_t kLeastPiecePerInput = 16 * kKiB;
-constexpr uint64_t kMostPiece = 8 * kMiB;
+constexpr uint64_t kLeastStayingWork = 256 * kKiB;
 // A shard's layers of one tier differ in size by less than 2^kTierBits.
 constexpr int kTierBits = 4;
 constexpr size_t kLayersPerTier = 256;
@@ -27,7 +22,7 @@ struct Merge {
   TableId output = 0;
   Deletions deletions = Deletions::kShow;
   uint64_t layer = 0;
-  uint64_t piece = 0;  // 0: the inputs stay as they are
+  uint64_t piece = 0;  // a step rewrites one to two of these; 0: the inputs stay as they are
   KeyRange range;
   Table inputs;
 };
@@ -67,12 +62,9 @@ size_t mergesFor(size_t depth) { return (depth + kFanIn - 1) / kFanIn; }
 // One merge, whose inputs are at most kFanIn deep. Large segments that overlap no other stay, and
 // each stretch between them is a task.
 void addMerge(std::vector<Task>& tasks, TableId output, Table inputs, Deletions deletions) {
-  uint64_t work = 0;
-  for (const Segment& segment : inputs) work += workOf(segment);
-  const uint64_t least = std::max(kLeastPiece, overlapDepth(inputs) * kLeastPiecePerInput);
   Merge staying{output, deletions, randomNumber() | 1};
   Merge stretch = staying;
-  stretch.piece = std::min(std::max(work / kPiecesWanted, least), kMostPiece);
+  stretch.piece = pieceWork(inputs);
   const auto finish = [&](Merge& merge) {
     if (!merge.inputs.empty()) tasks.push_back(makeTask(kMergeKind, merge));
     merge.inputs.clear();
@@ -85,7 +77,7 @@ void addMerge(std::vector<Task>& tasks, TableId output, Table inputs, Deletions 
     const bool alone =
         (i == 0 || reach < segment.first_key) && (i + 1 == inputs.size() || segment.last_key < inputs[i + 1].first_key);
     const bool stays =
-        alone && workOf(segment) >= kLeastPiece && (deletions == Deletions::kShow || segment.deletions == 0);
+        alone && workOf(segment) >= kLeastStayingWork && (deletions == Deletions::kShow || segment.deletions == 0);
     if (stays) finish(stretch);
     (stays ? staying : stretch).inputs.push_back(segment);
     reach = std::max<ByteView>(reach, segment.last_key);

@@ -126,7 +126,7 @@ RepositoryAccess unlockRepository(const std::string& location, const std::functi
   const std::optional<Bytes> config = readConfig(*store);
   if (!config) fail(Fault::kNotFound, "there is no repository at {}: `sheaf init` makes one", location);
   parseConfig(*config, access);
-  if (access.key.encrypt) access.key = openKey(*store, access.id, password()).master;
+  if (access.key.encrypt) access.key = openKey(*store, access.id, password());
   access.ledger = notedLedger(*store, access);
   return access;
 }

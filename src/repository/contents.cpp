@@ -9,16 +9,6 @@ namespace {
 
 constexpr size_t kBlockBytes = kMiB;
 constexpr size_t kPackBytes = 16 * kMiB;
-// A pack may move again between finding its copy and reading it, and a listing may miss it meanwhile.
-constexpr int kMostLookups = 4;
-
-// The copy of a pack that a reader uses.
-struct PackCopy {
-  size_t memoryBytes() const { return header.slots.size() * sizeof(BlockSlot); }
-
-  std::string key;
-  PackHeader header;
-};
 
 }  // namespace
 
@@ -76,42 +66,18 @@ void ContentWriter::flush() {
 }
 
 struct ContentReader::State {
-  std::shared_ptr<const PackCopy> openCopy(const PackId& pack, const std::string& key) {
-    return std::make_shared<const PackCopy>(
-        PackCopy{key, PackHeader(sealer, pack, store.getRange(key, 0, kPackHeaderBytes))});
-  }
-
-  std::shared_ptr<const PackCopy> findCopy(const PackId& pack) {
-    std::string key = packKey(pack);
-    try {
-      return openCopy(pack, key);
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kNotFound) throw;
-    }
-    store.list(movedFolder(pack), [&](const Store::Entry& entry) {
-      if (isLaterCopy(entry.key, key)) key = entry.key;
-    });
-    return openCopy(pack, key);
-  }
-
   std::shared_ptr<const ContentBlock> loadBlock(const PackId& pack, uint32_t number) {
     const std::string name = packKey(pack);
-    for (int lookups = 1;; ++lookups) {
-      try {
-        const auto copy = copies.get(name, [&] { return findCopy(pack); });
-        if (number >= kMostBlocksInPack || copy->header.slots[number].stored_size == 0) {
-          fail(Fault::kDamaged, "block {} is missing", number);
-        }
-        const BlockSlot& slot = copy->header.slots[number];
-        const Bytes sealed = store.getRange(copy->key, slot.offset, slot.stored_size);
-        return std::make_shared<const ContentBlock>(sealer, pack, number, slot, sealed);
-      } catch (const Error& error) {
-        if (error.fault() == Fault::kDamaged) fail(Fault::kDamaged, "{}: {}", name, error.what());
-        if (error.fault() != Fault::kNotFound) throw;
-        if (lookups == kMostLookups) fail(Fault::kDamaged, "{} is missing", name);
-        copies.erase(name);
-      }
-    }
+    std::shared_ptr<const ContentBlock> block;
+    readingPack(pack, [&](bool again) {
+      if (again) copies.erase(name);
+      const auto copy =
+          copies.get(name, [&] { return std::make_shared<const PackCopy>(findCopy(store, sealer, pack)); });
+      const BlockSlot& slot = copy->header.slot(number);
+      block = std::make_shared<const ContentBlock>(sealer, pack, number, slot,
+                                                   store.getRange(copy->key, slot.offset, slot.stored_size));
+    });
+    return block;
   }
 
   Store& store;

@@ -40,6 +40,15 @@ std::optional<KeyFile> readKey(Store& store, const std::string& key) {
   return ifSound([&] { return decode<KeyFile>(store.get(key)); });
 }
 
+std::optional<Bytes> tryKey(Store& store, const std::string& key, const std::string& repository_id, ByteView password) {
+  const std::optional<KeyFile> file = readKey(store, key);
+  if (!file) return std::nullopt;
+  return ifSound([&] {
+    return Sealer(keyFromPassword(password, file->salt, file->cost))
+        .open(contextOf(repository_id), file->sealed_secret);
+  });
+}
+
 }  // namespace
 
 std::string addKey(Store& store, const RepositoryAccess& access, ByteView password) {
@@ -65,24 +74,24 @@ std::vector<KeyInfo> listPasswordKeys(Store& store) {
 
 void removeKey(Store& store, const std::string& id) { store.remove({kKeys + id}); }
 
-OpenedKey openKey(Store& store, const std::string& repository_id, ByteView password) {
-  size_t tried = 0;
-  std::string damaged;
-  for (const std::string& key : listKeys(store, kKeys)) {
-    const std::optional<KeyFile> file = readKey(store, key);
-    const auto wrapping =
-        file ? ifSound([&] { return keyFromPassword(password, file->salt, file->cost); }) : std::nullopt;
-    if (!wrapping) {
-      damaged = key;
-      continue;
-    }
-    const auto secret = ifSound([&] { return Sealer(*wrapping).open(contextOf(repository_id), file->sealed_secret); });
-    if (secret) return {key.substr(kKeys.size()), {*secret, true}};
-    if (++tried == 2 * kMostKeys) break;
+MasterKey openKey(Store& store, const std::string& repository_id, ByteView password) {
+  const std::vector<std::string> keys = listKeys(store, kKeys);
+  if (keys.empty()) fail(Fault::kDamaged, "the repository has lost its keys: nothing is under {}", kKeys);
+  for (const std::string& key : keys) {
+    if (const auto secret = tryKey(store, key, repository_id, password)) return {*secret, true};
   }
-  if (!damaged.empty()) fail(Fault::kDamaged, "{} is damaged, and the password opens no other key", damaged);
-  if (tried == 0) fail(Fault::kDamaged, "the repository has lost its keys: nothing is under {}", kKeys);
+  for (const std::string& key : keys) {
+    if (!readKey(store, key)) fail(Fault::kDamaged, "{} is damaged, and the password opens no other key", key);
+  }
   fail(Fault::kFailed, "wrong password: it opens none of the repository's keys");
+}
+
+std::vector<std::string> keysOpenedBy(Store& store, const std::string& repository_id, ByteView password) {
+  std::vector<std::string> ids;
+  for (const std::string& key : listKeys(store, kKeys)) {
+    if (tryKey(store, key, repository_id, password)) ids.push_back(key.substr(kKeys.size()));
+  }
+  return ids;
 }
 
 }  // namespace sheaf

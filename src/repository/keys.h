@@ -18,12 +18,9 @@ std::string addKey(Store& store, const RepositoryAccess& access, ByteView passwo
 std::vector<KeyInfo> listPasswordKeys(Store& store);
 void removeKey(Store& store, const std::string& id);
 
-struct OpenedKey {
-  std::string id;
-  MasterKey master;
-};
-
-// Throws if the password opens no key.
-OpenedKey openKey(Store& store, const std::string& repository_id, ByteView password);
+// The master key. Throws if the password opens no key.
+MasterKey openKey(Store& store, const std::string& repository_id, ByteView password);
+// The ids of all that it opens.
+std::vector<std::string> keysOpenedBy(Store& store, const std::string& repository_id, ByteView password);
 
 }  // namespace sheaf

@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "base/codec.h"
-#include "base/fiber.h"
+#include "base/retry.h"
 
 namespace sheaf {
 namespace {
@@ -12,6 +12,8 @@ namespace {
 constexpr uint8_t kPackVersion = 1;
 constexpr size_t kHeaderTagBytes = 16;
 constexpr uint32_t kForwardedBit = 1;
+// A pack may move again between finding its copy and reading it, and a listing may miss it meanwhile.
+constexpr int kMostLookups = 4;
 constexpr std::string_view kPacks = "packs/";
 constexpr std::string_view kMoved = "moved/";
 
@@ -83,6 +85,36 @@ PackHeader::PackHeader(Sealer& sealer, const PackId& pack, ByteView copy) : slot
     slot = {offset, in.fixed32(), in.fixed32(), (in.fixed32() & kForwardedBit) != 0};
     offset += slot.stored_size;
   }
+}
+
+const BlockSlot& PackHeader::slot(uint32_t number) const {
+  if (number >= slots.size() || slots[number].stored_size == 0) fail(Fault::kDamaged, "block {} is missing", number);
+  return slots[number];
+}
+
+PackCopy findCopy(Store& store, Sealer& sealer, const PackId& pack) {
+  std::string key = packKey(pack);
+  Bytes header;
+  const auto read = [&] { header = store.getRange(key, 0, kPackHeaderBytes); };
+  if (!tolerate(Fault::kNotFound, read)) {
+    store.list(movedFolder(pack), [&](const Store::Entry& entry) {
+      if (isLaterCopy(entry.key, key)) key = entry.key;
+    });
+    read();
+  }
+  return {key, PackHeader(sealer, pack, header)};
+}
+
+void readingPack(const PackId& pack, const std::function<void(bool again)>& read) {
+  for (int lookups = 0; lookups < kMostLookups; ++lookups) {
+    try {
+      return read(lookups > 0);
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kDamaged) fail(Fault::kDamaged, "{}: {}", packKey(pack), error.what());
+      if (error.fault() != Fault::kNotFound) throw;
+    }
+  }
+  fail(Fault::kDamaged, "{} is missing", packKey(pack));
 }
 
 ContentBlock::ContentBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView sealed)

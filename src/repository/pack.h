@@ -38,10 +38,26 @@ struct BlockSlot {
 struct PackHeader {
   // Throws Error(kDamaged) unless `copy` starts with this pack's header.
   PackHeader(Sealer& sealer, const PackId& pack, ByteView copy);
+  // Throws Error(kDamaged) if the copy has no such block.
+  const BlockSlot& slot(uint32_t number) const;
   uint64_t copySize() const { return slots.back().offset + slots.back().stored_size; }
 
   std::vector<BlockSlot> slots;  // kMostBlocksInPack of them
 };
+
+// The copy of a pack that a reader uses.
+struct PackCopy {
+  size_t memoryBytes() const { return header.slots.size() * sizeof(BlockSlot); }
+
+  std::string key;
+  PackHeader header;
+};
+
+// Throws Error(kNotFound) if there is none, or it has just been replaced.
+PackCopy findCopy(Store& store, Sealer& sealer, const PackId& pack);
+// Runs `read` again if its copy vanishes. Whatever is missing in the end, or unsound, is thrown as an
+// Error(kDamaged) that names the pack.
+void readingPack(const PackId& pack, const std::function<void(bool again)>& read);
 
 // An opened block.
 class ContentBlock {

@@ -87,6 +87,16 @@ std::vector<const Segment*> segmentsIn(const std::vector<Table>& chains, const K
 
 }  // namespace
 
+uint64_t pieceWork(const Table& table) {
+  constexpr uint64_t kPiecesWanted = 96;
+  constexpr uint64_t kLeastPiece = 256 * kKiB;
+  constexpr uint64_t kLeastPiecePerChain = 16 * kKiB;
+  constexpr uint64_t kMostPiece = 8 * kMiB;
+  uint64_t work = 0;
+  for (const Segment& segment : table) work += mergeWork(segment.size, segment.plain_size);
+  return std::min(std::max({work / kPiecesWanted, kLeastPiece, overlapDepth(table) * kLeastPiecePerChain}), kMostPiece);
+}
+
 std::vector<KeyRange> divideChains(SegmentCache::State& cache, const std::vector<Table>& chains, const KeyRange& range,
                                    const Division& division) {
   const std::vector<const Segment*> segments = segmentsIn(chains, range);

@@ -47,6 +47,10 @@ enum class Deletions : uint8_t { kHide, kShow };
 // What it takes to rewrite rows: their stored bytes bound the memory, and their plain bytes the time.
 inline uint64_t mergeWork(uint64_t stored_size, uint64_t plain_size) { return stored_size + plain_size / 16; }
 
+// The size of the pieces that `table` is best read in by many walkers: so many that each gets some,
+// but with a few blocks of every segment, since the blocks at a piece's ends are read twice.
+uint64_t pieceWork(const Table& table);
+
 // Reads and authenticates every byte of a segment. Throws Error(kDamaged) if it is missing or unsound.
 void verifySegment(Store& store, Sealer& sealer, const Segment& segment);
 

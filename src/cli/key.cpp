@@ -1,0 +1,104 @@
+#include <algorithm>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "repository/keys.h"
+
+namespace sheaf {
+namespace {
+
+struct Options {
+  std::string new_password_file;
+  std::string id;
+};
+
+// The repository's keys, and the one that the user's password opens.
+class Keyring {
+ public:
+  explicit Keyring(Session& session) : session_(session) {
+    Bytes password;
+    access_ = unlockRepository(session.requireLocation(), [&] { return password = session.password(); });
+    if (!access_.key.encrypt) fail(Fault::kFailed, "the repository is not encrypted, so it has no passwords");
+    store_ = openStore(access_.location);
+    own_ = keysOpenedBy(*store_, access_.id, password);
+  }
+
+  void list() {
+    if (!session_.json) fmt::print("  {:<16}  {:<20}  Host\n", "ID", "Created");
+    for (const KeyInfo& key : listPasswordKeys(*store_)) {
+      if (!session_.json) {
+        fmt::print("{} {:<16}  {:<20}  {}\n", isOwn(key.id) ? '*' : ' ', key.id, formatTime(key.created),
+                   sheaf::quoted(key.host));
+        continue;
+      }
+      Json line = {{"type", "key"}, {"id", key.id}, {"current", isOwn(key.id)}, {"created", formatTime(key.created)}};
+      setBytes(line, "host", key.host);
+      printJson(line);
+    }
+  }
+
+  void add(const std::string& password_file) {
+    const Bytes password = password_file.empty() ? promptNewPassword() : readPasswordFile(password_file);
+    report("added", addKey(*store_, access_, password));
+  }
+
+  // The new key is durable before the old ones go.
+  void change(const std::string& password_file) {
+    add(password_file);
+    for (const std::string& id : own_) drop(id);
+  }
+
+  void remove(const std::string& prefix) {
+    std::vector<KeyInfo> keys = listPasswordKeys(*store_);
+    std::erase_if(keys, [&](const KeyInfo& key) { return prefix.empty() || !key.id.starts_with(prefix); });
+    if (keys.empty()) fail(Fault::kNotFound, "there is no key {}", sheaf::quoted(prefix));
+    if (keys.size() > 1) fail(Fault::kUsage, "{} could be key {} or {}", prefix, keys[0].id, keys[1].id);
+    if (own_ == std::vector{keys[0].id}) {
+      fail(Fault::kFailed, "key {} is the one in use: remove it with another password", keys[0].id);
+    }
+    drop(keys[0].id);
+  }
+
+ private:
+  bool isOwn(const std::string& id) const { return std::ranges::count(own_, id) > 0; }
+
+  void drop(const std::string& id) {
+    removeKey(*store_, id);
+    report("removed", id);
+  }
+
+  void report(const char* action, const std::string& id) const {
+    if (session_.json) return printJson({{"type", "key"}, {"id", id}, {"action", action}});
+    if (!session_.quiet) fmt::print("Key {} was {}.\n", id, action);
+  }
+
+  Session& session_;
+  RepositoryAccess access_;
+  std::unique_ptr<Store> store_;
+  std::vector<std::string> own_;
+};
+
+const Command kCommand("key", "List, add, change or remove passwords", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<Options>();
+  app.require_subcommand(1);
+  const CLI::App* list = app.add_subcommand("list", "List the keys; * marks the one in use");
+  CLI::App* add = app.add_subcommand("add", "Add a password");
+  CLI::App* change = app.add_subcommand("passwd", "Replace the password in use")->alias("change");
+  CLI::App* remove = app.add_subcommand("remove", "Remove another password's key");
+  for (CLI::App* command : {add, change}) {
+    command->add_option("--new-password-file", options->new_password_file,
+                        "Read the new password here, not from a prompt");
+  }
+  remove->add_option("id", options->id, "The key's id, or a prefix of it")->required();
+  return [=](Session& session) {
+    Keyring keys(session);
+    if (*list) keys.list();
+    if (*add) keys.add(options->new_password_file);
+    if (*change) keys.change(options->new_password_file);
+    if (*remove) keys.remove(options->id);
+    return Exit::kComplete;
+  };
+});
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,52 @@
+#include "cli/snapshot_output.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+namespace sheaf {
+namespace {
+
+constexpr std::string_view kColumns = "{:<16}  {:<20}  {:<8}  {:<6}  {:>10}  {:>11}  {:>10}  {:>7}  {:>6}  {}";
+
+}  // namespace
+
+const char* verdictName(const SnapshotInfo& info) {
+  return info.verdict == Verdict::kComplete ? "complete" : "partial";
+}
+
+const char* modeName(const SnapshotInfo& info) {
+  return std::array{"full", "log", "rescan"}.at(static_cast<size_t>(info.mode));
+}
+
+Json snapshotJson(const SnapshotInfo& info) {
+  Json line = {{"type", "snapshot"},
+               {"id", info.id},
+               {"source", info.source},
+               {"sequence", info.sequence},
+               {"started", formatTime(info.started, true)},
+               {"finished", formatTime(info.finished, true)},
+               {"verdict", verdictName(info)},
+               {"mode", modeName(info)},
+               {"proof", info.proved_by_log ? "log" : "listing"},
+               {"files", info.files},
+               {"directories", info.directories},
+               {"bytes", info.bytes},
+               {"skipped", info.skipped},
+               {"skipped_bytes", info.skipped_bytes},
+               {"errors", info.errors}};
+  setBytes(line, "location", info.location);
+  return line;
+}
+
+std::string snapshotHeading() {
+  return fmt::format(kColumns, "ID", "Started", "Verdict", "Mode", "Files", "Directories", "Size", "Skipped", "Errors",
+                     "Source");
+}
+
+std::string snapshotRow(const SnapshotInfo& info) {
+  return fmt::format(kColumns, info.id, formatTime(info.started), verdictName(info), modeName(info), info.files,
+                     info.directories, formatBytes(info.bytes), info.skipped, info.errors, info.source);
+}
+
+}  // namespace sheaf
