@@ -1,7 +1,11 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "(main|_test)\\.cpp$")
 add_library(sheaf_sim STATIC ${sources})
-target_link_libraries(sheaf_sim PUBLIC sheaf_engine sheaf_repository)
+target_link_libraries(sheaf_sim PUBLIC sheaf_test_support sheaf_restore)
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE sheaf_sim)
+
+add_executable(sim_test sim_test.cpp)
+target_link_libraries(sim_test PRIVATE GTest::gmock_main sheaf_sim)
+add_test(NAME sim COMMAND sim_test)

@@ -40,8 +40,9 @@ class Walker final : public Process {
 }  // namespace
 
 struct Cluster::Drive {
-  const MakeProgram& make;
+  MakeProgram make;
   Run run;
+  Signal ended;
   uint64_t files_acknowledged = 0;
 };
 
@@ -108,33 +109,42 @@ void Cluster::command(const std::function<void(Repository&, Workspace&)>& body) 
   while (!runProcess(static_cast<Node>(world.below(machines)), "command", body)) sleepFor(world.spread(10ms, 1s));
 }
 
-Run Cluster::drive(const std::string& kind, const Bytes& parameters, const MakeProgram& make) {
-  Drive drive{make};
-  command([&](Repository&, Workspace& workspace) { drive.run = openRun(workspace, kind, kind, parameters); });
-  world.trace("the {} run {} is open", kind, drive.run.id);
-  Group jobs;
+Run Cluster::drive(Group& jobs, const std::string& kind, const Bytes& parameters, MakeProgram make) {
+  const auto drive = std::make_shared<Drive>(std::move(make));
+  Run& run = drive->run;
+  command([&](Repository&, Workspace& workspace) { run = openRun(workspace, kind, kind, parameters); });
+  world.trace("the {} run {} is open", kind, run.id);
   for (Node machine = 0; machine < machines; ++machine) {
-    jobs.spawn([this, machine, &drive] { keepJob(machine, drive); });
+    jobs.spawn([this, machine, drive] { keepJob(machine, *drive); });
   }
-  jobs.wait();
-  world.trace("the {} run {} has ended", kind, drive.run.id);
-  const uint64_t files = counter(drive.run.counters, "files_read");
-  if (drive.run.state == Run::kClosed && files < drive.files_acknowledged) {
-    world.complain(fmt::format("{} files were acknowledged, and the run ended with {}", drive.files_acknowledged, files));
+  drive->ended.await([&] { return !run.live(); });
+  world.trace("the {} run {} has ended", kind, run.id);
+  const uint64_t files = counter(run.counters, "files_read");
+  if (run.state == Run::kClosed && files < drive->files_acknowledged) {
+    fail(Fault::kFailed, "{} files were acknowledged, and the run ended with {}", drive->files_acknowledged, files);
   }
-  return drive.run;
+  return run;
 }
 
 void Cluster::keepJob(Node machine, Drive& drive) {
   if (machine > 0 && world.chance(0.3)) sleepFor(world.spread(1ms, 3s));
   while (drive.run.live()) {
     runProcess(machine, "job", [&](Repository& repository, Workspace& workspace) {
-      const std::optional<Run> ended = runJob(workspace, repository, drive);
-      if (!ended) return;
+      std::optional<Run> ended;
+      try {
+        ended = runJob(workspace, repository, drive);
+      } catch (const Error& error) {
+        // What a run has left may be cleaned up under a job that has yet to hear of its end.
+        if (const Run latest = findRun(records, drive.run.name).value(); latest.id == drive.run.id && latest.live())
+          throw;
+        world.trace("fails after the end of its run: {}", error.what());
+      }
+      if (!ended || !drive.run.live()) return;
       if (ended->live() || encode(*ended) != encode(findRun(records, ended->name).value())) {
         world.complain("a job has told of an end that the ledger does not have");
       }
       drive.run = *ended;
+      drive.ended.notifyAll();
     });
     if (drive.run.live()) sleepFor(world.spread(10ms, 4s));
   }

@@ -18,8 +18,9 @@ class Cluster {
 
   // Runs `body` as a command on some machine, again and again until it gets through.
   void command(const std::function<void(Repository&, Workspace&)>& body);
-  // Opens a run, and keeps a job on each machine until it has ended. Several may go on at once.
-  Run drive(const std::string& kind, const Bytes& parameters, const MakeProgram& make);
+  // Opens a run, keeps a job on each machine, and returns once one has told of its end. The others
+  // live on in `jobs`, so one that was paused may wake up in the midst of the next run.
+  Run drive(Group& jobs, const std::string& kind, const Bytes& parameters, MakeProgram make);
 
   // A machine that is down starts no process.
   void takeDown(Node machine, Duration duration);

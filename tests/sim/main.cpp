@@ -25,7 +25,7 @@ struct Options {
   bool trace = false;
 };
 
-const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload}};
+const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload}, {"nights", nightsWorkload}};
 
 // Shared by the worker processes.
 struct Progress {
@@ -38,13 +38,13 @@ void work(const Options& options, Progress& progress, unsigned worker) {
   for (uint64_t index = progress.taken++; index < options.seeds; index = progress.taken++) {
     const uint64_t seed = progress.running[worker] = options.first + index;
     alarm(kSecondsForSeed);
-    const Outcome outcome = simulate(kWorkloads.at(options.workload), seed, options.plant, options.trace);
+    const Trial trial = simulate(kWorkloads.at(options.workload), seed, options.plant, options.trace);
     if (options.trace) {
-      for (const auto& [what, count] : outcome.seen) fmt::print("{:6} {}\n", count, what);
+      for (const auto& [what, count] : trial.seen) fmt::print("{:6} {}\n", count, what);
     }
-    if (outcome.failure.empty()) continue;
+    if (trial.failure.empty()) continue;
     ++progress.failed;
-    fmt::print("seed {}: {}\n", seed, outcome.failure);
+    fmt::print("seed {}: {}\n", seed, trial.failure);
   }
 }
 

@@ -12,7 +12,8 @@ Monitor::Monitor(Cluster& cluster) : cluster_(cluster), world_(cluster.world) {
       world_.complain(fmt::format("the commit of {} is unsound: {}", key, error.what()));
     }
   });
-  if (world_.plant == Plant::kPhaseEndsEarly) cluster.ledger.distort = [this](auto& listing) { hideSpawnedShards(listing); };
+  if (world_.plant == Plant::kPhaseEndsEarly)
+    cluster.ledger.distort = [this](auto& listing) { hideSpawnedShards(listing); };
 }
 
 void Monitor::watchRun(const std::string& key) {
@@ -20,7 +21,8 @@ void Monitor::watchRun(const std::string& key) {
   const Run before = std::exchange(runs_[run.id], run);
   world_.trace("run {} is at stage {} ({}), state {}", run.id, run.stamp,
                run.live() ? loadStage(cluster_.records, run).name : "", static_cast<int>(run.state));
-  if (run.stamp < before.stamp || run.state < before.state || !before.live()) world_.complain("a run has gone backwards");
+  if (run.stamp < before.stamp || run.state < before.state || !before.live())
+    world_.complain("a run has gone backwards");
 }
 
 void Monitor::watchShard(const std::string& key) {
@@ -48,7 +50,8 @@ void Monitor::dropTask(const std::string& run, const std::string& shard) {
 
 // A new lead then sees only the shards that the stage began with.
 void Monitor::hideSpawnedShards(std::map<std::string, Ledger::Value>& listing) {
-  std::erase_if(listing, [this](const auto& pair) { return spawned_.contains(pair.first.substr(pair.first.rfind('-') + 1)); });
+  std::erase_if(listing,
+                [this](const auto& pair) { return spawned_.contains(pair.first.substr(pair.first.rfind('-') + 1)); });
   for (auto& [key, value] : listing) {
     if (!key.starts_with("shards/")) continue;
     ShardRecord record = openRecord<ShardRecord>(cluster_.records, key, value).record;

@@ -95,6 +95,7 @@ void Nemesis::cutPower(Node machine, Duration duration) {
 void Nemesis::cutAllPower(Node /*machine*/, Duration duration) {
   for (Node machine = 0; machine < cluster_.machines; ++machine) cutPower(machine, duration);
   cluster_.store.losePower();
+  blackout();
 }
 
 void Nemesis::cutWire(Node machine, Duration duration) {

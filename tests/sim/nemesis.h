@@ -13,6 +13,9 @@ class Nemesis {
   // Runs `work` under faults for a while. Then all heals, and `work` must end.
   void harass(const std::function<void()>& work);
 
+  // Called when all machines lose power at once.
+  std::function<void()> blackout = [] {};
+
  private:
   using Strike = void (Nemesis::*)(Node machine, Duration duration);
   struct Kind {

@@ -2,7 +2,7 @@
 
 namespace sheaf::sim {
 
-Outcome simulate(Workload workload, uint64_t seed, Plant plant, bool tracing) {
+Trial simulate(Workload workload, uint64_t seed, Plant plant, bool tracing) {
   World world(seed, plant, tracing);
   std::string failure;
   try {

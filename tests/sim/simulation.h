@@ -20,13 +20,15 @@ struct Simulation {
 using Workload = void (*)(Simulation&);
 // The engine alone, with a program whose every task leaves a mark.
 void tallyWorkload(Simulation& simulation);
+// Some nights of real backups, of a filesystem that changes meanwhile.
+void nightsWorkload(Simulation& simulation);
 
-struct Outcome {
+struct Trial {
   std::string failure;  // empty if it passed
   uint64_t fingerprint = 0;
   std::map<std::string, uint64_t> seen;
 };
 
-Outcome simulate(Workload workload, uint64_t seed, Plant plant = Plant::kNone, bool tracing = false);
+Trial simulate(Workload workload, uint64_t seed, Plant plant = Plant::kNone, bool tracing = false);
 
 }  // namespace sheaf::sim

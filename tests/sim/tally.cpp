@@ -53,7 +53,8 @@ class TallyWorker final : public Worker {
     const auto [from, to] = decode<Range>(task.state);
     if (task.kind == kWrite) {
       const uint64_t attempt = randomNumber();
-      step.put(kWritten, keyOf(from), encode(Written{attempt, writer_.add(encode(attempt)), randomBytes(shape_.row_padding)}));
+      step.put(kWritten, keyOf(from),
+               encode(Written{attempt, writer_.add(encode(attempt)), randomBytes(shape_.row_padding)}));
       step.count("files_read");
     } else {
       const std::optional<Bytes> row = written_.get(keyOf(from));
@@ -159,11 +160,14 @@ void tallyWorkload(Simulation& simulation) {
     acknowledged.add(tableOf(checkpoint.results.tables, kWritten));
   };
   Run run;
+  Group jobs;
   simulation.nemesis.harass([&] {
-    run = cluster.drive("tally", encode(shape), [](Repository& repository, ByteView parameters, Services& services) {
-      return std::make_unique<Tally>(repository.store(), decode<Shape>(parameters), services);
-    });
+    run = cluster.drive(jobs, "tally", encode(shape),
+                        [](Repository& repository, ByteView parameters, Services& services) {
+                          return std::make_unique<Tally>(repository.store(), decode<Shape>(parameters), services);
+                        });
   });
+  simulation.monitor.committed = [](const Checkpoint&) { fail(Fault::kFailed, "the run has ended"); };
   cluster.store.losePower();
   const auto tables = decode<Tables>(cluster.truth.store().get("results/" + run.id));
   acknowledged.checkCopies(tableOf(tables, kCopied), shape.entries);

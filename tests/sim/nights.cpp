@@ -1,0 +1,130 @@
+// A site's nights: backups of a changing filesystem, each judged by the oracle, and a restore.
+
+#include "backup/program.h"
+#include "restore/restore.h"
+#include "sim/simulation.h"
+#include "sim/target.h"
+#include "support/memory_source.h"
+
+namespace sheaf::sim {
+namespace {
+
+// Each run meets a bounded number of changes, since nothing is promised of the time of one that meets more.
+constexpr uint64_t kMostChangesPerRun = 60;
+
+MemoryFilesystem::Options drawFilesystem(World& world) {
+  return {.skew = world.pick(std::array{0.0, 5.0, 1000.0}),
+          .names = world.between(4, 10),
+          .large_share = world.chance(0.15) ? 0.1 : 0,
+          .cookies = world.pick(std::array{Cookies::kComputed, Cookies::kComputed, Cookies::kSaved, Cookies::kStream}),
+          .page_entries = world.between(1, 3),
+          .width = world.pick(std::array{1U, 4U, 16U})};
+}
+
+class Site {
+ public:
+  explicit Site(Simulation& simulation)
+      : world_(simulation.world),
+        cluster_(simulation.cluster),
+        nemesis_(simulation.nemesis),
+        filesystem_(world_.below(UINT64_MAX), drawFilesystem(world_)),
+        target_(world_) {
+    for (uint64_t left = world_.between(10, 120); left > 0; --left) filesystem_.change(kGrowingMix);
+    filesystem_.before_call = [this, longest = world_.spread(5ms, 200ms)](std::string_view) {
+      sleepFor(world_.spread(longest / 10, longest));
+      visit(world_, kSource);
+      for (; changes_left_ > 0 && world_.chance(0.2); --changes_left_) filesystem_.change(kEvenMix);
+    };
+    nemesis_.blackout = [this] { target_.losePower(); };
+  }
+
+  void live() {
+    for (uint64_t nights = world_.between(1, 4); nights > 0; --nights) {
+      nemesis_.harass([this] { backUp(); });
+      for (uint64_t left = world_.below(20); left > 0; --left) filesystem_.change(kEvenMix);
+    }
+    if (!snapshots_.empty() && world_.chance(0.4)) nemesis_.harass([this] { restore(); });
+    cluster_.store.losePower();
+    checkSnapshots();
+  }
+
+ private:
+  void backUp() {
+    const Oracle oracle(filesystem_);
+    changes_left_ = world_.chance(0.3) ? 0 : kMostChangesPerRun;
+    const BackupParameters parameters{.name = "site",
+                                      .location = "/site",
+                                      .identity = "memory",
+                                      .rescan = world_.chance(0.1),
+                                      .reader = "sheaf",
+                                      .started = wallClock()};
+    Group abort;
+    if (world_.chance(0.1)) abort.spawn([this] { abortSoon(); });
+    const Run run = cluster_.drive(
+        jobs_, kBackupKind, encode(parameters), [this](auto& repository, ByteView bytes, auto& services) {
+          sources_.push_back(makeMemorySource(filesystem_));
+          return makeBackup(repository, *sources_.back(), decode<BackupParameters>(bytes), services);
+        });
+    abort.wait();
+    changes_left_ = 0;
+    ++world_.seen[run.state == Run::kAborted ? "aborted run" : "snapshot"];
+    if (run.state == Run::kClosed) accept(decode<BackupState>(run.result).result, parameters, oracle);
+    checkSnapshots();
+  }
+
+  void abortSoon() {
+    sleepFor(world_.spread(100ms, 10s));
+    cluster_.command([](Repository&, Workspace& workspace) { abortRun(workspace, kBackupKind); });
+  }
+
+  void accept(const SnapshotInfo& info, const BackupParameters& parameters, const Oracle& oracle) {
+    if (info.verdict != Verdict::kComplete)
+      fail(Fault::kFailed, "the verdict is partial, though nothing was unreadable");
+    if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
+      fail(Fault::kFailed, "{}", broken);
+    const bool may_walk = info.sequence == 1 || parameters.rescan || world_.seen.contains("aborted run");
+    if (!may_walk && info.mode != BackupMode::kLog)
+      fail(Fault::kFailed, "an incremental has walked, with no gap in a log");
+    snapshots_.emplace(info.id, SnapshotRows(cluster_.truth, info));
+  }
+
+  // The store lists the snapshots that were reported and no others, and each is as it was then.
+  void checkSnapshots() {
+    const std::vector<SnapshotInfo> listed = cluster_.truth.snapshots();
+    if (listed.size() != snapshots_.size())
+      fail(Fault::kFailed, "{} of {} snapshots are listed", listed.size(), snapshots_.size());
+    for (const SnapshotInfo& info : listed) {
+      const SnapshotRows rows(cluster_.truth, info);
+      const SnapshotRows& first = snapshots_.at(info.id);
+      if (rows.backlinks != first.backlinks || rows.contents != first.contents)
+        fail(Fault::kFailed, "snapshot {} has changed", info.id);
+    }
+  }
+
+  void restore() {
+    const RestoreParameters parameters{.snapshot = world_.pick(cluster_.truth.snapshots()), .root = target_.root()};
+    cluster_.drive(jobs_, "restore", {}, [this, parameters](auto& repository, ByteView, auto& services) {
+      return makeRestoreProgram(repository, parameters, services,
+                                [this] { return std::shared_ptr<Target>(&target_, [](Target*) {}); });
+    });
+    target_.losePower();
+    target_.compare(snapshots_.at(parameters.snapshot.id));
+    ++world_.seen["restore"];
+  }
+
+  World& world_;
+  Cluster& cluster_;
+  Nemesis& nemesis_;
+  MemoryFilesystem filesystem_;
+  std::vector<std::unique_ptr<Source>> sources_;
+  SimTarget target_;
+  uint64_t changes_left_ = 0;
+  std::map<std::string, SnapshotRows> snapshots_;
+  Group jobs_;
+};
+
+}  // namespace
+
+void nightsWorkload(Simulation& simulation) { Site(simulation).live(); }
+
+}  // namespace sheaf::sim

@@ -1,0 +1,55 @@
+// A quick share of the simulator's seeds, and the tests of the simulator itself.
+
+#include <gmock/gmock.h>
+
+#include "sim/simulation.h"
+
+namespace sheaf::sim {
+namespace {
+
+// Requires that all seeds pass, and returns what happened in them.
+std::map<std::string, uint64_t> sweep(Workload workload, const char* name, uint64_t seeds) {
+  std::map<std::string, uint64_t> seen;
+  for (uint64_t seed = 0; seed < seeds; ++seed) {
+    const Trial trial = simulate(workload, seed);
+    EXPECT_EQ(trial.failure, "") << "replay it: simulate " << name << " --trace --seed " << seed;
+    seen.insert(trial.seen.begin(), trial.seen.end());
+  }
+  return seen;
+}
+
+TEST(Simulator, TheEngineKeepsEveryAcknowledgedEntry) {
+  const auto seen = sweep(tallyWorkload, "tally", 300);
+  for (const char* event : {"steal", "takeover", "refused commit", "late request", "lost write", "fill the disk"}) {
+    EXPECT_TRUE(seen.contains(event)) << event;
+  }
+}
+
+TEST(Simulator, NightsKeepThePromises) {
+  const auto seen = sweep(nightsWorkload, "nights", 60);
+  for (const char* event : {"steal", "takeover", "snapshot", "aborted run", "restore"}) {
+    EXPECT_TRUE(seen.contains(event)) << event;
+  }
+}
+
+TEST(Simulator, ASeedReplaysExactly) {
+  for (const Workload workload : {tallyWorkload, nightsWorkload}) {
+    for (uint64_t seed = 0; seed < 5; ++seed) {
+      EXPECT_EQ(simulate(workload, seed).fingerprint, simulate(workload, seed).fingerprint) << seed;
+    }
+    EXPECT_NE(simulate(workload, 0).fingerprint, simulate(workload, 1).fingerprint);
+  }
+}
+
+TEST(Simulator, FindsEachPlantedBug) {
+  constexpr uint64_t kMostSeeds = 1000;
+  for (const Plant plant : {Plant::kAckBeforeSync, Plant::kNoFencing, Plant::kStealDropsTask, Plant::kPhaseEndsEarly}) {
+    uint64_t seed = 0;
+    while (seed < kMostSeeds && simulate(tallyWorkload, seed, plant).failure.empty()) ++seed;
+    EXPECT_LT(seed, kMostSeeds) << static_cast<int>(plant);
+    EXPECT_EQ(simulate(tallyWorkload, seed).failure, "");
+  }
+}
+
+}  // namespace
+}  // namespace sheaf::sim
