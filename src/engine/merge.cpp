@@ -20,7 +20,7 @@ constexpr uint64_t kMostTieredLayer = 256 * kMiB;
 
 struct Merge {
   TableId output = 0;
-  Deletions deletions = Deletions::kShow;
+  std::optional<uint64_t> hidden_stamp;  // deletions up to it are dropped
   uint64_t layer = 0;
   uint64_t piece = 0;  // a step rewrites one to two of these; 0: the inputs stay as they are
   KeyRange range;
@@ -61,8 +61,8 @@ size_t mergesFor(size_t depth) { return (depth + kFanIn - 1) / kFanIn; }
 
 // One merge, whose inputs are at most kFanIn deep. Large segments that overlap no other stay, and
 // each stretch between them is a task.
-void addMerge(std::vector<Task>& tasks, TableId output, Table inputs, Deletions deletions) {
-  Merge staying{output, deletions, randomNumber() | 1};
+void addMerge(std::vector<Task>& tasks, TableId output, Table inputs, std::optional<uint64_t> hidden_stamp) {
+  Merge staying{output, hidden_stamp, randomNumber() | 1};
   Merge stretch = staying;
   stretch.piece = pieceWork(inputs);
   const auto finish = [&](Merge& merge) {
@@ -76,8 +76,7 @@ void addMerge(std::vector<Task>& tasks, TableId output, Table inputs, Deletions 
     const Segment& segment = inputs[i];
     const bool alone =
         (i == 0 || reach < segment.first_key) && (i + 1 == inputs.size() || segment.last_key < inputs[i + 1].first_key);
-    const bool stays =
-        alone && workOf(segment) >= kLeastStayingWork && (deletions == Deletions::kShow || segment.deletions == 0);
+    const bool stays = alone && workOf(segment) >= kLeastStayingWork && (!hidden_stamp || segment.deletions == 0);
     if (stays) finish(stretch);
     (stays ? staying : stretch).inputs.push_back(segment);
     reach = std::max<ByteView>(reach, segment.last_key);
@@ -100,17 +99,18 @@ size_t layersToMerge(std::span<const Layer> layers, size_t depth) {
 
 }  // namespace
 
-std::vector<Task> mergeTasks(TableId output, Table inputs, Deletions deletions) {
+std::vector<Task> mergeTasks(TableId output, Table inputs, Deletions deletions, uint64_t hidden_stamp) {
   const std::vector<Table> chains = splitIntoChains(std::move(inputs));
   std::vector<Table> groups(mergesFor(chains.size()));
   for (size_t i = 0; i < chains.size(); ++i) append(groups[i % groups.size()], chains[i]);
+  const bool hides = deletions == Deletions::kHide && groups.size() == 1;
   std::vector<Task> tasks;
   for (Table& group : groups)
-    addMerge(tasks, output, std::move(group), groups.size() > 1 ? Deletions::kShow : deletions);
+    addMerge(tasks, output, std::move(group), hides ? std::optional(hidden_stamp) : std::nullopt);
   return tasks;
 }
 
-bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole) {
+bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole, uint64_t hidden_stamp) {
   SHEAF_ASSERT(depth > 0);
   const auto found = stage.tables.find(table);
   if (found == stage.tables.end() || overlapDepth(found->second) <= depth) return false;
@@ -130,7 +130,7 @@ bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole) {
 
   found->second = segmentsOf(layers.subspan(count));
   const Deletions deletions = found->second.empty() ? if_whole : Deletions::kShow;
-  for (Task& task : mergeTasks(table, segmentsOf(layers.first(count)), deletions))
+  for (Task& task : mergeTasks(table, segmentsOf(layers.first(count)), deletions, hidden_stamp))
     stage.tasks.push_back(std::move(task));
   return true;
 }
@@ -171,8 +171,9 @@ void runMerge(const Task& task, Step& step, Services& services, ObjectSink& sink
       return;
     }
     SegmentWriter writer(services.sealer, sink);
-    for (Cursor rows = reader.scanWhole(merge.range, merge.deletions); rows.row() != nullptr; rows.next()) {
-      writer.add(*rows.row());
+    for (Cursor rows = reader.scanWhole(merge.range, Deletions::kShow); rows.row() != nullptr; rows.next()) {
+      const Row& row = *rows.row();
+      if (!row.deleted || !merge.hidden_stamp || row.stamp > *merge.hidden_stamp) writer.add(row);
     }
     result = writer.finish();
   }

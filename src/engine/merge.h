@@ -12,13 +12,15 @@ constexpr uint8_t kMergeKind = kFirstEngineKind;
 // one merge can take, the result is shallower but not yet flat. Deletions may be dropped
 // (Deletions::kHide) only where no other segment can hold an older row; a merge that is not the
 // last pass keeps them regardless.
-std::vector<Task> mergeTasks(TableId output, Table inputs, Deletions deletions);
+std::vector<Task> mergeTasks(TableId output, Table inputs, Deletions deletions, uint64_t hidden_stamp = UINT64_MAX);
 
 // For advance(): if the table is deeper than `depth`, moves segments of it into merge tasks of
 // `stage`, keeping deletions, and returns true. Ask again after that stage. Large flat parts stay.
 // The smallest layers go first, so with a depth of 6 to 8 a night pays only for its changes.
 // `if_whole` is for a merge that takes every segment: kHide if no older rows exist elsewhere.
-bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole = Deletions::kShow);
+// Deletions with a stamp above `hidden_stamp` stay even then.
+bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole = Deletions::kShow,
+               uint64_t hidden_stamp = UINT64_MAX);
 
 // For a shard: takes small segments out of `tables` once there are many of one size, and returns
 // the tasks that merge them.

@@ -15,7 +15,7 @@ class IdleWorker : public Worker {
 struct Merger : Program {
   void advance(Stage& stage) override {
     stage.tasks = std::exchange(first, {});
-    stage.last = stage.tasks.empty() && !planMerge(stage, 0, depth, if_whole);
+    stage.last = stage.tasks.empty() && !planMerge(stage, 0, depth, if_whole, hidden_stamp);
     passes += stage.last ? 0 : 1;
   }
   std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
@@ -30,6 +30,7 @@ struct Merger : Program {
 
   size_t depth = 1;
   Deletions if_whole = Deletions::kShow;
+  uint64_t hidden_stamp = UINT64_MAX;
   std::vector<Task> first;
   int passes = 0;
 };
@@ -65,6 +66,19 @@ TEST(Merge, TakesTwoPassesOverAVeryDeepTableAndDropsDeletionsInTheLast) {
     EXPECT_EQ(merger.passes, 2);
     TableReader reader(model.cache, model.table);
     EXPECT_TRUE(Model::readAll(reader.scan({}, Deletions::kShow)) == model.expected({}, Deletions::kHide));
+  });
+}
+
+TEST(Merge, KeepsTheDeletionsThatAnAuditHasYetToSee) {
+  simulate(1, [] {
+    Model model(1);
+    for (int layer = 0; layer < 3; ++layer) model.addRandomLayer(300, 500);
+    Merger merger;
+    merger.if_whole = Deletions::kHide;
+    merger.hidden_stamp = 1;
+    merger.run(model);
+    std::erase_if(model.cells, [](const auto& cell) { return !cell.second.present && cell.second.stamp <= 1; });
+    expectUnchanged(model, Deletions::kShow);
   });
 }
 
