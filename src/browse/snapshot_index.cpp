@@ -8,7 +8,8 @@ const SnapshotIndex::Listing& SnapshotIndex::list(const Bytes& path) {
 }
 
 void SnapshotIndex::refresh() {
-  const std::vector<SnapshotInfo> snapshots = repository_.snapshots();
+  const std::vector<SnapshotInfo> snapshots =
+      repository_.snapshots([](const Error& error) { fmt::print(stderr, "{}\n", error.what()); });
   refreshed_ = now();
   directories_ = {{"", {{"ids", {}}, {"sources", {}}}}};
   for (const SnapshotInfo& info : snapshots) {

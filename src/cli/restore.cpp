@@ -178,7 +178,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
   parameters.root = openTarget(parameters.target)->root();
 
   ScratchRun scratch(session, options.runner, name, small);
-  RestoreSelection selection(scratch.workspace().sealer, scratch.workspace().store);
+  RestoreSelection selection(scratch.workspace().sealer, scratch.workspace().store, scratch.newId());
   if (!resumes(scratch, parameters) && !paths.everything()) paths.forEach([&](ByteView path) { selection.add(path); });
   const RunReport report = scratch.drive("restore", encode(parameters), selection.startStage());
   if (report.exit != Exit::kComplete) {

@@ -2,7 +2,6 @@
 
 #include <filesystem>
 
-#include "base/fiber.h"
 #include "engine/local.h"
 
 namespace sheaf {
@@ -30,14 +29,18 @@ std::optional<Run> ScratchRun::unfinished() {
 }
 
 RunReport ScratchRun::drive(const std::string& kind, const Bytes& parameters, const Stage& start) {
-  if (runner_) return runner_->drive(openRun(workspace(), name_, kind, parameters, start));
+  if (runner_) return runner_->drive(openRun(workspace(), name_, kind, parameters, start, new_id_));
   const Instant started = now();
-  Services services{randomName(), workspace().sealer, *cache_};
+  Services services{new_id_, workspace().sealer, *cache_};
   const std::unique_ptr<Program> program = ProgramKind::find(kind)(session_.repository(), parameters, services);
   const Stage last = runLocally(*program, start, services, workspace().store);
   return {.run = {.state = Run::kClosed, .result = last.state, .counters = last.counters},
           .counters = last.counters,
           .seconds = toSeconds(now() - started)};
+}
+
+void ScratchRun::abandon() {
+  if (const std::optional<Run> run = unfinished()) runner_->abandon(*run);
 }
 
 std::string absoluteLocation(const std::string& typed) {

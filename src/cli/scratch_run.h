@@ -2,6 +2,7 @@
 
 // Running a program that only reads the repository, and so keeps its tables elsewhere.
 
+#include "base/fiber.h"
 #include "cli/runner.h"
 
 namespace sheaf {
@@ -16,12 +17,14 @@ class ScratchRun {
 
   Workspace& workspace() { return runner_ ? runner_->workspace() : *memory_; }
   SegmentCache& cache() { return *cache_; }
+  // What the id will be if drive() starts a run.
+  const std::string& newId() const { return new_id_; }
   // The run of this name that was left unfinished, if any.
   std::optional<Run> unfinished();
   // Resumes that one, or else starts a run with these arguments.
   RunReport drive(const std::string& kind, const Bytes& parameters, const Stage& start);
   // Gives up the unfinished run.
-  void abandon() { abortRun(workspace(), name_); }
+  void abandon();
 
   // Less than this is not worth starting jobs for.
   static bool isSmall(uint64_t entries, uint64_t bytes) { return entries <= 2000 && bytes <= 64 * kMiB; }
@@ -29,6 +32,7 @@ class ScratchRun {
  private:
   Session& session_;
   std::string name_;
+  std::string new_id_ = randomName();
   std::unique_ptr<Store> store_ = makeMemoryStore();
   std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
   std::optional<Workspace> memory_;

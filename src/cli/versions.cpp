@@ -104,14 +104,19 @@ void printVersion(LinePrinter& out, bool json, const Version& version) {
 Exit listVersions(Session& session, const VersionsOptions& options) {
   const Bytes path = normalPath(options.path);
   std::vector<Sighting> sightings;
-  for (SnapshotInfo& info : session.repository().snapshots()) {
+  Exit exit = Exit::kComplete;
+  const auto leave_out = [&](const std::string& cause) {
+    warn(cause);
+    exit = Exit::kPartial;
+  };
+  for (SnapshotInfo& info : session.repository().snapshots([&](const Error& error) { leave_out(error.what()); })) {
     if (options.source.empty() || info.source == options.source) sightings.push_back({std::move(info)});
   }
   std::ranges::sort(sightings, {}, [](const Sighting& s) { return std::tie(s.info.source, s.info.sequence); });
   History history(session.repository());
   parallelFor(sightings.size(), kSnapshotsAtOnce, [&](size_t i) { history.look(sightings[i], path); });
-  const size_t unread = std::erase_if(sightings, [](const Sighting& sighting) {
-    if (!sighting.failure.empty()) warn(fmt::format("snapshot {}: {}", sighting.info.id, sighting.failure));
+  std::erase_if(sightings, [&](const Sighting& sighting) {
+    if (!sighting.failure.empty()) leave_out(fmt::format("snapshot {}: {}", sighting.info.id, sighting.failure));
     return !sighting.failure.empty();
   });
 
@@ -127,7 +132,7 @@ Exit listVersions(Session& session, const VersionsOptions& options) {
     printVersion(out, session.json, version);
   }
   out.flush();
-  return unread == 0 ? Exit::kComplete : Exit::kPartial;
+  return exit;
 }
 
 const Command kCommand("versions", "List the saved versions of a path, also after its deletion",

@@ -7,6 +7,7 @@
 #include "engine/program.h"
 #include "repository/repository.h"
 #include "source/target.h"
+#include "table/buffered_sink.h"
 
 namespace sheaf {
 
@@ -23,8 +24,9 @@ std::unique_ptr<Program> makeRestoreProgram(Repository& repository, const Restor
 // Any number of paths to restore, in bounded memory. They keep their places below the target.
 class RestoreSelection {
  public:
-  // The workspace's, which must outlive it.
-  RestoreSelection(Sealer& sealer, Store& store) : sealer_(sealer), store_(store) {}
+  // The workspace's, which must outlive it, and the id of the run that is about to open.
+  RestoreSelection(Sealer& sealer, Store& store, std::string run)
+      : sealer_(sealer), store_(store), sink_(std::move(run)) {}
 
   // Not the root: for that, select nothing.
   void add(ByteView path);
@@ -35,6 +37,7 @@ class RestoreSelection {
 
   Sealer& sealer_;
   Store& store_;
+  BufferedSink sink_;
   RowBuffer paths_;
   Table table_;
 };

@@ -1,7 +1,6 @@
 // Turning the user's paths into the names that lead to them.
 
 #include "restore/worker.h"
-#include "table/buffered_sink.h"
 
 namespace sheaf {
 namespace {
@@ -16,9 +15,8 @@ void RestoreSelection::add(ByteView path) {
 }
 
 void RestoreSelection::spill() {
-  BufferedSink sink;
-  for (Segment& segment : paths_.drain(sealer_, sink)) table_.push_back(std::move(segment));
-  sink.storeIn(store_);
+  for (Segment& segment : paths_.drain(sealer_, sink_)) table_.push_back(std::move(segment));
+  sink_.storeIn(store_);
 }
 
 Stage RestoreSelection::startStage() {

@@ -1,0 +1,1 @@
+sheaf_test(restore sheaf_restore sheaf_test_support)

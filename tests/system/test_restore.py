@@ -1,0 +1,160 @@
+"""`sheaf restore` as its users run it."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from programs import simfs
+from sample_tree import MIB, ODD_NAME, assert_same, make_many, make_tree, paths_below
+
+IN_PROCESS_AND_WITH_JOBS = pytest.mark.parametrize("jobs", [(), ("--jobs", 2, "--walkers", 2)], ids=["local", "jobs"])
+
+
+@pytest.fixture
+def source(repo, tmp_path):
+    tree = make_tree(tmp_path / "source")
+    repo.backup(tree)
+    return tree
+
+
+def remarks(result):
+    return sorted((line["kind"], line["path"]) for line in result.lines("remark"))
+
+
+def contents_of(folder):
+    return {path: path.stat().st_mtime_ns for path in folder.rglob("*")}
+
+
+@IN_PROCESS_AND_WITH_JOBS
+def test_a_restore_equals_the_source_and_only_reads_the_repository(repo, source, tmp_path, jobs):
+    before = contents_of(repo.path)
+    for _ in range(2):
+        summary = repo("restore", "latest", tmp_path / "out", "--json", *jobs).summary
+        assert (summary["verdict"], summary["files"], summary["directories"]) == ("complete", 10, 3)
+        assert_same(source, tmp_path / "out")
+    assert (tmp_path / "out" / "sparse").stat().st_blocks * 512 < MIB
+    assert contents_of(repo.path) == before
+    assert not list((repo.folder / "cache").rglob("segments/*/*"))
+
+
+def test_paths_come_from_options_and_from_files_as_users_save_them(repo, source, tmp_path):
+    listed = tmp_path / "list"
+    listed.write_bytes(b"\xef\xbb\xbf/docs/deep/\r\n\r\n  \r\n./link\r\nempty")
+    repo("restore", "latest", tmp_path / "out", "--paths-from", listed, "--paths-from", "-", "--path", "twin",
+         input=os.fsencode(ODD_NAME) + b"\0")
+    assert paths_below(tmp_path / "out") == [
+        b"docs", b"docs/deep", b"docs/deep/b.txt", b"empty", b"link", os.fsencode(ODD_NAME), b"twin"]
+
+
+@pytest.mark.parametrize("text, cause", [
+    (b"\n\n", "no paths"), ("docs".encode("utf-16"), "UTF-16"), (b"../x", "above"), (b"x" * 3 * MIB, "a path of over")],
+    ids=["blank", "utf-16", "outside", "endless"])
+def test_a_bad_list_restores_nothing(repo, source, tmp_path, text, cause):
+    assert cause in repo("restore", "latest", tmp_path / "out", "--paths-from", "-", input=text, code=2).stderr
+    assert not (tmp_path / "out").exists()
+
+
+def test_a_path_that_is_not_there_is_no_success(repo, source, tmp_path):
+    assert '"typo"' in repo("restore", "latest", tmp_path / "out", "--path", "typo", code=1).stderr
+    assert not (tmp_path / "out").exists()
+    result = repo("restore", "latest", tmp_path / "out", "--path", "typo", "--path", "twin", "--json", code=3)
+    assert remarks(result) == [("not_found", "typo")]
+    assert paths_below(tmp_path / "out") == [b"twin"]
+
+
+def test_nothing_is_destroyed_unless_asked(repo, source, tmp_path):
+    out = tmp_path / "out"
+    (out / "docs").mkdir(parents=True, mode=0o710)
+    (out / "docs").chmod(0o710)
+    for name in ("large", "docs/a.txt", "empty"):
+        (out / name).write_text("mine")
+    result = repo("restore", "latest", out, "--json", code=3)
+    assert remarks(result) == [("kept", "docs/a.txt"), ("kept", "empty"), ("kept", "large")]
+    assert {(out / name).read_text() for name in ("large", "docs/a.txt", "empty")} == {"mine"}
+    assert (out / "twin").read_text() == "alpha\n"
+    assert (out / "docs").stat().st_mode & 0o7777 == 0o710
+
+    repo("restore", "latest", out, "--overwrite", "never")
+    repo("restore", "latest", out, "--overwrite", "always", "--path", "docs/deep")
+    assert (out / "docs").stat().st_mode & 0o7777 == 0o710
+    repo("restore", "latest", out, "--overwrite", "always")
+    assert_same(source, out)
+
+
+@IN_PROCESS_AND_WITH_JOBS
+def test_damaged_data_never_gets_the_real_name(repo, source, tmp_path, jobs):
+    pack = max((path for path in (repo.path / "packs").rglob("*") if path.is_file()), key=lambda p: p.stat().st_size)
+    data = bytearray(pack.read_bytes())
+    data[len(data) // 2] ^= 1
+    pack.chmod(0o600)
+    pack.write_bytes(data)
+    result = repo("restore", "latest", tmp_path / "out", "--json", *jobs, code=3)
+    assert remarks(result) == [("damaged", "large")]
+    assert paths_below(tmp_path / "out") == [path for path in paths_below(source) if path != b"large"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can back up a directory that nobody may enter")
+def test_directories_that_nobody_may_enter_are_closed_last(repo, tmp_path):
+    inner = tmp_path / "source" / "a" / "b" / "c"
+    inner.mkdir(parents=True)
+    (inner / "file").write_text("x")
+    for directory, mode in zip([inner, *inner.parents], [0o000, 0o555, 0o400]):
+        directory.chmod(mode)
+    repo.backup(tmp_path / "source")
+    without_privilege = ("setpriv", "--bounding-set=-dac_override,-dac_read_search")
+    repo.start("restore", "latest", tmp_path / "out", prefix=without_privilege).wait()
+    assert_same(tmp_path / "source", tmp_path / "out")
+
+
+def start_and_freeze(repo, out):
+    """A restore that has committed some files, and has more to do."""
+    command = repo.start("restore", "latest", out, "--jobs", 1, "--walkers", 1, "--checkpoint-interval", 0.05)
+    saved = command.wait_for("checkpoint", lambda line: line["saved"] > 0)["saved"]
+    command.signal_all(signal.SIGSTOP)
+    return command, saved
+
+
+def test_a_killed_restore_resumes_with_the_snapshot_that_it_began(repo, simfs_up):
+    source = simfs_up("--files", 60000, "--sizes", "tiny")
+    target = simfs_up("--preset", "empty", "--mds", 1)
+    snapshot = repo.backup(source)["snapshot"]
+    command, saved = start_and_freeze(repo, target)
+    command.kill()
+    assert repo.backup(source)["snapshot"] != snapshot
+    summary = repo("restore", "latest", target, "--json").summary
+    assert (summary["snapshot"], summary["files"]) == (snapshot, 60000)
+    assert summary["files_written"] <= 60000 - saved
+    simfs("diff", source, target)
+
+
+def test_a_restore_starts_anew_if_its_target_was_deleted(repo, tmp_path):
+    source = make_many(tmp_path / "source", 100, 200)
+    repo.backup(source)
+    command, _ = start_and_freeze(repo, tmp_path / "out")
+    command.kill()
+    shutil.rmtree(tmp_path / "out")
+    repo("restore", "latest", tmp_path / "out")
+    assert_same(source, tmp_path / "out")
+
+
+def test_another_machine_helps_through_a_shared_scratch(repo, simfs_up, tmp_path):
+    source = simfs_up("--files", 60000, "--sizes", "tiny")
+    target = simfs_up("--preset", "empty", "--mds", 1)
+    repo.backup(source)
+    options = ("--scratch", tmp_path / "scratch", "--jobs", 1, "--walkers", 1)
+    helper = repo.start("join", "--wait", *options)
+    assert repo("restore", "latest", target, "--json", *options).lines("steal")
+    helper.wait()
+    simfs("diff", source, target)
+
+
+def test_any_servers_keeps_the_striping_and_says_so(repo, simfs_up):
+    source = simfs_up("--files", 500, "--sizes", "small", "--oss", 4)
+    repo.backup(source)
+    exact, free = (simfs_up("--preset", "empty", "--oss", 4) for _ in range(2))
+    assert repo("restore", "latest", exact, "--json").summary["placed_anew"] == 0
+    simfs("diff", source, exact)
+    assert "servers that the target chose" in repo("restore", "latest", free, "--any-servers").stdout
+    assert [line["type"] for line in repo.json("diff", "latest", free, "--read-data")] == ["summary"]
