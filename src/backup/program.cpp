@@ -51,17 +51,18 @@ class Planner {
     const BackupParameters& parameters = context_.parameters;
     const std::optional<SnapshotInfo> head = context_.repository.head(parameters.name);
     state_.result.sequence = head ? head->sequence + 1 : 1;
+    stage_.tables[kDamagedTable] = context_.repository.damagedFiles(parameters.name);
+    // The id zero stands for the last snapshot's catalog.
+    const bool catalog_damaged = TableReader(cache(), stage_.tables[kDamagedTable]).get(idKey({})).has_value();
     state_.base = head;
     BackupResume resume;
     if (head) {
-      resume = decode<BackupResume>(context_.base(state_).resume);
-      requireSameSource(parameters, *head, resume);
-      if (parameters.full || resume.identity != parameters.identity) state_.base.reset();
+      resume = resumeOf(context_.repository, parameters, *head).value_or(BackupResume{});
+      if (parameters.full || catalog_damaged || resume.identity != parameters.identity) state_.base.reset();
     }
     const Snapshot& base = context_.base(state_);
     state_.base_stamp = base.stamp;
     stage_.stamp = std::max(stage_.stamp, base.stamp + 1);
-    stage_.tables[kDamagedTable] = context_.repository.damagedFiles(parameters.name);
     stage_.tables[kSpareTable] = tableOf(base.tables, kObjectsTable);
 
     state_.logged = context_.source.changeLog() != nullptr;
@@ -94,7 +95,9 @@ class Planner {
   bool mergeCatalog(size_t deepest) {
     bool planned = false;
     for (const TableId id : {kNamesTable, kObjectsTable}) {
-      if (overlapDepth(stage_.tables[id]) > deepest) planned |= planMerge(stage_, id, kMergedDepth, Deletions::kHide);
+      if (overlapDepth(stage_.tables[id]) <= deepest) continue;
+      planned |= planMerge(stage_, id, kMergedDepth, Deletions::kHide);
+      state_.rewritten |= stage_.tables[id].empty();
     }
     return planned;
   }
@@ -208,8 +211,18 @@ class Backup final : public Program {
 
 }  // namespace
 
-void requireSameSource(const BackupParameters& parameters, const SnapshotInfo& last, const BackupResume& resume) {
-  if (resume.identity == parameters.identity || parameters.accept_change) return;
+std::optional<BackupResume> resumeOf(Repository& repository, const BackupParameters& parameters,
+                                     const SnapshotInfo& last) {
+  BackupResume resume;
+  try {
+    resume = decode<BackupResume>(repository.load(last).resume);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
+    if (parameters.full) return std::nullopt;
+    fail(Fault::kDamaged, "cannot build on snapshot {}: {}. --full makes a backup that needs nothing of it", last.id,
+         error.what());
+  }
+  if (resume.identity == parameters.identity || parameters.accept_change) return resume;
   fail(Fault::kFailed,
        "{} is not the same filesystem and root as in snapshot {}: is it mounted? If it has really been replaced, "
        "run once with --accept-new-filesystem, which makes a full backup",

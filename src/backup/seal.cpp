@@ -19,10 +19,14 @@ uint32_t weightIn(const BackupContext& context) { return shareOf(context.source.
 // The notes without an object all share one id, so no cut respects ids.
 Partitioning sweeping(const BackupContext& context) { return {BackupTask::kSweepNotes, 4096, 0, weightIn(context)}; }
 
+// Once all of the catalog has been rewritten, auditing all of it costs no more than that did.
+bool auditsChanges(const BackupState& state) { return state.base && !state.rewritten; }
+
 Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupState& state) {
   Tables tables = stage.tables;
   moveTable(tables, kNotesInput, kNotesTable);
-  return {context.services.cache, tables, context.source.info().root.id, context.base(state), weightIn(context)};
+  const Snapshot& base = context.base(auditsChanges(state) ? state : BackupState{});
+  return {context.services.cache, tables, context.source.info().root.id, base, weightIn(context)};
 }
 
 // With a log, the catch-up leaves a tree. Without, an object that moved may have been met twice, as
@@ -49,7 +53,7 @@ void planAudit(BackupContext& context, Stage& stage, BackupState& state) {
 
 bool acceptAudit(BackupContext& context, Stage& stage, BackupState& state) {
   const AuditTotals totals = auditTotals(stage.counters, state.counted);
-  if (totals.roots != (state.base ? 0 : 1)) refuse("it has no root directory");
+  if (totals.roots != (auditsChanges(state) ? 0 : 1)) refuse("it has no root directory");
   if (totals.names_match && !hasRows(stage.tables, kLooseTable)) return true;
   if (!mayMend(context, state)) refuse("its names and its objects do not match");
   ++state.repairs;
@@ -65,7 +69,7 @@ void stageSnapshot(BackupContext& context, const Stage& stage, BackupState& stat
   const BackupParameters& parameters = context.parameters;
   const AuditTotals totals = auditTotals(stage.counters, state.counted);
   const auto swept = [&](std::string_view name) { return counter(stage.counters, name) - counter(state.counted, name); };
-  const SnapshotInfo base = state.base.value_or(SnapshotInfo{});
+  const SnapshotInfo base = auditsChanges(state) ? *state.base : SnapshotInfo{};
   Snapshot snapshot{.root = context.source.info().root.id, .stamp = stage.stamp};
   snapshot.info = {.id = context.services.run,
                    .source = parameters.name,

@@ -5,6 +5,7 @@
 #include "backup/dry_run.h"
 #include "backup/program.h"
 #include "base/fiber.h"
+#include "cli/criteria.h"
 #include "cli/output.h"
 #include "cli/runner.h"
 
@@ -19,7 +20,9 @@ struct Options {
   BackupParameters parameters;
   std::vector<std::string> exclude_files;
   bool dry_run = false;
+  std::string time;
   RunnerOptions runner;
+  LimitOptions limits;
 };
 
 const char* verdictName(const SnapshotInfo& info) {
@@ -184,6 +187,7 @@ BackupMode modeOf(Workspace& workspace, const Run& run, BackupMode guess) {
 Exit backUp(Session& session, Options options) {
   BackupParameters& parameters = options.parameters;
   checkName(parameters.name);
+  parameters.started = options.time.empty() ? wallClock() : parsePastTime(options.time);
   std::vector<Bytes> patterns;
   for (const std::string& file : options.exclude_files)
     std::ranges::move(readExcludeFile(file), std::back_inserter(patterns));
@@ -200,7 +204,6 @@ Exit backUp(Session& session, Options options) {
 
   const RepositoryAccess& access = session.access();
   parameters.own_directories = ownDirectories(parameters.location, {access.location, access.ledger});
-  parameters.started = wallClock();
   parameters.reader = fmt::format("sheaf-{}-{}", access.id, parameters.name);
   Repository& repository = session.repository();
   Runner runner(session, options.runner);
@@ -208,7 +211,7 @@ Exit backUp(Session& session, Options options) {
   std::optional<Run> run = findRun(runner.workspace(), name);
   const std::optional<SnapshotInfo> head = repository.head(parameters.name);
   if (!run || !run->live()) {
-    if (head) requireSameSource(parameters, *head, decode<BackupResume>(repository.load(*head).resume));
+    if (head) resumeOf(repository, parameters, *head);
     // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.
     if (ChangeLog* log = source->changeLog(); log && !log->persistent()) {
       parameters.reader = "sheaf-" + randomName();
@@ -219,6 +222,7 @@ Exit backUp(Session& session, Options options) {
     warn(fmt::format("resuming the run that began at {}", formatTime(run->started)));
   }
   checkResumable(*run, parameters);
+  writeLimits(runner.workspace(), name, options.limits.over({}));
   const RunReport report = runner.drive(*run);
   BackupMode mode = head && !parameters.full ? BackupMode::kRescan : BackupMode::kFull;
   if (report.run.live()) mode = modeOf(runner.workspace(), report.run, mode);
@@ -249,7 +253,9 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
   app.add_flag("--accept-new-filesystem", parameters.accept_change,
                "Go on, with a full backup, if the source is not the filesystem that it was");
   app.add_flag("-n,--dry-run", options->dry_run, "Store nothing, and show what each rule would leave out");
+  app.add_option("--time", options->time, "Date the snapshot so, and not now")->type_name("'YYYY-MM-DD[ HH:MM:SS]'");
   addRunnerOptions(app, options->runner);
+  addLimitOptions(app, options->limits);
   return [options](Session& session) { return backUp(session, *options); };
 });
 

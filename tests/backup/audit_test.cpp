@@ -1,0 +1,140 @@
+// Takes rows out of a run's catalog, or puts false ones in, just before its audit.
+
+#include "backup/fixture.h"
+#include "engine/local.h"
+#include "table/buffered_sink.h"
+
+namespace sheaf {
+namespace {
+
+using testing::HasSubstr;
+
+struct Tree {
+  ObjectId big;
+  ObjectId small;
+  ObjectId file;
+  ObjectId large;
+};
+
+using Tamper = std::function<void(const Tree&, TableReader& objects, std::map<TableId, RowBuffer>& rows)>;
+
+constexpr uint64_t kLateStamp = 1000;
+
+Row erased(const Bytes& key) { return {key, {}, kLateStamp, true}; }
+
+class TamperedProgram : public Program {
+ public:
+  TamperedProgram(Program& program, std::function<void(Stage&)> tamper) : program_(program), tamper_(std::move(tamper)) {}
+
+  void advance(Stage& stage) override {
+    if (!stage.state.empty() && decode<BackupState>(stage.state).phase == BackupState::kSeal && tamper_) {
+      std::exchange(tamper_, {})(stage);
+    }
+    program_.advance(stage);
+  }
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    return program_.makeWorker(stage, sink);
+  }
+  void conclude(const Stage& last) override { program_.conclude(last); }
+
+ private:
+  Program& program_;
+  std::function<void(Stage&)> tamper_;
+};
+
+// What a tampered run fails with. It must publish nothing.
+std::string refusal(MemorySite& site, const Tree& tree, const Tamper& tamper) {
+  const size_t snapshots = site.repository.snapshots().size();
+  const std::unique_ptr<Source> source = makeMemorySource(site.filesystem);
+  SegmentCache cache(*site.store, site.repository.sealer());
+  Services services{randomName(), site.repository.sealer(), cache};
+  const std::unique_ptr<Program> backup = makeBackup(site.repository, *source, site.parameters, services);
+  TamperedProgram program(*backup, [&](Stage& stage) {
+    TableReader objects(cache, stage.tables[kObjectsTable]);
+    std::map<TableId, RowBuffer> rows;
+    tamper(tree, objects, rows);
+    BufferedSink sink(services.run);
+    for (auto& [id, buffer] : rows) addTables(stage.tables, {{id, buffer.drain(services.sealer, sink)}});
+    sink.storeIn(*site.store);
+  });
+  try {
+    runLocally(program, {}, services, *site.store);
+  } catch (const Error& error) {
+    EXPECT_EQ(error.fault(), Fault::kDamaged);
+    EXPECT_EQ(site.repository.snapshots().size(), snapshots);
+    return error.what();
+  }
+  return "accepted";
+}
+
+// In a full run, and in an incremental one.
+void expectRefused(const char* why, const Tamper& tamper) {
+  onSite(1, {.page_entries = 4096, .width = 64}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    Tree tree{makeFiles(filesystem, {kRoot, "big"}, 3000), makeFiles(filesystem, {kRoot, "small"}, 1)};
+    tree.file = filesystem.at({tree.small, "0"});
+    tree.large = filesystem.make({kRoot, "large"}, FileType::kRegular, true);
+    EXPECT_THAT(refusal(site, tree, tamper), HasSubstr(why));
+    backUp(site);
+    EXPECT_THAT(refusal(site, tree, tamper), HasSubstr(why));
+  });
+}
+
+Bytes secondKeyFrom(TableReader& objects, const Bytes& from) {
+  Cursor rows = objects.scan({from});
+  rows.next();
+  return Bytes(rows.row()->key);
+}
+
+TEST(Audit, AcceptsAnUntouchedRun) {
+  expectRefused("accepted", [](const Tree&, TableReader&, auto&) {});
+}
+
+TEST(Audit, RefusesADirectoryWithARangeRemoved) {
+  expectRefused("has a gap in its listing", [](const Tree& tree, TableReader& objects, auto& rows) {
+    rows[kObjectsTable].add(erased(secondKeyFrom(objects, listedKey(tree.big, 0, 0))));
+  });
+}
+
+TEST(Audit, RefusesAFileWithARangeRemoved) {
+  expectRefused("lacks part of its contents", [](const Tree& tree, TableReader& objects, auto& rows) {
+    rows[kObjectsTable].add(erased(secondKeyFrom(objects, chunkKey(tree.large, 0, 0))));
+  });
+}
+
+TEST(Audit, RefusesALostName) {
+  expectRefused("do not match", [](const Tree& tree, TableReader&, auto& rows) {
+    rows[kNamesTable].add(erased(nameKey(tree.small, "0")));
+  });
+}
+
+TEST(Audit, RefusesALostRecord) {
+  expectRefused("has rows but no record", [](const Tree& tree, TableReader&, auto& rows) {
+    rows[kObjectsTable].add(erased(recordKey(tree.file)));
+  });
+}
+
+TEST(Audit, RefusesAnOrphan) {
+  expectRefused("has no name", [](const Tree& tree, TableReader&, auto& rows) {
+    rows[kNamesTable].add(erased(nameKey(kRoot, "small")));
+    rows[kObjectsTable].add(erased(backlinkKey(tree.small, kRoot, "small")));
+  });
+}
+
+TEST(Audit, RefusesEntriesOfADirectoryThatIsGone) {
+  expectRefused("entries", [](const Tree& tree, TableReader& objects, auto& rows) {
+    rows[kNamesTable].add(erased(nameKey(kRoot, "small")));
+    for (Cursor own = objects.scan(prefixRange(idKey(tree.small))); own.row(); own.next()) {
+      rows[kObjectsTable].add(erased(Bytes(own.row()->key)));
+    }
+  });
+}
+
+TEST(Audit, RefusesADoubledFile) {
+  expectRefused("has too many names", [](const Tree& tree, TableReader&, auto& rows) {
+    rows[kNamesTable].add({nameKey(kRoot, "twin"), encodeName({tree.file, FileType::kRegular}), kLateStamp});
+    rows[kObjectsTable].add({backlinkKey(tree.file, kRoot, "twin"), {}, kLateStamp});
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
