@@ -34,11 +34,13 @@ function(sheaf_library name)
   target_link_libraries(sheaf_${name} PUBLIC ${ARGN})
 endfunction()
 
-foreach(folder base fuse crypto store ledger simfs source table repository engine browse backup restore upkeep cli)
+foreach(folder base fuse crypto store ledger simfs source table repository engine browse backup restore upkeep monitor cli)
   if(EXISTS ${CMAKE_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
     add_subdirectory(src/${folder})
   endif()
 endforeach()
+
+add_subdirectory(packaging)
 
 if(SHEAF_TESTS)
   enable_testing()

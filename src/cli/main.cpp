@@ -1,13 +1,11 @@
 #include <malloc.h>
 #include <sys/resource.h>
 
-#include <CLI/Config.hpp>
-#include <CLI/Formatter.hpp>
 #include <csignal>
 
 #include "base/error.h"
 #include "base/fiber.h"
-#include "cli/command.h"
+#include "cli/command_line.h"
 #include "cli/output.h"
 
 namespace sheaf {
@@ -25,17 +23,6 @@ void prepareProcess() {
   std::signal(SIGXFSZ, SIG_IGN);
 }
 
-void addGlobalOptions(CLI::App& app, Session& session) {
-  app.add_option("-r,--repo", session.location, "The repository: a directory, or s3:URL/bucket/prefix")
-      ->envname("SHEAF_REPOSITORY");
-  app.add_option("-p,--password-file", session.password_file, "A file whose first line is the password")
-      ->envname("SHEAF_PASSWORD_FILE");
-  app.add_option("--ledger", session.ledger, "The ledger: a directory, or etcd://HOST:PORT,...")
-      ->envname("SHEAF_LEDGER");
-  app.add_flag("--json", session.json, "Print JSON Lines");
-  app.add_flag("-q,--quiet", session.quiet, "Show no progress");
-}
-
 Exit report(const Session& session, const char* message, Exit exit) {
   if (session.json) {
     Json line{{"type", "error"}, {"exit", static_cast<int>(exit)}};
@@ -48,26 +35,12 @@ Exit report(const Session& session, const char* message, Exit exit) {
 
 Exit runCommand(int argc, char** argv) {
   Session session;
-  CLI::App app("Sheaf backs up parallel filesystems of a billion files.", "sheaf");
-  app.set_version_flag("--version", "sheaf " SHEAF_VERSION);
-  app.require_subcommand(1);
-  app.fallthrough();
-  addGlobalOptions(app, session);
-
-  std::vector<const Command*> commands = Command::all();
-  std::ranges::sort(commands, {}, [](const Command* command) { return std::string_view(command->name); });
-  std::map<const CLI::App*, Action> actions;
-  for (const Command* command : commands) {
-    CLI::App* subcommand = app.add_subcommand(command->name, command->description);
-    subcommand->group(*command->description == '\0' ? "" : "Commands");
-    subcommand->footer("See 'sheaf --help' for the options that every command takes.");
-    actions[subcommand] = command->define(*subcommand);
-  }
-
+  CommandLine command_line(session);
+  const CLI::App& app = command_line.app();
   try {
-    app.parse(argc, argv);
+    const Action& action = command_line.parse(argc, argv);
     Exit exit = Exit::kFailed;
-    runFibers([&] { exit = actions.at(app.get_subcommands().front())(session); });
+    runFibers([&] { exit = action(session); });
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) fail(Fault::kFailed, "cannot write the output");
     return exit;
   } catch (const CLI::Success& success) {

@@ -15,6 +15,7 @@ class Session {
   std::string location;
   std::string password_file;
   std::string ledger;  // in place of the one that the repository names
+  std::string config_file;
   bool json = false;
   bool quiet = false;
 

@@ -1,0 +1,35 @@
+# Prometheus alert rules for the metrics of `sheaf metrics`.
+groups:
+  - name: sheaf
+    rules:
+      - alert: SheafNoCompleteSnapshot
+        expr: >
+          time() - sheaf_last_complete_snapshot_timestamp_seconds > 36 * 3600
+          or (sheaf_snapshots unless sheaf_last_complete_snapshot_timestamp_seconds)
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.source }} has had no complete snapshot for 36 hours"}
+      - alert: SheafCannotRead
+        expr: sheaf_up == 0 or absent(sheaf_up)
+        for: 30m
+        labels: {severity: critical}
+        annotations: {summary: "Sheaf's metrics are missing, or it cannot read its {{ $labels.part }}"}
+      - alert: SheafPartialSnapshot
+        expr: sheaf_last_snapshot_errors > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} entries of {{ $labels.source }} could not be read: see sheaf skipped"}
+      - alert: SheafMuchSkipped
+        expr: sheaf_last_snapshot_skipped_bytes > 0.01 * sheaf_last_snapshot_bytes
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of the bytes of {{ $labels.source }} were skipped"}
+      - alert: SheafLogGap
+        expr: sheaf_log_gap == 1
+        labels: {severity: warning}
+        annotations: {summary: "The log of {{ $labels.server }} has a gap, so the next run is a rescan"}
+      - alert: SheafLogLag
+        expr: sheaf_log_lag_records > 5e8
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.server }} is far enough ahead that it may drop Sheaf's reader"}
+      - alert: SheafRunOpenTooLong
+        expr: time() - sheaf_run_start_timestamp_seconds > 12 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.run }} has been incomplete for 12 hours"}

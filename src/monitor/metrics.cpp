@@ -1,0 +1,108 @@
+#include "monitor/metrics.h"
+
+#include "backup/log_lag.h"
+#include "engine/survey.h"
+
+namespace sheaf {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class Gauges {
+ public:
+  template <typename Number>
+  void set(const std::string& name, const char* help, Labels labels, Number value) {
+    prometheus::MetricFamily& family = families_[name];
+    family.name = "sheaf_" + name;
+    family.help = help;
+    family.type = prometheus::MetricType::Gauge;
+    prometheus::ClientMetric& metric = family.metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.gauge.value = static_cast<double>(value);
+  }
+
+  std::vector<prometheus::MetricFamily> take() {
+    std::vector<prometheus::MetricFamily> all;
+    all.reserve(families_.size());
+    for (auto& [name, family] : families_) all.push_back(std::move(family));
+    return all;
+  }
+
+ private:
+  std::map<std::string, prometheus::MetricFamily> families_;
+};
+
+void describeSource(Gauges& gauges, const std::vector<SnapshotInfo>& snapshots) {
+  const SnapshotInfo& last = snapshots.back();
+  const Labels source{{"source", last.source}};
+  gauges.set("snapshots", "Snapshots kept", source, snapshots.size());
+  gauges.set("last_snapshot_complete", "1 if the newest snapshot is complete, 0 if it is partial", source,
+             last.verdict == Verdict::kComplete);
+  gauges.set("last_snapshot_duration_seconds", "From its run's start to its end", source,
+             last.finished.seconds - last.started.seconds);
+  gauges.set("last_snapshot_files", "Its names that are not directories", source, last.files);
+  gauges.set("last_snapshot_bytes", "The size of its files", source, last.bytes);
+  gauges.set("last_snapshot_skipped_files", "What it lists as skipped", source, last.skipped);
+  gauges.set("last_snapshot_skipped_bytes", "The size of that", source, last.skipped_bytes);
+  gauges.set("last_snapshot_errors", "What it could not read", source, last.errors);
+
+  const auto complete = std::ranges::find(snapshots.rbegin(), snapshots.rend(), Verdict::kComplete, &SnapshotInfo::verdict);
+  if (complete == snapshots.rend()) return;
+  gauges.set("last_complete_snapshot_timestamp_seconds", "When the newest complete snapshot was finished", source,
+             complete->finished.seconds);
+  gauges.set("last_complete_snapshot_age_seconds", "The time since then", source, wallClock().seconds - complete->finished.seconds);
+}
+
+void describeLogs(Gauges& gauges, const std::string& source, const std::vector<LogLag>& logs) {
+  for (const auto& [log, records] : logs) {
+    const Labels labels{{"source", source}, {"server", log}};
+    gauges.set("log_gap", "1 if the change log has lost its place, so that the next run is a rescan", labels, !records);
+    if (records) gauges.set("log_lag_records", "Change log records since the newest snapshot", labels, *records);
+  }
+}
+
+void describeRuns(Gauges& gauges, Workspace workspace) {
+  for (const Run& run : listRuns(workspace)) {
+    const Labels labels{{"run", run.name}};
+    gauges.set("run_open", "1 while the run is incomplete", labels, run.live());
+    if (!run.live()) continue;
+    const RunSurvey survey = surveyRun(workspace, run);
+    gauges.set("run_phase", "1 for the open run's phase", {labels.front(), {"phase", survey.phase}}, 1);
+    gauges.set("run_start_timestamp_seconds", "When the open run began", labels, run.started.seconds);
+    gauges.set("run_open_shards", "Its shards with work left", labels, survey.open.size());
+    gauges.set("run_saved_files", "Its acknowledged files", labels, counter(survey.counters, "files"));
+    gauges.set("run_read_bytes", "The bytes that it has read", labels, counter(survey.counters, "bytes_read"));
+    gauges.set("run_stored_bytes", "The bytes that it has stored", labels, counter(survey.counters, "bytes_stored"));
+  }
+}
+
+}  // namespace
+
+std::vector<prometheus::MetricFamily> collectMetrics(const RepositoryAccess& access,
+                                                     const std::function<void(std::string_view)>& warn) {
+  Gauges gauges;
+  const auto attempt = [&](const char* part, const std::string& source, const std::function<void()>& collect) {
+    bool up = true;
+    try {
+      collect();
+    } catch (const Error& error) {
+      up = false;
+      warn(error.what());
+    }
+    gauges.set("up", "1 if this part could be read", {{"part", part}, {"source", source}}, up);
+  };
+
+  Repository repository(access);
+  std::map<std::string, std::vector<SnapshotInfo>> sources;
+  attempt("store", "", [&] {
+    for (const SnapshotInfo& info : repository.snapshots()) sources[info.source].push_back(info);
+  });
+  attempt("ledger", "", [&] { describeRuns(gauges, {repository.store(), repository.ledger(), repository.sealer()}); });
+  for (const auto& [source, snapshots] : sources) {
+    describeSource(gauges, snapshots);
+    attempt("log", source, [&] { describeLogs(gauges, source, logLag(repository, access.id, snapshots.back())); });
+  }
+  return gauges.take();
+}
+
+}  // namespace sheaf
