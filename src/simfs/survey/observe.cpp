@@ -22,8 +22,9 @@ Errno digestFile(Client& client, const File& file, Digest& digest) {
       Batch batch(client);
       batch.read(file, chunk, contents);
       if (const Errno failed = batch.wait()) error = failed;
-      digest.add(chunk, contents);
-      if (!contents.spans.empty() || next >= size) continue;
+      const bool hole = contents.spans.empty();
+      digest.add(chunk, std::move(contents));
+      if (!hole || next >= size) continue;
       uint64_t data = 0;
       batch.seekData(file, chunk.offset, data);
       if (batch.wait() == 0) next = std::max(next, data / Digest::kChunkBytes * Digest::kChunkBytes);
@@ -35,19 +36,21 @@ Errno digestFile(Client& client, const File& file, Digest& digest) {
 
 }  // namespace
 
-void Digest::add(Span chunk, const Contents& contents) {
+Bytes flatten(Contents contents, Span range) {
+  if (contents.bytes.size() == range.size) return std::move(contents.bytes);
+  Bytes bytes(range.size, '\0');
+  size_t taken = 0;
+  for (const Span& span : contents.spans) {
+    bytes.replace(span.offset - range.offset, span.size, contents.bytes, taken, span.size);
+    taken += span.size;
+  }
+  return bytes;
+}
+
+void Digest::add(Span chunk, Contents contents) {
   data_bytes += contents.bytes.size();
   if (contents.bytes.find_first_not_of('\0') == Bytes::npos) return;
-  Bytes filled;
-  if (contents.bytes.size() != chunk.size) {
-    filled.resize(chunk.size);
-    size_t taken = 0;
-    for (const Span& span : contents.spans) {
-      filled.replace(span.offset - chunk.offset, span.size, contents.bytes, taken, span.size);
-      taken += span.size;
-    }
-  }
-  const Bytes& bytes = filled.empty() ? contents.bytes : filled;
+  const Bytes bytes = flatten(std::move(contents), chunk);
   hash += XXH3_64bits_withSeed(bytes.data(), bytes.size(), chunk.offset);
 }
 

@@ -1,0 +1,109 @@
+#include <algorithm>
+#include <filesystem>
+
+#include "base/process.h"
+#include "simfs/cli/command.h"
+#include "simfs/cli/part_option.h"
+#include "simfs/judge/trial.h"
+#include "simfs/survey/crew.h"
+
+namespace sheaf::simfs {
+namespace {
+
+constexpr uint64_t kNamesForEachThread = 100'000;
+// Machines with different numbers of cores must agree on how the listing is cut.
+constexpr uint64_t kListingsInOnePart = 32;
+
+struct Options {
+  std::string url;
+  std::string snapshot = "latest";
+  std::string program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("sheaf");
+  std::string repository;
+  std::optional<Stamp> from;
+  std::optional<Stamp> to;
+  std::string restored_url;
+  RestoredTree restored;
+  bool restored_only = false;
+  unsigned threads = 0;
+  Part part;
+};
+
+void compareCounts(Findings& findings, const char* what, Counts found, const SnapshotFacts& facts) {
+  if (found == Counts{facts.files, facts.directories}) return;
+  findings.add("count", "/",
+               fmt::format("the {} has {} files and {} directories, and the snapshot claims {} and {}", what,
+                           found.files, found.directories, facts.files, facts.directories));
+}
+
+int judge(Options options) {
+  const Url url = parseUrl(options.url);
+  if (!options.restored_url.empty()) options.restored.url = parseUrl(options.restored_url);
+  const Testimony testimony(options.program, options.repository);
+  const SnapshotFacts facts = testimony.facts(options.snapshot);
+  const std::vector<Skip> skips = testimony.skipped(facts.id);
+
+  Client client(url.address);
+  Truth truth(client);
+  const History history(truth);
+  const auto wanted_threads =
+      static_cast<unsigned>(std::min<uint64_t>(history.numbers() / kNamesForEachThread + 1, usableCores()));
+  const Circumstances circumstances{
+      .filesystem = client.cluster().filesystem,
+      .root = resolveDirectory(url),
+      .window = {options.from.value_or(facts.window.from), options.to.value_or(facts.window.to)},
+      .change_log = client.settings().change_log,
+      .threads = options.threads > 0 ? options.threads : wanted_threads};
+  Findings findings;
+  const Trial trial(history, circumstances, skips, findings);
+  if (facts.verdict == "complete" && std::ranges::any_of(skips, &Skip::error)) {
+    findings.add("verdict", "/", "the snapshot is called complete, and lists errors");
+  }
+
+  nlohmann::ordered_json summary{{"snapshot", facts.id}, {"verdict", facts.verdict}, {"skipped", skips.size()}};
+  if (!options.restored_only) {
+    const auto [index, count] = options.part;
+    const uint64_t each = count > 1 ? kListingsInOnePart : trial.threads;
+    const Counts listed = judgeListing(trial, testimony, facts.id, index * each, (index + 1) * each, count * each);
+    if (count == 1) compareCounts(findings, "listing", listed, facts);
+    summary.update({{"files", listed.files}, {"directories", listed.directories}});
+  }
+  if (!options.restored_url.empty()) {
+    const Counts restored = judgeRestored(trial, options.restored);
+    if (!options.restored.sample) compareCounts(findings, "restored tree", restored, facts);
+    summary.update({{"restored_files", restored.files}, {"restored_directories", restored.directories}});
+  }
+  return findings.conclude(summary);
+}
+
+const Command kJudge("judge", "Check a snapshot against the promises, from ground truth", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<Options>();
+  app.add_option("url", options->url, "The source of the backup")->required();
+  app.add_option("snapshot", options->snapshot, "An id, or a prefix of one")->capture_default_str();
+  app.add_option("-r,--repository", options->repository, "Passed on to sheaf, as is the environment");
+  app.add_option("--sheaf", options->program, "The program to ask; by default the one beside this");
+  app.add_option("--from", options->from,
+                 "What 'simfs mark' printed before the run; by default the snapshot's own start");
+  app.add_option("--to", options->to, "The same, after the run");
+  CLI::Option* restored =
+      app.add_option("--restored", options->restored_url, "Also check this restore of the snapshot");
+  app.add_flag("--sample", options->restored.sample, "Only some paths were restored")->needs(restored);
+  app.add_flag("--any-servers", options->restored.any_servers, "Restored stripes may lie on other servers")
+      ->needs(restored);
+  app.add_flag("--restored-only", options->restored_only, "Do not check the snapshot's listing")->needs(restored);
+  addThreadsOption(app, options->threads);
+  addPartOption(app, options->part);
+  return [options] { return judge(*options); };
+});
+
+const Command kMark("mark", "Print the filesystem's true time, for the judge", [](CLI::App& app) -> Action {
+  auto url = std::make_shared<std::string>();
+  app.add_option("url", *url, "simfs://host:port")->required();
+  return [url] {
+    Client client(parseUrl(*url).address);
+    fmt::print("{}\n", Truth(client).mark());
+    return 0;
+  };
+});
+
+}  // namespace
+}  // namespace sheaf::simfs

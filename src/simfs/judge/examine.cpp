@@ -1,0 +1,142 @@
+#include "simfs/judge/examine.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "simfs/layout_text.h"
+
+namespace sheaf::simfs {
+namespace {
+
+// Calls `visit` with each item that was the latest at some time in the window.
+template <typename Item, typename Visit>
+void forCurrent(const std::vector<Item>& items, Window window, const Visit& visit) {
+  for (size_t at = 0; at < items.size(); ++at) {
+    if (window.meets(items[at].stamp, at + 1 < items.size() ? items[at + 1].stamp : kForever)) visit(items[at]);
+  }
+}
+
+Digest digestOf(const FileReplay& file, uint64_t size) {
+  Digest digest;
+  for (uint64_t offset = 0; offset < size; offset += Digest::kChunkBytes) {
+    const Span chunk{offset, std::min(Digest::kChunkBytes, size - offset)};
+    digest.add(chunk, file.read(chunk));
+  }
+  return digest;
+}
+
+class Examination {
+ public:
+  Examination(const History& history, Id id, Window window, const Claim& claim)
+      : history_(history),
+        id_(id),
+        window_(window),
+        claim_(claim),
+        trail_(history.trail(id)),
+        states_(statesOf(history, id, window)) {}
+
+  std::optional<Objection> run() {
+    const Attributes& claimed = claim_.attributes;
+    if (states_.empty()) return Objection{"stray", "it did not exist yet"};
+    if (claimed.type != states_[0].type) return Objection{"attributes", "it is of another type"};
+    const bool regular = claimed.type == FileType::kRegular;
+    if (regular) replayContents();
+    if (regular && !contents_existed_)
+      return Objection{"torn", fmt::format("it never held these {} bytes", claimed.size)};
+    for (const Field field : kFields) {
+      if (field == Field::kMtime ? hadMtime() : had(field)) continue;
+      return Objection{"attributes", fmt::format("it had not that {}", nameOf(field))};
+    }
+    const auto same = [&](const Attributes& state) {
+      return sameLayout(state.layout, claimed.layout, claim_.any_servers);
+    };
+    if (std::ranges::any_of(states_, same)) return std::nullopt;
+    return Objection{"layout",
+                     fmt::format("'{}', not '{}'", formatLayout(claimed.layout), formatLayout(states_[0].layout))};
+  }
+
+ private:
+  bool had(Field field) const {
+    return std::ranges::any_of(states_,
+                               [&](const Attributes& state) { return sameField(field, state, claim_.attributes); });
+  }
+
+  // Writes and changes of names move an mtime without a word to the inode.
+  bool hadMtime() const {
+    if (claim_.attributes.type == FileType::kRegular) return mtime_written_ || (mtime_shown_ && had(Field::kMtime));
+    if (trail_ == nullptr || trail_->entry_times.empty()) return had(Field::kMtime);
+    // Each stripe of a directory has its own clock, so an older change may show the later time.
+    const Window window = stripesOf(id_) > 1 ? Window{0, window_.to} : window_;
+    std::vector<Trail::Mtime> times;
+    if (!wasCreated(id_)) times.push_back({0, history_.generator().attributes(id_).mtime.seconds});
+    for (const Trail::Inode& inode : trail_->inodes)
+      times.push_back({inode.stamp, decode<Attributes>(inode.attributes).mtime.seconds});
+    times.insert(times.end(), trail_->entry_times.begin(), trail_->entry_times.end());
+    std::ranges::sort(times, {}, &Trail::Mtime::stamp);
+    bool found = false;
+    forCurrent(times, window,
+               [&](const Trail::Mtime& time) { found |= claim_.attributes.mtime == Time{time.seconds}; });
+    return found;
+  }
+
+  void replayContents() {
+    FileReplay file(history_.generator(), id_, states_[0].layout);
+    Stamp since = 0;
+    if (trail_ != nullptr) {
+      for (const Trail::Write& write : trail_->writes) {
+        if (write.stamp > window_.to) break;
+        if (write.stamp != since && window_.meets(since, write.stamp)) consider(file);
+        DataEvent event = write.event;
+        event.bytes = write.bytes;
+        file.apply(event);
+        since = write.stamp;
+      }
+    }
+    consider(file);
+  }
+
+  void consider(const FileReplay& file) {
+    const DataState state = file.state();
+    mtime_written_ |= state.mtime && claim_.attributes.mtime == Time{*state.mtime};
+    mtime_shown_ |= !state.mtime;
+    if (contents_existed_ || state.size != claim_.attributes.size) return;
+    contents_existed_ =
+        claim_.digest ? digestOf(file, state.size).hash == claim_.digest->hash : claim_.version == state.version;
+  }
+
+  const History& history_;
+  Id id_;
+  Window window_;
+  const Claim& claim_;
+  const Trail* trail_;
+  States states_;
+  bool contents_existed_ = false;
+  bool mtime_written_ = false;  // a write had left the claimed mtime
+  bool mtime_shown_ = false;    // at some time, the inode's was the one that showed
+};
+
+}  // namespace
+
+States statesOf(const History& history, Id id, Window window) {
+  States states;
+  const Trail* trail = history.trail(id);
+  const bool changed = trail != nullptr && !trail->inodes.empty();
+  if (!wasCreated(id) && (!changed || window.meets(0, trail->inodes[0].stamp))) {
+    states.push_back(history.generator().attributes(id));
+  }
+  if (changed) {
+    forCurrent(trail->inodes, window,
+               [&](const Trail::Inode& inode) { states.push_back(decode<Attributes>(inode.attributes)); });
+  }
+  return states;
+}
+
+std::optional<Objection> examine(const History& history, Id id, Window window, const Claim& claim) {
+  std::optional<Objection> objection = Examination(history, id, window, claim).run();
+  if (!objection) return objection;
+  std::optional<Objection> ever = Examination(history, id, {0, window.to}, claim).run();
+  if (ever) return ever;
+  return Objection{"stale", fmt::format("it was so only before the run ({}: {})", objection->kind, objection->detail)};
+}
+
+}  // namespace sheaf::simfs

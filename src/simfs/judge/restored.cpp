@@ -1,0 +1,107 @@
+#include <algorithm>
+#include <cstring>
+
+#include "base/error.h"
+#include "simfs/judge/trial.h"
+#include "simfs/survey/crew.h"
+
+namespace sheaf::simfs {
+namespace {
+
+constexpr size_t kPageEntries = 256;
+constexpr size_t kEntriesInFlight = 16;
+
+// A restored object, and what it may be a copy of: whatever had its path during the run.
+struct Copy {
+  Bytes path;
+  Id id = 0;
+  std::vector<Id> originals;
+};
+
+class RestoreCheck {
+ public:
+  RestoreCheck(const Trial& trial, const RestoredTree& tree)
+      : trial_(trial), history_(trial.history), tree_(tree), crew_({tree.url.address}), restored_(history_) {}
+
+  Counts run() {
+    const Copy root{"restored:", resolveDirectory(tree_.url), {trial_.root}};
+    crew_.add([this, root](Crew::Clients& clients) { check(*clients[0], root); });
+    crew_.run(trial_.threads);
+    if (!tree_.sample) {
+      trial_.forAbsent(restored_, [this](Id id, uint64_t) {
+        if (!trial_.owed(id) || trial_.skipped(id)) return;
+        trial_.object(id, {"lost", "it existed for the whole run, and was not restored"});
+      });
+    }
+    return {files_, directories_ - 1};
+  }
+
+ private:
+  void check(Client& client, const Copy& copy) {
+    Observation seen;
+    if (const Errno error = observe(client, copy.id, seen)) failSystem("cannot read " + copy.path, error);
+    const bool directory = seen.attributes.type == FileType::kDirectory;
+    (directory ? directories_ : files_).fetch_add(1, std::memory_order_relaxed);
+
+    const Claim claim{.attributes = seen.attributes, .digest = seen.digest, .any_servers = tree_.any_servers};
+    std::optional<Objection> objection;
+    bool matched = false;
+    for (const Id original : copy.originals) {
+      const Window window = trial_.skipped(original) ? Window{0, trial_.window.to} : trial_.window;
+      objection = examine(history_, original, window, claim);
+      matched |= !objection;
+      if (!objection || copy.originals.size() == 1) restored_.add(*history_.numberOf(original));
+    }
+    if (!matched) trial_.object(copy.originals.back(), *objection, copy.path);
+    if (directory) addPage(copy, 0);
+  }
+
+  void addPage(const Copy& directory, uint64_t cookie) {
+    crew_.add([=, this](Crew::Clients& clients) {
+      Page page;
+      if (const Errno error = clients[0]->list(directory.id, cookie, kPageEntries, page)) {
+        failSystem("cannot list " + directory.path, error);
+      }
+      if (page.resume != kEndCookie) addPage(directory, page.resume);
+      parallelFor(page.entries.size(), kEntriesInFlight, [&](size_t index) {
+        const ListedEntry& listed = page.entries[index];
+        const Copy copy{directory.path + "/" + listed.name, listed.entry.id,
+                        originalsOf(directory, listed.name, trial_.window)};
+        if (!copy.originals.empty()) return check(*clients[0], copy);
+        const std::vector<Id> former = originalsOf(directory, listed.name, {0, trial_.window.to});
+        const Objection objection{former.empty() ? "stray" : "stale", "nothing had this name during the run"};
+        trial_.object(former.empty() ? directory.originals[0] : former[0], objection, copy.path);
+      });
+    });
+  }
+
+  std::vector<Id> originalsOf(const Copy& directory, const Bytes& name, Window window) const {
+    std::vector<Id> originals;
+    const auto add_if_held = [&](Id id, Id parent, bool under_any_name) {
+      const bool held = std::ranges::any_of(history_.tenures(id, window), [&](const Tenure& tenure) {
+        return tenure.parent == parent && (under_any_name || tenure.name == name);
+      });
+      if (held && std::ranges::count(originals, id) == 0) originals.push_back(id);
+    };
+    for (const Id parent : directory.originals) {
+      for (const Id id : history_.holders(parent, name)) add_if_held(id, parent, false);
+      if (!originals.empty() || name.find('~') == Bytes::npos) continue;
+      for (const Id id : trial_.renamed()) add_if_held(id, parent, true);
+    }
+    return originals;
+  }
+
+  const Trial& trial_;
+  const History& history_;
+  const RestoredTree& tree_;
+  Crew crew_;
+  Census restored_;
+  std::atomic<uint64_t> files_ = 0;
+  std::atomic<uint64_t> directories_ = 0;
+};
+
+}  // namespace
+
+Counts judgeRestored(const Trial& trial, const RestoredTree& tree) { return RestoreCheck(trial, tree).run(); }
+
+}  // namespace sheaf::simfs

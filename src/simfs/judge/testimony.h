@@ -1,0 +1,67 @@
+#pragma once
+
+// What Sheaf's commands say about a snapshot. This is all that the judge knows of Sheaf, and it is
+// parsed here with no code of Sheaf's. Whatever does not parse throws.
+
+#include <functional>
+
+#include "simfs/judge/history.h"
+
+namespace sheaf::simfs {
+
+// A line of `sheaf snapshots`.
+struct SnapshotFacts {
+  std::string id;
+  std::string verdict;
+  uint64_t files = 0;
+  uint64_t directories = 0;
+  Window window;
+};
+
+// A line of `sheaf skipped`.
+struct Skip {
+  std::string reason;
+  bool error = false;
+  Id id = 0;
+  Id parent = 0;
+};
+
+// An object of `sheaf ls --by-id`, with its names.
+struct Listed {
+  enum State : uint8_t { kOk, kOld, kMissing, kNoRecord };
+  ObjectId id;
+  State state = kOk;
+  Attributes attributes;
+  uint64_t version = 0;
+  std::vector<Place> names;
+};
+
+// The first line of one part of that listing.
+struct ListedRange {
+  ObjectId root;
+  ObjectId from;
+  std::optional<ObjectId> to;
+};
+
+// Its calls block, and may be made from many threads.
+class Testimony {
+ public:
+  // `repository` may be empty, for Sheaf's own default.
+  Testimony(std::string program, std::string repository)
+      : program_(std::move(program)), repository_(std::move(repository)) {}
+
+  // `snapshot` is an id, a prefix of one, or "latest".
+  SnapshotFacts facts(const std::string& snapshot) const;
+  std::vector<Skip> skipped(const std::string& snapshot) const;
+  // `part` counts from 0.
+  ListedRange list(const std::string& snapshot, uint64_t part, uint64_t parts,
+                   const std::function<void(const Listed&)>& visit) const;
+
+ private:
+  void ask(std::vector<std::string> arguments, const std::function<void(ByteView line)>& visit) const;
+
+  std::string program_;
+  std::string repository_;
+};
+
+}  // namespace sheaf::simfs

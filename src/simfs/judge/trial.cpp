@@ -1,0 +1,71 @@
+#include "simfs/judge/trial.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "simfs/survey/threads.h"
+
+namespace sheaf::simfs {
+
+Trial::Trial(const History& history, const Circumstances& circumstances, const std::vector<Skip>& skips,
+             Findings& findings)
+    : Circumstances(circumstances), history(history), findings(findings) {
+  for (const Skip& skip : skips) weigh(skip);
+}
+
+void Trial::weigh(const Skip& skip) {
+  if (skip.error) failed_.insert(skip.id != 0 ? skip.id : skip.parent);
+  if (skip.id == 0 || skip.reason == "still_changing") return;
+  if (!history.numberOf(skip.id)) return object(skip.id, {"stray", "it is listed as skipped, and never existed"});
+  const Trail* trail = history.trail(skip.id);
+  const bool written = trail != nullptr && std::ranges::any_of(trail->writes, [this](const Trail::Write& write) {
+                         return window.meets(write.stamp, write.stamp);
+                       });
+  const Tenures tenures = history.tenures(skip.id, window);
+  // A record from just before the run may be all that tells of a file, so one that was gone by then counts.
+  const bool moved = tenures.empty() || !unmoved(tenures);
+  if (!skip.error && !(skip.reason == "busy" ? written : moved)) {
+    return object(skip.id, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
+  }
+  (skip.reason == "renamed" ? renamed_ : skipped_).insert(skip.id);
+}
+
+bool Trial::unmoved(const Tenures& tenures) const {
+  return std::ranges::all_of(tenures,
+                             [this](const Tenure& tenure) { return window.liesWithin(tenure.from, tenure.until); });
+}
+
+bool Trial::owed(Id id) const {
+  if (id == root) return true;
+  const Tenures tenures = history.tenures(id, window);
+  const bool existed =
+      std::ranges::any_of(tenures, [this](const Tenure& tenure) { return tenure.from <= window.from; });
+  const bool survived = std::ranges::any_of(tenures, [this](const Tenure& tenure) { return tenure.until > window.to; });
+  if (!existed || !survived) return false;
+  const Id top = history.generator().root();
+  if (root == top && change_log) return true;
+  return !history.anyAbove(id, root, window, [&](Id above) {
+    return above != root && (above == top || (!change_log && !unmoved(history.tenures(above, window))));
+  });
+}
+
+void Trial::object(Id id, const Objection& objection, ByteView where) const {
+  if (!history.numberOf(id)) return findings.add(objection.kind, fmt::format("<{:x}>", id), objection.detail);
+  const bool excusable = !failed_.empty() && (objection.kind == "lost" || objection.kind == "stale");
+  if (excusable && history.anyAbove(id, root, {0, window.to}, [this](Id above) { return failed_.contains(above); }))
+    return;
+  findings.add(objection.kind, where.empty() ? history.pathOf(id, window) : where,
+               fmt::format("{}; id {:016x}{:016x}", objection.detail, filesystem, id));
+}
+
+void Trial::forAbsent(const Census& census, const std::function<void(Id, uint64_t)>& visit) const {
+  runOnThreads(threads, [&](unsigned thread) {
+    const uint64_t end = history.numbers() * (thread + 1) / threads;
+    for (uint64_t number = history.numbers() * thread / threads; number < end; ++number) {
+      if (census.has(number)) continue;
+      if (const Id id = history.objectNumbered(number)) visit(id, number);
+    }
+  });
+}
+
+}  // namespace sheaf::simfs

@@ -1,0 +1,89 @@
+#pragma once
+
+// What the promises demand of one run, and what its own list of skipped files excuses.
+
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+
+#include "simfs/judge/examine.h"
+#include "simfs/judge/testimony.h"
+#include "simfs/survey/findings.h"
+
+namespace sheaf::simfs {
+
+// A set of objects by their numbers, at one bit each. Threads may share it.
+class Census {
+ public:
+  explicit Census(const History& history) : words_(history.numbers() / 64 + 1) {}
+
+  // False if it was there already.
+  bool add(uint64_t number) { return !has(number) && (words_[number / 64].fetch_or(bit(number)) & bit(number)) == 0; }
+  bool has(uint64_t number) const { return (words_[number / 64].load(std::memory_order_relaxed) & bit(number)) != 0; }
+
+ private:
+  static uint64_t bit(uint64_t number) { return uint64_t{1} << (number % 64); }
+
+  std::vector<std::atomic<uint64_t>> words_;
+};
+
+struct Circumstances {
+  uint64_t filesystem = 0;
+  Id root = 0;  // of the backup
+  Window window;
+  bool change_log = true;
+  unsigned threads = 1;
+};
+
+// Safe to use from many threads.
+class Trial : public Circumstances {
+ public:
+  Trial(const History& history, const Circumstances& circumstances, const std::vector<Skip>& skips, Findings& findings);
+
+  // Whether the object was below the root for the whole run, so that the snapshot must have it.
+  // Without a change log, that is promised only where nothing above it moved.
+  bool owed(Id id) const;
+  // Whether all these names were held for the whole run.
+  bool unmoved(const Tenures& tenures) const;
+  // Whether the run lists the object as not read, for a reason that may be true.
+  bool skipped(Id id) const { return skipped_.contains(id); }
+  // Those that the run lists as stored under another name, since their own was taken.
+  const absl::flat_hash_set<Id>& renamed() const { return renamed_; }
+
+  // Records a finding. Below a directory that the run lists as unreadable, nothing is lost or stale.
+  void object(Id id, const Objection& objection, ByteView where = "") const;
+  // Calls `visit` with every object that is not in the census, on several threads.
+  void forAbsent(const Census& census, const std::function<void(Id, uint64_t number)>& visit) const;
+
+  const History& history;
+  Findings& findings;
+
+ private:
+  void weigh(const Skip& skip);
+
+  absl::flat_hash_set<Id> skipped_;
+  absl::flat_hash_set<Id> renamed_;
+  absl::flat_hash_set<Id> failed_;
+};
+
+struct Counts {
+  uint64_t files = 0;  // names of anything but directories
+  uint64_t directories = 0;
+  bool operator==(const Counts&) const = default;
+};
+
+// Checks parts [first, end) of the `parts` of a snapshot's listing. Whether every entry leads to the root is
+// checked only if those are all.
+Counts judgeListing(const Trial& trial, const Testimony& testimony, const std::string& snapshot, uint64_t first,
+                    uint64_t end, uint64_t parts);
+
+struct RestoredTree {
+  Url url;
+  bool sample = false;  // only some paths were restored
+  bool any_servers = false;
+};
+
+// Checks a restore of the snapshot, byte by byte.
+Counts judgeRestored(const Trial& trial, const RestoredTree& tree);
+
+}  // namespace sheaf::simfs

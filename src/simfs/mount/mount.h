@@ -1,0 +1,72 @@
+#pragma once
+
+// simfs through FUSE. The kernel is told to cache no names, attributes or bytes, so that every call
+// pays what the servers ask.
+
+#include "fuse/session.h"
+#include "simfs/client/client.h"
+#include "simfs/mount/nodes.h"
+
+namespace sheaf::simfs {
+
+// One thread's handlers.
+class Mount {
+ public:
+  Mount(Client& client, Nodes& nodes) : client_(client), nodes_(nodes) {}
+  static fuse_lowlevel_ops operations();
+
+ private:
+  using Node = fuse_ino_t;
+
+  static void require(Errno error) {
+    if (error != 0) throw FuseRefusal(error);
+  }
+
+  // names.cpp
+  struct stat statOf(Inode inode);
+  fuse_entry_param entryOf(const Inode& inode);
+  Inode inodeOf(Id id);
+  File make(fuse_req_t request, Node parent, const char* name, mode_t mode, Attributes attributes, Access access);
+  void lookUp(fuse_req_t request, Node parent, const char* name);
+  void forget(fuse_req_t request, Node node, uint64_t count);
+  void getAttributes(fuse_req_t request, Node node, fuse_file_info* info);
+  void setAttributes(fuse_req_t request, Node node, struct stat* wanted, int fields, fuse_file_info* info);
+  void readLink(fuse_req_t request, Node node);
+  void makeNode(fuse_req_t request, Node parent, const char* name, mode_t mode, dev_t device);
+  void makeDirectory(fuse_req_t request, Node parent, const char* name, mode_t mode);
+  void makeSymlink(fuse_req_t request, const char* target, Node parent, const char* name);
+  void link(fuse_req_t request, Node node, Node parent, const char* name);
+  void unlink(fuse_req_t request, Node parent, const char* name);
+  void rename(fuse_req_t request, Node parent, const char* name, Node new_parent, const char* new_name, unsigned flags);
+  void openDirectory(fuse_req_t request, Node node, fuse_file_info* info);
+  void readDirectory(fuse_req_t request, Node node, size_t size, off_t offset, fuse_file_info* info);
+  void releaseDirectory(fuse_req_t request, Node node, fuse_file_info* info);
+
+  // files.cpp
+  static File& fileOf(const fuse_file_info* info) { return *reinterpret_cast<File*>(info->fh); }
+  uint64_t sizeOf(const File& file);
+  uint64_t nextHole(const File& file, uint64_t offset, uint64_t size);
+  void truncate(Id id, uint64_t size, const fuse_file_info* info);
+  void open(fuse_req_t request, Node node, fuse_file_info* info);
+  void create(fuse_req_t request, Node parent, const char* name, mode_t mode, fuse_file_info* info);
+  void read(fuse_req_t request, Node node, size_t size, off_t offset, fuse_file_info* info);
+  void write(fuse_req_t request, Node node, const char* bytes, size_t size, off_t offset, fuse_file_info* info);
+  void seek(fuse_req_t request, Node node, off_t offset, int whence, fuse_file_info* info);
+  void sync(fuse_req_t request, Node node, int data_only, fuse_file_info* info);
+  void release(fuse_req_t request, Node node, fuse_file_info* info);
+
+  // xattrs.cpp
+  std::vector<Xattr> xattrsOf(Node node);
+  void setLayout(Node node, ByteView text);
+  void getXattr(fuse_req_t request, Node node, const char* name, size_t size);
+  void listXattrs(fuse_req_t request, Node node, size_t size);
+  void setXattr(fuse_req_t request, Node node, const char* name, const char* value, size_t size, int flags);
+  void removeXattr(fuse_req_t request, Node node, const char* name);
+  void control(fuse_req_t request, Node node, unsigned command, void* argument, fuse_file_info* info, unsigned flags,
+               const void* input, size_t input_size, size_t output_size);
+
+  Client& client_;
+  Nodes& nodes_;
+};
+
+}  // namespace sheaf::simfs

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+#include <optional>
+
+#include "simfs/generator/generator.h"
+
+namespace sheaf::simfs {
+
+// The kernel's node numbers are ids, with two exceptions that this class keeps. Threads share it.
+//
+// The mount's root is always node 1. And a file that mknod(2) has made may still be given a layout,
+// as on Lustre, while a simfs file has its layout from birth. So that file is made again, and the old
+// node stands for the new file until the kernel forgets it.
+class Nodes {
+ public:
+  explicit Nodes(Id root) : root_(root) {}
+
+  Id idOf(uint64_t node) {
+    if (node == kRootNode) return root_;
+    const std::scoped_lock lock(mutex_);
+    const auto found = remade_.find(node);
+    return found == remade_.end() ? node : found->second;
+  }
+  uint64_t nodeOf(Id id) const { return id == root_ ? kRootNode : id; }
+
+  void noteUnopened(Name name) {
+    const std::scoped_lock lock(mutex_);
+    unopened_[name.entry.id] = std::move(name);
+  }
+  // Nothing if the file's layout is fixed, as it is from now on.
+  std::optional<Name> takeUnopened(Id id) {
+    const std::scoped_lock lock(mutex_);
+    auto taken = unopened_.extract(id);
+    return taken ? std::optional(std::move(taken.mapped())) : std::nullopt;
+  }
+  void noteRemade(uint64_t node, Id id) {
+    const std::scoped_lock lock(mutex_);
+    remade_[node] = id;
+  }
+  void forget(uint64_t node) {
+    const std::scoped_lock lock(mutex_);
+    remade_.erase(node);
+    unopened_.erase(node);
+  }
+
+ private:
+  static constexpr uint64_t kRootNode = 1;
+
+  const Id root_;
+  std::mutex mutex_;
+  absl::flat_hash_map<Id, Name> unopened_;
+  absl::flat_hash_map<uint64_t, Id> remade_;
+};
+
+}  // namespace sheaf::simfs

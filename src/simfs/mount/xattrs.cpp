@@ -1,0 +1,106 @@
+#include <linux/fs.h>
+#include <sys/xattr.h>
+
+#include <algorithm>
+
+#include "simfs/layout_text.h"
+#include "simfs/mount/mount.h"
+
+namespace sheaf::simfs {
+namespace {
+
+// A size of zero asks how much room is needed.
+void replyBytes(fuse_req_t request, ByteView bytes, size_t room) {
+  if (room == 0) {
+    fuse_reply_xattr(request, bytes.size());
+  } else if (room < bytes.size()) {
+    fuse_reply_err(request, ERANGE);
+  } else {
+    fuse_reply_buf(request, bytes.data(), bytes.size());
+  }
+}
+
+}  // namespace
+
+std::vector<Xattr> Mount::xattrsOf(Node node) {
+  std::vector<Xattr> xattrs;
+  require(client_.getXattrs(nodes_.idOf(node), xattrs));
+  return xattrs;
+}
+
+void Mount::getXattr(fuse_req_t request, Node node, const char* name, size_t size) {
+  if (ByteView(name) == kSimfsLayoutXattr) {
+    const Bytes text = formatLayout(inodeOf(nodes_.idOf(node)).attributes.layout);
+    require(text.empty() ? ENODATA : 0);
+    return replyBytes(request, text, size);
+  }
+  const std::vector<Xattr> xattrs = xattrsOf(node);
+  const auto found = std::ranges::find(xattrs, name, &Xattr::name);
+  require(found == xattrs.end() ? ENODATA : 0);
+  replyBytes(request, found->value, size);
+}
+
+void Mount::listXattrs(fuse_req_t request, Node node, size_t size) {
+  Bytes names;
+  for (const Xattr& xattr : xattrsOf(node)) names.append(xattr.name).push_back('\0');
+  replyBytes(request, names, size);
+}
+
+void Mount::setXattr(fuse_req_t request, Node node, const char* name, const char* value, size_t size, int flags) {
+  if (ByteView(name) == kSimfsLayoutXattr) {
+    setLayout(node, {value, size});
+  } else {
+    const bool exists = flags != 0 && std::ranges::count(xattrsOf(node), name, &Xattr::name) > 0;
+    require(flags == XATTR_CREATE && exists ? EEXIST : flags == XATTR_REPLACE && !exists ? ENODATA : 0);
+    require(client_.setXattr(nodes_.idOf(node), name, ByteView(value, size)));
+  }
+  fuse_reply_err(request, 0);
+}
+
+void Mount::removeXattr(fuse_req_t request, Node node, const char* name) {
+  const Id id = nodes_.idOf(node);
+  const bool layout = ByteView(name) == kSimfsLayoutXattr;
+  fuse_reply_err(request,
+                 layout ? client_.setAttributes(id, {.layout = Layout{}}) : client_.setXattr(id, name, std::nullopt));
+}
+
+void Mount::setLayout(Node node, ByteView text) {
+  const std::optional<Layout> layout = parseLayout(text);
+  require(layout ? 0 : EINVAL);
+  const auto unknown = [this](uint32_t server) { return server >= client_.cluster().data_servers.size(); };
+  for (const LayoutExtent& extent : layout->extents) require(std::ranges::any_of(extent.servers, unknown) ? EINVAL : 0);
+
+  const Id id = nodes_.idOf(node);
+  Attributes attributes;
+  require(client_.stat(id, attributes));
+  if (attributes.type == FileType::kDirectory) return require(client_.setAttributes(id, {.layout = layout}));
+  // As on Lustre, asking too late is no error.
+  const std::optional<Name> name = nodes_.takeUnopened(id);
+  Entry holder;
+  if (!name || attributes.size > 0 || client_.lookUp(name->parent, name->name, holder) != 0 || holder.id != id) return;
+
+  attributes.layout = *layout;
+  const Bytes temporary = ".simfs-" + randomName();
+  File made;
+  const Errno error = client_.create(name->parent, temporary, attributes, true, Access::kRead, made);
+  if (error != 0) nodes_.noteUnopened(*name);
+  require(error);
+  nodes_.noteRemade(node, made.id);
+  require(client_.rename(name->parent, temporary, name->parent, name->name));
+}
+
+// Project ids.
+void Mount::control(fuse_req_t request, Node node, unsigned command, void*, fuse_file_info*, unsigned,
+                    const void* input, size_t input_size, size_t) {
+  const Id id = nodes_.idOf(node);
+  if (command == FS_IOC_FSGETXATTR) {
+    const fsxattr attributes{.fsx_projid = inodeOf(id).attributes.project};
+    fuse_reply_ioctl(request, 0, &attributes, sizeof attributes);
+    return;
+  }
+  require(command == FS_IOC_FSSETXATTR && input_size == sizeof(fsxattr) ? 0 : ENOTTY);
+  require(client_.setAttributes(id, {.project = static_cast<const fsxattr*>(input)->fsx_projid}));
+  fuse_reply_ioctl(request, 0, nullptr, 0);
+}
+
+}  // namespace sheaf::simfs

@@ -1,0 +1,328 @@
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "source/simfs/connection.h"
+#include "source/simfs/simfs.h"
+
+namespace sheaf {
+namespace {
+
+using simfs::Access;
+using simfs::Batch;
+using simfs::Errno;
+using simfs::Id;
+
+constexpr size_t kCallsInFlight = 1024;
+// The mode of a directory that a restore has made and not finished. It is the only record of that
+// which survives a crash.
+constexpr uint32_t kUnfinishedMode = 01700;
+
+bool sameShape(const LayoutExtent& a, const LayoutExtent& b) {
+  return a.end == b.end && a.stripe_size == b.stripe_size && a.stripe_count == b.stripe_count && a.pool == b.pool;
+}
+
+// Whether `made` is the saved layout but for its servers. Where nothing was saved, anything is.
+bool takesLayout(const Layout& saved, const Layout& made) {
+  return saved.native.empty() && saved.directory_stripes == made.directory_stripes &&
+         saved.default_directory_stripes == made.default_directory_stripes &&
+         (saved.extents.empty() || std::ranges::equal(saved.extents, made.extents, sameShape));
+}
+
+Outcome exactIf(bool exact) { return exact ? Outcome{} : Outcome{Outcome::kInexact, EINVAL}; }
+
+// Whether `found` is what a restore of `saved` leaves, as far as a stat can tell. simfs keeps whole seconds.
+bool looksRestored(const Attributes& saved, const Attributes& found) {
+  const auto facts = [](const Attributes& a) {
+    return std::tie(a.type, a.mode, a.uid, a.gid, a.project, a.size, a.device, a.mtime.seconds, a.link_target,
+                    a.xattrs);
+  };
+  return facts(saved) == facts(found);
+}
+
+class SimfsTarget final : public Target {
+ public:
+  SimfsTarget(const TargetOptions& options, const simfs::Url& url)
+      : options_(options),
+        connection_(url.address),
+        name_seed_(XXH3_64bits(options.restore.data(), options.restore.size())) {
+    if (const Errno error = makeRoot(url.path)) failSystem("cannot open the target " + options.location, error);
+  }
+
+  Handle root() const override { return {connection_.objectId(root_)}; }
+  size_t width() const override { return kCallsInFlight; }
+  Outcome openDirectory(const Handle& handle, std::unique_ptr<TargetDirectory>& directory) override;
+  void sync() override { connection_.sync(); }
+  uint64_t filesPlacedAnew() const override { return placed_anew_; }
+
+  Outcome write(const Handle& staged, const Contents& contents) override {
+    simfs::File file;
+    const Errno error = connection_.open(connection_.localId(staged.id), Access::kWrite, file);
+    return outcomeOf(error != 0 ? error : fillAndClose(file, contents, 0));
+  }
+
+ private:
+  friend class SimfsTargetDirectory;
+
+  Errno makeRoot(ByteView path) {
+    root_ = connection_.cluster().root;
+    while (!path.empty()) {
+      path.remove_prefix(1);
+      const ByteView name = path.substr(0, path.find('/'));
+      path.remove_prefix(name.size());
+      if (name.empty()) continue;
+      simfs::File made;
+      Errno error =
+          connection_.create(root_, name, {.type = FileType::kDirectory, .mode = 0755}, false, Access::kRead, made);
+      if (error != 0 && error != EEXIST) return error;
+      simfs::Entry entry;
+      if (error = connection_.lookUp(root_, name, entry); error != 0) return error;
+      if (entry.type != FileType::kDirectory) return ENOTDIR;
+      root_ = entry.id;
+    }
+    simfs::Page page;
+    if (const Errno error = connection_.list(root_, 0, 1, page)) return error;
+    const bool empty = page.entries.empty() && page.resume == simfs::kEndCookie;
+    return empty ? connection_.setAttributes(root_, {.mode = kUnfinishedMode}) : 0;
+  }
+
+  // Writes the contents, and makes the file at least `size` long.
+  Errno fillAndClose(const simfs::File& file, const Contents& contents, uint64_t size) {
+    Batch batch(connection_);
+    ByteView rest = contents.bytes;
+    uint64_t end = 0;
+    for (const Span& span : contents.spans) {
+      batch.write(file, span.offset, rest.substr(0, span.size), true);
+      rest.remove_prefix(span.size);
+      if (span.size > 0) end = span.offset + span.size;
+    }
+    if (end < size) batch.truncate(file, size, true);
+    const Errno error = batch.wait();
+    // The close is what the change log shows of the writes, so it must follow them.
+    batch.close(file);
+    const Errno closed = batch.wait();
+    return error != 0 ? error : closed;
+  }
+
+  TargetOptions options_;
+  SimfsConnection connection_;
+  uint64_t name_seed_;
+  Id root_ = 0;
+  uint64_t placed_anew_ = 0;
+};
+
+class SimfsTargetDirectory final : public TargetDirectory {
+ public:
+  SimfsTargetDirectory(SimfsTarget& target, Id id) : target_(target), connection_(target.connection_), id_(id) {}
+
+  Outcome makeDirectory(ByteView name, const Attributes& attributes, Handle& made) override {
+    const Attributes unfinished{.type = FileType::kDirectory, .mode = kUnfinishedMode, .layout = attributes.layout};
+    simfs::File directory;
+    Errno error = create(name, unfinished, directory);
+    if (error == EEXIST) {
+      const Occupant occupant = inspect(name, attributes);
+      if (occupant.error != 0) return outcomeOf(occupant.error);
+      made = {connection_.objectId(occupant.entry.id)};
+      if (occupant.entry.type == FileType::kDirectory) return {};
+      if (!occupant.replace) return {Outcome::kExists};
+      error = connection_.unlink(id_, name);
+      if (error == 0) error = create(name, unfinished, directory);
+    }
+    made = {connection_.objectId(directory.id)};
+    return outcomeOf(error);
+  }
+
+  Outcome makeFile(ByteView name, const Attributes& attributes, const Contents& contents, Handle& made) override {
+    simfs::File file;
+    if (attributes.size == 0 && attributes.xattrs.empty()) {
+      // One operation makes all of it, so it needs no temporary name.
+      const Errno error = create(name, attributes, file);
+      if (error == 0) return report(attributes, file, made);
+      if (error != EEXIST) return outcomeOf(error);
+    }
+    const Bytes temporary = temporaryName(name);
+    Errno error = prepare(temporary, attributes, contents, file);
+    if (error == 0) return giveName(temporary, name, attributes, file, made);
+    connection_.unlink(id_, temporary);
+    return outcomeOf(error);
+  }
+
+  Outcome stage(ByteView name, const Attributes& attributes, Handle& staged) override {
+    staged = {};
+    const Occupant occupant = inspect(name, attributes);
+    if (occupant.error != ENOENT && !occupant.replace) return occupant.outcome();
+    simfs::File file;
+    const Errno error = prepare(temporaryName(name), attributes, {}, file);
+    staged = {connection_.objectId(file.id)};
+    return outcomeOf(error);
+  }
+
+  Outcome publish(ByteView name, const Attributes& attributes, Handle& made) override {
+    const Bytes temporary = temporaryName(name);
+    simfs::Entry entry;
+    simfs::Inode file;
+    Errno error = connection_.lookUp(id_, temporary, entry);
+    if (error == 0) error = connection_.getAttributes(entry.id, file);
+    if (error == ENOENT) return accept(inspect(name, attributes), attributes, made);
+    return error == 0 ? giveName(temporary, name, attributes, file, made) : outcomeOf(error);
+  }
+
+  void discard(ByteView name) override { connection_.unlink(id_, temporaryName(name)); }
+
+  Outcome link(ByteView name, const Handle& existing, const Attributes& attributes) override {
+    const Id file = connection_.localId(existing.id);
+    Errno error = connection_.link(file, id_, name);
+    if (error != EEXIST) return outcomeOf(error);
+    const Occupant occupant = inspect(name, attributes);
+    if (occupant.error != 0 || occupant.entry.id == file) return outcomeOf(occupant.error);
+    // A separate copy is not what was saved, however alike it looks.
+    const bool differs = target_.options_.overwrite == Overwrite::kIfChanged && occupant.restored;
+    if (!occupant.replace && !differs) return {Outcome::kExists};
+    const Bytes temporary = temporaryName(name);
+    connection_.unlink(id_, temporary);
+    error = connection_.link(file, id_, temporary);
+    return outcomeOf(error != 0 ? error : connection_.rename(id_, temporary, id_, name));
+  }
+
+  Outcome finish(const Attributes& attributes, bool only_if_made) override {
+    simfs::Inode before;
+    Errno error = connection_.getAttributes(id_, before);
+    if (error == 0 && before.more_xattrs) error = connection_.getXattrs(id_, before.attributes.xattrs);
+    if (error != 0) return outcomeOf(error);
+    if (only_if_made && before.attributes.mode != kUnfinishedMode && !looksRestored(attributes, before.attributes)) {
+      return {Outcome::kExists};
+    }
+    Layout layout = before.attributes.layout;
+    if (layout != attributes.layout) {
+      simfs::Inode after;
+      error = connection_.setAttributes(id_, {.layout = attributes.layout});
+      if (error == 0 || error == EINVAL) error = connection_.getAttributes(id_, after);
+      layout = after.attributes.layout;
+    }
+    if (error == 0) error = setAttributes(before, attributes);
+    return error == 0 ? exactIf(takesLayout(attributes.layout, layout)) : outcomeOf(error);
+  }
+
+ private:
+  // What holds a name that the restore wants.
+  struct Occupant {
+    Errno error = 0;
+    simfs::Entry entry;
+    Layout layout;
+    bool restored = false;
+    bool replace = false;
+
+    // Of leaving it as it is.
+    Outcome outcome() const { return error == 0 && !restored ? Outcome{Outcome::kExists} : outcomeOf(error); }
+  };
+
+  Occupant inspect(ByteView name, const Attributes& saved) {
+    Occupant occupant;
+    Attributes found;
+    occupant.error = connection_.lookUp(id_, name, occupant.entry);
+    if (occupant.error != 0 || occupant.entry.type == FileType::kDirectory) return occupant;
+    occupant.error = connection_.stat(occupant.entry.id, found);
+    if (occupant.error != 0) return occupant;
+    occupant.restored = looksRestored(saved, found);
+    occupant.layout = std::move(found.layout);
+    const Overwrite rule = target_.options_.overwrite;
+    occupant.replace = rule == Overwrite::kAlways || (rule == Overwrite::kIfChanged && !occupant.restored) ||
+                       (rule == Overwrite::kIfNewer && saved.mtime.seconds > found.mtime.seconds);
+    return occupant;
+  }
+
+  Bytes temporaryName(ByteView name) const {
+    const XXH128_hash_t hash = XXH3_128bits_withSeed(name.data(), name.size(), target_.name_seed_);
+    return fmt::format(".sheaf-{:016x}{:016x}", hash.high64, hash.low64);
+  }
+
+  // A layout that simfs refuses is left out, which the comparison afterwards notices.
+  Errno create(ByteView name, const Attributes& attributes, simfs::File& made, Access access = Access::kRead) {
+    const bool any_servers = target_.options_.any_servers;
+    Errno error = any_servers ? EINVAL : connection_.create(id_, name, attributes, true, access, made);
+    if (error != EINVAL) return error;
+    Attributes looser = attributes;
+    for (LayoutExtent& extent : looser.layout.extents) extent.servers.clear();
+    error = connection_.create(id_, name, looser, true, access, made);
+    looser.layout = {};
+    return error != EINVAL ? error : connection_.create(id_, name, looser, true, access, made);
+  }
+
+  // One that is there already was left by a crash, or is being filled with the same bytes by a job
+  // that took over. So it is completed, and never cut short or replaced.
+  Errno prepare(ByteView temporary, const Attributes& attributes, const Contents& contents, simfs::File& file) {
+    const bool regular = attributes.type == FileType::kRegular;
+    const Access access = regular ? Access::kWrite : Access::kRead;
+    Errno error = create(temporary, attributes, file, access);
+    if (error == EEXIST) {
+      simfs::Entry entry;
+      error = connection_.lookUp(id_, temporary, entry);
+      if (error == 0) error = connection_.getAttributes(entry.id, file);
+      if (error == 0) error = setAttributes(file, attributes);
+      if (error == 0 && regular) error = connection_.open(entry.id, access, file);
+    }
+    return error == 0 && regular ? target_.fillAndClose(file, contents, attributes.size) : error;
+  }
+
+  // The mode comes last, since it ends a directory's time as unfinished.
+  Errno setAttributes(const simfs::Inode& inode, const Attributes& saved) {
+    const std::vector<Xattr>& present = inode.attributes.xattrs;
+    for (const Xattr& xattr : present) {
+      if (std::ranges::binary_search(saved.xattrs, xattr.name, {}, &Xattr::name)) continue;
+      const Errno error = connection_.setXattr(inode.id, xattr.name, std::nullopt);
+      if (error != 0 && error != ENODATA) return error;
+    }
+    for (const Xattr& xattr : saved.xattrs) {
+      if (std::ranges::binary_search(present, xattr)) continue;
+      if (const Errno error = connection_.setXattr(inode.id, xattr.name, xattr.value)) return error;
+    }
+    return connection_.setAttributes(inode.id, {saved.mode, saved.uid, saved.gid, saved.project, saved.mtime.seconds});
+  }
+
+  Outcome giveName(ByteView temporary, ByteView name, const Attributes& saved, const simfs::Inode& file, Handle& made) {
+    Errno error = connection_.rename(id_, temporary, id_, name, false);
+    if (error == EEXIST || error == ENOENT) {
+      const Occupant occupant = inspect(name, saved);
+      if (error == ENOENT || !occupant.replace) {
+        connection_.unlink(id_, temporary);
+        return accept(occupant, saved, made);
+      }
+      error = connection_.rename(id_, temporary, id_, name);
+    }
+    if (error == 0) return report(saved, file, made);
+    connection_.unlink(id_, temporary);
+    return outcomeOf(error);
+  }
+
+  Outcome accept(const Occupant& occupant, const Attributes& saved, Handle& made) {
+    if (!occupant.outcome().ok()) return occupant.outcome();
+    return report(saved, {occupant.entry.id, {.layout = occupant.layout}}, made);
+  }
+
+  // `file` is what a server told of the object, so its layout has been read back.
+  Outcome report(const Attributes& saved, const simfs::Inode& file, Handle& made) {
+    made = {connection_.objectId(file.id)};
+    const Layout& layout = file.attributes.layout;
+    if (!takesLayout(saved.layout, layout)) return exactIf(false);
+    if (!saved.layout.extents.empty() && saved.layout.extents != layout.extents) ++target_.placed_anew_;
+    return {};
+  }
+
+  SimfsTarget& target_;
+  SimfsConnection& connection_;
+  Id id_;
+};
+
+Outcome SimfsTarget::openDirectory(const Handle& handle, std::unique_ptr<TargetDirectory>& directory) {
+  directory = std::make_unique<SimfsTargetDirectory>(*this, connection_.localId(handle.id));
+  return {};
+}
+
+}  // namespace
+
+std::unique_ptr<Target> openSimfsTarget(const TargetOptions& options) {
+  return std::make_unique<SimfsTarget>(options, simfs::parseUrl(options.location));
+}
+
+}  // namespace sheaf
