@@ -131,6 +131,7 @@ void MemoryFilesystem::loseTail(size_t log, size_t records) {
   Log& lost = logs[log];
   lost.records.resize(lost.records.size() - std::min(records, lost.records.size()));
   lost.hashes.resize(lost.records.size() + 1);
+  for (auto& [reader, cleared] : lost.readers) cleared = std::min<uint64_t>(cleared, lost.records.size());
   // A restarted server must show that records are missing, also to a reader that never saw them.
   for (uint64_t& hash : lost.hashes) hash = random();
 }

@@ -100,11 +100,8 @@ ObjectId SnapshotRows::at(const std::vector<Bytes>& path) const {
 
 Oracle::Oracle(MemoryFilesystem& filesystem, const std::vector<std::string>& excludes)
     : filesystem_(filesystem), rules_(excludes) {
-  for (const auto& [place, id] : inside()) {
-    always_.insert(id);
-    held_.insert({place, id});
-  }
   for (const auto& [id, object] : filesystem.objects()) {
+    if (std::set<Place> places = placesInside(id); !places.empty()) always_[id] = std::move(places);
     for (const Place& place : object.places) had_.insert({place, id});
     if (object.places.size() > 1) linked_.insert(id);
     oldest_[id] = newest_[id] = {object.version, object.attributes.gid};
@@ -124,27 +121,42 @@ void Oracle::observe(const Change& change) {
     newest_[change.id] = {object->version, object->attributes.gid};
     if (object->places.size() > 1) linked_.insert(change.id);
   }
-  if (!change.from) return;
-  const std::map<Place, ObjectId> names = inside();
-  std::set<ObjectId> ids;
-  for (const auto& [place, id] : names) ids.insert(id);
-  std::erase_if(always_, [&](ObjectId id) { return !ids.contains(id); });
-  std::erase_if(held_, [&](const auto& name) { return !names.contains(name.first); });
+  if (change.from) forgetLeavers(change.id);
 }
 
-std::map<Place, ObjectId> Oracle::inside() const {
-  std::map<Place, ObjectId> names;
-  for (std::vector<std::pair<ObjectId, Bytes>> open{{MemoryFilesystem::kRoot, rules_.rootState()}}; !open.empty();) {
-    const auto [parent, state] = std::move(open.back());
+void Oracle::forgetLeavers(ObjectId moved) {
+  for (std::vector<ObjectId> open{moved}; !open.empty();) {
+    const ObjectId id = open.back();
     open.pop_back();
-    for (const auto& [name, id] : filesystem_.find(parent)->children) {
-      const bool directory = filesystem_.find(id)->attributes.type == FileType::kDirectory;
-      if (rules_.match(state, name, directory)) continue;
-      names[{parent, name}] = id;
-      if (directory) open.emplace_back(id, rules_.descend(state, name));
+    const MemoryFilesystem::Object* object = filesystem_.find(id);
+    if (object != nullptr) {
+      for (const auto& [name, child] : object->children) open.push_back(child);
     }
+    const auto always = always_.find(id);
+    if (always == always_.end()) continue;
+    const std::set<Place> places = placesInside(id);
+    std::erase_if(always->second, [&](const Place& place) { return !places.contains(place); });
+    if (places.empty()) always_.erase(always);
   }
-  return names;
+}
+
+std::optional<Bytes> Oracle::stateOf(ObjectId directory) const {
+  if (directory == MemoryFilesystem::kRoot) return rules_.rootState();
+  if (directory == MemoryFilesystem::kTop) return std::nullopt;
+  const Place& place = *filesystem_.find(directory)->places.begin();
+  const std::optional<Bytes> above = stateOf(place.parent);
+  if (!above || rules_.match(*above, place.name, true)) return std::nullopt;
+  return rules_.descend(*above, place.name);
+}
+
+std::set<Place> Oracle::placesInside(ObjectId id) const {
+  const MemoryFilesystem::Object* object = filesystem_.find(id);
+  std::set<Place> places = object != nullptr ? object->places : std::set<Place>{};
+  std::erase_if(places, [&](const Place& place) {
+    const std::optional<Bytes> state = stateOf(place.parent);
+    return !state || rules_.match(*state, place.name, object->attributes.type == FileType::kDirectory);
+  });
+  return places;
 }
 
 std::string Oracle::check(Repository& repository, const SnapshotInfo& info) const {
@@ -166,11 +178,9 @@ std::string Oracle::checkNames(const SnapshotRows& rows) const {
     if (plain != place && !hasNote(rows, row.id)) return about(row.id, "is renamed and not listed");
     if (rows.backlinks.at(row.id).size() > 1 && !linked_.contains(row.id)) return about(row.id, "appears twice");
   }
-  for (const ObjectId id : always_) {
+  for (const auto& [id, places] : always_) {
     if (!rows.backlinks.contains(id)) return about(id, "is missing");
-  }
-  for (const auto& [place, id] : held_) {
-    if (!touched_.contains(id) && !rows.backlinks.at(id).contains(place)) {
+    if (!touched_.contains(id) && !std::ranges::includes(rows.backlinks.at(id), places)) {
       return about(id, "is untouched and has the wrong names");
     }
   }
@@ -202,9 +212,7 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
 }
 
 std::string Oracle::checkEqual(const SnapshotRows& rows) const {
-  std::map<Place, ObjectId> names;
-  for (const auto& [place, row] : rows.names) names[place] = row.id;
-  if (names != inside()) return "a quiet run's names differ from the filesystem's";
+  if (rows.backlinks != always_) return "a quiet run's names differ from the filesystem's";
   for (const auto& [id, record] : rows.records) {
     if (record.attributes != filesystem_.find(id)->attributes) return about(id, "has other attributes in a quiet run");
   }

@@ -45,8 +45,10 @@ class Oracle {
   };
 
   void observe(const Change& change);
-  // The names that the root reaches and the rules let in.
-  std::map<Place, ObjectId> inside() const;
+  void forgetLeavers(ObjectId moved);
+  // The exclude rules' state in a directory, if the root reaches it and the rules let it in.
+  std::optional<Bytes> stateOf(ObjectId directory) const;
+  std::set<Place> placesInside(ObjectId id) const;
   std::string checkNames(const SnapshotRows& rows) const;
   std::string checkObject(const SnapshotRows& rows, ObjectId id, bool complete) const;
   std::string checkEqual(const SnapshotRows& rows) const;
@@ -54,9 +56,9 @@ class Oracle {
   MemoryFilesystem& filesystem_;
   ExcludeRules rules_;
   uint64_t changes_ = 0;
-  std::set<ObjectId> always_;                  // inside at every moment
-  std::set<std::pair<Place, ObjectId>> held_;  // names that were inside at every moment
-  std::set<std::pair<Place, ObjectId>> had_;   // names at any moment, anywhere
+  // What was inside at every moment, each with those of its names that were.
+  std::map<ObjectId, std::set<Place>> always_;
+  std::set<std::pair<Place, ObjectId>> had_;  // names at any moment, anywhere
   std::set<ObjectId> touched_;
   std::set<ObjectId> linked_;  // with several names at some moment
   std::map<ObjectId, Revisions> oldest_;

@@ -3,6 +3,7 @@
 #include "backup/catchup/catch_up.h"
 
 #include "backup/catchup/worker.h"
+#include "backup/partition.h"
 #include "engine/merge.h"
 
 namespace sheaf {
@@ -10,6 +11,7 @@ namespace {
 
 // Every batch reads a block of each segment that overlaps it, so deeper tables are merged first.
 constexpr size_t kDeepestInput = 48;
+constexpr int kMostEnrollments = 3;
 
 // Takes one step. Most steps plan a stage, which has no tasks if there is nothing to do.
 class Planner {
@@ -38,7 +40,7 @@ class Planner {
 
  private:
   bool obeys(ChurnRule rule) const { return sheaf::obeys(context_.parameters, rule); }
-  bool has(TableId table) const { return !tableOf(stage_.tables, table).empty(); }
+  bool has(TableId table) const { return hasRows(stage_.tables, table); }
 
   void carryIn(TableId from, TableId to) {
     const Table table = tableOf(context_.base(backup_).tables, from);
@@ -165,7 +167,7 @@ class Planner {
     } else if (!has(kUnsettledFiles)) {
       state_.next = CatchUpState::kFinish;
     } else if (!planMerge(stage_, kUnsettledFiles, kDeepestInput) && !planMerge(stage_, kClaims, kDeepestInput)) {
-      stage_.tables[kClaimants] = std::move(stage_.tables.extract(kUnsettledFiles).mapped());
+      moveTable(stage_.tables, kUnsettledFiles, kClaimants);
       state_.claim_rounds += join("settling", CatchUpTask::kSettleFiles, kClaimants, CatchUpState::kSettleFiles);
     }
   }
@@ -188,19 +190,20 @@ bool openLogs(BackupContext& context, BackupState& state, ByteView resume) {
   ChangeLog& log = *context.source.changeLog();
   CatchUpState own{.logs = log.logs(), .epoch = randomName()};
   Logs logs(context, own.logs);
-  bool continues = false;
-  if (!resume.empty()) {
-    auto last = decode<LogsResume>(resume);
-    // Before enrolling, which would hide that the registration was lost.
-    continues = last.logs == own.logs && logs.cut() && logs.continues(last.position);
-    own.opened = std::move(last.position);
+  // A rescan by choice also goes on from the base, or it would lose count of the files that are open.
+  const Bytes left = state.base && state.gaps == 0 ? decode<BackupResume>(context.base(state).resume).logs : Bytes();
+  std::optional<Cut> opened;
+  if (!left.empty()) {
+    auto last = decode<LogsResume>(left);
+    if (last.logs == own.logs && logs.continues(last.position)) opened = std::move(last.position);
   }
-  if (!continues) {
+  const bool continues = opened && !resume.empty();
+  for (int tries = 0; !opened; ++tries) {
+    if (tries == kMostEnrollments) fail(Fault::kUnavailable, "the change logs keep dropping their new reader");
     log.enroll(context.parameters.reader);
-    const std::optional<Cut> ends = logs.cut();
-    if (!ends) fail(Fault::kUnavailable, "the change logs dropped a registration that was just made");
-    own.opened = *ends;
+    opened = logs.cut();
   }
+  own.opened = *opened;
   state.catch_up = encode(own);
   return continues;
 }

@@ -23,7 +23,7 @@ void applyRules(CatchUpTools& tools, Rows rows, Step& step) {
   for (const BatchRow& entry : rows) {
     const Place place = parseNameKey(entry.key);
     const NameRow row = decodeName(entry.value);
-    if (tools.visitor.excluded(prefix + place.name, {row.id}, row.type) != row.excluded) {
+    if (tools.visitor.excluded(prefix + place.name, place, {row.id}, row.type) != row.excluded) {
       step.put(kDirtyPlaces, placeKey(place), {});
     } else if (!row.excluded && row.type == FileType::kDirectory && tools.ancestry.placeOf(row.id) == place &&
                !tools.table(kMovedDirectories).get(idKey(row.id))) {

@@ -48,17 +48,27 @@ struct Parent {
   std::unique_ptr<Directory> directory;
 };
 
+// A name that one stage listed twice has left the loser's backlink.
+void dropClaim(const Place& place, ObjectId claimant, Step& step) {
+  step.erase(kObjectsTable, backlinkKey(claimant, place.parent, place.name));
+  step.put(kUnnamed, idKey(claimant), {});
+}
+
 // The batch's places that lie in listed directories, with their rows.
-std::vector<DirtyPlace> joinPlaces(CatalogView& catalog, Rows rows, std::vector<Parent>& parents) {
+std::vector<DirtyPlace> joinPlaces(CatalogView& catalog, Rows rows, std::vector<Parent>& parents, Step& step) {
   std::vector<DirtyPlace> places;
   Cursor objects = catalog.objects.scan(idSpan(rows));
   std::optional<Cursor> names;
   for (const Rows group : groupById(rows)) {
     const ObjectId parent = keyId(group[0].key);
     const std::optional<ObjectRecord> record = seekRecord(objects, parent);
-    if (!record || record->attributes.type != FileType::kDirectory) continue;
+    const bool listed = record && record->attributes.type == FileType::kDirectory;
     for (const BatchRow& row : group) {
       auto [place, claimant] = parsePlaceKey(row.key);
+      if (!listed) {
+        if (claimant) dropClaim(place, claimant, step);  // a rescan has dropped the directory since
+        continue;
+      }
       if (places.empty() || places.back().place != place) {
         const Bytes key = nameKey(parent, place.name);
         if (!names) names = catalog.names.scan({key, rows.back().key});
@@ -68,7 +78,7 @@ std::vector<DirtyPlace> joinPlaces(CatalogView& catalog, Rows rows, std::vector<
       }
       if (claimant) places.back().claimants.push_back(claimant);
     }
-    parents.push_back({parent});
+    if (listed) parents.push_back({parent});
   }
   return places;
 }
@@ -85,11 +95,7 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
   const bool same = dirty.old && !dirty.old->excluded && dirty.old->id == row.id;
   if (row.type == FileType::kUnknown) row.type = tools.probe(row.id).value_or(FileType::kUnknown);
   row.excluded = tools.excluded(dirty.place, row.id, row.type);
-  if (row.excluded) {
-    // No record will name this place when the directory's tag is removed.
-    if (row.type == FileType::kDirectory && tools.context.parameters.exclude_caches) carryPlace(step, dirty.place);
-    return row;
-  }
+  if (row.excluded) return row;
   if (same) return dirty.old;
   if (const std::optional<ObjectRecord> record = tools.catalog.record(row.id)) {
     return NameRow{row.id, record->attributes.type};
@@ -114,11 +120,8 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   const auto holds = [](const std::optional<NameRow>& name, ObjectId id) {
     return name && !name->excluded && name->id == id;
   };
-  // A name that one stage listed twice has left the loser's backlink.
   for (const ObjectId claimant : dirty.claimants) {
-    if (holds(dirty.old, claimant) || holds(row, claimant)) continue;
-    step.erase(kObjectsTable, backlinkKey(claimant, dirty.place.parent, dirty.place.name));
-    step.put(kUnnamed, idKey(claimant), {});
+    if (!holds(dirty.old, claimant) && !holds(row, claimant)) dropClaim(dirty.place, claimant, step);
   }
   if (row == dirty.old) return;
   if (dirty.old) eraseName(step, dirty.place, *dirty.old);
@@ -158,7 +161,7 @@ void refreshObjects(CatchUpTools& tools, Rows rows, Step& step) {
 
 void refreshNames(CatchUpTools& tools, Rows rows, Step& step) {
   std::vector<Parent> parents;
-  const std::vector<DirtyPlace> places = joinPlaces(tools.catalog, rows, parents);
+  const std::vector<DirtyPlace> places = joinPlaces(tools.catalog, rows, parents, step);
   tools.fanOut(parents.size(), [&](size_t i) {
     parents[i].outcome = tools.context.source.openDirectory({parents[i].id}, parents[i].directory);
   });

@@ -134,7 +134,7 @@ Bytes CatchUpTools::rulePath(const Place& place) {
 }
 
 bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type) {
-  return excludes() && visitor.excluded(rulePath(place), {id}, type);
+  return excludes() && visitor.excluded(rulePath(place), place, {id}, type);
 }
 
 bool CatchUpTools::excludes() const {
