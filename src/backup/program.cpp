@@ -83,12 +83,21 @@ class Planner {
     stage_.name = "walk";
   }
 
-  void walk(Way way) { stage_.tasks.push_back(makeTask(BackupTask::kRoot, RootTask{way})); }
+  void walk(Way way) {
+    state_.mend_before_drops = way == Way::kCompare;
+    stage_.tasks.push_back(makeTask(BackupTask::kRoot, RootTask{way}));
+  }
 
   // Whatever follows sees a catalog with nothing half done, and cheap to read.
   bool finishDeferredWork() {
     if (mergeCatalog(kWorkingDepth) || planMerges(stage_, {kRelistTable}, kWorkingDepth)) return true;
-    return planPending(cache(), stage_, width_) || planTidy(cache(), stage_, width_);
+    if (planPending(cache(), stage_, width_)) return true;
+    // Once a directory is dropped, nothing shows which backlinks into it had lost their names before.
+    if (std::exchange(state_.mend_before_drops, false) && hasRows(stage_.tables, kLooseTable)) {
+      planMending(cache(), stage_, state_.base_stamp, width_);
+      return true;
+    }
+    return planTidy(cache(), stage_, width_);
   }
 
   // A merge goes well below `deepest`, so that the next few stages need none.
@@ -96,8 +105,7 @@ class Planner {
     bool planned = false;
     for (const TableId id : {kNamesTable, kObjectsTable}) {
       if (overlapDepth(stage_.tables[id]) <= deepest) continue;
-      planned |= planMerge(stage_, id, kMergedDepth, Deletions::kHide);
-      state_.rewritten |= stage_.tables[id].empty();
+      planned |= planMerge(stage_, id, kMergedDepth, Deletions::kHide, state_.base_stamp);
     }
     return planned;
   }
@@ -146,7 +154,6 @@ class Planner {
   }
 
   void endAudit() {
-    state_.phase = BackupState::kSeal;
     if (!acceptAudit(context_, stage_, state_)) return;
     stageSnapshot(context_, stage_, state_);
     state_.phase = BackupState::kDone;

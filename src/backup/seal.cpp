@@ -19,20 +19,17 @@ uint32_t weightIn(const BackupContext& context) { return shareOf(context.source.
 // The notes without an object all share one id, so no cut respects ids.
 Partitioning sweeping(const BackupContext& context) { return {BackupTask::kSweepNotes, 4096, 0, weightIn(context)}; }
 
-// Once all of the catalog has been rewritten, auditing all of it costs no more than that did.
-bool auditsChanges(const BackupState& state) { return state.base && !state.rewritten; }
-
 Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupState& state) {
   Tables tables = stage.tables;
   moveTable(tables, kNotesInput, kNotesTable);
-  const Snapshot& base = context.base(auditsChanges(state) ? state : BackupState{});
+  const Snapshot& base = context.base(state);
   return {context.services.cache, tables, context.source.info().root.id, base, weightIn(context)};
 }
 
 // With a log, the catch-up leaves a tree. Without, an object that moved may have been met twice, as
 // may one that is mounted twice.
-bool mayMend(const BackupContext& context, const BackupState& state) {
-  return (!state.logged || context.parameters.cross_mounts) && state.repairs < kMostRepairs;
+bool mayTrim(const BackupContext& context, const BackupState& state) {
+  return !state.logged || context.parameters.cross_mounts;
 }
 
 [[noreturn]] void refuse(const std::string& why) {
@@ -53,14 +50,18 @@ void planAudit(BackupContext& context, Stage& stage, BackupState& state) {
 
 bool acceptAudit(BackupContext& context, Stage& stage, BackupState& state) {
   const AuditTotals totals = auditTotals(stage.counters, state.counted);
-  if (totals.roots != (auditsChanges(state) ? 0 : 1)) refuse("it has no root directory");
+  if (totals.roots != (state.base ? 0 : 1)) refuse("it has no root directory");
   if (totals.names_match && !hasRows(stage.tables, kLooseTable)) return true;
-  if (!mayMend(context, state)) refuse("its names and its objects do not match");
+  if (state.repairs == kMostRepairs) refuse("its names and its objects do not match");
   ++state.repairs;
+  state.phase = BackupState::kSeal;
   if (!totals.names_match) {
     // Which names are too many can be told only once the backlinks are true.
     stage.tables.erase(kLooseTable);
     planMending(context.services.cache, stage, state.base_stamp, context.source.info().width);
+    // The passes took the losers for catalogued. Those that still exist must be found anew.
+    if (!state.logged) state.phase = BackupState::kRelist;
+    state.passes = state.clean_passes = 0;
   }
   return false;
 }
@@ -69,7 +70,7 @@ void stageSnapshot(BackupContext& context, const Stage& stage, BackupState& stat
   const BackupParameters& parameters = context.parameters;
   const AuditTotals totals = auditTotals(stage.counters, state.counted);
   const auto swept = [&](std::string_view name) { return counter(stage.counters, name) - counter(state.counted, name); };
-  const SnapshotInfo base = auditsChanges(state) ? *state.base : SnapshotInfo{};
+  const SnapshotInfo base = state.base.value_or(SnapshotInfo{});
   Snapshot snapshot{.root = context.source.info().root.id, .stamp = stage.stamp};
   snapshot.info = {.id = context.services.run,
                    .source = parameters.name,
@@ -106,7 +107,7 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
 void Sealing::run(const Task& task, Step& step) {
   if (!Auditor::runs(task)) return sweepNotes(decode<KeyRange>(task.state), step);
   const auto defect = [&](const Defect& found) {
-    if (found.surplus_names && mayMend(context_, state_)) return keepOneName(step, found.id);
+    if (found.surplus_names && mayTrim(context_, state_)) return keepOneName(step, found.id);
     refuse(fmt::format("object {} {}", formatId(found.id), found.what));
   };
   auditor_.run(task, step, {defect});

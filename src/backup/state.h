@@ -47,8 +47,8 @@ struct BackupState {
   uint32_t passes = 0;        // of listing again, where there is no log
   uint32_t clean_passes = 0;  // in a row
   uint64_t pass_stamp = 0;  // rows with a higher stamp are the last pass's, or later
-  bool rewritten = false;  // a merge has dropped deletions, so the rows no longer show what this run changed
   uint32_t repairs = 0;
+  bool mend_before_drops = false;  // a rescan has yet to have its backlinks checked
   Counters counted;     // the stage's counters when the last pass or audit began
   SnapshotInfo result;  // with kDone
 };

@@ -43,8 +43,8 @@ void planMending(SegmentCache& cache, Stage& stage, uint64_t base_stamp, size_t 
   planPartitions(cache, newerThan(stage.tables[kObjectsTable], base_stamp), mending(width), stage.tasks);
 }
 
-Tidier::Tidier(SegmentCache& cache, const Stage& stage, CatalogView& catalog, size_t width)
-    : catalog_(catalog), loose_(cache, tableOf(stage.tables, kLooseInput)), width_(width) {}
+Tidier::Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state, CatalogView& catalog, size_t width)
+ : state_(state), catalog_(catalog), loose_(cache, tableOf(stage.tables, kLooseInput)), width_(width) {}
 
 void Tidier::tidy(const KeyRange& range, Step& step) {
   if (spawnPartitions(loose_, range, tidying(width_), step)) return;
@@ -57,13 +57,32 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
       const std::optional<ObjectRecord> record = catalog_.record(id);
       const bool chunked = record && record->data == ObjectRecord::kChunked;
       dropRows(id, partRange(id, ObjectPart::kChunk), chunked ? std::optional(record->attempt) : std::nullopt, step);
-    } else if (id != catalog_.root && catalog_.places(id, 1).empty()) {
-      const std::optional<ObjectRecord> record = catalog_.record(id);
-      dropRows(id, prefixRange(idKey(id)), std::nullopt, step);
-      if (record && record->attributes.type != FileType::kDirectory) continue;
-      step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
+    } else if (id != catalog_.root) {
+      dropIfDetached(id, step);
     }
   }
+}
+
+void Tidier::dropIfDetached(ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = catalog_.record(id);
+  const bool file = record && record->attributes.type != FileType::kDirectory;
+  const std::vector<Place> places = catalog_.places(id, file ? 1 : kMostPlaces);
+  if (places.empty()) {
+    dropRows(id, prefixRange(idKey(id)), std::nullopt, step);
+    if (!file) step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
+    return;
+  }
+  // Directories that were listed at different times can hold one another. Until the catch-up has
+  // settled, though, one that the root does not reach may yet get a place.
+  if (file || state_.phase == BackupState::kCatchUp || depthOf(id) != SIZE_MAX) return;
+  for (const Place& place : places) takeName(id, place, step);
+  dropIfNameless(step, id);
+}
+
+void Tidier::takeName(ObjectId id, const Place& place, Step& step) {
+  step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
+  const std::optional<NameRow> row = catalog_.name(place);
+  if (row && row->id == id) eraseName(step, place, *row);
 }
 
 void Tidier::drop(ByteView task, Step& step) {
@@ -124,16 +143,17 @@ void Tidier::trimNames(ObjectId id, Step& step) {
   std::multimap<size_t, Place> by_depth;
   for (Place& place : catalog_.places(id, kMostPlaces)) by_depth.emplace(depthOf(place.parent), std::move(place));
   if (id != catalog_.root && !by_depth.empty()) by_depth.erase(by_depth.begin());
-  for (const auto& [depth, place] : by_depth) eraseName(step, place, {id});
+  for (const auto& [depth, place] : by_depth) takeName(id, place, step);
 }
 
-void Tidier::mendBacklinks(const KeyRange& range, uint64_t base_stamp, Step& step) {
+void Tidier::mendBacklinks(const KeyRange& range, Step& step) {
   if (spawnPartitions(catalog_.objects, range, mending(width_), step)) return;
   for (Cursor rows = catalog_.objects.scan(range); rows.row(); rows.next()) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
-    if (key.part != ObjectPart::kBacklink || rows.row()->stamp <= base_stamp) continue;
+    if (key.part != ObjectPart::kBacklink || rows.row()->stamp <= state_.base_stamp) continue;
     const std::optional<NameRow> row = catalog_.name({key.parent, Bytes(key.name)});
-    if (row && !row->excluded && row->id == key.id) continue;
+    // A name that is simply missing is no such loser, and the audit must go on refusing it.
+    if (row ? !row->excluded && row->id == key.id : catalog_.record(key.parent).has_value()) continue;
     step.erase(kObjectsTable, rows.row()->key);
     dropIfNameless(step, key.id);
   }

@@ -14,23 +14,27 @@ void keepOneName(Step& step, ObjectId id);
 
 // For advance(): true if there is such work, which is then the stage.
 bool planTidy(SegmentCache& cache, Stage& stage, size_t width);
-// Tasks that erase those of this run's backlinks that the names table contradicts.
+// Where one stage lists a name twice and finds two objects, one row wins and both backlinks stay. These
+// tasks erase the loser's, also where the whole directory has been dropped since.
 void planMending(SegmentCache& cache, Stage& stage, uint64_t base_stamp, size_t width);
 
 class Tidier {
  public:
-  Tidier(SegmentCache& cache, const Stage& stage, CatalogView& catalog, size_t width);
+  Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state, CatalogView& catalog, size_t width);
 
   void tidy(const KeyRange& range, Step& step);
   void drop(ByteView task, Step& step);
-  void mendBacklinks(const KeyRange& range, uint64_t base_stamp, Step& step);
+  void mendBacklinks(const KeyRange& range, Step& step);
 
  private:
   void dropRows(ObjectId id, const KeyRange& range, std::optional<uint64_t> keep_attempt, Step& step);
+  void dropIfDetached(ObjectId id, Step& step);
+  void takeName(ObjectId id, const Place& place, Step& step);
   void dropEntries(const KeyRange& range, Step& step);
   void trimNames(ObjectId id, Step& step);
   size_t depthOf(ObjectId directory);
 
+  const BackupState& state_;
   CatalogView& catalog_;
   TableReader loose_;
   size_t width_;

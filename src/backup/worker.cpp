@@ -61,7 +61,7 @@ class BackupWorker final : public Worker {
         state_(decode<BackupState>(stage.state)),
         walk_(context, stage, state_, sink),
         visitor_(walk_),
-        tidier_(context.services.cache, stage, walk_.catalog, width()),
+        tidier_(context.services.cache, stage, state_, walk_.catalog, width()),
         operations_(context.source.operations()) {
     if (state_.phase == BackupState::kAudit) sealing_.emplace(context, stage, state_, walk_.catalog);
     if (state_.phase == BackupState::kCatchUp) catch_up_ = makeCatchUpWorker(context, stage, state_, visitor_, sink);
@@ -96,7 +96,7 @@ class BackupWorker final : public Worker {
       case BackupTask::kDrop:
         return tidier_.drop(state, step);
       case BackupTask::kMendBacklinks:
-        return tidier_.mendBacklinks(decode<KeyRange>(state), state_.base_stamp, step);
+        return tidier_.mendBacklinks(decode<KeyRange>(state), step);
       case BackupTask::kStoreAgain:
         return runStoreAgain(walk_, decode<KeyRange>(state), step);
       case BackupTask::kAuditNames:

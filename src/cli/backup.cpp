@@ -3,11 +3,13 @@
 #include <filesystem>
 
 #include "backup/dry_run.h"
+#include "backup/log_lag.h"
 #include "backup/program.h"
 #include "base/fiber.h"
 #include "cli/criteria.h"
 #include "cli/output.h"
 #include "cli/runner.h"
+#include "cli/snapshot_output.h"
 
 namespace sheaf {
 namespace {
@@ -25,12 +27,6 @@ struct Options {
   LimitOptions limits;
 };
 
-const char* verdictName(const SnapshotInfo& info) {
-  return info.verdict == Verdict::kComplete ? "complete" : "partial";
-}
-const char* modeName(const SnapshotInfo& info) {
-  return std::array{"full", "log", "rescan"}.at(static_cast<size_t>(info.mode));
-}
 bool isUrl(const std::string& location) { return location.find("://") != std::string::npos; }
 
 std::string normalLocation(std::string location) {
@@ -204,7 +200,7 @@ Exit backUp(Session& session, Options options) {
 
   const RepositoryAccess& access = session.access();
   parameters.own_directories = ownDirectories(parameters.location, {access.location, access.ledger});
-  parameters.reader = fmt::format("sheaf-{}-{}", access.id, parameters.name);
+  parameters.reader = logReader(access.id, parameters.name);
   Repository& repository = session.repository();
   Runner runner(session, options.runner);
   const std::string name = "backup-" + parameters.name;

@@ -15,7 +15,7 @@ inline void onSite(uint64_t seed, const MemoryFilesystem::Options& options,
   SCOPED_TRACE(testing::Message() << "seed " << seed);
   runFibers(*makeVirtualDriver(seed), [&] {
     MemorySite site(seed, options);
-    body(site, site.filesystem);
+    EXPECT_NO_THROW(body(site, site.filesystem));
   });
 }
 

@@ -1,0 +1,28 @@
+#include "backup/log_lag.h"
+
+#include "backup/catchup/progress.h"
+
+namespace sheaf {
+
+std::string logReader(const std::string& repository_id, const std::string& source) {
+  return fmt::format("sheaf-{}-{}", repository_id, source);
+}
+
+std::vector<LogLag> logLag(Repository& repository, const std::string& repository_id, const SnapshotInfo& head) {
+  const auto resume = decode<BackupResume>(repository.load(head).resume);
+  if (resume.logs.empty()) return {};
+  const auto last = decode<LogsResume>(resume.logs);
+  const std::unique_ptr<Source> source = openSource({head.location});
+  ChangeLog* log = source->changeLog();
+  const bool same = log != nullptr && source->info().identity == resume.identity && log->logs() == last.logs;
+  const std::string reader = logReader(repository_id, head.source);
+  std::vector<LogLag> lags;
+  for (size_t index = 0; index < last.logs.size(); ++index) {
+    LogLag& lag = lags.emplace_back(LogLag{last.logs[index]});
+    const std::optional<LogPosition> end = same ? log->end(reader, index) : std::nullopt;
+    if (end && end->index >= last.position[index].index) lag.records = end->index - last.position[index].index;
+  }
+  return lags;
+}
+
+}  // namespace sheaf

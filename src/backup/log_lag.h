@@ -1,0 +1,19 @@
+#pragma once
+
+#include "repository/repository.h"
+
+namespace sheaf {
+
+struct LogLag {
+  Bytes log;
+  std::optional<uint64_t> records;  // nothing means a gap: the next run is a rescan
+};
+
+// The name under which a repository's runs of a source register with a persistent log.
+std::string logReader(const std::string& repository_id, const std::string& source);
+
+// What each change log has gathered since the source's newest snapshot. It opens the source, and is
+// empty if that snapshot was not made with a persistent log.
+std::vector<LogLag> logLag(Repository& repository, const std::string& repository_id, const SnapshotInfo& head);
+
+}  // namespace sheaf
