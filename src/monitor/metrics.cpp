@@ -1,5 +1,7 @@
 #include "monitor/metrics.h"
 
+#include <algorithm>
+
 #include "backup/log_lag.h"
 #include "engine/survey.h"
 
