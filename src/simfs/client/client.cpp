@@ -157,8 +157,11 @@ Errno Client::create(Id directory, ByteView name, const Attributes& attributes, 
   const Create request{directory, name, encoded, set_mtime, made.access == Access::kWrite};
   Inode& inode = made;
   const Errno error = serverOfName(directory, name).call(request, inode);
-  // The answer to a request that had to be sent again has only the id.
-  return error == 0 && made.attributes.type == FileType::kUnknown ? getAttributes(made.id, inode) : error;
+  if (error != 0 || made.attributes.type != FileType::kUnknown) return error;
+  // The answer to a request that had to be sent again has only the id, and the object may be gone by now.
+  const Id id = made.id;
+  if (getAttributes(id, inode) != 0) inode = {id, {.type = attributes.type, .links = 0}};
+  return 0;
 }
 
 Errno Client::link(Id id, Id directory, ByteView name) {

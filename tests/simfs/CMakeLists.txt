@@ -1,0 +1,1 @@
+sheaf_test(simfs sheaf_simfs)
