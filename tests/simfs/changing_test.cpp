@@ -52,6 +52,10 @@ TEST(Changing, RefusesWhatPosixRefuses) {
     EXPECT_EQ(client.rename(root, "file", outer, "inner", false), EEXIST);
     EXPECT_EQ(client.setXattr(file, "user.none", std::nullopt), ENODATA);
     EXPECT_EQ(client.open(outer, Access::kWrite, made), EISDIR);
+    EXPECT_EQ(client.unlink(outer, ".."), EINVAL);
+    Entry found;
+    EXPECT_EQ(client.resolve("outer/inner/../../../outer/inner/..", found), 0);
+    EXPECT_EQ(found.id, outer);
     EXPECT_EQ(client.unlink(outer, "inner"), 0);
     EXPECT_EQ(create(inner, "x"), ENOENT);
     EXPECT_EQ(client.unlink(root, "outer"), 0);

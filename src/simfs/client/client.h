@@ -60,7 +60,7 @@ class Client {
   void limit(double operations_per_second, double bytes_per_second);
 
   // One operation each, on each stripe of a striped directory where that matters.
-  Errno lookUp(Id directory, ByteView name, Entry& entry);
+  Errno lookUp(Id directory, ByteView name, Entry& entry);  // ".." is the parent
   Errno getAttributes(Id id, Inode& inode);
   // All of them, the ACLs included, sorted by name.
   Errno getXattrs(Id id, std::vector<Xattr>& xattrs);

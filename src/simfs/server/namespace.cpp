@@ -139,6 +139,11 @@ Errno Namespace::checkDirectory(Id id) const {
 }
 
 Entry Namespace::find(Id directory, ByteView name) const {
+  if (name == "..") {
+    InodeEvent inode;
+    get(directory, inode);
+    return {inode.parent == 0 ? directory : inode.parent, FileType::kDirectory};
+  }
   const std::optional<uint64_t> index = generator_.childIndex(directory, name);
   if (const auto changes = directories_.find(directory); changes != directories_.end()) {
     const auto& names = changes->second.names;
