@@ -1,5 +1,6 @@
 #include "repository/listing.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/fiber.h"
@@ -11,6 +12,7 @@ namespace {
 constexpr std::string_view kSnapshots = "snapshots/";
 constexpr std::string_view kForgotten = ".forgotten";
 constexpr size_t kSequenceDigits = 10;
+constexpr int kMostListings = 3;
 
 std::string newKey(const std::string& source, uint64_t sequence, const std::string& id) {
   return fmt::format("{}{}/{:0{}}-{}-{}", kSnapshots, source, sequence, kSequenceDigits, id, randomName());
@@ -30,19 +32,31 @@ std::optional<Listed> parseKey(std::string_view key) {
   return listed;
 }
 
-}  // namespace
-
-std::vector<Listed> readListing(Store& store, const std::string& source) {
+std::vector<Listed> listOnce(Store& store, const std::string& source) {
   std::vector<Listed> listing;
   for (std::string& key : listKeys(store, fmt::format("{}{}{}", kSnapshots, source, source.empty() ? "" : "/"))) {
     std::optional<Listed> listed = parseKey(key);
     if (!listed) continue;
+    const uint64_t last = !listing.empty() && listing.back().source == listed->source ? listing.back().sequence : 0;
+    // One stands for a whole gap. Once it is forgotten, the next takes its place.
+    if (listed->sequence > last + 1)
+      listing.push_back({listed->source, last + 1, fmt::format("lost.{}.{}", listed->source, last + 1)});
     if (listing.empty() || listing.back().id != listed->id || listing.back().source != listed->source) {
       listing.push_back(std::move(*listed));
     }
     (key.ends_with(kForgotten) ? listing.back().tombstones : listing.back().entries).push_back(std::move(key));
   }
   return listing;
+}
+
+}  // namespace
+
+std::vector<Listed> readListing(Store& store, const std::string& source) {
+  // A listing may miss what is published or forgotten while it runs, and so show a gap.
+  for (int attempt = 1;; ++attempt) {
+    std::vector<Listed> listing = listOnce(store, source);
+    if (attempt == kMostListings || std::ranges::none_of(listing, &Listed::lost)) return listing;
+  }
 }
 
 const Listed& findListed(const std::vector<Listed>& listing, const std::string& name) {
@@ -65,6 +79,11 @@ const Listed& findListed(const std::vector<Listed>& listing, const std::string& 
 }
 
 std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Listed& listed) {
+  if (listed.lost()) {
+    fail(Fault::kDamaged,
+         "snapshot number {} of {} is missing from the store's list; if it cannot be put back, run `sheaf forget {}`",
+         listed.sequence, listed.source, listed.id);
+  }
   std::optional<Error> damage;
   for (const std::string& key : listed.entries) {
     try {

@@ -19,6 +19,8 @@ struct Listed {
   std::vector<std::string> tombstones;
 
   bool forgotten() const { return !tombstones.empty(); }
+  // Only a gap in the sequence shows it, and its id is made up.
+  bool lost() const { return entries.empty() && tombstones.empty(); }
 };
 
 // By source and sequence. An empty `source` means all.

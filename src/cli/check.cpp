@@ -1,0 +1,133 @@
+#include "upkeep/check.h"
+
+#include <fmt/format.h>
+
+#include "cli/browsing.h"
+#include "cli/upkeep_run.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kMostInstalments = 10000;
+
+const ProgramKind kKind(kCheckKind, makeCheck);
+
+struct Options {
+  bool read_data = false;
+  uint64_t instalments = 0;
+  RunnerOptions runner;
+};
+
+struct Totals {
+  uint64_t problems = 0;
+  uint64_t files = 0;
+};
+
+// JSON has them all.
+std::string describeSnapshots(const std::vector<std::string>& ids) {
+  if (ids.empty()) return "";
+  if (ids.size() <= 3) return fmt::format(" (in {})", fmt::join(ids, ", "));
+  return fmt::format(" (in {} snapshots, from {} to {})", ids.size(), ids.front(), ids.back());
+}
+
+Totals printFindings(const Session& session, CheckFindings& findings) {
+  Totals totals;
+  LinePrinter out;
+  findings.forEachProblem([&](const Problem& problem) {
+    totals.problems += problem.harmless ? 0 : 1;
+    if (!session.json) {
+      return out.print(problem.harmless
+                           ? fmt::format("warning: {}, but no snapshot uses it", problem.message)
+                           : fmt::format("problem: {}{}", problem.message, describeSnapshots(problem.snapshots)));
+    }
+    out.print(Json{{"type", problem.harmless ? "warning" : "problem"},
+                   {"message", problem.message},
+                   {"snapshots", problem.snapshots}});
+  });
+  out.flush();
+  findings.forEachFile([&](const DamagedFile& file) {
+    ++totals.files;
+    if (!session.json)
+      return out.print(fmt::format("damaged: {}{}", shownPath(file.path), describeSnapshots(file.snapshots)));
+    Json line = {{"type", "damaged_file"},
+                 {"source", file.source},
+                 {"snapshots", file.snapshots},
+                 {"in_newest", file.in_newest}};
+    setBytes(line, "path", file.path);
+    out.print(line);
+  });
+  out.flush();
+  return totals;
+}
+
+void printSummary(const Session& session, const RunReport& report, size_t snapshots, Totals totals) {
+  const auto counted = [&](std::string_view name) { return counter(report.run.counters, name); };
+  if (session.json) {
+    Json line = {{"type", "summary"},
+                 {"verdict", totals.problems == 0 ? "sound" : "damaged"},
+                 {"problems", totals.problems},
+                 {"damaged_files", totals.files},
+                 {"snapshots", snapshots}};
+    for (const std::string_view name : {kSegmentsChecked, kPacksChecked, kPacksRead, std::string_view("bytes_read")}) {
+      line[std::string(name)] = counted(name);
+    }
+    line["seconds"] = report.seconds;
+    return printJson(line);
+  }
+  fmt::print("Checked {} snapshots, {} segments and {} packs, and read {} of those packs whole.\n", snapshots,
+             counted(kSegmentsChecked), counted(kPacksChecked), counted(kPacksRead));
+  if (totals.problems == 0) return fmt::print("No problems were found.\n");
+  fmt::print("Problems: {}. Damaged files: {}. The next backup stores again what the newest snapshots have lost.\n",
+             totals.problems, totals.files);
+}
+
+// The findings stand even if the repository is full or read-only.
+bool tryWriting(const char* what, const std::function<void()>& write) {
+  try {
+    write();
+    return true;
+  } catch (const Error& error) {
+    warn(fmt::format("cannot note {} in the repository: {}", what, error.what()));
+    return false;
+  }
+}
+
+Exit check(Session& session, const Options& options) {
+  Repository& repository = session.repository();
+  CheckParameters parameters{0, options.read_data ? kRingSize : 0, session.access().location};
+  if (options.instalments > 0) {
+    parameters.read_from = loadCheckPlace(repository);
+    parameters.read_size = (kRingSize + options.instalments - 1) / options.instalments;
+  }
+  // A quick check leaves a long one that is under way alone.
+  ScratchRun scratch(session, options.runner, parameters.read_size > 0 ? "check-data" : "check",
+                     isSmallRepository(repository));
+  if (const std::optional<Run> run = scratch.unfinished(); run && run->parameters != encode(parameters))
+    scratch.abandon();
+  const RunReport report = scratch.drive(kCheckKind, encode(parameters), {});
+  if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
+
+  CheckFindings findings(repository, scratch.cache(), report.run.result);
+  bool noted = tryWriting("the damage", [&] { findings.tellBackups(); });
+  if (noted && options.instalments > 0) {
+    noted =
+        tryWriting("where to go on", [&] { saveCheckPlace(repository, parameters.read_from + parameters.read_size); });
+  }
+  const Totals totals = printFindings(session, findings);
+  printSummary(session, report, findings.snapshots(), totals);
+  return totals.problems == 0 && noted ? Exit::kComplete : Exit::kFailed;
+}
+
+const Command kCommand("check", "Audit the repository, and name what is damaged", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<Options>();
+  app.add_flag("--read-data", options->read_data, "Also read and authenticate all contents");
+  app.add_option("--instalments", options->instalments,
+                 "Read only the next Nth of the contents; N checks in a row read all")
+      ->type_name("N")
+      ->check(CLI::Range(uint64_t{1}, kMostInstalments));
+  addScratchOptions(app, options->runner);
+  return [options](Session& session) { return check(session, *options); };
+});
+
+}  // namespace
+}  // namespace sheaf

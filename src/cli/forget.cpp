@@ -1,0 +1,98 @@
+#include "upkeep/forget.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "cli/snapshot_output.h"
+#include "cli/upkeep_run.h"
+
+namespace sheaf {
+namespace {
+
+struct Options {
+  ForgetOptions forget;
+  bool prune = false;
+  PruneOptions pruning;
+};
+
+uint64_t parseCount(const std::string& text) {
+  if (text == "unlimited") return kUnlimited;
+  uint64_t count = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    fail(Fault::kUsage, "{} is no count: give a number, or \"unlimited\"", sheaf::quoted(text));
+  }
+  return count;
+}
+
+void addRules(CLI::App& app, Policy& policy) {
+  constexpr std::array kLetters = {'l', 'H', 'd', 'w', 'm', 'y'};
+  constexpr std::array kUnits = {"", "hour", "day", "week", "month", "year"};
+  for (size_t i = 0; i < kPeriods; ++i) {
+    const char* name = periodName(static_cast<Period>(i));
+    app.add_option_function<std::string>(
+           fmt::format("-{},--keep-{}", kLetters.at(i), name),
+           [&policy, i](const std::string& text) { policy.counts.at(i) = parseCount(text); },
+           i == 0 ? "Keep the newest N; every N may be \"unlimited\""
+                  : fmt::format("Keep the newest of each of the last N {}s that have one", kUnits.at(i)))
+        ->type_name("N");
+    app.add_option_function<std::string>(
+           i == 0 ? "--keep-within" : fmt::format("--keep-within-{}", name),
+           [&policy, i](const std::string& text) { policy.within.at(i) = parseAge(text); },
+           i == 0 ? "Keep all that are within AGE of the newest, such as 1y6m or 36h"
+                  : fmt::format("Keep the newest of each {} within AGE", kUnits.at(i)))
+        ->type_name("AGE");
+  }
+}
+
+void print(const Session& session, const ForgetReport& report, bool dry_run) {
+  size_t forgotten = 0;
+  if (!session.json && !session.quiet && !report.decisions.empty()) fmt::print("{:<6}  {}\n", "", snapshotHeading());
+  for (const auto& [info, reasons] : report.decisions) {
+    const char* action = reasons.empty() ? "forget" : "keep";
+    forgotten += reasons.empty() ? 1 : 0;
+    if (session.json) {
+      Json line = snapshotJson(info);
+      line["action"] = action;
+      line["reasons"] = reasons;
+      printJson(line);
+    } else if (!session.quiet) {
+      fmt::print("{:<6}  {}{}\n", action, snapshotRow(info),
+                 reasons.empty() ? "" : fmt::format("  ({})", fmt::join(reasons, ", ")));
+    }
+  }
+  const size_t kept = report.decisions.size() - forgotten;
+  if (session.json) {
+    printJson({{"type", "summary"},
+               {"forgotten", forgotten},
+               {"kept", kept},
+               {"problems", report.problems.size()},
+               {"dry_run", dry_run}});
+  } else {
+    fmt::print("Snapshots {}: {}.\n", dry_run ? "that would be forgotten" : "forgotten", forgotten);
+  }
+  for (const std::string& problem : report.problems) warn(problem);
+}
+
+Exit run(Session& session, const Options& options) {
+  const ForgetReport report = forget(session.repository(), options.forget);
+  print(session, report, options.forget.dry_run);
+  const Exit pruned = options.prune && !options.forget.dry_run ? runPrune(session, options.pruning) : Exit::kComplete;
+  return report.problems.empty() ? pruned : Exit::kFailed;
+}
+
+const Command kCommand("forget", "Take snapshots off the list, by name or by a policy", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<Options>();
+  app.add_option("snapshots", options->forget.names, "Ids, or prefixes of ids");
+  addRules(app, options->forget.policy);
+  app.add_option("--source", options->forget.source, "Only those of the source with this name");
+  app.add_flag("-n,--dry-run", options->forget.dry_run, "Only show what would be forgotten");
+  app.add_flag("--force", options->forget.force, "Accept a sharp fall in the number of files");
+  app.add_flag("--prune", options->prune, "Then prune");
+  addPruneOptions(app, options->pruning);
+  return [options](Session& session) { return run(session, *options); };
+});
+
+}  // namespace
+}  // namespace sheaf

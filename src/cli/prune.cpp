@@ -1,0 +1,74 @@
+#include "cli/output.h"
+#include "cli/upkeep_run.h"
+
+namespace sheaf {
+namespace {
+
+const ProgramKind kKind(kPruneKind, makePrune);
+
+void printSummary(const Session& session, const PruneParameters& parameters, const RunReport& report, bool complete) {
+  const auto counted = [&](std::string_view name) { return counter(report.run.counters, name); };
+  if (session.json) {
+    Json line = {{"type", "summary"}, {"verdict", complete ? "complete" : "partial"}, {"dry_run", parameters.dry_run}};
+    for (const std::string_view name :
+         {kObjectsRemoved, kPacksRewritten, kPacksWithoutRoom, kBytesFreed, kBytesUnused}) {
+      line[std::string(name)] = counted(name);
+    }
+    line["seconds"] = report.seconds;
+    return printJson(line);
+  }
+  fmt::print("{} {}: {} objects removed, {} packs rewritten. {} stays unused in other packs.\n",
+             parameters.dry_run ? "Would free about" : "Freed", formatBytes(counted(kBytesFreed)),
+             counted(kObjectsRemoved), counted(kPacksRewritten), formatBytes(counted(kBytesUnused)));
+}
+
+const Command kCommand("prune", "Give back the space that no snapshot uses", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<PruneOptions>();
+  app.add_flag("-n,--dry-run", options->parameters.dry_run, "Only show what would be freed");
+  addPruneOptions(app, *options);
+  return [options](Session& session) { return runPrune(session, *options); };
+});
+
+}  // namespace
+
+void addPruneOptions(CLI::App& app, PruneOptions& options) {
+  app.add_option("--max-unused", options.parameters.most_unused_percent,
+                 "Rewrite a pack if more percent of it is unused")
+      ->transform([](std::string text) { return text.ends_with('%') ? text.erase(text.size() - 1) : text; })
+      ->check(CLI::Range(0, 100))
+      ->capture_default_str();
+  addScratchOptions(app, options.runner);
+}
+
+Exit runPrune(Session& session, PruneOptions options) {
+  Repository& repository = session.repository();
+  repository.heads();
+  options.parameters.location = session.access().location;
+  const Bytes parameters = encode(options.parameters);
+  ScratchRun scratch(session, options.runner, options.parameters.dry_run ? "prune-dry-run" : "prune",
+                     isSmallRepository(repository));
+  if (const std::optional<Run> run = scratch.unfinished()) {
+    if (run->parameters != parameters || !canResumePrune(repository, loadStage(scratch.workspace(), *run)))
+      scratch.abandon();
+  }
+  const RunReport report = scratch.drive(kPruneKind, parameters, {});
+  if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
+
+  const auto result = decode<PruneResult>(report.run.result);
+  if (!result.refusal.empty()) {
+    fail(Fault::kDamaged,
+         "nothing was deleted, because what a snapshot uses is unknown: {}. `sheaf check` names the damaged "
+         "snapshots; forget them first",
+         result.refusal);
+  }
+  const uint64_t without_room = counter(report.run.counters, kPacksWithoutRoom);
+  if (!result.damage.empty())
+    warn(fmt::format("damaged packs were left alone, such as {}; run `sheaf check --read-data`", result.damage));
+  if (without_room > 0)
+    warn(fmt::format("there was no space to rewrite {} packs; prune again once there is", without_room));
+  const bool complete = result.damage.empty() && without_room == 0;
+  printSummary(session, options.parameters, report, complete);
+  return complete ? Exit::kComplete : Exit::kPartial;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,24 @@
+#pragma once
+
+// What check, prune and forget --prune share.
+
+#include "cli/scratch_run.h"
+#include "upkeep/prune.h"
+
+namespace sheaf {
+
+// Whether the repository holds so little that jobs are not worth starting.
+bool isSmallRepository(Repository& repository);
+// Tells the user of a run that has not finished, and returns its exit code.
+Exit reportUnfinished(Session& session, const RunReport& report);
+
+struct PruneOptions {
+  PruneParameters parameters;
+  RunnerOptions runner;
+};
+
+// All but --dry-run.
+void addPruneOptions(CLI::App& app, PruneOptions& options);
+Exit runPrune(Session& session, PruneOptions options);
+
+}  // namespace sheaf

@@ -1,0 +1,1 @@
+sheaf_library(upkeep sheaf_backup sheaf_browse)

@@ -1,0 +1,244 @@
+#include "upkeep/check.h"
+
+#include <algorithm>
+
+#include "base/retry.h"
+#include "engine/merge.h"
+#include "repository/sealed_object.h"
+#include "upkeep/check_state.h"
+#include "upkeep/scratch.h"
+#include "upkeep/versions.h"
+
+namespace sheaf {
+namespace {
+
+using namespace check;
+
+const std::string kPlaces = "checks/";
+constexpr size_t kSegmentsInTask = 16;
+constexpr uint64_t kSegmentBytesInTask = 4 * kMiB;
+
+// An audit of changes needs their deletions. Those are dropped only when a table is merged whole,
+// which leaves no segment as it was.
+bool buildsOn(const Snapshot& snapshot, const Snapshot& base) {
+  const auto sharesSegment = [&](TableId id) {
+    const Table older = tableOf(base.tables, id);
+    return std::ranges::any_of(tableOf(snapshot.tables, id), [&](const Segment& segment) {
+      return !segment.object.empty() && std::ranges::count(older, segment) > 0;
+    });
+  };
+  return snapshot.stamp > base.stamp && sharesSegment(kNamesTable) && sharesSegment(kObjectsTable);
+}
+
+// One call of Program::advance().
+class Planner {
+ public:
+  Planner(Repository& repository, Services& services, Stage& stage, State& state)
+      : repository_(repository), services_(services), stage_(stage), state_(state) {}
+
+  void advance() {
+    if (state_.phase == Phase::kStart) return verifyCatalogs();
+    if (state_.phase == Phase::kCatalogs) {
+      noteUnreadable();
+      return audit(0);
+    }
+    if (state_.phase == Phase::kAudit) {
+      judgeAudit();
+      return audit(state_.audited + 1);
+    }
+    for (const TableId table : {kPacks, kProblems, kLostBlocks, kAffected}) planMerge(stage_, table, kMostScratchDepth);
+    if (!stage_.tasks.empty()) return;
+    if (state_.phase == Phase::kMark) {
+      enter(Phase::kPacks, "packs");
+      if (hasRows(stage_.tables, kPacks)) stage_.tasks.push_back(makeTask(kCheckPacks, KeyRange(), kPackWeight));
+    } else if (state_.phase == Phase::kPacks && hasRows(stage_.tables, kLostBlocks)) {
+      enter(Phase::kBlame, "find damaged files");
+      scanVersions(kBlame);
+    } else {
+      for (const TableId table : {kProblems, kAffected}) state_.findings[table] = tableOf(stage_.tables, table);
+      stage_.last = true;
+    }
+  }
+
+ private:
+  void enter(Phase phase, const char* name) {
+    state_.phase = phase;
+    stage_.name = name;
+  }
+
+  void markUnreadable(uint32_t place) {
+    state_.unreadable.insert(place);
+    state_.unsound.insert(place);
+  }
+
+  // Runs `read` unless the snapshot is known to be unreadable, and says whether it got through.
+  bool reading(uint32_t place, const std::function<void()>& read) {
+    if (state_.unreadable.contains(place)) return false;
+    bool listed = true;
+    const auto damage = damageIn([&] { listed = tolerate(Fault::kNotFound, read); });
+    if (damage) state_.problems.emplace(*damage, place);
+    if (damage || !listed) markUnreadable(place);
+    return !damage && listed;
+  }
+
+  void forEachSnapshot(const std::function<void(uint32_t place, const Snapshot&)>& visit) {
+    for (uint32_t place = 0; place < state_.snapshots.size(); ++place) {
+      reading(place, [&] { visit(place, repository_.load(state_.snapshots[place])); });
+    }
+  }
+
+  void verifyCatalogs() {
+    enter(Phase::kCatalogs, "read catalogs");
+    state_.snapshots =
+        repository_.snapshots([&](const Error& damage) { state_.problems.emplace(damage.what(), kUnlisted); });
+    std::ranges::sort(state_.snapshots, {},
+                      [](const SnapshotInfo& info) { return std::tie(info.source, info.sequence); });
+    std::map<std::string, HeldSegment> segments;
+    forEachSnapshot([&](uint32_t place, const Snapshot& snapshot) {
+      for (const auto& [id, table] : snapshot.tables) {
+        for (const Segment& segment : table) {
+          if (!segment.object.empty())
+            segments.try_emplace(segment.object, segment).first->second.places.push_back(place);
+        }
+      }
+    });
+    std::vector<HeldSegment> batch;
+    uint64_t bytes = 0;
+    for (auto next = segments.begin(); next != segments.end();) {
+      batch.push_back(std::move(next->second));
+      bytes += batch.back().segment.size;
+      if (++next != segments.end() && batch.size() < kSegmentsInTask && bytes < kSegmentBytesInTask) continue;
+      stage_.tasks.push_back(makeTask(kVerifySegments, std::exchange(batch, {}), kPackWeight));
+      bytes = 0;
+    }
+  }
+
+  void noteUnreadable() {
+    TableReader problems(services_.cache, tableOf(stage_.tables, kProblems));
+    for (Cursor rows = problems.scan({}); rows.row() != nullptr; rows.next())
+      markUnreadable(parseProblemKey(rows.row()->key).second);
+  }
+
+  // The first and the newest of a source are audited whole, and those between by their changes.
+  bool mayAuditChanges(uint32_t place) {
+    const std::vector<SnapshotInfo>& all = state_.snapshots;
+    if (place == 0 || place + 1 == all.size() || all[place - 1].source != all[place + 1].source) return false;
+    bool builds = false;
+    if (state_.unsound.contains(place - 1)) return false;
+    damageIn([&] {
+      tolerate(Fault::kNotFound,
+               [&] { builds = buildsOn(repository_.load(all[place]), repository_.load(all[place - 1])); });
+    });
+    return builds;
+  }
+
+  void audit(uint32_t place) {
+    SegmentCache cache(repository_.store(), repository_.sealer(), kCatalogCacheBytes);
+    for (; place < state_.snapshots.size(); ++place) {
+      enter(Phase::kAudit, "audit");
+      state_.audited = place;
+      state_.has_base = mayAuditChanges(place);
+      state_.counted = stage_.counters;
+      if (reading(place, [&] { stage_.tasks = makeAuditor(repository_, cache, state_)->tasks(); })) return;
+    }
+    enter(Phase::kMark, "list contents");
+    scanVersions(kMarkUses);
+  }
+
+  void judgeAudit() {
+    const uint32_t place = state_.audited;
+    const SnapshotInfo& info = state_.snapshots[place];
+    const SnapshotInfo base = state_.has_base ? state_.snapshots[place - 1] : SnapshotInfo{};
+    const AuditTotals totals = auditTotals(stage_.counters, state_.counted);
+    const auto complain = [&](const std::string& what) {
+      state_.problems.emplace(fmt::format("the catalog of snapshot {} {}", info.id, what), place);
+      state_.unsound.insert(place);
+    };
+    if (counter(stage_.counters, kDefects) != counter(state_.counted, kDefects)) {
+      state_.unsound.insert(place);
+    } else if (totals.roots != (state_.has_base ? 0 : 1)) {
+      complain("has no root directory");
+    } else if (!totals.names_match) {
+      complain("has names and objects that do not match");
+    } else if (base.files + totals.files != info.files || base.directories + totals.directories != info.directories) {
+      complain(fmt::format("has {} files and {} directories, not {} and {}", base.files + totals.files,
+                           base.directories + totals.directories, info.files, info.directories));
+    }
+  }
+
+  void scanVersions(TaskKind kind) {
+    VersionPlanner versions;
+    forEachSnapshot([&](uint32_t place, const Snapshot& snapshot) { versions.add(place, snapshot); });
+    for (const VersionRange& range : versions.finish()) stage_.tasks.push_back(makeTask(kind, range, kScanWeight));
+  }
+
+  Repository& repository_;
+  Services& services_;
+  Stage& stage_;
+  State& state_;
+};
+
+class Check final : public Program {
+ public:
+  Check(Repository& repository, ByteView parameters, Services& services)
+      : repository_(repository), parameters_(decode<CheckParameters>(parameters)), services_(services) {}
+
+  void advance(Stage& stage) override {
+    auto state = stage.state.empty() ? State() : decode<State>(stage.state);
+    Planner(repository_, services_, stage, state).advance();
+    stage.state = encode(state);
+  }
+
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
+    return check::makeWorker(repository_, parameters_, stage, services_);
+  }
+
+ private:
+  Repository& repository_;
+  CheckParameters parameters_;
+  Services& services_;
+};
+
+}  // namespace
+
+Bytes check::problemKey(std::string_view message, uint32_t place) {
+  Bytes key(message);
+  Encoder out(key);
+  out.byte(0);
+  out.fixed32(place);
+  return key;
+}
+
+std::pair<std::string_view, uint32_t> check::parseProblemKey(ByteView key) {
+  Decoder in(key);
+  const std::string_view message = in.raw(key.size() - 1 - sizeof(uint32_t));
+  in.byte();
+  return {message, in.fixed32()};
+}
+
+std::unique_ptr<Auditor> check::makeAuditor(Repository& repository, SegmentCache& cache, const State& state) {
+  const Snapshot snapshot = repository.load(state.snapshots.at(state.audited));
+  const Snapshot base = state.has_base ? repository.load(state.snapshots.at(state.audited - 1)) : Snapshot{};
+  return std::make_unique<Auditor>(cache, snapshot.tables, snapshot.root, base, kPackWeight / 2);
+}
+
+std::unique_ptr<Program> makeCheck(Repository& repository, ByteView parameters, Services& services) {
+  return std::make_unique<Check>(repository, parameters, services);
+}
+
+// If there are several, or it is damaged, some packs are merely read early.
+uint64_t loadCheckPlace(Repository& repository) {
+  uint64_t place = 0;
+  for (const std::string& key : listKeys(repository.store(), kPlaces)) {
+    damageIn([&] { place = getSealed<uint64_t>(repository.store(), repository.sealer(), key); });
+  }
+  return place;
+}
+
+void saveCheckPlace(Repository& repository, uint64_t place) {
+  const std::vector<std::string> older = listKeys(repository.store(), kPlaces);
+  putSealed(repository.store(), repository.sealer(), kPlaces + randomName(), place % kRingSize);
+  repository.store().remove(older);
+}
+
+}  // namespace sheaf

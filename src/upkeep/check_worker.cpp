@@ -1,0 +1,187 @@
+#include <xxhash.h>
+
+#include "base/budget.h"
+#include "base/retry.h"
+#include "upkeep/check_state.h"
+#include "upkeep/pack_table.h"
+#include "upkeep/scratch.h"
+#include "upkeep/versions.h"
+
+namespace sheaf::check {
+namespace {
+
+// More than this from one task tell nothing new.
+constexpr size_t kMostDefectsShown = 16;
+
+class CheckWorker final : public Worker {
+ public:
+  CheckWorker(Repository& repository, CheckParameters parameters, const Stage& stage, Services& services)
+      : repository_(repository),
+        store_(repository.store()),
+        sealer_(repository.sealer()),
+        parameters_(std::move(parameters)),
+        state_(decode<State>(stage.state)),
+        catalog_cache_(store_, sealer_, kCatalogCacheBytes),
+        packs_(services.cache, tableOf(stage.tables, kPacks)),
+        lost_(services.cache, tableOf(stage.tables, kLostBlocks)) {}
+
+  size_t width() const override { return kUpkeepWidth; }
+
+  void run(const Task& task, Step& step) override {
+    switch (task.kind) {
+      case kVerifySegments:
+        return verifySegments(decode<std::vector<HeldSegment>>(task.state), step);
+      case kMarkUses:
+        return scanning(task, step, [&] { markUses(catalog_cache_, task, step, kPacks); });
+      case kCheckPacks:
+        return visitPacks(packs_, task, step, [&](const PackUse& use) { checkPack(use, step); });
+      case kReadPack:
+        return readPack(readPackUse(packs_, decode<PackId>(task.state)), step);
+      case kBlame:
+        return scanning(task, step, [&] { blame(task, step); });
+      default:
+        return audit(task, step);
+    }
+  }
+
+ private:
+  static void report(Step& step, std::string_view message, uint32_t place) {
+    step.put(kProblems, problemKey(message, place), {});
+  }
+
+  void verifySegments(const std::vector<HeldSegment>& segments, Step& step) {
+    parallelFor(segments.size(), segments.size(), [&](size_t i) {
+      const auto damage = damageIn([&] { verifySegment(store_, sealer_, segments[i].segment); });
+      for (const uint32_t place : damage ? segments[i].places : std::vector<uint32_t>()) report(step, *damage, place);
+      step.count(kSegmentsChecked);
+      step.count("bytes_read", segments[i].segment.size);
+    });
+  }
+
+  Auditor& auditor() {
+    const Budget::Lease turn = opening_.take();
+    if (!auditor_) auditor_ = makeAuditor(repository_, catalog_cache_, state_);
+    return *auditor_;
+  }
+
+  void audit(const Task& task, Step& step) {
+    size_t defects = 0;
+    const auto found = [&](const std::string& message) {
+      if (++defects <= kMostDefectsShown) report(step, message, state_.audited);
+      step.count(kDefects);
+    };
+    const AuditHooks hooks{
+        [&](const Defect& defect) { found(fmt::format("object {} {}", formatId(defect.id), defect.what)); }};
+    const auto damage = damageIn([&] {
+      if (!tolerate(Fault::kNotFound, [&] { auditor().run(task, step, hooks); })) step.count(kDefects);
+    });
+    if (damage) found(*damage);
+  }
+
+  // The segments were sound a moment ago, so most likely a prune has taken a forgotten snapshot's away.
+  // Either way the range goes unchecked, for all of its snapshots.
+  static void scanning(const Task& task, Step& step, const std::function<void()>& scan) {
+    const auto damage = damageIn(scan);
+    if (!damage) return;
+    SnapshotSet all;
+    for (const VersionRange::Share& share : decode<VersionRange>(task.state).shares)
+      all.add(SnapshotSet(share.snapshots));
+    const std::string message =
+        *damage + ", though it was there when the check began. If prune has run since, check again";
+    for (const size_t place : all.places()) report(step, message, place);
+  }
+
+  bool isToBeRead(const PackId& pack) const {
+    const std::string key = packKey(pack);
+    return (XXH3_64bits(key.data(), key.size()) - parameters_.read_from) % kRingSize < parameters_.read_size;
+  }
+
+  void checkHeader(const PackUse& use) {
+    const PackCopy copy = findCopy(store_, sealer_, use.pack);
+    store_.getRange(copy.key, copy.header.copySize() - 1, 1);
+    for (const auto& [number, extents] : use.extents) {
+      const BlockSlot& slot = copy.header.slot(number);
+      const uint64_t needed = slot.forwarded ? sizeOf(extents) : extents.back().offset + extents.back().size;
+      if (needed > slot.content_size) Decoder::malformed();
+    }
+  }
+
+  // Only reading it tells which blocks of a suspect pack are lost.
+  void checkPack(const PackUse& use, Step& step) {
+    step.count(kPacksChecked);
+    if (isToBeRead(use.pack) || damageIn([&] { readingPack(use.pack, [&](bool) { checkHeader(use); }); })) {
+      step.spawn(makeTask(kReadPack, use.pack, kPackWeight));
+    }
+  }
+
+  void readPack(const PackUse& use, Step& step) {
+    std::optional<PackCopy> copy;
+    Bytes bytes;
+    const auto whole_damage = damageIn([&] {
+      readingPack(use.pack, [&](bool) {
+        copy = findCopy(store_, sealer_, use.pack);
+        bytes = store_.get(copy->key);
+      });
+    });
+    step.count(kPacksRead);
+    step.count("bytes_read", bytes.size());
+    if (whole_damage) {
+      for (const auto& [number, extents] : use.extents)
+        step.put(kLostBlocks, blockKey(use.pack, number), *whole_damage);
+      return;
+    }
+    const auto damageOf = [&](uint32_t number, const std::vector<Extent>& extents) {
+      const auto damage =
+          damageIn([&] { openUsedBlock(sealer_, use.pack, number, copy->header.slot(number), bytes, extents); });
+      return damage ? std::optional(fmt::format("{}: {}", copy->key, *damage)) : std::nullopt;
+    };
+    for (const auto& [number, extents] : use.extents) {
+      if (const auto damage = damageOf(number, extents)) step.put(kLostBlocks, blockKey(use.pack, number), *damage);
+    }
+    for (uint32_t number = 0; number < kMostBlocksInPack; ++number) {
+      if (copy->header.slots[number].stored_size == 0 || use.extents.contains(number)) continue;
+      if (const auto damage = damageOf(number, {})) report(step, *damage, kNoSnapshot);
+    }
+  }
+
+  void blame(const Task& task, Step& step) {
+    std::map<std::string, SnapshotSet> problems;
+    Bytes last_block;
+    std::optional<Bytes> damage;
+    scanVersions(catalog_cache_, task, step,
+                 [&](ByteView key, const ContentRef& content, const SnapshotSet& snapshots) {
+                   if (Bytes block = blockKey(content.pack, content.block); block != last_block) {
+                     damage = lost_.get(block);
+                     last_block = std::move(block);
+                   }
+                   if (!damage) return;
+                   problems[*damage].add(snapshots);
+                   Bytes affected = state_.snapshots.at(snapshots.places().front()).source + '\0' + idKey(keyId(key));
+                   Encoder(affected).fixed64(randomNumber());
+                   step.put(kAffected, affected, encode(snapshots.words()));
+                 });
+    for (const auto& [message, snapshots] : problems) {
+      for (const size_t place : snapshots.places()) report(step, message, place);
+    }
+  }
+
+  Repository& repository_;
+  Store& store_;
+  Sealer& sealer_;
+  CheckParameters parameters_;
+  State state_;
+  SegmentCache catalog_cache_;
+  TableReader packs_;
+  TableReader lost_;
+  Budget opening_{1};
+  std::unique_ptr<Auditor> auditor_;
+};
+
+}  // namespace
+
+std::unique_ptr<Worker> makeWorker(Repository& repository, const CheckParameters& parameters, const Stage& stage,
+                                   Services& services) {
+  return std::make_unique<CheckWorker>(repository, parameters, stage, services);
+}
+
+}  // namespace sheaf::check

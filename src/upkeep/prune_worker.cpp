@@ -1,0 +1,184 @@
+#include "base/retry.h"
+#include "upkeep/compact.h"
+#include "upkeep/prune_state.h"
+#include "upkeep/scratch.h"
+
+namespace sheaf::prune {
+namespace {
+
+constexpr size_t kListingBufferBytes = 16 * kMiB;
+constexpr uint64_t kObjectsInTask = 1000;
+constexpr size_t kFanOut = 64;
+
+// Of "<kind>/<run>/...". Empty for a stray file, which is none of prune's business.
+std::string runOf(std::string_view key) {
+  constexpr size_t kRunDigits = 16;
+  key.remove_prefix(key.find('/') + 1);
+  const bool named = key.find_first_not_of("0123456789abcdef") == kRunDigits && key[kRunDigits] == '/';
+  return std::string(named ? key.substr(0, kRunDigits) : "");
+}
+
+class PruneWorker final : public Worker {
+ public:
+  PruneWorker(Repository& repository, const PruneParameters& parameters, const Stage& stage, Services& services,
+              ObjectSink& sink)
+      : repository_(repository),
+        store_(repository.store()),
+        parameters_(parameters),
+        state_(decode<State>(stage.state)),
+        services_(services),
+        sink_(sink),
+        catalog_cache_(store_, repository.sealer(), kCatalogCacheBytes),
+        packs_(services.cache, tableOf(stage.tables, kPacks)),
+        dead_(services.cache, tableOf(stage.tables, kDead)),
+        rewrites_(services.cache, tableOf(stage.tables, kRewrites)) {}
+
+  size_t width() const override { return kUpkeepWidth; }
+
+  void run(const Task& task, Step& step) override {
+    switch (task.kind) {
+      case kListFolder:
+        return listFolder(decode<std::string>(task.state), step);
+      case kMarkManifest:
+        return noteDamage(step, [&] { markManifest(decode<SnapshotInfo>(task.state), step); });
+      case kMarkUses:
+        return noteDamage(step, [&] { markUses(catalog_cache_, task, step, kPacks); });
+      case kPlanPacks:
+        return visitPacks(packs_, task, step, [&](const PackUse& use) { planPack(use, step); });
+      case kRemoveDead:
+        return removeDead(task, step);
+      case kSpawnRewrites:
+        return visitRows(rewrites_, task, step,
+                         [&](const Row& row) { step.spawn({kRewrite, kPackWeight, Bytes(row.value)}); });
+      case kRewrite:
+        return rewrite(readPackUse(packs_, decode<PackId>(task.state)), step);
+      default:
+        Decoder::malformed();
+    }
+  }
+
+ private:
+  static void noteDamage(Step& step, const std::function<void()>& call, const std::string& prefix = {}) {
+    if (const auto damage = damageIn(call)) step.put(kProblems, prefix + *damage, {});
+  }
+
+  // Runs a task whose state is a KeyRange: spawns its pieces, or visits its rows.
+  static void visitRows(TableReader& table, const Task& task, Step& step,
+                        const std::function<void(const Row&)>& visit) {
+    const auto range = decode<KeyRange>(task.state);
+    const std::vector<KeyRange> ranges = table.divide(range, kObjectsInTask, kFanOut, 0);
+    if (ranges.size() > 1) {
+      for (const KeyRange& part : ranges) step.spawn(makeTask(task.kind, part, task.weight));
+      return;
+    }
+    for (Cursor cursor = table.scan(range); cursor.row() != nullptr; cursor.next()) visit(*cursor.row());
+  }
+
+  bool isPinned(std::string_view key) const {
+    const std::string run = runOf(key);
+    return state_.live_runs.contains(run) || (key.starts_with("history/") && state_.snapshots.contains(run));
+  }
+
+  void listFolder(const std::string& folder, Step& step) {
+    const bool packs = folder == "packs/" || folder == "moved/";
+    RowBuffer rows;
+    const auto drain = [&] { step.attach(packs ? kPacks : kDead, rows.drain(services_.sealer, sink_)); };
+    store_.list(folder, [&](const Store::Entry& entry) {
+      const std::optional<PackId> pack = parsePackKey(entry.key);
+      if (packs ? !pack : runOf(entry.key).empty()) return;
+      rows.add({packs ? copyKey(*pack, entry.key) : entry.key, encode(entry.size), step.stamp()});
+      if (rows.memoryBytes() >= kListingBufferBytes) drain();
+    });
+    drain();
+  }
+
+  void markManifest(const SnapshotInfo& info, Step& step) {
+    Snapshot snapshot;
+    if (!tolerate(Fault::kNotFound, [&] { snapshot = repository_.load(info); })) {
+      fail(Fault::kDamaged, "another prune has removed snapshot {} meanwhile", info.id);
+    }
+    step.erase(kDead, info.manifest);
+    for (const auto& [id, table] : snapshot.tables) {
+      for (const Segment& segment : table) step.erase(kDead, segment.object);
+    }
+  }
+
+  void planPack(const PackUse& use, Step& step) {
+    if (isPinned(packKey(use.pack))) return;
+    // A pack with no copy here was missed by the listing, or is lost: check tells which.
+    if (use.copies.empty()) return;
+    const Store::Entry& latest = use.copies.back();
+    if (!use.extents.empty() && !planRewrite(use, step)) return;
+    for (const Store::Entry& copy : use.copies) {
+      if (use.extents.empty() || &copy != &latest) step.put(kDead, copy.key, encode(copy.size));
+    }
+  }
+
+  // False if the latest copy is gone or unsound, so that the others had better stay.
+  bool planRewrite(const PackUse& use, Step& step) {
+    const Store::Entry& latest = use.copies.back();
+    std::optional<uint64_t> unused;
+    const auto measure = [&] {
+      const PackHeader header(repository_.sealer(), use.pack, store_.getRange(latest.key, 0, kPackHeaderBytes));
+      if (header.copySize() > latest.size) fail(Fault::kDamaged, "it is cut short");
+      unused = unusedBytes(header, use);
+    };
+    noteDamage(step, [&] { tolerate(Fault::kNotFound, measure); }, latest.key + ": ");
+    if (!unused) return false;
+    if (*unused * 100 <= latest.size * parameters_.most_unused_percent) {
+      step.count(kBytesUnused, *unused);
+    } else if (parameters_.dry_run) {
+      step.count(kPacksRewritten);
+      step.count(kBytesFreed, *unused);
+    } else {
+      step.put(kRewrites, latest.key, encode(use.pack));
+    }
+    return true;
+  }
+
+  void removeDead(const Task& task, Step& step) {
+    std::vector<std::string> keys;
+    visitRows(dead_, task, step, [&](const Row& row) {
+      if (isPinned(row.key)) return;
+      keys.emplace_back(row.key);
+      step.count(kObjectsRemoved);
+      step.count(kBytesFreed, decode<uint64_t>(row.value));
+    });
+    if (!parameters_.dry_run) store_.remove(keys);
+  }
+
+  // The old copy goes at once, so compacting needs room only for the packs that are under way.
+  void rewrite(const PackUse& use, Step& step) {
+    const Store::Entry& old = use.copies.back();
+    Bytes compacted;
+    const auto compact = [&] { compacted = compactCopy(repository_.sealer(), use, store_.get(old.key)); };
+    noteDamage(step, [&] { tolerate(Fault::kNotFound, compact); }, old.key + ": ");
+    if (compacted.empty()) return;
+    if (!tolerate(Fault::kNoSpace, [&] { store_.put(successorKey(old.key), compacted); })) {
+      return step.count(kPacksWithoutRoom);
+    }
+    persist([&] { store_.remove({old.key}); });
+    step.count(kPacksRewritten);
+    step.count(kBytesFreed, old.size - std::min<uint64_t>(old.size, compacted.size()));
+  }
+
+  Repository& repository_;
+  Store& store_;
+  PruneParameters parameters_;
+  State state_;
+  Services& services_;
+  ObjectSink& sink_;
+  SegmentCache catalog_cache_;
+  TableReader packs_;
+  TableReader dead_;
+  TableReader rewrites_;
+};
+
+}  // namespace
+
+std::unique_ptr<Worker> makeWorker(Repository& repository, const PruneParameters& parameters, const Stage& stage,
+                                   Services& services, ObjectSink& sink) {
+  return std::make_unique<PruneWorker>(repository, parameters, stage, services, sink);
+}
+
+}  // namespace sheaf::prune

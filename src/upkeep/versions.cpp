@@ -1,0 +1,149 @@
+#include "upkeep/versions.h"
+
+#include <algorithm>
+
+#include "base/fiber.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kWordBits = 64;
+constexpr size_t kFanOut = 16;
+constexpr size_t kSharesOpenedAtOnce = 16;
+
+struct ShareCursor {
+  SnapshotSet snapshots;
+  std::unique_ptr<TableReader> reader;
+  std::optional<Cursor> cursor;
+};
+
+Table allSegments(const VersionRange& versions) {
+  Table all;
+  for (const VersionRange::Share& share : versions.shares)
+    all.insert(all.end(), share.segments.begin(), share.segments.end());
+  return all;
+}
+
+VersionRange narrowed(const VersionRange& versions, const KeyRange& range) {
+  VersionRange part{{}, range, versions.piece};
+  for (const VersionRange::Share& share : versions.shares) {
+    Table segments = overlapping(share.segments, range);
+    if (!segments.empty()) part.shares.push_back({share.snapshots, std::move(segments)});
+  }
+  return part;
+}
+
+ContentRef contentOf(const Row& row) {
+  const ObjectPart part = parseObjectKey(row.key).part;
+  if (part == ObjectPart::kRecord) return decodeRecord(row.value).content;
+  return part == ObjectPart::kChunk ? decode<Chunk>(row.value).content : ContentRef{};
+}
+
+// The rows of one key come best first, and each wins in its snapshots that no better one has taken.
+void visitWinners(std::vector<ShareCursor>& shares, const VersionVisitor& visit) {
+  const auto comesLater = [](const ShareCursor* a, const ShareCursor* b) {
+    const Row& first = *a->cursor->row();
+    const Row& second = *b->cursor->row();
+    const int order = first.key.compare(second.key);
+    return order != 0 ? order > 0 : beats(second, first);
+  };
+  std::vector<ShareCursor*> heap;
+  for (ShareCursor& share : shares) {
+    if (share.cursor->row() != nullptr) heap.push_back(&share);
+  }
+  std::ranges::make_heap(heap, comesLater);
+
+  Bytes key;
+  SnapshotSet taken;
+  SnapshotSet won;
+  while (!heap.empty()) {
+    std::ranges::pop_heap(heap, comesLater);
+    ShareCursor& share = *heap.back();
+    const Row& row = *share.cursor->row();
+    if (row.key != key) {
+      key = row.key;
+      taken.clear();
+    }
+    won = share.snapshots;
+    won.remove(taken);
+    taken.add(share.snapshots);
+    if (!row.deleted && !won.empty()) {
+      if (const ContentRef content = contentOf(row); content.size > 0) visit(row.key, content, won);
+    }
+    share.cursor->next();
+    if (share.cursor->row() == nullptr) {
+      heap.pop_back();
+    } else {
+      std::ranges::push_heap(heap, comesLater);
+    }
+  }
+}
+
+}  // namespace
+
+void SnapshotSet::add(size_t place) {
+  words_.resize(std::max(words_.size(), place / kWordBits + 1));
+  words_[place / kWordBits] |= uint64_t{1} << place % kWordBits;
+}
+
+void SnapshotSet::add(const SnapshotSet& more) {
+  words_.resize(std::max(words_.size(), more.words_.size()));
+  for (size_t i = 0; i < more.words_.size(); ++i) words_[i] |= more.words_[i];
+}
+
+void SnapshotSet::remove(const SnapshotSet& less) {
+  for (size_t i = 0; i < std::min(words_.size(), less.words_.size()); ++i) words_[i] &= ~less.words_[i];
+}
+
+bool SnapshotSet::empty() const {
+  return std::ranges::all_of(words_, [](uint64_t word) { return word == 0; });
+}
+
+std::vector<size_t> SnapshotSet::places() const {
+  std::vector<size_t> places;
+  for (size_t place = 0; place < words_.size() * kWordBits; ++place) {
+    if ((words_[place / kWordBits] >> place % kWordBits & 1) != 0) places.push_back(place);
+  }
+  return places;
+}
+
+void VersionPlanner::add(size_t place, const Snapshot& snapshot) {
+  const auto objects = snapshot.tables.find(kObjectsTable);
+  if (objects == snapshot.tables.end()) return;
+  for (const Segment& segment : objects->second) {
+    Held& held = by_source_[snapshot.info.source][segment.object + '\0' + segment.inlined];
+    held.segment = segment;
+    held.snapshots.add(place);
+  }
+}
+
+std::vector<VersionRange> VersionPlanner::finish() const {
+  std::vector<VersionRange> ranges;
+  for (const auto& [source, segments] : by_source_) {
+    std::map<std::vector<uint64_t>, Table> shares;
+    for (const auto& [identity, held] : segments) shares[held.snapshots.words()].push_back(held.segment);
+    VersionRange& versions = ranges.emplace_back();
+    for (auto& [snapshots, table] : shares) versions.shares.push_back({snapshots, std::move(table)});
+    versions.piece = pieceWork(allSegments(versions));
+  }
+  return ranges;
+}
+
+void scanVersions(SegmentCache& cache, const Task& task, Step& step, const VersionVisitor& visit) {
+  const auto versions = decode<VersionRange>(task.state);
+  const std::vector<KeyRange> ranges =
+      TableReader(cache, allSegments(versions)).divideWork(versions.range, versions.piece, kFanOut);
+  if (ranges.size() > 1) {
+    for (const KeyRange& range : ranges) step.spawn(makeTask(task.kind, narrowed(versions, range), task.weight));
+    return;
+  }
+  std::vector<ShareCursor> shares(versions.shares.size());
+  parallelFor(shares.size(), kSharesOpenedAtOnce, [&](size_t i) {
+    shares[i].snapshots = SnapshotSet(versions.shares[i].snapshots);
+    shares[i].reader = std::make_unique<TableReader>(cache, versions.shares[i].segments);
+    shares[i].cursor = shares[i].reader->scanWhole(versions.range, Deletions::kShow);
+  });
+  visitWinners(shares, visit);
+}
+
+}  // namespace sheaf
