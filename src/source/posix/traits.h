@@ -21,7 +21,7 @@ struct Traits {
   // Only this kernel writes to it, and seeking for a hole waits for a write that is under way.
   bool local = false;
   // A change may leave a ctime as it is for this long, with the skew of other machines' clocks.
-  Duration tick = 12s;
+  Duration tick = 5s;
   bool projects = false;
   bool stamps_mapped_writes = true;  // the first store to a clean page moves the ctime
   bool hides_holes = false;
