@@ -1,4 +1,5 @@
-// An object is a file. It is written as a draft, synced, and then renamed to its key.
+// An object is a file. It is written as a draft, synced, and linked to its key. The draft goes once
+// the key's folder is synced too, so a file with a second link may not be durable yet.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -34,6 +35,7 @@ class Listing {
         add(name, std::move(key), batch);
       }
     }
+    for (const std::string& folder : std::exchange(unsynced_, {})) tree_.syncFolder(folder);
     return batch;
   }
 
@@ -52,6 +54,7 @@ class Listing {
     } else if (S_ISDIR(status.st_mode)) {
       enter(key + '/');
     } else if (S_ISREG(status.st_mode)) {
+      if (status.st_nlink > 1) unsynced_.insert(open_.back().folder);
       batch.push_back({std::move(key), static_cast<uint64_t>(status.st_size)});
     }
   }
@@ -59,6 +62,7 @@ class Listing {
   const FileTree& tree_;
   std::optional<std::string> start_;
   std::vector<Level> open_;
+  std::set<std::string> unsynced_;
 };
 
 class DirectoryStore final : public Store {
@@ -126,15 +130,25 @@ class DirectoryStore final : public Store {
     const std::string folder = parentOf(key);
     tree_.makeFolder(FileTree::kDrafts, again);
     if (!tree_.writeFile(draft, bytes)) return false;
+    bool placed = false;
     try {
       tree_.makeFolder(folder, again);
-      if (::rename(tree_.absolute(draft).c_str(), tree_.absolute(key).c_str()) == 0) return tree_.syncFolder(folder);
-      if (!isGone()) failSystem("cannot write " + tree_.absolute(key));
+      placed = place(tree_.absolute(draft), key) && tree_.syncFolder(folder);
     } catch (const Error&) {
       tree_.removeFile(draft);
       throw;
     }
     tree_.removeFile(draft);
+    return placed;
+  }
+
+  // False if the draft or the folder has gone.
+  bool place(const std::string& draft, const std::string& key) const {
+    const std::string path = tree_.absolute(key);
+    if (::link(draft.c_str(), path.c_str()) == 0) return true;
+    // A put that is repeated. The earlier one may have ended before its sync.
+    if (errno == EEXIST && tree_.syncFolder(parentOf(key)) && ::rename(draft.c_str(), path.c_str()) == 0) return true;
+    if (!isGone()) failSystem("cannot write " + path);
     return false;
   }
 

@@ -29,6 +29,7 @@ class Store {
   // Exactly `size` bytes; an object that is too short throws kDamaged.
   virtual Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) = 0;
   // Every object below `folder` (which ends in '/'), at any depth, in no order and in bounded memory.
+  // What it shows is durable, even if its writer died inside put(). That get() succeeds proves less.
   virtual void list(const std::string& folder, const std::function<void(const Entry&)>& visit) = 0;
   // Missing keys are no error.
   virtual void remove(const std::vector<std::string>& keys) = 0;

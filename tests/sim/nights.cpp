@@ -33,7 +33,7 @@ class Site {
     filesystem_.before_call = [this, longest = world_.spread(5ms, 200ms)](std::string_view) {
       sleepFor(world_.spread(longest / 10, longest));
       visit(world_, kSource);
-      for (; changes_left_ > 0 && world_.chance(0.2); --changes_left_) filesystem_.change(kEvenMix);
+      for (; changes_left_ > 0 && world_.chance(0.2); --changes_left_) change();
     };
     nemesis_.blackout = [this] { target_.losePower(); };
   }
@@ -41,7 +41,7 @@ class Site {
   void live() {
     for (uint64_t nights = world_.between(1, 4); nights > 0; --nights) {
       nemesis_.harass([this] { backUp(); });
-      for (uint64_t left = world_.below(20); left > 0; --left) filesystem_.change(kEvenMix);
+      for (uint64_t left = world_.below(20); left > 0; --left) change();
     }
     if (!snapshots_.empty() && world_.chance(0.4)) nemesis_.harass([this] { restore(); });
     cluster_.store.losePower();
@@ -49,6 +49,13 @@ class Site {
   }
 
  private:
+  void change() {
+    ChurnMix mix = kEvenMix;
+    // No log tells of a handle that is older than its registration, and only a rescan sees those writes.
+    if (snapshots_.empty()) mix.hold = 0;
+    filesystem_.change(mix);
+  }
+
   void backUp() {
     const Oracle oracle(filesystem_);
     changes_left_ = world_.chance(0.3) ? 0 : kMostChangesPerRun;

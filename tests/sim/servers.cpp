@@ -103,6 +103,9 @@ void SimStore::list(const std::string& folder, const std::function<void(const En
   std::vector<Entry> entries = request(world_, kStore, [this, folder] {
     std::vector<Entry> found;
     contents_->list(folder, [&](const Entry& entry) { found.push_back(entry); });
+    for (const Entry& entry : found) {
+      if (world_.plant != Plant::kAckBeforeSync) unsynced_.erase(entry.key);
+    }
     return found;
   });
   for (size_t left = entries.size(); left > 0; --left) {

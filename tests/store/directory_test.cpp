@@ -1,15 +1,57 @@
 #include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <fstream>
+#include <set>
 
+#include "base/driver.h"
 #include "store/fixtures.h"
 #include "store/store.h"
+
+namespace {
+
+// The inodes that this thread has synced.
+thread_local std::set<ino_t> synced;
+
+}  // namespace
+
+extern "C" int fsync(int file) {
+  struct stat status{};
+  if (fstat(file, &status) == 0) synced.insert(status.st_ino);
+  return static_cast<int>(syscall(SYS_fsync, file));
+}
 
 namespace sheaf {
 namespace {
 
 namespace fs = std::filesystem;
+
+bool wasSynced(const std::string& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 && synced.contains(status.st_ino);
+}
+
+// The virtual driver runs blocking calls on this thread.
+TEST(DirectoryStore, SyncsAnObjectAndEveryFolderThatLeadsToIt) {
+  const ScratchPath scratch;
+  synced.clear();
+  runFibers(*makeVirtualDriver(1), [&] { openStore(scratch.path)->put("a/b/c", "x"); });
+  for (const char* path : {"/..", "", "/a", "/a/b", "/a/b/c"}) EXPECT_TRUE(wasSynced(scratch.path + path)) << path;
+}
+
+TEST(DirectoryStore, ListingSyncsWhatAKilledWriterLeft) {
+  const ScratchPath scratch;
+  runFibers(*makeVirtualDriver(1), [&] {
+    const auto store = openStore(scratch.path);
+    for (const char* key : {"whole/x", "killed/x"}) store->put(key, "x");
+    fs::create_hard_link(scratch.path + "/killed/x", scratch.path + "/~drafts/left");
+    synced.clear();
+    store->list("", [&](const Store::Entry&) { EXPECT_TRUE(wasSynced(scratch.path + "/killed")); });
+    EXPECT_EQ(synced.size(), 1);
+  });
+}
 
 TEST(DirectoryStore, TouchesNothingUntilItIsWrittenTo) {
   const ScratchPath scratch;

@@ -127,9 +127,14 @@ class Background:
 
 
 class Sheaf:
-    """The `sheaf` command, bound to a repository and a password. `folder` takes logs and the cache."""
+    """The `sheaf` command, bound to a repository and a password.
 
-    def __init__(self, folder: Path, location: object, env: Environment | None = None) -> None:
+    `folder` takes logs and the cache, and `prefix` is a command to run it under.
+    """
+
+    def __init__(self, folder: Path, location: object, env: Environment | None = None,
+                 prefix: Sequence[object] = ()) -> None:
+        self.prefix = prefix
         folder.mkdir(parents=True, exist_ok=True)
         self.folder = folder
         self.location = str(location)
@@ -147,7 +152,7 @@ class Sheaf:
         return Path(self.location)
 
     def __call__(self, *arguments: object, env: Environment | None = None, **options: Any) -> Result:
-        return run(BIN / "sheaf", *arguments, env={**self.env, **(env or {})}, **options)
+        return run(*self.prefix, BIN / "sheaf", *arguments, env={**self.env, **(env or {})}, **options)
 
     def json(self, *arguments: object, **options: Any) -> list[Line]:
         return self(*arguments, "--json", **options).lines()
@@ -163,7 +168,7 @@ class Sheaf:
     def start(self, *arguments: object, prefix: Sequence[object] = (), env: Environment | None = None) -> Background:
         """Starts a command with --json. `prefix` is a command to run it under."""
         log = self.folder / f"sheaf-{len(self.started)}"
-        command = [*prefix, BIN / "sheaf", *arguments, "--json"]
+        command = [*self.prefix, *prefix, BIN / "sheaf", *arguments, "--json"]
         self.started.append(Background(command, log, {**self.env, **(env or {})}))
         return self.started[-1]
 
@@ -181,6 +186,7 @@ class Simfs:
 
     def __init__(self, folder: Path, *options: object, prefix: Sequence[object] = ()) -> None:
         self.folder = folder
+        self.prefix = prefix
         self.url = run(*prefix, BIN / "simfs", "up", folder, *options).stdout.splitlines()[-1]
         self.started: list[Background] = []
 
@@ -189,10 +195,10 @@ class Simfs:
 
     def start_churn(self, *options: object) -> Background:
         log = self.folder / f"churn-{len(self.started)}"
-        self.started.append(Background([BIN / "simfs", "churn", self.url, *options], log))
+        self.started.append(Background([*self.prefix, BIN / "simfs", "churn", self.url, *options], log))
         return self.started[-1]
 
     def stop(self) -> None:
         for command in self.started:
             command.kill()
-        simfs("down", self.folder, code=None)
+        run(*self.prefix, BIN / "simfs", "down", self.folder, code=None)
