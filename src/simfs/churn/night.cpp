@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kFilesInFlight = 1024;
 constexpr int64_t kRecordsForEachFile = 10;
+constexpr int64_t kMostNoise = 120;  // records about one file
 
 uint64_t mix(uint64_t seed, uint64_t a, uint64_t b = 0) {
   const std::array<uint64_t, 2> words{a, b};
@@ -61,7 +62,7 @@ class Night {
     if (changeExisting(name, drawn)) return;
     // An earlier night has replaced, renamed or deleted it.
     if (client_.lookUp(name.parent, name.name, name.entry) == 0 && changeExisting(name, drawn)) return;
-    count("create", 2, user_.createFile(name.parent, name.name));
+    count("create", 3, user_.createFile(name.parent, name.name));
   }
 
   Tally tally;
@@ -70,10 +71,10 @@ class Night {
   bool changeExisting(const Name& name, uint64_t drawn) {
     const Id id = name.entry.id;
     if (name.entry.type != FileType::kRegular || drawn < 10) return count("attributes", 1, chown(id));
-    if (drawn < 20) return count("save_over", 3, user_.saveOver(name.parent, name.name));
+    if (drawn < 20) return count("save_over", 4, user_.saveOver(name.parent, name.name));
     if (drawn < 25) return count("rename", 1, client_.rename(name.parent, name.name, name.parent, user_.freshName()));
     if (drawn < 27) return count("unlink", 1, client_.unlink(name.parent, name.name));
-    if (drawn < 30) return count("create", 2, user_.createFile(name.parent, user_.freshName()));
+    if (drawn < 30) return count("create", 3, user_.createFile(name.parent, user_.freshName()));
     const auto write = [this](const File& file) { return client_.write(file, 0, user_.freshBytes()); };
     if (!count("overwrite", 2, user_.withFile(id, write))) return false;
     if (drawn >= 90) makeNoise(name);
@@ -82,11 +83,12 @@ class Night {
 
   // A few busy files make most of a log: they are opened again and again, beside short-lived scratch files.
   void makeNoise(const Name& name) {
-    int64_t records = std::exchange(owed_records_, 0);
+    int64_t records = std::min(owed_records_, kMostNoise);
+    owed_records_ -= records;
     const Bytes scratch = user_.freshName();
-    if (records >= 3 && user_.createFile(name.parent, scratch) == 0) {
+    if (records >= 4 && user_.createFile(name.parent, scratch) == 0) {
       client_.unlink(name.parent, scratch);
-      records -= 3;
+      records -= 4;
     }
     while (records >= 2 && user_.withFile(name.entry.id, [](const File&) { return 0; }) == 0) records -= 2;
     owed_records_ += records;

@@ -26,9 +26,9 @@ class User {
   // Up to 256 bytes, so that tiny files stay tiny.
   Bytes freshBytes();
 
-  // Makes a regular file with some bytes. Two log records.
+  // Makes a regular file with some bytes. Three log records.
   Errno createFile(Id directory, ByteView name, Attributes attributes = {});
-  // Writes a temporary file and renames it over the name, as editors do. Three log records.
+  // Writes a temporary file and renames it over the name, as editors do. Four log records.
   Errno saveOver(Id directory, ByteView name);
   // Opens the file for writing, runs `use` and closes it. Two log records.
   Errno withFile(Id id, const std::function<Errno(const File&)>& use);

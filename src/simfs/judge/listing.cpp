@@ -126,10 +126,14 @@ class ListingCheck {
   absl::flat_hash_map<Id, Id> parents_of_moved_;
 };
 
-void checkRanges(const std::vector<ListedRange>& ranges, bool first, bool last) {
-  bool joined = (!first || !ranges.front().from) && (!last || !ranges.back().to);
+// What the parts cover together. `first` and `last` say whether they include the listing's two ends.
+ListedRange join(std::vector<ListedRange> ranges, bool first, bool last) {
+  std::erase_if(ranges, [](const ListedRange& range) { return range.from == range.to; });
+  if (ranges.empty() && !(first && last)) return {.to = ObjectId{}};
+  bool joined = !ranges.empty() && (!first || !ranges.front().from) && (!last || !ranges.back().to);
   for (size_t at = 0; at + 1 < ranges.size(); ++at) joined &= ranges[at].to == ranges[at + 1].from;
   if (!joined) fail(Fault::kDamaged, "the parts of Sheaf's listing do not cover all ids");
+  return {.from = ranges.front().from, .to = ranges.back().to};
 }
 
 }  // namespace
@@ -152,8 +156,7 @@ Counts judgeListing(const Trial& trial, const Testimony& testimony, const std::s
   });
   if (ranges[0].root != ObjectId{trial.filesystem, trial.root})
     fail(Fault::kUsage, "snapshot {} is of another directory", snapshot);
-  checkRanges(ranges, first == 0, end == parts);
-  listing.checkAbsent({.from = ranges.front().from, .to = ranges.back().to}, end - first == parts);
+  listing.checkAbsent(join(ranges, first == 0, end == parts), end - first == parts);
   return {files, directories};
 }
 

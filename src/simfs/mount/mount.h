@@ -57,6 +57,7 @@ class Mount {
 
   // xattrs.cpp
   std::vector<Xattr> xattrsOf(Node node);
+  void setAccessAcl(Id id, ByteView acl);
   void setLayout(Node node, ByteView text);
   void getXattr(fuse_req_t request, Node node, const char* name, size_t size);
   void listXattrs(fuse_req_t request, Node node, size_t size);

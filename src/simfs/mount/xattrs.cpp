@@ -1,7 +1,10 @@
 #include <linux/fs.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "simfs/layout_text.h"
 #include "simfs/mount/mount.h"
@@ -20,7 +23,32 @@ void replyBytes(fuse_req_t request, ByteView bytes, size_t room) {
   }
 }
 
+// The permission bits that an access ACL stands for, and whether it says more than they can.
+std::pair<uint32_t, bool> modeOfAcl(ByteView acl) {
+  uint32_t mode = 0;
+  bool extended = false;
+  posix_acl_xattr_entry entry{};
+  for (size_t at = sizeof(posix_acl_xattr_header); at + sizeof entry <= acl.size(); at += sizeof entry) {
+    std::memcpy(&entry, &acl[at], sizeof entry);
+    const uint32_t tag = le16toh(entry.e_tag);
+    const uint32_t bits = le16toh(entry.e_perm);
+    extended |= tag == ACL_MASK;
+    if (tag == ACL_USER_OBJ) mode |= bits << 6;
+    if (tag == ACL_GROUP_OBJ || tag == ACL_MASK) mode = (mode & ~070U) | bits << 3;
+    if (tag == ACL_OTHER) mode |= bits;
+  }
+  return {mode, extended};
+}
+
 }  // namespace
+
+// cp and setfacl set permissions this way, also where there is no ACL to keep.
+void Mount::setAccessAcl(Id id, ByteView acl) {
+  const auto [bits, extended] = modeOfAcl(acl);
+  const Errno error = client_.setXattr(id, kAccessAcl, extended ? std::optional(acl) : std::nullopt);
+  require(error == ENODATA ? 0 : error);
+  require(client_.setAttributes(id, {.mode = (inodeOf(id).attributes.mode & ~0777U) | bits}));
+}
 
 std::vector<Xattr> Mount::xattrsOf(Node node) {
   std::vector<Xattr> xattrs;
@@ -49,6 +77,8 @@ void Mount::listXattrs(fuse_req_t request, Node node, size_t size) {
 void Mount::setXattr(fuse_req_t request, Node node, const char* name, const char* value, size_t size, int flags) {
   if (ByteView(name) == kSimfsLayoutXattr) {
     setLayout(node, {value, size});
+  } else if (name == kAccessAcl) {
+    setAccessAcl(nodes_.idOf(node), {value, size});
   } else {
     const bool exists = flags != 0 && std::ranges::count(xattrsOf(node), name, &Xattr::name) > 0;
     require(flags == XATTR_CREATE && exists ? EEXIST : flags == XATTR_REPLACE && !exists ? ENODATA : 0);
@@ -59,9 +89,13 @@ void Mount::setXattr(fuse_req_t request, Node node, const char* name, const char
 
 void Mount::removeXattr(fuse_req_t request, Node node, const char* name) {
   const Id id = nodes_.idOf(node);
-  const bool layout = ByteView(name) == kSimfsLayoutXattr;
-  fuse_reply_err(request,
-                 layout ? client_.setAttributes(id, {.layout = Layout{}}) : client_.setXattr(id, name, std::nullopt));
+  if (ByteView(name) == kSimfsLayoutXattr) {
+    require(client_.setAttributes(id, {.layout = Layout{}}));
+  } else if (const Errno error = client_.setXattr(id, name, std::nullopt)) {
+    // Linux lets an ACL be removed that is not there.
+    require(error == ENODATA && ByteView(name).starts_with("system.posix_acl_") ? 0 : error);
+  }
+  fuse_reply_err(request, 0);
 }
 
 void Mount::setLayout(Node node, ByteView text) {

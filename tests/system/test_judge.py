@@ -1,0 +1,99 @@
+"""The judge passes an honest run, and catches each kind of planted fault."""
+
+import os
+import stat
+from pathlib import Path
+
+import pytest
+
+from programs import simfs
+from simfs_tools import LAYOUT, findings, judge, mounted
+
+LIAR = Path(__file__).with_name("lying_sheaf.py")
+UNIT = 65536
+
+
+def mark(filesystem):
+    return simfs("mark", filesystem).stdout.strip()
+
+
+def test_lies_in_the_listing(repo, simfs_up):
+    filesystem = simfs_up("--files", 5000, "--sizes", "tiny")
+    repo.backup(filesystem, "--jobs", 1, "--walkers", 2)
+    assert judge(repo, filesystem)["files"] == 5000
+    assert sum(judge(repo, filesystem, "--part", f"{part}/2", "--threads", 4)["files"] for part in (1, 2)) == 5000
+    for lie, kind in [("lose_file", "lost"), ("lose_link", "lost"), ("hide", "lost"), ("double_object", "doubled"),
+                      ("double_name", "doubled"), ("misplace", "stray"), ("version", "torn"), ("mode", "attributes"),
+                      ("layout", "layout")]:
+        caught = simfs("judge", filesystem, "--sheaf", LIAR, env={**repo.env, "LIE": lie}, code=1).summary
+        assert findings(caught) - {"count"} == {kind}, lie
+
+
+@pytest.mark.parametrize("kind, change", [
+    ("stale", lambda tree: (tree / "file").write_bytes(b"newer")),
+    ("stale", lambda tree: os.chmod(tree / "file", 0o600)),
+    ("stale", lambda tree: os.unlink(tree / "file")),
+    ("stale", lambda tree: os.rename(tree / "file", tree / "renamed")),
+    ("lost", lambda tree: os.rename(tree.parent / "outside", tree / "inside")),
+])
+def test_an_old_snapshot_does_not_pass_for_a_later_run(kind, change, repo, simfs_up, tmp_path):
+    filesystem = simfs_up("--preset", "empty")
+    source = f"{filesystem}/tree"
+    with mounted(filesystem, tmp_path / "mnt") as mount:
+        for directory in ("tree", "outside"):
+            (mount / directory).mkdir()
+            (mount / directory / "file").write_bytes(b"older")
+        start = mark(filesystem)
+        repo.backup(source, "--jobs", 1, "--walkers", 1)
+        change(mount / "tree")
+    judge(repo, source, "--from", start, "--to", mark(filesystem))
+    assert kind in findings(judge(repo, source, "--from", mark(filesystem), "--to", mark(filesystem), code=1))
+
+
+def write_striped(path, contents, layout):
+    """Makes the file anew, and leaves its own times and its directory's as they were."""
+    times = {item: item.stat().st_mtime for item in (path, path.parent) if item.exists()}
+    path.unlink(missing_ok=True)
+    os.mknod(path, stat.S_IFREG | 0o644)
+    os.setxattr(path, LAYOUT, layout)
+    path.write_bytes(contents)
+    for item, time in times.items():
+        os.utime(item, (time, time))
+
+
+def test_faults_in_a_restored_tree(repo, simfs_up, tmp_path):
+    filesystem = simfs_up("--preset", "empty")
+    source, restored = f"{filesystem}/tree", f"{filesystem}/restored"
+    layout = b"extent=eof:65536:2::0,1"
+    with mounted(filesystem, tmp_path / "mnt") as mount:
+        def overwrite(letter):
+            with open(mount / "tree" / "file", "r+b", buffering=0) as file:
+                for _ in range(2):
+                    file.write(letter * UNIT)
+
+        (mount / "tree").mkdir()
+        write_striped(mount / "tree" / "file", b"a" * 2 * UNIT, layout)
+        overwrite(b"b")
+        start = mark(filesystem)
+        overwrite(b"c")
+        repo.backup(source, "--jobs", 1, "--walkers", 1)
+        repo("restore", "latest", restored)
+        options = ("--from", start, "--to", mark(filesystem), "--restored", restored, "--restored-only")
+        copy = mount / "restored" / "file"
+
+        def verdict(first, second, layout=layout):
+            write_striped(copy, first * UNIT + second * UNIT, layout)
+            return findings(judge(repo, source, *options, code=None))
+
+        assert judge(repo, source, *options)["restored_files"] == 1
+        assert verdict(b"b", b"b") == set()
+        assert verdict(b"c", b"b") == set()
+        assert verdict(b"b", b"c") == {"torn"}
+        assert verdict(b"a", b"a") == {"stale"}
+        assert verdict(b"c", b"c", b"extent=eof:131072:2::0,1") == {"layout"}
+        assert verdict(b"c", b"c", b"extent=eof:65536:2::1,0") == {"layout"}
+        assert verdict(b"c", b"c") == set()
+        os.link(copy, copy.with_name("again"))
+        assert "stray" in findings(judge(repo, source, *options, code=1))
+        os.unlink(copy)
+        assert "lost" in findings(judge(repo, source, *options, code=1))
