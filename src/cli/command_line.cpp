@@ -71,7 +71,8 @@ const Action& CommandLine::parse(int argc, char** argv) {
   for (const Setting& setting : settings) {
     CLI::Option& option = setting.findOption(app_);
     const bool overruled =
-        option.count() > 0 || std::ranges::any_of(option.get_excludes(), [](const CLI::Option* other) { return other->count() > 0; });
+        option.count() > 0 ||
+        std::ranges::any_of(option.get_excludes(), [](const CLI::Option* other) { return other->count() > 0; });
     if (!overruled && (setting.command.empty() || setting.command == chosen->get_name())) setting.apply(option);
   }
   return actions_.at(chosen);

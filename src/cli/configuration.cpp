@@ -66,13 +66,15 @@ CLI::Option& Setting::findOption(CLI::App& app) const {
     const std::string name = CLI::detail::to_lower(option->get_single_name());
     if (name == key && name != "help" && name != "version" && name != "config") return *option;
   }
-  if (command.empty()) fail(Fault::kUsage, "{}: '{}' is not an option of every command; is its [table] missing?", where, key);
+  if (command.empty())
+    fail(Fault::kUsage, "{}: '{}' is not an option of every command; is its [table] missing?", where, key);
   fail(Fault::kUsage, "{}: '{}' is not an option of 'sheaf {}'", where, key, command);
 }
 
 void Setting::apply(CLI::Option& option) const {
   if (values.empty()) return;
-  if (option.get_expected_max() == 0 && values != std::vector<std::string>{"true"} && values != std::vector<std::string>{"false"}) {
+  if (option.get_expected_max() == 0 && values != std::vector<std::string>{"true"} &&
+      values != std::vector<std::string>{"false"}) {
     fail(Fault::kUsage, "{}: '{}' takes true or false", where, key);
   }
   try {

@@ -46,7 +46,8 @@ void serve(Session& session, const std::string& address) {
     fail(Fault::kFailed, "cannot listen on {}: is the port free, and the address this machine's?", address);
   }
   exposer->RegisterCollectable(metrics);
-  const std::string url = fmt::format("http://{}:{}/metrics", address.substr(0, address.rfind(':')), exposer->GetListeningPorts().at(0));
+  const std::string url =
+      fmt::format("http://{}:{}/metrics", address.substr(0, address.rfind(':')), exposer->GetListeningPorts().at(0));
   if (session.json) {
     printJson({{"type", "listening"}, {"url", url}});
   } else {
@@ -80,7 +81,8 @@ Exit showMetrics(Session& session, const Options& options) {
 
 const Command kCommand("metrics", "Print or serve Prometheus metrics", [](CLI::App& app) -> Action {
   auto options = std::make_shared<Options>();
-  CLI::Option* output = app.add_option("-o,--output", options->output, "Replace this file in one step")->type_name("FILE");
+  CLI::Option* output =
+      app.add_option("-o,--output", options->output, "Replace this file in one step")->type_name("FILE");
   app.add_option("--listen", options->listen, "Serve them at HOST:PORT, fresh for each request")->excludes(output);
   return [options](Session& session) { return showMetrics(session, *options); };
 });

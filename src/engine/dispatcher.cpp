@@ -39,7 +39,12 @@ void Dispatcher::hear(Member* member) {
   for (const ShardState& state : member->status.committed) learn(state, true);
   if (!member->status.stalled) member->stalled_since.reset();
   if (member->status.stalled && !member->stalled_since) member->stalled_since = now();
-  stop_all_ |= member->status.stop_all;
+  if (member->status.stop_all && !std::exchange(stop_all_, true)) {
+    for (Member* other : roster_.members()) {
+      other->order.stop = true;
+      other->post();
+    }
+  }
   member->order.stop = stop_all_;
 }
 

@@ -34,7 +34,8 @@ class TimeAxis {
   // The whole picture, with the axis below `body`.
   std::string frame(std::string_view title, const std::string& body, double bottom) const {
     std::string ticks;
-    const auto [unit, name] = span_ > 7200 ? std::pair(3600, "h") : (span_ > 300 ? std::pair(60, "min") : std::pair(1, "s"));
+    const auto [unit, name] =
+        span_ > 7200 ? std::pair(3600, "h") : (span_ > 300 ? std::pair(60, "min") : std::pair(1, "s"));
     for (int i = 0; i <= kTicks; ++i) {
       ticks += fmt::format(R"(<text x="{:.0f}" y="{:.0f}" text-anchor="middle">{:.3g} {}</text>)",
                            kLeft + kWidth * i / kTicks, bottom + 16, span_ * i / kTicks / unit, name);
@@ -62,18 +63,20 @@ void spread(std::array<double, kBins>& bins, double from, double to, double amou
 std::string escapeMarkup(std::string_view text) {
   std::string escaped;
   for (const char c : text) {
-    escaped += std::string_view("<>&\"'").find(c) == std::string_view::npos ? std::string(1, c) : fmt::format("&#{};", int{c});
+    escaped +=
+        std::string_view("<>&\"'").find(c) == std::string_view::npos ? std::string(1, c) : fmt::format("&#{};", int{c});
   }
   return escaped;
 }
 
-std::string throughputChart(const History& history, uint64_t Stint::Sample::*count, std::string (*label)(uint64_t)) {
+std::string throughputChart(const History& history, uint64_t Stint::Sample::* count, std::string (*label)(uint64_t)) {
   const TimeAxis axis(history);
   std::array<double, kBins> bins{};
   for (const Stint& stint : history) {
     Stint::Sample before{stint.started};
     for (const Stint::Sample& sample : stint.samples) {
-      spread(bins, axis.share(before.time), axis.share(sample.time), static_cast<double>(sample.*count - before.*count));
+      spread(bins, axis.share(before.time), axis.share(sample.time),
+             static_cast<double>(sample.*count - before.*count));
       before = sample;
     }
   }
@@ -85,8 +88,8 @@ std::string throughputChart(const History& history, uint64_t Stint::Sample::*cou
   }
   body += fmt::format(R"(V{}Z"/>)", bottom);
   for (const double share : {0.0, 0.5, 1.0}) {
-    body += fmt::format(R"(<path class="grid" d="M{0} {1}h{2}"/><text x="{3}" y="{4}" text-anchor="end">{5}/s</text>)", kLeft,
-                        bottom - share * kPlotHeight, kWidth, kLeft - 8, bottom - share * kPlotHeight + 4,
+    body += fmt::format(R"(<path class="grid" d="M{0} {1}h{2}"/><text x="{3}" y="{4}" text-anchor="end">{5}/s</text>)",
+                        kLeft, bottom - share * kPlotHeight, kWidth, kLeft - 8, bottom - share * kPlotHeight + 4,
                         label(static_cast<uint64_t>(share * peak * kBins / axis.span())));
   }
   return axis.frame("Throughput over time", body, bottom);

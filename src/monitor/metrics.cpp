@@ -48,11 +48,13 @@ void describeSource(Gauges& gauges, const std::vector<SnapshotInfo>& snapshots) 
   gauges.set("last_snapshot_skipped_bytes", "The size of that", source, last.skipped_bytes);
   gauges.set("last_snapshot_errors", "What it could not read", source, last.errors);
 
-  const auto complete = std::ranges::find(snapshots.rbegin(), snapshots.rend(), Verdict::kComplete, &SnapshotInfo::verdict);
+  const auto complete =
+      std::ranges::find(snapshots.rbegin(), snapshots.rend(), Verdict::kComplete, &SnapshotInfo::verdict);
   if (complete == snapshots.rend()) return;
   gauges.set("last_complete_snapshot_timestamp_seconds", "When the newest complete snapshot was finished", source,
              complete->finished.seconds);
-  gauges.set("last_complete_snapshot_age_seconds", "The time since then", source, wallClock().seconds - complete->finished.seconds);
+  gauges.set("last_complete_snapshot_age_seconds", "The time since then", source,
+             wallClock().seconds - complete->finished.seconds);
 }
 
 void describeLogs(Gauges& gauges, const std::string& source, const std::vector<LogLag>& logs) {

@@ -1,0 +1,103 @@
+"""A run from the outside: joining, stopping, aborting, and caps."""
+
+import json
+import os
+import signal
+import time
+
+import pytest
+
+from programs import simfs, wait_until
+
+FILES = 40000
+SMALL = ("--jobs", 2, "--walkers", 2, "--checkpoint-interval", 0.2)
+
+
+@pytest.fixture
+def source(simfs_up):
+    return simfs_up("--mds", 2, "--oss", 2, "--files", FILES, "--sizes", "tiny")
+
+
+def start_slow(repo, source, *options):
+    """A run that goes on until its cap is lifted, and its first acknowledged files."""
+    backup = repo.start("backup", source, *SMALL, "--max-ops", 1000, *options)
+    return backup, backup.wait_for("checkpoint", lambda line: line["saved"] > 0)["saved"]
+
+
+def test_another_command_joins_and_finishes_the_run_alone(repo, source):
+    helper = repo.start("join", "--wait", *SMALL)
+    backup, saved = start_slow(repo, source)
+    backup.wait_for("progress", lambda line: line["jobs"] == 4)
+    backup.kill()
+    status = repo.json("status")[0]
+    assert status["verdict"] == "incomplete" and status["saved"] >= saved
+    assert repo.json("snapshots") == []
+    repo("limit", "--max-ops", 0)
+    helper.wait()
+    [snapshot] = repo.json("snapshots")
+    assert (snapshot["verdict"], snapshot["files"]) == ("complete", FILES)
+    assert repo.json("status")[0]["verdict"] is None
+
+
+def test_join_without_a_run_says_so(repo):
+    assert "no run is open" in repo("join", code=1).stderr
+
+
+def test_interrupted_run_resumes_without_reading_saved_files_again(repo, source):
+    backup, _ = start_slow(repo, source)
+    backup.process.send_signal(signal.SIGINT)
+    first = backup.wait(code=4).summary
+    assert first["verdict"] == "incomplete" and first["files_read"] > 0
+    second = repo.backup(source, *SMALL, "--max-ops", 0)
+    assert (second["verdict"], second["files"]) == ("complete", FILES)
+    assert first["files_read"] + second["files_read"] <= FILES
+
+
+def test_stop_at_stops_joined_machines_too(repo, source):
+    helper = repo.start("join", "--wait", *SMALL)
+    assert repo.backup(source, *SMALL, "--max-ops", 500, "--stop-at", "4s", code=4)["verdict"] == "incomplete"
+    helper.wait(code=4)
+    assert repo.backup(source, *SMALL, "--max-ops", 0)["files"] == FILES
+
+
+@pytest.mark.parametrize("when", ["tonight", "25:00", "2001-01-01T00:00", "-5m", "nanh"])
+def test_bad_stop_time_is_wrong_usage(repo, tmp_path, when):
+    assert "--stop-at" in repo("backup", tmp_path, f"--stop-at={when}", code=2).stderr
+
+
+def test_aborted_run_ends_and_publishes_nothing(repo, source):
+    backup, _ = start_slow(repo, source)
+    repo("abort")
+    assert "aborted" in backup.wait(code=1).stderr
+    assert repo.json("snapshots") == []
+    repo("abort", code=1)
+
+
+def test_stuck_walker_and_paused_job_are_replaced(repo, source):
+    backup, _ = start_slow(repo, source)
+    stuck = backup.pids("walker")[0]
+    os.kill(stuck, signal.SIGSTOP)
+    backup.wait_for("warning", lambda line: "stuck" in line["message"])
+    wait_until(lambda: stuck not in backup.pids(), "the stuck walker to go")
+    os.kill(backup.pids("job")[0], signal.SIGSTOP)
+    backup.wait_for("takeover")
+    repo("limit", "--max-ops", 0)
+    assert backup.wait().summary["files"] == FILES
+
+
+def test_cap_is_never_passed_and_can_be_lowered(repo, source):
+    def busiest_rate():
+        def sample():
+            servers = json.loads(simfs("stats", source, "--json").stdout)["servers"]
+            return [server["operations"] for server in servers if server["kind"] == "mds"]
+
+        began, before = time.monotonic(), sample()
+        time.sleep(3)
+        after = sample()
+        return max(b - a for a, b in zip(before, after)) / (time.monotonic() - began)
+
+    start_slow(repo, source)
+    assert 0 < busiest_rate() <= 1100
+    repo("limit", "--max-ops", 200)
+    time.sleep(5)
+    assert 0 < busiest_rate() <= 220
