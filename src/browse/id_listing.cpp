@@ -3,6 +3,8 @@
 #include <fmt/compile.h>
 
 #include <array>
+#include <charconv>
+#include <cstring>
 
 namespace sheaf {
 namespace {
@@ -37,19 +39,37 @@ void putId(Text& out, ByteView key) {
   out.append(field);
 }
 
+// Far quicker than fmt with a base or padding.
+void putNumber(Text& out, char before, std::integral auto number, int base = 10) {
+  constexpr size_t kLongest = 24;
+  out.reserve(out.size() + kLongest);
+  *out.end() = before;
+  out.resize(std::to_chars(out.end() + 1, out.end() + kLongest, number, base).ptr - out.data());
+}
+
+void putTime(Text& out, Time time) {
+  constexpr size_t kDigits = 9;
+  putNumber(out, '\t', time.seconds);
+  putNumber(out, '.', uint64_t{time.nanoseconds} + 1'000'000'000);
+  std::memmove(out.end() - kDigits - 1, out.end() - kDigits, kDigits);
+  out.resize(out.size() - 1);
+}
+
+// A tab, then the layout.
 void putLayout(Text& out, const Layout& layout) {
-  if (layout == Layout{}) return;
-  const auto to = fmt::appender(out);
-  fmt::format_to(to, FMT_COMPILE("{};{};"), layout.directory_stripes, layout.default_directory_stripes);
+  if (layout == Layout{}) return out.push_back('\t');
+  putNumber(out, '\t', layout.directory_stripes);
+  putNumber(out, ';', layout.default_directory_stripes);
+  out.push_back(';');
   putEscaped(out, layout.native);
   for (const LayoutExtent& extent : layout.extents) {
-    fmt::format_to(to, FMT_COMPILE(";{}:{}:{}:"), extent.end, extent.stripe_size, extent.stripe_count);
-    putEscaped(out, extent.pool);
+    putNumber(out, ';', extent.end);
+    putNumber(out, ':', extent.stripe_size);
+    putNumber(out, ':', extent.stripe_count);
     out.push_back(':');
-    for (size_t i = 0; i < extent.servers.size(); ++i) {
-      if (i != 0) out.push_back(',');
-      fmt::format_to(to, FMT_COMPILE("{}"), extent.servers[i]);
-    }
+    putEscaped(out, extent.pool);
+    if (extent.servers.empty()) out.push_back(':');
+    for (size_t i = 0; i < extent.servers.size(); ++i) putNumber(out, i == 0 ? ':' : ',', extent.servers[i]);
   }
 }
 
@@ -57,9 +77,15 @@ void putObject(Text& out, ByteView key, const ObjectRecord& record) {
   const Attributes& a = record.attributes;
   out.push_back('o');
   putId(out, key);
-  fmt::format_to(fmt::appender(out), FMT_COMPILE("\t{}\t{}\t{:o}\t{}\t{}\t{}\t{}\t{}\t{}\t{}.{:09}\t{}.{:09}\t{}\t"),
-                 typeLetter(a.type), stateName(record), a.mode, a.uid, a.gid, a.links, a.project, a.size, a.device,
-                 a.mtime.seconds, a.mtime.nanoseconds, a.ctime.seconds, a.ctime.nanoseconds, record.version);
+  out.append(std::array{'\t', typeLetter(a.type), '\t'});
+  out.append(stateName(record));
+  putNumber(out, '\t', a.mode, 8);
+  for (const uint32_t number : {a.uid, a.gid, a.links, a.project}) putNumber(out, '\t', number);
+  for (const uint64_t number : {a.size, a.device}) putNumber(out, '\t', number);
+  putTime(out, a.mtime);
+  putTime(out, a.ctime);
+  putNumber(out, '\t', record.version);
+  out.push_back('\t');
   putEscaped(out, a.link_target);
   out.push_back('\t');
   for (const Xattr& xattr : a.xattrs) {
@@ -68,7 +94,6 @@ void putObject(Text& out, ByteView key, const ObjectRecord& record) {
     out.push_back('=');
     putEscaped(out, xattr.value);
   }
-  out.push_back('\t');
   putLayout(out, a.layout);
   out.push_back('\n');
 }
@@ -100,7 +125,7 @@ std::string_view stateName(const ObjectRecord& record) {
 std::string formatLayout(const Layout& layout) {
   Text out;
   putLayout(out, layout);
-  return fmt::to_string(out);
+  return {out.begin() + 1, out.end()};
 }
 
 std::optional<KeyRange> idPart(SnapshotReader& snapshot, size_t index, size_t count) {

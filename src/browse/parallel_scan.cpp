@@ -1,6 +1,7 @@
 #include "browse/parallel_scan.h"
 
 #include <mutex>
+#include <span>
 #include <thread>
 
 #include "base/fiber.h"
@@ -14,6 +15,7 @@ constexpr unsigned kMostThreads = 32;
 constexpr size_t kRangesPerThread = 16;
 constexpr uint64_t kLeastRangeRows = 8192;
 constexpr size_t kThreadCacheBytes = 16 * kMiB;
+constexpr size_t kBatchBytes = 2 * kMiB;
 // A walk of this many entries takes no time to speak of.
 constexpr uint64_t kAlwaysWalked = 20'000;
 
@@ -29,25 +31,61 @@ bool cheaperToWalk(SnapshotReader& snapshot, ObjectId top) {
   return count <= most;
 }
 
-void scanRange(SnapshotReader& snapshot, const KeyRange& range, ByteView top, EntryVisitor& visitor) {
-  SnapshotEntry entry;
-  ObjectId directory;
-  Bytes directory_path;
-  for (Cursor cursor = snapshot.objects().scan(range); cursor.row() != nullptr; cursor.next()) {
-    const ObjectKey key = parseObjectKey(cursor.row()->key);
-    if (key.part == ObjectPart::kRecord) {
-      entry.id = key.id;
-      entry.record = decodeRecord(cursor.row()->value);
+// The entries that are wanted wait in a batch, so that their directories are looked up together.
+class RangeScan {
+ public:
+  RangeScan(SnapshotReader& snapshot, ByteView top, EntryVisitor& visitor)
+      : snapshot_(snapshot), top_(top), visitor_(visitor) {}
+
+  void scan(const KeyRange& range) {
+    SnapshotEntry entry;
+    size_t record_bytes = 0;
+    for (Cursor cursor = snapshot_.objects().scan(range); cursor.row() != nullptr; cursor.next()) {
+      const ObjectKey key = parseObjectKey(cursor.row()->key);
+      if (key.part == ObjectPart::kRecord) {
+        entry.id = key.id;
+        entry.record = decodeRecord(cursor.row()->value);
+        record_bytes = cursor.row()->value.size();
+      }
+      if (key.part != ObjectPart::kBacklink || key.id != entry.id || entry.record.data == ObjectRecord::kMissing)
+        continue;
+      entry.place.parent = key.parent;
+      entry.place.name = key.name;
+      if (!visitor_.wants(entry)) continue;
+      // Assigning to an old slot reuses its memory.
+      if (held_ == batch_.size()) batch_.emplace_back();
+      batch_[held_++] = entry;
+      held_bytes_ += sizeof entry + record_bytes;
+      if (held_bytes_ >= kBatchBytes) visitBatch();
     }
-    if (key.part != ObjectPart::kBacklink || key.id != entry.id || entry.record.data == ObjectRecord::kMissing)
-      continue;
-    entry.place.parent = key.parent;
-    entry.place.name = key.name;
-    if (!visitor.wants(entry)) continue;
-    if (std::exchange(directory, key.parent) != key.parent) directory_path = snapshot.pathOf(directory);
-    if (pathWithin(directory_path, top)) visitor.visit(snapshot, directory_path, entry);
+    visitBatch();
   }
-}
+
+ private:
+  void visitBatch() {
+    const std::span<const SnapshotEntry> batch(batch_.data(), std::exchange(held_, 0));
+    held_bytes_ = 0;
+    std::vector<ObjectId> parents;
+    for (const SnapshotEntry& entry : batch) {
+      if (parents.empty() || parents.back() != entry.place.parent) parents.push_back(entry.place.parent);
+    }
+    snapshot_.learnPaths(std::move(parents));
+    ObjectId directory;
+    Bytes path;
+    for (const SnapshotEntry& entry : batch) {
+      if (std::exchange(directory, entry.place.parent) != entry.place.parent) path = snapshot_.pathOf(directory);
+      if (pathWithin(path, top_)) visitor_.visit(snapshot_, path, entry);
+    }
+    batch_.resize(batch.size());
+  }
+
+  SnapshotReader& snapshot_;
+  ByteView top_;
+  EntryVisitor& visitor_;
+  std::vector<SnapshotEntry> batch_;
+  size_t held_ = 0;
+  size_t held_bytes_ = 0;
+};
 
 }  // namespace
 
@@ -105,7 +143,8 @@ void scanEntries(const RepositoryAccess& access, SnapshotReader& snapshot, const
   ranges.drain(access, [&](SegmentCache& cache, Repository& /*repository*/) {
     SnapshotReader own(cache, snapshot.snapshot());
     const std::unique_ptr<EntryVisitor> visitor = make_visitor();
-    while (const KeyRange* range = ranges.take()) scanRange(own, *range, path, *visitor);
+    RangeScan scan(own, path, *visitor);
+    while (const KeyRange* range = ranges.take()) scan.scan(*range);
     const std::scoped_lock lock(finishing);
     visitor->finish();
   });

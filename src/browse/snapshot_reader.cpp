@@ -2,17 +2,19 @@
 
 #include <fmt/format.h>
 
-#include <set>
+#include <algorithm>
 
 #include "base/error.h"
 
 namespace sheaf {
 namespace {
 
-constexpr size_t kPathCacheBytes = 16 * kMiB;
-constexpr size_t kPathOverheadBytes = 96;
+constexpr size_t kPlacesKept = 32768;
+// Only the cycle of a damaged catalog is deeper.
+constexpr size_t kMostDepth = size_t{1} << 20;
 
-KeyRange backlinkRange(ObjectId id) { return prefixRange(idKey(id) + static_cast<char>(ObjectPart::kBacklink)); }
+Bytes backlinkPrefix(ObjectId id) { return idKey(id) + static_cast<char>(ObjectPart::kBacklink); }
+KeyRange backlinkRange(ObjectId id) { return prefixRange(backlinkPrefix(id)); }
 
 }  // namespace
 
@@ -120,46 +122,46 @@ void SnapshotReader::forEachPlace(ObjectId id, const std::function<bool(const Pl
   }
 }
 
-std::optional<Place> SnapshotReader::firstPlace(ObjectId id) {
-  std::optional<Place> first;
-  forEachPlace(id, [&](const Place& place) {
-    first = place;
-    return false;
-  });
-  return first;
+void SnapshotReader::learnPaths(std::vector<ObjectId> ids) {
+  if (first_places_.size() > kPlacesKept) first_places_.clear();
+  const auto known = [&](ObjectId id) { return !id || id == root() || first_places_.contains(id); };
+  for (std::erase_if(ids, known); !ids.empty(); std::erase_if(ids, known)) {
+    std::ranges::sort(ids);
+    ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+    Cursor cursor = objects_.scan({backlinkRange(ids.front()).from, backlinkRange(ids.back()).to});
+    for (ObjectId& id : ids) {
+      const Bytes prefix = backlinkPrefix(id);
+      cursor.seek(prefix);
+      Place place;
+      if (cursor.row() != nullptr && cursor.row()->key.starts_with(prefix)) {
+        place = parseNameKey(cursor.row()->key.substr(prefix.size()));
+      }
+      id = (first_places_[id] = std::move(place)).parent;
+    }
+  }
 }
 
 Bytes SnapshotReader::pathOf(ObjectId id) {
-  Bytes path;
-  std::vector<std::pair<ObjectId, Bytes>> below;
-  std::set<ObjectId> seen;  // only a damaged catalog has a cycle
-  while (id != root()) {
-    if (const auto known = paths_.find(id); known != paths_.end()) {
-      path = known->second;
+  Bytes backwards;
+  for (size_t depth = 0; id != root();) {
+    const auto known = first_places_.find(id);
+    if (known == first_places_.end() && id) {
+      learnPaths({id});
+      continue;
+    }
+    if (!backwards.empty()) backwards.push_back('/');
+    if (!id || !known->second.parent || ++depth > kMostDepth) {
+      const std::string unreached = "<" + formatId(id) + ">";
+      backwards.append(unreached.rbegin(), unreached.rend());
       break;
     }
-    std::optional<Place> place = seen.insert(id).second ? firstPlace(id) : std::nullopt;
-    if (!place) {
-      path = "<" + formatId(id) + ">";
-      break;
-    }
-    below.emplace_back(id, std::move(place->name));
-    id = place->parent;
+    const size_t start = backwards.size();
+    backwards.append(known->second.name);
+    std::reverse(backwards.begin() + static_cast<ptrdiff_t>(start), backwards.end());
+    id = known->second.parent;
   }
-  for (auto step = below.rbegin(); step != below.rend(); ++step) {
-    path = joinPath(path, step->second);
-    remember(step->first, path);
-  }
-  return path;
-}
-
-void SnapshotReader::remember(ObjectId id, const Bytes& path) {
-  if (path_bytes_ > kPathCacheBytes) {
-    paths_.clear();
-    path_bytes_ = 0;
-  }
-  paths_.emplace(id, path);
-  path_bytes_ += path.size() + kPathOverheadBytes;
+  std::ranges::reverse(backwards);
+  return backwards;
 }
 
 }  // namespace sheaf

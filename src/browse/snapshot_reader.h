@@ -2,7 +2,7 @@
 
 // Reading one snapshot. Paths are relative to its root, which is the empty path.
 
-#include <map>
+#include <unordered_map>
 
 #include "repository/catalog.h"
 #include "repository/snapshot.h"
@@ -58,18 +58,21 @@ class SnapshotReader {
   // Cheap for ids that were asked for lately.
   Bytes pathOf(ObjectId id);
   Bytes pathOf(const Place& place) { return joinPath(pathOf(place.parent), place.name); }
+  // Makes pathOf() cheap for these ids, at far less than the cost of asking for them one by one.
+  void learnPaths(std::vector<ObjectId> ids);
 
  private:
+  struct IdHash {
+    size_t operator()(ObjectId id) const { return id.high * 0x9e3779b97f4a7c15 + id.low; }
+  };
+
   std::optional<SnapshotEntry> findAny(ByteView path);
-  std::optional<Place> firstPlace(ObjectId id);
-  void remember(ObjectId id, const Bytes& path);
 
   Snapshot snapshot_;
   TableReader names_;
   TableReader objects_;
   TableReader notes_;
-  std::map<ObjectId, Bytes> paths_;
-  size_t path_bytes_ = 0;
+  std::unordered_map<ObjectId, Place, IdHash> first_places_;  // zero for an object without a name
 };
 
 }  // namespace sheaf

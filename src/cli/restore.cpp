@@ -20,6 +20,7 @@ struct RestoreOptions {
   std::vector<std::string> path_files;
   std::string overwrite;
   bool any_servers = false;
+  bool no_layouts = false;
   RunnerOptions runner;
 };
 
@@ -71,7 +72,8 @@ bool isSmall(Repository& repository, const SnapshotInfo& info, PathList& paths) 
 // The same for the same command, even once "latest" has come to mean another snapshot.
 std::string restoreName(Session& session, const RestoreOptions& options, const TargetOptions& target,
                         const PathList& paths) {
-  const Bytes command = encode(options.snapshot) + encode(target) + encode(paths.fingerprint());
+  const Bytes command =
+      encode(options.snapshot) + encode(target) + encode(options.no_layouts) + encode(paths.fingerprint());
   return "restore-" + toHex(session.repository().sealer().digest(command).substr(0, 8));
 }
 
@@ -166,7 +168,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
     paths.add(path);
   }
   for (const std::string& file : options.path_files) paths.addFrom(file);
-  RestoreParameters parameters{options.snapshot.find(session)};
+  RestoreParameters parameters{.snapshot = options.snapshot.find(session), .layouts = !options.no_layouts};
   parameters.target = {
       .location = absoluteLocation(options.target),
       .overwrite = options.overwrite.empty() ? Overwrite::kNever : kOverwriteNames.at(options.overwrite),
@@ -190,6 +192,9 @@ Exit restore(Session& session, const RestoreOptions& options) {
   if (options.overwrite.empty() && counter(report.run.counters, remarkName(RestoreRemark::kKept)) > 0) {
     warn("nothing is replaced without --overwrite");
   }
+  if (!options.no_layouts && counter(report.run.counters, remarkName(RestoreRemark::kInexact)) > 0) {
+    warn("if the target has no striping, --no-layouts does without it");
+  }
   if (parameters.snapshot.verdict == Verdict::kPartial) {
     warn(fmt::format("the snapshot is partial: `sheaf skipped {}` lists what it lacks", parameters.snapshot.id));
   }
@@ -211,6 +216,7 @@ const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](
   app.add_option("--overwrite", options->overwrite, "What to do where a name is taken; by default, keep and report it")
       ->check(CLI::IsMember(kOverwriteNames));
   app.add_flag("--any-servers", options->any_servers, "Let the target choose the data servers of each file's stripes");
+  app.add_flag("--no-layouts", options->no_layouts, "Leave the striping to the target, which may have none");
   addScratchOptions(app, options->runner);
   return [options](Session& session) { return restore(session, *options); };
 });

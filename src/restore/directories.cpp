@@ -65,8 +65,8 @@ void finishAll(Context& context, const std::vector<Batch::Entry>& rows, Step& st
     OpenDirectory opener(context.target);
     TargetDirectory* directory = opener.open(made.handle, step, made.place);
     if (directory == nullptr) return;
-    const bool only_if_made = !made.whole || context.overwrite == Overwrite::kNever;
-    const Outcome outcome = directory->finish(decodeRecord(made.record).attributes, only_if_made);
+    const bool only_if_made = !made.whole || context.parameters.target.overwrite == Overwrite::kNever;
+    const Outcome outcome = directory->finish(context.wanted(made.record).attributes, only_if_made);
     if (outcome.code != Outcome::kExists) settle(step, outcome, made.place);
   });
 }
@@ -75,7 +75,8 @@ void finishAll(Context& context, const std::vector<Batch::Entry>& rows, Step& st
 
 void makeDirectory(Context& context, DirectoryTask task, Step& step) {
   ObjectRecord record;
-  const auto damage = catchDamage(task.place, [&] { record = context.snapshot.requireRecord(task.id); });
+  const auto damage =
+      catchDamage(task.place, [&] { record = context.wanted(encodeRecord(context.snapshot.requireRecord(task.id))); });
   if (damage) {
     // What lies below may be sound. It gets a private directory.
     remark(step, *damage);

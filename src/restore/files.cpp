@@ -76,7 +76,7 @@ std::vector<File> takeFiles(Context& context, const RangeTask& task, Step& step)
   uint64_t bytes = 0;
   for (const auto& [key, value] : batch.rows) {
     File file{decode<FileWork>(value)};
-    file.record = decodeRecord(file.work.record);
+    file.record = context.wanted(file.work.record);
     if (bytes >= kContentBytesPerTask) {
       others.push_back({key});
       bytes = 0;
@@ -161,7 +161,7 @@ void publishFiles(Context& context, const RangeTask& task, Step& step) {
     OpenDirectory opener(context.target);
     TargetDirectory* directory = opener.open(work.directory, step, work.place);
     if (directory == nullptr) return;
-    keepForLinks(work, publish(*directory, work.place, decodeRecord(work.record), std::move(trouble), step), step);
+    keepForLinks(work, publish(*directory, work.place, context.wanted(work.record), std::move(trouble), step), step);
   });
 }
 

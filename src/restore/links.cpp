@@ -30,17 +30,17 @@ Bytes workKey(const ContentRef& content, ObjectId parent, ObjectId id) {
 // Finds the records of ascending ids, and goes on after damage.
 class RecordJoin {
  public:
-  RecordJoin(SnapshotReader& snapshot, ObjectId last) : snapshot_(snapshot), end_(prefixRange(idKey(last)).to) {}
+  RecordJoin(Context& context, ObjectId last) : context_(context), end_(prefixRange(idKey(last)).to) {}
 
   // Nothing, with a remark, unless there is something to restore. `encoded` lasts until the next call.
   std::optional<ObjectRecord> find(ObjectId id, const Place& place, ByteView& encoded, Step& step) {
     std::optional<ObjectRecord> record;
     const auto damage = catchDamage(place, [&] {
-      if (!cursor_) cursor_ = snapshot_.objects().scan({idKey(id), end_});
+      if (!cursor_) cursor_ = context_.snapshot.objects().scan({idKey(id), end_});
       const std::optional<ByteView> value = seekEncodedRecord(*cursor_, id);
       if (!value) fail(Fault::kDamaged, "the catalog has no record of object {}", formatId(id));
       encoded = *value;
-      record = decodeRecord(encoded);
+      record = context_.wanted(encoded);
     });
     if (damage) {
       cursor_.reset();
@@ -53,7 +53,7 @@ class RecordJoin {
   }
 
  private:
-  SnapshotReader& snapshot_;
+  Context& context_;
   Bytes end_;
   std::optional<Cursor> cursor_;
 };
@@ -64,7 +64,7 @@ void linkNames(Context& context, std::span<const Batch::Entry> names, std::optio
   if (!file) {
     if (const std::optional<Bytes> made = context.table(kMade).get(idKey(id))) file = decode<Handle>(*made);
   }
-  RecordJoin join(context.snapshot, id);
+  RecordJoin join(context, id);
   OpenDirectory opener(context.target);
   for (const auto& [key, value] : names) {
     const Place place = placeOf(key);
@@ -86,7 +86,7 @@ void planFiles(Context& context, const RangeTask& task, Step& step) {
   if (divideTask(context.table(kWanted), TaskKind::kPlan, task, step, kIdBytes)) return;
   const Batch batch = readBatch(context.table(kWanted), task.range);
   if (batch.rows.empty()) return;
-  RecordJoin join(context.snapshot, keyId(batch.rows.back().key));
+  RecordJoin join(context, keyId(batch.rows.back().key));
   ObjectId previous = task.continued ? keyId(task.range.from) : ObjectId{};
   for (size_t i = 0; i < batch.rows.size(); ++i) {
     const auto& [key, value] = batch.rows[i];

@@ -80,8 +80,7 @@ class RestoreProgram final : public Program {
     if (target_->root().id != parameters_.root.id) {
       fail(Fault::kFailed, "{} is not the directory that this restore began in", parameters_.target.location);
     }
-    return restoring::makeWorker(snapshot(), contents_, *target_, parameters_.target.overwrite, services_.cache,
-                                 stage.tables);
+    return restoring::makeWorker(snapshot(), contents_, *target_, parameters_, services_.cache, stage.tables);
   }
 
  private:

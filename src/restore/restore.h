@@ -14,6 +14,7 @@ namespace sheaf {
 struct RestoreParameters {
   SnapshotInfo snapshot;
   TargetOptions target;
+  bool layouts = true;
   Handle root;  // the target's, when the restore began
 };
 

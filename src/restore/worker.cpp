@@ -8,9 +8,9 @@ namespace {
 
 class RestoreWorker final : public Worker {
  public:
-  RestoreWorker(SnapshotReader& snapshot, ContentReader& contents, Target& target, Overwrite overwrite,
+  RestoreWorker(SnapshotReader& snapshot, ContentReader& contents, Target& target, const RestoreParameters& parameters,
                 SegmentCache& scratch, Tables tables)
-      : context_{snapshot, contents, target, overwrite}, placed_anew_(target.filesPlacedAnew()) {
+      : context_{snapshot, contents, target, parameters}, placed_anew_(target.filesPlacedAnew()) {
     for (TableId id = kPaths; id <= kRemarks; ++id) {
       context_.tables[id] = std::make_unique<TableReader>(scratch, std::move(tables[id]));
     }
@@ -66,8 +66,14 @@ class RestoreWorker final : public Worker {
 }  // namespace
 
 std::unique_ptr<Worker> makeWorker(SnapshotReader& snapshot, ContentReader& contents, Target& target,
-                                   Overwrite overwrite, SegmentCache& scratch, const Tables& tables) {
-  return std::make_unique<RestoreWorker>(snapshot, contents, target, overwrite, scratch, tables);
+                                   const RestoreParameters& parameters, SegmentCache& scratch, const Tables& tables) {
+  return std::make_unique<RestoreWorker>(snapshot, contents, target, parameters, scratch, tables);
+}
+
+ObjectRecord Context::wanted(ByteView encoded) const {
+  ObjectRecord record = decodeRecord(encoded);
+  if (!parameters.layouts) record.attributes.layout = {};
+  return record;
 }
 
 Batch readBatch(TableReader& table, const KeyRange& range, size_t most_rows) {

@@ -13,11 +13,13 @@ struct Context {
   SnapshotReader& snapshot;
   ContentReader& contents;
   Target& target;
-  Overwrite overwrite;
+  const RestoreParameters& parameters;
   std::map<TableId, std::unique_ptr<TableReader>> tables;
   Budget content_bytes{kContentBytesInFlight};
 
   TableReader& table(TableId id) const { return *tables.at(id); }
+  // A record as it is to be restored.
+  ObjectRecord wanted(ByteView encoded) const;
   // How many calls on the target one batch may have in flight.
   size_t lanes() const { return std::max<size_t>(1, target.width() * kBatchWeight / kWidth); }
 };
@@ -81,6 +83,6 @@ void countFile(Step& step, const Place& place, const ObjectRecord& record);
 void linkFiles(Context& context, const RangeTask& task, Step& step);
 
 std::unique_ptr<Worker> makeWorker(SnapshotReader& snapshot, ContentReader& contents, Target& target,
-                                   Overwrite overwrite, SegmentCache& scratch, const Tables& tables);
+                                   const RestoreParameters& parameters, SegmentCache& scratch, const Tables& tables);
 
 }  // namespace sheaf::restoring

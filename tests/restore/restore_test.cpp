@@ -53,8 +53,8 @@ struct Scene {
     Services services{randomName(), sealer, cache};
     RestoreSelection selection(sealer, *scratch, services.run);
     for (const Bytes& path : paths) selection.add(path);
-    Repeating program(
-        makeRestoreProgram(site.repository, {info, {}, target->root()}, services, [&] { return target; }));
+    Repeating program(makeRestoreProgram(site.repository, {.snapshot = info, .root = target->root()}, services,
+                                         [&] { return target; }));
     const Stage last = runLocally(program, selection.startStage(), services, *scratch);
     counters = last.counters;
     remarks.clear();

@@ -63,6 +63,8 @@ def test_du_counts_a_linked_file_once(repo, source):
 def test_scans_by_id_agree_with_the_walk(repo, simfs_up):
     repo.backup(simfs_up("--files", 60000, "--sizes", "tiny"))
     entries = repo.json("ls", "latest", "-R")
+    for entry in entries:
+        entry["path"] = os.fsdecode(bytes.fromhex(entry["path_hex"])) if "path_hex" in entry else entry["path"]
     assert found(repo, "--min-size", 200) == sorted(entry["path"] for entry in entries if entry["size"] >= 200)
     [total] = repo.json("du", "latest", "--depth", 0)
     assert total["files"] + total["directories"] == len(entries)

@@ -150,6 +150,15 @@ def test_another_machine_helps_through_a_shared_scratch(repo, simfs_up, tmp_path
     simfs("diff", source, target)
 
 
+def test_a_target_without_layouts_is_no_success_unless_they_are_waived(repo, simfs_up, tmp_path):
+    repo.backup(simfs_up("--files", 300, "--sizes", "tiny"))
+    file = next(line for line in repo.json("ls", "latest", "-R") if line["kind"] == "file")["path"]
+    assert ("inexact", file) in remarks(repo("restore", "latest", tmp_path / "a", "--path", file, "--json", code=3))
+    exact = repo("restore", "latest", tmp_path / "b", "--path", file, "--no-layouts", "--json", code=None)
+    assert "not supported" not in exact.stdout
+    assert (tmp_path / "b" / file).read_bytes() == repo("dump", "latest", file).out
+
+
 def test_any_servers_keeps_the_striping_and_says_so(repo, simfs_up):
     source = simfs_up("--files", 500, "--sizes", "small", "--oss", 4)
     repo.backup(source)
