@@ -104,7 +104,7 @@ Oracle::Oracle(MemoryFilesystem& filesystem, const std::vector<std::string>& exc
     if (std::set<Place> places = placesInside(id); !places.empty()) always_[id] = std::move(places);
     for (const Place& place : object.places) had_.insert({place, id});
     if (object.places.size() > 1) linked_.insert(id);
-    oldest_[id] = newest_[id] = {object.version, object.attributes.gid};
+    oldest_[id] = newest_[id] = {object.version, object.attributes.gid, object.attributes.mtime};
   }
   filesystem.watch = [this](const Change& change) { observe(change); };
 }
@@ -206,9 +206,8 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   if (!newest_.contains(id)) return about(id, "did not exist during the run");
   const Revisions oldest = oldest_.contains(id) ? oldest_.at(id) : Revisions{};
   if (version < oldest.version || version > newest_.at(id).version) return about(id, "has stale contents");
-  // The attributes of a directory that died before it was read are lost with it.
-  const bool lost = record.attributes.type == FileType::kDirectory && filesystem_.find(id) == nullptr;
-  return record.attributes.gid < oldest.gid && !lost ? about(id, "has stale attributes") : "";
+  const bool stale = record.attributes.gid < oldest.gid || record.attributes.mtime < oldest.mtime;
+  return stale ? about(id, "has stale attributes") : "";
 }
 
 std::string Oracle::checkEqual(const SnapshotRows& rows) const {

@@ -42,6 +42,7 @@ class Oracle {
   struct Revisions {
     uint64_t version = 0;
     uint32_t gid = 0;
+    Time mtime;
   };
 
   void observe(const Change& change);

@@ -16,12 +16,14 @@ bool isDead(CatchUpTools& tools, ObjectId id) {
   return tools.obeys(ChurnRule::kKeepDeadParents) && tools.table(kDeadObjects).get(idKey(id));
 }
 
-// A record names it as a parent, so it was a directory, and its children may live on. Its attributes
-// went with it, so it gets the most private ones.
+// A record names it as the parent of something that the catalog has, and that may need its place there.
+// Its attributes went with it, so it gets the most private ones.
 void keepDeadParent(ObjectId id, Step& step) {
-  const ObjectRecord record{.attributes = {.type = FileType::kDirectory, .mode = 0700}};
+  const ObjectRecord record{.attributes = {.type = FileType::kDirectory, .mode = 0700}, .old = true};
   step.put(kObjectsTable, recordKey(id), encodeRecord(record));
   step.put(kObjectsTable, listedKey(id, 0, UINT64_MAX), {});
+  putNote(step, {.reason = Note::kVanished, .id = id});
+  step.count(kFollowedCounter);  // its own parent may be dead too
 }
 
 // Editors write a new file and rename it over the old. The path must survive that.
@@ -63,7 +65,7 @@ void follow(CatchUpTools& tools, Leaver& leaver, Step& step) {
 
 void followDepartures(CatchUpTools& tools, Rows rows, Step& step) {
   std::vector<Leaver> leavers;
-  std::set<ObjectId> parents;
+  std::set<ObjectId> parents;  // that known objects have left
   Cursor objects = tools.catalog.objects.scan(idSpan(rows));
   for (const Rows group : groupById(rows)) {
     Leaver leaver{keyId(group[0].key)};
@@ -71,12 +73,14 @@ void followDepartures(CatchUpTools& tools, Rows rows, Step& step) {
     for (const BatchRow& row : group) {
       LateMark mark = parseLateMark(row.key, row.value);
       newborn = newborn || mark.kind == LateMark::kNewborn;
-      if (mark.kind != LateMark::kDeparted) continue;
-      parents.insert(mark.place.parent);
-      leaver.places.push_back(std::move(mark.place));
+      if (mark.kind == LateMark::kDeparted) leaver.places.push_back(std::move(mark.place));
     }
-    if (newborn || leaver.places.empty() || seekRecord(objects, leaver.id)) continue;
-    if (!tools.table(kDeadObjects).get(idKey(leaver.id))) leavers.push_back(std::move(leaver));
+    if (leaver.places.empty()) continue;
+    if (seekRecord(objects, leaver.id)) {
+      for (const Place& place : leaver.places) parents.insert(place.parent);
+    } else if (!newborn && !tools.table(kDeadObjects).get(idKey(leaver.id))) {
+      leavers.push_back(std::move(leaver));
+    }
   }
   for (const ObjectId parent : parents) {
     if (isDead(tools, parent) && !tools.catalog.record(parent)) keepDeadParent(parent, step);

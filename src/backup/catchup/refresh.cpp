@@ -25,8 +25,8 @@ void captureAgain(CatchUpTools& tools, const DirtyObject& object, Step& step) {
   }
   if (tools.visitor.visit(visit, step)) {
     if (object.dirt.writers.open() > 0) carryWriters(step, object.id, object.dirt.writers.open());
-  } else if (type == FileType::kRegular && (object.dirt.flags & Dirt::kChanged)) {
-    // If it died late it keeps a name, and its contents must not pass for tonight's.
+  } else if (object.dirt.flags & Dirt::kChanged) {
+    // If it died late it keeps a name, and what the catalog has must not pass for tonight's.
     ObjectRecord old = record;
     old.old = record.data != ObjectRecord::kMissing;
     step.put(kObjectsTable, recordKey(object.id), encodeRecord(old));

@@ -157,7 +157,6 @@ void settleDirectories(CatchUpTools& tools, Step& step) {
   // An option opens once the nameless directory that it hangs from has been placed.
   std::map<ObjectId, std::vector<Option>> waiting;
   tools.fanOut(options.size(), [&](size_t i) {
-    if (tools.ancestry.placeOf(options[i].id)) return;
     options[i].taken = taken(tools.catalog, placeOf(options[i]));
     const ObjectId top = tools.ancestry.top(placeOf(options[i]).parent);
     waiting[top].push_back(options[i]);

@@ -1,0 +1,1 @@
+sheaf_test(catchup sheaf_test_support)

@@ -1,0 +1,252 @@
+// Interleavings that random churn rarely or never draws, and what a night may cost.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/driver.h"
+#include "support/memory_site.h"
+
+namespace sheaf {
+namespace {
+
+constexpr ObjectId kRoot = MemoryFilesystem::kRoot;
+constexpr ObjectId kTop = MemoryFilesystem::kTop;
+
+struct Scene : MemorySite {
+  Scene() : MemorySite(1, {.page_entries = 1000, .width = 16}) {}
+
+  ObjectId mkdir(ObjectId parent, const Bytes& name) { return filesystem.make({parent, name}, FileType::kDirectory); }
+  ObjectId create(ObjectId parent, const Bytes& name) { return filesystem.make({parent, name}, FileType::kRegular); }
+  std::vector<ObjectId> fill(ObjectId parent, size_t files) {
+    std::vector<ObjectId> ids(files);
+    for (size_t i = 0; i < files; ++i) ids[i] = create(parent, std::to_string(i));
+    return ids;
+  }
+
+  // Changes the filesystem once, just before the tasks of the next stage of that name.
+  void during(const std::string& name, std::function<void()> change) {
+    before_stage = [name, change = std::move(change)](const Stage& stage) mutable {
+      if (change && stage.name == name) std::exchange(change, nullptr)();
+    };
+  }
+
+  Night night(BackupMode mode, Verdict verdict = Verdict::kComplete) {
+    Night night = backUp();
+    EXPECT_EQ(night.broken, "");
+    EXPECT_EQ(night.info.mode, mode);
+    EXPECT_EQ(night.info.verdict, verdict);
+    return night;
+  }
+  SnapshotRows rows(BackupMode mode) { return {repository, night(mode).info}; }
+
+  uint64_t storedBytes(const std::string& folder) {
+    uint64_t bytes = 0;
+    store->list(folder, [&](const Store::Entry& entry) { bytes += entry.size; });
+    return bytes;
+  }
+  uint64_t newRows(const SnapshotInfo& before, const SnapshotInfo& after) {
+    const uint64_t stamp = repository.load(before).stamp;
+    uint64_t rows = 0;
+    for (const auto& [id, table] : repository.load(after).tables) {
+      for (const Segment& segment : table) rows += segment.max_stamp > stamp ? segment.rows : 0;
+    }
+    return rows;
+  }
+};
+
+void play(const std::function<void(Scene&, MemoryFilesystem&)>& test) {
+  runFibers(*makeVirtualDriver(1), [&] {
+    Scene scene;
+    test(scene, scene.filesystem);
+  });
+}
+
+TEST(CatchUp, KeepsTheChildOfADirectoryThatDiedUnread) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId safe = scene.mkdir(kRoot, "safe");
+    scene.night(BackupMode::kFull);
+    const ObjectId doomed = scene.mkdir(kRoot, "doomed");
+    const ObjectId child = scene.create(doomed, "child");
+    scene.during("refreshing", [&] {
+      fs.rename({doomed, "child"}, {safe, "child"});
+      fs.remove({kRoot, "doomed"});
+    });
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"doomed", "child"}), child);
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"safe", "child"}), child);
+  });
+}
+
+TEST(CatchUp, EndsBesideAJobThatCreatesOnOneLogAndRenamesOnAnother) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    std::map<size_t, ObjectId> on_server;
+    for (const char* name : {"a", "b", "c"}) {
+      const ObjectId id = scene.mkdir(kRoot, name);
+      on_server[fs.serverOf(id)] = id;
+    }
+    int made = 0;
+    fs.before_call = [&](std::string_view call) {
+      if (call != "end") return;
+      scene.create(on_server.at(0), "new");
+      fs.rename({on_server.at(0), "new"}, {on_server.at(2), std::to_string(++made)});
+    };
+    EXPECT_LE(std::ranges::count(scene.night(BackupMode::kFull).stages, "following"), 2);
+  });
+}
+
+TEST(CatchUp, KeepsAPathThatIsReplacedByARename) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    scene.night(BackupMode::kFull);
+    scene.create(kRoot, "report");
+    ObjectId heir;
+    scene.during("refreshing", [&] {
+      heir = scene.create(kRoot, "report.tmp");
+      fs.rename({kRoot, "report.tmp"}, {kRoot, "report"});
+    });
+    const SnapshotRows rows = scene.rows(BackupMode::kLog);
+    EXPECT_EQ(rows.at({"report"}), heir);
+    EXPECT_EQ(rows.names.size(), 1);
+  });
+}
+
+TEST(CatchUp, AQuietNightAsksNothingOfTheSource) {
+  play([](Scene& scene, MemoryFilesystem&) {
+    scene.fill(kRoot, 100);
+    const auto full = scene.night(BackupMode::kFull);
+    const auto quiet = scene.night(BackupMode::kLog);
+    EXPECT_EQ(quiet.operations, 0);
+    EXPECT_EQ(scene.newRows(full.info, quiet.info), 0);
+  });
+}
+
+TEST(CatchUp, RenamingADirectoryWritesAFewRowsAndReadsNoFile) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    scene.fill(scene.mkdir(kRoot, "big"), 5000);
+    const auto full = scene.night(BackupMode::kFull);
+    fs.rename({kRoot, "big"}, {scene.mkdir(kRoot, "new"), "moved"});
+    const auto night = scene.night(BackupMode::kLog);
+    EXPECT_LE(night.operations, 10);
+    EXPECT_LE(scene.newRows(full.info, night.info), 12);
+  });
+}
+
+TEST(CatchUp, ChgrpReadsNoContents) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const std::vector<ObjectId> files = scene.fill(kRoot, 2000);
+    scene.night(BackupMode::kFull);
+    for (const ObjectId id : files) fs.chgrp(id);
+    const auto night = scene.night(BackupMode::kLog);
+    EXPECT_EQ(counter(night.counters, "bytes_read"), 0);
+    EXPECT_EQ(night.operations, files.size());
+  });
+}
+
+TEST(CatchUp, SplitsManyChangesAndLooksOnceAtEach) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId directory = scene.mkdir(kRoot, "d");
+    const std::vector<ObjectId> files = scene.fill(directory, 20000);
+    scene.night(BackupMode::kFull);
+    for (int round = 0; round < 5; ++round) {
+      for (const ObjectId id : files) fs.write(id);
+    }
+    EXPECT_EQ(scene.night(BackupMode::kLog).operations, files.size());
+    scene.create(kRoot, "trigger");
+    const auto renameAll = [&](const Bytes& from, const Bytes& to) {
+      for (size_t i = 0; i < 1500; ++i)
+        fs.rename({directory, std::to_string(i) + from}, {kRoot, std::to_string(i) + to});
+    };
+    scene.during("refreshing", [&] { renameAll("", "x"); });
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"d", "1499"}), files[1499]);
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"1499x"}), files[1499]);
+  });
+}
+
+TEST(CatchUp, ReadsAFileEveryNightWhileItIsOpenForWriting) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId file = scene.create(kRoot, "journal");
+    scene.night(BackupMode::kFull);
+    fs.openForWriting(file);
+    fs.openForWriting(file);
+    for (int night = 0; night < 4; ++night) {
+      fs.write(file);
+      if (night == 1) fs.close(file);
+      EXPECT_EQ(scene.night(BackupMode::kLog).operations, 1);
+    }
+    fs.close(file);
+    scene.night(BackupMode::kLog);
+    EXPECT_EQ(scene.night(BackupMode::kLog).operations, 0);
+  });
+}
+
+TEST(CatchUp, DropsASubtreeThatLeftAndKeepsItsOtherLinks) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const std::vector<ObjectId> files = scene.fill(scene.mkdir(scene.mkdir(kRoot, "a"), "b"), 1000);
+    fs.link(files[0], {kRoot, "link"});
+    scene.night(BackupMode::kFull);
+    fs.rename({kRoot, "a"}, {kTop, "a"});
+    EXPECT_EQ(scene.rows(BackupMode::kLog).with_rows, (std::set{kRoot, files[0]}));
+  });
+}
+
+TEST(CatchUp, AppliesExcludeRulesAgainBelowADirectoryThatMoved) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    scene.parameters.excludes = {"/scratch/*/out"};
+    const ObjectId result = scene.create(scene.mkdir(scene.mkdir(scene.mkdir(kRoot, "scratch"), "job"), "out"), "r");
+    EXPECT_EQ(scene.night(BackupMode::kFull).info.files, 0);
+    fs.rename({kRoot, "scratch"}, {kRoot, "kept"});
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"kept", "job", "out", "r"}), result);
+    fs.rename({kRoot, "kept"}, {kRoot, "scratch"});
+    EXPECT_EQ(scene.night(BackupMode::kLog).info.files, 0);
+  });
+}
+
+TEST(CatchUp, AFailedLookupDeletesNothingAndIsTriedUntilItSucceeds) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId sick = scene.mkdir(kRoot, "sick");
+    const ObjectId moved = scene.mkdir(sick, "moved");
+    scene.create(sick, "removed");
+    scene.night(BackupMode::kFull);
+    fs.rename({sick, "moved"}, {kRoot, "moved"});
+    fs.remove({sick, "removed"});
+    fs.failing = [&](ObjectId id) { return id == sick; };
+    for (int night = 0; night < 2; ++night) {
+      const SnapshotRows rows(scene.repository, scene.night(BackupMode::kLog, Verdict::kPartial).info);
+      EXPECT_EQ(rows.at({"moved"}), moved);
+      EXPECT_TRUE(rows.at({"sick", "removed"}));
+    }
+    fs.failing = [](ObjectId) { return false; };
+    scene.night(BackupMode::kLog);
+  });
+}
+
+TEST(CatchUp, AGapMeansARescan) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    scene.night(BackupMode::kFull);
+    scene.create(kRoot, "a");
+    fs.dropReaders(fs.serverOf(kRoot));
+    scene.night(BackupMode::kRescan);
+    scene.create(kRoot, "b");
+    scene.during("reading logs", [&] { fs.loseTail(fs.serverOf(kRoot), 1); });
+    EXPECT_EQ(scene.night(BackupMode::kRescan).info.files, 2);
+    scene.night(BackupMode::kLog);
+  });
+}
+
+TEST(CatchUp, ALongWalkClearsOnlyWhatItHasCopied) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    for (int i = 0; i < 150; ++i) fs.change(kGrowingMix);
+    int clears = 0;
+    fs.before_call = [&](std::string_view call) {
+      if (call == "list") sleepFor(20s);
+      if (call == "list") fs.change(kEvenMix);
+      clears += call == "clear" && scene.repository.snapshots().empty();
+    };
+    scene.night(BackupMode::kFull);
+    EXPECT_GT(clears, 0);
+    EXPECT_EQ(scene.storedBytes("logs/"), 0);
+    scene.night(BackupMode::kLog);
+  });
+}
+
+}  // namespace
+}  // namespace sheaf

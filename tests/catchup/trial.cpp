@@ -1,0 +1,122 @@
+#include "catchup/trial.h"
+
+#include <array>
+
+#include "base/driver.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int kNights = 4;
+constexpr int kMostGapsPerNight = 2;
+// At several changes for each call, a tree can grow faster than any walk.
+constexpr int kMostChangesPerNight = 5000;
+
+class Trial {
+ public:
+  Trial(uint64_t seed, Hazards hazards) : random_(seed), hazards_(hazards), site_(random_(), drawOptions()) {
+    mix_ = oneOf<ChurnMix>({{2, 1, 6, 1, 2, 1}, {0, 0, 1}, {3, 2, 4, 1, 5, 2}, {0.5, 2, 6, 0, 1}});
+    if (hazard(0.3)) mix_ = kEvenMix;
+    if (hazard(0.3)) {
+      site_.parameters.excludes =
+          oneOf<std::vector<Bytes>>({{"d"}, {"c/"}, {"/a/b"}, {"/a/*/c", "b/d"}, {"d", "!/a/d"}});
+    }
+    if (hazard(0.3)) site_.repeat_share = 0.3;
+    if (hazard(0.2)) longest_call_ = 3s;
+    if (hazard(0.1)) gap_share_ = 0.01;
+    if (hazard(0.1)) error_share_ = 0.05;
+  }
+
+  std::string run(ChurnRule omitted, Counters& tally) {
+    MemoryFilesystem& filesystem = site_.filesystem;
+    site_.parameters.omitted_rule = static_cast<uint8_t>(omitted);
+    for (uint64_t left = 20 + random_() % 100; left > 0; --left) filesystem.change(kGrowingMix);
+    filesystem.before_call = [this](std::string_view call) { pause(call); };
+    filesystem.failing = [this](ObjectId id) {
+      return rate_ > 0 && id != MemoryFilesystem::kRoot && chance(error_share_) && ++errors_ > 0;
+    };
+    const double hold = mix_.hold;
+    for (int night = 0; night < kNights; ++night) {
+      rate_ = night == kNights - 1 ? 0 : oneOf<double>({0.05, 0.3, 0.7});
+      changes_ = errors_ = gaps_ = 0;
+      // Nothing tells of a handle that was opened before the logs were.
+      mix_.hold = night > 0 && gap_share_ == 0 ? hold : 0;
+      site_.parameters.rescan = hazard(0.05);
+      if (const std::string broken = backUp(night, tally); !broken.empty()) {
+        return fmt::format("night {}: {}", night, broken);
+      }
+      for (uint64_t left = random_() % 15; left > 0; --left) filesystem.change(mix_);
+    }
+    return {};
+  }
+
+ private:
+  bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
+  bool hazard(double share) { return hazards_ == Hazards::kByLot && chance(share); }
+  template <typename T>
+  T oneOf(std::initializer_list<T> choices) {
+    return choices.begin()[random_() % choices.size()];
+  }
+
+  MemoryFilesystem::Options drawOptions() {
+    return {.skew = oneOf<double>({0, 0, 5, 1000}),
+            .large_share = hazard(0.1) ? 0.2 : 0,
+            .cookies = hazard(0.3) ? oneOf({Cookies::kSaved, Cookies::kStream}) : Cookies::kComputed,
+            .page_entries = oneOf<size_t>({1, 1, 3}),
+            .width = oneOf<size_t>({1, 4, 16})};
+  }
+
+  // Calls that are in flight together reach the filesystem in any order.
+  void pause(std::string_view call) {
+    sleepFor(Duration(random_() % longest_call_.count()));
+    MemoryFilesystem& filesystem = site_.filesystem;
+    // Most of the rules are for changes that fall between the reads of one cut.
+    const double rate = call == "end" && rate_ > 0 ? std::max(rate_, cut_rate_) : rate_;
+    for (; changes_ < kMostChangesPerNight && chance(rate); ++changes_) filesystem.change(mix_);
+    if (rate_ == 0 || gaps_ == kMostGapsPerNight || !chance(gap_share_)) return;
+    ++gaps_;
+    const size_t log = random_() % filesystem.logs.size();
+    chance(0.5) ? filesystem.dropReaders(log) : filesystem.loseTail(log, 1 + random_() % 5);
+  }
+
+  std::string backUp(int number, Counters& tally) {
+    const MemorySite::Night night = site_.backUp();
+    addCounters(tally, {{"runs", 1},
+                        {"changes", night.changes},
+                        {"stages", night.stages.size()},
+                        {"partial", night.info.verdict == Verdict::kPartial},
+                        {"rescans", night.info.mode == BackupMode::kRescan}});
+    if (night.info.verdict == Verdict::kPartial && errors_ == 0) return "partial without an error";
+    if (number > 0 && gap_share_ == 0 && !site_.parameters.rescan && night.info.mode != BackupMode::kLog) {
+      return "walked without a gap";
+    }
+    return night.broken;
+  }
+
+  std::mt19937_64 random_;
+  Hazards hazards_;
+  MemorySite site_;
+  ChurnMix mix_;
+  Duration longest_call_ = 1ms;
+  double gap_share_ = 0;
+  double error_share_ = 0;
+  double rate_ = 0;
+  double cut_rate_ = oneOf<double>({0, 0.8, 0.9});
+  int changes_ = 0;
+  int errors_ = 0;
+  int gaps_ = 0;
+};
+
+}  // namespace
+
+std::string runTrial(uint64_t seed, Hazards hazards, ChurnRule omitted, Counters& tally) {
+  std::string broken;
+  try {
+    runFibers(*makeVirtualDriver(seed), [&] { broken = Trial(seed, hazards).run(omitted, tally); });
+  } catch (const Error& error) {
+    broken = error.what();
+  }
+  return broken.empty() ? broken : fmt::format("seed {} {}", seed, broken);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "backup/catchup/rule.h"
+#include "support/memory_site.h"
+
+namespace sheaf {
+
+// What a trial has besides churn.
+enum class Hazards : uint8_t {
+  kNone,
+  kByLot,  // each of these in some seeds: excludes, gaps, errors, repeats, large and open files, slow walks
+};
+
+// Three nights with changes between every two calls, then a quiet one, each checked by the oracle.
+// Returns the first broken promise, or an empty string, and adds what happened to `tally`.
+std::string runTrial(uint64_t seed, Hazards hazards, ChurnRule omitted, Counters& tally);
+
+}  // namespace sheaf
