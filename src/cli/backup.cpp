@@ -108,8 +108,8 @@ Exit runDry(const Session& session, Source& source, const BackupParameters& para
 }
 
 void printForPeople(const SnapshotInfo& info, const RunReport& report) {
-  fmt::print("snapshot {} is {} ({}): {} files, {} directories, {}\n", info.id, verdictName(info), modeName(info),
-             info.files, info.directories, formatBytes(info.bytes));
+  fmt::print("snapshot {} is {} ({}): {} files, {} directories, {}\n", info.id, verdictName(info.verdict),
+             modeName(info.mode), info.files, info.directories, formatBytes(info.bytes));
   fmt::print("read {} files, {}, and stored {}, in {:.1f} s\n", counter(report.counters, "files_read"),
              formatBytes(counter(report.counters, "bytes_read")), formatBytes(counter(report.counters, "bytes_stored")),
              report.seconds);
@@ -132,10 +132,10 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
   }
   if (session.json) {
     Json line{{"type", "summary"},
-              {"verdict", finished ? verdictName(info) : "incomplete"},
+              {"verdict", finished ? verdictName(info.verdict) : "incomplete"},
               {"snapshot", finished ? Json(info.id) : Json()},
               {"source", source},
-              {"mode", modeName(info)},
+              {"mode", modeName(info.mode)},
               {"proof", finished ? Json(info.proved_by_log ? "log" : "relisting") : Json()},
               {"files", info.files},
               {"directories", info.directories},

@@ -2,22 +2,12 @@
 
 #include <fmt/core.h>
 
-#include <array>
-
 namespace sheaf {
 namespace {
 
 constexpr std::string_view kColumns = "{:<16}  {:<20}  {:<8}  {:<6}  {:>10}  {:>11}  {:>10}  {:>7}  {:>6}  {}";
 
 }  // namespace
-
-const char* verdictName(const SnapshotInfo& info) {
-  return info.verdict == Verdict::kComplete ? "complete" : "partial";
-}
-
-const char* modeName(const SnapshotInfo& info) {
-  return std::array{"full", "log", "rescan"}.at(static_cast<size_t>(info.mode));
-}
 
 Json snapshotJson(const SnapshotInfo& info) {
   Json line = {{"type", "snapshot"},
@@ -26,8 +16,8 @@ Json snapshotJson(const SnapshotInfo& info) {
                {"sequence", info.sequence},
                {"started", formatTime(info.started, true)},
                {"finished", formatTime(info.finished, true)},
-               {"verdict", verdictName(info)},
-               {"mode", modeName(info)},
+               {"verdict", verdictName(info.verdict)},
+               {"mode", modeName(info.mode)},
                {"proof", info.proved_by_log ? "log" : "listing"},
                {"files", info.files},
                {"directories", info.directories},
@@ -45,8 +35,8 @@ std::string snapshotHeading() {
 }
 
 std::string snapshotRow(const SnapshotInfo& info) {
-  return fmt::format(kColumns, info.id, formatTime(info.started), verdictName(info), modeName(info), info.files,
-                     info.directories, formatBytes(info.bytes), info.skipped, info.errors, info.source);
+  return fmt::format(kColumns, info.id, formatTime(info.started), verdictName(info.verdict), modeName(info.mode),
+                     info.files, info.directories, formatBytes(info.bytes), info.skipped, info.errors, info.source);
 }
 
 }  // namespace sheaf

@@ -7,8 +7,6 @@
 
 namespace sheaf {
 
-const char* verdictName(const SnapshotInfo& info);
-const char* modeName(const SnapshotInfo& info);
 // A line of type "snapshot".
 Json snapshotJson(const SnapshotInfo& info);
 std::string snapshotHeading();

@@ -7,7 +7,7 @@ namespace {
 
 // Room for most keys and records, so that each takes one allocation.
 constexpr size_t kUsualRecordBytes = 128;
-constexpr uint8_t kExcludedBit = 0x80;
+constexpr uint8_t kIncludedBit = 0x80;
 
 // A record starts with these, above its type and its kind of data. What they announce is rare or
 // may be left out. Then come the fields that neighbours share, and last those that differ: the
@@ -174,7 +174,7 @@ std::string formatId(ObjectId id) { return fmt::format("{:016x}{:016x}", id.high
 Bytes encodeName(const NameRow& row) {
   Bytes value;
   Encoder out(value);
-  out.byte(static_cast<uint8_t>(row.type) | (row.excluded ? kExcludedBit : 0));
+  out.byte(static_cast<uint8_t>(row.type) | (row.excluded ? 0 : kIncludedBit));
   out.varint(row.id.high);
   // Big-endian without its leading zeros, so that what differs between neighbours comes last.
   for (int shift = 56; shift >= 0; shift -= 8) {
@@ -186,7 +186,7 @@ Bytes encodeName(const NameRow& row) {
 NameRow decodeName(ByteView value) {
   Decoder in(value);
   const uint8_t head = in.byte();
-  NameRow row{{in.varint(), 0}, static_cast<FileType>(head & ~kExcludedBit), (head & kExcludedBit) != 0};
+  NameRow row{{in.varint(), 0}, static_cast<FileType>(head & ~kIncludedBit), (head & kIncludedBit) == 0};
   if (row.type > FileType::kBlock || in.rest().size() > sizeof row.id.low) Decoder::malformed();
   while (!in.done()) row.id.low = row.id.low << 8 | in.byte();
   return row;

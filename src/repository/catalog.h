@@ -109,6 +109,7 @@ ObjectKey parseObjectKey(ByteView key);
 std::string formatId(ObjectId id);
 
 // The two per-file values have compact encodings. Chunk and Note use encode() and decode().
+// At equal stamps a name beats a stub, since its value is the greater.
 Bytes encodeName(const NameRow& row);
 NameRow decodeName(ByteView value);
 Bytes encodeRecord(const ObjectRecord& record);

@@ -1,5 +1,7 @@
 // Making and unlocking a repository: its config, and the note of where its ledger is.
 
+#include <xxhash.h>
+
 #include <charconv>
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -34,6 +36,12 @@ std::optional<Bytes> readConfig(Store& store) {
   }
 }
 
+// Tells a damaged config from a wrong password. It needs no secret, and stops no forger.
+std::string checksumOf(const RepositoryAccess& access) {
+  const Bytes fields = access.id + (access.key.encrypt ? "" : access.key.secret);
+  return fmt::format("{:016x}", XXH3_64bits(fields.data(), fields.size()));
+}
+
 // Fills in the id, and the key if there is no encryption.
 void parseConfig(ByteView text, RepositoryAccess& access) {
   try {
@@ -45,6 +53,9 @@ void parseConfig(ByteView text, RepositoryAccess& access) {
     access.id = config.at("id");
     access.key.encrypt = config.at("encrypted");
     if (!access.key.encrypt) access.key.secret = fromHex(config.at("secret").get<std::string>());
+    if (config.at("checksum") != checksumOf(access)) {
+      fail(Fault::kDamaged, "the config of {} is damaged: its checksum is wrong", access.location);
+    }
   } catch (const nlohmann::json::exception& error) {
     fail(Fault::kDamaged, "the config of {} is damaged: {}", access.location, error.what());
   } catch (const Error& error) {
@@ -116,6 +127,7 @@ RepositoryAccess initRepository(const std::string& location, const std::string& 
   } else {
     config["secret"] = toHex(access.key.secret);
   }
+  config["checksum"] = checksumOf(access);
   store.put(kConfig, config.dump() + "\n");
   return access;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "source/attributes.h"
@@ -9,6 +10,11 @@ namespace sheaf {
 
 enum class Verdict : uint8_t { kComplete, kPartial };
 enum class BackupMode : uint8_t { kFull, kLog, kRescan };
+
+inline const char* verdictName(Verdict verdict) { return verdict == Verdict::kComplete ? "complete" : "partial"; }
+inline const char* modeName(BackupMode mode) {
+  return std::array{"full", "log", "rescan"}.at(static_cast<size_t>(mode));
+}
 
 // What a list of snapshots shows. Small.
 struct SnapshotInfo {

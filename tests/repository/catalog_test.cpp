@@ -48,6 +48,10 @@ TEST(Catalog, ARecordThatIsCutShortIsDamage) {
   }
 }
 
+TEST(Catalog, ANameBeatsAStub) {
+  EXPECT_GT(encodeName({{1, 1}, FileType::kRegular, false}), encodeName({{9, 9}, FileType::kBlock, true}));
+}
+
 TEST(Catalog, KeysSortByIdAndComeApart) {
   const ObjectId id{1, 0xff};
   const ObjectId parent{7, 8};
