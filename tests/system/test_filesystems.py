@@ -92,7 +92,7 @@ def test_plain_user(owned):
     summary = sheaf("backup", "tree", *FEW, code=3).summary
     assert summary["files_read"] == 1
     assert {line["path"] for line in sheaf("skipped", "latest").lines("skipped")} == {"secret", "private"}
-    assert sheaf("dump", "latest", "public").out.startswith(b"anyone's")
+    assert sheaf("ls", "latest", "public").lines("entry")[0]["size"] == 8
 
 
 @needs_root

@@ -23,32 +23,13 @@ bool mayBeDirty(const Node& file, Span range) {
 
 }  // namespace
 
-std::vector<Span> dataSpans(const Node& file, Span range, uint64_t& next_data) {
-  std::vector<Span> spans;
-  const uint64_t end = next_data = range.offset + range.size;
-  // Most ranges start with data, and then one call is enough.
-  for (uint64_t at = range.offset; at < end;) {
-    const off_t hole = ::lseek(file.fd(), static_cast<off_t>(at), SEEK_HOLE);
-    if (hole < 0 && errno == EINVAL) return {range};
-    if (hole < 0 && errno == ENXIO) break;
-    const uint64_t stop = std::min<uint64_t>(checked(hole), end);
-    if (stop > at) spans.push_back({at, stop - at});
-    if (stop == end) break;
-    const off_t data = ::lseek(file.fd(), hole, SEEK_DATA);
-    at = data < 0 && errno == ENXIO ? UINT64_MAX : checked(data);
-    next_data = std::max(at, end);
-  }
-  return spans;
-}
-
 Mappings::Finding Mappings::examine(const Node& file, uint64_t size, const Traits& traits) const {
   // In memory there is no writeback, so every page counts as dirty.
   const auto dirty = [&](Span range) { return !traits.stamps_mapped_writes || mayBeDirty(file, range); };
   if (size == 0 || !dirty({0, size})) return kClean;
   if (!page_map_) return kDirty;
   // Mapping a hole would fill it, on tmpfs.
-  uint64_t next_data = 0;
-  for (const Span& data : dataSpans(file, {0, size}, next_data)) {
+  for (const Span& data : dataSpans(file, {0, size})) {
     for (uint64_t done = 0; done < data.size; done += kWindow) {
       const Span window{data.offset + done, std::min(kWindow, data.size - done)};
       if ((size <= kWindow || dirty(window)) && mappedElsewhere(file, window)) return kShared;

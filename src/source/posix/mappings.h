@@ -28,7 +28,4 @@ class Mappings {
   Node page_map_;
 };
 
-// The parts of `range` that are not holes. Sets `next_data` as Source::read() does.
-std::vector<Span> dataSpans(const Node& file, Span range, uint64_t& next_data);
-
 }  // namespace sheaf::posix

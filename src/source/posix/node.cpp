@@ -162,4 +162,25 @@ void Node::write(const Contents& contents) const {
   }
 }
 
+uint64_t nextData(const Node& file, uint64_t offset) {
+  const off_t data = ::lseek(file.fd(), static_cast<off_t>(offset), SEEK_DATA);
+  if (data < 0 && errno == EINVAL) return offset;
+  return data < 0 && errno == ENXIO ? UINT64_MAX : checked(data);
+}
+
+std::vector<Span> dataSpans(const Node& file, Span range) {
+  std::vector<Span> spans;
+  const uint64_t end = range.offset + range.size;
+  // Most files have no hole, and then one call is enough.
+  for (uint64_t at = range.offset; at < end;) {
+    const off_t hole = ::lseek(file.fd(), static_cast<off_t>(at), SEEK_HOLE);
+    if (hole < 0 && errno == EINVAL) return {range};
+    if (hole < 0 && errno == ENXIO) break;
+    const uint64_t stop = std::min<uint64_t>(checked(hole), end);
+    if (stop > at) spans.push_back({at, stop - at});
+    at = stop == end ? end : nextData(file, stop);
+  }
+  return spans;
+}
+
 }  // namespace sheaf::posix

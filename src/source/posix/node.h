@@ -76,6 +76,14 @@ class Node {
   bool path_only_ = false;
 };
 
+// The first data at or after `offset`, or UINT64_MAX.
+uint64_t nextData(const Node& file, uint64_t offset);
+// The parts of `range` that are not holes. It may scan the file far beyond the range.
+std::vector<Span> dataSpans(const Node& file, Span range);
+inline uint64_t endOf(const Contents& contents) {
+  return contents.spans.empty() ? 0 : contents.spans.back().offset + contents.spans.back().size;
+}
+
 inline Node checked(Node node) {
   if (!node) refuseErrno();
   return node;

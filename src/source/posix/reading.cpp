@@ -15,6 +15,8 @@ constexpr Duration kLongestRemoteWrite = 10min;
 // Far longer than a runnable writer is kept off its core.
 constexpr Duration kStandStill = 250ms;
 constexpr size_t kBlock = 4 * kKiB;
+constexpr size_t kFirstStep = 128 * kKiB;
+constexpr size_t kLongestStep = kMiB;
 constexpr size_t kCompareBytes = 32 * kKiB;
 
 Duration age(Time then, Time now) {
@@ -25,23 +27,56 @@ Duration age(Time then, Time now) {
 
 bool allZero(ByteView bytes) { return bytes[0] == 0 && bytes.substr(1) == bytes.substr(0, bytes.size() - 1); }
 
+void appendWithoutZeroBlocks(uint64_t at, ByteView bytes, Contents& contents) {
+  while (!bytes.empty()) {
+    const ByteView block = bytes.substr(0, kBlock - at % kBlock);
+    if (!allZero(block)) {
+      if (endOf(contents) != at || contents.spans.empty()) contents.spans.push_back({at, 0});
+      contents.spans.back().size += block.size();
+      contents.bytes += block;
+    }
+    bytes.remove_prefix(block.size());
+    at += block.size();
+  }
+}
+
 Contents withoutZeroBlocks(const Contents& dense) {
   Contents sparse;
   ByteView rest = dense.bytes;
   for (const Span& span : dense.spans) {
-    for (uint64_t at = span.offset, end = at + span.size; at < end;) {
-      const ByteView block = rest.substr(0, std::min(kBlock - at % kBlock, end - at));
-      if (!allZero(block)) {
-        if (sparse.spans.empty() || sparse.spans.back().offset + sparse.spans.back().size != at)
-          sparse.spans.push_back({at, 0});
-        sparse.spans.back().size += block.size();
-        sparse.bytes += block;
-      }
-      rest.remove_prefix(block.size());
-      at += block.size();
-    }
+    appendWithoutZeroBlocks(span.offset, rest.substr(0, span.size), sparse);
+    rest.remove_prefix(span.size);
   }
   return sparse;
+}
+
+Contents readSpans(const Node& file, std::vector<Span> spans) {
+  uint64_t total = 0;
+  for (const Span& span : spans) total += span.size;
+  Contents contents{std::move(spans), Bytes(total, '\0')};
+  char* out = contents.bytes.data();
+  for (const Span& span : contents.spans) {
+    if (!file.readAt(span.offset, out, span.size)) refuse(Outcome::kBusy);
+    out += span.size;
+  }
+  return contents;
+}
+
+// Seeking for a hole scans the file as far as the next one, which for every range of a large file would
+// take quadratic time. So this seeks only for data, and finds where it ends by its zeros. Returns how
+// far it got. `at` is where data is thought to start.
+uint64_t readUpToHoles(const Node& file, uint64_t at, uint64_t end, Contents& contents) {
+  Bytes part;
+  for (size_t step = kFirstStep; at < end;) {
+    part.resize(std::min(step, end - at));
+    if (!file.readAt(at, part.data(), part.size())) refuse(Outcome::kBusy);
+    appendWithoutZeroBlocks(at, part, contents);
+    at += part.size();
+    const bool in_data = endOf(contents) == at;
+    step = in_data ? std::min(4 * step, kLongestStep) : kFirstStep;
+    if (!in_data && at < end) at = nextData(file, at);
+  }
+  return at;
 }
 
 }  // namespace
@@ -87,24 +122,22 @@ Contents readRange(const Found& file, Span range, uint64_t& next_data) {
   if (range.offset >= size) return {};
   range.size = std::min(range.size, size - range.offset);
 
+  const uint64_t end = range.offset + range.size;
+  uint64_t next = 0;
+  if (traits.local && range.size == size) return readSpans(file.node, dataSpans(file.node, range));
+
+  const bool sparse = size > kBlock && (traits.hides_holes || file.status.stx_blocks * 512 < size);
+  // On a server, seeking costs a request. Here it is also what waits for a write.
+  const uint64_t start =
+      traits.local || (sparse && range.size < size) ? nextData(file.node, range.offset) : range.offset;
   Contents contents;
-  // On a server, asking for holes costs a request, which a file with all its blocks is not worth.
-  if (traits.local || file.status.stx_blocks * 512 < size) {
-    uint64_t next = 0;
-    contents.spans = dataSpans(file.node, range, next);
-    next_data = std::max(next_data, std::min(next, size));
+  if (sparse || start > range.offset) {
+    next = readUpToHoles(file.node, start, end, contents);
   } else {
-    contents.spans = {range};
+    contents = readSpans(file.node, {range});
   }
-  uint64_t total = 0;
-  for (const Span& span : contents.spans) total += span.size;
-  contents.bytes.resize(total);
-  char* out = contents.bytes.data();
-  for (const Span& span : contents.spans) {
-    if (!file.node.readAt(span.offset, out, span.size)) refuse(Outcome::kBusy);
-    out += span.size;
-  }
-  return traits.hides_holes && size > kBlock ? withoutZeroBlocks(contents) : std::move(contents);
+  next_data = std::max(next_data, std::min(next, size));
+  return contents;
 }
 
 void requireSameContents(const Found& file, const Contents& contents) {
@@ -112,7 +145,7 @@ void requireSameContents(const Found& file, const Contents& contents) {
   uint64_t next_data = 0;
   // A write that began before the first read ends before this call does.
   const bool local = file.volume->traits().local;
-  const std::vector<Span> spans = local ? dataSpans(file.node, {0, size}, next_data) : std::vector<Span>{{0, size}};
+  const std::vector<Span> spans = local ? dataSpans(file.node, {0, size}) : std::vector<Span>{{0, size}};
   if (!local || spans != contents.spans) {
     // Preallocated blocks turn from holes into zeros just by being cached.
     const Contents again = readRange(file, {0, size}, next_data);

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "source/posix/layouts.h"
-#include "source/posix/mappings.h"
 
 namespace sheaf::posix {
 namespace {
@@ -134,9 +133,7 @@ bool hasContents(const Node& node, uint64_t size, const Contents& contents) {
     return true;
   };
   const auto hole = [&](uint64_t from, uint64_t to) {
-    uint64_t next_data = 0;
-    return std::ranges::all_of(dataSpans(node, {from, to - from}, next_data),
-                               [&](Span data) { return holds(data, {}); });
+    return std::ranges::all_of(dataSpans(node, {from, to - from}), [&](Span data) { return holds(data, {}); });
   };
   uint64_t at = 0;
   ByteView bytes = contents.bytes;

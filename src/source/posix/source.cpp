@@ -10,6 +10,8 @@
 namespace sheaf::posix {
 namespace {
 
+bool isStale(Outcome outcome) { return outcome.error == ESTALE || outcome.error == ENOENT; }
+
 class PosixSource : public Source {
  public:
   PosixSource(const SourceOptions& options, const Traits* traits);
@@ -38,7 +40,10 @@ class PosixSource : public Source {
   Outcome run(Call&& call) {
     operation_pacer_.take();
     ++operations_;
-    return dispatcher_.run(call);
+    const Outcome outcome = dispatcher_.run(call);
+    // A server says this of a file that was deleted between two requests, and of a client in trouble.
+    // Only looking for the file again tells which.
+    return isStale(outcome) ? dispatcher_.run(call) : outcome;
   }
   template <typename Find>
   Outcome captureFrom(Find find, const CaptureRequest& request, Capture& capture);
@@ -145,11 +150,11 @@ Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directo
 
 template <typename Find>
 Outcome PosixSource::captureFrom(Find find, const CaptureRequest& request, Capture& capture) {
-  capture = {};
   const Time now = wallClock();
   Found held;
   Duration pause{};
   Outcome outcome = run([&] {
+    capture = {};
     Found found = find();
     pause = beginCapture(found, now, request, capture);
     if (pause > 0s) held = std::move(found);
@@ -161,6 +166,7 @@ Outcome PosixSource::captureFrom(Find find, const CaptureRequest& request, Captu
       if (capture.contents) requireSameContents(found, *capture.contents);
       requireSameVersion(found);
     });
+    if (isStale(outcome)) outcome = {Outcome::kBusy};
   }
   if (!outcome.ok()) capture.contents.reset();
   if (capture.contents) byte_pacer_.take(static_cast<double>(capture.contents->bytes.size()));

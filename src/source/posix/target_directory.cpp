@@ -173,8 +173,7 @@ Outcome PosixTargetDirectory::makeFile(ByteView name, const Attributes& attribut
     if (!node) refuseErrno();
     if (attributes.type == FileType::kRegular) {
       node.write(contents);
-      const uint64_t written = contents.spans.empty() ? 0 : contents.spans.back().offset + contents.spans.back().size;
-      if (written != attributes.size) checked(::ftruncate(node.fd(), static_cast<off_t>(attributes.size)));
+      if (endOf(contents) != attributes.size) checked(::ftruncate(node.fd(), static_cast<off_t>(attributes.size)));
     }
     const int error = complete(std::move(node), real, attributes, start_, made);
     if (!moveIn(temporary.name(), real, holder == kReplaceable)) {

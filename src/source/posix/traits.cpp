@@ -38,6 +38,7 @@ const Traits& traitsOf(std::string_view type) {
       {.type = "fuse.simfs",
        .handles = Traits::kFuse,
        .listing = Traits::kSaved,
+       .projects = true,
        .fresh_lookups = true,
        .layouts = &simfsLayouts()},
   };

@@ -36,7 +36,8 @@ extern "C" ssize_t getdents64(int fd, void* buffer, size_t length) noexcept {
     if (fault == "restart" && !happened.exchange(true)) ::lseek(fd, 0, SEEK_SET);
   }
   const ssize_t size = ::syscall(SYS_getdents64, fd, buffer, length);
-  if (fault == "vanish" && size > 0 && std::string_view(static_cast<char*>(buffer), size).find("doomed") != std::string_view::npos) {
+  if (fault == "vanish" && size > 0 &&
+      std::string_view(static_cast<char*>(buffer), size).find("doomed") != std::string_view::npos) {
     ::unlinkat(fd, "doomed", 0);
   }
   return size;
