@@ -265,7 +265,7 @@ def test_named_pipe_does_not_hang(repo, tree, tmp_path):
 def test_reading_changes_no_atime(repo, owned, kind):
     tree = owned(Local, kind).path / "tree"
     make_plain_tree(tree, files=30)
-    paths = [tree, *tree.rglob("*")]
+    paths = [tree / path for path in run("find", "-print0", cwd=tree).stdout.split("\0")[:-1]]
     before = [path.lstat().st_atime_ns for path in paths]
     time.sleep(0.05)
     for _ in range(2):
