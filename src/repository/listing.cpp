@@ -94,7 +94,11 @@ std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Liste
     }
   }
   if (damage) fail(Fault::kDamaged, "snapshot {}: {}", listed.id, damage->what());
-  return std::nullopt;
+  // Prune deletes by this answer, so a store that lists an entry and then lacks it is not believed.
+  for (const Listed& now : readListing(store, listed.source)) {
+    if (now.id == listed.id && now.forgotten()) return std::nullopt;
+  }
+  fail(Fault::kDamaged, "snapshot {}: {} is listed, but cannot be read", listed.id, listed.entries.at(0));
 }
 
 void addListed(Store& store, Sealer& sealer, const SnapshotInfo& info) {

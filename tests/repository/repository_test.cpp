@@ -89,6 +89,17 @@ TEST(Repository, ADamagedEntryHidesNoOtherSnapshot) {
   });
 }
 
+TEST(Repository, AnEntryThatIsListedButGoneIsNotTakenAsForgotten) {
+  simulate(1, [] {
+    World world;
+    world.publish("aa", "home", 1, 1);
+    world.store.before = [](std::string_view call, auto&) {
+      if (call == "get") fail(Fault::kNotFound, "gone");
+    };
+    EXPECT_EQ(errorOf([&] { world.ids(); }).fault(), Fault::kDamaged);
+  });
+}
+
 TEST(Repository, DamageThatABackupHasNotSeenStaysReported) {
   simulate(1, [] {
     World world;

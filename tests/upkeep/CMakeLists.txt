@@ -1,0 +1,1 @@
+sheaf_test(upkeep sheaf_upkeep)

@@ -1,0 +1,61 @@
+#include "repository/sealed_object.h"
+#include "upkeep/site.h"
+
+namespace sheaf {
+namespace {
+
+using testing::HasSubstr;
+
+// The fault is in the middle snapshot alone, which is audited by its changes.
+void expectFound(const std::function<void(Site&)>& plant, const char* message) {
+  simulate(1, [&] {
+    Site site;
+    for (uint64_t file = 0; file < 300; ++file) site.write(file, 100);
+    site.publish();
+    plant(site);
+    const std::string faulty = site.publish();
+    site.write(7, 100);
+    site.publish();
+    const std::vector<Problem> problems = site.check();
+    ASSERT_EQ(problems.size(), 1);
+    EXPECT_THAT(problems[0].message, HasSubstr(message));
+    EXPECT_EQ(problems[0].snapshots, std::vector{faulty});
+  });
+}
+
+TEST(Check, FindsRowsThatAreAuthenticButWrong) {
+  expectFound([](Site& site) { site.put(kNamesTable, nameKey(Site::kRoot, "7"), {}, true); }, "do not match");
+  expectFound([](Site& site) { site.put(kObjectsTable, recordKey({2, 7}), {}, true); }, "no record");
+  ObjectRecord record{{.type = FileType::kRegular, .size = 100}, ObjectRecord::kWhole};
+  record.content = {{1, 2, 3}, 0, 0, 100};
+  expectFound([&](Site& site) { site.put(kObjectsTable, recordKey({2, 7}), encodeRecord(record)); }, "is missing");
+}
+
+TEST(Check, FindsAFlippedBitInEveryObject) {
+  simulate(1, [] {
+    Site site;
+    for (int night = 0; night < 3; ++night) {
+      for (uint64_t file = 0; file < 300; file += night + 1) site.write(file, 100);
+      site.publish();
+    }
+    site.keepLast(2);
+    site.prune(0);
+    for (const char* folder : {"packs/", "moved/", "segments/", "manifests/", "snapshots/"}) {
+      const std::vector<std::string> keys = listKeys(site.store, folder);
+      ASSERT_FALSE(keys.empty());
+      for (const std::string& key : keys) {
+        const size_t size = site.store.get(key).size();
+        for (int i = 0; i < 8 && size > 0; ++i) {
+          const size_t offset = (size - 1) * i / 7;
+          site.store.flip(key, offset);
+          EXPECT_FALSE(site.check().empty()) << key << " " << offset;
+          site.store.flip(key, offset);
+        }
+      }
+    }
+    EXPECT_TRUE(site.check().empty());
+  });
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,146 @@
+#include "base/retry.h"
+#include "engine/run.h"
+#include "upkeep/site.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kFiles = 100;
+
+void playNights(Site& site, int nights) {
+  for (uint64_t file = 0; file < kFiles; ++file) site.write(file, 2000);
+  for (int night = 0; night < nights; ++night) {
+    site.publish();
+    site.changeSome(kFiles);
+  }
+}
+
+TEST(Prune, KeepsWhatAnyMixOfSnapshotsUsesAndLittleElse) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    simulate(seed, [] {
+      Site site;
+      playNights(site, 70);
+      for (std::vector<SnapshotInfo> left = site.repository.snapshots(); left.size() > 1;
+           left = site.repository.snapshots()) {
+        ForgetOptions options;
+        for (size_t i = 0; i <= left.size() / 2; ++i)
+          options.names.push_back(left[randomNumber() % (left.size() - 1)].id);
+        site.prune();
+        forget(site.repository, options);
+        EXPECT_EQ(decode<PruneResult>(site.prune().state).damage, "");
+        site.expectAllRestore();
+        site.expectLittleWaste();
+      }
+      EXPECT_TRUE(site.check().empty());
+    });
+  }
+}
+
+// A failed write may have happened or not; here every one after it fails too, as in a crash.
+TEST(Prune, LosesNothingAtAnyCrashPoint) {
+  bool crashed = true;
+  for (int point = 0; crashed; ++point) {
+    simulate(7, [&] {
+      Site site;
+      playNights(site, 5);
+      int writes = 0;
+      site.store.before = [&](std::string_view call, const std::string&) {
+        if ((call == "put" || call == "remove") && writes++ >= point) fail(Fault::kFailed, "crash");
+      };
+      crashed = !tolerate(Fault::kFailed, [&] {
+        site.keepLast(2);
+        site.prune(0);
+      });
+      EXPECT_TRUE(crashed || point > 10);
+      site.store.before = [](auto, auto&) {};
+      site.expectAllRestore();
+      site.keepLast(2);
+      site.prune(0);
+      site.expectAllRestore();
+      site.expectLittleWaste();
+    });
+  }
+}
+
+// Every store call may stall for long, so that prunes overtake each other, the backups and the readers.
+void playBeside(uint64_t seed) {
+  Site site;
+  playNights(site, 3);
+  site.publish();
+  site.store.before = [](auto, auto&) { sleepFor((randomNumber() % 30 == 0 ? randomNumber() % 3000 : 1) * 1ms); };
+  Workspace workspace{site.store, *site.ledger, site.repository.sealer()};
+  bool backing_up = true;
+  const auto forever = [&](const std::function<void()>& body) {
+    return [&backing_up, body] {
+      while (backing_up) body();
+    };
+  };
+  Group group;
+  for (int i = 0; i < 3; ++i)
+    group.spawn(forever([&] { tolerate(Fault::kUnavailable, [&] { site.prune(seed % 2 * 15); }); }));
+  group.spawn(forever([&] { site.keepLast(1 + seed % 2); }));
+  group.spawn(forever([&] {
+    std::optional<SnapshotInfo> info;
+    try {
+      tolerate(Fault::kNotFound, [&] { info = site.repository.findSnapshot("latest"); });
+      EXPECT_TRUE(!info || site.read(*info) == site.saved.at(info->id));
+    } catch (const Error& error) {
+      EXPECT_EQ(errorOf([&] { site.repository.findSnapshot(info.value().id); }).fault(), Fault::kNotFound)
+          << error.what();
+    }
+  }));
+  for (int night = 0; night < 8; ++night) {
+    site.startRun(openRun(workspace, "backup-home", "backup", {}).id);
+    site.changeSome(kFiles);
+    const SnapshotInfo info = site.stage();
+    sleepFor(randomNumber() % 3000 * 1ms);
+    site.repository.publish(info);
+    abortRun(workspace, "backup-home");
+    sleepFor(randomNumber() % 3000 * 1ms);
+  }
+  backing_up = false;
+  group.wait();
+  site.expectAllRestore();
+  site.prune();
+  site.expectLittleWaste();
+  EXPECT_TRUE(site.check().empty());
+}
+
+TEST(Prune, IsSafeBesideBackupsRestoresAndOtherPrunes) {
+  const char* seeds = std::getenv("SHEAF_PRUNE_SEEDS");
+  for (uint64_t seed = 0; seed < (seeds != nullptr ? std::stoull(seeds) : 20) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    simulate(seed, [&] { playBeside(seed); });
+  }
+}
+
+TEST(Prune, FreesWhatIsWhollyDeadWithoutWriting) {
+  simulate(1, [] {
+    Site site;
+    for (int night = 0; night < 2; ++night) {
+      for (uint64_t file = 0; file < kFiles; ++file) site.write(file, 2000);
+      site.publish();
+    }
+    for (uint64_t file = 0; file < kFiles; file += 2) site.write(file, 2000);
+    site.publish();
+    site.keepLast(1);
+    site.store.before = [](std::string_view call, auto&) {
+      if (call == "put") fail(Fault::kNoSpace, "full");
+    };
+    const Counters counters = site.prune().counters;
+    EXPECT_GT(counter(counters, kBytesFreed), kFiles * 2000);
+    EXPECT_EQ(counter(counters, kPacksWithoutRoom), 1);
+    site.expectAllRestore();
+  });
+}
+
+TEST(Prune, LeavesStrayFilesAlone) {
+  simulate(1, [] {
+    Site site;
+    for (const char* key : {"packs/notes.txt", "segments/old/copy", "manifests/x"}) site.store.put(key, "mine");
+    EXPECT_EQ(counter(site.prune().counters, kObjectsRemoved), 0);
+  });
+}
+
+}  // namespace
+}  // namespace sheaf

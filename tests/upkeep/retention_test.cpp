@@ -1,0 +1,99 @@
+#include "upkeep/site.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int64_t kDay = 86400;
+// Noon on Monday, 1 January 2024, in UTC.
+constexpr int64_t kStart = 1704110400;
+
+// One snapshot for each letter, `step` apart: c is complete, p partial. Those that go come back as dots.
+std::string kept(const Policy& policy, std::string verdicts, int64_t step = kDay, int64_t now = kStart + 9999 * kDay) {
+  setenv("TZ", "UTC", 1);
+  tzset();
+  std::vector<SnapshotInfo> snapshots;
+  snapshots.reserve(verdicts.size());
+  for (size_t i = 0; i < verdicts.size(); ++i) {
+    snapshots.push_back({.id = std::to_string(i),
+                         .started = {kStart + static_cast<int64_t>(i) * step},
+                         .verdict = verdicts[i] == 'c' ? Verdict::kComplete : Verdict::kPartial});
+  }
+  const auto reasons = applyPolicy(policy, snapshots, {now});
+  for (size_t i = 0; i < verdicts.size(); ++i) {
+    if (reasons[i].empty()) verdicts[i] = '.';
+  }
+  return verdicts;
+}
+
+Policy count(Period period, uint64_t count) {
+  Policy policy;
+  policy.counts.at(static_cast<size_t>(period)) = count;
+  return policy;
+}
+
+Policy within(Period period, const char* age) {
+  Policy policy;
+  policy.within.at(static_cast<size_t>(period)) = parseAge(age);
+  return policy;
+}
+
+TEST(Retention, KeepsTheNewestOfEachPeriod) {
+  EXPECT_EQ(kept(count(Period::kEach, 2), "cccc"), "..cc");
+  EXPECT_EQ(kept(count(Period::kHour, 2), "cccccc", 1800), "...c.c");
+  EXPECT_EQ(kept(count(Period::kDay, 2), "cccccc", kDay / 2), "....cc");
+  EXPECT_EQ(kept(count(Period::kWeek, 2), "cccccccccc"), "......c..c");
+  EXPECT_EQ(kept(count(Period::kMonth, 2), "cccccc", 14 * kDay), "....cc");
+  EXPECT_EQ(kept(count(Period::kYear, 2), "cccccc", 100 * kDay), "...c.c");
+}
+
+TEST(Retention, KeepsTheOldestWhileARuleHasRoom) {
+  EXPECT_EQ(kept(count(Period::kWeek, 3), "cccccccccc"), "c.....c..c");
+  EXPECT_EQ(kept(count(Period::kYear, kUnlimited), "cccc"), "c..c");
+}
+
+TEST(Retention, MeasuresAgesFromTheNewestSnapshotThatIsNotInTheFuture) {
+  EXPECT_EQ(kept(within(Period::kEach, "2d"), "ccccc"), "...cc");
+  EXPECT_EQ(kept(within(Period::kEach, "1d1h"), "ccccc", kDay, kStart + 2 * kDay), ".cccc");
+  EXPECT_EQ(kept(within(Period::kWeek, "1m"), "cccccccccccccc", 4 * kDay), "......c.c.c.cc");
+}
+
+TEST(Retention, APartialSnapshotNeverTakesThePlaceOfACompleteOne) {
+  EXPECT_EQ(kept(count(Period::kEach, 1), "ccpp"), ".c.p");
+  EXPECT_EQ(kept(count(Period::kEach, 2), "ccpc"), ".c.c");
+  EXPECT_EQ(kept(count(Period::kWeek, 2), "ccccccpccc"), ".....c...c");
+  EXPECT_EQ(kept(within(Period::kEach, "1h"), "cppp"), "c..p");
+}
+
+TEST(Retention, PartialSnapshotsServeThePeriodsThatHaveNoOther) {
+  EXPECT_EQ(kept(count(Period::kDay, 3), "ppppc"), "..ppc");
+  EXPECT_EQ(kept(count(Period::kEach, 2), "pppp"), "..pp");
+}
+
+TEST(Retention, TheNewestStaysEvenIfItsClockWasBehind) {
+  EXPECT_EQ(kept(count(Period::kEach, 1), "ccc", -kDay), "c.c");
+}
+
+TEST(Retention, RefusesWhatIsNoAge) {
+  EXPECT_EQ(parseAge("3h1y"), (Age{1, 0, 0, 3}));
+  for (const char* text : {"", "5", "d", "-1d", "1d1d", "2w", "99999999999y"}) {
+    EXPECT_EQ(errorOf([&] { parseAge(text); }).fault(), Fault::kUsage) << text;
+  }
+}
+
+TEST(Forget, TheNewestCompleteSnapshotStaysEvenIfItIsNamed) {
+  simulate(1, [] {
+    Site site;
+    const std::vector<std::string> ids = {site.publish(), site.publish(), site.publish(Verdict::kPartial),
+                                          site.publish(Verdict::kPartial)};
+    for (const size_t stays : {1, 3}) {
+      EXPECT_THAT(errorOf([&] { forget(site.repository, {.names = {ids[0], ids[stays]}}); }).what(),
+                  testing::HasSubstr("stays"));
+    }
+    EXPECT_EQ(site.repository.snapshots().size(), 4);
+    forget(site.repository, {.names = {ids[0], ids[2]}});
+    EXPECT_EQ(site.repository.snapshots().size(), 2);
+  });
+}
+
+}  // namespace
+}  // namespace sheaf

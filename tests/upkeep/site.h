@@ -1,0 +1,134 @@
+#pragma once
+
+#include "engine/local.h"
+#include "repository/listing.h"
+#include "table/fixture.h"
+#include "upkeep/check.h"
+#include "upkeep/forget.h"
+#include "upkeep/prune.h"
+
+namespace sheaf {
+
+// A repository with made-up nights of one flat directory, and what each snapshot must hold.
+class Site {
+ public:
+  using Files = std::map<uint64_t, Bytes>;
+  static constexpr ObjectId kRoot{1, 0};
+
+  static Bytes nameOf(uint64_t file) { return std::to_string(file); }
+
+  // A row of the next snapshot.
+  void put(TableId table, ByteView key, ByteView value, bool deleted = false) {
+    rows_[table].add({key, value, next_.stamp + 1, deleted});
+  }
+
+  void write(uint64_t file, size_t size) {
+    const ObjectId id{2, file};
+    const Bytes& bytes = files_[file] = randomBytes(size);
+    ObjectRecord record{{.type = FileType::kRegular, .size = size}, ObjectRecord::kWhole};
+    record.content = contents_->add(bytes);
+    put(kObjectsTable, recordKey(id), encodeRecord(record));
+    put(kObjectsTable, backlinkKey(id, kRoot, nameOf(file)), {});
+    put(kNamesTable, nameKey(kRoot, nameOf(file)), encodeName({id, FileType::kRegular}));
+  }
+
+  void remove(uint64_t file) {
+    files_.erase(file);
+    put(kObjectsTable, recordKey({2, file}), {}, true);
+    put(kObjectsTable, backlinkKey({2, file}, kRoot, nameOf(file)), {}, true);
+    put(kNamesTable, nameKey(kRoot, nameOf(file)), {}, true);
+  }
+
+  // Stores the next snapshot's objects.
+  SnapshotInfo stage(Verdict verdict = Verdict::kComplete) {
+    put(kObjectsTable, recordKey(kRoot), encodeRecord({{.type = FileType::kDirectory}}));
+    put(kObjectsTable, listedKey(kRoot, 0, UINT64_MAX), {});
+    contents_->flush();
+    for (auto& [table, rows] : rows_) addTables(next_.tables, {{table, rows.drain(repository.sealer(), *sink_)}});
+    sink_->storeIn(store);
+    next_.root = kRoot;
+    ++next_.stamp;
+    next_.info = {.id = run, .source = "home", .sequence = next_.stamp, .verdict = verdict, .files = files_.size()};
+    saved[run] = files_;
+    return repository.stageManifest(next_);
+  }
+
+  void startRun(const std::string& id) {
+    run = id;
+    sink_.emplace(run);
+    contents_.emplace(repository.sealer(), *sink_);
+  }
+
+  std::string publish(Verdict verdict = Verdict::kComplete) {
+    const SnapshotInfo info = stage(verdict);
+    repository.publish(info);
+    startRun(randomName());
+    return info.id;
+  }
+
+  void changeSome(uint64_t files) {
+    const uint64_t stride = 1 + randomNumber() % 4;
+    for (uint64_t file = randomNumber() % files; file < files; file += stride) {
+      randomNumber() % 8 == 0 ? remove(file) : write(file, randomNumber() % 40 == 0 ? 600000 : randomNumber() % 3000);
+    }
+  }
+
+  void keepLast(uint64_t count) { forget(repository, {.policy = {{count}}, .force = true}); }
+
+  template <typename Parameters>
+  Stage runProgram(decltype(makePrune) make, const Parameters& parameters) {
+    Services services{randomName(), repository.sealer(), scratch_cache};
+    return runLocally(*make(repository, encode(parameters), services), {}, services, *scratch);
+  }
+  Stage prune(uint32_t percent = 15) { return runProgram(makePrune, PruneParameters{percent}); }
+
+  std::vector<Problem> check() {
+    std::vector<Problem> problems;
+    CheckFindings(repository, scratch_cache, runProgram(makeCheck, CheckParameters{0, kRingSize}).state)
+        .forEachProblem([&](const Problem& problem) { problems.push_back(problem); });
+    return problems;
+  }
+
+  Files read(const SnapshotInfo& info) {
+    SegmentCache cache(store, repository.sealer());
+    ContentReader contents(store, repository.sealer());
+    TableReader objects(cache, repository.load(info).tables.at(kObjectsTable));
+    Files files;
+    for (Cursor rows = objects.scan({idKey({2, 0})}); rows.row() != nullptr; rows.next()) {
+      const ObjectKey key = parseObjectKey(rows.row()->key);
+      if (key.part == ObjectPart::kRecord) files[key.id.low] = contents.read(decodeRecord(rows.row()->value).content);
+    }
+    return files;
+  }
+
+  void expectAllRestore() {
+    for (const SnapshotInfo& info : repository.snapshots()) EXPECT_TRUE(read(info) == saved.at(info.id));
+  }
+
+  void expectLittleWaste() {
+    std::set<ByteView> live;
+    for (const SnapshotInfo& info : repository.snapshots()) {
+      for (const auto& [file, bytes] : saved.at(info.id)) live.insert(bytes);
+    }
+    uint64_t size = 0;
+    for (const ByteView bytes : live) size += bytes.size();
+    EXPECT_LT(store.sizeOf("packs/") + store.sizeOf("moved/"), size * 1.2 + 20000);
+  }
+
+  WatchedStore store;
+  std::unique_ptr<Ledger> ledger = makeMemoryLedger();
+  Repository repository{store, *ledger, testKey()};
+  std::unique_ptr<Store> scratch = makeMemoryStore();
+  SegmentCache scratch_cache{*scratch, repository.sealer()};
+  std::map<std::string, Files> saved;
+  std::string run = randomName();
+
+ private:
+  std::optional<BufferedSink> sink_{std::in_place, run};
+  std::optional<ContentWriter> contents_{std::in_place, repository.sealer(), *sink_};
+  std::map<TableId, RowBuffer> rows_;
+  Snapshot next_;
+  Files files_;
+};
+
+}  // namespace sheaf
