@@ -57,7 +57,6 @@ class Night {
   explicit Night(User& user) : user_(user), client_(user.client) {}
 
   void change(Name name) {
-    owed_records_ += kRecordsForEachFile;
     const uint64_t drawn = user_.below(100);
     if (changeExisting(name, drawn)) return;
     // An earlier night has replaced, renamed or deleted it.
@@ -99,7 +98,7 @@ class Night {
   bool count(const char* kind, int64_t records, Errno error) {
     if (error != 0) return false;
     ++tally[kind];
-    owed_records_ -= records;
+    owed_records_ += kRecordsForEachFile - records;
     return true;
   }
 

@@ -25,6 +25,7 @@ class ListingCheck {
     }
     if (object.state == Listed::kMissing || object.state == Listed::kNoRecord) return;
     (object.attributes.type == FileType::kDirectory ? counts.directories : counts.files) += object.names.size();
+    if (trial_.standIn(id, object.attributes)) return;
     const Window window = object.state == Listed::kOld ? Window{0, trial_.window.to} : trial_.window;
     if (const auto objection = examine(history_, id, window, {object.attributes, object.version})) {
       trial_.object(id, *objection);

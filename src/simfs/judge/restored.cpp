@@ -48,7 +48,7 @@ class RestoreCheck {
     bool matched = false;
     for (const Id original : copy.originals) {
       const Window window = trial_.skipped(original) ? Window{0, trial_.window.to} : trial_.window;
-      objection = examine(history_, original, window, claim);
+      objection = trial_.standIn(original, seen.attributes) ? std::nullopt : examine(history_, original, window, claim);
       matched |= !objection;
       if (!objection || copy.originals.size() == 1) restored_.add(*history_.numberOf(original));
     }

@@ -35,6 +35,12 @@ bool Trial::unmoved(const Tenures& tenures) const {
                              [this](const Tenure& tenure) { return window.liesWithin(tenure.from, tenure.until); });
 }
 
+bool Trial::standIn(Id id, const Attributes& claimed) const {
+  if (claimed.type != FileType::kDirectory || !skipped(id)) return false;
+  const States states = statesOf(history, id, window);
+  return !states.empty() && states.back().type == FileType::kDirectory && states.back().links == 0;
+}
+
 bool Trial::owed(Id id) const {
   if (id == root) return true;
   const Tenures tenures = history.tenures(id, window);

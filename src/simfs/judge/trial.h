@@ -47,6 +47,9 @@ class Trial : public Circumstances {
   bool unmoved(const Tenures& tenures) const;
   // Whether the run lists the object as not read, for a reason that may be true.
   bool skipped(Id id) const { return skipped_.contains(id); }
+  // Whether it is a directory that was removed before it could be read, and is listed so. A snapshot
+  // may keep it, with attributes made up, as the place of children that outlived it.
+  bool standIn(Id id, const Attributes& claimed) const;
   // Those that the run lists as stored under another name, since their own was taken.
   const absl::flat_hash_set<Id>& renamed() const { return renamed_; }
 
