@@ -202,6 +202,7 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
   const auto audit = [&](const Object& object) {
     now.add(object, catalog_.root);
     if (const auto defect = judge(object, catalog_.root, notes_)) hooks.defect(*defect);
+    if (hooks.doubtful && object.names > 1 && object.record && object.record->attributes.links == 1) hooks.doubtful(object.id);
   };
   Cursor rows = catalog_.objects.scan(range);
   while (base_stamp_ == 0 && rows.row()) audit(readObject(rows, keyId(rows.row()->key), hooks));

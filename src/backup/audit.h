@@ -18,6 +18,9 @@ struct AuditHooks {
   std::function<void(const Defect&)> defect;
   // Optional: for the contents of each file that is audited.
   std::function<void(ObjectId, const ContentRef&)> content;
+  // Optional: for a skipped file with several names, which had one link when it was last seen. Only a
+  // change log can tell whether it has been linked since, or has moved.
+  std::function<void(ObjectId)> doubtful;
 };
 
 // What the tasks of an audit add up to, modulo 2^64. With a base, the difference from it.

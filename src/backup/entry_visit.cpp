@@ -6,6 +6,8 @@ namespace sheaf {
 namespace {
 
 constexpr int kLookupTries = 2;
+// A server whose clock is behind makes new files look old. That costs passes, and up to here no verdict.
+constexpr int64_t kClockSkewSeconds = 600;
 constexpr size_t kLongestName = 255;
 
 // One filesystem can be mounted in many places, each of which is an empty directory of its own.
@@ -132,6 +134,8 @@ size_t EntryVisit::takeForWalk() {
 size_t EntryVisit::takeForPass() {
   const std::optional<NameRow>& held = entry_.held;
   const ObjectId guess = id_ ? id_ : entry_.guess();
+  const bool by_id = walk_.source.info().opens_by_id;
+  if (by_id && id_ && held && held->id == id_) return 0;
   if (guess) previous_ = walk_.previous(guess);
   const auto catalogued = [&] { return previous_ && !previous_->spare; };
   const auto slipped = [&] {
@@ -139,16 +143,17 @@ size_t EntryVisit::takeForPass() {
            walk_.relist.get(idKey(place_.parent));
   };
   const bool is_file = type_ != FileType::kUnknown && type_ != FileType::kDirectory;
-  if (is_file && held && (held->id != guess || !catalogued() || !slipped())) return 0;
+  if (is_file && held && (held->excluded || (catalogued() && !slipped()))) return 0;
   if (capture()) return 0;
 
   const bool directory = type_ == FileType::kDirectory;
   if (catalogued()) {
-    if (directory && outcome_.ok()) relistDirectory(walk_, node(), capture_, previous_->record, step_);
+    if (directory && outcome_.ok() && !by_id) relistDirectory(walk_, node(), capture_, previous_->record, step_);
     if (!directory && !held && capture_.attributes.links > 1) name({id_, type_});
     return directory || !slipped() ? 0 : takeCaptured();
   }
-  if (held && !directory) return 0;
+  // A new file under an old name is that name's next version, and the one that the walk saw will do.
+  if (held && !directory && capture_.attributes.mtime >= walk_.state.walk_began) return 0;
   if (held) {
     const Bytes suffix = '~' + formatId(id_);
     putName(step_, {place_.parent, place_.name.substr(0, kLongestName - suffix.size()) + suffix}, {id_, type_});
@@ -156,9 +161,10 @@ size_t EntryVisit::takeForPass() {
   } else {
     name({id_, type_});
   }
-  // A rename sets a directory's ctime, but not its mtime.
-  const Attributes& attributes = capture_.attributes;
-  if ((directory ? attributes.mtime : attributes.ctime) <= walk_.state.walk_ended) step_.count(kMissedCounter);
+  // A rename sets a directory's ctime, but not that of the untouched files below it.
+  const int64_t age = walk_.state.walk_began.seconds - capture_.attributes.ctime.seconds;
+  if (age >= 0) step_.count(kMissedCounter);
+  if (age >= kClockSkewSeconds) step_.count(kSurelyMissedCounter);
   return takeCaptured();
 }
 

@@ -140,7 +140,7 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
     keepContents(walk, file, std::move(record), previous, step);
   } else {
     ObjectRecord record{attributes, directory ? ObjectRecord::kNone : ObjectRecord::kMissing, directory};
-    if (attributes.type == FileType::kUnknown) record.attributes = {.type = file.type, .mode = 0700};
+    if (attributes.type == FileType::kUnknown) record.attributes = {.type = file.type, .mode = 0700, .links = 0};
     putRecord(id, record, previous, step);
   }
   putNote(step, {.reason = reasonFor(outcome), .id = id, .error = outcome.error});

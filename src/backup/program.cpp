@@ -17,6 +17,7 @@ namespace {
 // After so many gaps in one run, the log is not worth trusting.
 constexpr uint32_t kMostGaps = 3;
 constexpr uint32_t kMostPasses = 12;
+constexpr uint32_t kCleanPasses = 2;
 // How many segments a lookup in a snapshot may have to read.
 constexpr size_t kSnapshotDepth = 8;
 constexpr size_t kMergedDepth = 5;
@@ -33,7 +34,6 @@ class Planner {
     if (state_.phase == BackupState::kAudit) return endAudit();
     if (finishDeferredWork()) return;
     if (state_.phase == BackupState::kWalk) {
-      state_.walk_ended = wallClock();
       state_.phase = state_.logged ? BackupState::kCatchUp : BackupState::kRelist;
     } else if (state_.phase == BackupState::kCatchUp) {
       catchUp();
@@ -79,6 +79,7 @@ class Planner {
   void startFromBase() {
     std::erase_if(stage_.tables, [](const auto& table) { return table.first != kSpareTable && table.first != kDamagedTable; });
     for (const TableId id : {kNamesTable, kObjectsTable}) stage_.tables[id] = tableOf(context_.base(state_).tables, id);
+    state_.walk_began = wallClock();
     state_.phase = BackupState::kWalk;
     stage_.name = "walk";
   }
@@ -129,12 +130,14 @@ class Planner {
     stage_.name = "list again";
     if (state_.passes > 0) {
       const auto grew = [&](std::string_view name) { return counter(stage_.counters, name) != counter(state_.counted, name); };
-      state_.clean_passes = grew(kMissedCounter) ? 0 : state_.clean_passes + 1;
+      if (grew(kMissedCounter)) state_.last_miss = state_.passes;
+      if (grew(kSurelyMissedCounter)) state_.last_sure_miss = state_.passes;
       // If no directory has changed since it was listed, all listings were true at the walk's end.
-      const bool proved = !grew(kRelistedCounter) || state_.clean_passes == 2;
+      const bool proved = !grew(kRelistedCounter) || state_.passes >= state_.last_miss + kCleanPasses;
       if (proved || state_.passes == kMostPasses) {
         state_.phase = BackupState::kSeal;
-        if (!proved) stage_.tasks.push_back(makeTask(BackupTask::kRoot, RootTask{.give_up = true}));
+        const bool ran_out = !proved && state_.passes < state_.last_sure_miss + kCleanPasses;
+        if (ran_out) stage_.tasks.push_back(makeTask(BackupTask::kRoot, RootTask{.give_up = true}));
         return;
       }
     }
@@ -142,6 +145,7 @@ class Planner {
     state_.counted = stage_.counters;
     state_.pass_stamp = stage_.stamp - 1;
     walk(Way::kRelist);
+    if (context_.source.info().opens_by_id) planRecheck(cache(), stage_, width_);
   }
 
   void seal() {

@@ -1,6 +1,10 @@
-// The passes that follow a walk where there is no change log. Each goes down the live tree, and lists
-// again the directories that have changed since the walk captured them.
+// The passes that follow a walk where there is no change log. Each lists again the directories that have
+// changed since the walk captured them. It finds them by their ids if the source allows, so that no
+// rename can hide a catalogued one, and otherwise by going down the live tree.
 
+#include <algorithm>
+
+#include "backup/partition.h"
 #include "backup/walk.h"
 
 namespace sheaf {
@@ -8,10 +12,37 @@ namespace {
 
 constexpr uint64_t kNamesPerDescent = 32768;
 
+Partitioning rechecking(size_t width) { return {BackupTask::kRecheck, 2048, 0, shareOf(width, 8)}; }
+
+void recheck(Walk& walk, ObjectId id, Step& step) {
+  Node node{{id}, Way::kRelist};
+  Capture capture;
+  if (!walk.source.capture(node.handle, FileType::kDirectory, {}, capture).ok()) return;
+  if (walk.filter.rules().dependsOnPath()) node.rules = walk.filter.stateAt(walk.catalog.path(id).value_or(""));
+  if (const auto known = walk.catalog.record(id)) relistDirectory(walk, std::move(node), capture, *known, step);
+}
+
 }  // namespace
 
+void planRecheck(SegmentCache& cache, Stage& stage, size_t width) {
+  planPartitions(cache, stage.tables[kNamesTable], rechecking(width), stage.tasks);
+}
+
+void runRecheck(Walk& walk, const KeyRange& range, Step& step) {
+  const Partitioning how = rechecking(walk.source.info().width);
+  if (spawnPartitions(walk.catalog.names, range, how, step)) return;
+  std::vector<ObjectId> directories;
+  for (Cursor rows = walk.catalog.names.scan(range); rows.row(); rows.next()) {
+    const NameRow row = decodeName(rows.row()->value);
+    if (row.type == FileType::kDirectory && !row.excluded) directories.push_back(row.id);
+  }
+  std::ranges::sort(directories);
+  parallelFor(directories.size(), how.weight, [&](size_t i) { recheck(walk, directories[i], step); });
+}
+
 void slipAway(Walk& walk, const Node& directory, Step& step) {
-  if (walk.state.logged) return;
+  // What cannot be opened by its id is really gone.
+  if (walk.source.info().opens_by_id) return;
   if (!directory.walked) step.put(kRelistTable, idKey(directory.handle.id), {});
   step.count(kRelistedCounter);
 }
@@ -25,12 +56,13 @@ void relistDirectory(Walk& walk, Node node, const Capture& capture, const Object
   if (slipped) {
     step.erase(kRelistTable, idKey(id));
     step.count(kMissedCounter);
+    step.count(kSurelyMissedCounter);
   }
   node.walked = !slipped;
   if (changed || slipped || !known.settled) {
     step.count(kRelistedCounter);
     spawnListing(walk, {node}, step);
-  } else {
+  } else if (!walk.source.info().opens_by_id) {
     step.spawn(makeTask(BackupTask::kDescend, NamesTask{node, prefixRange(idKey(id))}, walk.weighRequests(2)));
   }
 }

@@ -61,7 +61,7 @@ bool acceptAudit(BackupContext& context, Stage& stage, BackupState& state) {
     planMending(context.services.cache, stage, state.base_stamp, context.source.info().width);
     // The passes took the losers for catalogued. Those that still exist must be found anew.
     if (!state.logged) state.phase = BackupState::kRelist;
-    state.passes = state.clean_passes = 0;
+    state.passes = state.last_miss = state.last_sure_miss = 0;
   }
   return false;
 }
@@ -110,7 +110,10 @@ void Sealing::run(const Task& task, Step& step) {
     if (found.surplus_names && mayTrim(context_, state_)) return keepOneName(step, found.id);
     refuse(fmt::format("object {} {}", formatId(found.id), found.what));
   };
-  auditor_.run(task, step, {defect});
+  const auto doubtful = [&](ObjectId id) {
+    if (!state_.logged) keepOneName(step, id);
+  };
+  auditor_.run(task, step, {.defect = defect, .doubtful = doubtful});
 }
 
 // Whether a note that some stage wrote is still true of the catalog.

@@ -43,9 +43,10 @@ struct BackupState {
   bool logged = false;      // a change log covers the run
   Bytes catch_up;           // the catch-up's own
   uint32_t gaps = 0;        // in the log, during this run
-  Time walk_ended;
+  Time walk_began;
   uint32_t passes = 0;        // of listing again, where there is no log
-  uint32_t clean_passes = 0;  // in a row
+  uint32_t last_miss = 0;  // the last that found something older than the walk
+  uint32_t last_sure_miss = 0;
   uint64_t pass_stamp = 0;  // rows with a higher stamp are the last pass's, or later
   uint32_t repairs = 0;
   bool mend_before_drops = false;  // a rescan has yet to have its backlinks checked
@@ -94,6 +95,7 @@ enum class BackupTask : uint8_t {
   kAuditObjects,
   kSweepNotes,
   kMendBacklinks,
+  kRecheck,
 };
 constexpr uint8_t kFirstCatchUpKind = 64;  // to 127
 

@@ -18,6 +18,7 @@ constexpr size_t kBatchLanes = 64;
 
 // What a pass counts: objects that the walk should have found, and directories that it listed again.
 constexpr std::string_view kMissedCounter = "relist_missed";
+constexpr std::string_view kSurelyMissedCounter = "relist_surely_missed";
 constexpr std::string_view kRelistedCounter = "relist_directories";
 
 // The outcome of an entry that keeps killing its walker.
@@ -103,6 +104,8 @@ void runCompare(Walk& walk, const NamesTask& task, Step& step);
 void slipAway(Walk& walk, const Node& directory, Step& step);
 // A catalogued directory, met in a pass.
 void relistDirectory(Walk& walk, Node node, const Capture& capture, const ObjectRecord& known, Step& step);
+void planRecheck(SegmentCache& cache, Stage& stage, size_t width);
+void runRecheck(Walk& walk, const KeyRange& range, Step& step);
 void runDescend(Walk& walk, const NamesTask& task, Step& step);
 
 // objects.cpp

@@ -91,6 +91,8 @@ class BackupWorker final : public Worker {
         return runRemoveNames(walk_, decode<NamesTask>(state), step);
       case BackupTask::kDescend:
         return runDescend(walk_, decode<NamesTask>(state), step);
+      case BackupTask::kRecheck:
+        return runRecheck(walk_, decode<KeyRange>(state), step);
       case BackupTask::kTidy:
         return tidier_.tidy(decode<KeyRange>(state), step);
       case BackupTask::kDrop:

@@ -148,7 +148,7 @@ TEST(Relisting, LosesNoUntouchedFileUnderChurn) {
 TEST(Relisting, RunningOutOfPassesIsPartial) {
   onSite(6, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     for (int i = 0; i < 40; ++i) makeFiles(filesystem, {MemoryFilesystem::kTop, std::to_string(i)}, 1);
-    sleepFor(2s);
+    sleepFor(1h);
     int moved = 0;
     site.before_stage = [&](const Stage& stage) {
       const Bytes name = std::to_string(moved++);

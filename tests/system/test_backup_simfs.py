@@ -1,0 +1,92 @@
+"""Backups of simfs, on good days and bad, each checked by the judge."""
+
+import os
+import signal
+
+import pytest
+
+from programs import simfs
+
+FEW = ["--jobs", 2, "--walkers", 2]
+# Slow enough that a run spans many checkpoints.
+SLOW = ["--latency-us", 2000, "--slots", 16]
+OFTEN = ["--checkpoint-interval", 0.1]
+
+
+def judged(repo, fs, *options, code=0):
+    summary = repo.backup(fs, *FEW, *options, code=code)
+    simfs("judge", fs, env=repo.env)
+    return summary
+
+
+@pytest.mark.parametrize("switches", [[], ["--cookies", "opaque"], ["--hash-bits", 10], ["--change-log", "off"]])
+def test_a_big_directory_is_listed_once_and_renamed_for_free(repo, simfs_up, switches):
+    fs = simfs_up("--files", 30000, "--big-directory", 20000, "--sizes", "tiny", *switches)
+    full = judged(repo, fs)
+    assert (full["verdict"], full["files"]) == ("complete", 30000)
+    assert full["files_read"] <= 30500
+    simfs("churn", fs, "--rename-big")
+    assert judged(repo, fs)["files_read"] == 0
+    rescan = judged(repo, fs, "--rescan")
+    assert (rescan["mode"], rescan["files_read"]) == ("rescan", 0) and rescan["bytes_stored"] < 100_000
+
+
+def test_cookies_that_go_stale_cost_no_entry(repo, simfs_up):
+    fs = simfs_up("--files", 20000, "--big-directory", 19000, "--sizes", "tiny", "--cookies", "opaque", *SLOW)
+    backup = repo.start("backup", fs, "--jobs", 1, "--walkers", 1, *OFTEN)
+    backup.wait_for("checkpoint", lambda line: line["saved"] > 2000)
+    simfs("set", fs, "--stale-cookies")
+    assert backup.wait().summary["files"] == 20000
+    simfs("judge", fs, env=repo.env)
+
+
+@pytest.mark.parametrize("log", ["on", "off"])
+def test_errors_are_partial_and_never_deletions(repo, simfs_up, log):
+    fs = simfs_up("--files", 6000, "--big-directory", 3000, "--sizes", "small", "--change-log", log)
+    judged(repo, fs)
+    before = repo.paths()
+    simfs("set", fs, "--fail-directory", "big", "--stripe", 1)
+    assert judged(repo, fs, "--rescan", code=3)["verdict"] == "partial"
+    assert repo.paths() == before
+    assert repo("skipped", "latest", "-0", code=None).out == b"big\0"
+    assert judged(repo, fs, code=3)["errors"] == 1
+    simfs("set", fs, "--heal")
+    assert judged(repo, fs)["errors"] == 0
+
+
+@pytest.mark.parametrize("options", [["--change-log", "off"], ["--log-limit", 300]])
+def test_a_rescan_under_churn(repo, simfs_up, options):
+    fs = simfs_up("--files", 20000, "--sizes", "tiny", *options)
+    judged(repo, fs)
+    fs.start_churn("--seconds", 600, "--rate", 2000)
+    for _ in range(3):
+        assert judged(repo, fs, "--rescan")["verdict"] == "complete"
+
+
+def test_a_killed_walker_disturbs_no_other_process(repo, simfs_up):
+    fs = simfs_up("--files", 30000, "--sizes", "tiny", *SLOW)
+    backup = repo.start("backup", fs, *FEW, *OFTEN)
+    backup.wait_for("checkpoint", lambda line: line["saved"] > 3000)
+    victim = backup.pids("walker")[0]
+    others = set(backup.pids()) - {victim}
+    os.kill(victim, signal.SIGKILL)
+    backup.wait_for("checkpoint", lambda line: line["saved"] > 12000)
+    assert others <= set(backup.pids())
+    assert backup.wait().summary["verdict"] == "complete"
+    simfs("judge", fs, env=repo.env)
+
+
+def test_a_killed_run_is_incomplete_and_resumes(repo, simfs_up):
+    fs = simfs_up("--files", 30000, "--sizes", "tiny", *SLOW)
+    backup = repo.start("backup", fs, *FEW, *OFTEN)
+    backup.wait_for("checkpoint", lambda line: line["saved"] > 10000)
+    backup.kill()
+    saved = max(line["saved"] for line in backup.lines("checkpoint"))
+    assert "incomplete" in repo("status", code=None).stdout
+    assert not repo("snapshots", "--json").lines("snapshot")
+    assert "other options" in repo("backup", fs, "--exclude", "big", code=2).stderr
+
+    summary = judged(repo, fs)
+    assert (summary["verdict"], summary["mode"], summary["files"]) == ("complete", "full", 30000)
+    # Linked files count as saved by name, and are read at the walk's end.
+    assert summary["files_read"] <= 30000 - saved + 300
