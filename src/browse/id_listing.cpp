@@ -122,7 +122,7 @@ std::string_view stateName(const ObjectRecord& record) {
   return record.old ? "old" : "ok";
 }
 
-std::string formatLayout(const Layout& layout) {
+std::string describeLayout(const Layout& layout) {
   Text out;
   putLayout(out, layout);
   return {out.begin() + 1, out.end()};

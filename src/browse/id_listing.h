@@ -18,6 +18,6 @@ char typeLetter(FileType type);
 // "ok", "old" or "missing".
 std::string_view stateName(const ObjectRecord& record);
 // Empty for a default layout.
-std::string formatLayout(const Layout& layout);
+std::string describeLayout(const Layout& layout);
 
 }  // namespace sheaf

@@ -51,7 +51,7 @@ std::string entryJson(const Bytes& path, const SnapshotEntry& entry) {
                       formatId(entry.id), formatId(entry.place.parent), kindName(a.type), a.mode, a.uid, a.gid, a.links,
                       a.size, formatTime(a.mtime, true), formatTime(a.ctime, true), entry.record.old);
   if (a.type == FileType::kSymlink) appendField(line, "target", a.link_target);
-  if (a.layout != Layout{}) appendField(line, "layout", formatLayout(a.layout));
+  if (a.layout != Layout{}) appendField(line, "layout", describeLayout(a.layout));
   return line + '}';
 }
 

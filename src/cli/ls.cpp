@@ -47,7 +47,7 @@ void printObjectsAsJson(SnapshotReader& snapshot, const KeyRange& part) {
       line.update({{"mode", a.mode}, {"uid", a.uid}, {"gid", a.gid}, {"links", a.links}, {"project", a.project}});
       line.update({{"size", a.size}, {"device", a.device}, {"version", record.version}});
       line.update({{"mtime", formatTime(a.mtime, true)}, {"ctime", formatTime(a.ctime, true)}});
-      line.update({{"layout", formatLayout(a.layout)}, {"xattrs", Json::array()}});
+      line.update({{"layout", describeLayout(a.layout)}, {"xattrs", Json::array()}});
       setBytes(line, "target", a.link_target);
       for (const Xattr& xattr : a.xattrs) {
         Json& added = line["xattrs"].emplace_back();

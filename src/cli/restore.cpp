@@ -193,7 +193,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
     warn("nothing is replaced without --overwrite");
   }
   if (!options.no_layouts && counter(report.run.counters, remarkName(RestoreRemark::kInexact)) > 0) {
-    warn("if the target has no striping, --no-layouts does without it");
+    warn("for a target without striping or project ids, there is --no-layouts");
   }
   if (parameters.snapshot.verdict == Verdict::kPartial) {
     warn(fmt::format("the snapshot is partial: `sheaf skipped {}` lists what it lacks", parameters.snapshot.id));
@@ -216,7 +216,8 @@ const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](
   app.add_option("--overwrite", options->overwrite, "What to do where a name is taken; by default, keep and report it")
       ->check(CLI::IsMember(kOverwriteNames));
   app.add_flag("--any-servers", options->any_servers, "Let the target choose the data servers of each file's stripes");
-  app.add_flag("--no-layouts", options->no_layouts, "Leave the striping to the target, which may have none");
+  app.add_flag("--no-layouts", options->no_layouts,
+               "Restore no layouts and project ids, as for a target that has none");
   addScratchOptions(app, options->runner);
   return [options](Session& session) { return restore(session, *options); };
 });

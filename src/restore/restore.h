@@ -14,8 +14,8 @@ namespace sheaf {
 struct RestoreParameters {
   SnapshotInfo snapshot;
   TargetOptions target;
-  bool layouts = true;
-  Handle root;  // the target's, when the restore began
+  bool layouts = true;  // and project ids
+  Handle root;          // the target's, when the restore began
 };
 
 // The target is opened on first use. An empty start stage restores everything.

@@ -72,7 +72,10 @@ std::unique_ptr<Worker> makeWorker(SnapshotReader& snapshot, ContentReader& cont
 
 ObjectRecord Context::wanted(ByteView encoded) const {
   ObjectRecord record = decodeRecord(encoded);
-  if (!parameters.layouts) record.attributes.layout = {};
+  if (!parameters.layouts) {
+    record.attributes.layout = {};
+    record.attributes.project = 0;
+  }
   return record;
 }
 

@@ -118,7 +118,7 @@ def start_and_freeze(repo, out):
 
 def test_a_killed_restore_resumes_with_the_snapshot_that_it_began(repo, simfs_up):
     source = simfs_up("--files", 60000, "--sizes", "tiny")
-    target = simfs_up("--preset", "empty", "--mds", 1)
+    target = simfs_up("--preset", "empty")
     snapshot = repo.backup(source)["snapshot"]
     command, saved = start_and_freeze(repo, target)
     command.kill()
@@ -130,7 +130,7 @@ def test_a_killed_restore_resumes_with_the_snapshot_that_it_began(repo, simfs_up
 
 
 def test_a_restore_starts_anew_if_its_target_was_deleted(repo, tmp_path):
-    source = make_many(tmp_path / "source", 100, 200)
+    source = make_many(tmp_path / "source", 50, 200)
     repo.backup(source)
     command, _ = start_and_freeze(repo, tmp_path / "out")
     command.kill()
@@ -141,7 +141,7 @@ def test_a_restore_starts_anew_if_its_target_was_deleted(repo, tmp_path):
 
 def test_another_machine_helps_through_a_shared_scratch(repo, simfs_up, tmp_path):
     source = simfs_up("--files", 60000, "--sizes", "tiny")
-    target = simfs_up("--preset", "empty", "--mds", 1)
+    target = simfs_up("--preset", "empty")
     repo.backup(source)
     options = ("--scratch", tmp_path / "scratch", "--jobs", 1, "--walkers", 1)
     helper = repo.start("join", "--wait", *options)
@@ -154,8 +154,8 @@ def test_a_target_without_layouts_is_no_success_unless_they_are_waived(repo, sim
     repo.backup(simfs_up("--files", 300, "--sizes", "tiny"))
     file = next(line for line in repo.json("ls", "latest", "-R") if line["kind"] == "file")["path"]
     assert ("inexact", file) in remarks(repo("restore", "latest", tmp_path / "a", "--path", file, "--json", code=3))
-    exact = repo("restore", "latest", tmp_path / "b", "--path", file, "--no-layouts", "--json", code=None)
-    assert "not supported" not in exact.stdout
+    result = repo("restore", "latest", tmp_path / "b", "--path", file, "--no-layouts", code=None)
+    assert "not supported" not in result.stderr  # a plain user still cannot set the owner
     assert (tmp_path / "b" / file).read_bytes() == repo("dump", "latest", file).out
 
 

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "browse/snapshot_reader.h"
+
+namespace sheaf {
+
+// One of a snapshot's notes, at one of the names that it concerns.
+struct SkippedName {
+  Note note;
+  Place place;  // zero if the catalog has no name for it
+  Bytes path;
+  std::string_view reason;   // one word, for scripts
+  std::string_view meaning;  // for people; it follows the path
+  std::string_view kept;     // what the snapshot holds of it: "current", "old" or "none"
+};
+
+// In the order of ids, until `visit` returns false.
+void forEachSkipped(SnapshotReader& snapshot, const std::function<bool(const SkippedName&)>& visit);
+
+}  // namespace sheaf

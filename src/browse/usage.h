@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "browse/snapshot_reader.h"
+#include "repository/repository.h"
+
+namespace sheaf {
+
+struct UsageQuery {
+  Bytes path;                              // normal
+  uint32_t depth = 1;                      // the levels below it that get totals of their own
+  uint32_t Attributes::* owner = nullptr;  // the uid or the gid, for a total for each
+};
+
+// Of all that lies below a directory. The bytes of a file with several names count once.
+struct Usage {
+  uint64_t bytes = 0;
+  uint64_t files = 0;
+  uint64_t directories = 0;
+
+  void add(const Usage& more) {
+    bytes += more.bytes;
+    files += more.files;
+    directories += more.directories;
+  }
+};
+
+// By directory and owner; the owner is 0 unless it was asked for.
+using UsageTotals = std::map<std::pair<Bytes, uint32_t>, Usage>;
+
+// On all cores. Throws Error(kUsage) if there would be millions of totals.
+UsageTotals sumUsage(const RepositoryAccess& access, SnapshotReader& snapshot, const UsageQuery& query);
+
+}  // namespace sheaf
