@@ -27,6 +27,7 @@ Json describe(const Stats& stats) {
     if (const uint64_t count = stats.requests.at(static_cast<size_t>(Op::kLookUp) + i)) requests[kOpNames[i]] = count;
   }
   return {{"operations", stats.operations},
+          {"receives", stats.receives},
           {"busy_seconds", inSeconds(stats.busy_ns) / stats.settings.slots},
           {"uptime_seconds", inSeconds(stats.uptime_ns)},
           {"cpu_seconds", inSeconds(stats.cpu_ns)},

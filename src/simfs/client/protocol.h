@@ -103,6 +103,7 @@ struct Stats {
   uint64_t log_records = 0;  // ever logged
   uint64_t log_held = 0;
   uint64_t log_readers = 0;
+  uint64_t receives = 0;  // reads from sockets, which tell how well requests are batched
 };
 
 struct SetSettings {

@@ -63,6 +63,7 @@ void Server::receive(Stream& stream, const std::shared_ptr<Outbox>& outbox) {
   Request request{.outbox = outbox};
   while (true) {
     reader.fill();
+    ++stats_.receives;
     request.arrival = now();
     for (Header header; reader.next(header, request.body);) {
       request.op = static_cast<Op>(header.code);
