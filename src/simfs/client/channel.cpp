@@ -31,6 +31,8 @@ void Channel::submit(Call& call, Op op) {
   endMessage(call.message, 0, static_cast<uint32_t>(requests()), static_cast<uint8_t>(op));
   unsent_.push_back(requests());
   window_.push_back(&call);
+  ++traffic_->submitted;
+  ++traffic_->outstanding;
   if (fibers_.size() == 0) fibers_.spawn([this] { run(); });
   work_.notifyOne();
 }
@@ -92,6 +94,7 @@ void Channel::sendRequests(Stream& stream) {
   Bytes out;
   while (true) {
     work_.await([this] { return !unsent_.empty(); });
+    gather();
     out.clear();
     for (size_t left = pace(); left > 0 && !unsent_.empty() && out.size() < kSendBytes; --left) {
       out += window_[unsent_.front() - first_number_]->message;
@@ -100,6 +103,24 @@ void Channel::sendRequests(Stream& stream) {
     }
     sent_.notifyOne();
     stream.write(out);
+  }
+}
+
+static int knob(const char* n, int d) {
+  const char* v = getenv(n);
+  return v ? atoi(v) : d;
+}
+void Channel::gather() {
+  static const int mode = knob("G_MODE", 0);
+  static const size_t full = knob("G_FULL", 128);
+  static const int per = knob("G_PER", 2000);
+  if (mode == 0 || traffic_->outstanding < 128) return;
+  if (mode & 2) work_.awaitFor(Duration(per * traffic_->outstanding), [&] { return unsent_.size() >= full; });
+  if (!(mode & 1)) return;
+  for (int quiet = 0, rounds = 0; quiet < 2 && rounds < 32 && unsent_.size() < full; ++rounds) {
+    const uint64_t submitted = traffic_->submitted;
+    yield();
+    quiet = traffic_->submitted == submitted ? quiet + 1 : 0;
   }
 }
 
@@ -171,6 +192,7 @@ void Channel::finish(size_t index, Errno error, const std::exception_ptr& failur
   }
   if (call->message.capacity() > kKeptMessageBytes) Bytes().swap(call->message);
   spare_.push_back(call);
+  --traffic_->outstanding;
   for (; !window_.empty() && window_.front() == nullptr; ++first_number_) window_.pop_front();
 }
 

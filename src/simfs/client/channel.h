@@ -17,6 +17,11 @@ struct Call {
   Instant first_refused;
 };
 
+struct Traffic {
+  uint64_t submitted = 0;
+  size_t outstanding = 0;
+};
+
 // The requests of one client to one server, over however many connections it takes.
 class Channel {
  public:
@@ -27,7 +32,9 @@ class Channel {
     uint32_t server = 0;
   };
 
-  Channel(Peer peer, const ClientOptions& options) : peer_(std::move(peer)), options_(options) {}
+  // The channels of one client share `traffic`.
+  Channel(Peer peer, const ClientOptions& options, std::shared_ptr<Traffic> traffic = std::make_shared<Traffic>())
+      : peer_(std::move(peer)), options_(options), traffic_(std::move(traffic)) {}
 
   const std::string& address() const { return peer_.address; }
   uint64_t requests() const { return first_number_ + window_.size(); }
@@ -70,6 +77,7 @@ class Channel {
   void converse();
   void greet(Stream& stream, MessageReader& reader) const;
   void sendRequests(Stream& stream);
+  void gather();
   size_t pace();
   void receiveReplies(MessageReader& reader);
   void watch();
@@ -79,6 +87,7 @@ class Channel {
 
   Peer peer_;
   ClientOptions options_;
+  std::shared_ptr<Traffic> traffic_;
   uint64_t identity_ = randomNumber();
   std::deque<Call> calls_;
   std::vector<Call*> spare_;

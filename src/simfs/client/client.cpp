@@ -31,10 +31,11 @@ Client::Client(const std::string& address, const ClientOptions& options) {
   cluster_ = std::move(welcome.cluster);
   settings_ = std::move(welcome.settings);
   if (cluster_.metadata_servers.empty() || cluster_.data_servers.empty()) Decoder::malformed();
+  const auto traffic = std::make_shared<Traffic>();
   for (const auto* servers : {&cluster_.metadata_servers, &cluster_.data_servers}) {
     for (const std::string& server : *servers) {
       const Channel::Peer peer{server, cluster_.filesystem, static_cast<uint32_t>(channels_.size())};
-      channels_.push_back(std::make_unique<Channel>(peer, options));
+      channels_.push_back(std::make_unique<Channel>(peer, options, traffic));
     }
   }
 }
