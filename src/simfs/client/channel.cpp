@@ -6,7 +6,11 @@ namespace sheaf::simfs {
 namespace {
 
 constexpr size_t kSendBytes = 256 * kKiB;
-constexpr size_t kKeptMessageBytes = 1 * kKiB;
+constexpr size_t kWideClient = 128;  // outstanding requests
+constexpr size_t kFullSend = 256;
+constexpr int kGatherRounds = 32;
+constexpr int kQuietRounds = 2;
+constexpr size_t kPrefetchDistance = 4;
 constexpr Duration kReconnectPause = 20ms;
 constexpr Duration kFirstRepeatPause = 100us;
 constexpr Duration kLongestRepeatPause = 20ms;
@@ -15,26 +19,36 @@ constexpr Duration kPaceInterval = 10ms;
 constexpr int kSilentTicks = 10;
 constexpr uint32_t kLeastRefusals = 4;
 
+void prefetch(const void* address) {
+  __builtin_prefetch(address, 1);
+  __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(address) + 64), 1);
+}
+
 }  // namespace
 
-Call& Channel::begin(Op op) {
+Bytes& Channel::begin(Op op) {
+  Bytes& message = traffic_->message;
+  message.resize(sizeof(Header));
+  if (isChange(op)) Encoder(message).put(Once{requests(), first_number_});
+  return message;
+}
+
+Call& Channel::submit(Op op) {
   if (spare_.empty()) spare_.push_back(&calls_.emplace_back());
   Call& call = *spare_.back();
   spare_.pop_back();
+  if (!spare_.empty()) prefetch(spare_.back());
+  Bytes& message = traffic_->message;
+  endMessage(message, 0, static_cast<uint32_t>(requests()), static_cast<uint8_t>(op));
+  call.message.assign(message.data(), message.data() + message.size());
   call.refusals = 0;
-  call.message.resize(sizeof(Header));
-  if (isChange(op)) Encoder(call.message).put(Once{requests(), first_number_});
-  return call;
-}
-
-void Channel::submit(Call& call, Op op) {
-  endMessage(call.message, 0, static_cast<uint32_t>(requests()), static_cast<uint8_t>(op));
   unsent_.push_back(requests());
   window_.push_back(&call);
   ++traffic_->submitted;
   ++traffic_->outstanding;
   if (fibers_.size() == 0) fibers_.spawn([this] { run(); });
   work_.notifyOne();
+  return call;
 }
 
 void Channel::run() {
@@ -97,7 +111,8 @@ void Channel::sendRequests(Stream& stream) {
     gather();
     out.clear();
     for (size_t left = pace(); left > 0 && !unsent_.empty() && out.size() < kSendBytes; --left) {
-      out += window_[unsent_.front() - first_number_]->message;
+      const Call& call = *window_[unsent_.front() - first_number_];
+      out.append(call.message.data(), call.message.size());
       unsent_.pop_front();
       ++in_flight_;
     }
@@ -106,18 +121,11 @@ void Channel::sendRequests(Stream& stream) {
   }
 }
 
-static int knob(const char* n, int d) {
-  const char* v = getenv(n);
-  return v ? atoi(v) : d;
-}
+// A send costs as much as some tens of requests, so let the client's other fibers add theirs first.
+// It ends when they have nothing more to add, so the client never idles for it.
 void Channel::gather() {
-  static const int mode = knob("G_MODE", 0);
-  static const size_t full = knob("G_FULL", 128);
-  static const int per = knob("G_PER", 2000);
-  if (mode == 0 || traffic_->outstanding < 128) return;
-  if (mode & 2) work_.awaitFor(Duration(per * traffic_->outstanding), [&] { return unsent_.size() >= full; });
-  if (!(mode & 1)) return;
-  for (int quiet = 0, rounds = 0; quiet < 2 && rounds < 32 && unsent_.size() < full; ++rounds) {
+  if (traffic_->outstanding < kWideClient) return;
+  for (int round = 0, quiet = 0; round < kGatherRounds && quiet < kQuietRounds && unsent_.size() < kFullSend; ++round) {
     const uint64_t submitted = traffic_->submitted;
     yield();
     quiet = traffic_->submitted == submitted ? quiet + 1 : 0;
@@ -145,6 +153,7 @@ void Channel::receiveReplies(MessageReader& reader) {
       const uint32_t index = header.tag - static_cast<uint32_t>(first_number_);
       if (index >= window_.size() || window_[index] == nullptr) Decoder::malformed();
       --in_flight_;
+      prefetchAfter(index);
       const Call& call = *window_[index];
       if (header.code == EAGAIN) {
         repeatLater(index);
@@ -153,6 +162,16 @@ void Channel::receiveReplies(MessageReader& reader) {
       if (header.code == 0 && call.batch != nullptr && call.reader != nullptr) call.reader(body, call.result);
       finish(index, header.code);
     }
+  }
+}
+
+// Replies mostly come in order, and the stacks of a thousand waiting fibers do not fit the cache.
+void Channel::prefetchAfter(size_t index) const {
+  if (index + 2 * kPrefetchDistance < window_.size()) prefetch(window_[index + 2 * kPrefetchDistance]);
+  if (index + kPrefetchDistance >= window_.size()) return;
+  if (const Call* call = window_[index + kPrefetchDistance]) {
+    prefetch(call->result);
+    prefetch(call->batch);
   }
 }
 
@@ -190,7 +209,10 @@ void Channel::finish(size_t index, Errno error, const std::exception_ptr& failur
     if (failure) batch->failure_ = failure;
     if (--batch->waiting_ == 0) batch->done_.notifyOne();
   }
-  if (call->message.capacity() > kKeptMessageBytes) Bytes().swap(call->message);
+  if (call->message.capacity() > Call::kInlineBytes) {
+    call->message.clear();
+    call->message.shrink_to_fit();
+  }
   spare_.push_back(call);
   --traffic_->outstanding;
   for (; !window_.empty() && window_.front() == nullptr; ++first_number_) window_.pop_front();

@@ -8,16 +8,19 @@
 namespace sheaf::simfs {
 
 // One request. Its channel owns it, and uses it again once it is answered.
-struct Call {
-  Bytes message;
+struct alignas(64) Call {
+  static constexpr size_t kInlineBytes = 64;
+
   Batch* batch = nullptr;  // null once nobody waits for it
   Batch::Reader reader = nullptr;
   void* result = nullptr;
   uint32_t refusals = 0;
   Instant first_refused;
+  boost::container::small_vector<char, kInlineBytes> message;
 };
 
 struct Traffic {
+  Bytes message;  // the one that is being put together
   uint64_t submitted = 0;
   size_t outstanding = 0;
 };
@@ -70,8 +73,8 @@ class Channel {
   friend class Batch;
 
   // The request's body is appended to the message in between.
-  Call& begin(Op op);
-  void submit(Call& call, Op op);
+  Bytes& begin(Op op);
+  Call& submit(Op op);
 
   void run();
   void converse();
@@ -80,6 +83,7 @@ class Channel {
   void gather();
   size_t pace();
   void receiveReplies(MessageReader& reader);
+  void prefetchAfter(size_t index) const;
   void watch();
   void repeatLater(size_t index);
   void finish(size_t index, Errno error, const std::exception_ptr& failure = nullptr);
@@ -108,14 +112,13 @@ class Channel {
 
 template <typename Request>
 void Batch::send(Channel& channel, const Request& request, Reader reader, void* result) {
-  Call& call = channel.begin(Request::kOp);
-  Encoder(call.message).put(request);
+  Encoder(channel.begin(Request::kOp)).put(request);
+  Call& call = channel.submit(Request::kOp);
   call.batch = this;
   call.reader = reader;
   call.result = result;
   sent_.push_back(&call);
   ++waiting_;
-  channel.submit(call, Request::kOp);
 }
 
 }  // namespace sheaf::simfs

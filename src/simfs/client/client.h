@@ -188,12 +188,12 @@ class Batch {
   void forget();
 
   Client* client_ = nullptr;
-  boost::container::small_vector<Call*, 6> sent_;
-  boost::container::small_vector<SplitRead, 1> reads_;
   size_t waiting_ = 0;
   Errno error_ = 0;
   std::exception_ptr failure_;
   Signal done_;
+  boost::container::small_vector<Call*, 4> sent_;
+  boost::container::small_vector<SplitRead, 1> reads_;
 };
 
 }  // namespace sheaf::simfs
