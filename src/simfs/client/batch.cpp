@@ -36,9 +36,7 @@ Batch::~Batch() { forget(); }
 
 void Batch::forget() {
   if (waiting_ > 0) {
-    for (Call* call : sent_) {
-      if (call->batch == this) call->batch = nullptr;
-    }
+    for (const Sent& sent : sent_) sent.channel->forget(sent.number);
   }
   sent_.clear();
 }

@@ -10,7 +10,7 @@ constexpr size_t kWideClient = 128;  // outstanding requests
 constexpr size_t kFullSend = 256;
 constexpr int kGatherRounds = 32;
 constexpr int kQuietRounds = 2;
-constexpr size_t kPrefetchDistance = 4;
+constexpr size_t kKeptBytes = 4 * kMiB;
 constexpr Duration kReconnectPause = 20ms;
 constexpr Duration kFirstRepeatPause = 100us;
 constexpr Duration kLongestRepeatPause = 20ms;
@@ -19,42 +19,39 @@ constexpr Duration kPaceInterval = 10ms;
 constexpr int kSilentTicks = 10;
 constexpr uint32_t kLeastRefusals = 4;
 
-void prefetch(const void* address) {
-  __builtin_prefetch(address, 1);
-  __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(address) + 64), 1);
-}
-
 }  // namespace
 
-Bytes& Channel::begin(Op op) {
-  Bytes& message = traffic_->message;
-  message.resize(sizeof(Header));
-  if (isChange(op)) Encoder(message).put(Once{requests(), first_number_});
-  return message;
+size_t Channel::begin(Op op) {
+  const size_t start = beginMessage(messages_);
+  if (isChange(op)) Encoder(messages_).put(Once{end_, oldest_});
+  return start;
 }
 
-Call& Channel::submit(Op op) {
-  if (spare_.empty()) spare_.push_back(&calls_.emplace_back());
-  Call& call = *spare_.back();
-  spare_.pop_back();
-  if (!spare_.empty()) prefetch(spare_.back());
-  Bytes& message = traffic_->message;
-  endMessage(message, 0, static_cast<uint32_t>(requests()), static_cast<uint8_t>(op));
-  call.message.assign(message.data(), message.data() + message.size());
-  call.refusals = 0;
-  unsent_.push_back(requests());
-  window_.push_back(&call);
+uint64_t Channel::submit(size_t start, Op op, Call call) {
+  endMessage(messages_, start, static_cast<uint32_t>(end_), static_cast<uint8_t>(op));
+  if (end_ - oldest_ == calls_.size()) {
+    // With the ring twice in a row, every number is where the larger one expects it.
+    calls_.resize(2 * calls_.size());
+    std::copy_n(calls_.begin(), end_ - oldest_, calls_.begin() + static_cast<ptrdiff_t>(end_ - oldest_));
+  }
+  call.position = dropped_bytes_ + start;
+  call.size = messages_.size() - start;
+  callAt(end_) = call;
   ++traffic_->submitted;
   ++traffic_->outstanding;
   if (fibers_.size() == 0) fibers_.spawn([this] { run(); });
   work_.notifyOne();
-  return call;
+  return end_++;
+}
+
+void Channel::forget(uint64_t number) {
+  if (number >= oldest_) callAt(number).batch = nullptr;
 }
 
 void Channel::run() {
   std::optional<Instant> down_since;
   while (true) {
-    work_.await([this] { return !window_.empty(); });
+    work_.await([this] { return oldest_ < end_; });
     const uint64_t replies = replies_;
     try {
       converse();
@@ -62,10 +59,13 @@ void Channel::run() {
       if (!down_since || replies_ != replies) down_since = now();
       if (std::exchange(gave_up_waiting_, false) || now() - *down_since >= options_.patience) {
         const std::exception_ptr failure = outage(error.what());
-        while (!window_.empty()) finish(0, 0, failure);
+        for (uint64_t number = oldest_; number < end_; ++number) {
+          if (callAt(number).size > 0) finish(number, 0, failure);
+        }
       }
     }
-    if (window_.empty()) down_since.reset();
+    dropAnswered();
+    if (oldest_ == end_) down_since.reset();
     repeats_.cancel();
     sleepFor(kReconnectPause);
   }
@@ -81,10 +81,8 @@ void Channel::converse() {
   });
   if (gave_up_waiting_) fail(Fault::kUnavailable, "it does not answer");
   in_flight_ = 0;
-  unsent_.clear();
-  for (size_t i = 0; i < window_.size(); ++i) {
-    if (window_[i] != nullptr) unsent_.push_back(first_number_ + i);
-  }
+  due_again_.clear();
+  next_to_send_ = oldest_;
   race({[&] { sendRequests(*stream); }, [&] { receiveReplies(*reader); }, [this] { watch(); }});
 }
 
@@ -107,13 +105,14 @@ void Channel::greet(Stream& stream, MessageReader& reader) const {
 void Channel::sendRequests(Stream& stream) {
   Bytes out;
   while (true) {
-    work_.await([this] { return !unsent_.empty(); });
+    work_.await([this] { return unsent() > 0; });
     gather();
     out.clear();
-    for (size_t left = pace(); left > 0 && !unsent_.empty() && out.size() < kSendBytes; --left) {
-      const Call& call = *window_[unsent_.front() - first_number_];
-      out.append(call.message.data(), call.message.size());
-      unsent_.pop_front();
+    for (size_t left = pace(); left > 0 && unsent() > 0 && out.size() < kSendBytes; --left) {
+      const Call& call = callAt(due_again_.empty() ? next_to_send_++ : due_again_.front());
+      if (!due_again_.empty()) due_again_.pop_front();
+      if (call.size == 0) continue;
+      out.append(messages_.data() + (call.position - dropped_bytes_), call.size);
       ++in_flight_;
     }
     sent_.notifyOne();
@@ -125,7 +124,7 @@ void Channel::sendRequests(Stream& stream) {
 // It ends when they have nothing more to add, so the client never idles for it.
 void Channel::gather() {
   if (traffic_->outstanding < kWideClient) return;
-  for (int round = 0, quiet = 0; round < kGatherRounds && quiet < kQuietRounds && unsent_.size() < kFullSend; ++round) {
+  for (int round = 0, quiet = 0; round < kGatherRounds && quiet < kQuietRounds && unsent() < kFullSend; ++round) {
     const uint64_t submitted = traffic_->submitted;
     yield();
     quiet = traffic_->submitted == submitted ? quiet + 1 : 0;
@@ -139,7 +138,7 @@ size_t Channel::pace() {
   paced_until_ = std::max(paced_until_, time - kPaceInterval);
   if (paced_until_ > time) sleepFor(paced_until_ - time);
   const double rate = std::max(requests_per_second_, 0.1);
-  const size_t count = std::min(unsent_.size(), 1 + static_cast<size_t>(rate * toSeconds(kPaceInterval)));
+  const size_t count = std::min(unsent(), 1 + static_cast<size_t>(rate * toSeconds(kPaceInterval)));
   paced_until_ += Duration(static_cast<int64_t>(1e9 * static_cast<double>(count) / rate));
   return count;
 }
@@ -150,28 +149,18 @@ void Channel::receiveReplies(MessageReader& reader) {
     ++replies_;
     Header header;
     for (ByteView body; reader.next(header, body);) {
-      const uint32_t index = header.tag - static_cast<uint32_t>(first_number_);
-      if (index >= window_.size() || window_[index] == nullptr) Decoder::malformed();
+      const uint64_t number = oldest_ + static_cast<uint32_t>(header.tag - oldest_);
+      const Call& call = callAt(number);
+      if (number >= next_to_send_ || call.size == 0) Decoder::malformed();
       --in_flight_;
-      prefetchAfter(index);
-      const Call& call = *window_[index];
       if (header.code == EAGAIN) {
-        repeatLater(index);
+        repeatLater(number);
         continue;
       }
       if (header.code == 0 && call.batch != nullptr && call.reader != nullptr) call.reader(body, call.result);
-      finish(index, header.code);
+      finish(number, header.code);
     }
-  }
-}
-
-// Replies mostly come in order, and the stacks of a thousand waiting fibers do not fit the cache.
-void Channel::prefetchAfter(size_t index) const {
-  if (index + 2 * kPrefetchDistance < window_.size()) prefetch(window_[index + 2 * kPrefetchDistance]);
-  if (index + kPrefetchDistance >= window_.size()) return;
-  if (const Call* call = window_[index + kPrefetchDistance]) {
-    prefetch(call->result);
-    prefetch(call->batch);
+    dropAnswered();
   }
 }
 
@@ -187,35 +176,37 @@ void Channel::watch() {
 }
 
 // The object is locked by a change that spans servers, which takes long only if one of them is down.
-void Channel::repeatLater(size_t index) {
-  Call& call = *window_[index];
-  const uint32_t refusals = ++call.refusals;
-  if (refusals == 1) call.first_refused = now();
-  if (refusals >= kLeastRefusals && now() - call.first_refused > options_.patience) {
-    return finish(index, 0, outage("it is waiting for another server"));
+void Channel::repeatLater(uint64_t number) {
+  Refusals& refusals = refused_[number];
+  if (++refusals.count >= kLeastRefusals && now() - refusals.since > options_.patience) {
+    return finish(number, 0, outage("it is waiting for another server"));
   }
-  const Duration mean = std::min(kLongestRepeatPause, kFirstRepeatPause * (1 << std::min(refusals, 16U)));
-  repeats_.spawn([this, number = first_number_ + index, mean] {
+  const Duration mean = std::min(kLongestRepeatPause, kFirstRepeatPause * (1 << std::min(refusals.count, 16U)));
+  repeats_.spawn([this, number, mean] {
     sleepFor(mean / 2 + Duration(randomNumber() % mean.count()));
-    unsent_.push_back(number);
+    due_again_.push_back(number);
     work_.notifyOne();
   });
 }
 
-void Channel::finish(size_t index, Errno error, const std::exception_ptr& failure) {
-  Call* call = std::exchange(window_[index], nullptr);
-  if (Batch* batch = std::exchange(call->batch, nullptr)) {
+void Channel::finish(uint64_t number, Errno error, const std::exception_ptr& failure) {
+  if (Batch* batch = std::exchange(callAt(number), {}).batch) {
     if (batch->error_ == 0) batch->error_ = error;
     if (failure) batch->failure_ = failure;
     if (--batch->waiting_ == 0) batch->done_.notifyOne();
   }
-  if (call->message.capacity() > Call::kInlineBytes) {
-    call->message.clear();
-    call->message.shrink_to_fit();
-  }
-  spare_.push_back(call);
   --traffic_->outstanding;
-  for (; !window_.empty() && window_.front() == nullptr; ++first_number_) window_.pop_front();
+}
+
+void Channel::dropAnswered() {
+  while (oldest_ < end_ && callAt(oldest_).size == 0) ++oldest_;
+  next_to_send_ = std::max(next_to_send_, oldest_);
+  refused_.erase(refused_.begin(), refused_.lower_bound(oldest_));
+  const size_t unneeded = oldest_ == end_ ? messages_.size() : callAt(oldest_).position - dropped_bytes_;
+  if (2 * unneeded < messages_.size()) return;
+  messages_.erase(0, unneeded);
+  dropped_bytes_ += unneeded;
+  if (messages_.empty() && messages_.capacity() > kKeptBytes) messages_.shrink_to_fit();
 }
 
 std::exception_ptr Channel::outage(std::string_view cause) const {

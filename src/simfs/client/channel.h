@@ -1,26 +1,15 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "simfs/client/client.h"
 #include "simfs/client/protocol.h"
 
 namespace sheaf::simfs {
 
-// One request. Its channel owns it, and uses it again once it is answered.
-struct alignas(64) Call {
-  static constexpr size_t kInlineBytes = 64;
-
-  Batch* batch = nullptr;  // null once nobody waits for it
-  Batch::Reader reader = nullptr;
-  void* result = nullptr;
-  uint32_t refusals = 0;
-  Instant first_refused;
-  boost::container::small_vector<char, kInlineBytes> message;
-};
-
+// Counts of requests.
 struct Traffic {
-  Bytes message;  // the one that is being put together
   uint64_t submitted = 0;
   size_t outstanding = 0;
 };
@@ -40,7 +29,7 @@ class Channel {
       : peer_(std::move(peer)), options_(options), traffic_(std::move(traffic)) {}
 
   const std::string& address() const { return peer_.address; }
-  uint64_t requests() const { return first_number_ + window_.size(); }
+  uint64_t requests() const { return end_; }
   void limit(double requests_per_second) { requests_per_second_ = requests_per_second; }
 
   // Sends one request, and waits. `reply` must own its bytes.
@@ -72,9 +61,24 @@ class Channel {
  private:
   friend class Batch;
 
-  // The request's body is appended to the message in between.
-  Bytes& begin(Op op);
-  Call& submit(Op op);
+  struct Call {
+    Batch* batch = nullptr;  // null once nobody waits for it
+    Batch::Reader reader = nullptr;
+    void* result = nullptr;
+    uint64_t position = 0;  // of its message, among all bytes that were ever in `messages_`
+    uint32_t size = 0;      // 0 once it is answered
+  };
+  struct Refusals {
+    Instant since = now();
+    uint32_t count = 0;
+  };
+
+  // The request's body is appended to `messages_` in between.
+  size_t begin(Op op);
+  uint64_t submit(size_t start, Op op, Call call);
+  void forget(uint64_t number);
+  Call& callAt(uint64_t number) { return calls_[number & (calls_.size() - 1)]; }
+  size_t unsent() const { return due_again_.size() + (end_ - next_to_send_); }
 
   void run();
   void converse();
@@ -83,22 +87,26 @@ class Channel {
   void gather();
   size_t pace();
   void receiveReplies(MessageReader& reader);
-  void prefetchAfter(size_t index) const;
   void watch();
-  void repeatLater(size_t index);
-  void finish(size_t index, Errno error, const std::exception_ptr& failure = nullptr);
+  void repeatLater(uint64_t number);
+  void finish(uint64_t number, Errno error, const std::exception_ptr& failure = nullptr);
+  void dropAnswered();
   std::exception_ptr outage(std::string_view cause) const;
 
   Peer peer_;
   ClientOptions options_;
   std::shared_ptr<Traffic> traffic_;
   uint64_t identity_ = randomNumber();
-  std::deque<Call> calls_;
-  std::vector<Call*> spare_;
-  // Every request from the oldest that has no answer, by number; null where there is one.
-  std::deque<Call*> window_;
-  uint64_t first_number_ = 0;
-  std::deque<uint64_t> unsent_;
+  // Requests are numbered. Those from the oldest without an answer on lie in a ring, and their
+  // messages in one buffer, so that sending and answering pass through memory in order.
+  std::vector<Call> calls_ = std::vector<Call>(16);
+  uint64_t oldest_ = 0;
+  uint64_t next_to_send_ = 0;
+  uint64_t end_ = 0;
+  Bytes messages_;
+  uint64_t dropped_bytes_ = 0;
+  std::map<uint64_t, Refusals> refused_;
+  std::deque<uint64_t> due_again_;
   size_t in_flight_ = 0;
   uint64_t replies_ = 0;
   bool gave_up_waiting_ = false;
@@ -112,12 +120,9 @@ class Channel {
 
 template <typename Request>
 void Batch::send(Channel& channel, const Request& request, Reader reader, void* result) {
-  Encoder(channel.begin(Request::kOp)).put(request);
-  Call& call = channel.submit(Request::kOp);
-  call.batch = this;
-  call.reader = reader;
-  call.result = result;
-  sent_.push_back(&call);
+  const size_t start = channel.begin(Request::kOp);
+  Encoder(channel.messages_).put(request);
+  sent_.push_back({&channel, channel.submit(start, Request::kOp, {this, reader, result})});
   ++waiting_;
 }
 

@@ -17,7 +17,6 @@
 namespace sheaf::simfs {
 
 class Channel;
-struct Call;
 
 // Cookies that can be computed ascend, and spread evenly over [0, kEndCookie).
 constexpr uint64_t kEndCookie = uint64_t{1} << 63;
@@ -177,6 +176,10 @@ class Batch {
   friend class Channel;
   friend class Client;
 
+  struct Sent {
+    Channel* channel;
+    uint64_t number;
+  };
   struct SplitRead {
     Contents* whole;
     std::vector<Contents> pieces;  // all but the first, which goes straight into the whole
@@ -192,7 +195,7 @@ class Batch {
   Errno error_ = 0;
   std::exception_ptr failure_;
   Signal done_;
-  boost::container::small_vector<Call*, 4> sent_;
+  boost::container::small_vector<Sent, 4> sent_;
   boost::container::small_vector<SplitRead, 1> reads_;
 };
 
