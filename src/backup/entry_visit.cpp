@@ -6,8 +6,6 @@ namespace sheaf {
 namespace {
 
 constexpr int kLookupTries = 2;
-// A server whose clock is behind makes new files look old. That costs passes, and up to here no verdict.
-constexpr int64_t kClockSkewSeconds = 600;
 constexpr size_t kLongestName = 255;
 
 // One filesystem can be mounted in many places, each of which is an empty directory of its own.

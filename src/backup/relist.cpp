@@ -59,7 +59,10 @@ void relistDirectory(Walk& walk, Node node, const Capture& capture, const Object
     step.count(kSurelyMissedCounter);
   }
   node.walked = !slipped;
-  if (changed || slipped || !known.settled) {
+  // Whole seconds cannot show a second change, and the server's clock does not tell which second it is.
+  const Time& ctime = known.attributes.ctime;
+  const bool coarse = ctime.nanoseconds == 0 && ctime.seconds > walk.state.walk_began.seconds - kClockSkewSeconds;
+  if (changed || slipped || coarse || !known.settled) {
     step.count(kRelistedCounter);
     spawnListing(walk, {node}, step);
   } else if (!walk.source.info().opens_by_id) {

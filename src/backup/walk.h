@@ -21,6 +21,9 @@ constexpr std::string_view kMissedCounter = "relist_missed";
 constexpr std::string_view kSurelyMissedCounter = "relist_surely_missed";
 constexpr std::string_view kRelistedCounter = "relist_directories";
 
+// How far the passes allow a server's clock to be behind. More can cost a verdict.
+constexpr int64_t kClockSkewSeconds = 600;
+
 // The outcome of an entry that keeps killing its walker.
 constexpr Outcome kKilledWalker{Outcome::kFailed, ENOTRECOVERABLE};
 
