@@ -10,8 +10,6 @@ namespace {
 
 constexpr uint64_t kRecordsPerTask = 32768;
 constexpr uint64_t kMostPieces = 64;
-// Digests mostly compute, so a few at a time keep a walker busy.
-constexpr size_t kDigestsAtOnce = 4;
 
 struct IdHash {
   size_t operator()(ObjectId id) const { return boost::hash_value(std::pair(id.high, id.low)); }
@@ -42,7 +40,7 @@ void noteMoves(const Change& change, Step& step) {
 }  // namespace
 
 std::vector<Task> digestTasks(const BackupContext& context, const Digest& digest) {
-  const auto weight = static_cast<uint32_t>(std::max<size_t>(1, context.source.info().width / kDigestsAtOnce));
+  const uint32_t weight = taskWeight(context);
   const Stretch& whole = digest.stretch;
   if (!whole.copy.empty()) return {makeTask(CatchUpTask::kDigest, digest, weight)};
   const uint64_t size = std::max(kRecordsPerTask, (whole.to - whole.from + kMostPieces - 1) / kMostPieces);

@@ -2,19 +2,24 @@
 // catalog, and marks the names that the rules now judge otherwise, to be looked up again.
 
 #include "backup/catchup/worker.h"
+#include "backup/partition.h"
 
 namespace sheaf {
 namespace {
 
-void descend(ObjectId directory, Step& step) {
-  step.spawn(makeTask(CatchUpTask::kApplyRules, Slice{prefixRange(idKey(directory))}));
+// Most hold a few names, and wait for the store.
+constexpr size_t kDirectoriesAtOnce = 32;
+
+void descend(const CatchUpTools& tools, ObjectId directory, Step& step) {
+  const uint32_t weight = shareOf(tools.context.source.info().width, kDirectoriesAtOnce);
+  step.spawn(makeTask(CatchUpTask::kApplyRules, Slice{prefixRange(idKey(directory))}, weight));
 }
 
 }  // namespace
 
 void findMoved(CatchUpTools& tools, Rows rows, Step& step) {
   tools.fanOut(rows.size(), [&](size_t i) {
-    if (tools.ancestry.reached(keyId(rows[i].key))) descend(keyId(rows[i].key), step);
+    if (tools.ancestry.reached(keyId(rows[i].key))) descend(tools, keyId(rows[i].key), step);
   });
 }
 
@@ -28,7 +33,7 @@ void applyRules(CatchUpTools& tools, Rows rows, Step& step) {
     } else if (!row.excluded && row.type == FileType::kDirectory && tools.ancestry.placeOf(row.id) == place &&
                !tools.table(kMovedDirectories).get(idKey(row.id))) {
       // Until all is settled a directory may have two names, even one below itself. One of them counts.
-      descend(row.id, step);
+      descend(tools, row.id, step);
     }
   }
 }

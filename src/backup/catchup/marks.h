@@ -90,6 +90,7 @@ struct Mover {
   bool newborn = false;
   bool empty = false;  // it has no contents from this run
   bool doubted = false;
+  bool named = false;          // it keeps a name that no late record touched
   std::vector<Place> choices;  // places that it had, the best first
   bool claiming = false;       // the round before claimed choices[next - 1]
   uint64_t next = 0;

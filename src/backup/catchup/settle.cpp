@@ -47,7 +47,11 @@ std::optional<LateObject> weigh(const CatchUpTools& tools, Rows group, Cursor& o
   mover.doubted = !doubted.empty();
   const bool unpin_all = directory && tools.obeys(ChurnRule::kUnpinMovedDirectories);
   forEachBacklink(objects, object.id, [&](const Place& place) {
-    if (unpin_all || touched.contains(place) || doubted.contains(place)) object.unpinned.push_back(place);
+    if (unpin_all || touched.contains(place) || doubted.contains(place)) {
+      object.unpinned.push_back(place);
+    } else {
+      mover.named = true;
+    }
   });
   std::ranges::partition(object.unpinned, [&](const Place& place) { return !doubted.contains(place); });
   mover.choices.insert(mover.choices.end(), object.unpinned.begin(), object.unpinned.end());
@@ -103,21 +107,21 @@ void settleFile(CatchUpTools& tools, ObjectId id, Mover mover, Step& step) {
   if (mover.claiming) {
     const Place& claimed = mover.choices[mover.next - 1];
     if (winnerOf(tools, claimed) == id) return putName(step, claimed, {id, mover.type});
-  } else {
-    if (stillNamed(tools, id)) return;
-    std::erase_if(mover.choices, [&](const Place& place) {
-      return !tools.ancestry.reached(place.parent) || tools.excluded(place, id, mover.type);
-    });
+  } else if (mover.named && stillNamed(tools, id)) {
+    return;
   }
+  const auto usable = [&](const Place& place) {
+    return tools.ancestry.reached(place.parent) && !tools.excluded(place, id, mover.type);
+  };
   while (mover.next < mover.choices.size() && tools.state.claim_rounds < kMostClaimRounds) {
     const Place& place = mover.choices[mover.next++];
-    if (taken(tools.catalog, place) || winnerOf(tools, place)) continue;
+    if (!usable(place) || taken(tools.catalog, place) || winnerOf(tools, place)) continue;
     mover.claiming = true;
     return claim(id, mover, step);
   }
-  if (!mover.choices.empty() && !mover.newborn && tools.probe(id)) {
-    putRenamed(tools.catalog, id, mover, mover.choices[0], step);
-  }
+  if (mover.newborn) return;
+  const auto wanted = std::ranges::find_if(mover.choices, usable);
+  if (wanted != mover.choices.end() && tools.probe(id)) putRenamed(tools.catalog, id, mover, *wanted, step);
 }
 
 }  // namespace

@@ -1,19 +1,15 @@
 #include "backup/catchup/worker.h"
 
+#include "backup/partition.h"
 #include "source/exclude.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kBatchRows = 512;
-// Below this many rows a range is cut by reading it, since indexes are too coarse.
-constexpr uint64_t kIndexedRows = 32 * kBatchRows;
 constexpr size_t kMostPieces = 256;
-constexpr size_t kMostFanOut = 128;
-
-uint32_t fanOutOf(const BackupContext& context) {
-  return static_cast<uint32_t>(std::min(context.source.info().width, kMostFanOut));
-}
+// Reading the catalog takes the CPU, so a walker must leave most of a small stage for others to steal.
+constexpr size_t kTasksAtOnce = 2;
 
 struct SliceKind {
   TableId table;
@@ -125,7 +121,7 @@ TableReader& CatchUpTools::table(TableId id) {
 }
 
 void CatchUpTools::fanOut(size_t count, const std::function<void(size_t)>& body) const {
-  parallelFor(count, fanOutOf(context), body);
+  parallelFor(count, taskWeight(context), body);
 }
 
 Bytes CatchUpTools::rulePath(const Place& place) {
@@ -148,11 +144,13 @@ std::optional<FileType> CatchUpTools::probe(ObjectId id) {
   return capture.attributes.type;
 }
 
+uint32_t taskWeight(const BackupContext& context) { return shareOf(context.source.info().width, kTasksAtOnce); }
+
 std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& table,
                              const KeyRange& range) {
   std::vector<Task> tasks;
-  for (KeyRange& piece : table.divide(range, kIndexedRows, kMostPieces, sliceKind(kind).group_bytes)) {
-    tasks.push_back(makeTask(kind, Slice{std::move(piece)}, fanOutOf(context)));
+  for (KeyRange& piece : table.divide(range, kBatchRows / 2, kMostPieces, sliceKind(kind).group_bytes)) {
+    tasks.push_back(makeTask(kind, Slice{std::move(piece)}, taskWeight(context)));
   }
   return tasks;
 }

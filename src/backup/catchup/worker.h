@@ -52,6 +52,8 @@ class CatchUpTools {
   Ancestry ancestry;
 };
 
+// Also how many calls a task has in flight.
+uint32_t taskWeight(const BackupContext& context);
 // Tasks of one kind for the pieces of a range, cut by the table's indexes.
 std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& table, const KeyRange& range);
 // The runs of rows that share an id.
