@@ -82,7 +82,7 @@ POSIX_TEST(Writers, LongWriteTearsNoCopy) {
     return ::pwrite(file.get(), bytes.data(), bytes.size(), 0) == kFileBytes;
   });
   const size_t accepted = captureMany();
-  if (source_->info().opens_by_id) EXPECT_GT(accepted, 0);
+  EXPECT_GT(accepted, 0);
 }
 
 POSIX_TEST(Writers, MappingTearsNoCopy) {

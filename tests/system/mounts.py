@@ -42,6 +42,20 @@ class Local:
         unmount(self.path)
 
 
+class Overlay:
+    """What a container's root is. All of its layers are in `layers`."""
+
+    def __init__(self, folder: Path, layers: Path) -> None:
+        self.path = folder
+        for directory in (folder, layers / "lower", layers / "upper", layers / "work"):
+            directory.mkdir(parents=True, exist_ok=True)
+        options = ",".join(f"{name}dir={layers / name}" for name in ("lower", "upper", "work"))
+        run("mount", "-t", "overlay", "-o", options, "overlay", folder)
+
+    def stop(self) -> None:
+        unmount(self.path)
+
+
 class Bound:
     """A directory or a file, mounted again elsewhere."""
 

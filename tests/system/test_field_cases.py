@@ -1,5 +1,6 @@
 """What users of other backup and copy tools have run into. Each test is named for the right behaviour."""
 
+import contextlib
 import os
 import random
 import stat
@@ -169,8 +170,8 @@ def test_log_lag_is_shown_and_a_lost_registration_means_a_rescan(repo, simfs_up)
     cluster = simfs_up("--files", 500, "--sizes", "tiny")
     repo.backup(cluster, *FEW)
     simfs("churn", cluster, "--files", 20)
-    lags = repo("logs", "--json").lines("log")
-    assert len(lags) == 4 and sum(line["lag"] for line in lags) > 0
+    lags = [float(line.split()[-1]) for line in repo("metrics").stdout.splitlines() if "log_lag_records{" in line]
+    assert len(lags) == 4 and sum(lags) > 0
     simfs("set", cluster, "--server", "mds1", "--drop-readers")
     assert repo.backup(cluster, *FEW)["mode"] == "rescan"
     assert repo.backup(cluster, *FEW)["mode"] == "log"
@@ -339,6 +340,28 @@ def test_symlink_in_the_target_redirects_nothing(repo, tree, tmp_path, overwrite
     repo("restore", "latest", tmp_path / "copy", *FEW, "--overwrite", overwrite, code=None)
     assert [path.stat().st_ctime_ns for path in (outside, outside / "file")] == before
     assert (tmp_path / "copy/a").is_symlink() == (overwrite == "never")
+
+
+def test_symlinks_swapped_in_during_a_restore_redirect_nothing(repo, tree, tmp_path):
+    for i in range(20):
+        fill(tree / f"d{i}/below", 100)
+    repo.backup(tree, *FEW)
+    copy, outside = tmp_path / "copy", tmp_path / "outside"
+    (outside / "below").mkdir(parents=True)
+    before = [path.stat().st_ctime_ns for path in (outside, outside / "below")]
+    restore, swaps = repo.start("restore", "latest", copy, *FEW, "--overwrite", "always"), 0
+    while restore.running():
+        directory = copy / f"d{swaps % 20}"
+        with contextlib.suppress(OSError):
+            directory.rename(copy / "aside")
+            directory.symlink_to(outside)
+            swaps += 1
+            time.sleep(0.001)
+            directory.unlink()
+        with contextlib.suppress(OSError):
+            (copy / "aside").rename(directory)
+    assert swaps > 0 and restore.wait(code=None).code in (0, 3)
+    assert [path.stat().st_ctime_ns for path in (outside, outside / "below")] == before
 
 
 def test_damaged_data_never_gets_the_real_name(repo, tree, tmp_path):

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from churning import Churn
-from mounts import AS_NOBODY, LOCAL_KINDS, NOBODY, Ceph, Local, SimfsMount, needs_root
+from mounts import AS_NOBODY, LOCAL_KINDS, NOBODY, Ceph, Local, Overlay, SimfsMount, needs_root
 from programs import BIN, PASSWORD, run, simfs
 from trees import MIB, allocated, assert_identical, describe, make_plain_tree, make_rich_tree, write
 
@@ -64,6 +64,21 @@ def test_btrfs_subvolumes_belong_to_the_tree(repo, owned):
     assert repo.backup(tree, *FEW)["files"] == 4
     repo("restore", "latest", tree.parent / "copy", *FEW)
     run("diff", "-r", tree, tree.parent / "copy")
+
+
+@needs_root
+def test_overlay(repo, owned):
+    layers = owned(Local, "ext4").path
+    (layers / "lower/tree").mkdir(parents=True)
+    make_rich_tree(layers / "lower/tree")
+    mount = owned(Overlay, layers).path
+    repo.backup(mount / "tree", *FEW)
+    write(mount / "tree/d0/e1/f7", b"copied up")
+    (mount / "tree/d2/e2/f2").unlink()
+    assert repo.backup(mount / "tree", *FEW)["files_read"] == 1
+    repo("restore", "latest", mount / "copy", *FEW)
+    assert_identical(mount / "tree", mount / "copy")
+    run(BIN / "posix_test", "--gtest_filter=*Writers*", env={"SHEAF_TEST_DIRECTORIES": str(mount)})
 
 
 @needs_root

@@ -13,19 +13,22 @@ constexpr uint64_t kWindow = 16 * kMiB;
 constexpr uint64_t kPresent = uint64_t{1} << 63;
 constexpr uint64_t kExclusive = uint64_t{1} << 56;
 
-// True also if the kernel will not tell.
-bool mayBeDirty(const Node& file, Span range) {
+// Nothing if the kernel will not tell.
+std::optional<bool> hasDirtyPages(const Node& file, Span range) {
   struct {
     uint64_t cached, dirty, under_writeback, evicted, lately_evicted;
   } pages{};
-  return ::syscall(kCachestat, file.fd(), &range, &pages, 0) != 0 || pages.dirty != 0;
+  if (::syscall(kCachestat, file.fd(), &range, &pages, 0) != 0) return std::nullopt;
+  return pages.dirty != 0;
 }
 
 }  // namespace
 
 Mappings::Finding Mappings::examine(const Node& file, uint64_t size, const Traits& traits) const {
-  // In memory there is no writeback, so every page counts as dirty.
-  const auto dirty = [&](Span range) { return !traits.stamps_mapped_writes || mayBeDirty(file, range); };
+  // A server's file is not mapped on a mere doubt: that would fetch it an extra time.
+  const auto dirty = [&](Span range) {
+    return !traits.shows_dirty_pages || hasDirtyPages(file, range).value_or(traits.local);
+  };
   if (size == 0 || !dirty({0, size})) return kClean;
   if (!page_map_) return kDirty;
   // Mapping a hole would fill it, on tmpfs.

@@ -5,7 +5,7 @@
 
 namespace sheaf::posix {
 
-// Finds out whether a local file can change without a change to its ctime.
+// Finds out whether a program on this machine can change a file without a change to its ctime.
 //
 // A store through a mapping moves the ctime only if it faults, and it does not fault if that process has
 // the page mapped and the page is dirty. Both can be seen without disturbing anyone: cachestat(2) counts

@@ -105,11 +105,7 @@ Caution cautionByAge(const Found& found, Time now) {
 
 Caution cautionForReading(const Found& file, Time now, const Mappings& mappings) {
   Caution caution = cautionByAge(file, now);
-  const Traits& traits = file.volume->traits();
-  // An overlay's pages belong to the file beneath it, so only a second read can tell.
-  if (traits.type == "overlay") caution.second_read = true;
-  if (!traits.local) return caution;
-  const Mappings::Finding finding = mappings.examine(file.node, file.status.stx_size, traits);
+  const Mappings::Finding finding = mappings.examine(file.node, file.status.stx_size, file.volume->traits());
   if (finding == Mappings::kShared) return {.settled = false, .second_read = true, .pause = kStandStill};
   caution.second_read |= finding == Mappings::kDirty;
   return caution;

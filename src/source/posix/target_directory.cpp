@@ -10,6 +10,7 @@
 namespace sheaf::posix {
 namespace {
 
+constexpr uint32_t kSquashedRoot = 65534;
 constexpr mode_t kPrivate = S_IRUSR | S_IWUSR;
 
 Bytes plainName(ByteView name) {
@@ -126,7 +127,9 @@ Node PosixTargetDirectory::openOwn(const Bytes& temporary, const Attributes& att
   Node node = node_.open(temporary.c_str(), O_PATH);
   if (!node) return node;
   const Status status = node.status(AT_STATX_DONT_SYNC);
-  const bool owned = unfinished() || status.stx_uid == root_.uid || status.stx_uid == attributes.uid;
+  // Some mounts show new files as another user's. Only root can give a file away, and so be misled.
+  const bool owned = root_.uid != 0 || status.stx_uid == 0 || status.stx_uid == attributes.uid ||
+                     status.stx_uid == kSquashedRoot || root_.volume.traits().type == "fuse";
   if (typeOf(status.stx_mode) != attributes.type || status.stx_nlink > 1 || !owned) refuseErrno(EPERM);
   return node;
 }

@@ -23,8 +23,9 @@ const Traits& traitsOf(std::string_view type) {
        .tick = kTick,
        .projects = true},
       {.type = "btrfs", .handles = Traits::kBtrfs, .listing = Traits::kSaved, .local = true, .tick = kTick},
-      {.type = "tmpfs", .handles = Traits::kTmpfs, .local = true, .tick = kTick, .stamps_mapped_writes = false},
-      {.type = "overlay", .tick = kTick},
+      {.type = "tmpfs", .handles = Traits::kTmpfs, .local = true, .tick = kTick, .shows_dirty_pages = false},
+      // Its pages belong to the files beneath it, so it never shows any as dirty.
+      {.type = "overlay", .handles = Traits::kOverlay, .local = true, .tick = kTick, .shows_dirty_pages = false},
       {.type = "zfs", .tick = kTick, .projects = true},
       {.type = "lustre", .listing = Traits::kHashed, .projects = true, .layouts = &lustre},
       {.type = "ceph", .listing = Traits::kCephHash, .hides_holes = true, .layouts = &cephLayouts()},

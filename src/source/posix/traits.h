@@ -12,7 +12,7 @@ class LayoutFormat;
 
 struct Traits {
   // How a file handle is built. The first four can be rebuilt from an id.
-  enum Handles : uint8_t { kExt4, kXfs, kBtrfs, kTmpfs, kFuse, kOpaque };
+  enum Handles : uint8_t { kExt4, kXfs, kBtrfs, kTmpfs, kFuse, kOverlay, kOpaque };
   enum Listing : uint8_t { kStream, kSaved, kHashed, kOffsets, kCephHash };
 
   std::string_view type;  // as in /proc/self/mountinfo
@@ -23,7 +23,7 @@ struct Traits {
   // A change may leave a ctime as it is for this long, with the skew of other machines' clocks.
   Duration tick = 5s;
   bool projects = false;
-  bool stamps_mapped_writes = true;  // the first store to a clean page moves the ctime
+  bool shows_dirty_pages = true;
   bool hides_holes = false;
   bool fresh_lookups = false;  // looking a name up always fetches its attributes
   bool syncs_as_whole = true;  // syncfs(2) reaches the server

@@ -17,6 +17,7 @@ namespace sheaf::posix {
 namespace {
 
 constexpr uint32_t kForeignBit = 1U << 31;
+constexpr int kOnlyToIdentify = 0x200;  // AT_HANDLE_FID
 constexpr int32_t kInode32 = 1;
 constexpr int32_t kInode64 = 0x81;
 constexpr int32_t kBtrfsHandle = 0x4d;
@@ -81,6 +82,7 @@ std::vector<Mount> listMounts() {
 }
 
 Mount mountOf(const Status& status) {
+  if ((status.stx_mask & STATX_MNT_ID) == 0) fail(Fault::kFailed, "mounted filesystems need Linux 5.8 or later");
   for (Mount& mount : listMounts()) {
     if (mount.id == status.stx_mnt_id) return std::move(mount);
   }
@@ -112,7 +114,7 @@ Bytes Volume::identity(const Node& directory) const {
     return "btrfs:" + uuidBy(directory, BTRFS_IOC_FS_INFO, offsetof(btrfs_ioctl_fs_info_args, fsid));
   }
   if (traits_.listing == Traits::kCephHash) return "ceph:" + directory.xattr("ceph.cluster_fsid").value_or("");
-  if (traits_.local) {
+  if (traits_.rebuildsHandles()) {
     struct statfs about;
     checked(::fstatfs(directory.fd(), &about));
     return mount_.type + ":" + packed(about.f_fsid);
@@ -126,8 +128,9 @@ ObjectId Volume::identify(const Node& node, const Status& status, FileHandle& ha
   HandleBuffer buffer;
   buffer.get()->handle_bytes = MAX_HANDLE_SZ;
   int mount = 0;
-  if (::name_to_handle_at(node.fd(), "", buffer.get(), &mount, AT_EMPTY_PATH) != 0) {
-    if (errno != ENOTSUP && errno != EPERM && errno != ENOSYS) refuseErrno();
+  const int flags = AT_EMPTY_PATH | (traits_.handles == Traits::kOverlay ? kOnlyToIdentify : 0);
+  if (::name_to_handle_at(node.fd(), "", buffer.get(), &mount, flags) != 0) {
+    if (errno != EINVAL && errno != ENOTSUP && errno != EPERM && errno != ENOSYS) refuseErrno();
     return makeId(number_, status.stx_ino, generationWithoutHandle(node, status));
   }
   handle.type = buffer.get()->handle_type;
@@ -141,6 +144,8 @@ ObjectId Volume::identify(const Node& node, const Status& status, FileHandle& ha
 // The time of birth stands in. An overlay has inode numbers from several filesystems, which only their
 // devices tell apart.
 uint32_t Volume::generationWithoutHandle(const Node& node, const Status& status) const {
+  // There a directory is born again when something below it is first changed.
+  if (traits_.handles == Traits::kOverlay && S_ISDIR(status.stx_mode)) return 0;
   Status birth;
   checked(::statx(node.fd(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BTIME, &birth));
   const Time born = (birth.stx_mask & STATX_BTIME) != 0 ? timeOf(birth.stx_btime) : Time{};
