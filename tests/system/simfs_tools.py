@@ -5,19 +5,19 @@ import json
 from pathlib import Path
 from typing import Any, Iterator
 
-from programs import Background, Line, Sheaf, Simfs, run, simfs, wait_until
+from mounts import SimfsMount
+from programs import Background, Line, Sheaf, Simfs, simfs, wait_until
 
 LAYOUT = "user.simfs.layout"
 
 
 @contextlib.contextmanager
-def mounted(url: object, directory: Path) -> Iterator[Path]:
-    directory.mkdir(exist_ok=True)
-    simfs("mount", url, directory)
+def mounted(filesystem: Simfs, directory: Path) -> Iterator[Path]:
+    mount = SimfsMount(directory, filesystem)
     try:
-        yield directory
+        yield mount.path
     finally:
-        run("fusermount3", "-uz", directory)
+        mount.stop()
 
 
 @contextlib.contextmanager

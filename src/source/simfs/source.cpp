@@ -56,7 +56,8 @@ class SimfsDirectory final : public Directory {
 
 class SimfsSource final : public Source {
  public:
-  SimfsSource(const std::string& location, const simfs::Url& url) : connection_(url.address) {
+  SimfsSource(const std::string& location, const simfs::Url& url, Network& network)
+      : connection_(url.address, {.network = &network}) {
     simfs::Entry root;
     simfs::Errno error = connection_.resolve(url.path, root);
     if (error == 0 && root.type != FileType::kDirectory) error = ENOTDIR;
@@ -99,8 +100,8 @@ class SimfsSource final : public Source {
 
 }  // namespace
 
-std::unique_ptr<Source> openSimfsSource(const SourceOptions& options) {
-  return std::make_unique<SimfsSource>(options.location, simfs::parseUrl(options.location));
+std::unique_ptr<Source> openSimfsSource(const SourceOptions& options, Network& network) {
+  return std::make_unique<SimfsSource>(options.location, simfs::parseUrl(options.location), network);
 }
 
 }  // namespace sheaf

@@ -43,9 +43,9 @@ bool looksRestored(const Attributes& saved, const Attributes& found) {
 
 class SimfsTarget final : public Target {
  public:
-  SimfsTarget(const TargetOptions& options, const simfs::Url& url)
+  SimfsTarget(const TargetOptions& options, const simfs::Url& url, Network& network)
       : options_(options),
-        connection_(url.address),
+        connection_(url.address, {.network = &network}),
         name_seed_(XXH3_64bits(options.restore.data(), options.restore.size())) {
     if (const Errno error = makeRoot(url.path)) failSystem("cannot open the target " + options.location, error);
   }
@@ -321,8 +321,8 @@ Outcome SimfsTarget::openDirectory(const Handle& handle, std::unique_ptr<TargetD
 
 }  // namespace
 
-std::unique_ptr<Target> openSimfsTarget(const TargetOptions& options) {
-  return std::make_unique<SimfsTarget>(options, simfs::parseUrl(options.location));
+std::unique_ptr<Target> openSimfsTarget(const TargetOptions& options, Network& network) {
+  return std::make_unique<SimfsTarget>(options, simfs::parseUrl(options.location), network);
 }
 
 }  // namespace sheaf
