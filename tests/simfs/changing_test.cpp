@@ -132,6 +132,46 @@ TEST(Changing, WritesAndTruncationsMatchAModelAndGroundTruth) {
   });
 }
 
+TEST(Changing, RenamesBetweenTheStripesOfOneDirectoryDoNotWaitForEachOther) {
+  VirtualCluster::run(kEmpty, [](VirtualCluster& cluster) {
+    Client& client = *cluster.client;
+    const Id directory = make(client, client.cluster().root, "d", kDirectory, {.directory_stripes = 4});
+    const Instant start = now();
+    parallelFor(2000, 500, [&](size_t i) {
+      make(client, directory, fmt::format("old{}", i), kRegular);
+      EXPECT_EQ(client.rename(directory, fmt::format("old{}", i), directory, fmt::format("new{}", i + 1)), 0);
+    });
+    EXPECT_LT(now() - start, 20ms);
+    EXPECT_EQ(listAll(client, directory).size(), 2000);
+  });
+}
+
+TEST(Changing, NobodySeesHalfOfARename) {
+  VirtualCluster::run(kEmpty, [](VirtualCluster& cluster) {
+    Client& client = *cluster.client;
+    const Id directory = make(client, client.cluster().root, "d", kDirectory, {.directory_stripes = 4});
+    make(client, directory, "0", kRegular);
+    const auto mover = cluster.newClient();
+    cluster.jitter = 2ms;
+    Group group;
+    group.spawn([&] {
+      for (int i = 0; i < 100; ++i)
+        EXPECT_EQ(mover->rename(directory, std::to_string(i), directory, std::to_string(i + 1)), 0);
+    });
+    // Once the new name has been seen, the old one is gone, for a lookup and for a listing.
+    Entry entry;
+    for (int i = 1; i <= 100; ++i) {
+      const std::string old = std::to_string(i - 1);
+      if (client.lookUp(directory, std::to_string(i), entry) == 0) {
+        EXPECT_FALSE(i % 2 == 0 ? listAll(client, directory).contains(old) : client.lookUp(directory, old, entry) == 0);
+      } else if (client.lookUp(directory, old, entry) == 0) {
+        --i;
+      }
+    }
+    group.wait();
+  });
+}
+
 TEST(Changing, AMarkPartsEarlierChangesFromLaterOnes) {
   VirtualCluster::run(kEmpty, [](VirtualCluster& cluster) {
     Truth truth(*cluster.client);

@@ -69,7 +69,7 @@ Errno Plan::layOut(const Create& request, Attributes& attributes) {
   layout.native.clear();
   if (is_directory ? !request.set_mtime : layout.extents.empty()) {
     Sight parent;
-    if (const Errno error = see(home_.server, request.directory, {}, parent)) return error;
+    if (const Errno error = see(home_.server, request.directory, {}, parent, false)) return error;
     const Layout& defaults = parent.inode.attributes.layout;
     if (layout.extents.empty()) layout.extents = defaults.extents;
     if (layout.directory_stripes == 0) layout.directory_stripes = defaults.default_directory_stripes;

@@ -75,12 +75,12 @@ void MetadataServer::coordinate(Request& request, Plan& plan) {
   undecided_.erase(change.number);
   Batch batch;
   for (const auto& [server, part] : parts) batch.send(*peers_[server], outcome);
-  // The locks keep the others' parts hidden until they are made, so the client need not wait for that.
-  answerLater(request, error == EDEADLK ? EAGAIN : error, reply);
-  under_way_.erase({request.client, request.once.number});
+  // A participant that is down keeps its locks, and asks for the outcome when it is back.
   bool finished = false;
   tolerate(Fault::kUnavailable, [&] { finished = batch.wait() == 0; });
   if (finished && decided_.erase(change.number) > 0) journal_.add(Note::kForgotten, change.number);
+  answerLater(request, error == EDEADLK ? EAGAIN : error, reply);
+  under_way_.erase({request.client, request.once.number});
 }
 
 // Runs the plan until it has seen all that it needs.
@@ -88,7 +88,7 @@ Errno MetadataServer::fetch(ChangeId change, const Request& request, Plan& plan,
   Errno error = 0;
   while ((error = plan.run(request.op, request.body)) == Plan::kNeedsPeer) {
     const auto [server, id, name, lock] = plan.question;
-    if (lock) parts[server].locks.push_back(id);
+    if (lock) parts[server].locks.emplace_back(id, name);
     error = peers_[server]->call(Inspect{change, id, name, lock}, plan.sights[plan.question]);
     if (error != 0) break;
   }

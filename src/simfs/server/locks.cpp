@@ -4,21 +4,36 @@
 
 namespace sheaf::simfs {
 
-bool Locks::lock(ChangeId change, Id id) {
-  const auto [owner, taken] = owners_.emplace(id, change);
-  if (taken) holds_[change].ids.push_back(id);
-  return owner->second == change;
+std::optional<ChangeId> Locks::owned(Id id, ByteView name) const {
+  const auto object = owners_.find(id);
+  if (object == owners_.end()) return std::nullopt;
+  const auto owner = object->second.find(name);
+  return owner == object->second.end() ? std::nullopt : std::optional(owner->second);
+}
+
+bool Locks::blocks(Id id, ByteView name, std::optional<ChangeId> change) const {
+  const auto object = owners_.find(id);
+  if (object == owners_.end()) return false;
+  const auto foreign = [change](std::optional<ChangeId> owner) { return owner && owner != change; };
+  if (name.empty()) return std::ranges::any_of(object->second, foreign, &Owners::value_type::second);
+  return foreign(owned(id, {})) || foreign(owned(id, name));
+}
+
+bool Locks::lock(ChangeId change, Id id, ByteView name) {
+  if (blocks(id, name, change)) return false;
+  if (owners_[id].emplace(name, change).second) holds_[change].keys.emplace_back(id, name);
+  return true;
 }
 
 bool Locks::holdsAll(const Prepare& request) const {
-  const auto foreign = [&](Id id) { return lockedByOther(request.change, id); };
-  return std::ranges::all_of(request.locks, [&](Id id) { return locked(id) && !foreign(id); }) &&
-         std::ranges::none_of(request.effects.inodes, foreign, &InodeEvent::id);
+  const auto held = [&](const LockKey& key) { return owned(key.first, key.second) == request.change; };
+  const auto blocked = [&](const InodeEvent& inode) { return blocks(inode.id, {}, request.change); };
+  return std::ranges::all_of(request.locks, held) && std::ranges::none_of(request.effects.inodes, blocked);
 }
 
 void Locks::prepare(Prepare request, Stamp stamp) {
-  for (const Id id : request.locks) lock(request.change, id);
-  for (const InodeEvent& inode : request.effects.inodes) lock(request.change, inode.id);
+  for (const auto& [id, name] : request.locks) lock(request.change, id, name);
+  for (const InodeEvent& inode : request.effects.inodes) lock(request.change, inode.id, {});
   Hold& hold = holds_[request.change];
   hold.effects = std::move(request.effects);
   hold.prepared = std::min(hold.prepared, stamp);
@@ -27,7 +42,10 @@ void Locks::prepare(Prepare request, Stamp stamp) {
 std::optional<Effects> Locks::release(ChangeId change) {
   auto hold = holds_.extract(change);
   if (hold.empty()) return std::nullopt;
-  for (const Id id : hold.mapped().ids) owners_.erase(id);
+  for (const auto& [id, name] : hold.mapped().keys) {
+    owners_[id].erase(name);
+    if (owners_[id].empty()) owners_.erase(id);
+  }
   return std::move(hold.mapped().effects);
 }
 

@@ -50,7 +50,7 @@ Errno MetadataServer::handle(Request& request, Bytes& out) {
 }
 
 Errno MetadataServer::readInode(Op op, Id id, Bytes& out) {
-  if (locks_.locked(id)) return EAGAIN;
+  if (locks_.hides(id)) return EAGAIN;
   if (op == Op::kOpen || op == Op::kGetAttributes) return names_.describe(id, out) ? 0 : ENOENT;
   InodeEvent inode;
   if (!names_.get(id, inode)) return ENOENT;
@@ -63,7 +63,7 @@ Errno MetadataServer::readInode(Op op, Id id, Bytes& out) {
 }
 
 Errno MetadataServer::checkStripe(Id directory) const {
-  if (locks_.locked(directory)) return EAGAIN;
+  if (locks_.hides(directory)) return EAGAIN;
   if (const Errno error = names_.checkDirectory(directory)) return error;
   const FailedStripe stripe{directory, names_.stripeOf(directory)};
   return std::ranges::count(settings_.failed_stripes, stripe) > 0 ? EIO : 0;
@@ -71,6 +71,7 @@ Errno MetadataServer::checkStripe(Id directory) const {
 
 Errno MetadataServer::lookUp(const Named<Op::kLookUp>& request, Bytes& out) const {
   if (const Errno error = checkStripe(request.directory)) return error;
+  if (locks_.hides(request.directory, request.name)) return EAGAIN;
   const Entry entry = names_.find(request.directory, request.name);
   Encoder(out).put(entry);
   return entry.id == 0 ? ENOENT : 0;
@@ -83,8 +84,11 @@ Errno MetadataServer::list(const List& request, Bytes& out) const {
   if (!cookie || *cookie >= kEndCookie) return ESTALE;
   Encoder(out).put(head);
   const uint32_t hash_bits = head.opaque ? std::min(settings_.hash_bits, kOpaqueHashBits) : settings_.hash_bits;
-  names_.list(request.directory, *cookie, request.most, hash_bits, out);
-  return 0;
+  // Only a name that exists is ever locked for a change, to be taken away.
+  bool hidden = false;
+  names_.list(request.directory, *cookie, request.most, hash_bits, out,
+              [&](ByteView name) { hidden = hidden || locks_.hides(request.directory, name); });
+  return hidden ? EAGAIN : 0;
 }
 
 Errno MetadataServer::serveLog(const LogRequest& request, Bytes& out) {

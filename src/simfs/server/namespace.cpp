@@ -159,7 +159,8 @@ bool Namespace::empty(Id directory) const {
   return Generator::Listing(generator_, directory, stripeOf(directory)).size() + growth == 0;
 }
 
-void Namespace::list(Id directory, uint64_t cookie, uint64_t most, uint32_t hash_bits, Bytes& out) const {
+void Namespace::list(Id directory, uint64_t cookie, uint64_t most, uint32_t hash_bits, Bytes& out,
+                     const std::function<void(ByteView name)>& listed) const {
   const uint64_t hidden = (uint64_t{1} << (63 - hash_bits)) - 1;
   const Generator::Listing listing(generator_, directory, stripeOf(directory));
   const auto changes = directories_.find(directory);
@@ -175,6 +176,7 @@ void Namespace::list(Id directory, uint64_t cookie, uint64_t most, uint32_t hash
     reply.fixed64(cursor.entry.id);
     reply.byte(static_cast<uint8_t>(cursor.entry.type));
     reply.sized(cursor.name);
+    listed(cursor.name);
     previous = shown;
   }
 }

@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+
 #include "simfs/generator/generator.h"
 #include "simfs/truth/event.h"
 
@@ -28,7 +30,8 @@ class Namespace {
   Entry find(Id directory, ByteView name) const;
   bool empty(Id directory) const;
   // Appends what follows the ListHead. Only the top `hash_bits` of a cookie are shown.
-  void list(Id directory, uint64_t cookie, uint64_t most, uint32_t hash_bits, Bytes& out) const;
+  void list(Id directory, uint64_t cookie, uint64_t most, uint32_t hash_bits, Bytes& out,
+            const std::function<void(ByteView name)>& listed) const;
 
  private:
   using Key = std::pair<uint64_t, Bytes>;  // the cookie and the name

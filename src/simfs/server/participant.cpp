@@ -17,9 +17,8 @@ Errno MetadataServer::servePeer(Request& request, Bytes& out) {
     case Op::kInspect: {
       const auto asked = decode<Inspect>(request.body);
       if (asked.change.coordinator >= peers_.size()) return EINVAL;
-      if (asked.lock ? !locks_.lock(asked.change, asked.id) : locks_.lockedByOther(asked.change, asked.id)) {
+      if (asked.lock ? !locks_.lock(asked.change, asked.id, asked.name) : locks_.hides(asked.id, asked.name))
         return EDEADLK;
-      }
       Sight sight;
       inspect(names_, asked.id, asked.name, sight);
       Encoder(out).put(sight);

@@ -2,7 +2,7 @@
 
 // A change that spans metadata servers is a two-phase commit. The server that logs it coordinates:
 // it inspects and locks what it needs elsewhere, has the others prepare their parts, makes its own
-// part and the decision in one journal block, and tells the others to finish. A locked object
+// part and the decision in one journal block, and tells the others to finish. What is locked
 // can't be read, so nobody sees half of a change. A server that holds locks for long asks the
 // coordinator, and a change that the coordinator does not know was abandoned.
 
@@ -18,6 +18,9 @@ struct ChangeId {
   uint64_t number = 0;
   auto operator<=>(const ChangeId&) const = default;
 };
+
+// An object, and a name in it or none.
+using LockKey = std::pair<Id, Bytes>;
 
 // One server's part of a change.
 struct Effects {
@@ -44,7 +47,7 @@ struct Sight {
 struct Prepare {
   static constexpr Op kOp = Op::kPrepare;
   ChangeId change;
-  std::vector<Id> locks;
+  std::vector<LockKey> locks;
   Effects effects;
 };
 

@@ -39,7 +39,7 @@ uint32_t Plan::serverOfStripe(Id id, uint32_t stripe) const {
 
 Errno Plan::see(uint32_t server, Id id, ByteView name, Sight& sight, bool lock) {
   if (server == home_.server && id != kRenameLock) {
-    if (home_.locks.locked(id)) return EAGAIN;
+    if (lock ? home_.locks.blocks(id, name) : home_.locks.hides(id, name)) return EAGAIN;
     inspect(home_.names, id, name, sight);
     return sight.error;
   }

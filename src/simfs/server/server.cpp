@@ -115,7 +115,8 @@ Errno Server::change(Request& request, Bytes& out) {
   if (const auto answers = answers_.find(request.client); answers != answers_.end()) {
     // Only a connection that its client has given up brings so old a request.
     if (request.once.number < answers->second.oldest) return EALREADY;
-    if (const auto made = answers->second.changes.find(request.once.number); made != answers->second.changes.end()) {
+    const auto made = answers->second.firstFrom(request.once.number);
+    if (made != answers->second.changes.end() && made->first == request.once.number) {
       occupySlot(request);
       return describeChange(request.op, made->second, out);
     }
@@ -130,11 +131,14 @@ void Server::noteAnswered(const Request& request, Id id) {
 
 void Server::remember(uint64_t client, Once once, Id id) {
   Answers& answers = answers_[client];
-  if (once.oldest > answers.oldest) {
-    answers.oldest = once.oldest;
-    answers.changes.erase(answers.changes.begin(), answers.changes.lower_bound(once.oldest));
-  }
-  answers.changes.emplace_hint(answers.changes.end(), once.number, id);
+  answers.oldest = std::max(answers.oldest, once.oldest);
+  while (!answers.changes.empty() && answers.changes.front().first < answers.oldest) answers.changes.pop_front();
+  answers.changes.emplace(answers.firstFrom(once.number), once.number, id);
+}
+
+Server::Answers::Changes::iterator Server::Answers::firstFrom(uint64_t number) {
+  if (changes.empty() || changes.back().first < number) return changes.end();
+  return std::ranges::lower_bound(changes, std::pair(number, Id{0}));
 }
 
 Errno Server::control(Request& request, Bytes& out) {

@@ -3,7 +3,6 @@
 // What metadata and data servers share: connections, the model of time, the journal, and making no
 // change twice. A request is carried out when it arrives, and its reply is held until it is due.
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "simfs/server/config.h"
@@ -69,8 +68,11 @@ class Server {
 
  private:
   struct Answers {
+    using Changes = std::deque<std::pair<uint64_t, Id>>;
+    Changes::iterator firstFrom(uint64_t number);
+
     uint64_t oldest = 0;
-    absl::btree_map<uint64_t, Id> changes;
+    Changes changes;  // by number; nearly all come in order
   };
 
   void recoverNote(Note note, ByteView body, uint64_t end);
