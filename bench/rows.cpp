@@ -1,13 +1,6 @@
 // What catalog rows cost on one core: rows_bench REPOSITORY takes the rows of the latest snapshot, writes
 // them as walkers would, merges them, and reads them back. The repository must not be encrypted.
 
-#include <openssl/evp.h>
-#include <rocksdb/env.h>
-#include <rocksdb/sst_file_reader.h>
-#include <rocksdb/sst_file_writer.h>
-#include <rocksdb/table.h>
-#include <xxhash.h>
-
 #include <algorithm>
 #include <ctime>
 #include <random>
@@ -15,7 +8,6 @@
 #include "base/fiber.h"
 #include "repository/catalog.h"
 #include "repository/repository.h"
-#include "table/block.h"
 #include "table/buffered_sink.h"
 #include "table/reader.h"
 #include "table/writer.h"
@@ -81,92 +73,6 @@ std::vector<File> loadFiles(const std::string& location) {
   return files;
 }
 
-// Hash partitions: a key starts with the partition of its id.
-void partitionByHash(std::vector<File>& files) {
-  for (File& file : files) {
-    for (Bytes* key : {&file.name_key, &file.record_key, &file.backlink_key}) {
-      key->insert(0, 1, static_cast<char>(XXH3_64bits(key->data(), kIdBytes) % 96));
-    }
-  }
-}
-
-// The same work with RocksDB's table files: in memory, zstd level 1, and with no encryption or stamps.
-class RocksTable {
- public:
-  RocksTable() {
-    rocksdb::BlockBasedTableOptions table;
-    table.block_size = 16 * kKiB;
-    table.no_block_cache = true;
-    options_.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-    options_.compression = rocksdb::kZSTD;
-    options_.compression_opts.level = 1;
-    options_.env = env_.get();
-  }
-
-  void add(ByteView key, ByteView value) {
-    rows_.push_back({{keyWord(key, 0), keyWord(key, 8), keyWord(key, 16)}, key, value});
-  }
-
-  uint64_t drain() {
-    std::sort(rows_.begin(), rows_.end());
-    rows_.erase(std::unique(rows_.begin(), rows_.end()), rows_.end());
-    rocksdb::SstFileWriter writer({}, options_);
-    SHEAF_ASSERT(writer.Open(files_.emplace_back("/" + randomName())).ok());
-    for (const Entry& row : rows_) SHEAF_ASSERT(writer.Put(row.key, row.value).ok());
-    rows_.clear();
-    SHEAF_ASSERT(writer.Finish().ok());
-    return writer.FileSize();
-  }
-
-  void scan(const std::function<void(ByteView, ByteView)>& visit) {
-    std::vector<std::unique_ptr<rocksdb::SstFileReader>> readers;
-    std::vector<std::unique_ptr<rocksdb::Iterator>> heap;
-    for (const std::string& file : files_) {
-      SHEAF_ASSERT(readers.emplace_back(new rocksdb::SstFileReader(options_))->Open(file).ok());
-      heap.emplace_back(readers.back()->NewIterator({}))->SeekToFirst();
-    }
-    const auto later = [](const auto& a, const auto& b) { return a->key().compare(b->key()) > 0; };
-    std::ranges::make_heap(heap, later);
-    while (!heap.empty()) {
-      std::ranges::pop_heap(heap, later);
-      std::unique_ptr<rocksdb::Iterator> first = std::move(heap.back());
-      heap.pop_back();
-      do {
-        visit(first->key().ToStringView(), first->value().ToStringView());
-        first->Next();
-      } while (first->Valid() && (heap.empty() || later(heap.front(), first)));
-      if (!first->Valid()) continue;
-      heap.push_back(std::move(first));
-      std::ranges::push_heap(heap, later);
-    }
-  }
-
-  uint64_t merge() {
-    rocksdb::SstFileWriter writer({}, options_);
-    SHEAF_ASSERT(writer.Open("/merged").ok());
-    Bytes last;
-    scan([&](ByteView key, ByteView value) {
-      if (key != last) SHEAF_ASSERT(writer.Put(key, value).ok());
-      last = key;
-    });
-    SHEAF_ASSERT(writer.Finish().ok());
-    files_ = {"/merged"};
-    return writer.FileSize();
-  }
-
- private:
-  struct Entry {
-    std::array<uint64_t, 3> words;
-    ByteView key;
-    ByteView value;
-    auto operator<=>(const Entry&) const = default;
-  };
-  std::unique_ptr<rocksdb::Env> env_{rocksdb::NewMemEnv(rocksdb::Env::Default())};
-  rocksdb::Options options_;
-  std::vector<Entry> rows_;
-  std::vector<std::string> files_;
-};
-
 class Bench {
  public:
   explicit Bench(std::vector<File> files) : files_(std::move(files)) {}
@@ -191,45 +97,6 @@ class Bench {
       std::ranges::sort(wanted, {}, &File::record_key);
       measure(fmt::format("join, 1 in {}", stride), wanted.size(), [&] { join(wanted); });
     }
-  }
-
-  void runRocks() {
-    const std::vector<File> walked = inWalkOrder();
-    RocksTable names;
-    RocksTable objects;
-    measure("sort and write", files_.size(), [&] {
-      for (size_t i = 0; i < walked.size(); ++i) {
-        names.add(walked[i].name_key, walked[i].name);
-        objects.add(walked[i].record_key, walked[i].record);
-        objects.add(walked[i].backlink_key, {});
-        if ((i + 1) % kFilesInDrain == 0 || i + 1 == walked.size()) store_.written += names.drain() + objects.drain();
-      }
-    });
-    measure("merge", files_.size(), [&] { store_.written += names.merge() + objects.merge(); });
-    measure("scan", files_.size(), [&] {
-      size_t count = 0;
-      for (RocksTable* table : {&names, &objects}) table->scan([&](ByteView, ByteView) { ++count; });
-      SHEAF_ASSERT(count > 2 * files_.size());
-    });
-  }
-
-  // For each MiB of a chunk.
-  void runHashes() {
-    Bytes chunk = randomBytes(kChunkBytes);
-    const auto repeat = [&](const char* name, const std::function<void()>& body) {
-      measure(name, 400, [&] {
-        for (int i = 0; i < 100; ++i) body();
-      });
-    };
-    repeat("HMAC-SHA-256", [&] { sealer_.digest(chunk); });
-    for (const char* name : {"SHA512-256", "BLAKE2b512", "SHA3-256"}) {
-      std::array<unsigned char, 64> out{};
-      repeat(name, [&] { EVP_Q_digest(nullptr, name, nullptr, chunk.data(), chunk.size(), out.data(), nullptr); });
-    }
-    repeat("XXH3-128", [&] { chunk[0] = static_cast<char>(XXH3_128bits(chunk.data(), chunk.size()).low64); });
-    repeat("seal, random", [&] { store_.written += sealer_.seal("", chunk).size(); });
-    for (char& byte : chunk) byte &= 15;
-    repeat("seal, 2:1", [&] { store_.written += sealer_.seal("", chunk).size(); });
   }
 
  private:
@@ -335,16 +202,9 @@ class Bench {
 }  // namespace sheaf
 
 int main(int argc, char** argv) {
-  if (argc != 3) {
-    fmt::print(stderr, "usage: rows_bench REPOSITORY range|hash|rocksdb|hashes\n");
+  if (argc != 2) {
+    fmt::print(stderr, "usage: rows_bench REPOSITORY\n");
     return 2;
   }
-  sheaf::runFibers([&] {
-    const std::string mode = argv[2];
-    if (mode == "hashes") return sheaf::Bench({}).runHashes();
-    std::vector<sheaf::File> files = sheaf::loadFiles(argv[1]);
-    if (mode == "hash") sheaf::partitionByHash(files);
-    sheaf::Bench bench(std::move(files));
-    mode == "rocksdb" ? bench.runRocks() : bench.run();
-  });
+  sheaf::runFibers([&] { sheaf::Bench(sheaf::loadFiles(argv[1])).run(); });
 }
