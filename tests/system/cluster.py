@@ -31,7 +31,7 @@ class Hosts:
         self.all = SERVERS + self.jobs
 
     def address(self, host: str) -> str:
-        return f"10.77.0.{self.all.index(host) + 1}"
+        return f"10.211.0.{self.all.index(host) + 1}"
 
     def prefix(self, host: str) -> list[object]:
         """Runs a command there. The host's name is its address, so jobs find each other by default."""

@@ -1,5 +1,6 @@
 """An HTTP proxy in front of a test server, which spoils some of its answers."""
 
+import contextlib
 import http.client
 import itertools
 import socket
@@ -33,6 +34,10 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
     server: FaultyProxy
+
+    def handle(self) -> None:
+        with contextlib.suppress(ConnectionError):  # The client may give up on a request.
+            super().handle()
 
     def relay(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))

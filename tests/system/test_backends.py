@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 
 import pytest
 
@@ -56,6 +57,18 @@ def test_store_leaves_out_dead_and_silent_endpoints(owned, minio):
     location = f"s3:http://127.0.0.1:{free_port()},{silent.address},{minio.address}/sheaf"
     contract("store", location, minio.env, "WritesIntoAFolder*")
     assert 0 < silent.connections() < 15  # of 300 requests
+
+
+def test_store_waits_for_a_cluster_that_is_only_slow(owned, minio):
+    puts = []
+
+    def crawl(_, method):
+        puts.extend([method] * (method == "PUT"))
+        time.sleep(2)
+
+    proxies = [owned(FaultyProxy, minio.address, crawl) for _ in range(6)]
+    contract("store", f"s3:http://{','.join(proxy.address for proxy in proxies)}/sheaf", minio.env, "ListsOneFolder*")
+    assert len(puts) <= 6  # five objects, and the one repeat that it takes to learn the pace
 
 
 def test_store_gives_up_when_nothing_answers(minio):

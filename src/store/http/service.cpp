@@ -1,6 +1,7 @@
 #include "store/http/service.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/error.h"
 
@@ -8,7 +9,7 @@ namespace sheaf {
 namespace {
 
 // Each takes a thread of the pool that also serves files.
-constexpr size_t kMaxRequests = 64;
+constexpr size_t kMaxRequests = 32;
 constexpr size_t kMinIdleConnections = 8;
 // A request returns to its fiber this often, to be watched and perhaps cancelled.
 constexpr Duration kSlice = 50ms;
@@ -17,10 +18,15 @@ constexpr Duration kProbeAfterQuiet = 400ms;
 constexpr Duration kDownAfterProbe = 800ms;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeLifetime = 10s;
-// With nowhere else to go, a request stays this long with an endpoint that is down.
-constexpr Duration kLastResortStall = 8s;
+// A request leaves an endpoint that is down after this much silence, if there is another to go to.
+constexpr Duration kLeastSilence = 1200ms;
+constexpr Duration kLastResortSilence = 8s;
+constexpr int kSilenceInUsualDelays = 4;
+constexpr Duration kDelayHalfLife = 10s;
 
 constexpr Duration kPatience = 5s;
+constexpr Duration kPatienceWhileOthersAreServed = 60s;
+constexpr unsigned kMaxDoublings = 4;
 constexpr Duration kFirstBackoff = 25ms;
 constexpr Duration kMaxBackoff = 1s;
 
@@ -34,21 +40,22 @@ HttpService::HttpService(Options options)
 HttpResponse HttpService::send(const HttpRequest& request) {
   const Budget::Lease lease = requests_.take();
   const Instant began = now();
-  Duration stall_limit = options_.stall_limit;
+  unsigned stalls = 0;
   Duration backoff = kFirstBackoff;
   for (size_t attempts = 1;; ++attempts) {
     Endpoint& endpoint = choose();
     const Instant sent = now();
-    HttpResponse response = attempt(endpoint, request, stall_limit);
+    HttpResponse response = attempt(endpoint, request, stalls);
     const std::optional<std::string> failure = response.status == 0 ? response.failure : options_.refusal(response);
     endpoint.down = failure.has_value();
     if (!failure) {
-      endpoint.heard = now();
+      endpoint.heard = served_ = now();
       return response;
     }
-    if (now() - sent >= stall_limit) stall_limit *= 2;
+    if (now() - sent >= kLeastSilence) stalls = std::min(stalls + 1, kMaxDoublings);
     if (attempts < endpoints_.size() && anyWell()) continue;
-    if (response.lasting || now() - began > kPatience) {
+    if (response.lasting || now() - std::max(began, served_) > kPatience ||
+        now() - began > kPatienceWhileOthersAreServed) {
       fail(response.lasting ? Fault::kFailed : Fault::kUnavailable, "cannot use {} at {}: {}", options_.name,
            endpoint.url, *failure);
     }
@@ -70,7 +77,7 @@ HttpService::Endpoint& HttpService::choose() {
   return *best;
 }
 
-HttpResponse HttpService::attempt(Endpoint& endpoint, const HttpRequest& request, Duration stall_limit) {
+HttpResponse HttpService::attempt(Endpoint& endpoint, const HttpRequest& request, unsigned stalls) {
   if (endpoint.idle.empty()) endpoint.idle.push_back(std::make_unique<HttpConnection>(options_.credentials));
   std::unique_ptr<HttpConnection> connection = std::move(endpoint.idle.back());
   endpoint.idle.pop_back();
@@ -78,21 +85,30 @@ HttpResponse HttpService::attempt(Endpoint& endpoint, const HttpRequest& request
 
   connection->start(endpoint.url, request);
   uint64_t moved = 0;
+  Duration longest_quiet{};
   for (Instant moved_at = now();;) {
     bool ended = false;
     offload([&] { ended = connection->pump(kSlice); });
     if (ended) break;
     if (std::exchange(moved, connection->bytesMoved()) != connection->bytesMoved()) moved_at = now();
     const Duration quiet = now() - moved_at;
+    longest_quiet = std::max(longest_quiet, quiet);
     if (quiet < kProbeAfterQuiet) continue;
     for (Endpoint& other : endpoints_) {
       if (other.down || (&other == &endpoint && now() - other.heard >= kProbeAfterQuiet)) advanceProbe(other);
     }
-    if (quiet >= stall_limit || (endpoint.down && (anyWell() || quiet >= kLastResortStall))) {
+    const Duration tolerated = kSilenceInUsualDelays * usualDelay();
+    const Duration silence = std::max(tolerated, anyWell() ? kLeastSilence * (1 << stalls) : kLastResortSilence);
+    if (quiet >= std::max(tolerated, options_.stall_limit * (1 << stalls)) ||
+        (endpoint.down && std::min(quiet, now() - endpoint.heard) >= silence)) {
       return {.failure = fmt::format("no answer for {:.1f} s", toSeconds(quiet))};
     }
   }
   HttpResponse response = connection->takeResponse();
+  if (response.status != 0 && response.status < 500 && longest_quiet > usualDelay()) {
+    delay_ = std::min(longest_quiet, kLastResortSilence);
+    delayed_ = now();
+  }
   if (endpoint.idle.size() < std::max(kMinIdleConnections, kMaxRequests / endpoints_.size())) {
     endpoint.idle.push_back(std::move(connection));
   }
@@ -114,6 +130,11 @@ void HttpService::advanceProbe(Endpoint& endpoint) {
   const long status = std::exchange(endpoint.probe, nullptr)->takeResponse().status;
   endpoint.down = status == 0 || status >= 500;
   if (!endpoint.down) endpoint.heard = now();
+}
+
+Duration HttpService::usualDelay() const {
+  return std::chrono::duration_cast<Duration>(delay_ *
+                                              std::exp2(-toSeconds(now() - delayed_) / toSeconds(kDelayHalfLife)));
 }
 
 bool HttpService::anyWell() const {

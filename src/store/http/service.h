@@ -13,7 +13,8 @@ namespace sheaf {
 //
 // A slow request and a dead server look alike. So when a request goes quiet, a cheap probe asks the
 // same endpoint: if that goes unanswered too, the endpoint is left out until a later probe gets through.
-// Nobody waits for a probe; it is advanced in passing.
+// Nobody waits for a probe; it is advanced in passing. What counts as too quiet grows with the delays
+// that the service has lately shown, since repeating requests only adds to an overload.
 class HttpService {
  public:
   struct Options {
@@ -30,7 +31,8 @@ class HttpService {
 
   explicit HttpService(Options options);
 
-  // Waits as a fiber, and can be cancelled. Throws Error(kUnavailable) after some seconds without an answer.
+  // Waits as a fiber, and can be cancelled. Throws Error(kUnavailable) once no endpoint has answered
+  // any request for some seconds, or this one has been refused for a minute.
   HttpResponse send(const HttpRequest& request);
 
  private:
@@ -45,13 +47,18 @@ class HttpService {
   };
 
   Endpoint& choose();
-  HttpResponse attempt(Endpoint& endpoint, const HttpRequest& request, Duration stall_limit);
+  HttpResponse attempt(Endpoint& endpoint, const HttpRequest& request, unsigned stalls);
   void advanceProbe(Endpoint& endpoint);
   bool anyWell() const;
+  // The longest that a request was lately quiet and then answered. It fades.
+  Duration usualDelay() const;
 
   Options options_;
   std::vector<Endpoint> endpoints_;
   size_t turn_;
+  Instant served_;  // when a request was last answered
+  Duration delay_{};
+  Instant delayed_;
   Budget requests_;
 };
 
