@@ -46,6 +46,7 @@ inline bool parse(ByteView text, LayoutExtent& extent) {
 
 inline Bytes formatLayout(const Layout& layout) {
   std::vector<Bytes> items;
+  items.reserve(layout.extents.size() + 2);
   for (const LayoutExtent& extent : layout.extents) {
     items.push_back(fmt::format("extent={}:{}:{}:{}:{}", extent.end == UINT64_MAX ? "eof" : fmt::to_string(extent.end),
                                 extent.stripe_size, extent.stripe_count, extent.pool, fmt::join(extent.servers, ",")));

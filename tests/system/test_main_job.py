@@ -28,7 +28,8 @@ def test_a_full_run_and_three_nights_under_churn(sizes, files, repo, simfs_up):
         runs = [repo.backup(filesystem, *JOBS) for _ in range(4)]
     runs.append(repo.backup(filesystem, *JOBS))
 
-    assert [(run["verdict"], run["mode"]) for run in runs] == [("complete", "full")] + 4 * [("complete", "log")]
+    assert [run["mode"] for run in runs] == ["full"] + 4 * ["log"]
+    assert {(run["verdict"], run["proof"]) for run in runs} == {("complete", "log")}
     for run in runs:
         assert judge(repo, filesystem, run["snapshot"])["files"] == run["files"]
     assert runs[-1]["skipped"] == 0

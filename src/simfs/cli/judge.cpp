@@ -51,7 +51,7 @@ int judge(Options options) {
       .filesystem = client.cluster().filesystem,
       .root = resolveDirectory(url),
       .window = {options.from.value_or(facts.window.from), options.to.value_or(facts.window.to)},
-      .change_log = client.settings().change_log,
+      .change_log = facts.proved_by_log,
       .threads = options.threads > 0 ? options.threads : wanted_threads};
   Findings findings;
   const Trial trial(history, circumstances, skips, findings);
@@ -59,7 +59,10 @@ int judge(Options options) {
     findings.add("verdict", "/", "the snapshot is called complete, and lists errors");
   }
 
-  nlohmann::ordered_json summary{{"snapshot", facts.id}, {"verdict", facts.verdict}, {"skipped", skips.size()}};
+  nlohmann::ordered_json summary{{"snapshot", facts.id},
+                                 {"verdict", facts.verdict},
+                                 {"proved_by_log", facts.proved_by_log},
+                                 {"skipped", skips.size()}};
   if (!options.restored_only) {
     const auto [index, count] = options.part;
     const uint64_t each = count > 1 ? kListingsInOnePart : trial.threads;

@@ -198,7 +198,8 @@ SnapshotFacts Testimony::facts(const std::string& snapshot) const {
                      line.at("verdict"),
                      line.at("files"),
                      line.at("directories"),
-                     {parseRfc3339(line.at("started")), parseRfc3339(line.at("finished"))}});
+                     {parseRfc3339(line.at("started")), parseRfc3339(line.at("finished"))},
+                     line.at("proof") == "log"});
   });
   if (found.empty() || (snapshot != "latest" && found.size() > 1)) {
     fail(Fault::kNotFound, "{} snapshots match '{}'", found.size(), snapshot);

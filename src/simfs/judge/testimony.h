@@ -16,6 +16,7 @@ struct SnapshotFacts {
   uint64_t files = 0;
   uint64_t directories = 0;
   Window window;
+  bool proved_by_log = true;
 };
 
 // A line of `sheaf skipped`.

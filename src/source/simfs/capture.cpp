@@ -15,7 +15,7 @@ constexpr int64_t kLatelySeconds = 30;
 // Long enough for the other stripes of a write to arrive.
 constexpr Duration kStandStill = 50ms;
 
-bool changedLately(const DataState& data) { return data.ctime && *data.ctime >= wallClock().seconds - kLatelySeconds; }
+bool lately(std::optional<int64_t> ctime) { return ctime && *ctime >= wallClock().seconds - kLatelySeconds; }
 
 // Closes without waiting for the reply: closing after reading cannot fail in a way that matters.
 void closeInBackground(SimfsConnection& connection, const simfs::File& file) { Batch(connection).close(file); }
@@ -30,6 +30,7 @@ class Capturer {
     capture_.version = 0;
     capture_.settled = true;
     capture_.needs_second_read = false;
+    capture_.unchanged = false;
     capture_.contents.reset();
     // An open tells the attributes too, but needs a close: start with it only if a read is likely.
     const bool may_be_file = type == FileType::kRegular || type == FileType::kUnknown;
@@ -38,6 +39,7 @@ class Capturer {
     if (error != 0) return outcomeOf(error);
 
     Attributes& attributes = file_.attributes;
+    if (attributes.type == FileType::kDirectory) capture_.settled = !lately(attributes.ctime.seconds);
     if (file_.more_xattrs) batch_.getXattrs(id, attributes.xattrs);
     if (attributes.type == FileType::kSymlink) batch_.readLink(id, attributes.link_target);
     error = attributes.type == FileType::kRegular ? captureData() : batch_.wait();
@@ -61,7 +63,7 @@ class Capturer {
     Errno error = batch_.wait();
     simfs::merge(file_.attributes, before);
     capture_.version = before.version;
-    capture_.settled = !changedLately(before);
+    capture_.settled = !lately(before.ctime);
     if (error != 0 || !wanted || request_.known_version == before.version) return error;
 
     bool look_again = false;
