@@ -1,0 +1,153 @@
+"""What the benchmarks share: a checked run of Sheaf with default settings, and what it cost."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Callable, Iterator
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "system"))
+from programs import Background, Line, Sheaf, Simfs, run, simfs  # noqa: E402
+
+__all__ = ["Bench", "Figures", "Measured", "Sheaf", "Simfs", "Site", "peak_memory", "run", "simfs", "timed"]
+
+Figures = dict[str, float]
+MOST_SECONDS = 1800
+
+
+def timed(action: Callable[[], object]) -> float:
+    started = time.monotonic()
+    action()
+    return time.monotonic() - started
+
+
+def busy_cpu_seconds() -> float:
+    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+
+
+def peak_memory(command: Background, peaks: Figures) -> None:
+    """Raises `peaks` to the most MiB that any of its jobs, and any of its walkers, has held."""
+    for role in ("job", "walker"):
+        for pid in command.pids(role):
+            with contextlib.suppress(OSError):
+                for kib in re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text()):
+                    peaks[role] = max(peaks.get(role, 0), int(kib) / 1024)
+
+
+@dataclass
+class Measured:
+    summary: Line
+    seconds: float  # from the command's start to its end
+    cpu_share: float  # of the whole machine, simfs included
+    floor: float  # the busiest server's work over its capacity
+    metadata_operations: int
+    memory: Figures
+
+    @property
+    def rate(self) -> float:
+        return float(self.summary["files"] / self.seconds)
+
+
+class Site:
+    """A simfs cluster, and a repository for it."""
+
+    def __init__(self, source: Simfs, repo: Sheaf) -> None:
+        self.source, self.repo = source, repo
+
+    def servers(self, cluster: Simfs) -> list[Line]:
+        lines = simfs("stats", cluster, "--json").out.splitlines()
+        return [server for line in map(json.loads, lines) for server in line.get("servers", [line]) if "kind" in server]
+
+    def measure(self, cluster: Simfs, *arguments: object, memory: bool = False) -> Measured:
+        before, cpu, started = self.servers(cluster), busy_cpu_seconds(), time.monotonic()
+        command = self.repo.start(*arguments)
+        peaks: Figures = {}
+        while memory and command.running():
+            peak_memory(command, peaks)
+            time.sleep(0.5)
+        command.process.wait()
+        seconds, cpu = time.monotonic() - started, busy_cpu_seconds() - cpu
+        pairs = list(zip(before, self.servers(cluster)))
+        return Measured(command.wait().summary, seconds, cpu / seconds / len(os.sched_getaffinity(0)),
+                        max(new["busy_seconds"] - old["busy_seconds"] for old, new in pairs),
+                        sum(new["operations"] - old["operations"] for old, new in pairs if new["kind"] == "mds"), peaks)
+
+    def backup(self, *options: object, mode: str = "full", memory: bool = False, judge: bool = True) -> Measured:
+        measured = self.measure(self.source, "backup", self.source, *options, memory=memory)
+        assert (measured.summary["verdict"], measured.summary["mode"]) == ("complete", mode), measured.summary
+        if judge:
+            self.judge()
+        return measured
+
+    def judge(self, *options: object) -> None:
+        simfs("judge", self.source, *options, env=self.repo.env, timeout=MOST_SECONDS)
+
+    def evict(self) -> None:
+        """Takes the repository out of the page cache."""
+        for path in filter(Path.is_file, self.repo.path.rglob("*")):
+            with path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def check_contents(self) -> None:
+        self.repo("check", "--read-data", timeout=MOST_SECONDS)
+
+
+class Bench:
+    def __init__(self, folder: Path, scale: float) -> None:
+        self.folder, self.scale = folder, scale
+
+    def scaled(self, count: int) -> int:
+        return max(1, int(count * self.scale))
+
+    @contextlib.contextmanager
+    def scratch(self) -> Iterator[Path]:
+        folder = Path(tempfile.mkdtemp(dir=self.folder))
+        try:
+            yield folder
+        finally:
+            shutil.rmtree(folder, ignore_errors=True)
+
+    @contextlib.contextmanager
+    def cluster(self, *options: object, mds: int = 16) -> Iterator[Simfs]:
+        with self.scratch() as folder:
+            cluster = Simfs(folder / "simfs", "--mds", mds, "--oss", 8, *options)
+            try:
+                yield cluster
+            finally:
+                cluster.stop()
+
+    @contextlib.contextmanager
+    def repository(self) -> Iterator[Sheaf]:
+        with self.scratch() as folder:
+            repo = Sheaf(folder, folder / "repo")
+            repo("init")
+            os.sync()
+            try:
+                yield repo
+            finally:
+                repo.stop()
+
+    @contextlib.contextmanager
+    def site(self, files: int, *options: object, sizes: str = "tiny", mds: int = 16) -> Iterator[Site]:
+        with self.cluster("--files", self.scaled(files), "--sizes", sizes, *options, mds=mds) as source:
+            with self.repository() as repo:
+                yield Site(source, repo)
+
+    def full(self, files: int, *options: object, sizes: str = "tiny", mds: int = 16) -> Measured:
+        with self.site(files, *options, sizes=sizes, mds=mds) as site:
+            return site.backup()
+
+    def disk_rate(self) -> float:
+        """The bytes a second that the repository's disk takes from eight direct writers."""
+        with self.scratch() as folder:
+            mib = max(16, self.scaled(512) // 16 * 16)
+            script = f"for i in 1 2 3 4 5 6 7 8; do dd if=/dev/zero of=$i bs=16M count={mib // 16} " \
+                     "oflag=direct conv=fsync status=none & done; wait"
+            return 8 * mib * 2**20 / timed(lambda: run("sh", "-c", script, cwd=folder))

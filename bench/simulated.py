@@ -1,0 +1,163 @@
+"""The benchmarks on simfs. Each snapshot is checked by the judge, outside the timing."""
+
+import signal
+import time
+
+from harness import Bench, Figures, Sheaf, peak_memory, simfs, timed
+from servers import Etcd, Minio
+
+MILLION = 1_000_000
+EVEN = 6 * MILLION  # the tree that the shapes are compared with
+
+
+def full(bench: Bench) -> Figures:
+    """20 million tiny files; then the same tree's nights."""
+    with bench.site(20 * MILLION) as site:
+        first = site.backup()
+        entries = first.summary["files"] + first.summary["directories"]
+        catalog = sum(path.stat().st_size for path in (site.repo.path / "segments").rglob("*") if path.is_file())
+        quiet = site.backup(mode="log", judge=False)
+        rescan = site.backup("--rescan", mode="rescan")
+        simfs("churn", site.source, "--files", bench.scaled(200_000))
+        night = site.backup(mode="log")
+        site.backup(mode="log", judge=False)
+        simfs("churn", site.source, "--chgrp", bench.scaled(MILLION))
+        chgrp = site.backup(mode="log")
+    return {"files/s": first.rate, "s": first.seconds, "cpu": first.cpu_share, "catalog_B": catalog / entries,
+            "quiet_s": quiet.seconds, "quiet_B": quiet.summary["bytes_stored"], "rescan_s": rescan.seconds,
+            "night_s": night.seconds, "chgrp_s": chgrp.seconds, "chgrp_read_B": chgrp.summary["bytes_read"]}
+
+
+def tenth(bench: Bench) -> Figures:
+    """The night of `full`, in a namespace a tenth as large."""
+    with bench.site(2 * MILLION) as site:
+        site.backup(judge=False)
+        simfs("churn", site.source, "--files", bench.scaled(200_000))
+        return {"night_s": site.backup(mode="log").seconds}
+
+
+def four(bench: Bench) -> Figures:
+    """20 million tiny files on 4 metadata servers."""
+    run = bench.full(20 * MILLION, mds=4)
+    return {"s": run.seconds, "/floor": run.seconds / run.floor, "ops": run.metadata_operations / run.summary["files"]}
+
+
+def sizes(bench: Bench) -> Figures:
+    """Small files, real sizes, and one huge file. The floor counts the repository's disk too."""
+    disk = bench.disk_rate()
+    figures = {"disk_GB/s": disk / 1e9}
+    for name, files, options in (("small", MILLION, ()), ("real", 8000, ()),
+                                 ("huge", 1, ("--huge-file", bench.scaled(16 << 30)))):
+        with bench.site(files, *options, sizes=name.replace("huge", "tiny")) as site:
+            run = site.backup()
+            site.check_contents()
+        figures |= {f"{name}_GB/s": run.summary["bytes_read"] / run.seconds / 1e9, f"{name}_cpu": run.cpu_share,
+                    f"{name}/floor": run.seconds / max(run.floor, run.summary["bytes_stored"] / disk)}
+    return figures
+
+
+def shapes(bench: Bench) -> Figures:
+    """Uneven trees, 2 ms of latency and churn, against an even tree of as many entries."""
+    even = bench.full(EVEN)
+    entries = EVEN * 11 // 10
+    skewed = bench.full(EVEN // 3, "--skew", 90)
+    figures = {
+        "even_s": even.seconds,
+        "single/even": bench.full(entries // 2, "--directory-files", 1, "--big-directory", 0).seconds / even.seconds,
+        "half/even": bench.full(EVEN, "--big-directory", bench.scaled(EVEN // 2), "--big-stripes", 16).seconds
+        / even.seconds,
+        "skew/floor": skewed.seconds / skewed.floor,
+        "2ms_rate": bench.full(EVEN, "--latency-us", 2000, "--slots", 427).rate / even.rate,
+    }
+    with bench.site(EVEN) as site:
+        churn = site.source.start_churn("--seconds", 3600, "--rate", 5000)
+        time.sleep(1)
+        figures["churn/even"] = site.backup(judge=False).seconds / even.seconds
+        churn.kill()
+        site.judge()
+    return figures
+
+
+def jobs(bench: Bench) -> Figures:
+    """1 and 16 jobs of one walker."""
+    rates = []
+    for count, files in ((1, MILLION), (16, 12 * MILLION)):
+        with bench.site(files) as site:
+            rates.append(site.backup("--jobs", count, "--walkers", 1).rate)
+    return {"one_files/s": rates[0], "16/one": rates[1] / rates[0]}
+
+
+def crowd(bench: Bench) -> Figures:
+    """Up to 1,000 jobs on this machine, to load the lead and the ledger. It needs about 40 GiB."""
+    figures = {}
+    for count in (32, 250, 1000):
+        with bench.site(4 * MILLION, mds=8) as site:
+            figures[f"{count}_s"] = site.backup("--jobs", bench.scaled(count), "--walkers", 1).seconds
+    return figures
+
+
+def restore(bench: Bench) -> Figures:
+    """Tiny files into an empty simfs."""
+    with bench.site(4 * MILLION) as site, bench.cluster("--preset", "empty") as target:
+        backup = site.backup(judge=False)
+        run = site.measure(target, "restore", "latest", target)
+        simfs("diff", site.source, target)
+    return {"files/s": backup.summary["files"] / run.seconds, "/backup_rate": backup.seconds / run.seconds,
+            "/floor": run.seconds / run.floor}
+
+
+def large(bench: Bench) -> Figures:
+    """100 million files: memory, and one path from a repository that is not in the page cache."""
+    with bench.site(100 * MILLION) as site, bench.scratch() as target:
+        run = site.backup(memory=True)
+        directory, file = "", ""
+        while not file:
+            entries = site.repo.json("ls", "latest", *[directory] * bool(directory))
+            below = [entry["path"] for entry in entries if entry["kind"] == "directory" and entry["path"] != "big"]
+            if below:
+                directory = below[-1]
+            else:
+                file = next(entry["path"] for entry in entries if entry["kind"] == "file")
+        site.evict()
+        listing = timed(lambda: site.repo("ls", "latest", directory, "-l"))
+        site.evict()
+        one = timed(lambda: site.repo("restore", "latest", target, "--path", file, "--no-layouts"))
+        assert (target / file).is_file()
+    return {"files/s": run.rate, "walker_MiB": run.memory["walker"], "job_MiB": run.memory["job"], "ls_s": listing,
+            "one_file_s": one}
+
+
+def memory(bench: Bench) -> Figures:
+    """The largest walker and daemon: plain, with long names, with large xattrs, and with a store that stalls."""
+    figures = {}
+    for name, files, options in (("plain", MILLION, ()), ("names", 3 * MILLION, ("--name-bytes", 255)),
+                                 ("xattrs", 100_000, ("--xattr-bytes", 60 << 10))):
+        with bench.site(files, *options) as site:
+            figures |= {f"{name}_{role}": mib for role, mib in site.backup(memory=True).memory.items()}
+    return figures | {f"stalled_{role}": mib for role, mib in stalled_store(bench).items()}
+
+
+def stalled_store(bench: Bench) -> Figures:
+    peaks: Figures = {}
+    with bench.scratch() as folder, bench.cluster("--files", bench.scaled(500_000), "--sizes", "small") as source:
+        minio, etcd = Minio(folder / "minio"), Etcd(folder / "etcd")
+        repo = Sheaf(folder, minio.location(), minio.env)
+        try:
+            repo("init", "--ledger", etcd.location)
+            backup = repo.start("backup", source)
+            backup.wait_for("checkpoint")
+            minio.background.signal_all(signal.SIGSTOP)
+            time.sleep(10)
+            minio.background.signal_all(signal.SIGCONT)
+            while backup.running():
+                peak_memory(backup, peaks)
+                time.sleep(0.2)
+            backup.wait()
+            simfs("judge", source, env=repo.env)
+        finally:
+            for thing in (repo, minio, etcd):
+                thing.stop()
+    return peaks
+
+
+BENCHMARKS = (full, tenth, four, sizes, shapes, jobs, restore, memory, large, crowd)
