@@ -97,8 +97,13 @@ const KeyRange* RangeQueue::take() {
   return index < ranges_.size() ? &ranges_[index] : nullptr;
 }
 
-void RangeQueue::drain(const RepositoryAccess& access, const std::function<void(SegmentCache&, Repository&)>& body) {
-  std::vector<std::exception_ptr> failures(std::min<size_t>(threadCount(), ranges_.size()));
+void RangeQueue::drain(const RepositoryAccess& access, const ThreadBody& body) {
+  readOnThreads(access, ranges_.size(), body, [&] { next_ = ranges_.size(); });
+}
+
+void readOnThreads(const RepositoryAccess& access, size_t most, const ThreadBody& body,
+                   const std::function<void()>& stop) {
+  std::vector<std::exception_ptr> failures(std::min<size_t>(threadCount(), most));
   const auto work = [&](std::exception_ptr& failure) {
     try {
       runFibers([&] {
@@ -108,7 +113,7 @@ void RangeQueue::drain(const RepositoryAccess& access, const std::function<void(
       });
     } catch (const std::exception&) {
       failure = std::current_exception();
-      next_ = ranges_.size();
+      stop();
     }
   };
   offload([&] {

@@ -9,6 +9,13 @@
 
 namespace sheaf {
 
+using ThreadBody = std::function<void(SegmentCache&, Repository&)>;
+
+// Runs `body` as a fiber on each core, up to `most`. If one throws, `stop` must make the others return,
+// and the exception is rethrown.
+void readOnThreads(const RepositoryAccess& access, size_t most, const ThreadBody& body,
+                   const std::function<void()>& stop);
+
 // Ranges of ids, each of which goes to one thread.
 class RangeQueue {
  public:
@@ -17,8 +24,8 @@ class RangeQueue {
 
   // Null at the end.
   const KeyRange* take();
-  // Runs `body` as a fiber on each of several threads. The first exception empties the queue, and is rethrown.
-  void drain(const RepositoryAccess& access, const std::function<void(SegmentCache&, Repository&)>& body);
+  // readOnThreads(), for a body that takes ranges until there are none.
+  void drain(const RepositoryAccess& access, const ThreadBody& body);
 
  private:
   std::vector<KeyRange> ranges_;

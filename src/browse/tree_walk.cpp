@@ -84,6 +84,16 @@ std::optional<KeyRange> listPage(SnapshotReader& snapshot, const KeyRange& range
   return resume;
 }
 
+void fillEntry(const ListedName& listed, WalkOptions options, SnapshotEntry& entry) {
+  entry.place.name = listed.name;
+  entry.id = listed.row.id;
+  if (options.records) {
+    entry.record = decodeRecord(listed.record);
+  } else {
+    entry.record.attributes.type = listed.row.type;
+  }
+}
+
 void walkTree(SnapshotReader& snapshot, ObjectId directory, Bytes path, WalkOptions options,
               const std::function<bool(const Bytes&, const SnapshotEntry&)>& visit) {
   std::vector<OpenDirectory> open{{directory, path.size()}};
@@ -106,13 +116,7 @@ void walkTree(SnapshotReader& snapshot, ObjectId directory, Bytes path, WalkOpti
     }
     const ListedName& listed = top.page[top.next++];
     entry.place.parent = top.id;
-    entry.place.name = listed.name;
-    entry.id = listed.row.id;
-    if (options.records) {
-      entry.record = decodeRecord(listed.record);
-    } else {
-      entry.record.attributes.type = listed.row.type;
-    }
+    fillEntry(listed, options, entry);
     path.resize(top.path_size);
     if (!path.empty()) path.push_back('/');
     path.append(listed.name);

@@ -22,6 +22,9 @@ struct WalkOptions {
   bool records = true;  // if false, only the type in an entry's record is set, and the walk is far cheaper
 };
 
+// Sets all but the parent.
+void fillEntry(const ListedName& listed, WalkOptions options, SnapshotEntry& entry);
+
 // What lies below `directory`, whose path is `path`: each directory, then its entries. It stops when
 // `visit` returns false.
 void walkTree(SnapshotReader& snapshot, ObjectId directory, Bytes path, WalkOptions options,

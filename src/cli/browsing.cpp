@@ -72,6 +72,11 @@ void LinePrinter::print(ByteView line, char end) {
   if (held_.size() >= kWriteBytes) flush();
 }
 
+void LinePrinter::print(const EntryStyle& style, const Bytes& path, const SnapshotEntry& entry) {
+  formatEntry(style, path, entry, held_);
+  if (held_.size() >= kWriteBytes) flush();
+}
+
 void LinePrinter::flush() {
   writeOutput(held_);
   held_.clear();
@@ -82,15 +87,20 @@ void addEntryStyle(CLI::App& app, EntryStyle& style) {
   app.add_flag("-0,--null", style.zero, "Print the exact paths, each ended by a NUL")->excludes(detailed);
 }
 
-void printEntry(LinePrinter& out, const EntryStyle& style, const Bytes& path, const SnapshotEntry& entry) {
-  if (style.json) return out.print(entryJson(path, entry));
-  if (style.zero) return out.print(path, '\0');
-  if (!style.detailed) return out.print(shownPath(path));
+void formatEntry(const EntryStyle& style, const Bytes& path, const SnapshotEntry& entry, Bytes& out) {
   const Attributes& attributes = entry.record.attributes;
-  std::string line = formatDetails(attributes) + ' ' + shownPath(path);
-  if (attributes.type == FileType::kSymlink) line += " -> " + shownPath(attributes.link_target);
-  if (entry.record.old) line += " (old version)";
-  out.print(line);
+  if (style.json) {
+    out += entryJson(path, entry);
+  } else if (style.zero) {
+    out += path;
+  } else if (style.detailed) {
+    out.append(formatDetails(attributes)).append(" ").append(shownPath(path));
+    if (attributes.type == FileType::kSymlink) out.append(" -> ").append(shownPath(attributes.link_target));
+    if (entry.record.old) out += " (old version)";
+  } else {
+    out += shownPath(path);
+  }
+  out += style.zero && !style.json ? '\0' : '\n';
 }
 
 std::string_view kindName(FileType type) {

@@ -29,18 +29,6 @@ struct OpenSnapshot {
 // Writes all of it to standard output, in one piece among threads.
 void writeOutput(ByteView bytes);
 
-// Gathers one thread's lines into large writes. Call flush() at the end.
-class LinePrinter {
- public:
-  void print(ByteView line, char end = '\n');
-  void print(const Json& line) { print(ByteView(line.dump(-1, ' ', false, Json::error_handler_t::replace))); }
-  void print(const std::string& line, char end = '\n') { print(ByteView(line), end); }
-  void flush();
-
- private:
-  Bytes held_;
-};
-
 struct EntryStyle {
   bool detailed = false;
   bool zero = false;
@@ -51,7 +39,21 @@ struct EntryStyle {
 
 // -l and -0.
 void addEntryStyle(CLI::App& app, EntryStyle& style);
-void printEntry(LinePrinter& out, const EntryStyle& style, const Bytes& path, const SnapshotEntry& entry);
+// Appends the entry's line.
+void formatEntry(const EntryStyle& style, const Bytes& path, const SnapshotEntry& entry, Bytes& out);
+
+// Gathers one thread's lines into large writes. Call flush() at the end.
+class LinePrinter {
+ public:
+  void print(ByteView line, char end = '\n');
+  void print(const Json& line) { print(ByteView(line.dump(-1, ' ', false, Json::error_handler_t::replace))); }
+  void print(const std::string& line, char end = '\n') { print(ByteView(line), end); }
+  void print(const EntryStyle& style, const Bytes& path, const SnapshotEntry& entry);
+  void flush();
+
+ private:
+  Bytes held_;
+};
 
 // "file", "directory", "symlink", "fifo", "socket", "character" or "block".
 std::string_view kindName(FileType type);

@@ -43,7 +43,7 @@ class Finder final : public EntryVisitor {
   }
 
   void visit(SnapshotReader& /*snapshot*/, ByteView directory, const SnapshotEntry& entry) override {
-    printEntry(out_, options_.style, joinPath(directory, entry.place.name), entry);
+    out_.print(options_.style, joinPath(directory, entry.place.name), entry);
   }
 
   void finish() override { out_.flush(); }

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "browse/id_listing.h"
-#include "browse/tree_walk.h"
+#include "browse/ordered_listing.h"
 #include "cli/browsing.h"
 
 namespace sheaf {
@@ -60,20 +60,17 @@ void printObjectsAsJson(SnapshotReader& snapshot, const KeyRange& part) {
   out.flush();
 }
 
-void listPath(SnapshotReader& snapshot, const LsOptions& options) {
+void listPath(Session& session, SnapshotReader& snapshot, const LsOptions& options) {
   const Bytes path = normalPath(options.path);
   const SnapshotEntry top = snapshot.resolve(path);
-  LinePrinter out;
+  const EntryFormat format = std::bind_front(formatEntry, options.style);
   if (top.isDirectory()) {
-    walkTree(snapshot, top.id, path, {options.recursive, options.style.needsRecords()},
-             [&](const Bytes& below, const SnapshotEntry& entry) {
-               printEntry(out, options.style, below, entry);
-               return true;
-             });
-  } else {
-    printEntry(out, options.style, path, top);
+    const WalkOptions walk{options.recursive, options.style.needsRecords()};
+    return listInOrder(session.access(), snapshot, top.id, path, walk, format, writeOutput);
   }
-  out.flush();
+  Bytes line;
+  format(path, top, line);
+  writeOutput(line);
 }
 
 Exit list(Session& session, LsOptions options) {
@@ -81,7 +78,7 @@ Exit list(Session& session, LsOptions options) {
   const auto [index, count] = parsePart(options.part);
   OpenSnapshot open(session.repository(), options.snapshot.find(session));
   if (!options.by_id) {
-    listPath(open.reader, options);
+    listPath(session, open.reader, options);
     return Exit::kComplete;
   }
   const std::optional<KeyRange> part = idPart(open.reader, index, count);

@@ -65,6 +65,8 @@ def test_scans_by_id_agree_with_the_walk(repo, simfs_up):
     entries = repo.json("ls", "latest", "-R")
     for entry in entries:
         entry["path"] = os.fsdecode(bytes.fromhex(entry["path_hex"])) if "path_hex" in entry else entry["path"]
+    names = [os.fsencode(entry["path"]).split(b"/") for entry in entries]
+    assert names == sorted(names)
     assert found(repo, "--min-size", 200) == sorted(entry["path"] for entry in entries if entry["size"] >= 200)
     [total] = repo.json("du", "latest", "--depth", 0)
     assert total["files"] + total["directories"] == len(entries)
