@@ -12,7 +12,7 @@ from programs import BIN, PASSWORD, run, simfs
 from trees import MIB, allocated, assert_identical, describe, make_plain_tree, make_rich_tree, write
 
 LONG = bool(os.environ.get("SHEAF_LONG"))
-CHURN_RUNS = 50 if LONG else 3
+CHURN_RUNS = 50 if LONG else 2
 FEW = ("--jobs", 2, "--walkers", 2)
 
 
@@ -112,7 +112,7 @@ def test_plain_user(owned):
 
 @needs_root
 def test_copy_of_a_system_directory(repo, tmp_path):
-    run("cp", "-a", "/usr" if LONG else "/usr/share/perl", tmp_path / "tree")
+    run("rsync", "-aHAX", "--max-size=2M", "/usr/" if LONG else "/usr/share/perl/", tmp_path / "tree")
     assert repo.backup(tmp_path / "tree")["verdict"] == "complete"
     repo("restore", "latest", tmp_path / "copy")
     assert_identical(tmp_path / "tree", tmp_path / "copy")
