@@ -178,6 +178,24 @@ TEST(CatchUp, ReadsAFileEveryNightWhileItIsOpenForWriting) {
   });
 }
 
+TEST(CatchUp, CountsWritersAcrossAFullRunAndARescan) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const std::vector<ObjectId> files = scene.fill(kRoot, 3);
+    scene.night(BackupMode::kFull);
+    fs.openForWriting(files[0]);
+    scene.night(BackupMode::kLog);
+    fs.openForWriting(files[1]);
+    scene.parameters.full = true;
+    scene.night(BackupMode::kFull);
+    fs.openForWriting(files[2]);
+    scene.parameters.rescan = std::exchange(scene.parameters.full, false);
+    scene.night(BackupMode::kRescan);
+    scene.parameters.rescan = false;
+    for (const ObjectId id : files) fs.write(id);
+    EXPECT_EQ(counter(scene.night(BackupMode::kLog).counters, "files_read"), 3);
+  });
+}
+
 TEST(CatchUp, DropsASubtreeThatLeftAndKeepsItsOtherLinks) {
   play([](Scene& scene, MemoryFilesystem& fs) {
     const std::vector<ObjectId> files = scene.fill(scene.mkdir(scene.mkdir(kRoot, "a"), "b"), 1000);

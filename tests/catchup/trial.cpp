@@ -42,6 +42,7 @@ class Trial {
       // Nothing tells of a handle that was opened before the logs were.
       mix_.hold = night > 0 && gap_share_ == 0 ? hold : 0;
       site_.parameters.rescan = hazard(0.05);
+      site_.parameters.full = hazard(0.03);
       if (const std::string broken = backUp(night, tally); !broken.empty()) {
         return fmt::format("night {}: {}", night, broken);
       }
@@ -87,7 +88,8 @@ class Trial {
                         {"partial", night.info.verdict == Verdict::kPartial},
                         {"rescans", night.info.mode == BackupMode::kRescan}});
     if (night.info.verdict == Verdict::kPartial && errors_ == 0) return "partial without an error";
-    if (number > 0 && gap_share_ == 0 && !site_.parameters.rescan && night.info.mode != BackupMode::kLog) {
+    const bool asked = site_.parameters.rescan || site_.parameters.full;
+    if (number > 0 && gap_share_ == 0 && !asked && night.info.mode != BackupMode::kLog) {
       return "walked without a gap";
     }
     return night.broken;

@@ -13,6 +13,15 @@ namespace {
 constexpr size_t kDeepestInput = 48;
 constexpr int kMostEnrollments = 3;
 
+// The snapshot that the logs were last read for. Even a full run goes on from there, or it would lose
+// count of the files that are open for writing. Null if there is none of this filesystem.
+const Snapshot* predecessor(BackupContext& context, const BackupState& state) {
+  const BackupState last{.base = state.base ? state.base : context.repository.head(context.parameters.name)};
+  if (!last.base) return nullptr;
+  const Snapshot& snapshot = context.base(last);
+  return decode<BackupResume>(snapshot.resume).identity == context.parameters.identity ? &snapshot : nullptr;
+}
+
 // Takes one step. Most steps plan a stage, which has no tasks if there is nothing to do.
 class Planner {
  public:
@@ -42,9 +51,12 @@ class Planner {
   bool obeys(ChurnRule rule) const { return sheaf::obeys(context_.parameters, rule); }
   bool has(TableId table) const { return hasRows(stage_.tables, table); }
 
-  void carryIn(TableId from, TableId to) {
-    const Table table = tableOf(context_.base(backup_).tables, from);
-    if (!table.empty()) addTables(stage_.tables, {{to, table}});
+  void carryIn(const Snapshot& last) {
+    const auto carry = [&](TableId from, TableId to) { addTables(stage_.tables, {{to, tableOf(last.tables, from)}}); };
+    carry(kCarriedWriters, kDirtyObjects);
+    if (backup_.mode != BackupMode::kLog) return;
+    carry(kRevisitTable, kDirtyObjects);
+    if (obeys(ChurnRule::kCarryOver)) carry(kCarriedPlaces, kDirtyPlaces);
   }
 
   void beginReading(std::vector<Cut> to_check, CatchUpState::Next next) {
@@ -78,9 +90,7 @@ class Planner {
     read(state_.opened, copied.end, copied.stretches, Digest::kDirt | Digest::kWriters);
     read(copied.end, *first, Digest::kDirt | Digest::kWriters);
     read(*first, *second, Digest::kDirt);
-    carryIn(kCarriedWriters, kDirtyObjects);
-    if (!walked) carryIn(kRevisitTable, kDirtyObjects);
-    if (!walked && obeys(ChurnRule::kCarryOver)) carryIn(kCarriedPlaces, kDirtyPlaces);
+    if (const Snapshot* last = predecessor(context_, backup_)) carryIn(*last);
     return true;
   }
 
@@ -190,8 +200,8 @@ bool openLogs(BackupContext& context, BackupState& state, ByteView resume) {
   ChangeLog& log = *context.source.changeLog();
   CatchUpState own{.logs = log.logs(), .epoch = randomName()};
   Logs logs(context, own.logs);
-  // A rescan by choice also goes on from the base, or it would lose count of the files that are open.
-  const Bytes left = state.base && state.gaps == 0 ? decode<BackupResume>(context.base(state).resume).logs : Bytes();
+  const Snapshot* before = state.gaps == 0 ? predecessor(context, state) : nullptr;
+  const Bytes left = before != nullptr ? decode<BackupResume>(before->resume).logs : Bytes();
   std::optional<Cut> opened;
   if (!left.empty()) {
     auto last = decode<LogsResume>(left);
