@@ -16,7 +16,8 @@ Attributes statOf(Client& client, Id id) {
   return attributes;
 }
 
-std::vector<Record> logOf(Client& client, uint32_t server, uint64_t from = 0) {
+// Record 0 is the mark of the first registration.
+std::vector<Record> logOf(Client& client, uint32_t server, uint64_t from = 1) {
   std::vector<Record> records;
   LogPoint end;
   EXPECT_EQ(client.logPoint(server, "r", std::nullopt, end), 0);
@@ -241,7 +242,7 @@ TEST(Log, KeepsRecordsForItsSlowestReaderUntilItLagsTooFar) {
     ASSERT_EQ(client.registerReader(0, "r"), 0);
     ASSERT_EQ(client.registerReader(0, "quick"), 0);
     change(5000);
-    ASSERT_EQ(client.clearLog(0, "quick", 5000), 0);
+    ASSERT_EQ(client.clearLog(0, "quick", 5001), 0);
     EXPECT_EQ(logOf(client, 0).size(), 5000);
     ASSERT_EQ(client.logPoint(0, "r", 2048, before), 0);
     ASSERT_EQ(client.clearLog(0, "r", 2048), 0);
@@ -249,10 +250,10 @@ TEST(Log, KeepsRecordsForItsSlowestReaderUntilItLagsTooFar) {
     ASSERT_EQ(client.logPoint(0, "r", 2048, after), 0);
     EXPECT_EQ(after, before);
     EXPECT_EQ(client.logPoint(0, "r", 2047, after), ERANGE);
-    EXPECT_EQ(logOf(client, 0, 2048).size(), 2952);
+    EXPECT_EQ(logOf(client, 0, 2048).size(), 2953);
 
     cluster.set([](Settings& settings) { settings.log_limit = 3000; });
-    change(49);
+    change(48);
     EXPECT_EQ(client.logPoint(0, "r", std::nullopt, after), ENOENT);
     ASSERT_EQ(client.logPoint(0, "quick", std::nullopt, before), 0);
     ASSERT_EQ(client.channel(0).call(LogRequest{.verb = LogRequest::kLoseTail, .to = 3}), 0);
@@ -260,6 +261,11 @@ TEST(Log, KeepsRecordsForItsSlowestReaderUntilItLagsTooFar) {
     change(3);
     ASSERT_EQ(client.logPoint(0, "quick", before.index, after), 0);
     EXPECT_NE(after.hash, before.hash);
+
+    ASSERT_EQ(client.deregisterReader(0, "quick"), 0);
+    change(1);
+    ASSERT_EQ(client.registerReader(0, "quick"), 0);
+    EXPECT_EQ(client.logPoint(0, "quick", after.index, after), ERANGE);
     cluster.set([](Settings& settings) { settings.change_log = false; });
     EXPECT_EQ(client.registerReader(0, "r"), ENOTSUP);
   });

@@ -50,7 +50,7 @@ class Storm {
     std::map<Record::Kind, size_t> logged;
     for (uint32_t server = 0; server < kMetadataServers; ++server) {
       std::vector<Record> records;
-      client_.readLog(server, "r", 0, UINT64_MAX, records);
+      client_.readLog(server, "r", 1, UINT64_MAX, records);
       for (const Record& record : records) ++logged[record.kind];
     }
     // Renaming one of a file's names onto another succeeds, and does nothing.

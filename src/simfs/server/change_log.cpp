@@ -28,6 +28,8 @@ Errno ChangeLog::serve(const LogRequest& request, Bytes& out) {
   const auto reader = readers_.find(request.reader);
   if (request.verb == LogRequest::kRegister) {
     if (reader == readers_.end() && readers_.size() >= kMaxReaders) return EUSERS;
+    // Nothing was logged without readers. As on Lustre, a mark that nobody can read makes that a gap.
+    if (readers_.empty()) append(0, {});
     readers_.emplace(request.reader, end_);
   } else if (request.verb == LogRequest::kLoseTail) {
     loseTail(request.to);
