@@ -72,7 +72,7 @@ int stats(const std::string& url, bool json) {
     all_up = all_up && up;
   });
   if (json) {
-    fmt::print("{}\n", Json{{"servers", servers}}.dump());
+    fmt::print("{}\n", Json{{"type", "summary"}, {"servers", servers}}.dump());
   } else {
     printTable(servers);
   }

@@ -63,7 +63,8 @@ int walk(const Options& options) {
   const auto files = static_cast<double>(tally.files);
   const double microseconds = files > 0 ? seconds * 1e6 / files : 0;
   if (options.json) {
-    const nlohmann::json result{{"files", tally.files},
+    const nlohmann::json result{{"type", "summary"},
+                                {"files", tally.files},
                                 {"directories", tally.directories},
                                 {"errors", tally.errors},
                                 {"operations", client.operations()},

@@ -10,6 +10,8 @@ constexpr size_t kWideClient = 128;  // outstanding requests
 constexpr size_t kFullSend = 256;
 constexpr int kGatherRounds = 32;
 constexpr int kQuietRounds = 2;
+constexpr Duration kShortestHold = 200us;
+constexpr Duration kLongestHold = 20ms;
 constexpr size_t kKeptBytes = 4 * kMiB;
 constexpr Duration kReconnectPause = 20ms;
 constexpr Duration kFirstRepeatPause = 100us;
@@ -82,6 +84,7 @@ void Channel::converse() {
   if (gave_up_waiting_) fail(Fault::kUnavailable, "it does not answer");
   in_flight_ = 0;
   due_again_.clear();
+  timed_.reset();
   next_to_send_ = oldest_;
   race({[&] { sendRequests(*stream); }, [&] { receiveReplies(*reader); }, [this] { watch(); }});
 }
@@ -107,8 +110,10 @@ void Channel::sendRequests(Stream& stream) {
   while (true) {
     work_.await([this] { return unsent() > 0; });
     gather();
-    out.clear();
-    for (size_t left = pace(); left > 0 && unsent() > 0 && out.size() < kSendBytes; --left) {
+    size_t left = pace();
+    sent_at_ = now();
+    if (!timed_ && due_again_.empty()) timed_ = {next_to_send_, sent_at_};
+    for (out.clear(); left > 0 && unsent() > 0 && out.size() < kSendBytes; --left) {
       const Call& call = callAt(due_again_.empty() ? next_to_send_++ : due_again_.front());
       if (!due_again_.empty()) due_again_.pop_front();
       if (call.size == 0) continue;
@@ -121,9 +126,13 @@ void Channel::sendRequests(Stream& stream) {
 }
 
 // A send costs as much as some tens of requests, so let the client's other fibers add theirs first.
-// It ends when they have nothing more to add, so the client never idles for it.
 void Channel::gather() {
   if (traffic_->outstanding < kWideClient) return;
+  // Networks give out by the packet long before they do by the byte, and then round trips grow. So a
+  // wide client sends at most twice in a round trip, and its packets grow with the congestion.
+  const Duration hold = std::min(kLongestHold, round_trip_ / 2) - (now() - sent_at_);
+  if (hold > kShortestHold) work_.awaitFor(hold, [this] { return unsent() >= kFullSend; });
+  // It ends when the other fibers have nothing more to add, so the client never idles for this part.
   for (int round = 0, quiet = 0; round < kGatherRounds && quiet < kQuietRounds && unsent() < kFullSend; ++round) {
     const uint64_t submitted = traffic_->submitted;
     yield();
@@ -153,6 +162,8 @@ void Channel::receiveReplies(MessageReader& reader) {
       const Call& call = callAt(number);
       if (number >= next_to_send_ || call.size == 0) Decoder::malformed();
       --in_flight_;
+      if (timed_ && number >= timed_->first)
+        round_trip_ += (now() - std::exchange(timed_, {})->second - round_trip_) / 8;
       if (header.code == EAGAIN) {
         repeatLater(number);
         continue;

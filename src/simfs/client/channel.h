@@ -112,6 +112,9 @@ class Channel {
   bool gave_up_waiting_ = false;
   double requests_per_second_ = 0;
   Instant paced_until_;
+  Instant sent_at_;
+  std::optional<std::pair<uint64_t, Instant>> timed_;  // a request, and when it left
+  Duration round_trip_{};                              // smoothed
   Signal work_;
   Signal sent_;
   Group repeats_;
