@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "simfs/client/protocol.h"
 #include "source/simfs/connection.h"
 #include "source/simfs/simfs.h"
 
@@ -232,9 +233,12 @@ class SimfsTargetDirectory final : public TargetDirectory {
     return occupant;
   }
 
+  // In a striped directory the first number in a name picks its stripe. With the final name's, the
+  // rename stays on one server, as Lustre arranges for the temporary names of rsync.
   Bytes temporaryName(ByteView name) const {
+    const uint32_t stripe = simfs::serverOfName(id_, name, UINT32_MAX) - simfs::serverOf(id_);
     const XXH128_hash_t hash = XXH3_128bits_withSeed(name.data(), name.size(), target_.name_seed_);
-    return fmt::format(".sheaf-{:016x}{:016x}", hash.high64, hash.low64);
+    return fmt::format(".sheaf-{}-{:016x}{:016x}", stripe, hash.high64, hash.low64);
   }
 
   // A layout that simfs refuses is left out, which the comparison afterwards notices.
