@@ -6,10 +6,11 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kBatchRows = 512;
+constexpr size_t kBatchRows = 128;
 constexpr size_t kMostPieces = 256;
-// Reading the catalog takes the CPU, so a walker must leave most of a small stage for others to steal.
-constexpr size_t kTasksAtOnce = 2;
+// A task's join waits for the store, so a walker runs several. But it also takes the CPU, so a walker
+// must leave most of a small stage for others to steal.
+constexpr size_t kTasksAtOnce = 8;
 
 struct SliceKind {
   TableId table;
@@ -149,7 +150,7 @@ uint32_t taskWeight(const BackupContext& context) { return shareOf(context.sourc
 std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& table,
                              const KeyRange& range) {
   std::vector<Task> tasks;
-  for (KeyRange& piece : table.divide(range, kBatchRows / 2, kMostPieces, sliceKind(kind).group_bytes)) {
+  for (KeyRange& piece : table.divide(range, 2 * kBatchRows, kMostPieces, sliceKind(kind).group_bytes)) {
     tasks.push_back(makeTask(kind, Slice{std::move(piece)}, taskWeight(context)));
   }
   return tasks;
