@@ -1,11 +1,13 @@
 #include "restore/restore.h"
 
+#include <algorithm>
 #include <array>
 
 #include "browse/tree_walk.h"
 #include "cli/browsing.h"
 #include "cli/path_list.h"
 #include "cli/scratch_run.h"
+#include "source/source.h"
 
 namespace sheaf {
 namespace {
@@ -145,12 +147,20 @@ void printSummary(Session& session, const RestoreParameters& parameters, const R
   writeOutput(text);
 }
 
-// Takes over the parameters of the unfinished run, unless its target has been deleted since.
+bool isEmptyDirectory(const std::string& location) {
+  const std::unique_ptr<Source> tree = openSource({location});
+  std::unique_ptr<Directory> root;
+  DirectoryPage page;
+  return tree->openDirectory(tree->info().root, root).ok() && root->list(0, 2, page).ok() &&
+         std::ranges::all_of(page.entries, [](const DirectoryEntry& entry) { return entry.name == "lost+found"; });
+}
+
+// Takes over the parameters of the unfinished run, unless its target has been deleted or emptied since.
 bool resumes(ScratchRun& scratch, RestoreParameters& parameters) {
   const std::optional<Run> run = scratch.unfinished();
   if (!run) return false;
   const auto begun = decode<RestoreParameters>(run->parameters);
-  if (begun.root.id != parameters.root.id) {
+  if (begun.root.id != parameters.root.id || isEmptyDirectory(parameters.target.location)) {
     scratch.abandon();
     return false;
   }

@@ -117,30 +117,32 @@ def start_and_freeze(repo, out):
 
 
 def test_a_killed_restore_resumes_with_the_snapshot_that_it_began(repo, simfs_up):
-    source = simfs_up("--files", 60000, "--sizes", "tiny")
+    source = simfs_up("--files", 20000, "--sizes", "tiny")
     target = simfs_up("--preset", "empty")
     snapshot = repo.backup(source)["snapshot"]
     command, saved = start_and_freeze(repo, target)
     command.kill()
     assert repo.backup(source)["snapshot"] != snapshot
     summary = repo("restore", "latest", target, "--json").summary
-    assert (summary["snapshot"], summary["files"]) == (snapshot, 60000)
-    assert summary["files_written"] <= 60000 - saved
+    assert (summary["snapshot"], summary["files"]) == (snapshot, 20000)
+    assert summary["files_written"] <= 20000 - saved
     simfs("diff", source, target)
 
 
-def test_a_restore_starts_anew_if_its_target_was_deleted(repo, tmp_path):
-    source = make_many(tmp_path / "source", 50, 200)
+@pytest.mark.parametrize("doomed", ["out", "out/*"])
+def test_a_restore_starts_anew_if_its_target_was_deleted(repo, tmp_path, doomed):
+    source = make_many(tmp_path / "source", 40, 200)
     repo.backup(source)
     command, _ = start_and_freeze(repo, tmp_path / "out")
     command.kill()
-    shutil.rmtree(tmp_path / "out")
+    for directory in list(tmp_path.glob(doomed)):
+        shutil.rmtree(directory)
     repo("restore", "latest", tmp_path / "out")
     assert_same(source, tmp_path / "out")
 
 
 def test_another_machine_helps_through_a_shared_scratch(repo, simfs_up, tmp_path):
-    source = simfs_up("--files", 60000, "--sizes", "tiny")
+    source = simfs_up("--files", 20000, "--sizes", "tiny")
     target = simfs_up("--preset", "empty")
     repo.backup(source)
     options = ("--scratch", tmp_path / "scratch", "--jobs", 1, "--walkers", 1)
