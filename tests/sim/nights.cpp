@@ -1,10 +1,14 @@
-// A site's nights: backups of a changing filesystem, each judged by the oracle, and a restore.
+// A site's nights: backups of a changing filesystem, each judged by the oracle, and a restore. Forget
+// and prune run beside them, and a check comes last.
 
 #include "backup/program.h"
 #include "restore/restore.h"
 #include "sim/simulation.h"
 #include "sim/target.h"
 #include "support/memory_source.h"
+#include "upkeep/check.h"
+#include "upkeep/forget.h"
+#include "upkeep/prune.h"
 
 namespace sheaf::sim {
 namespace {
@@ -39,16 +43,60 @@ class Site {
   }
 
   void live() {
-    for (uint64_t nights = world_.between(1, 4); nights > 0; --nights) {
-      nemesis_.harass([this] { backUp(); });
+    for (uint64_t nights = world_.between(1, 5); nights > 0; --nights) {
+      harass([this] { backUp(); }, /*may_forget=*/true);
       for (uint64_t left = world_.below(20); left > 0; --left) change();
     }
-    if (!snapshots_.empty() && world_.chance(0.4)) nemesis_.harass([this] { restore(); });
+    if (!snapshots_.empty() && world_.chance(0.4)) harass([this] { restore(); }, /*may_forget=*/false);
+    if (world_.chance(0.2)) nemesis_.harass([this] { check(); });
     cluster_.store.losePower();
     checkSnapshots();
   }
 
  private:
+  void harass(const std::function<void()>& work, bool may_forget) {
+    const uint64_t kept = may_forget && world_.chance(0.7) ? world_.between(1, 2) : kUnlimited;
+    const bool with_upkeep = !snapshots_.empty() && world_.chance(0.6);
+    nemesis_.harass([&] {
+      Group group;
+      group.spawn(work);
+      if (with_upkeep) group.spawn([&] { keepUp(kept); });
+      group.wait();
+    });
+    if (with_upkeep) noteForgotten(kept);
+    checkSnapshots();
+  }
+
+  void keepUp(uint64_t kept) {
+    sleepFor(world_.spread(1ms, 10s));
+    cluster_.command(
+        [&](Repository& repository, Workspace&) { forget(repository, {.policy = {{kept}}, .force = true}); });
+    const PruneParameters parameters{.most_unused_percent = world_.pick(std::array{0U, 15U})};
+    const Run run = cluster_.drive(jobs_, kPruneKind, encode(parameters), makePrune);
+    const auto result = decode<PruneResult>(run.result);
+    if (!(result.refusal + result.damage).empty())
+      fail(Fault::kFailed, "prune says: {}{}", result.refusal, result.damage);
+    if (counter(run.counters, kObjectsRemoved) > 0) ++world_.seen["objects pruned"];
+    if (counter(run.counters, kPacksRewritten) > 0) ++world_.seen["packs rewritten"];
+  }
+
+  // From now on they must stay away.
+  void noteForgotten(uint64_t kept) {
+    const std::vector<SnapshotInfo> listed = cluster_.truth.snapshots();
+    while (snapshots_.size() > std::max<uint64_t>(kept, listed.size())) {
+      snapshots_.erase(snapshots_.begin());
+      ++world_.seen["forgotten"];
+    }
+  }
+
+  void check() {
+    const Run run = cluster_.drive(jobs_, kCheckKind, encode(CheckParameters{0, kRingSize}), makeCheck);
+    SegmentCache cache(cluster_.truth.store(), cluster_.truth.sealer());
+    CheckFindings(cluster_.truth, cache, run.result).forEachProblem([](const Problem& problem) {
+      fail(Fault::kFailed, "check finds: {}", problem.message);
+    });
+  }
+
   void change() {
     ChurnMix mix = kEvenMix;
     // No log tells of a handle that is older than its registration, and only a rescan sees those writes.
@@ -76,7 +124,6 @@ class Site {
     changes_left_ = 0;
     ++world_.seen[run.state == Run::kAborted ? "aborted run" : "snapshot"];
     if (run.state == Run::kClosed) accept(decode<BackupState>(run.result).result, parameters, oracle);
-    checkSnapshots();
   }
 
   void abortSoon() {
@@ -92,7 +139,7 @@ class Site {
     const bool may_walk = info.sequence == 1 || parameters.rescan || world_.seen.contains("aborted run");
     if (!may_walk && info.mode != BackupMode::kLog)
       fail(Fault::kFailed, "an incremental has walked, with no gap in a log");
-    snapshots_.emplace(info.id, SnapshotRows(cluster_.truth, info));
+    snapshots_.emplace(info.sequence, SnapshotRows(cluster_.truth, info));
   }
 
   // The store lists the snapshots that were reported and no others, and each is as it was then.
@@ -102,7 +149,7 @@ class Site {
       fail(Fault::kFailed, "{} of {} snapshots are listed", listed.size(), snapshots_.size());
     for (const SnapshotInfo& info : listed) {
       const SnapshotRows rows(cluster_.truth, info);
-      const SnapshotRows& first = snapshots_.at(info.id);
+      const SnapshotRows& first = snapshots_.at(info.sequence);
       if (rows.backlinks != first.backlinks || rows.contents != first.contents)
         fail(Fault::kFailed, "snapshot {} has changed", info.id);
     }
@@ -115,7 +162,7 @@ class Site {
                                 [this] { return std::shared_ptr<Target>(&target_, [](Target*) {}); });
     });
     target_.losePower();
-    target_.compare(snapshots_.at(parameters.snapshot.id));
+    target_.compare(snapshots_.at(parameters.snapshot.sequence));
     ++world_.seen["restore"];
   }
 
@@ -126,7 +173,7 @@ class Site {
   std::vector<std::unique_ptr<Source>> sources_;
   SimTarget target_;
   uint64_t changes_left_ = 0;
-  std::map<std::string, SnapshotRows> snapshots_;
+  std::map<uint64_t, SnapshotRows> snapshots_;  // by sequence
   Group jobs_;
 };
 

@@ -27,7 +27,8 @@ TEST(Simulator, TheEngineKeepsEveryAcknowledgedEntry) {
 
 TEST(Simulator, NightsKeepThePromises) {
   const auto seen = sweep(nightsWorkload, "nights", 60);
-  for (const char* event : {"steal", "takeover", "snapshot", "aborted run", "restore"}) {
+  for (const char* event :
+       {"steal", "takeover", "snapshot", "aborted run", "restore", "forgotten", "objects pruned", "packs rewritten"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }
