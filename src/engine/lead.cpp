@@ -75,7 +75,7 @@ class Lead {
     if (!run_.record.live()) return;
     stamp_ = run_.record.stamp;
     dispatcher_.limit(readLimits(workspace_, term_.run.name));
-    plan_ = records_.get<StagePlan>(run_.record.stage_object);
+    plan_ = records_.getPlan(run_.record.stage_object);
     program_ = term_.factory(run_.record.kind, run_.record.parameters, services_);
 
     for (bool fresh = false; run_.record.state == Run::kOpen; fresh = true) {

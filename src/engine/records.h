@@ -103,6 +103,7 @@ class RunRecords {
     const std::string key = objectKey(name);
     return decode<Record>(workspace_.sealer.open(key, workspace_.store.get(key)));
   }
+  StagePlan getPlan(const std::string& name) { return name.empty() ? StagePlan{} : get<StagePlan>(name); }
   void remove(const std::string& name) { workspace_.store.remove({objectKey(name)}); }
 
   static ShardState newShard(uint64_t stamp, const std::string& id) { return {stamp, id, {}, {.checkpoint = id}}; }

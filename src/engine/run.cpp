@@ -20,14 +20,16 @@ std::vector<Run> listRuns(Workspace& workspace) {
 
 Run openRun(Workspace& workspace, const std::string& name, const std::string& kind, Bytes parameters,
             const Stage& start, const std::string& id) {
+  // Nothing pins an object of a run that is not open yet, so one that starts from nothing stores nothing.
+  const bool plain = encode(start) == encode(Stage{});
   const Run run{.name = name,
                 .id = id,
                 .kind = kind,
                 .parameters = std::move(parameters),
                 .started = wallClock(),
-                .stage_object = randomName(),
+                .stage_object = plain ? "" : randomName(),
                 .stamp = start.stamp};
-  for (bool stored = false;; stored = true) {
+  for (bool stored = plain;; stored = true) {
     const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
     if (version != Ledger::kAbsent && latest.live()) return latest;
     if (!stored) RunRecords(workspace, run.id).preparePut(run.stage_object, StagePlan{start})();
@@ -47,7 +49,7 @@ bool abortRun(Workspace& workspace, const std::string& name) {
 }
 
 Stage loadStage(Workspace& workspace, const Run& run) {
-  return RunRecords(workspace, run.id).get<StagePlan>(run.stage_object).stage;
+  return RunRecords(workspace, run.id).getPlan(run.stage_object).stage;
 }
 
 Limits readLimits(Workspace& workspace, const std::string& name) {

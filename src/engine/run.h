@@ -30,7 +30,7 @@ struct Run {
   Bytes parameters;
   Time started;
   State state = kOpen;
-  std::string stage_object;  // while it is open or decided
+  std::string stage_object;  // while it is open or decided; empty for the default start stage
   uint64_t stamp = 0;        // of that stage
   Bytes result;              // the last stage's state
   Counters counters;         // of the stages that have ended
@@ -45,6 +45,7 @@ std::vector<Run> listRuns(Workspace& workspace);
 // Opens a run, whose program is first asked to advance() from `start`, and returns it. If one of
 // that name is live, returns that one instead. Another may open and close just before, so choose
 // what to build on (a base snapshot, say) in the first advance(), not here.
+// A `start` of its own is only for a scratch workspace: prune could remove it before the run is open.
 Run openRun(Workspace& workspace, const std::string& name, const std::string& kind, Bytes parameters,
             const Stage& start = {}, const std::string& id = randomName());
 

@@ -37,7 +37,10 @@ class Site {
     filesystem_.before_call = [this, longest = world_.spread(5ms, 200ms)](std::string_view) {
       sleepFor(world_.spread(longest / 10, longest));
       visit(world_, kSource);
-      for (; changes_left_ > 0 && world_.chance(0.2); --changes_left_) change();
+      for (; changes_left_ > 0 && world_.chance(0.2); --changes_left_) {
+        // Outside the calling process, whose clock is not the filesystem's.
+        world_.later(0s, [this] { change(); });
+      }
     };
     nemesis_.blackout = [this] { target_.losePower(); };
   }
