@@ -10,6 +10,10 @@ namespace sheaf::simfs {
 namespace {
 
 constexpr size_t kChangesInFlight = 256;
+// Changes that start together share their system calls, which leaves the cores to what is measured.
+constexpr Duration kTick = 10ms;
+// Moves of directories wait for one another. Those beyond this are left out, or they would hold up all else.
+constexpr size_t kDirectoryMovesInFlight = 16;
 constexpr size_t kLongWriters = 8;
 constexpr size_t kRecentNames = 64;
 constexpr size_t kBusyPlaces = 8;
@@ -38,7 +42,7 @@ class Day {
     end_ = now() + duration;
     pacer_.setRate(rate);
     Group workers;
-    for (size_t worker = 0; worker < kChangesInFlight; ++worker) workers.spawn([this] { work(); });
+    for (size_t worker = 0; worker < kChangesInFlight; ++worker) workers.spawn([this, rate] { work(rate > 0); });
     for (size_t writer = 0; writer < kLongWriters; ++writer) workers.spawn([this] { holdFilesOpen(); });
     sleepFor(duration);
     pacer_.setRate(0);
@@ -51,13 +55,16 @@ class Day {
     const char* name;
     unsigned percent;
     Errno (Day::*make)();
+    bool moves_directories = false;
   };
   static const std::array<Kind, 17> kKinds;
 
-  void work() {
+  void work(bool paced) {
     for (pacer_.take(); now() < end_; pacer_.take()) {
-      const Kind* kind = kKinds.data();
-      for (uint64_t drawn = user_.below(100); drawn >= kind->percent; ++kind) drawn -= kind->percent;
+      if (paced) sleepFor(kTick - now().time_since_epoch() % kTick);
+      const Kind* kind = draw();
+      while (kind->moves_directories && directory_moves_ >= kDirectoryMovesInFlight) kind = draw();
+      directory_moves_ += kind->moves_directories ? 1 : 0;
       tolerate(Fault::kUnavailable, [&] {
         for (int tries = 0; tries < kTriesForOneChange; ++tries) {
           if ((this->*kind->make)() != 0) continue;
@@ -65,7 +72,14 @@ class Day {
           return;
         }
       });
+      directory_moves_ -= kind->moves_directories ? 1 : 0;
     }
+  }
+
+  const Kind* draw() {
+    const Kind* kind = kKinds.data();
+    for (uint64_t drawn = user_.below(100); drawn >= kind->percent; ++kind) drawn -= kind->percent;
+    return kind;
   }
 
   // The log shows such a writer's open and close, seconds apart, and none of its writes.
@@ -297,6 +311,7 @@ class Day {
   std::array<uint64_t, kBusyPlaces> busy_places_{};
   std::array<Name, kRecentNames> recent_;
   Id striped_file_ = 0;
+  size_t directory_moves_ = 0;
   Instant end_;
   Pacer pacer_;
   Tally tally_;
@@ -313,11 +328,11 @@ const std::array<Day::Kind, 17> Day::kKinds = {{
     {"rename", 12, &Day::renameFile},
     {"rename_over", 2, &Day::renameOver},
     {"save_over", 6, &Day::saveOver},
-    {"rename_directory", 3, &Day::renameDirectory},
-    {"replace_directory", 1, &Day::replaceDirectory},
+    {"rename_directory", 3, &Day::renameDirectory, true},
+    {"replace_directory", 1, &Day::replaceDirectory, true},
     {"link", 2, &Day::link},
     {"unlink", 14, &Day::unlink},
-    {"rmdir", 2, &Day::removeDirectory},
+    {"rmdir", 2, &Day::removeDirectory, true},
     {"attributes", 9, &Day::setAttributes},
     {"xattr", 3, &Day::setXattr},
 }};
