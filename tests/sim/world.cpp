@@ -72,7 +72,7 @@ void SimProcess::pause(Duration duration) {
 }
 
 void SimProcess::checkAlive() const {
-  if (dead_) throw Cancelled{};
+  if (dead_) Signal().wait();  // for the cancellation, which is on its way down from the main fiber
 }
 
 World::World(uint64_t seed, Plant plant, bool tracing) : plant(plant), seed_(seed), tracing_(tracing), random_(~seed) {}
