@@ -9,20 +9,21 @@
 namespace sheaf {
 namespace {
 
-// The most overlapping segments that one merge reads.
-constexpr size_t kFanIn = 512;
-constexpr size_t kFanOut = 16;
+// The most overlapping segments that one merge reads. A step asks the store for its part of each, so
+// with more the parts would be too small to be worth their requests.
+constexpr size_t kFanIn = 64;
+constexpr size_t kFanOut = 64;
 constexpr uint64_t kLeastStayingWork = 256 * kKiB;
 // A shard's layers of one tier differ in size by less than 2^kTierBits.
 constexpr int kTierBits = 4;
-constexpr size_t kLayersPerTier = 256;
 constexpr uint64_t kMostTieredLayer = 256 * kMiB;
 
 struct Merge {
   TableId output = 0;
   std::optional<uint64_t> hidden_stamp;  // deletions up to it are dropped
   uint64_t layer = 0;
-  uint64_t piece = 0;  // a step rewrites one to two of these; 0: the inputs stay as they are
+  bool rewrites = false;  // or else the inputs stay as they are
+  uint64_t piece = 0;     // the first step chooses it
   KeyRange range;
   Table inputs;
 };
@@ -64,7 +65,7 @@ size_t mergesFor(size_t depth) { return (depth + kFanIn - 1) / kFanIn; }
 void addMerge(std::vector<Task>& tasks, TableId output, Table inputs, std::optional<uint64_t> hidden_stamp) {
   Merge staying{output, hidden_stamp, randomNumber() | 1};
   Merge stretch = staying;
-  stretch.piece = pieceWork(inputs);
+  stretch.rewrites = true;
   const auto finish = [&](Merge& merge) {
     if (!merge.inputs.empty()) tasks.push_back(makeTask(kMergeKind, merge));
     merge.inputs.clear();
@@ -124,9 +125,13 @@ bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole, ui
   for (size_t i = 0; i < layers.size(); work += layers[i++].work) {
     if (i >= count && layers[i].work <= work) count = i + 1;
   }
-  // With two passes to go, the first rewrites only as much as makes the second fit.
-  const bool last_pass = overlapDepth(segmentsOf(layers.first(count))) <= kFanIn;
-  if (!last_pass) count = layersToMerge(layers.first(count), kFanIn);
+  // With two passes to go, the first rewrites only as much as makes the second fit. If that is most
+  // of the layers it takes all of their size, since each one less saves the second pass requests.
+  if (overlapDepth(segmentsOf(layers.first(count))) > kFanIn) {
+    const size_t needed = layersToMerge(layers.first(count), kFanIn);
+    if (2 * needed < count) count = needed;
+    while (layers[count - 1].work >> kTierBits > layers[needed - 1].work) --count;
+  }
 
   found->second = segmentsOf(layers.subspan(count));
   const Deletions deletions = found->second.empty() ? if_whole : Deletions::kShow;
@@ -138,18 +143,18 @@ bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole, ui
 std::vector<Task> takeTierMerges(Tables& tables) {
   std::vector<Task> tasks;
   for (auto& [id, table] : tables) {
-    if (table.size() < kLayersPerTier) continue;
+    if (table.size() < kFanIn) continue;
     std::map<int, std::vector<Layer>> tiers;
     for (Layer& layer : layersOf(table)) {
       tiers[static_cast<int>(std::bit_width(layer.work)) / kTierBits].push_back(std::move(layer));
     }
     table.clear();
     for (const auto& [tier, layers] : tiers) {
-      if (layers.size() < kLayersPerTier || layers.front().work > kMostTieredLayer) {
-        append(table, segmentsOf(layers));
-        continue;
+      const size_t count = layers.front().work > kMostTieredLayer ? 0 : layers.size() / kFanIn * kFanIn;
+      append(table, segmentsOf(std::span(layers).subspan(count)));
+      for (Task& task : mergeTasks(id, segmentsOf(std::span(layers).first(count)), Deletions::kShow)) {
+        tasks.push_back(std::move(task));
       }
-      for (Task& task : mergeTasks(id, segmentsOf(layers), Deletions::kShow)) tasks.push_back(std::move(task));
     }
   }
   return tasks;
@@ -158,8 +163,9 @@ std::vector<Task> takeTierMerges(Tables& tables) {
 void runMerge(const Task& task, Step& step, Services& services, ObjectSink& sink) {
   auto merge = decode<Merge>(task.state);
   Table result = std::exchange(merge.inputs, {});
-  if (merge.piece > 0) {
+  if (merge.rewrites) {
     const Table inputs = std::move(result);
+    if (merge.piece == 0) merge.piece = pieceWork(services.cache, inputs);
     TableReader reader(services.cache, inputs);
     const std::vector<KeyRange> ranges = reader.divideWork(merge.range, merge.piece, kFanOut);
     if (ranges.size() > 1) {

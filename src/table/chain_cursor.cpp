@@ -70,7 +70,8 @@ void ChainCursor::load() {
 
 void ChainCursor::enterSegment(const Segment& segment) {
   if (segment_ == &segment) return;
-  index_ = segment.object.empty() ? nullptr : plan_->cache.index(segment);
+  const bool covered = bound_ <= segment.first_key && (plan_->to.empty() || plan_->to > segment.last_key);
+  index_ = segment.object.empty() ? nullptr : plan_->cache.index(segment, covered || !plan_->whole);
   // A scan that ran off the end of one segment keeps its pace in the next.
   const bool continues = segment_ != nullptr && read_until_ == segment_->size - segment_->index_size;
   read_until_ = continues ? std::optional<uint64_t>(0) : std::nullopt;
@@ -110,15 +111,19 @@ BlockHandle ChainCursor::readBlock(const BlockPointer& pointer) {
 }
 
 void ChainCursor::fillWindow(const BlockPointer& pointer) {
-  const bool near = read_until_ && pointer.offset - *read_until_ <= plan_->cache.store.requestCostBytes();
-  readahead_ = near ? std::min(std::max(readahead_, pointer.size) * kReadaheadGrowth, plan_->most_readahead) : 0;
-  uint64_t end = pointer.offset + pointer.size;
+  SegmentCache::State& cache = plan_->cache;
+  const uint64_t page = cache.pageBytes();
+  const bool near = read_until_ && pointer.offset - *read_until_ <= cache.store.requestCostBytes();
+  readahead_ = near ? std::min(std::max(readahead_, page) * kReadaheadGrowth, plan_->most_readahead) : 0;
+  const uint64_t rest = std::max(endOfRange(), pointer.offset) - pointer.offset;
+  const auto upTo = [&](uint64_t most) { return std::max(pointer.size, std::min(rest, most)); };
   if (plan_->whole) {
-    end = std::max(end, endOfRange());
-  } else if (near) {
-    end = std::max(end, std::min(pointer.offset + readahead_, endOfRange()));
+    window_ = cache.fetchOnce(*segment_, pointer.offset, upTo(rest));
+  } else if (upTo(readahead_) > page && !cache.isSmall(*segment_)) {
+    window_ = cache.fetch(*segment_, pointer.offset, upTo(readahead_));
+  } else {
+    window_ = cache.fetchPaged(*segment_, pointer.offset, pointer.size, upTo(plan_->most_readahead));
   }
-  window_ = plan_->cache.fetch(*segment_, pointer.offset, end - pointer.offset);
   window_offset_ = pointer.offset;
 }
 

@@ -48,7 +48,7 @@ class Sampler {
       for (const Row& row : block.rows()) add(row.key, amount(1, row.value.size()));
       return;
     }
-    const auto index = cache_.index(segment);
+    const auto index = cache_.index(segment, false);
     const std::vector<Row>& leaves = index->top.rows();
     for (size_t number = 0; number < leaves.size(); ++number) {
       const BlockPointer below = pointerAt(index->top, number);
@@ -87,19 +87,24 @@ std::vector<const Segment*> segmentsIn(const std::vector<Table>& chains, const K
 
 }  // namespace
 
-uint64_t pieceWork(const Table& table) {
+uint64_t pieceWork(SegmentCache& cache, const Table& table) {
   constexpr uint64_t kPiecesWanted = 96;
   constexpr uint64_t kLeastPiece = 256 * kKiB;
-  constexpr uint64_t kLeastPiecePerChain = 16 * kKiB;
-  constexpr uint64_t kMostPiece = 8 * kMiB;
+  constexpr uint64_t kMostPiece = 24 * kMiB;
   uint64_t work = 0;
   for (const Segment& segment : table) work += mergeWork(segment.size, segment.plain_size);
-  return std::min(std::max({work / kPiecesWanted, kLeastPiece, overlapDepth(table) * kLeastPiecePerChain}), kMostPiece);
+  const uint64_t slice = 2 * cache.state().pageBytes();
+  return std::min(std::max({work / kPiecesWanted, kLeastPiece, overlapDepth(table) * slice}), kMostPiece);
 }
 
 std::vector<KeyRange> divideChains(SegmentCache::State& cache, const std::vector<Table>& chains, const KeyRange& range,
                                    const Division& division) {
   const std::vector<const Segment*> segments = segmentsIn(chains, range);
+  uint64_t at_most = 0;
+  for (const Segment* segment : segments) {
+    at_most += division.measure == Division::kRows ? segment->rows : mergeWork(segment->size, segment->plain_size);
+  }
+  if (at_most / 2 < division.least) return {range};
   const uint64_t total = sum(Sampler(cache, range, division.measure, UINT64_MAX).sample(segments));
   const uint64_t count = std::min<uint64_t>(division.most_ranges, total / std::max<uint64_t>(division.least, 1));
   if (count < 2) return {range};

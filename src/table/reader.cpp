@@ -11,7 +11,7 @@ namespace {
 // What the chains of one cursor read ahead: together, and each.
 constexpr uint64_t kCursorReadahead = 4 * kMiB;
 constexpr uint64_t kLeastReadahead = 32 * kKiB;
-constexpr uint64_t kMostReadahead = kMiB;
+constexpr uint64_t kMostReadahead = 2 * kMiB;
 
 // A chain in the heap, with enough of its key to settle most comparisons.
 struct Contender {

@@ -12,7 +12,7 @@ namespace sheaf {
 // Fetches, opens and caches the blocks and indexes of segments, for all fibers of one thread.
 class SegmentCache {
  public:
-  SegmentCache(Store& store, Sealer& sealer, size_t capacity_bytes = 48 * kMiB);
+  SegmentCache(Store& store, Sealer& sealer, size_t capacity_bytes = 64 * kMiB);
   ~SegmentCache();
 
   struct State;
@@ -48,8 +48,8 @@ enum class Deletions : uint8_t { kHide, kShow };
 inline uint64_t mergeWork(uint64_t stored_size, uint64_t plain_size) { return stored_size + plain_size / 16; }
 
 // The size of the pieces that `table` is best read in by many walkers: so many that each gets some,
-// but with a few blocks of every segment, since the blocks at a piece's ends are read twice.
-uint64_t pieceWork(const Table& table);
+// but with enough of every segment to be worth a request. A step may take up to twice as much.
+uint64_t pieceWork(SegmentCache& cache, const Table& table);
 
 // Reads and authenticates every byte of a segment. Throws Error(kDamaged) if it is missing or unsound.
 void verifySegment(Store& store, Sealer& sealer, const Segment& segment);
@@ -65,7 +65,7 @@ class TableReader {
   Cursor scan(const KeyRange& range, Deletions deletions = Deletions::kHide);
 
   // For a range that will be read to its end, and is small enough to hold: one request for each
-  // segment, and nothing is left in the cache.
+  // segment's data.
   Cursor scanWhole(const KeyRange& range, Deletions deletions);
 
   // Cuts `range` into at most `most` ranges that cover it, of about equal rows and no fewer than

@@ -24,13 +24,15 @@ ByteView part(ByteView bytes, uint64_t offset, uint64_t size) {
 }  // namespace
 
 SegmentCache::SegmentCache(Store& store, Sealer& sealer, size_t capacity_bytes)
-    : state_(new State{store, sealer, LoadingCache<SegmentIndex>(capacity_bytes / 2),
-                       LoadingCache<Block>(capacity_bytes / 2)}) {}
+    : state_(new State{store, sealer, LoadingCache<SegmentIndex>(capacity_bytes / 4),
+                       LoadingCache<Block>(capacity_bytes * 3 / 8), LoadingCache<Page>(capacity_bytes * 3 / 8)}) {}
 SegmentCache::~SegmentCache() = default;
 
-std::shared_ptr<const SegmentIndex> SegmentCache::State::index(const Segment& segment) {
+std::shared_ptr<const SegmentIndex> SegmentCache::State::index(const Segment& segment, bool with_data) {
   return indexes.get(segment.object, [&] {
-    const Bytes bytes = fetch(segment, segment.size - segment.index_size, segment.index_size);
+    const uint64_t size = segment.index_size;
+    const Bytes bytes = with_data && isSmall(segment) ? fetchPaged(segment, segment.size - size, size, size)
+                                                      : fetch(segment, segment.size - size, size);
     return reading(segment, [&] {
       Decoder trailer(bytes);
       Decoder body(trailer.raw(bytes.size() - sizeof(uint32_t)));
@@ -55,6 +57,26 @@ Bytes SegmentCache::State::fetch(const Segment& segment, uint64_t offset, uint64
   return reading(segment, [&] { return store.getRange(segment.object, offset, size); });
 }
 
+Bytes SegmentCache::State::fetchOnce(const Segment& segment, uint64_t offset, uint64_t size) {
+  const bool held = isSmall(segment) && pages.find(blockContext(segment.object, 0));
+  return held ? fetchPaged(segment, offset, size, size) : fetch(segment, offset, size);
+}
+
+Bytes SegmentCache::State::fetchPaged(const Segment& segment, uint64_t offset, uint64_t least, uint64_t most) {
+  const uint64_t page_bytes = isSmall(segment) ? segment.size : pageBytes();
+  if (offset > segment.size || least > segment.size - offset) Decoder::malformed();
+  Bytes bytes;
+  while (bytes.size() < least) {
+    const uint64_t next = offset + bytes.size();
+    const uint64_t start = next - next % page_bytes;
+    const auto page = pages.get(blockContext(segment.object, start), [&] {
+      return std::make_shared<const Page>(Page{fetch(segment, start, std::min(page_bytes, segment.size - start))});
+    });
+    bytes.append(page->bytes, next - start, most - bytes.size());
+  }
+  return bytes;
+}
+
 BlockHandle SegmentCache::State::openBlock(const Segment& segment, uint64_t offset, ByteView sealed) {
   return reading(segment, [&] {
     return std::make_shared<const Block>(sealer.open(blockContext(segment.object, offset), sealed));
@@ -65,8 +87,8 @@ void verifySegment(Store& store, Sealer& sealer, const Segment& segment) {
   if (segment.object.empty()) return;
   SegmentCache cache(store, sealer, 0);
   SegmentCache::State& parts = cache.state();
-  const auto index = parts.index(segment);
-  const Bytes data = parts.fetch(segment, 0, segment.size - segment.index_size);
+  const auto index = parts.index(segment, true);
+  const Bytes data = parts.fetchOnce(segment, 0, segment.size - segment.index_size);
   uint64_t rows = 0;
   for (size_t number = 0; number < index->top.rows().size(); ++number) {
     const BlockHandle leaf = parts.leaf(segment, *index, number);

@@ -2,6 +2,8 @@
 
 // The inside of a SegmentCache: how the parts of a segment are fetched and opened.
 
+#include <algorithm>
+
 #include "table/block.h"
 #include "table/loading_cache.h"
 #include "table/reader.h"
@@ -22,17 +24,33 @@ struct SegmentIndex {
   Block top;
 };
 
+// Stored bytes of a segment, as many as are worth a request. Lookups near each other share them.
+struct Page {
+  size_t memoryBytes() const { return bytes.size(); }
+  Bytes bytes;
+};
+
 struct SegmentCache::State {
+  uint64_t pageBytes() const { return std::max<uint64_t>(store.requestCostBytes() / 2, 4 * kKiB); }
+  // Then it is one page, index and all.
+  bool isSmall(const Segment& segment) const { return segment.size <= 4 * pageBytes(); }
+
   // For segments that are not inlined. What is missing or unsound throws Error(kDamaged).
-  std::shared_ptr<const SegmentIndex> index(const Segment& segment);
+  // `with_data` leaves the page of a small segment in the cache.
+  std::shared_ptr<const SegmentIndex> index(const Segment& segment, bool with_data);
   BlockHandle leaf(const Segment& segment, const SegmentIndex& index, size_t number);
   Bytes fetch(const Segment& segment, uint64_t offset, uint64_t size);
+  // Exactly `size` bytes, with no request if the segment is small and its page is there.
+  Bytes fetchOnce(const Segment& segment, uint64_t offset, uint64_t size);
+  // At least `least` bytes, through the pages, and up to `most` if the last of those has them.
+  Bytes fetchPaged(const Segment& segment, uint64_t offset, uint64_t least, uint64_t most);
   BlockHandle openBlock(const Segment& segment, uint64_t offset, ByteView sealed);
 
   Store& store;
   Sealer& sealer;
   LoadingCache<SegmentIndex> indexes;
   LoadingCache<Block> blocks;
+  LoadingCache<Page> pages;
 };
 
 inline BlockPointer pointerAt(const Block& index, size_t number) {

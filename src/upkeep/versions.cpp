@@ -8,7 +8,7 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kWordBits = 64;
-constexpr size_t kFanOut = 16;
+constexpr size_t kFanOut = 64;
 constexpr size_t kSharesOpenedAtOnce = 16;
 
 struct ShareCursor {
@@ -124,13 +124,13 @@ std::vector<VersionRange> VersionPlanner::finish() const {
     for (const auto& [identity, held] : segments) shares[held.snapshots.words()].push_back(held.segment);
     VersionRange& versions = ranges.emplace_back();
     for (auto& [snapshots, table] : shares) versions.shares.push_back({snapshots, std::move(table)});
-    versions.piece = pieceWork(allSegments(versions));
   }
   return ranges;
 }
 
 void scanVersions(SegmentCache& cache, const Task& task, Step& step, const VersionVisitor& visit) {
-  const auto versions = decode<VersionRange>(task.state);
+  auto versions = decode<VersionRange>(task.state);
+  if (versions.piece == 0) versions.piece = pieceWork(cache, allSegments(versions));
   const std::vector<KeyRange> ranges =
       TableReader(cache, allSegments(versions)).divideWork(versions.range, versions.piece, kFanOut);
   if (ranges.size() > 1) {

@@ -36,7 +36,7 @@ struct VersionRange {
 
   std::vector<Share> shares;
   KeyRange range;
-  uint64_t piece = 0;
+  uint64_t piece = 0;  // the first step chooses it
 };
 
 // Collects snapshots, each with its place in the caller's list.

@@ -56,7 +56,7 @@ class WatchedStore : public Store {
       inner_->remove({key});
     }
   }
-  size_t requestCostBytes() const override { return 256 * kKiB; }
+  size_t requestCostBytes() const override { return request_cost; }
 
   void replace(const std::string& key, ByteView bytes) {
     inner_->remove({key});
@@ -74,6 +74,7 @@ class WatchedStore : public Store {
   }
 
   std::function<void(std::string_view call, const std::string& key)> before = [](auto, auto&) { yield(); };
+  size_t request_cost = 64 * kKiB;
   uint64_t reads = 0;
   uint64_t bytes_read = 0;
   uint64_t bytes_written = 0;

@@ -120,6 +120,30 @@ TEST(Merge, AYearOfNightsCostsAFewRewritesOfItsChanges) {
   });
 }
 
+TEST(Merge, IsCheapInRequests) {
+  simulate(1, [] {
+    constexpr uint64_t kDrains = 512;
+    Model model(1);
+    model.store.request_cost = kMiB;
+    for (uint64_t drain = 0; drain < kDrains; ++drain) {
+      for (int i = 0; i < 500; ++i) model.buffer.add({Model::numberKey(model.random()), randomBytes(500)});
+      model.drain();
+    }
+    const uint64_t mebibytes = model.store.bytes_written / kMiB;
+    Merger groups;
+    groups.depth = 8;
+    groups.run(model);
+    EXPECT_EQ(model.store.reads, kDrains);
+    model.store.reads = model.store.bytes_read = 0;
+    Merger().run(model);
+    EXPECT_LT(model.store.reads, 3 * mebibytes);
+    EXPECT_LT(model.store.bytes_read / kMiB, mebibytes * 11 / 10);
+    uint64_t rows = 0;
+    for (const Segment& segment : model.table) rows += segment.rows;
+    EXPECT_EQ(rows, kDrains * 500);
+  });
+}
+
 TEST(Merge, AShardStaysSmall) {
   simulate(1, [] {
     Model model(1);
@@ -134,9 +158,9 @@ TEST(Merge, AShardStaysSmall) {
       if (merger.first.empty()) continue;
       ++merges;
       merger.run(model);
-      EXPECT_LT(model.table.size(), 512);
+      EXPECT_LT(model.table.size(), 128);
     }
-    EXPECT_THAT(merges, testing::AllOf(testing::Ge(5), testing::Le(8)));
+    EXPECT_THAT(merges, testing::AllOf(testing::Ge(28), testing::Le(32)));
     expectUnchanged(model, Deletions::kShow);
   });
 }

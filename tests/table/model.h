@@ -17,7 +17,7 @@ struct Model {
   };
   using Cells = std::map<Bytes, Cell>;
 
-  explicit Model(uint64_t seed) : random(seed) {}
+  explicit Model(uint64_t seed) : random(seed) { store.request_cost = 8 * kKiB << seed % 4 * 2; }
 
   static Bytes numberKey(uint64_t number) {
     Bytes key;

@@ -72,12 +72,14 @@ TEST(Table, ReadsLittleForOneKeyAndMuchAtOnceForMany) {
     const Table table = writeLarge(model, kRows);
     ASSERT_EQ(table.size(), 3);
     EXPECT_EQ(overlapDepth(table), 1);
-    TableReader reader(model.cache, table);
     WatchedStore& store = model.store;
+    store.request_cost = kMiB;
+    SegmentCache cache(store, model.sealer);
+    TableReader reader(cache, table);
 
     EXPECT_TRUE(reader.get(Model::numberKey(kRows)));
     EXPECT_EQ(store.reads, 2);
-    EXPECT_LT(store.bytes_read, 64 * kKiB);
+    EXPECT_LT(store.bytes_read, kMiB);
 
     const auto join = [&](uint64_t stride) {
       store.reads = store.bytes_read = 0;
@@ -87,12 +89,21 @@ TEST(Table, ReadsLittleForOneKeyAndMuchAtOnceForMany) {
         ASSERT_EQ(cursor.row()->key, Model::numberKey(2 * i));
       }
     };
-    join(kRows / 20);
-    EXPECT_LT(store.bytes_read, kMiB);
+    join(kRows / 10);
+    EXPECT_LE(store.reads, 13);
+    EXPECT_LT(store.bytes_read, 6 * kMiB);
     for (const uint64_t stride : {1, 300}) {
       join(stride);
-      EXPECT_LT(store.reads, 60);
+      EXPECT_LT(store.reads, 30);
     }
+
+    // Lookups and short scans that follow each other, as an audit's do, share their requests.
+    store.reads = 0;
+    for (uint64_t i = 0; i < kRows; i += 1000) {
+      EXPECT_TRUE(reader.get(Model::numberKey(2 * i)));
+      EXPECT_EQ(Model::readAll(reader.scan({Model::numberKey(2 * i), Model::numberKey(2 * i + 2000)})).size(), 1000);
+    }
+    EXPECT_LT(store.reads, 90);
   });
 }
 
