@@ -46,3 +46,9 @@ if(SHEAF_TESTS)
   enable_testing()
   add_subdirectory(tests)
 endif()
+
+# Optimising CLI11 with sanitizers takes most of such a build's time, and the commands do little themselves.
+if(SHEAF_SANITIZE)
+  target_compile_options(sheaf PRIVATE -O0)
+  target_compile_options(simfs PRIVATE -O0)
+endif()
