@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -17,6 +18,8 @@
 namespace sheaf {
 namespace {
 
+// Each holds the file open while it waits for it to stand still.
+constexpr size_t kWidth = 1500;
 constexpr size_t kFileBytes = 64 * kKiB;
 
 class Writers : public InDirectory {
@@ -44,11 +47,15 @@ class Writers : public InDirectory {
   size_t captureMany() {
     const char* given = std::getenv("SHEAF_CAPTURES");
     const size_t captures = given != nullptr ? std::stoul(given) : 1500;
+    rlimit descriptors{};
+    ::getrlimit(RLIMIT_NOFILE, &descriptors);
+    descriptors.rlim_cur = descriptors.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &descriptors);
     open();
     size_t accepted = 0;
     size_t torn = 0;
-    parallelFor(captures, 500, [&](size_t i) {
-      sleepFor(i % 500 * 200us);
+    parallelFor(captures, kWidth, [&](size_t i) {
+      sleepFor(i % kWidth * 200us);
       Capture found;
       const Outcome::Code code = capture("file", found);
       EXPECT_TRUE(code == Outcome::kOk || code == Outcome::kBusy) << int{code};

@@ -24,11 +24,9 @@ std::optional<bool> hasDirtyPages(const Node& file, Span range) {
 
 }  // namespace
 
-Mappings::Finding Mappings::examine(const Node& file, uint64_t size, const Traits& traits) const {
+Mappings::Finding Mappings::examine(const Node& file, uint64_t size, bool local, bool suspect) const {
   // A server's file is not mapped on a mere doubt: that would fetch it an extra time.
-  const auto dirty = [&](Span range) {
-    return !traits.shows_dirty_pages || hasDirtyPages(file, range).value_or(traits.local);
-  };
+  const auto dirty = [&](Span range) { return suspect || hasDirtyPages(file, range).value_or(local); };
   if (size == 0 || !dirty({0, size})) return kClean;
   if (!page_map_) return kDirty;
   // Mapping a hole would fill it, on tmpfs.

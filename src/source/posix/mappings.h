@@ -1,7 +1,6 @@
 #pragma once
 
 #include "source/posix/node.h"
-#include "source/posix/traits.h"
 
 namespace sheaf::posix {
 
@@ -20,7 +19,8 @@ class Mappings {
 
   Mappings() : page_map_(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC), O_RDONLY) {}
 
-  Finding examine(const Node& file, uint64_t size, const Traits& traits) const;
+  // All pages of a `suspect` file count as dirty.
+  Finding examine(const Node& file, uint64_t size, bool local, bool suspect) const;
 
  private:
   bool mappedElsewhere(const Node& file, Span span) const;

@@ -12,8 +12,10 @@ namespace {
 // where no call can wait for it: a direct one here, or any on another machine.
 constexpr Duration kLongestLocalWrite = 10s;
 constexpr Duration kLongestRemoteWrite = 10min;
-// Far longer than a runnable writer is kept off its core.
+// How long a file must stand still where nothing can wait for its writer. A store through a mapping may
+// be held up by the disk, when it faults on a page that is being written back.
 constexpr Duration kStandStill = 250ms;
+constexpr Duration kMappedStandStill = 2s;
 constexpr size_t kBlock = 4 * kKiB;
 constexpr size_t kFirstStep = 128 * kKiB;
 constexpr size_t kLongestStep = kMiB;
@@ -105,8 +107,11 @@ Caution cautionByAge(const Found& found, Time now) {
 
 Caution cautionForReading(const Found& file, Time now, const Mappings& mappings) {
   Caution caution = cautionByAge(file, now);
-  const Mappings::Finding finding = mappings.examine(file.node, file.status.stx_size, file.volume->traits());
-  if (finding == Mappings::kShared) return {.settled = false, .second_read = true, .pause = kStandStill};
+  const Traits& traits = file.volume->traits();
+  // A writer that is held up by writeback has just stamped the file, and may have left no page dirty.
+  const bool suspect = !traits.shows_dirty_pages || (traits.local && caution.second_read);
+  const Mappings::Finding finding = mappings.examine(file.node, file.status.stx_size, traits.local, suspect);
+  if (finding == Mappings::kShared) return {.settled = false, .second_read = true, .pause = kMappedStandStill};
   caution.second_read |= finding == Mappings::kDirty;
   return caution;
 }
