@@ -25,7 +25,8 @@ def make_part(root: Path, files: int, part: int) -> None:
         directory = root / "big" if i % 24 < 5 else root / f"top{part}" / f"set{i // 480}" / f"run{i // 24}"
         directory.mkdir(parents=True, exist_ok=True)
         size = min(1 << 20, int(chance.lognormvariate(math.log(4096), 1.7)))
-        (directory / f"file-{part}-{i}").write_bytes(chance.randbytes(size // 2 + 1).hex().encode()[:size])
+        contents = b"".join(chance.randbytes(128) + b"measured" * 16 for _ in range(size // 256 + 1))
+        (directory / f"file-{part}-{i}").write_bytes(contents[:size])
 
 
 def local_tree(bench: Bench) -> Path:
@@ -130,6 +131,9 @@ class Tar(Tool):
                        '--listed-incremental="$0.times" --no-check-device --null --files-from="$0.list" --file="$out"')
 
     def restore(self, target: Path) -> None:
+        # Shards that make the same directory at once trip over each other.
+        for entry in filter(lambda entry: entry.is_dir(follow_symlinks=False), os.scandir(self.source)):
+            (target / entry.name).mkdir()
         self.in_shards('tar --extract --zstd --file="$0.full"', target)
 
 

@@ -8,10 +8,11 @@ import tempfile
 import traceback
 from pathlib import Path
 
+import peers
 import simulated
 from harness import Bench, Figures
 
-BENCHMARKS = {function.__name__: function for function in simulated.BENCHMARKS}
+BENCHMARKS = {function.__name__: function for function in (*simulated.BENCHMARKS, *peers.BENCHMARKS)}
 
 
 def number(value: float) -> str:
