@@ -32,6 +32,43 @@ void readRuns(ByteView reply, void* result) {
 
 }  // namespace
 
+// Puts the parts of a read together. One that comes in its turn is copied only once.
+class Batch::SplitRead {
+ public:
+  struct Part {
+    SplitRead* read;
+    std::optional<Bytes> early;
+  };
+
+  SplitRead(Contents& whole, size_t count, uint64_t size) : parts(count, {this}), whole_(whole), size_(size) {}
+
+  static void receive(ByteView reply, void* result) {
+    Part& part = *static_cast<Part*>(result);
+    SplitRead& read = *part.read;
+    if (&part != &read.parts[read.next_]) {
+      part.early = Bytes(reply);
+      return;
+    }
+    read.append(reply);
+    while (read.next_ < read.parts.size() && read.parts[read.next_].early) {
+      read.append(*std::exchange(read.parts[read.next_].early, {}));
+    }
+  }
+
+  std::vector<Part> parts;
+
+ private:
+  void append(ByteView reply) {
+    // A full first part suggests that the range holds neither holes nor the file's end.
+    if (next_++ == 0 && reply.size() > size_ / parts.size()) whole_.bytes.reserve(size_);
+    readRuns(reply, &whole_);
+  }
+
+  Contents& whole_;
+  uint64_t size_;
+  size_t next_ = 0;
+};
+
 Batch::~Batch() { forget(); }
 
 void Batch::forget() {
@@ -45,17 +82,9 @@ Errno Batch::wait() {
   done_.await([this] { return waiting_ == 0; });
   forget();
   uint64_t bytes_read = 0;
-  for (const SplitRead& read : reads_) {
-    size_t size = read.whole->bytes.size();
-    for (const Contents& piece : read.pieces) size += piece.bytes.size();
-    read.whole->bytes.reserve(size);
-    for (const Contents& piece : read.pieces) {
-      for (const Span& span : piece.spans) appendSpan(read.whole->spans, span);
-      read.whole->bytes += piece.bytes;
-    }
-    bytes_read += size;
-  }
+  for (const Contents* contents : reads_) bytes_read += contents->bytes.size();
   reads_.clear();
+  split_reads_.clear();
   const Errno error = std::exchange(error_, 0);
   if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
   if (bytes_read > 0) client_->paceBytes(bytes_read);
@@ -118,13 +147,13 @@ void Batch::read(const File& file, Span range, Contents& contents) {
   }
   size_t parts = 0;
   forEachPart(file.attributes.layout, range, [&](uint32_t, uint32_t, Span) { ++parts; });
-  if (parts == 0) return;
-  SplitRead& read = reads_.emplace_back(SplitRead{&contents, std::vector<Contents>(parts - 1)});
+  reads_.push_back(&contents);
+  if (parts > 1) split_reads_.push_back(std::make_shared<SplitRead>(contents, parts, range.size));
   size_t index = 0;
   forEachPart(file.attributes.layout, range, [&](uint32_t object, uint32_t server, Span part) {
-    send(client_->dataServer(server), DataRequest<Op::kRead>{file.id, object, part.offset, part.size}, readRuns,
-         index == 0 ? &contents : &read.pieces[index - 1]);
-    ++index;
+    const DataRequest<Op::kRead> request{file.id, object, part.offset, part.size};
+    if (parts == 1) return send(client_->dataServer(server), request, readRuns, &contents);
+    send(client_->dataServer(server), request, SplitRead::receive, &split_reads_.back()->parts[index++]);
   });
 }
 

@@ -180,10 +180,7 @@ class Batch {
     Channel* channel;
     uint64_t number;
   };
-  struct SplitRead {
-    Contents* whole;
-    std::vector<Contents> pieces;  // all but the first, which goes straight into the whole
-  };
+  class SplitRead;
 
   template <typename Visit>
   void forEachObject(const Inode& file, const Visit& visit);
@@ -196,7 +193,8 @@ class Batch {
   std::exception_ptr failure_;
   Signal done_;
   boost::container::small_vector<Sent, 4> sent_;
-  boost::container::small_vector<SplitRead, 1> reads_;
+  boost::container::small_vector<const Contents*, 1> reads_;
+  std::vector<std::shared_ptr<SplitRead>> split_reads_;
 };
 
 }  // namespace sheaf::simfs
