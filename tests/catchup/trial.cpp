@@ -1,7 +1,6 @@
 #include "catchup/trial.h"
 
-#include <array>
-
+#include "backup/catchup/progress.h"
 #include "base/driver.h"
 
 namespace sheaf {
@@ -32,8 +31,10 @@ class Trial {
     site_.parameters.omitted_rule = static_cast<uint8_t>(omitted);
     for (uint64_t left = 20 + random_() % 100; left > 0; --left) filesystem.change(kGrowingMix);
     filesystem.before_call = [this](std::string_view call) { pause(call); };
-    filesystem.failing = [this](ObjectId id) {
-      return rate_ > 0 && id != MemoryFilesystem::kRoot && chance(error_share_) && ++errors_ > 0;
+    filesystem.failing = [this](ObjectId id) { return id != MemoryFilesystem::kRoot && drawError(); };
+    site_.deadly = [this](const Task& task) {
+      const auto kind = static_cast<CatchUpTask>(task.kind);
+      return kind >= CatchUpTask::kRefreshObjects && kind <= CatchUpTask::kFollow && drawError();
     };
     const double hold = mix_.hold;
     for (int night = 0; night < kNights; ++night) {
@@ -54,6 +55,7 @@ class Trial {
  private:
   bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
   bool hazard(double share) { return hazards_ == Hazards::kByLot && chance(share); }
+  bool drawError() { return rate_ > 0 && error_share_ > 0 && chance(error_share_) && ++errors_ > 0; }
   template <typename T>
   T oneOf(std::initializer_list<T> choices) {
     return choices.begin()[random_() % choices.size()];

@@ -19,6 +19,7 @@ class RepeatingWorker : public Worker {
 
   size_t width() const override { return worker_->width(); }
   void run(const Task& task, Step& step) override {
+    if (site_.deadly(task)) return worker_->salvage(task, step);
     if (Step lost(step.stamp()); repeats(site_)) worker_->run(task, lost);
     worker_->run(task, step);
   }

@@ -30,6 +30,8 @@ class MemorySite {
   BackupParameters parameters;
   // How often the result of a task or of advance() is lost, as in a crash, and it runs again.
   double repeat_share = 0;
+  // Whether a task counts as having killed its walkers, so that it is salvaged and not run.
+  std::function<bool(const Task&)> deadly = [](const Task&) { return false; };
   // Runs before the tasks of each stage.
   std::function<void(const Stage&)> before_stage = [](const Stage&) {};
 };

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "backup/catchup/worker.h"
+#include "backup/walk.h"
 
 namespace sheaf {
 namespace {
@@ -40,18 +41,27 @@ bool takeHeir(CatchUpTools& tools, const Place& place, Step& step) {
   return true;
 }
 
-void follow(CatchUpTools& tools, Leaver& leaver, Step& step) {
+// Leaves the places that are in listed directories.
+bool leftListed(CatchUpTools& tools, Leaver& leaver) {
   std::erase_if(leaver.places, [&](const Place& place) {
     return !tools.catalog.record(place.parent) && !isDead(tools, place.parent);
   });
-  if (leaver.places.empty()) return;
+  return !leaver.places.empty();
+}
+
+// The next run reads its records again. The seal keeps only notes in directories that the snapshot has.
+void reportUnread(const CatchUpTools& tools, const Leaver& leaver, int error, Step& step) {
+  const Place place{tools.catalog.root, leaver.places[0].name + '~' + formatId(leaver.id)};
+  putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = error});
+}
+
+void follow(CatchUpTools& tools, Leaver& leaver, Step& step) {
+  if (!leftListed(tools, leaver)) return;
   const FileType type = tools.excludes() ? tools.probe(leaver.id).value_or(FileType::kUnknown) : FileType::kUnknown;
   std::erase_if(leaver.places, [&](const Place& place) { return tools.excluded(place, leaver.id, type); });
   if (leaver.places.empty()) return;
   const Place& place = leaver.places[0];
-  if (tools.state.follow_rounds >= kMostFollowRounds) {
-    return putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = EAGAIN});
-  }
+  if (tools.state.follow_rounds >= kMostFollowRounds) return reportUnread(tools, leaver, EAGAIN, step);
   step.count(kFollowedCounter);
   if (tools.visitor.visit({leaver.id, type, nullptr, tools.rulePath(place)}, step)) return;
   step.put(kDeadObjects, idKey(leaver.id), {});
@@ -61,9 +71,8 @@ void follow(CatchUpTools& tools, Leaver& leaver, Step& step) {
   }
 }
 
-}  // namespace
-
-void followDepartures(CatchUpTools& tools, Rows rows, Step& step) {
+// Returns the batch's objects that departed and are neither known, newborn nor dead.
+std::vector<Leaver> joinLeavers(CatchUpTools& tools, Rows rows, Step& step) {
   std::vector<Leaver> leavers;
   std::set<ObjectId> parents;  // that known objects have left
   Cursor objects = tools.catalog.objects.scan(idSpan(rows));
@@ -85,8 +94,21 @@ void followDepartures(CatchUpTools& tools, Rows rows, Step& step) {
   for (const ObjectId parent : parents) {
     if (isDead(tools, parent) && !tools.catalog.record(parent)) keepDeadParent(parent, step);
   }
+  return leavers;
+}
+
+}  // namespace
+
+void followDepartures(CatchUpTools& tools, Rows rows, Step& step) {
   if (!tools.obeys(ChurnRule::kFollowDepartures)) return;
+  std::vector<Leaver> leavers = joinLeavers(tools, rows, step);
   tools.fanOut(leavers.size(), [&](size_t i) { follow(tools, leavers[i], step); });
+}
+
+void giveUpDepartures(CatchUpTools& tools, Rows rows, Step& step) {
+  for (Leaver& leaver : joinLeavers(tools, rows, step)) {
+    if (leftListed(tools, leaver)) reportUnread(tools, leaver, kKilledWalker.error, step);
+  }
 }
 
 }  // namespace sheaf

@@ -1,6 +1,7 @@
 // Brings the objects and names that the records up to the second cut mention up to date.
 
 #include "backup/catchup/worker.h"
+#include "backup/walk.h"
 
 namespace sheaf {
 namespace {
@@ -16,6 +17,14 @@ bool needsCapture(const ObjectRecord& record, uint8_t flags) {
   return flags != Dirt::kLostName || (record.attributes.links > 1 && record.attributes.type != FileType::kDirectory);
 }
 
+// What the catalog has must not pass for tonight's.
+void markOld(const DirtyObject& object, const Note& why, Step& step) {
+  ObjectRecord record = *object.record;
+  record.old = record.data != ObjectRecord::kMissing;
+  step.put(kObjectsTable, recordKey(object.id), encodeRecord(record));
+  putNote(step, why);
+}
+
 void captureAgain(CatchUpTools& tools, const DirtyObject& object, Step& step) {
   const ObjectRecord& record = *object.record;
   const FileType type = record.attributes.type;
@@ -26,11 +35,8 @@ void captureAgain(CatchUpTools& tools, const DirtyObject& object, Step& step) {
   if (tools.visitor.visit(visit, step)) {
     if (object.dirt.writers.open() > 0) carryWriters(step, object.id, object.dirt.writers.open());
   } else if (object.dirt.flags & Dirt::kChanged) {
-    // If it died late it keeps a name, and what the catalog has must not pass for tonight's.
-    ObjectRecord old = record;
-    old.old = record.data != ObjectRecord::kMissing;
-    step.put(kObjectsTable, recordKey(object.id), encodeRecord(old));
-    putNote(step, {.reason = Note::kVanished, .id = object.id});
+    // If it died late it keeps a name.
+    markOld(object, {.reason = Note::kVanished, .id = object.id}, step);
   }
 }
 
@@ -129,9 +135,8 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   if (row) putName(step, dirty.place, *row);
 }
 
-}  // namespace
-
-void refreshObjects(CatchUpTools& tools, Rows rows, Step& step) {
+// Marks the names of the batch's objects that moved, and returns those that the source must be asked about.
+std::vector<DirtyObject> joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
   std::vector<DirtyObject> work;
   Cursor objects = tools.catalog.objects.scan(idSpan(rows));
   for (const Rows group : groupById(rows)) {
@@ -152,6 +157,13 @@ void refreshObjects(CatchUpTools& tools, Rows rows, Step& step) {
       work.push_back(std::move(object));
     }
   }
+  return work;
+}
+
+}  // namespace
+
+void refreshObjects(CatchUpTools& tools, Rows rows, Step& step) {
+  const std::vector<DirtyObject> work = joinObjects(tools, rows, step);
   tools.fanOut(work.size(), [&](size_t i) {
     if (work[i].record) return captureAgain(tools, work[i], step);
     // It is new, or may come into the tree while it is open. Its close may never be logged if it dies.
@@ -166,6 +178,22 @@ void refreshNames(CatchUpTools& tools, Rows rows, Step& step) {
     parents[i].outcome = tools.context.source.openDirectory({parents[i].id}, parents[i].directory);
   });
   tools.fanOut(places.size(), [&](size_t i) { refreshName(tools, places[i], parents[places[i].parent], step); });
+}
+
+void giveUpObjects(CatchUpTools& tools, Rows rows, Step& step) {
+  for (const DirtyObject& object : joinObjects(tools, rows, step)) {
+    if (object.dirt.writers.open() > 0) carryWriters(step, object.id, object.dirt.writers.open());
+    if (!object.record) continue;
+    markOld(object, {.reason = Note::kUnreadable, .id = object.id, .error = kKilledWalker.error}, step);
+    step.put(kRevisitTable, idKey(object.id), encode(object.record->attributes.type));
+  }
+}
+
+void giveUpNames(CatchUpTools& tools, Rows rows, Step& step) {
+  std::vector<Parent> parents;
+  for (const DirtyPlace& dirty : joinPlaces(tools.catalog, rows, parents, step)) {
+    refreshName(tools, dirty, {.outcome = kKilledWalker}, step);
+  }
 }
 
 }  // namespace sheaf

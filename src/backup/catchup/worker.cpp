@@ -16,16 +16,17 @@ struct SliceKind {
   TableId table;
   size_t group_bytes;
   void (*run)(CatchUpTools&, Rows, Step&);
+  void (*give_up)(CatchUpTools&, Rows, Step&) = run;
 };
 
 SliceKind sliceKind(CatchUpTask kind) {
   switch (kind) {
     case CatchUpTask::kRefreshObjects:
-      return {kDirtyObjects, kIdBytes, refreshObjects};
+      return {kDirtyObjects, kIdBytes, refreshObjects, giveUpObjects};
     case CatchUpTask::kRefreshNames:
-      return {kDirtyPlaces, 0, refreshNames};
+      return {kDirtyPlaces, 0, refreshNames, giveUpNames};
     case CatchUpTask::kFollow:
-      return {kLateMarks, kIdBytes, followDepartures};
+      return {kLateMarks, kIdBytes, followDepartures, giveUpDepartures};
     case CatchUpTask::kFindMoved:
       return {kMovedDirectories, kIdBytes, findMoved};
     case CatchUpTask::kApplyRules:
@@ -54,21 +55,12 @@ class CatchUpWorker : public Worker {
     if (!rows.empty()) sliceKind(kind).run(tools_, rows, step);
   }
 
-  // Halves the batch until one object or name is left, which is then an error of the snapshot.
+  // Takes the batch apart until one object or name is left, which is then an error of the snapshot.
   void salvage(const Task& task, Step& step) override {
     const auto kind = static_cast<CatchUpTask>(task.kind);
-    if (kind != CatchUpTask::kRefreshObjects && kind != CatchUpTask::kRefreshNames) return run(task, step);
+    if (kind == CatchUpTask::kDigest || kind == CatchUpTask::kSettleDirectories) return Worker::salvage(task, step);
     const std::vector<BatchRow> rows = takeBatch(task, 1, step);
-    if (rows.empty()) return;
-    Note note{.reason = Note::kLookupFailed, .error = EIO};
-    if (kind == CatchUpTask::kRefreshNames) {
-      note.place = parsePlaceKey(rows[0].key).first;
-      carryPlace(step, note.place);
-    } else {
-      note.id = keyId(rows[0].key);
-      step.put(kRevisitTable, idKey(note.id), encode(FileType::kUnknown));
-    }
-    putNote(step, note);
+    if (!rows.empty()) sliceKind(kind).give_up(tools_, rows, step);
   }
 
  private:

@@ -72,9 +72,13 @@ void runDigest(CatchUpTools& tools, const Digest& digest, Step& step);
 // refresh.cpp
 void refreshObjects(CatchUpTools& tools, Rows rows, Step& step);
 void refreshNames(CatchUpTools& tools, Rows rows, Step& step);
+// The same as if the source had failed, for what keeps killing its walker.
+void giveUpObjects(CatchUpTools& tools, Rows rows, Step& step);
+void giveUpNames(CatchUpTools& tools, Rows rows, Step& step);
 
 // departures.cpp
 void followDepartures(CatchUpTools& tools, Rows rows, Step& step);
+void giveUpDepartures(CatchUpTools& tools, Rows rows, Step& step);
 
 // excludes.cpp
 void findMoved(CatchUpTools& tools, Rows rows, Step& step);
