@@ -5,7 +5,7 @@
 #   SIMFS_HOSTS="a b" MINIO_HOSTS="c d e f" ETCD_HOSTS="g h i" bench/site.sh COMMAND
 #
 #   simfs HOST DIR [OPTION...]  the servers of HOST: MDS_EACH and OSS_EACH of them, 2 by default
-#   minio HOST DIR              its member of one erasure-coded cluster, with 2 parity drives
+#   minio HOST DIR              its member of one erasure-coded cluster, with PARITY (2) parity drives
 #   etcd HOST DIR               its member; with ETCD_INITIAL_CLUSTER_STATE=existing, a replacement
 #   bucket                      waits for MinIO, and makes the bucket
 #   env [PREFIX]                prints the variables for sheaf, and SOURCE
@@ -52,7 +52,7 @@ start_minio() {
   local host drives=()
   for host in "${minio_hosts[@]}"; do drives+=("http://$host:9000$2/minio"); done
   MINIO_ROOT_USER=$user MINIO_ROOT_PASSWORD=$secret MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CI_CD=on \
-    MINIO_STORAGE_CLASS_STANDARD=EC:2 start "$2/minio" minio server --quiet --address :9000 "${drives[@]}"
+    MINIO_STORAGE_CLASS_STANDARD=EC:${PARITY:-2} start "$2/minio" minio server --quiet --address :9000 "${drives[@]}"
 }
 
 start_etcd() {

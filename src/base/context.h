@@ -18,6 +18,13 @@ class Context {
 
   // `this` must be running. Returns when something switches back to it.
   void switchTo(Context& next);
+  // Starts loading the innermost frames of a context that is not running. With a thousand fibers,
+  // they have left the cache by the time that one wakes.
+  void prefetch() const {
+    constexpr size_t kLineBytes = 64;
+    constexpr size_t kHotBytes = 2048;
+    for (size_t at = 0; at < kHotBytes; at += kLineBytes) __builtin_prefetch(static_cast<const char*>(registers_) + at);
+  }
 
  private:
   static void start(boost::context::detail::transfer_t from);

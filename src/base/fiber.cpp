@@ -140,6 +140,8 @@ class Scheduler {
       fiber->domain->held_.push_back(fiber);
       return;
     }
+    if (!ready_.empty()) ready_.front()->context.prefetch();
+    if (ready_.size() > 1) __builtin_prefetch(ready_[1]);
     current = fiber;
     context_.switchTo(fiber->context);
     current = nullptr;
