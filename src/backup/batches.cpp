@@ -12,6 +12,26 @@ namespace {
 constexpr size_t kTaskBytes = 2 * kMiB;
 constexpr size_t kTaskSlack = 128 * kKiB;
 
+// Sorts the entries by id, and fetches their records with a few cursors, as far as memory allows.
+void joinRecords(Walk& walk, std::vector<Entry>& entries, std::vector<std::optional<Bytes>>& stored) {
+  constexpr size_t kEntriesPerCursor = 64;
+  std::ranges::sort(entries, {}, &Entry::guess);
+  size_t bytes = 0;
+  const size_t cursors = (entries.size() - 1) / kEntriesPerCursor + 1;
+  parallelFor(cursors, cursors, [&](size_t cursor) {
+    size_t i = cursor * kEntriesPerCursor;
+    const size_t end = std::min(i + kEntriesPerCursor, entries.size());
+    while (i < end && !entries[i].guess()) ++i;
+    if (i == end) return;
+    Cursor rows = walk.catalog.objects.scan({recordKey(entries[i].guess()), recordKey(entries[end - 1].guess()) + '\0'});
+    for (; i < end && bytes < kTaskSlack; ++i) {
+      const Bytes key = recordKey(entries[i].guess());
+      rows.seek(key);
+      bytes += stored[i].emplace(rows.row() && rows.row()->key == key ? rows.row()->value : ByteView()).size();
+    }
+  });
+}
+
 }  // namespace
 
 void finishBatch(const BatchTask& batch, Step& step) {
@@ -57,24 +77,31 @@ void spawnBatches(Walk& walk, const Node& directory, std::vector<Entry> entries,
   }
 }
 
-void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) {
-  std::vector<Entry>& entries = batch.entries;
-  if (entries.empty()) return finishBatch(batch, step);
+size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& take) {
   const size_t estimate = walk.entry_bytes;
-  const size_t expected = std::min(entries.size() * estimate, kTaskBytes);
+  const size_t expected = std::min(count * estimate, kTaskBytes);
   const size_t lanes = std::clamp<size_t>(expected / estimate, 1, walk.weighRequests(kBatchLanes));
   const Budget::Lease memory = walk.entry_memory.take(expected);
   const Budget::Lease requests = walk.requests.take(lanes);
-
   size_t next = 0;
   size_t bytes = 0;
   parallelFor(lanes, lanes, [&](size_t) {
-    while (next < entries.size() && bytes < 2 * expected + kTaskSlack) {
-      const Entry& entry = entries[next++];
-      const size_t cost = EntryVisit(walk, directory, batch.directory, entry, step).run();
+    while (next < count && bytes < 2 * expected + kTaskSlack) {
+      const size_t cost = take(next++);
       bytes += cost;
       walk.noteEntryCost(cost);
     }
+  });
+  return next;
+}
+
+void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) {
+  std::vector<Entry>& entries = batch.entries;
+  if (entries.empty()) return finishBatch(batch, step);
+  std::vector<std::optional<Bytes>> stored(entries.size());
+  if (isRescan(batch.directory.way)) joinRecords(walk, entries, stored);
+  const size_t next = takeSome(walk, entries.size(), [&](size_t i) {
+    return EntryVisit(walk, directory, batch.directory, entries[i], stored[i], step).run();
   });
   if (next == entries.size()) return finishBatch(batch, step);
   entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(next));
@@ -89,7 +116,7 @@ void runBatch(Walk& walk, BatchTask batch, Step& step) {
   if (outcome.code != Outcome::kGone) return putUnlisted(step, id, outcome.error);
   slipAway(walk, batch.directory, step);
   for (const Entry& entry : batch.entries) {
-    if (entry.held && batch.directory.way == Way::kCompare) removeName({id, entry.listed.name}, *entry.held, step);
+    if (entry.held && isRescan(batch.directory.way)) removeName({id, entry.listed.name}, *entry.held, step);
   }
   finishBatch(batch, step);
 }

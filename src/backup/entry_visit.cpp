@@ -17,11 +17,12 @@ ObjectId mountPointId(const Place& place) {
 
 }  // namespace
 
-EntryVisit::EntryVisit(Walk& walk, Directory& directory, const Node& parent, const Entry& entry, Step& step)
+EntryVisit::EntryVisit(Walk& walk, Directory& directory, const Node& parent, const Entry& entry, const std::optional<Bytes>& stored, Step& step)
     : walk_(walk),
       directory_(directory),
       parent_(parent),
       entry_(entry),
+      stored_(stored),
       step_(step),
       place_{parent.handle.id, entry.listed.name},
       id_(entry.listed.id),
@@ -33,6 +34,14 @@ size_t EntryVisit::run() {
   const bool unsure_of_rules = type_ == FileType::kUnknown && (parent_.cache || !walk_.filter.rules().empty());
   if ((unsure_of_rules || (parent_.way == Way::kUnknown && !id_)) && identify()) return 0;
   return parent_.way == Way::kRelist ? takeForPass() : takeForWalk();
+}
+
+void EntryVisit::recall(ObjectId id) {
+  if (!stored_ || id != entry_.guess()) {
+    previous_ = walk_.previous(id);
+  } else {
+    previous_ = stored_->empty() ? walk_.spareOf(id) : walk_.asPrevious(id, decodeRecord(*stored_));
+  }
 }
 
 bool EntryVisit::identify() {
@@ -116,8 +125,8 @@ size_t EntryVisit::takeCaptured() {
 
 size_t EntryVisit::takeForWalk() {
   const ObjectId guess = id_ ? id_ : entry_.guess();
-  if (parent_.way != Way::kFresh && guess) previous_ = walk_.previous(guess);
-  const auto known = [&] { return parent_.way == Way::kUnknown && id_ && previous_ && !previous_->spare; };
+  if (parent_.way != Way::kFresh && guess) recall(guess);
+  const auto known = [&] { return (parent_.way == Way::kUnknown || parent_.way == Way::kSweep) && id_ && previous_ && !previous_->spare; };
   if (!known() && (isUnchanged() || capture())) return 0;
   if (known()) {
     name({id_, previous_->record.attributes.type});
@@ -134,7 +143,7 @@ size_t EntryVisit::takeForPass() {
   const ObjectId guess = id_ ? id_ : entry_.guess();
   const bool by_id = walk_.source.info().opens_by_id;
   if (by_id && id_ && held && held->id == id_) return 0;
-  if (guess) previous_ = walk_.previous(guess);
+  if (guess) recall(guess);
   const auto catalogued = [&] { return previous_ && !previous_->spare; };
   const auto slipped = [&] {
     return (previous_->record.old || previous_->record.data == ObjectRecord::kMissing) &&

@@ -8,7 +8,8 @@ namespace sheaf {
 
 class EntryVisit {
  public:
-  EntryVisit(Walk& walk, Directory& directory, const Node& parent, const Entry& entry, Step& step);
+  // `stored` is the record of `entry.guess()` if that has been looked up, and empty if there is none.
+  EntryVisit(Walk& walk, Directory& directory, const Node& parent, const Entry& entry, const std::optional<Bytes>& stored, Step& step);
 
   // Returns the bytes of rows and contents that it cost.
   size_t run();
@@ -23,6 +24,7 @@ class EntryVisit {
   bool capture();
   bool dealWithFailure();
 
+  void recall(ObjectId id);
   void name(const NameRow& row);
   Node node() const;
   size_t takeCaptured();
@@ -31,6 +33,7 @@ class EntryVisit {
   Directory& directory_;
   const Node& parent_;
   const Entry& entry_;
+  const std::optional<Bytes>& stored_;
   Step& step_;
   Place place_;
   ObjectId id_;

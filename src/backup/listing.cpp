@@ -62,7 +62,7 @@ class Listing {
   bool isWhole() const { return task_.part != ListTask::kRange && task_.part != ListTask::kRemainder; }
   Way way() const { return task_.directory.way; }
   // Only a directory's whole listing shows which names it has lost.
-  bool wantsWhole() const { return way() == Way::kCompare && !task_.spill; }
+  bool wantsWhole() const { return isRescan(way()) && !task_.spill; }
 
   Outcome read() {
     if (isWhole()) task_.directory.cache = walk_.filter.isCache(*directory_);

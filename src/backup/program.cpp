@@ -86,6 +86,9 @@ class Planner {
 
   void walk(Way way) {
     state_.mend_before_drops = way == Way::kCompare;
+    if (way == Way::kCompare && state_.base && canSweep(context_.source.info(), context_.parameters)) {
+      return planSweep(cache(), stage_, width_);
+    }
     stage_.tasks.push_back(makeTask(BackupTask::kRoot, RootTask{way}));
   }
 

@@ -26,7 +26,7 @@ std::vector<Entry> joinNames(Walk& walk, const NamesTask& task, std::vector<Dire
   entries.erase(std::ranges::unique(entries, {}, name).begin(), entries.end());
 
   const ObjectId id = task.directory.handle.id;
-  const bool removes = task.complete && task.directory.way == Way::kCompare;
+  const bool removes = task.complete && isRescan(task.directory.way);
   Cursor rows = walk.catalog.names.scan(task.range);
   size_t removals = 0;
   // Moves the cursor up to `key`; an empty one is the end.
@@ -50,6 +50,11 @@ std::vector<Entry> joinNames(Walk& walk, const NamesTask& task, std::vector<Dire
     rows.next();
   }
   advance({});
+  if (task.directory.way != Way::kSweep) return entries;
+  std::erase_if(entries, [&](const Entry& entry) {
+    const DirectoryEntry& now = entry.listed;
+    return entry.held == NameRow{now.id, now.type} && !walk.filter.match(task.directory, now.name, now.type, now.id);
+  });
   return entries;
 }
 

@@ -96,6 +96,7 @@ enum class BackupTask : uint8_t {
   kSweepNotes,
   kMendBacklinks,
   kRecheck,
+  kSweep,
 };
 constexpr uint8_t kFirstCatchUpKind = 64;  // to 127
 

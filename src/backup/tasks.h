@@ -13,9 +13,13 @@ constexpr uint64_t kLastCookie = UINT64_MAX;
 enum class Way : uint8_t {
   kFresh,    // the catalog is empty
   kCompare,  // a rescan: make the catalog match, reading and writing only what changed
+  kSweep,  // the same, but catalogued objects only get their names: sweep.cpp visits them
   kUnknown,  // the catch-up: give names, but pass over known objects
   kRelist,   // a pass of listing again: add what the walk missed, and take nothing away
 };
+
+// Whether names that a listing lacks are removed.
+inline bool isRescan(Way way) { return way == Way::kCompare || way == Way::kSweep; }
 
 // An object to visit, and what a walk below it needs.
 struct Node {

@@ -37,9 +37,6 @@ class Visitor {
   virtual bool hasRules() const = 0;
   // Whether the entry gets a stub. `path` ends with its name, and is needed only if hasRules().
   virtual bool excluded(ByteView path, const Place& place, const Handle& handle, FileType type) = 0;
-  bool excluded(ByteView path, const Handle& handle, FileType type) {
-    return excluded(path, {{}, Bytes(path.substr(path.rfind('/') + 1))}, handle, type);
-  }
 };
 
 }  // namespace sheaf

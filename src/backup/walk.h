@@ -88,6 +88,9 @@ void finishBatch(const BatchTask& batch, Step& step);
 void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outcome, Step& step);
 void spawnBatch(Walk& walk, const BatchTask& batch, Step& step);
 void runBatch(Walk& walk, BatchTask batch, Step& step);
+// Calls take(0), take(1) and so on, many at once, until they have cost as many bytes as one task may.
+// Returns how many it has called: at least one, unless `count` is zero.
+size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& take);
 // Captures what it can of the batch now, and spawns the rest.
 void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step);
 void salvageBatch(Walk& walk, BatchTask batch, Step& step);
@@ -101,6 +104,12 @@ void runRemoveNames(Walk& walk, NamesTask task, Step& step);
 // If the task's range of `table` holds several times `rows`, spawns its parts and returns true.
 bool spawnNameRanges(Walk& walk, TableReader& table, BackupTask kind, NamesTask task, uint64_t rows, Step& step);
 void runCompare(Walk& walk, const NamesTask& task, Step& step);
+
+// sweep.cpp
+bool canSweep(const SourceInfo& source, const BackupParameters& parameters);
+void planSweep(SegmentCache& cache, Stage& stage, size_t width);
+void salvageSweep(Walk& walk, const KeyRange& range, Step& step);
+void runSweep(Walk& walk, const KeyRange& range, Step& step);
 
 // relist.cpp
 // The directory, or a file in it, is no longer where it was. Without a log, the passes must look for it.

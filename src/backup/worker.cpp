@@ -93,6 +93,8 @@ class BackupWorker final : public Worker {
         return runDescend(walk_, decode<NamesTask>(state), step);
       case BackupTask::kRecheck:
         return runRecheck(walk_, decode<KeyRange>(state), step);
+      case BackupTask::kSweep:
+        return runSweep(walk_, decode<KeyRange>(state), step);
       case BackupTask::kTidy:
         return tidier_.tidy(decode<KeyRange>(state), step);
       case BackupTask::kDrop:
@@ -116,6 +118,8 @@ class BackupWorker final : public Worker {
         return salvageListing(walk_, decode<ListTask>(task.state), step);
       case BackupTask::kBatch:
         return salvageBatch(walk_, decode<BatchTask>(task.state), step);
+      case BackupTask::kSweep:
+        return salvageSweep(walk_, decode<KeyRange>(task.state), step);
       case BackupTask::kFile:
         return skipObject(walk_, decode<FileTask>(task.state), kKilledWalker, {}, step);
       case BackupTask::kRange:

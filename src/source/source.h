@@ -81,6 +81,8 @@ struct SourceInfo {
   Bytes identity;
   Handle root;
   bool opens_by_id = false;
+  // True if every listed entry has its id and type, and none is a mount point.
+  bool lists_ids = false;
   // True if every write changes the version, so that `known_version` need not have been `settled`.
   bool exact_versions = false;
   // How many captures one process should have in flight.

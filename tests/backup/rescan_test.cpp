@@ -10,7 +10,7 @@ uint64_t seeds() {
 }
 
 MemoryFilesystem::Options drawOptions(uint64_t seed, bool logged) {
-  return {.large_share = 0.1, .logged = logged, .cookies = static_cast<Cookies::Kind>(seed % 3), .page_entries = 1 + seed % 2};
+  return {.large_share = 0.1, .logged = logged, .cookies = static_cast<Cookies::Kind>(seed % 3), .page_entries = 1 + seed % 2, .lists_ids = seed % 5 < 3};
 }
 
 TEST(Rescan, ReadsNothingOfARenamedDirectory) {

@@ -44,6 +44,7 @@ class MemoryFilesystem {
     Cookies::Kind cookies = Cookies::kComputed;
     size_t page_entries = 1;
     size_t width = 4;
+    bool lists_ids = true;  // whether a source says so
   };
 
   struct Object {

@@ -78,6 +78,7 @@ class MemorySource : public Source {
         info_{.identity = "memory",
               .root = {MemoryFilesystem::kRoot},
               .opens_by_id = true,
+              .lists_ids = filesystem.options.lists_ids,
               .width = filesystem.options.width},
         log_(filesystem) {}
 

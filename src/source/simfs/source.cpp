@@ -66,6 +66,7 @@ class SimfsSource final : public Source {
     info_.identity = "simfs" + encode(info_.root.id);
     info_.opens_by_id = true;
     info_.exact_versions = true;
+    info_.lists_ids = true;
     info_.width = kCapturesInFlight;
     if (connection_.settings().change_log) log_ = makeSimfsChangeLog(connection_);
   }
