@@ -13,7 +13,7 @@ the buffer on one huge page it won everywhere. Objects of 32 MiB, three runs eac
 | | 1 writer, MiB/s | 8 writers, MiB/s | CPU s/GiB, 8 writers |
 |---|---|---|---|
 | Buffered | 232 to 439 | 1,749 to 2,090 | 2.2 to 2.4 |
-| Direct, small pages ("Add the memory and directory stores and ledgers") | 1,420 to 1,564 | 1,620 to 1,681 | 0.4 to 0.5 |
+| Direct, small pages (2475a65, "Add the memory and directory stores and ledgers") | 1,420 to 1,564 | 1,620 to 1,681 | 0.4 to 0.5 |
 | Direct, one huge page | 2,149 to 2,240 | 2,367 to 3,025 | 0.4 |
 
 Buffered writes varied most: an earlier pair of runs gave 480 and 1,048 MiB/s for one writer. At 1 MiB and 8 writers

@@ -140,6 +140,8 @@ class Lead {
   }
 
   bool commit(const Run& next) {
+    // overtaken() may have read the run's end since `next` was made, and its version must not be used.
+    if (!run_.record.live()) return false;
     const auto version = prepareSwap(workspace_, runKey(next.name), run_.version, next)();
     if (version) run_ = {next, *version};
     return version.has_value();
