@@ -1,0 +1,37 @@
+# The fault simulator
+
+Tests on real processes reach a few dozen interleavings a minute, and a failure among them does not come back. All of
+the engine's time, randomness and waiting go through fibers, so the same code can run on a simulated clock instead:
+about 12 ms of CPU for a seed of `tally`, and 30 to 50 ms for `nights` (shared machine).
+
+## Choices
+
+- **No seam in the engine.** The four planted bugs are put in from outside, by a store that skips its sync, a ledger
+  that ignores the expected version, and a monitor that rewrites a stolen checkpoint or hides spawned shards.
+- **Attempts, not just entries.** Work that is lost and done again gives the same snapshot, so comparing results can't
+  show that an acknowledged entry was lost. In `tally` each attempt stores a random number, and the monitor reads every
+  checkpoint as it is committed. This caught 19 of the 31 seeds that fail without fencing.
+- **A few kinds of fault for each seed**, and strikes at the moment that a swap lands.
+- **Old jobs live on** into the next run, and a request outlives the process that sent it.
+
+## What it found
+
+The engine alone passed its first 10,000 seeds. The bugs were where two parts meet:
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| A snapshot was reported, and then lost in a power cut: a new lead took a listed but unsynced entry as written | 1 in 1,000 | What a store lists is durable ([directory-store.md](directory-store.md)) |
+| Prune removed the first stage of a run between its put and the swap that opens the run | 1 in 4,000 | A run stores nothing before it is open |
+| A lead read an abort in one fiber, and committed its next stage from the abort's version in another | 1 in over 20,000 | No commit follows a record that has ended |
+
+## Where the simulator was wrong
+
+- A killed process's fibers threw `Cancelled` before they had been cancelled. `parallelFor` then returned as if all were
+  done, and prune crashed on a missing cursor in 2 seeds of 20,000. They now wait for the real cancellation.
+- The filesystem was changed on a walker's fiber, and so stamped with that machine's skewed clock. Half of all seeds
+  seemed to store stale attributes.
+- Files were held open for writing before the first registration with the logs, which only a rescan can notice. The
+  workload now opens them after the first snapshot.
+
+Seeds are no regression tests: any change to the code moves the interleavings, and the seed of the third bug passed on
+a tree some minutes newer without the fix. The fix was checked on the tree that had failed.
