@@ -1,0 +1,85 @@
+# Catching up with the change logs
+
+The problem: a walk takes hours while the tree changes, each metadata server has its own log, and the logs have no
+common order. The protocol (docs/churn.md) came from an executable model that keeps its sets in memory. This entry
+is about running it on a billion files, and about what the real code's tests found.
+
+All times here are from one shared 32-core machine at a load average of 45 to 90, with simfs on it too. They
+vary by a factor of two or three between runs, so CPU seconds and operation counts are the better guide.
+
+## Sets as tables
+
+Each set of the model is a scratch table, which the engine sorts and frees of repeats anyway. A step is then a
+join of such a table with the catalog. Three things differ from the model, each to save calls:
+
+- The catalog's names are looked up again only for objects that a record *moves*. A write cannot make a name wrong.
+  A night that only writes makes no lookup.
+- An object that only lost its last name is not opened to learn that it is gone.
+- A dead directory is kept only once something known has left it. Keeping all of them, as the model does, gave 2 to
+  8 directories with made-up attributes in each run of 200,000 files under 5,000 changes a second.
+
+The model settles files greedily in one loop. Here a file *claims* its best free name in one stage, the first row
+of each name wins, and losers claim again. That takes two stages unless names are contested. Directories are
+settled in one task, since each one's choices depend on where its ancestors went.
+
+Nothing is dropped until all is settled. An object that has lost its name in step 3 may get one in step 6, and
+dropping a directory of 40 million files in between would mean reading them again.
+
+## Copying the logs
+
+The first plan was to copy and clear for the whole run, and let the next run read the copies. Then a copy can span a cut, so
+it needs an index for each change, and a replaced lead that still copies can clear past a cut before that cut is
+verified. Instead copying ends with the walk. The lead writes a stop mark, lists the copies, and only then cuts; a copier
+clears only if it finds no mark after its copy is durable. So nothing is ever cleared past the first cut, and copies never
+outlive their run. The price is that the source keeps the catch-up's own records, which is far less than the day's
+worth that it keeps between runs.
+
+## The size of a task
+
+| Tasks | Commit | Measured, 10 million files, 16 walkers |
+|---|---|---|
+| Ranges of 16,384 rows, cut into batches of 512 by the walker, 8 at once | "Catch up with the change logs" (21e7d26) | under churn: following 0.25 s a round, settling 4.0 s |
+| The lead cuts ranges of 256 rows; 512 to a batch, 2 at once | "Spread small catch-up stages over all walkers" (87bcd54) | under churn: following 0.05 s a round, settling 1.2 s. A 1% night: 12.5 and 11.9 CPU s |
+| The same, 128 to a batch, 8 at once | "Join in batches of 128 rows, eight to a walker" (12ce59e) | a 1% night: 11.1 and 16.4 CPU s |
+
+My wrong guess for the slow settling was the single task for directories. The progress lines showed one busy walker in the
+stage for *files*: it had started every batch of a small table at once, and left nothing to steal.
+The last two rows cannot be told apart on a directory store. The third stays because a join waits for one block
+after another, so on S3 it should want more tasks in flight. That is reasoned, not measured.
+
+A profile of a 1% night is flat. The largest item is loading catalog blocks (16%), then capturing (10%).
+
+## Files that changed lately
+
+A source calls a file unsettled for 30 s after a write, and each such file was visited again by the next run. When
+runs follow closely that adds up: after a night of 100,000 changes, a run with no change made 85,302 source operations.
+But the log shows opens and closes, and the catch-up counts them, so a file that only the log led to needs no such
+guess. With that the same run made 1,102.
+
+## What the tests found
+
+The plain seeds passed as soon as the audit did. Everything else came from the seeds with hazards, or from simfs's judge:
+
+| Found by | Fault | Fix |
+|---|---|---|
+| 165 of 200 seeds | A merge dropped this run's deletions before the audit had seen them | the audit is told of a rewritten table |
+| hazards, about 1 seed in 1,000 | A name was listed twice, and a rescan then dropped its directory: the loser's backlink stayed | backlinks into unlisted directories are erased |
+| the same | A directory moved and was listed under two exclude states; the stub won, and the backlink stayed | a row beats a stub at equal stamps |
+| hazards; the judge | `--rescan` and `--full` started from the logs' ends, and lost count of open writers | every run goes on from the last cut if it can |
+| the judge | A directory that died before it was read again kept stale attributes, unlisted | it is marked old and listed; the oracle now checks directories' times |
+
+With evenly spread churn, leaving out the second cut failed none of 15,000 seeds: the real cuts read all logs at once,
+so little falls between their reads. Two thirds of the seeds now make bursts of changes there.
+
+Leaving out the unpinning of moved directories also failed none of 12,000 at first. My settling had a guard
+that skipped any directory that still had a name. With it, the rule seems to be unnecessary: the last place of a
+directory that stayed inside is always among its choices. The rule stays, as the model has it and failed lookups
+need it, and the guard went, since with the rule it never acts.
+
+One seed never ended: at several changes for each call, its tree grew faster than it was walked. A night of the
+test now has at most 5,000 changes.
+
+## What is left
+
+The walk does not know what other tasks of its stage have listed, so a directory that is renamed ahead of it is read twice.
+Under 5,000 changes a second a full run read 2.5% more files of 10 million, but 43% more of 200,000, most likely for this reason.
