@@ -2,7 +2,8 @@
 
 #include <xxhash.h>
 
-#include "backup/partition.h"
+#include <algorithm>
+
 #include "base/fiber.h"
 
 namespace sheaf {
@@ -14,9 +15,12 @@ constexpr std::string_view kBytes = "audit_bytes";
 constexpr std::string_view kRoots = "audit_roots";
 constexpr std::string_view kNameSum = "audit_name_sum";
 
-// A changed row costs a seek in the whole catalog, which is far more than a step of a scan.
-Partitioning partitioning(BackupTask kind, bool has_base, uint32_t weight) {
-  return {kind, has_base ? 2048U : 32768U, kind == BackupTask::kAuditObjects ? kIdBytes : 0, weight};
+// A changed row costs a seek in the whole catalog, which is far more than a step of a scan. A large
+// scan takes long steps, each worth a request to the store.
+Partitioning partitioning(BackupTask kind, const Table& table, bool has_base, uint32_t weight) {
+  uint64_t rows = 0;
+  for (const Segment& segment : table) rows += segment.rows;
+  return {kind, has_base ? 512U : std::clamp<uint64_t>(rows / 1024, 16384, 262144), kind == BackupTask::kAuditObjects ? kIdBytes : 0, weight};
 }
 
 // `place` is a key of the names table.
@@ -149,12 +153,13 @@ Auditor::Auditor(SegmentCache& cache, const Tables& tables, ObjectId root, const
       new_objects_(newerThan(tableOf(tables, kObjectsTable), base.stamp)),
       changed_names_(cache, new_names_),
       changed_objects_(cache, new_objects_),
-      weight_(weight) {}
+      name_tasks_(partitioning(BackupTask::kAuditNames, new_names_, base.stamp != 0, weight)),
+object_tasks_(partitioning(BackupTask::kAuditObjects, new_objects_, base.stamp != 0, weight)) {}
 
 std::vector<Task> Auditor::tasks() {
   std::vector<Task> tasks;
-  planPartitions(cache_, new_names_, partitioning(BackupTask::kAuditNames, base_stamp_ != 0, weight_), tasks);
-  planPartitions(cache_, new_objects_, partitioning(BackupTask::kAuditObjects, base_stamp_ != 0, weight_), tasks);
+  planPartitions(cache_, new_names_, name_tasks_, tasks);
+  planPartitions(cache_, new_objects_, object_tasks_, tasks);
   return tasks;
 }
 
@@ -167,7 +172,7 @@ void Auditor::run(const Task& task, Step& step, const AuditHooks& hooks) {
   const auto kind = static_cast<BackupTask>(task.kind);
   const auto range = decode<KeyRange>(task.state);
   const bool names = kind == BackupTask::kAuditNames;
-  const Partitioning how = partitioning(kind, base_stamp_ != 0, weight_);
+  const Partitioning& how = names ? name_tasks_ : object_tasks_;
   if (spawnPartitions(names ? changed_names_ : changed_objects_, range, how, step)) return;
   names ? auditNames(range, step, hooks) : auditObjects(range, step, hooks);
 }

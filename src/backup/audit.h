@@ -5,6 +5,7 @@
 // names; and every name has its object and its directory.
 
 #include "backup/catalog_view.h"
+#include "backup/partition.h"
 
 namespace sheaf {
 
@@ -61,7 +62,8 @@ class Auditor {
   Table new_objects_;
   TableReader changed_names_;
   TableReader changed_objects_;
-  uint32_t weight_;
+  Partitioning name_tasks_;
+  Partitioning object_tasks_;
 };
 
 }  // namespace sheaf

@@ -145,7 +145,7 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   }
   putNote(step, {.reason = reasonFor(outcome), .id = id, .error = outcome.error});
   revisit(id, file.type, step);
-  if (outcome.code == Outcome::kGone && file.parent) slipAway(walk, {{file.parent}}, step);
+  if (outcome.code == Outcome::kGone && file.parent && !file.changed) slipAway(walk, {{file.parent}}, step);
   // Its entries may be readable where its attributes are not.
   if (directory) enterDirectory(walk, file.node, previous, step);
 }
@@ -172,6 +172,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture,
     return bytes;
   }
   ++file.tries;
+  file.changed |= outcome.code == Outcome::kBusy;
   if (mayRetry(file, outcome)) {
     deferFile(file, step);
   } else {

@@ -21,6 +21,7 @@ constexpr uint32_t kCleanPasses = 2;
 // How many segments a lookup in a snapshot may have to read.
 constexpr size_t kSnapshotDepth = 8;
 constexpr size_t kMergedDepth = 5;
+constexpr size_t kFlatEnough = 3;
 
 // One call of Program::advance(). Its functions leave the stage without tasks to be called again.
 class Planner {
@@ -80,6 +81,7 @@ class Planner {
     std::erase_if(stage_.tables, [](const auto& table) { return table.first != kSpareTable && table.first != kDamagedTable; });
     for (const TableId id : {kNamesTable, kObjectsTable}) stage_.tables[id] = tableOf(context_.base(state_).tables, id);
     state_.walk_began = wallClock();
+    state_.flattening = !state_.base;
     state_.phase = BackupState::kWalk;
     stage_.name = "walk";
   }
@@ -94,6 +96,9 @@ class Planner {
 
   // Whatever follows sees a catalog with nothing half done, and cheap to read.
   bool finishDeferredWork() {
+    // Layers of equal size would all be rewritten by the first night that merges.
+    state_.flattening = state_.flattening && mergeCatalog(kFlatEnough, 1);
+    if (state_.flattening) return true;
     if (mergeCatalog(kWorkingDepth) || planMerges(stage_, {kRelistTable}, kWorkingDepth)) return true;
     if (planPending(cache(), stage_, width_)) return true;
     // Once a directory is dropped, nothing shows which backlinks into it had lost their names before.
@@ -105,11 +110,11 @@ class Planner {
   }
 
   // A merge goes well below `deepest`, so that the next few stages need none.
-  bool mergeCatalog(size_t deepest) {
+  bool mergeCatalog(size_t deepest, size_t wanted = kMergedDepth) {
     bool planned = false;
     for (const TableId id : {kNamesTable, kObjectsTable}) {
       if (overlapDepth(stage_.tables[id]) <= deepest) continue;
-      planned |= planMerge(stage_, id, kMergedDepth, Deletions::kHide, state_.base_stamp);
+      planned |= planMerge(stage_, id, wanted, Deletions::kHide, state_.base_stamp);
     }
     return planned;
   }

@@ -14,7 +14,7 @@ constexpr std::string_view kSkippedBytes = "audit_skipped_bytes";
 constexpr std::string_view kErrors = "audit_errors";
 constexpr uint32_t kMostRepairs = 4;
 
-uint32_t weightIn(const BackupContext& context) { return shareOf(context.source.info().width, 6); }
+uint32_t weightIn(const BackupContext& context) { return shareOf(context.source.info().width, 3); }
 
 // The notes without an object all share one id, so no cut respects ids.
 Partitioning sweeping(const BackupContext& context) { return {BackupTask::kSweepNotes, 4096, 0, weightIn(context)}; }

@@ -78,6 +78,7 @@ struct FileTask {
   uint64_t size = 0;
   uint32_t tries = 0;  // that have failed
   bool alone = false;  // no other task of this stage reads it, whatever its links
+  bool changed = false;  // it was found busy, so it is none of the untouched files that a run must have
 };
 
 // Chunks [from, to) of one attempt at a large file.

@@ -11,6 +11,8 @@ namespace {
 constexpr ByteView kChunks = "c";
 constexpr ByteView kSurplusNames = "s";
 
+// The lookups that a task has in flight.
+constexpr size_t kLanes = 16;
 constexpr size_t kRowsPerDrop = 16384;
 // An object is met in one more place only if it moves while it is walked.
 constexpr size_t kMostPlaces = 1024;
@@ -22,8 +24,8 @@ struct DropTask {
   std::optional<uint64_t> keep_attempt;
 };
 
-Partitioning tidying(size_t width) { return {BackupTask::kTidy, 4096, kIdBytes, shareOf(width, 16)}; }
-Partitioning mending(size_t width) { return {BackupTask::kMendBacklinks, 16384, 0, shareOf(width, 16)}; }
+Partitioning tidying(size_t width) { return {BackupTask::kTidy, 256, kIdBytes, shareOf(width, 2)}; }
+Partitioning mending(size_t width) { return {BackupTask::kMendBacklinks, 2048, 0, shareOf(width, 4)}; }
 
 }  // namespace
 
@@ -48,9 +50,11 @@ Tidier::Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state
 
 void Tidier::tidy(const KeyRange& range, Step& step) {
   if (spawnPartitions(loose_, range, tidying(width_), step)) return;
-  for (Cursor rows = loose_.scan(range); rows.row(); rows.next()) {
-    const ObjectId id = keyId(rows.row()->key);
-    const ByteView what = rows.row()->key.substr(kIdBytes);
+  std::vector<Bytes> keys;
+  for (Cursor rows = loose_.scan(range); rows.row(); rows.next()) keys.emplace_back(rows.row()->key);
+  parallelFor(keys.size(), kLanes, [&](size_t i) {
+    const ObjectId id = keyId(keys[i]);
+    const ByteView what = ByteView(keys[i]).substr(kIdBytes);
     if (what == kSurplusNames) {
       trimNames(id, step);
     } else if (what == kChunks) {
@@ -60,7 +64,7 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
     } else if (id != catalog_.root) {
       dropIfDetached(id, step);
     }
-  }
+  });
 }
 
 void Tidier::dropIfDetached(ObjectId id, Step& step) {

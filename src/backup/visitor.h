@@ -24,6 +24,8 @@ class Visitor {
     const ObjectRecord* known = nullptr;
     // Where it is or was, for the exclude rules below a directory. Needed only if hasRules().
     Bytes path;
+    // The log shows its writers, so it need not be revisited for having changed lately.
+    bool watched = false;
   };
 
   virtual ~Visitor() = default;

@@ -26,6 +26,7 @@ class WalkVisitor final : public Visitor {
     if (outcome.code == Outcome::kGone) return std::nullopt;
     if (capture.attributes.type != FileType::kUnknown) file.type = capture.attributes.type;
     const FileType type = file.type;
+    if (visit.watched && walk_.source.info().exact_versions && type == FileType::kRegular) capture.settled = true;
     if (type == FileType::kDirectory) {
       file.node.rules = walk_.filter.stateAt(visit.path);
       if (visit.known && changedAsCache(file.node.handle)) file.node.way = Way::kCompare;
