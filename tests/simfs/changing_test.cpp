@@ -118,7 +118,7 @@ TEST(Changing, WritesAndTruncationsMatchAModelAndGroundTruth) {
       }
       const uint64_t version = state.version;
       ASSERT_EQ(client.getData(file, state), 0);
-      ASSERT_GT(state.version, version);
+      ASSERT_NE(state.version, version);
       ASSERT_EQ(client.read(file, {0, 16 * kMiB}, contents), 0);
       Bytes flat(state.size, '\0');
       size_t used = 0;
@@ -203,6 +203,22 @@ TEST(Changing, ATornEndOfTheJournalIsDropped) {
     EXPECT_EQ(listAll(*cluster.client, root),
               (std::map<Bytes, Entry>{{"kept", {kept, kRegular}}, {"later", {later, kRegular}}}));
     EXPECT_NE(kept, later);
+  });
+}
+
+TEST(Changing, AVersionThatWasLostWithTheJournalsEndNeverComesBack) {
+  VirtualCluster::run({.files = 1}, [](VirtualCluster& cluster) {
+    File file;
+    ASSERT_EQ(cluster.client->open(cluster.generator.entry(1).id, Access::kWrite, file), 0);
+    std::array<DataState, 2> states;
+    for (DataState& state : states) {
+      ASSERT_EQ(cluster.client->write(file, 0, randomBytes(8)), 0);
+      ASSERT_EQ(cluster.client->getData(file, state), 0);
+      cluster.kill(1);
+      std::filesystem::resize_file(cluster.journal(1), 0);
+      cluster.start(1);
+    }
+    EXPECT_NE(states[0].version, states[1].version);
   });
 }
 

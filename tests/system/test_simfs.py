@@ -97,6 +97,7 @@ def test_mistakes_are_named(simfs_up, tmp_path):
     new = tmp_path / "new"
     for arguments, code, message in [
         (["up", cluster.folder, "--files", 11], 2, "made with other options"),
+        (["up", cluster.folder, "--oss-slots", 1], 2, "made with other options"),
         (["up", new, "--files", 5, "--big-directory", 6], 2, "more files than there are"),
         (["up", new, "--mds", 0], 2, "--mds"),
         (["down", new], 1, "no simfs cluster"),

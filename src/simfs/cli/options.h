@@ -30,7 +30,6 @@ class SettingsOptions {
  public:
   void define(CLI::App& app);
   void applyTo(Settings& settings, bool metadata_server) const;
-  bool given() const { return group_->count_all() > 0; }
 
  private:
   CLI::App* group_ = nullptr;

@@ -62,9 +62,14 @@ void refuseOtherOptions(const UpOptions& options, const Config& config) {
   const Shape chosen = chosenShape(options, shape.metadata_servers, shape.data_servers);
   const bool same_servers =
       chosen.metadata_servers == shape.metadata_servers && chosen.data_servers == shape.data_servers;
-  Settings settings = config.settings;
-  options.settings.applyTo(settings, true);
-  if (!same_servers || (options.shape.given() && chosen != shape) || encode(settings) != encode(config.settings)) {
+  const auto keeps_settings = [&](const char* server) {
+    const Config first = State(std::filesystem::path(options.directory) / server).config().value_or(config);
+    Settings settings = first.settings;
+    options.settings.applyTo(settings, first.server == 0);
+    return encode(settings) == encode(first.settings);
+  };
+  if (!same_servers || (options.shape.given() && chosen != shape) || !keeps_settings("mds0") ||
+      !keeps_settings("oss0")) {
     fail(Fault::kUsage, "{} holds a cluster that was made with other options: start it with none, or remove it",
          options.directory);
   }

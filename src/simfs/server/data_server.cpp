@@ -62,8 +62,10 @@ class DataServer : public Server {
     if (!fits || asked.kind > DataEvent::kForgetMtime || asked.bytes.empty() == (asked.kind == DataEvent::kWrite)) {
       return EINVAL;
     }
-    const DataEvent event{asked.kind, asked.id, asked.object, asked.offset, seconds(), asked.keep_mtime, asked.bytes};
-    journal_.add(Note::kData, nextStamp(), event);
+    const Stamp stamp = nextStamp();
+    const DataEvent event{asked.kind, asked.id,         asked.object, asked.offset,
+                          seconds(),  asked.keep_mtime, stamp,        asked.bytes};
+    journal_.add(Note::kData, stamp, event);
     apply(event, journal_.end());
     noteAnswered(request, 0);
     transfer(request, asked.bytes.size());

@@ -6,7 +6,8 @@ namespace sheaf::simfs {
 
 DataObject::DataObject(const Generator& generator, Id id) {
   if (!wasCreated(id)) state_.size = computed_end_ = generator.size(id);
-  state_.version = 1;
+  // Like a transaction number: large, and close to that of the files made with it.
+  state_.version = (uint64_t{1} << 32) + 3 * serialOf(id);
 }
 
 void DataObject::apply(const DataEvent& event, uint64_t location) {
@@ -23,7 +24,7 @@ void DataObject::apply(const DataEvent& event, uint64_t location) {
     computed_end_ = std::min(computed_end_, event.offset);
     state_.size = event.offset;
   }
-  ++state_.version;
+  state_.version = event.version;
   state_.ctime = event.time;
   if (!event.keep_mtime) state_.mtime = event.time;
 }

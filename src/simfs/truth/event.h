@@ -35,7 +35,8 @@ struct DataEvent {
   uint64_t offset = 0;  // in the file; for kTruncate, the new size
   int64_t time = 0;
   bool keep_mtime = false;
-  ByteView bytes;  // valid only during the call that hands the event over
+  uint64_t version = 0;  // the object's from now on; none comes twice, even after a loss of power
+  ByteView bytes;        // valid only during the call that hands the event over
 };
 
 }  // namespace sheaf::simfs
