@@ -56,12 +56,13 @@ class Journal {
   uint64_t readBlocks(uint64_t offset, const BlockVisitor& visit) const;
   void read(uint64_t offset, size_t size, char* out);
 
-  // The entry is the fields, one after another.
+  // The entry is the fields, one after another. The result is its bytes, until the next call.
   template <typename... Fields>
-  void add(Note note, const Fields&... fields) {
+  ByteView add(Note note, const Fields&... fields) {
     entry_.clear();
     (Encoder(entry_).put(fields), ...);
     append(note);
+    return entry_;
   }
   // Ends the block, so call it only between changes. From then on a killed server still has it.
   void flush();

@@ -101,8 +101,9 @@ Errno MetadataServer::serveLog(const LogRequest& request, Bytes& out) {
 void MetadataServer::apply(const Effects& effects, Stamp stamp) {
   witness(stamp);
   for (const InodeEvent& event : effects.inodes) {
-    journal_.add(Note::kInode, stamp, event);
-    names_.apply(event);
+    Decoder noted(journal_.add(Note::kInode, stamp, event));
+    noted.varint();
+    names_.apply(event, noted.rest());
   }
   for (const NameEvent& event : effects.names) {
     journal_.add(Note::kName, stamp, event);
@@ -133,7 +134,7 @@ void MetadataServer::recover(Note note, Decoder& body, uint64_t /*end*/) {
   witness(stamp);
   switch (note) {
     case Note::kInode:
-      return names_.apply(body.get<InodeEvent>());
+      return names_.apply(decode<InodeEvent>(body.rest()), body.rest());
     case Note::kName: {
       const auto event = body.get<NameEvent>();
       const uint64_t serial = serialOf(event.entry.id);

@@ -81,11 +81,9 @@ void Namespace::apply(const NameEvent& event) {
   }
 }
 
-void Namespace::apply(const InodeEvent& event) {
+void Namespace::apply(const InodeEvent& event, ByteView encoded) {
   if (event.attributes.links > 0) {
-    Bytes& stored = inodes_[event.id];
-    stored = encode(event);
-    stored.shrink_to_fit();
+    inodes_[event.id] = encoded;
     if (event.attributes.type == FileType::kDirectory) directories_[event.id].touched.reset();
     return;
   }

@@ -17,7 +17,7 @@ class Namespace {
   Namespace(const Generator& generator, uint32_t server) : generator_(generator), server_(server) {}
 
   void apply(const NameEvent& event);
-  void apply(const InodeEvent& event);
+  void apply(const InodeEvent& event, ByteView encoded);
 
   // These are false for an object that is not here.
   bool get(Id id, InodeEvent& inode) const;
