@@ -3,6 +3,7 @@
 #include <set>
 
 #include "backup/partition.h"
+#include "base/fiber.h"
 
 namespace sheaf {
 namespace {
