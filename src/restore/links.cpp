@@ -15,6 +15,18 @@ void spawnRest(TaskKind kind, const KeyRange& rest, std::optional<Handle> contin
   step.spawn(makeTask(kind, RangeTask{rest, /*divided=*/true, std::move(continued)}, kBatchWeight));
 }
 
+// Files of one block are neighbours, so that it is read once, and within it those of one directory.
+Bytes workKey(const ContentRef& content, ObjectId parent, ObjectId id) {
+  Bytes key;
+  Encoder out(key);
+  out.fixed64(content.pack.run);
+  out.fixed64(content.pack.writer);
+  out.fixed32(content.pack.number);
+  out.fixed32(content.block);
+  for (const uint64_t part : {parent.high, parent.low, id.high, id.low}) out.fixed64(part);
+  return key;
+}
+
 // Finds the records of ascending ids, and goes on after damage.
 class RecordJoin {
  public:
@@ -89,7 +101,7 @@ void planFiles(Context& context, const RangeTask& task, Step& step) {
     if (!record) continue;
     work.record = encoded;
     work.linked = i + 1 < batch.rows.size() ? keyId(batch.rows[i + 1].key) == id : restContinues(batch);
-    step.put(kWork, nameKey(work.place.parent, work.place.name), encode(work));
+    step.put(kWork, workKey(record->content, work.place.parent, id), encode(work));
   }
   if (!batch.rest) return;
   spawnRest(TaskKind::kPlan, *batch.rest, restContinues(batch) ? std::optional(Handle{}) : std::nullopt, step);
