@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint32_t kBusyTries = 4;
 constexpr uint32_t kFailedTries = 2;
+constexpr size_t kMostLinks = 65536;
 // A try follows the one before by a stage at least. The last ones also give the writer some time.
 constexpr Duration kRetryPause = 100ms;
 
@@ -153,6 +154,10 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
 size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture,
                   const std::optional<Previous>& previous, Step& step) {
   const Attributes& attributes = capture.attributes;
+  if (file.type == FileType::kUnknown && attributes.type != FileType::kUnknown) {
+    // It may have been given names while it could not be read.
+    for (const Place& place : walk.catalog.places(file.node.handle.id, kMostLinks)) putName(step, place, {file.node.handle.id, attributes.type});
+  }
   if (attributes.type != FileType::kUnknown) file.type = attributes.type;
   file.size = attributes.size;
   const bool usable = outcome.ok() || (outcome.code == Outcome::kOffline && isUnchanged(capture, previous));

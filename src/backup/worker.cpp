@@ -24,8 +24,7 @@ class WalkVisitor final : public Visitor {
     Capture capture;
     const Outcome outcome = walk_.source.capture(file.node.handle, file.type, requestFor(previous, kInlineFileBytes), capture);
     if (outcome.code == Outcome::kGone) return std::nullopt;
-    if (capture.attributes.type != FileType::kUnknown) file.type = capture.attributes.type;
-    const FileType type = file.type;
+    const FileType type = capture.attributes.type != FileType::kUnknown ? capture.attributes.type : file.type;
     if (visit.watched && walk_.source.info().exact_versions && type == FileType::kRegular) capture.settled = true;
     if (type == FileType::kDirectory) {
       file.node.rules = walk_.filter.stateAt(visit.path);
