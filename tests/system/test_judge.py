@@ -13,6 +13,13 @@ LIAR = Path(__file__).with_name("lying_sheaf.py")
 UNIT = 65536
 
 
+@pytest.fixture
+def repo(sheaf):
+    """Without a password, since the judge starts Sheaf many times, and each would derive the key."""
+    sheaf("init", "--no-encryption")
+    return sheaf
+
+
 def mark(filesystem):
     return simfs("mark", filesystem).stdout.strip()
 

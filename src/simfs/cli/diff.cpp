@@ -14,7 +14,7 @@ struct Options : DiffOptions {
 
 const Command kCommand("diff", "Compare two trees in bytes, metadata and layouts", [](CLI::App& app) -> Action {
   auto options = std::make_shared<Options>();
-  options->threads = (usableCores() + 1) / 2;
+  options->threads = usableCores();
   app.add_option("first", options->first_url, "simfs://host:port/path")->required();
   app.add_option("second", options->second_url, "simfs://host:port/path")->required();
   app.add_flag("--any-servers", options->any_servers, "Let stripes lie on other data servers");

@@ -10,9 +10,10 @@ namespace {
 
 constexpr size_t kChunksInFlight = 4;
 
-Errno digestFile(Client& client, const File& file, Digest& digest) {
+// Adds all but the first chunk.
+Errno digestRest(Client& client, const File& file, Digest& digest) {
   const uint64_t size = file.attributes.size;
-  uint64_t next = 0;
+  uint64_t next = Digest::kChunkBytes;
   Errno error = 0;
   const auto read_chunks = [&](size_t) {
     while (next < size && error == 0) {
@@ -30,7 +31,7 @@ Errno digestFile(Client& client, const File& file, Digest& digest) {
       if (batch.wait() == 0) next = std::max(next, data / Digest::kChunkBytes * Digest::kChunkBytes);
     }
   };
-  size > Digest::kChunkBytes ? parallelFor(kChunksInFlight, kChunksInFlight, read_chunks) : read_chunks(0);
+  if (next < size) parallelFor(kChunksInFlight, kChunksInFlight, read_chunks);
   return error;
 }
 
@@ -61,13 +62,20 @@ Errno observe(Client& client, Id id, Observation& observation) {
   if (error != 0) return error;
   Attributes& attributes = file.attributes;
   DataState data;
+  Contents first;
   Batch batch(client);
   if (file.more_xattrs) batch.getXattrs(id, attributes.xattrs);
   if (attributes.type == FileType::kSymlink) batch.readLink(id, attributes.link_target);
-  if (attributes.type == FileType::kRegular) batch.getData(file, data);
+  if (attributes.type == FileType::kRegular) {
+    batch.getData(file, data);
+    batch.read(file, {0, Digest::kChunkBytes}, first);
+  }
   error = batch.wait();
   merge(attributes, data);
-  if (error == 0) error = digestFile(client, file, observation.digest);
+  if (error == 0) {
+    observation.digest.add({0, std::min(data.size, Digest::kChunkBytes)}, std::move(first));
+    error = digestRest(client, file, observation.digest);
+  }
   observation.attributes = std::move(attributes);
   return error;
 }
