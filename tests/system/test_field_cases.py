@@ -207,7 +207,7 @@ def test_exclude_file_as_saved_on_windows_works_like_a_clean_one(repo, tree, tmp
     write(tree / "cache/CACHEDIR.TAG", b"Signature: 8a477f597d28d172789f06886806bc55\n")
     for text in (b"*.o\n!keep.o\n/build/\n", b"\xef\xbb\xbf*.o \r\n\r\n# why\r\n!keep.o\r\n \r\n/build/"):
         repo.backup(tree, *FEW, "--full", "--exclude-caches", "--exclude-file", write(tmp_path / "rules", text))
-        assert repo.paths() == [b"a.c", b"cache", b"cache/CACHEDIR.TAG", b"keep.o", b"src", b"src/build", b"src/build/x"]
+        assert repo.paths() == b"a.c cache cache/CACHEDIR.TAG keep.o src src/build src/build/x".split()
     wide = write(tmp_path / "rules", "*.o\n".encode("utf-16"))
     assert "UTF-16" in repo("backup", tree, "--exclude-file", wide, code=2).stderr
 
@@ -218,7 +218,8 @@ def test_odd_names_are_bytes_lossless_in_json_and_quoted_for_people(repo, tree, 
     repo.backup(tree, *FEW)
     assert repo.paths() == sorted(ODD_NAMES)
     entries = repo("ls", "latest", "--json").lines("entry")
-    assert sorted(bytes.fromhex(e["path_hex"]) if "path_hex" in e else e["path"].encode() for e in entries) == sorted(ODD_NAMES)
+    paths = [bytes.fromhex(entry["path_hex"]) if "path_hex" in entry else entry["path"].encode() for entry in entries]
+    assert sorted(paths) == sorted(ODD_NAMES)
     shown = repo("ls", "latest", "-l").out
     assert b"\x1b" not in shown and b"\xe9" not in shown and len(shown.splitlines()) == len(ODD_NAMES)
     assert_identical(tree, restored(repo, tmp_path))
@@ -289,7 +290,8 @@ def test_layouts_keep_every_extent_and_never_pile_on_the_first_server(repo, simf
     if not options:
         assert found == layouts
     extents = [[extent.rpartition(b":") for extent in layout.split()] for layout in found]
-    assert all([shape for shape, _, _ in each] == [b"extent=65536:65536:1:", b"extent=eof:131072:2:flash"] for each in extents)
+    shapes = {tuple(shape for shape, _, _ in each) for each in extents}
+    assert shapes == {(b"extent=65536:65536:1:", b"extent=eof:131072:2:flash")}
     assert len({each[0][2] for each in extents}) > 1
 
 
