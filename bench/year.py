@@ -108,8 +108,6 @@ class Year:
             if night % 7 == 0:
                 self.keep_up("check", "--instalments", 4)
         last_prune = timed(lambda: self.repo("forget", *POLICY, "--prune", *self.width))
-        # That one may have resumed a prune from before the last forget.
-        self.repo("prune", *self.width)
         check = timed(lambda: self.repo("check", "--read-data", *self.width))
         kept = [line["id"] for line in self.repo.json("snapshots")]
         for snapshot in kept:

@@ -47,11 +47,21 @@ Exit runPrune(Session& session, PruneOptions options) {
   const Bytes parameters = encode(options.parameters);
   ScratchRun scratch(session, options.runner, options.parameters.dry_run ? "prune-dry-run" : "prune",
                      isSmallRepository(repository));
+  bool behind = false;
   if (const std::optional<Run> run = scratch.unfinished()) {
-    if (run->parameters != parameters || !canResumePrune(repository, loadStage(scratch.workspace(), *run)))
-      scratch.abandon();
+    const Stage stage = loadStage(scratch.workspace(), *run);
+    const bool resumes = run->parameters == parameters && canResumePrune(repository, stage);
+    behind = resumes && isPruneBehind(repository, stage);
+    if (!resumes) scratch.abandon();
   }
-  const RunReport report = scratch.drive(kPruneKind, parameters, {});
+  RunReport report = scratch.drive(kPruneKind, parameters, {});
+  if (behind && report.exit == Exit::kComplete) {
+    const RunReport resumed = std::exchange(report, scratch.drive(kPruneKind, parameters, {}));
+    report.seconds += resumed.seconds;
+    for (const std::string_view name : {kObjectsRemoved, kPacksRewritten, kBytesFreed}) {
+      if (!options.parameters.dry_run) report.run.counters[std::string(name)] += counter(resumed.run.counters, name);
+    }
+  }
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
 
   const auto result = decode<PruneResult>(report.run.result);

@@ -216,19 +216,21 @@ Bytes Sealer::open(ByteView context, ByteView sealed) {
   const uint64_t counter = in.varint();
   const ByteView header = sealed.substr(0, sealed.size() - in.rest().size());
   if (in.rest().size() < kTagBytes || in.rest().size() > kMostPlainBytes + kTagBytes) failAuthentication();
-  ByteView payload = in.raw(in.rest().size() - kTagBytes);
+  const ByteView payload = in.raw(in.rest().size() - kTagBytes);
 
   if (salt != state.opening.salt()) state.opening.rekey(state.mac, salt);
   state.opening.start(counter, header, context, state.encrypt);
-  char* decrypted = state.encrypt ? state.room(payload.size()) : nullptr;
+  Bytes plain(flags == kCompressed || !state.encrypt ? 0 : payload.size(), '\0');
+  char* decrypted = !state.encrypt ? nullptr : flags == kCompressed ? state.room(payload.size()) : plain.data();
   state.opening.update(payload, decrypted);
   if (!state.opening.matchesTag(in.rest())) failAuthentication();
   // Only now, so that a flipped bit counts as damage. Later versions keep this envelope.
   if (version != kVersion || flags > kCompressed) {
     fail(Fault::kFailed, "a block has format version {}, which needs a newer Sheaf", version);
   }
-  if (state.encrypt) payload = ByteView(decrypted, payload.size());
-  return flags == kCompressed ? state.decompress(payload) : Bytes(payload);
+  if (flags == kCompressed) return state.decompress(state.encrypt ? ByteView(decrypted, payload.size()) : payload);
+  if (!state.encrypt) plain = payload;
+  return plain;
 }
 
 Bytes Sealer::digest(ByteView bytes) { return state_->mac.of(Mac::kDigest, bytes); }

@@ -59,6 +59,14 @@ std::vector<Listed> readListing(Store& store, const std::string& source) {
   }
 }
 
+std::set<std::string> forgottenIds(Store& store) {
+  std::set<std::string> ids;
+  for (const Listed& listed : readListing(store)) {
+    if (listed.forgotten()) ids.insert(listed.id);
+  }
+  return ids;
+}
+
 const Listed& findListed(const std::vector<Listed>& listing, const std::string& name) {
   if (name.empty()) fail(Fault::kUsage, "the snapshot's name is empty: give an id, a prefix of one, or \"latest\"");
   const Listed* found = nullptr;
@@ -95,9 +103,7 @@ std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Liste
   }
   if (damage) fail(Fault::kDamaged, "snapshot {}: {}", listed.id, damage->what());
   // Prune deletes by this answer, so a store that lists an entry and then lacks it is not believed.
-  for (const Listed& now : readListing(store, listed.source)) {
-    if (now.id == listed.id && now.forgotten()) return std::nullopt;
-  }
+  if (forgottenIds(store).contains(listed.id)) return std::nullopt;
   fail(Fault::kDamaged, "snapshot {}: {} is listed, but cannot be read", listed.id, listed.entries.at(0));
 }
 

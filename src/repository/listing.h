@@ -4,6 +4,8 @@
 // and a key with ".forgotten" appended is a tombstone. Publishing may be repeated, so a snapshot may
 // have several entries; one tombstone outweighs them all.
 
+#include <set>
+
 #include "crypto/sealer.h"
 #include "repository/snapshot.h"
 #include "store/store.h"
@@ -25,6 +27,7 @@ struct Listed {
 
 // By source and sequence. An empty `source` means all.
 std::vector<Listed> readListing(Store& store, const std::string& source = {});
+std::set<std::string> forgottenIds(Store& store);
 // The one that an id or a prefix names, of those that are not forgotten.
 const Listed& findListed(const std::vector<Listed>& listing, const std::string& name);
 // Nothing if it has been forgotten since. Throws Error(kDamaged).

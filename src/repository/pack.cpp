@@ -71,6 +71,14 @@ bool isLaterCopy(const std::string& key, const std::string& other) {
   return std::pair(generationOf(key), ByteView(key)) > std::pair(generationOf(other), ByteView(other));
 }
 
+std::optional<size_t> findExtent(std::span<const Extent> extents, Extent wanted) {
+  const size_t after = std::ranges::upper_bound(extents, wanted.offset, {}, &Extent::offset) - extents.begin();
+  if (after == 0) return std::nullopt;
+  const Extent& extent = extents[after - 1];
+  if (uint64_t{wanted.offset} + wanted.size > uint64_t{extent.offset} + extent.size) return std::nullopt;
+  return after - 1;
+}
+
 PackHeader::PackHeader(Sealer& sealer, const PackId& pack, ByteView copy) : slots(kMostBlocksInPack) {
   Decoder whole(copy);
   Decoder in(whole.raw(kPackHeaderBytes - kHeaderTagBytes));
@@ -120,7 +128,8 @@ void readingPack(const PackId& pack, const std::function<void(bool again)>& read
 ContentBlock::ContentBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView sealed)
     : plain_(sealer.open(contextOf(pack, number, slot.forwarded), sealed)) {
   if (!slot.forwarded) {
-    pieces_.push_back({{0, static_cast<uint32_t>(plain_.size())}, 0});
+    extents_ = {{0, static_cast<uint32_t>(plain_.size())}};
+    starts_ = {0};
     return;
   }
   Decoder in(plain_);
@@ -131,19 +140,15 @@ ContentBlock::ContentBlock(Sealer& sealer, const PackId& pack, uint32_t number, 
     const ByteView bytes = in.raw(table.varint());
     end = offset + bytes.size();
     if (end > UINT32_MAX) Decoder::malformed();
-    pieces_.push_back({{static_cast<uint32_t>(offset), static_cast<uint32_t>(bytes.size())},
-                       static_cast<size_t>(bytes.data() - plain_.data())});
+    extents_.push_back({static_cast<uint32_t>(offset), static_cast<uint32_t>(bytes.size())});
+    starts_.push_back(bytes.data() - plain_.data());
   }
 }
 
 std::optional<ByteView> ContentBlock::find(Extent extent) const {
-  const auto after =
-      std::ranges::upper_bound(pieces_, extent.offset, {}, [](const Piece& piece) { return piece.extent.offset; });
-  if (after == pieces_.begin()) return std::nullopt;
-  const Piece& piece = *std::prev(after);
-  const uint64_t skip = extent.offset - piece.extent.offset;
-  if (skip + extent.size > piece.extent.size) return std::nullopt;
-  return ByteView(plain_).substr(piece.place + skip, extent.size);
+  const std::optional<size_t> place = findExtent(extents_, extent);
+  if (!place) return std::nullopt;
+  return ByteView(plain_).substr(starts_[*place] + extent.offset - extents_[*place].offset, extent.size);
 }
 
 PackBuilder::PackBuilder(Sealer& sealer, const PackId& pack, size_t expected_bytes) : sealer_(sealer), pack_(pack) {

@@ -28,6 +28,9 @@ struct Extent {
   auto operator<=>(const Extent&) const = default;
 };
 
+// The place of the one that holds all of `wanted`, among extents that ascend and do not touch.
+std::optional<size_t> findExtent(std::span<const Extent> extents, Extent wanted);
+
 struct BlockSlot {
   uint64_t offset = 0;       // in the copy
   uint32_t stored_size = 0;  // 0: there is no such block
@@ -67,16 +70,13 @@ class ContentBlock {
 
   // Nothing if the block does not hold all of it.
   std::optional<ByteView> find(Extent extent) const;
-  size_t memoryBytes() const { return plain_.size() + pieces_.size() * sizeof(Piece); }
+  const std::vector<Extent>& extents() const { return extents_; }
+  size_t memoryBytes() const { return plain_.size() + extents_.size() * (sizeof(Extent) + sizeof(uint32_t)); }
 
  private:
-  struct Piece {
-    Extent extent;
-    size_t place;  // in `plain_`
-  };
-
   Bytes plain_;
-  std::vector<Piece> pieces_;
+  std::vector<Extent> extents_;
+  std::vector<uint32_t> starts_;  // of each, in `plain_`
 };
 
 // Builds a copy, block after block.

@@ -132,9 +132,7 @@ Snapshot Repository::load(const SnapshotInfo& info) {
   } catch (const Error& error) {
     if (error.fault() != Fault::kNotFound) throw;
   }
-  for (const Listed& listed : readListing(store_, info.source)) {
-    if (listed.id == info.id && listed.forgotten()) fail(Fault::kNotFound, "snapshot {} has been forgotten", info.id);
-  }
+  if (forgottenIds(store_).contains(info.id)) fail(Fault::kNotFound, "snapshot {} has been forgotten", info.id);
   fail(Fault::kDamaged, "{} is missing", info.manifest);
 }
 

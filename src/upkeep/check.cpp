@@ -30,6 +30,12 @@ bool buildsOn(const Snapshot& snapshot, const Snapshot& base) {
   return snapshot.stamp > base.stamp && sharesSegment(kNamesTable) && sharesSegment(kObjectsTable);
 }
 
+// False if it met damage, or a snapshot that has been forgotten.
+bool succeeds(const std::function<void()>& call) {
+  bool found = false;
+  return !damageIn([&] { found = tolerate(Fault::kNotFound, call); }) && found;
+}
+
 // One call of Program::advance().
 class Planner {
  public:
@@ -42,10 +48,7 @@ class Planner {
       noteUnreadable();
       return audit(0);
     }
-    if (state_.phase == Phase::kAudit) {
-      judgeAudit();
-      return audit(state_.audited + 1);
-    }
+    if (state_.phase == Phase::kAudit) return endAudit();
     for (const TableId table : {kPacks, kProblems, kLostBlocks, kAffected}) planMerge(stage_, table, kMostScratchDepth);
     if (!stage_.tasks.empty()) return;
     if (state_.phase == Phase::kMark) {
@@ -124,46 +127,52 @@ class Planner {
     const std::vector<SnapshotInfo>& all = state_.snapshots;
     if (place == 0 || place + 1 == all.size() || all[place - 1].source != all[place + 1].source) return false;
     bool builds = false;
-    if (state_.unsound.contains(place - 1)) return false;
-    damageIn([&] {
-      tolerate(Fault::kNotFound,
-               [&] { builds = buildsOn(repository_.load(all[place]), repository_.load(all[place - 1])); });
-    });
-    return builds;
+    return !state_.unsound.contains(place - 1) && !state_.unsound.contains(place) &&
+           succeeds([&] { builds = buildsOn(repository_.load(all[place]), repository_.load(all[place - 1])); }) &&
+           builds;
   }
 
-  void audit(uint32_t place) {
+  void audit(uint32_t place, bool whole = false) {
     SegmentCache cache(repository_.store(), repository_.sealer(), kCatalogCacheBytes);
     for (; place < state_.snapshots.size(); ++place) {
       enter(Phase::kAudit, "audit");
       state_.audited = place;
-      state_.has_base = mayAuditChanges(place);
+      state_.has_base = !whole && mayAuditChanges(place);
       state_.counted = stage_.counters;
-      if (reading(place, [&] { stage_.tasks = makeAuditor(repository_, cache, state_)->tasks(); })) return;
+      const auto plan = [&] { stage_.tasks = makeAuditor(repository_, cache, state_)->tasks(); };
+      if (state_.has_base && succeeds(plan)) return;
+      state_.has_base = false;
+      if (reading(place, plan)) return;
     }
     enter(Phase::kMark, "list contents");
     scanVersions(kMarkUses);
   }
 
-  void judgeAudit() {
-    const uint32_t place = state_.audited;
-    const SnapshotInfo& info = state_.snapshots[place];
-    const SnapshotInfo base = state_.has_base ? state_.snapshots[place - 1] : SnapshotInfo{};
+  // What is wrong with the snapshot as a whole, if anything.
+  std::string judgeTotals() const {
+    const SnapshotInfo& info = state_.snapshots[state_.audited];
+    const SnapshotInfo base = state_.has_base ? state_.snapshots[state_.audited - 1] : SnapshotInfo{};
     const AuditTotals totals = auditTotals(stage_.counters, state_.counted);
-    const auto complain = [&](const std::string& what) {
-      state_.problems.emplace(fmt::format("the catalog of snapshot {} {}", info.id, what), place);
-      state_.unsound.insert(place);
-    };
-    if (counter(stage_.counters, kDefects) != counter(state_.counted, kDefects)) {
-      state_.unsound.insert(place);
-    } else if (totals.roots != (state_.has_base ? 0 : 1)) {
-      complain("has no root directory");
-    } else if (!totals.names_match) {
-      complain("has names and objects that do not match");
-    } else if (base.files + totals.files != info.files || base.directories + totals.directories != info.directories) {
-      complain(fmt::format("has {} files and {} directories, not {} and {}", base.files + totals.files,
-                           base.directories + totals.directories, info.files, info.directories));
-    }
+    if (totals.roots != (state_.has_base ? 0 : 1)) return "has no root directory";
+    if (!totals.names_match) return "has names and objects that do not match";
+    const uint64_t files = base.files + totals.files;
+    const uint64_t directories = base.directories + totals.directories;
+    if (files == info.files && directories == info.directories) return {};
+    return fmt::format("has {} files and {} directories, not {} and {}", files, directories, info.files,
+                       info.directories);
+  }
+
+  void endAudit() {
+    const uint32_t place = state_.audited;
+    const bool defects = counter(stage_.counters, kDefects) != counter(state_.counted, kDefects);
+    const std::string wrong = defects ? "" : judgeTotals();
+    if (!defects && wrong.empty()) return audit(place + 1);
+    // An audit of changes can only acquit: the fault may be that its base has just been pruned.
+    if (state_.has_base) return audit(place, true);
+    if (!defects)
+      state_.problems.emplace(fmt::format("the catalog of snapshot {} {}", state_.snapshots[place].id, wrong), place);
+    state_.unsound.insert(place);
+    audit(place + 1);
   }
 
   void scanVersions(TaskKind kind) {

@@ -12,7 +12,7 @@ namespace sheaf::check {
 enum : TableId {
   kPacks = kFirstScratchTable,  // upkeep/pack_table.h
   kProblems,                    // problemKey() -> (empty)
-  kLostBlocks,                  // blockKey() -> the message
+  kLostBlocks,                  // blockKey() -> Loss
   kAffected,                    // source, a zero byte, an id, a random number -> SnapshotSet
 };
 

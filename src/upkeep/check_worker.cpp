@@ -2,6 +2,7 @@
 
 #include "base/budget.h"
 #include "base/retry.h"
+#include "repository/listing.h"
 #include "upkeep/check_state.h"
 #include "upkeep/pack_table.h"
 #include "upkeep/scratch.h"
@@ -12,6 +13,13 @@ namespace {
 
 // More than this from one task tell nothing new.
 constexpr size_t kMostDefectsShown = 16;
+
+// What is wrong with a block.
+struct Loss {
+  std::string message;
+  // What it still holds. The rest may have been pruned since, with the snapshots that used it.
+  std::vector<Extent> held;
+};
 
 class CheckWorker final : public Worker {
  public:
@@ -67,7 +75,7 @@ class CheckWorker final : public Worker {
   void audit(const Task& task, Step& step) {
     size_t defects = 0;
     const auto found = [&](const std::string& message) {
-      if (++defects <= kMostDefectsShown) report(step, message, state_.audited);
+      if (++defects <= kMostDefectsShown && !state_.has_base) report(step, message, state_.audited);
       step.count(kDefects);
     };
     const AuditHooks hooks{
@@ -78,17 +86,21 @@ class CheckWorker final : public Worker {
     if (damage) found(*damage);
   }
 
-  // The segments were sound a moment ago, so most likely a prune has taken a forgotten snapshot's away.
-  // Either way the range goes unchecked, for all of its snapshots.
-  static void scanning(const Task& task, Step& step, const std::function<void()>& scan) {
+  // The segments were sound a moment ago, so most likely a prune has taken a forgotten snapshot's away,
+  // and the range is tried again without those.
+  void scanning(const Task& task, Step& step, const std::function<void()>& scan) {
     const auto damage = damageIn(scan);
     if (!damage) return;
-    SnapshotSet all;
-    for (const VersionRange::Share& share : decode<VersionRange>(task.state).shares)
-      all.add(SnapshotSet(share.snapshots));
-    const std::string message =
-        *damage + ", though it was there when the check began. If prune has run since, check again";
-    for (const size_t place : all.places()) report(step, message, place);
+    const std::set<std::string> forgotten = forgottenIds(store_);
+    auto versions = decode<VersionRange>(task.state);
+    const size_t dropped = std::erase_if(versions.shares, [&](const VersionRange::Share& share) {
+      return std::ranges::all_of(SnapshotSet(share.snapshots).places(),
+                                 [&](size_t place) { return forgotten.contains(state_.snapshots.at(place).id); });
+    });
+    if (dropped > 0) return step.spawn(makeTask(task.kind, versions, task.weight));
+    for (const VersionRange::Share& share : versions.shares) {
+      for (const size_t place : SnapshotSet(share.snapshots).places()) report(step, *damage, place);
+    }
   }
 
   bool isToBeRead(const PackId& pack) const {
@@ -125,41 +137,42 @@ class CheckWorker final : public Worker {
     });
     step.count(kPacksRead);
     step.count("bytes_read", bytes.size());
-    if (whole_damage) {
-      for (const auto& [number, extents] : use.extents)
-        step.put(kLostBlocks, blockKey(use.pack, number), *whole_damage);
-      return;
-    }
-    const auto damageOf = [&](uint32_t number, const std::vector<Extent>& extents) {
-      const auto damage =
-          damageIn([&] { openUsedBlock(sealer_, use.pack, number, copy->header.slot(number), bytes, extents); });
-      return damage ? std::optional(fmt::format("{}: {}", copy->key, *damage)) : std::nullopt;
+    const auto lossOf = [&](uint32_t number, const std::vector<Extent>& extents) -> std::optional<Loss> {
+      if (whole_damage) return Loss{*whole_damage};
+      std::optional<ContentBlock> block;
+      const auto damage = damageIn([&] {
+        block = openBlock(sealer_, use.pack, number, copy->header.slot(number), bytes);
+        requireExtents(*block, extents);
+      });
+      if (!damage) return std::nullopt;
+      return Loss{fmt::format("{}: {}", copy->key, *damage), block ? block->extents() : std::vector<Extent>()};
     };
     for (const auto& [number, extents] : use.extents) {
-      if (const auto damage = damageOf(number, extents)) step.put(kLostBlocks, blockKey(use.pack, number), *damage);
+      if (const auto loss = lossOf(number, extents)) step.put(kLostBlocks, blockKey(use.pack, number), encode(*loss));
     }
-    for (uint32_t number = 0; number < kMostBlocksInPack; ++number) {
+    for (uint32_t number = 0; number < kMostBlocksInPack && !whole_damage; ++number) {
       if (copy->header.slots[number].stored_size == 0 || use.extents.contains(number)) continue;
-      if (const auto damage = damageOf(number, {})) report(step, *damage, kNoSnapshot);
+      if (const auto loss = lossOf(number, {})) report(step, loss->message, kNoSnapshot);
     }
   }
 
   void blame(const Task& task, Step& step) {
     std::map<std::string, SnapshotSet> problems;
     Bytes last_block;
-    std::optional<Bytes> damage;
-    scanVersions(catalog_cache_, task, step,
-                 [&](ByteView key, const ContentRef& content, const SnapshotSet& snapshots) {
-                   if (Bytes block = blockKey(content.pack, content.block); block != last_block) {
-                     damage = lost_.get(block);
-                     last_block = std::move(block);
-                   }
-                   if (!damage) return;
-                   problems[*damage].add(snapshots);
-                   Bytes affected = state_.snapshots.at(snapshots.places().front()).source + '\0' + idKey(keyId(key));
-                   Encoder(affected).fixed64(randomNumber());
-                   step.put(kAffected, affected, encode(snapshots.words()));
-                 });
+    std::optional<Loss> loss;
+    const auto visit = [&](ByteView key, const ContentRef& content, const SnapshotSet& snapshots) {
+      if (Bytes block = blockKey(content.pack, content.block); block != last_block) {
+        const std::optional<Bytes> found = lost_.get(block);
+        loss = found ? std::optional(decode<Loss>(*found)) : std::nullopt;
+        last_block = std::move(block);
+      }
+      if (!loss || findExtent(loss->held, {content.offset, content.size})) return;
+      problems[loss->message].add(snapshots);
+      Bytes affected = state_.snapshots.at(snapshots.places().front()).source + '\0' + idKey(keyId(key));
+      Encoder(affected).fixed64(randomNumber());
+      step.put(kAffected, affected, encode(snapshots.words()));
+    };
+    scanVersions(catalog_cache_, task, step, visit);
     for (const auto& [message, snapshots] : problems) {
       for (const size_t place : snapshots.places()) report(step, message, place);
     }

@@ -17,7 +17,8 @@ Bytes compactCopy(Sealer& sealer, const PackUse& use, ByteView copy) {
   PackBuilder compacted(sealer, use.pack, copy.size());
   for (const auto& [number, extents] : use.extents) {
     const BlockSlot& slot = header.slot(number);
-    const ContentBlock block = openUsedBlock(sealer, use.pack, number, slot, copy, extents);
+    const ContentBlock block = openBlock(sealer, use.pack, number, slot, copy);
+    requireExtents(block, extents);
     while (compacted.blocks() < number) compacted.addSealed({}, {});
     if (sizeOf(extents) == slot.content_size) {
       compacted.addSealed(slot, sealedBlock(slot, copy));

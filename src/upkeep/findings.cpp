@@ -26,10 +26,8 @@ struct CheckFindings::State {
         run(decode<check::State>(result)),
         problems(cache, tableOf(run.findings, check::kProblems)),
         affected(cache, tableOf(run.findings, check::kAffected)),
-        catalog_cache(repository.store(), repository.sealer()) {
-    for (const Listed& listed : readListing(repository.store())) {
-      if (listed.forgotten()) forgotten.insert(listed.id);
-    }
+        catalog_cache(repository.store(), repository.sealer()),
+        forgotten(forgottenIds(repository.store())) {
     for (size_t place = 0; place < run.snapshots.size(); ++place) newest[run.snapshots[place].source] = place;
   }
 

@@ -121,14 +121,15 @@ ByteView sealedBlock(const BlockSlot& slot, ByteView copy) {
   return copy.substr(slot.offset, slot.stored_size);
 }
 
-ContentBlock openUsedBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView copy,
-                           const std::vector<Extent>& extents) {
+ContentBlock openBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView copy) {
   yieldIfBusy();
-  ContentBlock block(sealer, pack, number, slot, sealedBlock(slot, copy));
+  return {sealer, pack, number, slot, sealedBlock(slot, copy)};
+}
+
+void requireExtents(const ContentBlock& block, const std::vector<Extent>& extents) {
   for (const Extent& extent : extents) {
-    if (!block.find(extent)) fail(Fault::kDamaged, "the bytes at {} are missing", extent.offset);
+    if (!block.find(extent)) fail(Fault::kDamaged, "some bytes of a block are missing");
   }
-  return block;
 }
 
 }  // namespace sheaf

@@ -27,9 +27,9 @@ void visitPacks(TableReader& table, const Task& task, Step& step, const std::fun
 
 PackUse readPackUse(TableReader& table, const PackId& pack);
 
-// Opens a block of a whole copy. Throws Error(kDamaged) unless it holds all of `extents`.
-ContentBlock openUsedBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView copy,
-                           const std::vector<Extent>& extents);
+// For a block of a whole copy. All three throw Error(kDamaged).
 ByteView sealedBlock(const BlockSlot& slot, ByteView copy);
+ContentBlock openBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView copy);
+void requireExtents(const ContentBlock& block, const std::vector<Extent>& extents);
 
 }  // namespace sheaf

@@ -116,6 +116,13 @@ std::unique_ptr<Program> makePrune(Repository& repository, ByteView parameters, 
   return std::make_unique<Prune>(repository, parameters, services);
 }
 
+bool isPruneBehind(Repository& repository, const Stage& stage) {
+  if (stage.last || stage.state.empty()) return stage.last;
+  const std::set<std::string> forgotten = forgottenIds(repository.store());
+  return std::ranges::any_of(decode<State>(stage.state).snapshots,
+                             [&](const std::string& id) { return forgotten.contains(id); });
+}
+
 bool canResumePrune(Repository& repository, const Stage& stage) {
   if (stage.last || stage.state.empty()) return true;
   auto state = decode<State>(stage.state);

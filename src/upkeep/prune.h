@@ -44,5 +44,7 @@ std::unique_ptr<Program> makePrune(Repository& repository, ByteView parameters, 
 // Whether a run that stopped at `stage` still fits the repository: one that has been put back to an
 // earlier state, or a copy of it, may need what the run has found dead.
 bool canResumePrune(Repository& repository, const Stage& stage);
+// Whether that run keeps the data of a snapshot that has been forgotten since.
+bool isPruneBehind(Repository& repository, const Stage& stage);
 
 }  // namespace sheaf

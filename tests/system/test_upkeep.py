@@ -220,8 +220,9 @@ def test_a_killed_prune_loses_nothing_and_resumes(repo, tree):
     half_dead(tree)
     kill_prune_midway(repo)
     repo("check", "--read-data")
-    repo("prune", *JOBS)
-    repo("prune")
+    tree.remove(names(1, 800, 2))
+    tree.backup()
+    repo("forget", "--keep-last", 1, "--force", "--prune", *JOBS)
     assert size_of(repo) <= 1.3 * tree.live_bytes()
     tree.verify()
 

@@ -78,7 +78,10 @@ void playBeside(uint64_t seed) {
   Group group;
   for (int i = 0; i < 3; ++i)
     group.spawn(forever([&] { tolerate(Fault::kUnavailable, [&] { site.prune(seed % 2 * 15); }); }));
-  group.spawn(forever([&] { site.keepLast(1 + seed % 2); }));
+  group.spawn(forever([&] { site.keepLast(1 + seed % 3); }));
+  group.spawn(forever([&] {
+    for (const Problem& problem : site.check()) ADD_FAILURE() << problem.message;
+  }));
   group.spawn(forever([&] {
     std::optional<SnapshotInfo> info;
     try {
@@ -106,7 +109,7 @@ void playBeside(uint64_t seed) {
   EXPECT_TRUE(site.check().empty());
 }
 
-TEST(Prune, IsSafeBesideBackupsRestoresAndOtherPrunes) {
+TEST(Prune, IsSafeBesideBackupsRestoresChecksAndOtherPrunes) {
   const char* seeds = std::getenv("SHEAF_PRUNE_SEEDS");
   for (uint64_t seed = 0; seed < (seeds != nullptr ? std::stoull(seeds) : 20) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
