@@ -28,7 +28,8 @@ def contents_of(folder):
 
 
 @IN_PROCESS_AND_WITH_JOBS
-def test_a_restore_equals_the_source_and_only_reads_the_repository(repo, source, tmp_path, jobs):
+def test_a_restore_equals_the_source_and_only_reads_the_store(repo, source, tmp_path, jobs):
+    shutil.rmtree(repo.path / "ledger")
     before = contents_of(repo.path)
     for _ in range(2):
         summary = repo("restore", "latest", tmp_path / "out", "--json", *jobs).summary
@@ -83,13 +84,32 @@ def test_nothing_is_destroyed_unless_asked(repo, source, tmp_path):
     assert_same(source, out)
 
 
+def files_in(folder):
+    return [path for path in folder.rglob("*") if path.is_file()]
+
+
+def flip_a_bit(path):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.chmod(0o600)
+    path.write_bytes(data)
+
+
+def test_a_damaged_catalog_costs_only_the_names_in_its_blocks(repo, tmp_path):
+    source = make_many(tmp_path / "source", 20, 200)
+    repo.backup(source, "--jobs", 1, "--walkers", 1)
+    for segment in files_in(repo.path / "segments"):
+        flip_a_bit(segment)
+    result = repo("restore", "latest", tmp_path / "out", "--json", code=3)
+    assert {kind for kind, _ in remarks(result)} == {"damaged"}
+    restored = files_in(tmp_path / "out")
+    assert 1000 < len(restored) == result.summary["files"] < 4000
+    assert all(path.read_bytes() == (source / path.relative_to(tmp_path / "out")).read_bytes() for path in restored)
+
+
 @IN_PROCESS_AND_WITH_JOBS
 def test_damaged_data_never_gets_the_real_name(repo, source, tmp_path, jobs):
-    pack = max((path for path in (repo.path / "packs").rglob("*") if path.is_file()), key=lambda p: p.stat().st_size)
-    data = bytearray(pack.read_bytes())
-    data[len(data) // 2] ^= 1
-    pack.chmod(0o600)
-    pack.write_bytes(data)
+    flip_a_bit(max(files_in(repo.path / "packs"), key=os.path.getsize))
     result = repo("restore", "latest", tmp_path / "out", "--json", *jobs, code=3)
     assert remarks(result) == [("damaged", "large")]
     assert paths_below(tmp_path / "out") == [path for path in paths_below(source) if path != b"large"]
@@ -118,7 +138,7 @@ def start_and_freeze(repo, out):
 
 def test_a_killed_restore_resumes_with_the_snapshot_that_it_began(repo, simfs_up):
     source = simfs_up("--files", 20000, "--sizes", "tiny")
-    target = simfs_up("--preset", "empty")
+    target = simfs_up("--preset", "empty", "--slots", 1)  # slow enough to be caught at work
     snapshot = repo.backup(source)["snapshot"]
     command, saved = start_and_freeze(repo, target)
     command.kill()
@@ -143,7 +163,7 @@ def test_a_restore_starts_anew_if_its_target_was_deleted(repo, tmp_path, doomed)
 
 def test_another_machine_helps_through_a_shared_scratch(repo, simfs_up, tmp_path):
     source = simfs_up("--files", 20000, "--sizes", "tiny")
-    target = simfs_up("--preset", "empty")
+    target = simfs_up("--preset", "empty", "--slots", 1)  # slow enough to be caught at work
     repo.backup(source)
     options = ("--scratch", tmp_path / "scratch", "--jobs", 1, "--walkers", 1)
     helper = repo.start("join", "--wait", *options)
