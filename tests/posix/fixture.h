@@ -61,6 +61,7 @@ class InDirectory : public testing::TestWithParam<std::string> {
 }  // namespace sheaf
 
 // A test whose body runs on a fiber, once for each filesystem.
+// NOLINTBEGIN(bugprone-macro-parentheses): Suite is a base class
 #define POSIX_TEST(Suite, Name)                                                              \
   class Suite##Name : public Suite {                                                         \
    protected:                                                                                \
@@ -71,3 +72,4 @@ class InDirectory : public testing::TestWithParam<std::string> {
   }                                                                                          \
   INSTANTIATE_TEST_SUITE_P(Posix, Suite##Name, testing::ValuesIn(sheaf::testDirectories())); \
   void Suite##Name::body()
+// NOLINTEND(bugprone-macro-parentheses)

@@ -5,6 +5,7 @@ though their directories move. So a restore shows by itself what was lost, doubl
 """
 
 import collections
+import ctypes
 import itertools
 import multiprocessing
 import os
@@ -26,7 +27,7 @@ class Churn:
     def __init__(self, folder: Path, root: Path, rate: float, directories: int = 150) -> None:
         self.root, self.rate = root, rate
         self.stopping = multiprocessing.Event()
-        self.changes = multiprocessing.Value("l", 0)
+        self.changes = multiprocessing.RawValue(ctypes.c_long, 0)
         self.process = multiprocessing.Process(target=self.work)
         self.chance = random.Random(1)
         self.serials = itertools.count()

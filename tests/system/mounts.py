@@ -34,7 +34,7 @@ class Local:
 
     def mount(self, device: object = None) -> str | None:
         """Returns why not, if it can't. Every read moves the atime here, unless the reader prevents it."""
-        what = ["-t", "tmpfs", "tmpfs"] if self.kind == "tmpfs" else [device or self.image]
+        what: list[object] = ["-t", "tmpfs", "tmpfs"] if self.kind == "tmpfs" else [device or self.image]
         result = run("mount", "-o", "strictatime", *what, self.path, code=None)
         return result.stderr if result.code else None
 

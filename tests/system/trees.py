@@ -32,8 +32,8 @@ def make_plain_tree(root: Path, files: int = 300) -> None:
     chance = random.Random(1)
     for i in range(files):
         write(root / f"d{i % 7}" / f"e{i % 3}" / f"f{i}", chance.randbytes(chance.choice([0, 1, 500, 4096, 70000])))
-    for name in ODD_NAMES:
-        write(root / "names" / os.fsdecode(name) / os.fsdecode(name), name)
+    for odd in ODD_NAMES:
+        write(root / "names" / os.fsdecode(odd) / os.fsdecode(odd), odd)
     write(root / "large", chance.randbytes(13 * MIB + 1))
     write_sparse(root / "sparse", 64 * MIB + 5, [MIB, 40 * MIB])
     write_sparse(root / "small-sparse", 200000, [65536])

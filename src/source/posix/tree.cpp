@@ -66,7 +66,9 @@ Found Tree::find(const Found& directory, const Bytes& name, FileType type) const
   Node node = openAs(type, ENOENT, [&](int flags) {
     return directory.node.open(name.c_str(), flags, 0, (flags & O_PATH) != 0 ? 0 : RESOLVE_NO_XDEV);
   });
-  if (!node && errno == ENOENT) refuse(Outcome::kGone);
+  // ELOOP: another machine has just moved a directory here that this one still takes for an ancestor. That
+  // is no different from a move that came just after the listing.
+  if (!node && (errno == ENOENT || errno == ELOOP)) refuse(Outcome::kGone);
   return describe(checked(std::move(node)), opens_by_id_ ? Bytes() : joinPath(directory.path, name), true);
 }
 

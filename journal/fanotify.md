@@ -1,0 +1,28 @@
+# fanotify as a change log
+
+**The problem.** The catch-up protocol wants records with ids and both names, readable by any process before the change is
+visible, that tell births from links and name the victim of a rename. fanotify offers one descriptor with a short queue,
+and none of the last three.
+
+| Need | What is done | Why not otherwise |
+|---|---|---|
+| Any process reads | `sheaf backup` records on a thread, and answers over a Unix socket | A spool file would need a request to the recorder for each cut anyway, and would feed its own events back. |
+| A cut covers all that came before | The recorder drains the queue before it answers | |
+| Readable before visible | The kernel queues an event while it still holds the directory's lock. A listing takes that lock. A lookup does not, so one is followed by an empty `getdents`. | |
+| Births | `link` reports the link count just before the same event as a new file. So a create is a birth only if no count of that id changed lately. | Looking only at the event before fails: the kernel merges equal events in its queue. |
+| Victims | A rename over a name is three events of one thread: the rename, the victim's link count, and the mover's own. | Without the third, the next `unlink` of that thread would look like a victim. |
+| Overflow | A gap: the run walks again, and after three gaps falls back to re-listing. The recorder runs at nice -20. | An unlimited queue is kernel memory without a bound, if the backup is stopped. |
+
+Writes are not watched, only closes: a mark for writes taxes every `write` on the filesystem, and the next run rescans anyway.
+
+Events are not filtered to the source's tree. A directory can leave the tree, lose a file and come back, and the file would
+then keep two names. So a repository on the same filesystem, and other users' work, add records that the catch-up discards.
+
+**Known gap.** If one thread renames the same object twice before the recorder has read the first rename, the kernel merges
+the mover's two events, and a victim of the second rename is recorded only as changed, without its name.
+
+Every walker must know whether there is a log. Adding a mark to find out would make each wait for the kernel to tear it down.
+Removing a mark that is not there passes the same checks, and fails with `ENOENT` at no cost.
+
+**Evidence.** 50 backups each on ext4, XFS, btrfs and tmpfs, a third of them full, under a user who renamed directories and
+rewrote, moved, replaced and deleted files without rest: all `complete`, and no restore had a lost, doubled or torn file.
