@@ -184,6 +184,7 @@ class Listing {
       remainder_->batches = position + 1 + (task_.spill ? 0 : (entries_.size() - 1) / kBatchEntries + 1);
       spawnListing(walk_, *remainder_, step_);
     }
+    if (isWhole()) walk_.directory_entries += (std::min<double>(entries_.size(), kBatchLanes) - walk_.directory_entries) / 32;
     BatchTask batch{task_.directory};
     if (task_.spill) {
       deferCompare(task_.directory, step_);
@@ -226,10 +227,10 @@ class Listing {
 }  // namespace
 
 void spawnListing(Walk& walk, const ListTask& task, Step& step) {
-  // Most directories hold about ten entries.
-  constexpr size_t kUsualRequests = 6;
+  // A directory's task spends about half of its time listing, with one request in flight.
+  const auto usual = static_cast<size_t>(1 + walk.directory_entries / 2);
   const bool large = task.part == ListTask::kRange || task.part == ListTask::kRemainder;
-  step.spawn(makeTask(BackupTask::kList, task, walk.weighRequests(large ? kBatchLanes : kUsualRequests)));
+  step.spawn(makeTask(BackupTask::kList, task, walk.weighRequests(large ? kBatchLanes : usual)));
 }
 
 void salvageListing(Walk& walk, ListTask task, Step& step) {

@@ -63,9 +63,11 @@ class Walk {
 
   Budget requests;
   // For the rows and contents of the entries that tasks have under way, by `entry_bytes`.
-  Budget entry_memory{32 * kMiB};
+  Budget entry_memory{16 * kMiB};
   // What an entry has lately cost. It starts high, since a first burst cannot be taken back.
   size_t entry_bytes = 32 * kKiB;
+  // How many entries small directories have lately held.
+  double directory_entries = 10;
   // For listings that are held in memory, by their size.
   Budget medium_listings{16};
   Budget large_listings{2};

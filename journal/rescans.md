@@ -1,0 +1,34 @@
+# A rescan follows the catalog, not the tree
+
+**The problem.** A rescan compares every object with its last record. With no change it makes about half the requests of a
+full run and writes nothing, so it should be the faster. The first one took more than twice the CPU.
+
+All figures are the CPU of Sheaf's processes for 3 million `tiny` files on simfs with 16 metadata servers, one run each.
+The machine (32 cores) was shared, at a load of 60 to 70, so wall times meant little.
+
+| Way | µs a file |
+|---|---|
+| A full run, for comparison | 19.2 to 19.9 |
+| Down the tree, one lookup for each file | 45.8 |
+| Down the tree, one cursor for up to 64 entries sorted by id | 30.6 |
+| **In the catalog's order** (commit d7ec499, "Rescan in the catalog's order where listings give ids") | 12.1 to 13.2 |
+
+**Wrong guess.** We thought that a lookup would be nearly free, because a directory's records share a block. The block was
+indeed shared. But each of a thousand fibers built a cursor, started further fibers to load its segments, and waited for the
+same block: the profile was context switches and `malloc`, with decompression under 4%. On S3 it would also have been a few
+requests for each directory.
+
+**The sweep** cuts the id table into ranges. Each object is captured by its id. Each directory is listed only to compare
+names, and an entry whose name and id match costs nothing more. No task waits for a parent, and a directory of 40 million
+files is no special case for the records. The ranges are shuffled, since neighbouring ids share a metadata server.
+
+It needs listings that give ids, and rules that do not depend on paths. Other sources go down the tree, with the cursors.
+
+**Finding deletions** needs a directory's whole listing in name order, and listings come in hash order. Up to 12 MiB one
+task sorts it in memory. A larger one goes through a scratch table: 17 bytes an entry stored, for a directory of a million.
+Comparing sums of hashes first would spare that on quiet nights, at the price of a second listing on the others. It is not built.
+
+**What a rescan missed must be forgotten before the catch-up.** A directory that moves during the rescan may be seen
+nowhere. If its old rows stayed, the catch-up would take it for known, and keep last night's contents under tonight's date.
+So nameless objects are dropped first. The old id table stays at hand as a spare, and contents found there are not read again.
+The same spare makes a gap during a run cheap: start again from the base, with the abandoned rows as the spare.
