@@ -148,6 +148,16 @@ def test_churn_on_a_local_filesystem(repo, owned, tmp_path, kind):
     assert_identical(tree, tree.parent / "copy")
 
 
+@needs_root
+def test_churn_where_only_paths_lead_to_files(repo, owned, tmp_path):
+    """Without these two capabilities root has, like any user, no file handles and no fanotify."""
+    tree = owned(Local, "ext4").path / "tree"
+    repo.prefix = ["setpriv", "--bounding-set=-dac_read_search,-sys_admin"]
+    churn = owned(Churn, tree, 300)
+    assert repo.backup(tree, *FEW)["proof"] == "relisting"
+    check_runs_under_churn(repo, churn, tree, tmp_path / "copy", CHURN_RUNS)
+
+
 def test_churn_on_the_simfs_mount(repo, owned, simfs_up, tmp_path):
     cluster = simfs_up("--preset", "empty")
     churn = owned(Churn, owned(SimfsMount, cluster).path / "tree", 100, directories=60)
