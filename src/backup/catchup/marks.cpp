@@ -28,7 +28,7 @@ void carryPlace(Step& step, const Place& place) { step.put(kCarriedPlaces, place
 
 void Dirt::add(ByteView key, ByteView value) {
   if (key.size() == kIdBytes) {
-    flags |= kChanged;
+    flags |= kChanged | kRevisited;
   } else if (key[kIdBytes] == kFlags) {
     flags |= static_cast<uint8_t>(key.back());
   } else {

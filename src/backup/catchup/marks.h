@@ -48,12 +48,13 @@ struct Writers {
   int64_t open() const { return std::max(delta, floor); }
 };
 
-// The sum of one object's rows in kDirtyObjects. A row of kRevisitTable counts as kChanged.
+// The sum of one object's rows in kDirtyObjects.
 struct Dirt {
   enum Flag : uint8_t {
     kChanged = 1,
     kLostName = 2,
     kTookName = 4,
+    kRevisited = 8,  // by kRevisitTable, whose rows also count as kChanged
   };
   uint8_t flags = 0;
   Writers writers;

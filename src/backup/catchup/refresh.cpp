@@ -28,7 +28,7 @@ void markOld(const DirtyObject& object, const Note& why, Step& step) {
 void captureAgain(CatchUpTools& tools, const DirtyObject& object, Step& step) {
   const ObjectRecord& record = *object.record;
   const FileType type = record.attributes.type;
-  Visitor::Visit visit{object.id, type, &record};
+  Visitor::Visit visit{object.id, type, &record, {}, !(object.dirt.flags & Dirt::kRevisited)};
   if (type == FileType::kDirectory && tools.rules_depend_on_path && object.id != tools.catalog.root) {
     visit.path = tools.rulePath(tools.ancestry.placeOf(object.id).value_or(Place{}));
   }
@@ -107,7 +107,7 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
     return NameRow{row.id, record->attributes.type};
   }
   const Bytes path = row.type == FileType::kDirectory ? tools.rulePath(dirty.place) : Bytes();
-  const std::optional<FileType> type = tools.visitor.visit({row.id, row.type, nullptr, path}, step);
+  const std::optional<FileType> type = tools.visitor.visit({row.id, row.type, nullptr, path, true}, step);
   return type ? std::optional(NameRow{row.id, *type}) : std::nullopt;
 }
 
