@@ -23,6 +23,7 @@ The engine alone passed its first 10,000 seeds. The bugs were where two parts me
 | A snapshot was reported, and then lost in a power cut: a new lead took a listed but unsynced entry as written | 1 in 1,000 | What a store lists is durable ([directory-store.md](directory-store.md)) |
 | Prune removed the first stage of a run between its put and the swap that opens the run | 1 in 4,000 | A run stores nothing before it is open |
 | A lead read an abort in one fiber, and committed its next stage from the abort's version in another | 1 in over 20,000 | No commit follows a record that has ended |
+| A lead woke after its run had ended, missed the mark that stops it, and cleared the change logs under the next run, which had to rescan | 1 in over 30,000 | It also looks whether its snapshot is published |
 
 ## Where the simulator was wrong
 

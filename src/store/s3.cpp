@@ -15,12 +15,13 @@
 namespace sheaf {
 namespace {
 
-// S3's own limits, for one PutObject and one DeleteObjects.
+// S3's own limit for one PutObject.
 constexpr uint64_t kMaxObjectBytes = 5 * kGiB;
-constexpr size_t kMaxDeletedKeys = 1000;
 constexpr size_t kMaxPrefixBytes = 500;
 
-constexpr size_t kDeletesAtOnce = 4;
+// S3 takes 1,000 keys in a request, but MinIO removes them one after another.
+constexpr size_t kMaxDeletedKeys = 50;
+constexpr size_t kDeletesAtOnce = 32;
 constexpr size_t kOffloadHashFromBytes = 64 * kKiB;
 constexpr Duration kStallLimit = 30s;
 

@@ -230,7 +230,7 @@ void accompanyLogs(BackupContext& context, const Stage& /*stage*/, const BackupS
   // What follows the first cut stays in the logs, for the next run.
   if (own.next != CatchUpState::kReadEarly || state.mode == BackupMode::kLog) return;
   Logs logs(context, own.logs);
-  LogCopies(context, logs, own.epoch, own.opened).follow();
+  LogCopies(context, logs, own.epoch, own.opened).follow(state.result.sequence);
 }
 
 Bytes resumeLogs(BackupContext& context, const BackupState& state) {

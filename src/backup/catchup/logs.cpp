@@ -141,7 +141,7 @@ std::optional<Cut> LogCopies::copyFrom(const Cut& from) {
   return to;
 }
 
-void LogCopies::follow() {
+void LogCopies::follow(uint64_t sequence) {
   std::optional<Cut> copied;
   for (bool stopped = false; !stopped;) {
     sleepFor(kCopyInterval);
@@ -152,6 +152,9 @@ void LogCopies::follow() {
       if (!copied || *copied == from) return;
       // The batch is durable, so if there is no mark yet, stop() will find it.
       stopped = !keysIn("stop/").empty();
+      // The mark is removed with the copies, but only after the snapshot has become the head.
+      const std::optional<SnapshotInfo> head = context_.repository.head(context_.parameters.name);
+      stopped = stopped || (head && head->sequence >= sequence);
       if (!stopped) logs_.clear(*copied);
     });
   }

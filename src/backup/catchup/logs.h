@@ -52,8 +52,8 @@ class LogCopies {
 
   LogCopies(BackupContext& context, Logs& logs, const std::string& epoch, Cut opened);
 
-  // Copies and clears until it is cancelled, or until someone has called stop().
-  void follow();
+  // Copies and clears until it is cancelled, or until someone has called stop(). `sequence` is the run's.
+  void follow(uint64_t sequence);
   // After this no copier clears past the result's `end`, which lies before any cut taken later.
   Copied stop();
   static void removeAll(BackupContext& context);
