@@ -45,7 +45,7 @@ class CountingStore : public Store {
     inner_->list(folder, visit);
   }
   void remove(const std::vector<std::string>& keys) override { inner_->remove(keys); }
-  size_t requestCostBytes() const override { return 256 * kKiB; }
+  size_t requestCostBytes() const override { return kMiB; }
 
   uint64_t reads = 0;
   uint64_t read = 0;
@@ -92,8 +92,8 @@ class Bench {
       for (size_t i = 0; i < kLookups / 100; ++i) lookUp(random_() % files_.size(), 1000);
     });
     for (const size_t stride : {10000, 1000, 100}) {
-      std::vector<const File*> wanted;
-      for (size_t i = 0; i < files_.size() / stride; ++i) wanted.push_back(&files_[random_() % files_.size()]);
+      std::vector<const File*> wanted(files_.size() / stride);
+      for (const File*& file : wanted) file = &files_[random_() % files_.size()];
       std::ranges::sort(wanted, {}, &File::record_key);
       measure(fmt::format("join, 1 in {}", stride), wanted.size(), [&] { join(wanted); });
     }
@@ -147,8 +147,7 @@ class Bench {
     SegmentCache cache(store_, sealer_);
     TableReader reader(cache, inputs);
     Table merged;
-    // As large as in a table of billions of rows.
-    for (const KeyRange& range : reader.divideWork({}, 8 * kMiB, SIZE_MAX)) {
+    for (const KeyRange& range : reader.divideWork({}, pieceWork(cache, inputs), SIZE_MAX)) {
       SegmentWriter writer(sealer_, sink_);
       for (Cursor rows = reader.scanWhole(range, Deletions::kShow); rows.row() != nullptr; rows.next())
         writer.add(*rows.row());

@@ -1,5 +1,9 @@
 #!/usr/bin/python3
-"""Plays a year of uneven nights on simfs, with upkeep killed at random, and judges what is kept."""
+"""Plays a year of uneven nights on simfs, with upkeep killed at random, and judges what is kept.
+
+For its last nights a young repository backs up the same source, turn about with the old one. So the two are compared
+on the same changes, and under the same load of the machine.
+"""
 
 import argparse
 import datetime
@@ -17,8 +21,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "system")
 from programs import Sheaf, Simfs, run, simfs  # noqa: E402
 
 POLICY = ("--keep-daily", 30, "--keep-monthly", 12)
-# The first and the last nights change the same number of files, so that they can be compared.
 COMPARED_NIGHTS = 7
+RESTORES = 3
 Figures = dict[str, Any]
 
 
@@ -37,20 +41,20 @@ class Year:
         self.folder, self.options = folder, options
         self.random = random.Random(options.seed)
         self.repo = Sheaf(folder / "sheaf", folder / "repo")
+        self.young = Sheaf(folder / "young-sheaf", folder / "young-repo")
         self.width = ("--jobs", options.jobs, "--walkers", options.walkers)
         self.source = Simfs(folder / "source", "--files", options.files, "--sizes", options.sizes)
         self.kills = 0
 
-    def back_up(self, night: int) -> Figures:
+    def back_up(self, repo: Sheaf, night: int, mode: str = "log") -> Figures:
         day = datetime.date.today() - datetime.timedelta(days=self.options.nights - night + 1)
         summary: Figures = {}
-        cost = timed(lambda: summary.update(self.repo.backup(self.source, "--time", day, *self.width)))
-        assert summary["mode"] == ("full" if night == 1 else "log"), summary
+        cost = timed(lambda: summary.update(repo.backup(self.source, "--time", day, *self.width)))
+        assert summary["mode"] == mode, summary
         counts = {name: summary[name] for name in ("files_read", "bytes_read", "bytes_stored", "source_operations")}
         return {"night": night, **cost, **counts}
 
-    def change(self, night: int) -> None:
-        compared = night <= 1 + COMPARED_NIGHTS or night > self.options.nights - COMPARED_NIGHTS
+    def change(self, night: int, compared: bool) -> None:
         share = 0.01 if compared else min(0.1, self.random.lognormvariate(-5, 1))
         simfs("churn", self.source, "--files", max(1, int(share * self.options.files)), "--seed", night)
         if not compared and night % 10 == 0:
@@ -66,20 +70,43 @@ class Year:
                 return process.kill()
         process.wait()
 
-    def restore(self, judged: bool) -> Figures:
+    def restore(self, repo: Sheaf, judged: bool) -> float:
         target = Simfs(self.folder / "target", "--preset", "empty")
         try:
-            cost = timed(lambda: self.repo("restore", "latest", target, *self.width))
+            seconds: float = timed(lambda: repo("restore", "latest", target, *self.width))["seconds"]
             if judged:
-                simfs("judge", self.source, "--restored", target, env=self.repo.env)
+                simfs("judge", self.source, "--restored", target, env=repo.env)
         finally:
             target.stop()
             shutil.rmtree(self.folder / "target")
-        newest = self.repo.json("snapshots")[-1]
-        return {**cost, "files": newest["files"], "bytes": newest["bytes"]}
+        return seconds
 
-    def best_restore(self) -> Figures:
-        return min((self.restore(judged=attempt == 0) for attempt in range(3)), key=lambda cost: float(cost["seconds"]))
+    def compare_restores(self) -> Figures:
+        """The newest snapshot, against a first snapshot of the same files."""
+        self.young.backup(self.source, "--full", *self.width)
+        pairs = [(self.restore(self.repo, turn == 0), self.restore(self.young, False)) for turn in range(RESTORES)]
+        return {"restore_seconds": pairs, "restore_rate": statistics.median(young / old for old, young in pairs)}
+
+    def play_nights(self) -> Figures:
+        last_alone = self.options.nights - COMPARED_NIGHTS
+        pairs = []
+        for night in range(2, self.options.nights + 1):
+            self.change(night, compared=night > last_alone)
+            # The first backup after a change waits for the files to stand still, so the order alternates.
+            order = [self.repo] if night <= last_alone else [self.repo, self.young][::1 if night % 2 else -1]
+            costs = {repo: self.back_up(repo, night) for repo in order}
+            show("night", costs[self.repo])
+            if night == last_alone:
+                self.young("init")
+                self.back_up(self.young, night, "full")
+            if night > last_alone:
+                show("young_night", costs[self.young])
+                pairs.append((costs[self.repo], costs[self.young]))
+            self.keep_up("forget", *POLICY, "--prune")
+            if night % 7 == 0:
+                self.keep_up("check", "--instalments", 4)
+        return {f"night_growth_in_{cost}": sum(old[cost] for old, _ in pairs) / sum(young[cost] for _, young in pairs)
+                for cost in ("seconds", "bytes_stored", "source_operations")}
 
     def live_bytes(self, snapshots: list[str]) -> int:
         """The plain size of every version of every file that some snapshot holds."""
@@ -96,46 +123,30 @@ class Year:
 
     def play(self) -> Figures:
         self.repo("init")
-        self.back_up(1)
+        self.back_up(self.repo, 1, "full")
         stored_per_byte = self.stored_bytes() / self.live_bytes(["latest"])
-        first_restore = self.best_restore()
-        nights = []
-        for night in range(2, self.options.nights + 1):
-            self.change(night)
-            nights.append(self.back_up(night))
-            show("night", nights[-1])
-            self.keep_up("forget", *POLICY, "--prune")
-            if night % 7 == 0:
-                self.keep_up("check", "--instalments", 4)
+        growth = self.play_nights()
         last_prune = timed(lambda: self.repo("forget", *POLICY, "--prune", *self.width))
         check = timed(lambda: self.repo("check", "--read-data", *self.width))
         kept = [line["id"] for line in self.repo.json("snapshots")]
         for snapshot in kept:
             simfs("judge", self.source, snapshot, env=self.repo.env)
         path = self.repo.paths()[-1]
-
-        def per_file(some: list[Figures], cost: str) -> float:
-            return float(statistics.median(night[cost] / night["files_read"] for night in some))
-        early, late = nights[:COMPARED_NIGHTS], nights[-COMPARED_NIGHTS:]
-        growth = {f"night_growth_in_{cost}": per_file(late, cost) / per_file(early, cost)
-                  for cost in ("seconds", "bytes_stored", "source_operations")}
         return {
             "snapshots_judged": len(kept), "kills": self.kills, **growth,
             "stored_bytes": self.stored_bytes(),
             "disk_bytes": int(run("du", "-sB1", self.repo.path).stdout.split()[0]),
             "stored_over_live": self.stored_bytes() / (stored_per_byte * self.live_bytes(kept)),
-            "first_restore": first_restore, "last_restore": self.best_restore(),
+            **self.compare_restores(),
             "versions": timed(lambda: self.repo("versions", path)), "prune": last_prune, "check": check,
         }
 
 
 def misses(year: Figures) -> list[str]:
-    def rate(restore: Figures) -> float:
-        return float(restore["files"] / restore["seconds"])
     targets = {
         "a late night costs at most 1.5 times an early one": year["night_growth_in_seconds"] <= 1.5,
         "the repository is at most 1.3 times its live data": year["stored_over_live"] <= 1.3,
-        "the last restore has half the first one's rate": rate(year["last_restore"]) >= rate(year["first_restore"]) / 2,
+        "the last restore has half the first one's rate": year["restore_rate"] >= 0.5,
         "versions answers within 2 s": year["versions"]["seconds"] <= 2,
     }
     return [target for target, met in targets.items() if not met]

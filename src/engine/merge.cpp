@@ -176,6 +176,7 @@ void runMerge(const Task& task, Step& step, Services& services, ObjectSink& sink
       }
       return;
     }
+    const Budget::Lease room = services.cache.holdPiece(inputs, merge.piece);
     SegmentWriter writer(services.sealer, sink);
     for (Cursor rows = reader.scanWhole(merge.range, Deletions::kShow); rows.row() != nullptr; rows.next()) {
       const Row& row = *rows.row();

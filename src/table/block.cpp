@@ -79,7 +79,7 @@ Block::Block(Bytes plain) : plain_(std::move(plain)) {
 
   char* out = keys_.data();
   const char* const end = out + key_bytes;
-  Row row{{out, 0}};
+  Row row{ByteView(keys_).substr(0, 0)};
   for (uint64_t i = 0; i < count; ++i) {
     const uint64_t head = keys.varint();
     if ((head & kNewStamp) != 0) row.stamp = keys.varint();

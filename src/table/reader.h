@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/budget.h"
 #include "crypto/sealer.h"
 #include "store/store.h"
 #include "table/table.h"
@@ -14,6 +15,9 @@ class SegmentCache {
  public:
   SegmentCache(Store& store, Sealer& sealer, size_t capacity_bytes = 64 * kMiB);
   ~SegmentCache();
+
+  // Waits until this thread has room for reading a piece of `table` (see pieceWork) with scanWhole().
+  Budget::Lease holdPiece(const Table& table, uint64_t piece);
 
   struct State;
   State& state() { return *state_; }

@@ -28,6 +28,12 @@ SegmentCache::SegmentCache(Store& store, Sealer& sealer, size_t capacity_bytes)
                        LoadingCache<Block>(capacity_bytes * 3 / 8), LoadingCache<Page>(capacity_bytes * 3 / 8)}) {}
 SegmentCache::~SegmentCache() = default;
 
+Budget::Lease SegmentCache::holdPiece(const Table& table, uint64_t piece) {
+  uint64_t size = 0;
+  for (const Segment& segment : table) size += segment.size;
+  return state_->pieces.take(std::min(size, 2 * piece));
+}
+
 std::shared_ptr<const SegmentIndex> SegmentCache::State::index(const Segment& segment, bool with_data) {
   return indexes.get(segment.object, [&] {
     const uint64_t size = segment.index_size;

@@ -13,6 +13,8 @@ namespace sheaf {
 // How many segments one reader asks the store for at once.
 constexpr size_t kSegmentReadsAtOnce = 32;
 
+constexpr size_t kPieceBytesAtOnce = 48 * kMiB;
+
 using BlockHandle = std::shared_ptr<const Block>;
 
 // A segment's index: the top block, and the leaves, which stay sealed until they are needed.
@@ -51,6 +53,7 @@ struct SegmentCache::State {
   LoadingCache<SegmentIndex> indexes;
   LoadingCache<Block> blocks;
   LoadingCache<Page> pages;
+  Budget pieces{kPieceBytesAtOnce};
 };
 
 inline BlockPointer pointerAt(const Block& index, size_t number) {

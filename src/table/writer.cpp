@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kBlockBytes = 16 * kKiB;
 constexpr size_t kLeafBytes = 4 * kKiB;
-constexpr size_t kMostSegmentBytes = 16 * kMiB;
+constexpr size_t kMostSegmentBytes = 8 * kMiB;
 // A reader fetches the whole index with one request.
 constexpr size_t kMostIndexBytes = 128 * kKiB;
 constexpr size_t kMostInlinedBytes = kKiB;

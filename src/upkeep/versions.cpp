@@ -137,6 +137,7 @@ void scanVersions(SegmentCache& cache, const Task& task, Step& step, const Versi
     for (const KeyRange& range : ranges) step.spawn(makeTask(task.kind, narrowed(versions, range), task.weight));
     return;
   }
+  const Budget::Lease room = cache.holdPiece(allSegments(versions), versions.piece);
   std::vector<ShareCursor> shares(versions.shares.size());
   parallelFor(shares.size(), kSharesOpenedAtOnce, [&](size_t i) {
     shares[i].snapshots = SnapshotSet(versions.shares[i].snapshots);

@@ -80,7 +80,8 @@ def cut(path):
 
 
 @pytest.mark.parametrize("damage, options", [
-    (flip, ["--read-data"]), (flip, ["--read-data", *JOBS]), (lambda path: flip(path, 5), []), (cut, []), (os.unlink, []),
+    (flip, ["--read-data"]), (flip, ["--read-data", *JOBS]), (lambda path: flip(path, 5), []),
+    (cut, []), (os.unlink, []),
 ])
 def test_check_names_damaged_files_and_the_next_backup_stores_them_again(repo, tree, damage, options):
     tree.write(names(0, 300))
@@ -161,8 +162,8 @@ def test_forget_follows_the_calendar(repo, tree):
 
 
 @pytest.mark.parametrize("arguments", [
-    [], ["--keep-last", 0], ["--keep-last", "-1"], ["--keep-daily", "1x"], ["--keep-within", "2w"], ["--keep-within", ""],
-    ["latest", "--keep-last", 1], [""],
+    [], ["--keep-last", 0], ["--keep-last", "-1"], ["--keep-daily", "1x"], ["--keep-within", "2w"],
+    ["--keep-within", ""], ["latest", "--keep-last", 1], [""],
 ])
 def test_forget_refuses_what_makes_no_sense(repo, arguments):
     repo("forget", *arguments, code=2)

@@ -70,7 +70,7 @@ TEST(Table, ReadsLittleForOneKeyAndMuchAtOnceForMany) {
     Model model(1);
     constexpr uint64_t kRows = 400000;
     const Table table = writeLarge(model, kRows);
-    ASSERT_EQ(table.size(), 3);
+    ASSERT_EQ(table.size(), 6);
     EXPECT_EQ(overlapDepth(table), 1);
     WatchedStore& store = model.store;
     store.request_cost = kMiB;
@@ -94,7 +94,7 @@ TEST(Table, ReadsLittleForOneKeyAndMuchAtOnceForMany) {
     EXPECT_LT(store.bytes_read, 6 * kMiB);
     for (const uint64_t stride : {1, 300}) {
       join(stride);
-      EXPECT_LT(store.reads, 30);
+      EXPECT_LT(store.reads, 40);
     }
 
     // Lookups and short scans that follow each other, as an audit's do, share their requests.
