@@ -92,7 +92,7 @@ class SnapshotTree {
   void lookUp(fuse_req_t request, fuse_ino_t parent, const char* name) {
     const Node& directory = node(parent);
     fuse_entry_param entry{};
-    if (std::optional<Node> found = findChild(directory, name)) entry = adopt(std::move(*found));
+    if (std::optional<Node> found = findChild(directory, name)) entry = adopt(*found);
     entry.entry_timeout = cacheSeconds(directory);
     if (fuse_reply_entry(request, &entry) != 0 && entry.ino != 0) release(entry.ino, 1);
   }
@@ -177,15 +177,16 @@ class SnapshotTree {
  private:
   Node& node(fuse_ino_t number) { return number == FUSE_ROOT_ID ? root_ : *reinterpret_cast<Node*>(number); }
 
-  fuse_entry_param adopt(Node found) {
-    const Bytes key = found.key;
-    Node& known = nodes_.try_emplace(key, std::move(found)).first->second;
+  fuse_entry_param adopt(const Node& found) {
+    Node& known = nodes_.try_emplace(found.key, found).first->second;
     ++known.lookups;
     return {.ino = reinterpret_cast<fuse_ino_t>(&known), .attr = describe(known), .attr_timeout = cacheSeconds(known)};
   }
 
   void release(fuse_ino_t number, uint64_t lookups) {
-    if (number != FUSE_ROOT_ID && (node(number).lookups -= lookups) == 0) nodes_.erase(Bytes(node(number).key));
+    if (number == FUSE_ROOT_ID) return;
+    node(number).lookups -= lookups;
+    if (node(number).lookups == 0) nodes_.erase(Bytes(node(number).key));
   }
 
   Node indexNode(const Bytes& path, const SnapshotIndex::Entry& entry) {

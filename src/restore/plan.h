@@ -48,7 +48,8 @@ constexpr uint32_t kWidth = 256;
 constexpr uint32_t kBatchWeight = kWidth / 4;
 constexpr uint32_t kFillWeight = kWidth / 8;
 
-constexpr size_t kBatchRows = 4096;
+// A running task cannot be stolen, so on a slow target larger batches leave walkers idle.
+constexpr size_t kBatchRows = 1024;
 constexpr size_t kBatchBytes = 4 * kMiB;
 // The most pieces that one task is cut into.
 constexpr size_t kFanOut = 32;

@@ -100,7 +100,7 @@ class RestoreProgram final : public Program {
     const size_t most = phase.kind == TaskKind::kClose ? 1 : kFirstTasks;
     std::vector<Task> tasks;
     TableReader table(services_.cache, input);
-    for (const KeyRange& range : table.divide({}, kBatchRows / 4, most, phase.group_bytes)) {
+    for (const KeyRange& range : table.divide({}, kBatchRows / 2, most, phase.group_bytes)) {
       tasks.push_back(makeTask(phase.kind, RangeTask{range}, kBatchWeight));
     }
     std::ranges::reverse(tasks);
