@@ -15,12 +15,53 @@ constexpr std::string_view kBytes = "audit_bytes";
 constexpr std::string_view kRoots = "audit_roots";
 constexpr std::string_view kNameSum = "audit_name_sum";
 
-// A changed row costs a seek in the whole catalog, which is far more than a step of a scan. A large
-// scan takes long steps, each worth a request to the store.
-Partitioning partitioning(BackupTask kind, const Table& table, bool has_base, uint32_t weight) {
+// The slices of one incremental task that wait for the store side by side.
+constexpr size_t kLanes = 4;
+
+// A scan of all rows takes long steps, each worth a request to the store.
+Partitioning partitioning(SegmentCache& cache, BackupTask kind, const Table& changed, const Table& base, uint32_t weight) {
   uint64_t rows = 0;
-  for (const Segment& segment : table) rows += segment.rows;
-  return {kind, has_base ? 512U : std::clamp<uint64_t>(rows / 1024, 16384, 262144), kind == BackupTask::kAuditObjects ? kIdBytes : 0, weight};
+  for (const Segment& segment : changed) rows += segment.rows;
+  rows = base.empty() ? std::clamp<uint64_t>(rows / 1024, 16384, 262144) : joinRows(cache, changed, base, 512);
+  return {kind, rows, kind == BackupTask::kAuditObjects ? kIdBytes : 0, weight};
+}
+
+// The rows of this run, deletions included. Merges put older ones beside them.
+class Changes {
+ public:
+  Changes(TableReader& table, const KeyRange& range, uint64_t base_stamp)
+      : rows_(table.scan(range, Deletions::kShow)), base_stamp_(base_stamp) {
+    skipOld();
+  }
+  const Row* row() const { return rows_.row(); }
+  void next() {
+    rows_.next();
+    skipOld();
+  }
+
+ private:
+  void skipOld() {
+    while (row() && row()->stamp <= base_stamp_) rows_.next();
+  }
+
+  Cursor rows_;
+  uint64_t base_stamp_;
+};
+
+// Cuts the range into slices with equal shares of the changes, and no more of the catalog than they span.
+std::vector<KeyRange> sliceChanges(Changes changes, size_t group_bytes) {
+  std::vector<Bytes> keys;
+  for (; changes.row(); changes.next()) {
+    const ByteView key = changes.row()->key.substr(0, group_bytes == 0 ? ByteView::npos : group_bytes);
+    if (keys.empty() || keys.back() != key) keys.emplace_back(key);
+  }
+  std::vector<KeyRange> slices;
+  const size_t count = std::min(kLanes, keys.size());
+  for (size_t i = 0; i < count; ++i) {
+    const Bytes& last = keys[keys.size() * (i + 1) / count - 1];
+    slices.push_back({keys[keys.size() * i / count], group_bytes == 0 ? last + '\0' : prefixRange(last).to});
+  }
+  return slices;
 }
 
 // `place` is a key of the names table.
@@ -59,32 +100,47 @@ struct Object {
   bool chunks_fit = true;
 
   FileType type() const { return record ? record->attributes.type : FileType::kUnknown; }
+  void add(const Row& row, const AuditHooks& hooks);
 };
 
-// Moves the cursor past the rows of `id`.
-Object readObject(Cursor& rows, ObjectId id, const AuditHooks& hooks) {
-  Object object{id};
-  for (; rows.row(); rows.next()) {
-    const Row& row = *rows.row();
-    const ObjectKey key = parseObjectKey(row.key);
-    if (key.id != id) break;
-    object.has_rows = true;
-    if (key.part == ObjectPart::kRecord) {
-      object.record = decodeRecord(row.value);
-      if (hooks.content && object.record->content.size != 0) hooks.content(id, object.record->content);
-    } else if (key.part == ObjectPart::kBacklink) {
-      ++object.names;
-      object.name_sum += hashName(row.key.substr(kIdBytes + 1), id, object.type());
-    } else if (key.part == ObjectPart::kListed) {
-      object.listed.add(key.first, key.second);
-    } else if (object.record && object.record->data == ObjectRecord::kChunked && object.record->attempt == key.first) {
-      const auto chunk = decode<Chunk>(row.value);
-      object.chunks_fit &= key.second == object.chunks_end && fits(chunk.content, chunk.spans, {key.second, chunk.size});
-      object.chunks_end = key.second + chunk.size;
-      if (hooks.content && chunk.content.size != 0) hooks.content(id, chunk.content);
-    }
+void Object::add(const Row& row, const AuditHooks& hooks) {
+  const ObjectKey key = parseObjectKey(row.key);
+  has_rows = true;
+  if (key.part == ObjectPart::kRecord) {
+    record = decodeRecord(row.value);
+    if (hooks.content && record->content.size != 0) hooks.content(id, record->content);
+  } else if (key.part == ObjectPart::kBacklink) {
+    ++names;
+    name_sum += hashName(row.key.substr(kIdBytes + 1), id, type());
+  } else if (key.part == ObjectPart::kListed) {
+    listed.add(key.first, key.second);
+  } else if (record && record->data == ObjectRecord::kChunked && record->attempt == key.first) {
+    const auto chunk = decode<Chunk>(row.value);
+    chunks_fit &= key.second == chunks_end && fits(chunk.content, chunk.spans, {key.second, chunk.size});
+    chunks_end = key.second + chunk.size;
+    if (hooks.content && chunk.content.size != 0) hooks.content(id, chunk.content);
   }
-  return object;
+}
+
+// The next changed object as the base has it, and with the changes laid over that. Reading the latter
+// from the catalog would fetch the base's pages a second time.
+std::pair<Object, Object> readChanged(Changes& changes, Cursor& base, const AuditHooks& hooks) {
+  const ObjectId id = keyId(changes.row()->key);
+  const Bytes prefix = idKey(id);
+  const auto own = [&](const Row* row) { return row && row->key.starts_with(prefix) ? row : nullptr; };
+  std::pair<Object, Object> objects{{id}, {id}};
+  base.seek(prefix);
+  while (own(changes.row()) || own(base.row())) {
+    const Row* changed = own(changes.row());
+    const Row* old = own(base.row());
+    const int order = !old ? -1 : !changed ? 1 : changed->key.compare(old->key);
+    const Row& winner = order <= 0 ? *changed : *old;
+    if (!winner.deleted) objects.second.add(winner, hooks);
+    if (order >= 0) objects.first.add(*old, {});
+    if (order >= 0) base.next();
+    if (order <= 0) changes.next();
+  }
+  return objects;
 }
 
 struct Sums {
@@ -153,8 +209,8 @@ Auditor::Auditor(SegmentCache& cache, const Tables& tables, ObjectId root, const
       new_objects_(newerThan(tableOf(tables, kObjectsTable), base.stamp)),
       changed_names_(cache, new_names_),
       changed_objects_(cache, new_objects_),
-      name_tasks_(partitioning(BackupTask::kAuditNames, new_names_, base.stamp != 0, weight)),
-object_tasks_(partitioning(BackupTask::kAuditObjects, new_objects_, base.stamp != 0, weight)) {}
+      name_tasks_(partitioning(cache, BackupTask::kAuditNames, new_names_, tableOf(base.tables, kNamesTable), weight)),
+object_tasks_(partitioning(cache, BackupTask::kAuditObjects, new_objects_, tableOf(base.tables, kObjectsTable), weight)) {}
 
 std::vector<Task> Auditor::tasks() {
   std::vector<Task> tasks;
@@ -173,8 +229,10 @@ void Auditor::run(const Task& task, Step& step, const AuditHooks& hooks) {
   const auto range = decode<KeyRange>(task.state);
   const bool names = kind == BackupTask::kAuditNames;
   const Partitioning& how = names ? name_tasks_ : object_tasks_;
-  if (spawnPartitions(names ? changed_names_ : changed_objects_, range, how, step)) return;
-  names ? auditNames(range, step, hooks) : auditObjects(range, step, hooks);
+  TableReader& changed = names ? changed_names_ : changed_objects_;
+  if (spawnPartitions(changed, range, how, step)) return;
+  const std::vector<KeyRange> slices = base_stamp_ == 0 ? std::vector{range} : sliceChanges({changed, range, base_stamp_}, how.group_bytes);
+  parallelFor(slices.size(), kLanes, [&](size_t i) { names ? auditNames(slices[i], step, hooks) : auditObjects(slices[i], step, hooks); });
 }
 
 void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& hooks) {
@@ -182,21 +240,20 @@ void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& ho
   std::optional<ObjectId> checked;
   Cursor before = base_.names.scan(range);
   // A row of this run beats every row of the base, so the winner among them is the catalog's.
-  for (Cursor rows = changed_names_.scan(range, Deletions::kShow); rows.row(); rows.next()) {
-    const Row& row = *rows.row();
-    if (row.stamp <= base_stamp_) continue;
-    if (before.row()) before.seek(row.key);
-    if (before.row() && before.row()->key == row.key) sum -= hashName(*before.row());
+  for (Changes changes(changed_names_, range, base_stamp_); changes.row(); changes.next()) {
+    const Row& row = *changes.row();
+    before.seek(row.key);
+    const bool had = before.row() && before.row()->key == row.key;
+    if (had) sum -= hashName(*before.row());
     if (row.deleted) continue;
     sum += hashName(row);
     const ObjectId parent = keyId(row.key);
-    if (checked == parent) continue;
-    checked = parent;
+    // A directory of the base that is gone is checked for entries where its object is.
+    if (std::exchange(checked, parent) == parent || (before.row() && keyId(before.row()->key) == parent)) continue;
     const std::optional<ObjectRecord> record = catalog_.record(parent);
     if (!record || record->attributes.type != FileType::kDirectory) {
       hooks.defect({parent, "has entries but is no directory of the snapshot"});
     }
-    yieldIfBusy();
   }
   step.count(kNameSum, sum);
 }
@@ -204,31 +261,15 @@ void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& ho
 void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& hooks) {
   Sums now;
   Sums then;
-  const auto audit = [&](const Object& object) {
+  Cursor base = base_.objects.scan(range);
+  for (Changes changes(changed_objects_, range, base_stamp_); changes.row();) {
+    const auto [old, object] = readChanged(changes, base, hooks);
+    then.add(old, catalog_.root);
     now.add(object, catalog_.root);
     if (const auto defect = judge(object, catalog_.root, notes_)) hooks.defect(*defect);
     if (hooks.doubtful && object.names > 1 && object.record && object.record->attributes.links == 1) hooks.doubtful(object.id);
-  };
-  Cursor rows = catalog_.objects.scan(range);
-  while (base_stamp_ == 0 && rows.row()) audit(readObject(rows, keyId(rows.row()->key), hooks));
-
-  if (base_stamp_ != 0) {
-    Cursor before = base_.objects.scan(range);
-    std::optional<ObjectId> last;
-    for (Cursor changed = changed_objects_.scan(range, Deletions::kShow); changed.row(); changed.next()) {
-      const ObjectId id = keyId(changed.row()->key);
-      if (changed.row()->stamp <= base_stamp_ || last == id) continue;
-      last = id;
-      const Bytes key = idKey(id);
-      rows.seek(key);
-      before.seek(key);
-      const Object object = readObject(rows, id, hooks);
-      const Object old = readObject(before, id, {});
-      audit(object);
-      then.add(old, catalog_.root);
-      const bool was_directory = old.type() == FileType::kDirectory && object.type() != FileType::kDirectory;
-      if (was_directory && catalog_.names.scan(prefixRange(key)).row()) hooks.defect({id, "is gone but has entries"});
-    }
+    const bool was_directory = old.type() == FileType::kDirectory && object.type() != FileType::kDirectory;
+    if (was_directory && catalog_.names.scan(prefixRange(idKey(object.id))).row()) hooks.defect({object.id, "is gone but has entries"});
   }
   step.count(kFiles, now.files - then.files);
   step.count(kDirectories, now.directories - then.directories);

@@ -193,7 +193,7 @@ void spawnFile(Walk& walk, const FileTask& file, Step& step) {
 void runFile(Walk& walk, FileTask file, Step& step) {
   if (file.tries > 1) sleepFor(kRetryPause * (file.tries - 1));
   const Handle& handle = file.node.handle;
-  const std::optional<Previous> previous = walk.previous(handle.id);
+  const std::optional<Previous> previous = walk.previous(file.node);
   // One that has outgrown its weight comes back as a heavier task.
   const uint64_t limit = std::clamp(2 * file.size, kInlineFileBytes, kChunkBytes);
   Capture capture;

@@ -1,6 +1,7 @@
 #include "backup/partition.h"
 
 #include "engine/merge.h"
+#include "table/segment_cache.h"
 
 namespace sheaf {
 namespace {
@@ -32,6 +33,17 @@ bool planMerges(Stage& stage, std::initializer_list<TableId> tables, size_t dept
   bool planned = false;
   for (const TableId table : tables) planned |= hasRows(stage.tables, table) && planMerge(stage, table, depth);
   return planned;
+}
+
+uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalog, uint64_t least) {
+  constexpr double kRequestsPerTask = 6;
+  constexpr double kMostRows = 16384;
+  double rows = 0;
+  double bytes = 1;
+  for (const Segment& segment : changed) rows += static_cast<double>(segment.rows);
+  for (const Segment& segment : catalog) bytes += static_cast<double>(segment.size);
+  const double share = std::min(1.0, kRequestsPerTask * static_cast<double>(cache.state().store.requestCostBytes()) / bytes);
+  return std::max(least, static_cast<uint64_t>(std::min(rows * share, kMostRows)));
 }
 
 void moveTable(Tables& tables, TableId from, TableId to) {

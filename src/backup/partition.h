@@ -18,6 +18,10 @@ void planPartitions(SegmentCache& cache, const Table& table, const Partitioning&
 // For such a task: if its range is too large for one, spawns its parts and returns true.
 bool spawnPartitions(TableReader& table, const KeyRange& range, const Partitioning& how, Step& step);
 
+// The rows of `changed` for one task that joins them with `catalog`: at least `least`, and enough to span
+// several requests' worth of the catalog. Smaller tasks would fetch the same pages on many walkers.
+uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalog, uint64_t least);
+
 // Gives a table another id, under which the next stage reads it while it writes the first anew.
 void moveTable(Tables& tables, TableId from, TableId to);
 

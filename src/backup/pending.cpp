@@ -37,7 +37,7 @@ void finishAttempt(Walk& walk, Attempt attempt, Step& step) {
     deferAttempt(attempt, step);
     spawnRanges(walk, {RangeTask::kVerify, handle, record.version, record.attempt, 0, record.attributes.size}, step);
   } else {
-    putRecord(handle.id, record, walk.previous(handle.id), step);
+    putRecord(handle.id, record, walk.previous(attempt.file.node), step);
   }
 }
 

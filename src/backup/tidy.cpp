@@ -1,8 +1,8 @@
 #include "backup/tidy.h"
 
+#include <algorithm>
 #include <set>
 
-#include "backup/partition.h"
 #include "base/fiber.h"
 
 namespace sheaf {
@@ -25,8 +25,12 @@ struct DropTask {
   std::optional<uint64_t> keep_attempt;
 };
 
-Partitioning tidying(size_t width) { return {BackupTask::kTidy, 256, kIdBytes, shareOf(width, 2)}; }
-Partitioning mending(size_t width) { return {BackupTask::kMendBacklinks, 2048, 0, shareOf(width, 4)}; }
+Partitioning tidying(SegmentCache& cache, const Tables& tables, size_t width) {
+  const uint64_t rows = joinRows(cache, tableOf(tables, kLooseInput), tableOf(tables, kObjectsTable), 256);
+  return {BackupTask::kTidy, rows, kIdBytes, shareOf(width, 2)};
+}
+
+Partitioning mending(size_t width) { return {BackupTask::kMendBacklinks, 4096, 0, shareOf(width, 2)}; }
 
 }  // namespace
 
@@ -38,7 +42,7 @@ bool planTidy(SegmentCache& cache, Stage& stage, size_t width) {
   if (!hasRows(stage.tables, kLooseTable)) return false;
   if (planMerges(stage, {kLooseTable}, kWorkingDepth)) return true;
   moveTable(stage.tables, kLooseTable, kLooseInput);
-  planPartitions(cache, stage.tables[kLooseInput], tidying(width), stage.tasks);
+  planPartitions(cache, stage.tables[kLooseInput], tidying(cache, stage.tables, width), stage.tasks);
   return true;
 }
 
@@ -47,10 +51,11 @@ void planMending(SegmentCache& cache, Stage& stage, uint64_t base_stamp, size_t 
 }
 
 Tidier::Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state, CatalogView& catalog, size_t width)
- : state_(state), catalog_(catalog), loose_(cache, tableOf(stage.tables, kLooseInput)), width_(width) {}
+ : state_(state), catalog_(catalog), loose_(cache, tableOf(stage.tables, kLooseInput)),
+   changed_(cache, newerThan(tableOf(stage.tables, kObjectsTable), state.base_stamp)), tidying_(tidying(cache, stage.tables, width)), width_(width) {}
 
 void Tidier::tidy(const KeyRange& range, Step& step) {
-  if (spawnPartitions(loose_, range, tidying(width_), step)) return;
+  if (spawnPartitions(loose_, range, tidying_, step)) return;
   std::vector<Bytes> keys;
   for (Cursor rows = loose_.scan(range); rows.row(); rows.next()) keys.emplace_back(rows.row()->key);
   parallelFor(keys.size(), kLanes, [&](size_t i) {
@@ -152,16 +157,22 @@ void Tidier::trimNames(ObjectId id, Step& step) {
 }
 
 void Tidier::mendBacklinks(const KeyRange& range, Step& step) {
-  if (spawnPartitions(catalog_.objects, range, mending(width_), step)) return;
-  for (Cursor rows = catalog_.objects.scan(range); rows.row(); rows.next()) {
+  if (spawnPartitions(changed_, range, mending(width_), step)) return;
+  std::vector<std::pair<Place, ObjectId>> backlinks;
+  for (Cursor rows = changed_.scan(range); rows.row(); rows.next()) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
     if (key.part != ObjectPart::kBacklink || rows.row()->stamp <= state_.base_stamp) continue;
-    const std::optional<NameRow> row = catalog_.name({key.parent, Bytes(key.name)});
-    // A name that is simply missing is no such loser, and the audit must go on refusing it.
-    if (row ? !row->excluded && row->id == key.id : catalog_.record(key.parent).has_value()) continue;
-    step.erase(kObjectsTable, rows.row()->key);
-    dropIfNameless(step, key.id);
+    backlinks.emplace_back(Place{key.parent, Bytes(key.name)}, key.id);
   }
+  std::ranges::sort(backlinks);
+  parallelFor(backlinks.size(), kLanes, [&](size_t i) {
+    const auto& [place, id] = backlinks[i];
+    const std::optional<NameRow> row = catalog_.name(place);
+    // A name that is simply missing is no such loser, and the audit must go on refusing it.
+    if (row ? !row->excluded && row->id == id : catalog_.record(place.parent).has_value()) return;
+    step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
+    dropIfNameless(step, id);
+  });
 }
 
 }  // namespace sheaf

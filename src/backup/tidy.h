@@ -4,6 +4,7 @@
 // with no walk under way, looks at each. dropIfNameless() is in catalog_view.h.
 
 #include "backup/catalog_view.h"
+#include "backup/partition.h"
 
 namespace sheaf {
 
@@ -37,6 +38,8 @@ class Tidier {
   const BackupState& state_;
   CatalogView& catalog_;
   TableReader loose_;
+  TableReader changed_;
+  Partitioning tidying_;
   size_t width_;
 };
 

@@ -40,6 +40,8 @@ class Walk {
   Walk(BackupContext& context, const Stage& stage, const BackupState& state, ObjectSink& sink);
 
   std::optional<Previous> previous(ObjectId id);
+  // Spares a first walk the lookup.
+  std::optional<Previous> previous(const Node& node) { return node.way == Way::kFresh ? std::nullopt : previous(node.handle.id); }
   Previous asPrevious(ObjectId id, ObjectRecord record, bool is_spare = false);
   std::optional<Previous> spareOf(ObjectId id);
   // Updates `entry_bytes`.
