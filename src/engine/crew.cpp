@@ -84,13 +84,17 @@ std::vector<Task> Crew::takeLoot() {
   return std::exchange(floor_.pool, {});
 }
 
-void Crew::mergeTiers() {
-  for (size_t turns = lanes_.size(); turns > 0; --turns) {
-    lanes_.splice(lanes_.end(), lanes_, lanes_.begin());
-    if (!lanes_.back().ready() || !lanes_.back().busy()) continue;
-    if (auto merges = takeTierMerges(floor_.results.tables); !merges.empty()) lanes_.back().give(std::move(merges));
-    return;
-  }
+void Crew::mergeTiers(Tables durable) {
+  lanes_.splice(lanes_.end(), lanes_, lanes_.begin());
+  const auto lane = std::ranges::find_if(lanes_, [](const Lane& each) { return each.ready() && each.busy(); });
+  if (lane == lanes_.end()) return;
+  Tables later = floor_.results.tables;
+  for (const auto& [id, table] : durable) later[id].erase(later[id].begin(), later[id].begin() + std::ssize(table));
+  std::vector<Task> merges = takeTierMerges(durable);
+  if (merges.empty()) return;
+  addTables(durable, later);
+  floor_.results.tables = std::move(durable);
+  lane->give(std::move(merges));
 }
 
 void Crew::collectReports() {

@@ -34,8 +34,9 @@ class Crew {
   bool hasLoot() const { return !floor_.pool.empty(); }
   // Waits a moment for more, then removes the tasks that no walker holds.
   std::vector<Task> takeLoot();
-  // Hands small segments to a walker to merge, so that checkpoints stay small.
-  void mergeTiers();
+  // Hands small segments to a walker to merge, so that checkpoints stay small. `durable` is the tables
+  // as the last checkpoint has them: what has been added since may not be in the store yet.
+  void mergeTiers(Tables durable);
   // Waits for a report from every busy walker.
   void collectReports();
 

@@ -14,7 +14,6 @@ Shard::End Shard::run(const Assignment& assignment) {
     if (!commit(std::move(loot))) return End::kLost;
     if (state_.done()) return End::kDone;
     if (stopping) return End::kStopped;
-    crew_.mergeTiers();
   }
 }
 
@@ -66,7 +65,7 @@ bool Shard::commit(std::vector<Task> loot) {
   const bool robbed = !loot.empty();
   // Nothing waits until the puts are spawned, so the checkpoint shows one instant.
   addSample(history_.back(), sample());
-  const Checkpoint checkpoint{crew_.tasks(), crew_.results(), history_};
+  Checkpoint checkpoint{crew_.tasks(), crew_.results(), history_};
   const uint64_t mark = crew_.uploader().mark();
   ShardRecord record{.writer = options_.job,
                      .generation = state_.record.generation + 1,
@@ -98,6 +97,7 @@ bool Shard::commit(std::vector<Task> loot) {
   state_.version = *version;
   state_.record = std::move(record);
   options_.committed(state_);
+  crew_.mergeTiers(std::move(checkpoint.results.tables));
   commit_at_ = started + options_.checkpoint_interval;
   // A steal costs the thief about two checkpoints, so steals at a faster pace cannot pay.
   if (robbed) keep_until_ = now() + std::clamp<Duration>(now() - started, kJobKeepsWork, 10 * kJobKeepsWork);

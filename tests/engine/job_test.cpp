@@ -52,6 +52,7 @@ class Counting : public Program {
         probe(number);
         step.count("files");
         step.count("sum", number);
+        step.put(0, std::to_string(number * 7919 % kNumbers), randomBytes(100));
       }
     }
 
@@ -66,6 +67,27 @@ class Counting : public Program {
   };
 
   Probe probe_;
+};
+
+// Takes its time over segments, as a busy store does.
+class SlowStore : public Store {
+ public:
+  void put(const std::string& key, ByteView bytes) override {
+    if (key.starts_with("segments/")) sleepFor(30ms);
+    store_->put(key, bytes);
+  }
+  Bytes get(const std::string& key) override { return store_->get(key); }
+  Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
+    return store_->getRange(key, offset, size);
+  }
+  void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
+    store_->list(folder, visit);
+  }
+  void remove(const std::vector<std::string>& keys) override { store_->remove(keys); }
+  size_t requestCostBytes() const override { return store_->requestCostBytes(); }
+
+ private:
+  std::unique_ptr<Store> store_ = makeMemoryStore();
 };
 
 class FiberWalker : public Process {
@@ -123,7 +145,7 @@ class JobTest : public testing::Test, public Host {
   }
   sheaf::Run open() { return openRun(workspace_, "count", "count", {}); }
   std::unique_ptr<Job> makeJob(bool watches) {
-    const JobOptions options{randomName(), 3, "127.0.0.1:0", "127.0.0.1", watches, 20};
+    const JobOptions options{randomName(), 3, "127.0.0.1:0", "127.0.0.1", watches, 5};
     return std::make_unique<Job>(workspace_, open(), options, *this, factory_);
   }
   size_t noticed(Notice::Kind kind) const { return std::ranges::count(notices_, kind, &Notice::kind); }
@@ -140,7 +162,7 @@ class JobTest : public testing::Test, public Host {
     EXPECT_EQ(counter(counters, "sum"), kNumbers * (kNumbers - 1) / 2);
   }
 
-  std::unique_ptr<Store> store_ = makeMemoryStore();
+  std::unique_ptr<Store> store_ = std::make_unique<SlowStore>();
   std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
   Sealer sealer_{{Bytes(32, 'k')}};
   Workspace workspace_{*store_, *ledger_, sealer_};
@@ -157,6 +179,10 @@ TEST_F(JobTest, JobsStealAndCountEachNumberOnce) {
     EXPECT_GT(noticed(Notice::kSteal), 0U);
     EXPECT_TRUE(ledger_->list("shards/").empty());
   });
+}
+
+TEST_F(JobTest, ShardMergesOnlySegmentsThatAreInTheStore) {
+  runFibers([&] { expectEachOnce(finish(1)); });
 }
 
 TEST_F(JobTest, TaskThatKillsWalkersIsHalvedDownToItsEntry) {
