@@ -37,7 +37,7 @@ void revisit(ObjectId id, FileType type, Step& step) { step.put(kRevisitTable, i
 // Catalogued directories that are met by id are listed again only if their last listing failed.
 void enterDirectory(Walk& walk, Node node, const std::optional<Previous>& previous, Step& step) {
   if (node.way == Way::kUnknown && previous && !previous->spare) {
-    if (!previous->record.old && walk.catalog.fullyListed(node.handle.id)) return;
+    if (!previous->record.old && (previous->listed || walk.catalog.fullyListed(node.handle.id))) return;
     node.way = Way::kCompare;
   }
   step.count("directories");

@@ -57,7 +57,9 @@ Tidier::Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state
 void Tidier::tidy(const KeyRange& range, Step& step) {
   if (spawnPartitions(loose_, range, tidying_, step)) return;
   std::vector<Bytes> keys;
-  for (Cursor rows = loose_.scan(range); rows.row(); rows.next()) keys.emplace_back(rows.row()->key);
+  for (Cursor rows = loose_.scan(range); rows.row(); rows.next()) {
+    if (rows.row()->value.empty()) keys.emplace_back(rows.row()->key);  // else it has a name again
+  }
   parallelFor(keys.size(), kLanes, [&](size_t i) {
     const ObjectId id = keyId(keys[i]);
     const ByteView what = ByteView(keys[i]).substr(kIdBytes);

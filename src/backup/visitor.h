@@ -21,11 +21,13 @@ class Visitor {
     FileType type = FileType::kUnknown;  // a hint
     // The object's record in the catalog. With one, the object is captured again: contents are read
     // only if their version changed, and a directory is listed only if its ranges have a gap.
+    // A stage visits each known object once.
     const ObjectRecord* known = nullptr;
     // Where it is or was, for the exclude rules below a directory. Needed only if hasRules().
     Bytes path;
     // The log shows its writers, so it need not be revisited for having changed lately.
     bool watched = false;
+    bool listed = false;  // a known directory, whose ranges the caller has seen to leave no gap
   };
 
   virtual ~Visitor() = default;

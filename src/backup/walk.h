@@ -33,6 +33,7 @@ struct Previous {
   bool spare = false;    // from kSpareTable: the catalog does not have it
   bool damaged = false;  // its contents must not be used again
   bool vouches = false;  // its contents are the file's for as long as the version is equal
+  bool listed = false;   // a directory that is known to be fully listed
 };
 
 class Walk {

@@ -19,10 +19,12 @@ class WalkVisitor final : public Visitor {
   std::optional<FileType> visit(const Visit& visit, Step& step) override {
     const Budget::Lease memory = walk_.entry_memory.take(walk_.entry_bytes);
     const Budget::Lease request = walk_.requests.take();
-    const std::optional<Previous> previous = visit.known ? walk_.asPrevious(visit.id, *visit.known) : walk_.spareOf(visit.id);
+    std::optional<Previous> previous = visit.known ? walk_.asPrevious(visit.id, *visit.known) : walk_.spareOf(visit.id);
     FileTask file{{{visit.id}, Way::kUnknown}, visit.known ? visit.known->attributes.type : visit.type};
+    if (visit.known) previous->listed = visit.listed;
+    file.alone = visit.known != nullptr;
     Capture capture;
-    const Outcome outcome = walk_.source.capture(file.node.handle, file.type, requestFor(previous, kInlineFileBytes), capture);
+    const Outcome outcome = walk_.source.capture(file.node.handle, file.type, requestFor(previous, kInlineFileBytes, file.alone), capture);
     if (outcome.code == Outcome::kGone) return std::nullopt;
     const FileType type = capture.attributes.type != FileType::kUnknown ? capture.attributes.type : file.type;
     if (visit.watched && walk_.source.info().exact_versions && type == FileType::kRegular) capture.settled = true;

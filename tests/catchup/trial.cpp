@@ -34,7 +34,7 @@ class Trial {
     filesystem.failing = [this](ObjectId id) { return id != MemoryFilesystem::kRoot && drawError(); };
     site_.deadly = [this](const Task& task) {
       const auto kind = static_cast<CatchUpTask>(task.kind);
-      return kind >= CatchUpTask::kRefreshObjects && kind <= CatchUpTask::kFollow && drawError();
+      return kind >= CatchUpTask::kCapture && kind <= CatchUpTask::kFollow && drawError();
     };
     const double hold = mix_.hold;
     for (int night = 0; night < kNights; ++night) {

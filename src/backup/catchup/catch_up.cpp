@@ -11,6 +11,9 @@ namespace {
 
 // Every batch reads a block of each segment that overlaps it, so deeper tables are merged first.
 constexpr size_t kDeepestInput = 48;
+// Where requests are dear, every walker would make one for each segment of a large input.
+constexpr size_t kDeepestDearInput = 4;
+constexpr size_t kDearRequestBytes = 256 * kKiB;
 constexpr int kMostEnrollments = 3;
 
 // The snapshot that the logs were last read for. Even a full run goes on from there, or it would lose
@@ -98,6 +101,7 @@ class Planner {
   // renames them on another would give every round something to follow.
   bool readLate() {
     stage_.tables.erase(kDirtyPlaces);
+    stage_.tables.erase(kKnownMovers);
     const std::optional<Cut> departures = logs_.cut();
     const std::optional<Cut> births = logs_.cut();
     if (!departures || !births) return false;
@@ -128,9 +132,11 @@ class Planner {
   bool join(const char* name, CatchUpTask kind, TableId table, CatchUpState::Next next) {
     stage_.name = name;
     if (has(table)) {
-      if (planMerge(stage_, table, kDeepestInput)) return false;
-      TableReader reader(context_.services.cache, stage_.tables[table]);
-      stage_.tasks = sliceTasks(context_, kind, reader, {});
+      const bool dear = table <= kDirtyPlaces && context_.repository.store().requestCostBytes() >= kDearRequestBytes;
+      if (planMerge(stage_, table, dear ? kDeepestDearInput : kDeepestInput)) return false;
+      TableReader input(context_.services.cache, stage_.tables[table]);
+      CatalogView catalog(context_.services.cache, stage_.tables, context_.source.info().root.id);
+      stage_.tasks = sliceTasks(context_, kind, input, catalog, {});
     }
     state_.next = next;
     return true;
@@ -139,11 +145,14 @@ class Planner {
   void planJoin() {
     switch (state_.next) {
       case CatchUpState::kRefreshObjects:
-        join("refreshing", CatchUpTask::kRefreshObjects, kDirtyObjects, CatchUpState::kRefreshNames);
+        state_.counted = counter(stage_.counters, "directories");
+        join("refreshing", CatchUpTask::kJoinObjects, kDirtyObjects, CatchUpState::kRefreshNames);
         break;
       case CatchUpState::kRefreshNames:
         stage_.tables.erase(kDirtyObjects);
-        join("refreshing", CatchUpTask::kRefreshNames, kDirtyPlaces, CatchUpState::kReadLate);
+        // Listing a known directory again may have dropped some of them.
+        if (counter(stage_.counters, "directories") != state_.counted) stage_.tables.erase(kKnownMovers);
+        join("refreshing", CatchUpTask::kJoinNames, kDirtyPlaces, CatchUpState::kReadLate);
         break;
       case CatchUpState::kFollow:
         state_.counted = counter(stage_.counters, kFollowedCounter);

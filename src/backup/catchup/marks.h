@@ -28,7 +28,9 @@ enum : TableId {
   kClaimants,
   // placeKey(), priority, id: files that ask for a free name. The first row of a place wins it.
   kClaims,
-  // idKey(): objects that may be left without a name. Nothing is dropped before all is settled.
+  // idKey() -> FileType: known objects that took a name. It spares their lookups a read of the catalog.
+  kKnownMovers,
+  // Rows for kLooseTable, kept back because nothing is dropped before all is settled.
   kUnnamed,
   kEndOfCatchUpTables,
 };
@@ -67,6 +69,10 @@ void markObject(Step& step, ObjectId id, uint8_t flags);
 // For the records of one log from `index` on.
 void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Writers& writers);
 void carryWriters(Step& step, ObjectId id, int64_t count);
+
+// The latest of these counts, and within a stage the second.
+inline void markUnnamed(Step& step, ObjectId id) { step.put(kUnnamed, idKey(id), {}); }
+inline void markNamed(Step& step, ObjectId id) { step.put(kUnnamed, idKey(id), "n"); }
 
 struct LateMark {
   enum Kind : uint8_t {

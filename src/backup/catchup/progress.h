@@ -3,6 +3,7 @@
 // What the catch-up keeps in its stages and tasks.
 
 #include "backup/catchup/logs.h"
+#include "backup/catchup/marks.h"
 
 namespace sheaf {
 
@@ -45,10 +46,13 @@ struct LogsResume {
   Cut position;
 };
 
+// Where a table is named, the task's state is a Slice of it.
 enum class CatchUpTask : uint8_t {
-  kDigest = kFirstCatchUpKind,  // a Digest; the rest are a Slice of the table named
-  kRefreshObjects,              // kDirtyObjects
-  kRefreshNames,                // kDirtyPlaces
+  kDigest = kFirstCatchUpKind,  // a Digest
+  kJoinObjects,                 // kDirtyObjects
+  kJoinNames,                   // kDirtyPlaces
+  kCapture,                     // some DirtyObjects
+  kLookUp,                      // some DirtyPlaces
   kFollow,                      // kLateMarks
   kFindMoved,                   // kMovedDirectories
   kApplyRules,                  // kNamesTable, within one directory
@@ -71,6 +75,20 @@ struct Digest {
 struct Slice {
   KeyRange range;
   bool small = false;  // it is known to be one batch
+};
+
+// What a join found in the catalog, so that the task that asks the source need not read it.
+struct DirtyObject {
+  ObjectId id;
+  Dirt dirt;
+  std::optional<ObjectRecord> record;
+  bool listed = false;  // a directory whose ranges leave no gap
+};
+
+struct DirtyPlace {
+  Place place;
+  std::vector<ObjectId> claimants;  // objects that have a backlink to it
+  std::optional<NameRow> old;
 };
 
 constexpr std::string_view kRecordsCounter = "log_records";

@@ -23,6 +23,11 @@ bool taken(CatalogView& catalog, const Place& place) {
   return row && !row->excluded;
 }
 
+void giveName(Step& step, const Place& place, const NameRow& row) {
+  putName(step, place, row);
+  markNamed(step, row.id);
+}
+
 // Clocks only rank the choices: heirs' places, places left from the earliest on, then the catalog's.
 std::optional<LateObject> weigh(const CatchUpTools& tools, Rows group, Cursor& objects) {
   LateObject object{keyId(group[0].key)};
@@ -64,7 +69,7 @@ Place putRenamed(CatalogView& catalog, ObjectId id, const Mover& mover, const Pl
   for (Bytes suffix = "~" + formatId(id); place.name.empty() || taken(catalog, place); suffix.insert(0, "~")) {
     place = {wanted.parent, wanted.name.substr(0, kLongestName - suffix.size()) + suffix};
   }
-  putName(step, place, {id, mover.type});
+  giveName(step, place, {id, mover.type});
   putNote(step, {.reason = Note::kRenamed, .id = id, .place = place});
   // The next run corrects the others when it reads their records again.
   if (mover.doubted) carryPlace(step, place);
@@ -106,7 +111,7 @@ void claim(ObjectId id, const Mover& mover, Step& step) {
 void settleFile(CatchUpTools& tools, ObjectId id, Mover mover, Step& step) {
   if (mover.claiming) {
     const Place& claimed = mover.choices[mover.next - 1];
-    if (winnerOf(tools, claimed) == id) return putName(step, claimed, {id, mover.type});
+    if (winnerOf(tools, claimed) == id) return giveName(step, claimed, {id, mover.type});
   } else if (mover.named && stillNamed(tools, id)) {
     return;
   }
@@ -140,7 +145,7 @@ void unpin(CatchUpTools& tools, Rows rows, Step& step) {
       if (row && row->id == id && !row->excluded) step.erase(kNamesTable, nameKey(place.parent, place.name));
     }
     for (const Place& place : mover.choices) carryPlace(step, place);
-    step.put(kUnnamed, idKey(id), {});
+    markUnnamed(step, id);
     const bool directory = mover.type == FileType::kDirectory;
     if (mover.choices.empty() || (directory && mover.newborn)) return;
     step.put(directory ? kUnsettledDirectories : kUnsettledFiles, idKey(id), encode(mover));
@@ -181,7 +186,7 @@ void settleDirectories(CatchUpTools& tools, Step& step) {
     if (option.taken) {
       place = putRenamed(tools.catalog, option.id, movers.at(option.id), place, step);
     } else if (given.insert(place).second) {
-      putName(step, place, {option.id, FileType::kDirectory});
+      giveName(step, place, {option.id, FileType::kDirectory});
     } else {
       open.push({true, option.rank, option.id});
       continue;

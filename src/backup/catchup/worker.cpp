@@ -6,7 +6,12 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kBatchRows = 128;
+// A join that only reads the catalog takes so much of it that its requests to the store are few and
+// large, and that no other walker needs the same pages.
+constexpr size_t kJoinRows = 8192;
+constexpr uint64_t kJoinRequests = 8;
+constexpr size_t kLeastJoinRows = 8;
+constexpr size_t kMostJoins = 64;
 constexpr size_t kMostPieces = 256;
 // A task's join waits for the store, so a walker runs several. But it also takes the CPU, so a walker
 // must leave most of a small stage for others to steal.
@@ -17,14 +22,17 @@ struct SliceKind {
   size_t group_bytes;
   void (*run)(CatchUpTools&, Rows, Step&);
   void (*give_up)(CatchUpTools&, Rows, Step&) = run;
+  TableReader CatalogView::* joined = nullptr;  // if it only reads this
+
+  size_t batchRows() const { return joined != nullptr ? kJoinRows : kBatchRows; }
 };
 
 SliceKind sliceKind(CatchUpTask kind) {
   switch (kind) {
-    case CatchUpTask::kRefreshObjects:
-      return {kDirtyObjects, kIdBytes, refreshObjects, giveUpObjects};
-    case CatchUpTask::kRefreshNames:
-      return {kDirtyPlaces, 0, refreshNames, giveUpNames};
+    case CatchUpTask::kJoinObjects:
+      return {.table = kDirtyObjects, .group_bytes = kIdBytes, .run = joinObjects, .joined = &CatalogView::objects};
+    case CatchUpTask::kJoinNames:
+      return {.table = kDirtyPlaces, .group_bytes = 0, .run = joinNames, .joined = &CatalogView::names};
     case CatchUpTask::kFollow:
       return {kLateMarks, kIdBytes, followDepartures, giveUpDepartures};
     case CatchUpTask::kFindMoved:
@@ -40,6 +48,22 @@ SliceKind sliceKind(CatchUpTask kind) {
   }
 }
 
+// Cuts a range by how much of the catalog it spans, unless it has too few rows to be worth that.
+std::vector<KeyRange> cutByCatalog(TableReader& input, TableReader& joined, const KeyRange& range, uint64_t work,
+                                   size_t group_bytes) {
+  size_t rows = 0;
+  for (Cursor cursor = input.scan(range); cursor.row() && rows < kMostJoins * kLeastJoinRows; cursor.next()) ++rows;
+  std::vector<KeyRange> pieces{range};
+  if (rows < 2 * kLeastJoinRows) return pieces;
+  for (const KeyRange& piece : joined.divideWork(range, work, rows / kLeastJoinRows)) {
+    const Bytes cut = piece.from.substr(0, group_bytes > 0 ? group_bytes : Bytes::npos);
+    if (cut <= pieces.back().from) continue;
+    pieces.back().to = cut;
+    pieces.push_back({cut, range.to});
+  }
+  return pieces;
+}
+
 class CatchUpWorker : public Worker {
  public:
   CatchUpWorker(BackupContext& context, const Stage& stage, const BackupState& state, Visitor& visitor)
@@ -51,7 +75,9 @@ class CatchUpWorker : public Worker {
     const auto kind = static_cast<CatchUpTask>(task.kind);
     if (kind == CatchUpTask::kDigest) return runDigest(tools_, decode<Digest>(task.state), step);
     if (kind == CatchUpTask::kSettleDirectories) return settleDirectories(tools_, step);
-    const std::vector<BatchRow> rows = takeBatch(task, kBatchRows, step);
+    if (kind == CatchUpTask::kCapture) return captureAgain(tools_, decode<std::vector<DirtyObject>>(task.state), step);
+    if (kind == CatchUpTask::kLookUp) return lookUpAgain(tools_, decode<std::vector<DirtyPlace>>(task.state), step);
+    const std::vector<BatchRow> rows = takeBatch(task, sliceKind(kind).batchRows(), step);
     if (!rows.empty()) sliceKind(kind).run(tools_, rows, step);
   }
 
@@ -59,18 +85,28 @@ class CatchUpWorker : public Worker {
   void salvage(const Task& task, Step& step) override {
     const auto kind = static_cast<CatchUpTask>(task.kind);
     if (kind == CatchUpTask::kDigest || kind == CatchUpTask::kSettleDirectories) return Worker::salvage(task, step);
+    if (kind == CatchUpTask::kCapture) return takeApart<DirtyObject>(task, step);
+    if (kind == CatchUpTask::kLookUp) return takeApart<DirtyPlace>(task, step);
     const std::vector<BatchRow> rows = takeBatch(task, 1, step);
     if (!rows.empty()) sliceKind(kind).give_up(tools_, rows, step);
   }
 
  private:
+  template <typename Item>
+  void takeApart(const Task& task, Step& step) {
+    const auto items = decode<std::vector<Item>>(task.state);
+    if (items.size() == 1) return giveUp(tools_, items[0], step);
+    for (const Item& item : items) step.spawn(makeTask(task.kind, std::vector{item}));
+  }
+
   // The task's rows if they are one batch. Otherwise it spawns the pieces, and returns none.
   std::vector<BatchRow> takeBatch(const Task& task, size_t batch_rows, Step& step) {
     const auto kind = static_cast<CatchUpTask>(task.kind);
     const size_t group_bytes = sliceKind(kind).group_bytes;
     TableReader& table = tools_.table(sliceKind(kind).table);
     const auto slice = decode<Slice>(task.state);
-    std::vector<Task> pieces = slice.small ? std::vector<Task>{} : sliceTasks(tools_.context, kind, table, slice.range);
+    std::vector<Task> pieces =
+        slice.small ? std::vector<Task>{} : sliceTasks(tools_.context, kind, table, tools_.catalog, slice.range);
     std::vector<BatchRow> rows;
     if (pieces.size() <= 1) {
       pieces.clear();
@@ -139,12 +175,20 @@ std::optional<FileType> CatchUpTools::probe(ObjectId id) {
 
 uint32_t taskWeight(const BackupContext& context) { return shareOf(context.source.info().width, kTasksAtOnce); }
 
-std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& table,
+std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& input, CatalogView& catalog,
                              const KeyRange& range) {
-  std::vector<Task> tasks;
-  for (KeyRange& piece : table.divide(range, 2 * kBatchRows, kMostPieces, sliceKind(kind).group_bytes)) {
-    tasks.push_back(makeTask(kind, Slice{std::move(piece)}, taskWeight(context)));
+  const SliceKind how = sliceKind(kind);
+  std::vector<KeyRange> pieces;
+  if (how.joined != nullptr) {
+    const uint64_t work = kJoinRequests * context.repository.store().requestCostBytes();
+    pieces = cutByCatalog(input, catalog.*how.joined, range, work, how.group_bytes);
   }
+  if (pieces.size() <= 1) pieces = input.divide(range, 2 * how.batchRows(), kMostPieces, how.group_bytes);
+  // Joins hold their pages of the catalog, so a walker runs few.
+  const uint32_t weight = how.joined != nullptr ? 2 * taskWeight(context) : taskWeight(context);
+  std::vector<Task> tasks;
+  tasks.reserve(pieces.size());
+  for (KeyRange& piece : pieces) tasks.push_back(makeTask(kind, Slice{std::move(piece)}, weight));
   return tasks;
 }
 

@@ -13,6 +13,9 @@
 
 namespace sheaf {
 
+// The objects or names that one task asks the source about.
+constexpr size_t kBatchRows = 128;
+
 struct BatchRow {
   Bytes key;
   Bytes value;
@@ -54,8 +57,14 @@ class CatchUpTools {
 
 // Also how many calls a task has in flight.
 uint32_t taskWeight(const BackupContext& context);
-// Tasks of one kind for the pieces of a range, cut by the table's indexes.
-std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& table, const KeyRange& range);
+// Tasks of one kind for the pieces of a range of its input, cut by the indexes of that or the catalog.
+std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& input, CatalogView& catalog,
+                             const KeyRange& range);
+// Leaves `batch` empty.
+template <typename Item>
+void spawnBatch(const CatchUpTools& tools, CatchUpTask kind, std::vector<Item>& batch, Step& step) {
+  if (!batch.empty()) step.spawn(makeTask(kind, std::exchange(batch, {}), taskWeight(tools.context)));
+}
 // The runs of rows that share an id.
 std::vector<Rows> groupById(Rows rows);
 // Moves an objects cursor forward to the id's record.
@@ -69,12 +78,15 @@ KeyRange idSpan(Rows rows);
 std::vector<Task> digestTasks(const BackupContext& context, const Digest& digest);
 void runDigest(CatchUpTools& tools, const Digest& digest, Step& step);
 
-// refresh.cpp
-void refreshObjects(CatchUpTools& tools, Rows rows, Step& step);
-void refreshNames(CatchUpTools& tools, Rows rows, Step& step);
-// The same as if the source had failed, for what keeps killing its walker.
-void giveUpObjects(CatchUpTools& tools, Rows rows, Step& step);
-void giveUpNames(CatchUpTools& tools, Rows rows, Step& step);
+// refresh_objects.cpp. To give up is to act as if the source had failed, for what keeps killing its walker.
+void joinObjects(CatchUpTools& tools, Rows rows, Step& step);
+void captureAgain(CatchUpTools& tools, const std::vector<DirtyObject>& objects, Step& step);
+void giveUp(CatchUpTools& tools, const DirtyObject& object, Step& step);
+
+// refresh_names.cpp
+void joinNames(CatchUpTools& tools, Rows rows, Step& step);
+void lookUpAgain(CatchUpTools& tools, const std::vector<DirtyPlace>& places, Step& step);
+void giveUp(CatchUpTools& tools, const DirtyPlace& place, Step& step);
 
 // departures.cpp
 void followDepartures(CatchUpTools& tools, Rows rows, Step& step);

@@ -1,0 +1,138 @@
+// Brings the names that the records up to the second cut mention up to date.
+
+#include "backup/catchup/worker.h"
+#include "backup/walk.h"
+
+namespace sheaf {
+namespace {
+
+struct Parent {
+  Outcome outcome;
+  std::unique_ptr<Directory> directory;
+};
+
+// A name that one stage listed twice has left the loser's backlink.
+void dropClaim(const Place& place, ObjectId claimant, Step& step) {
+  step.erase(kObjectsTable, backlinkKey(claimant, place.parent, place.name));
+  markUnnamed(step, claimant);
+}
+
+// Moves the cursor on through the places that one directory's marks name.
+std::vector<DirtyPlace> seekPlaces(Cursor& names, Rows group) {
+  std::vector<DirtyPlace> places;
+  for (const BatchRow& row : group) {
+    auto [place, claimant] = parsePlaceKey(row.key);
+    if (places.empty() || places.back().place != place) {
+      const Bytes key = nameKey(place.parent, place.name);
+      names.seek(key);
+      places.push_back({std::move(place)});
+      if (names.row() != nullptr && names.row()->key == key) places.back().old = decodeName(names.row()->value);
+    }
+    if (claimant) places.back().claimants.push_back(claimant);
+  }
+  return places;
+}
+
+// The old row stays, since an error is no deletion. But its object may have turned up elsewhere too.
+void reportFailure(const DirtyPlace& dirty, int error, Step& step) {
+  putNote(step, {.reason = Note::kLookupFailed, .place = dirty.place, .error = error});
+  carryPlace(step, dirty.place);
+  if (dirty.old && !dirty.old->excluded) markLate(step, dirty.old->id, {LateMark::kDoubted, dirty.place});
+}
+
+std::optional<FileType> knownType(CatchUpTools& tools, ObjectId id) {
+  if (const std::optional<Bytes> type = tools.table(kKnownMovers).get(idKey(id))) return decode<FileType>(*type);
+  const std::optional<ObjectRecord> record = tools.catalog.record(id);
+  return record ? std::optional(record->attributes.type) : std::nullopt;
+}
+
+// The row that a name which was just looked up should have. Nothing if its object has gone since.
+std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameRow row, Step& step) {
+  const bool same = dirty.old && !dirty.old->excluded && dirty.old->id == row.id;
+  if (row.type == FileType::kUnknown) row.type = tools.probe(row.id).value_or(FileType::kUnknown);
+  row.excluded = tools.excluded(dirty.place, row.id, row.type);
+  if (row.excluded) return row;
+  if (same) return dirty.old;
+  if (const std::optional<FileType> type = knownType(tools, row.id)) {
+    markNamed(step, row.id);
+    return NameRow{row.id, *type};
+  }
+  const Bytes path = row.type == FileType::kDirectory ? tools.rulePath(dirty.place) : Bytes();
+  const std::optional<FileType> type = tools.visitor.visit({row.id, row.type, nullptr, path, true}, step);
+  return type ? std::optional(NameRow{row.id, *type}) : std::nullopt;
+}
+
+void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& parent, Step& step) {
+  Handle handle;
+  FileType type = FileType::kUnknown;
+  const Outcome outcome =
+      parent.outcome.ok() ? parent.directory->lookUp(dirty.place.name, handle, type) : parent.outcome;
+  std::optional<NameRow> row;
+  if (outcome.ok() || (outcome.code == Outcome::kMountPoint && handle.id)) {
+    row = admit(tools, dirty, {handle.id, type}, step);
+  } else if (outcome.code != Outcome::kGone) {
+    reportFailure(dirty, outcome.error, step);
+    row = dirty.old;
+  }
+  const auto holds = [](const std::optional<NameRow>& name, ObjectId id) {
+    return name && !name->excluded && name->id == id;
+  };
+  for (const ObjectId claimant : dirty.claimants) {
+    if (!holds(dirty.old, claimant) && !holds(row, claimant)) dropClaim(dirty.place, claimant, step);
+  }
+  if (row == dirty.old) return;
+  if (dirty.old) eraseName(step, dirty.place, *dirty.old);
+  if (dirty.old && !dirty.old->excluded) markUnnamed(step, dirty.old->id);
+  if (row) putName(step, dirty.place, *row);
+}
+
+}  // namespace
+
+void joinNames(CatchUpTools& tools, Rows rows, Step& step) {
+  std::vector<std::vector<DirtyPlace>> directories;
+  std::vector<size_t> without_rows;
+  Cursor names = tools.catalog.names.scan(idSpan(rows));
+  for (const Rows group : groupById(rows)) {
+    const Bytes parent = group[0].key.substr(0, kIdBytes);
+    names.seek(parent);
+    if (names.row() == nullptr || !names.row()->key.starts_with(parent)) without_rows.push_back(directories.size());
+    directories.push_back(seekPlaces(names, group));
+  }
+  // A directory that has rows is listed, which spares most joins the objects table.
+  tools.fanOut(without_rows.size(), [&](size_t i) {
+    std::vector<DirtyPlace>& places = directories[without_rows[i]];
+    const std::optional<ObjectRecord> record = tools.catalog.record(places[0].place.parent);
+    if (record && record->attributes.type == FileType::kDirectory) return;
+    for (const DirtyPlace& dirty : std::exchange(places, {})) {
+      for (const ObjectId id : dirty.claimants) dropClaim(dirty.place, id, step);  // a rescan has dropped the directory
+    }
+  });
+  std::vector<DirtyPlace> batch;
+  for (std::vector<DirtyPlace>& places : directories) {
+    for (DirtyPlace& dirty : places) {
+      batch.push_back(std::move(dirty));
+      if (batch.size() == kBatchRows) spawnBatch(tools, CatchUpTask::kLookUp, batch, step);
+    }
+  }
+  spawnBatch(tools, CatchUpTask::kLookUp, batch, step);
+}
+
+void lookUpAgain(CatchUpTools& tools, const std::vector<DirtyPlace>& places, Step& step) {
+  std::map<ObjectId, Parent> parents;
+  std::vector<ObjectId> ids;
+  for (const DirtyPlace& dirty : places) {
+    if (parents.try_emplace(dirty.place.parent).second) ids.push_back(dirty.place.parent);
+  }
+  tools.fanOut(ids.size(), [&](size_t i) {
+    Parent& parent = parents.at(ids[i]);
+    parent.outcome = tools.context.source.openDirectory({ids[i]}, parent.directory);
+  });
+  tools.fanOut(places.size(),
+               [&](size_t i) { refreshName(tools, places[i], parents.at(places[i].place.parent), step); });
+}
+
+void giveUp(CatchUpTools& tools, const DirtyPlace& place, Step& step) {
+  refreshName(tools, place, {kKilledWalker}, step);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,111 @@
+// Brings the objects that the records up to the second cut mention up to date.
+
+#include "backup/catchup/worker.h"
+#include "backup/walk.h"
+
+namespace sheaf {
+namespace {
+
+// Records can be large, and a task's state is not.
+constexpr size_t kBatchBytes = 256 * kKiB;
+constexpr size_t kJoinBytes = 4 * kMiB;
+
+// Moves the cursor on through the directory's ranges.
+bool seekListed(Cursor& objects, ObjectId id) {
+  const KeyRange range = partRange(id, ObjectPart::kListed);
+  Coverage coverage;
+  for (objects.seek(range.from); objects.row() != nullptr && range.contains(objects.row()->key); objects.next()) {
+    const ObjectKey key = parseObjectKey(objects.row()->key);
+    coverage.add(key.first, key.second);
+  }
+  return coverage.whole();
+}
+
+// Only a record that moves an object can make one of its names wrong.
+void markMoved(const CatchUpTools& tools, const DirtyObject& object, Cursor& objects, Step& step) {
+  const FileType type = object.record->attributes.type;
+  if (tools.obeys(ChurnRule::kRecheckOldRows)) {
+    forEachBacklink(objects, object.id,
+                    [&](const Place& place) { step.put(kDirtyPlaces, placeKey(place) + idKey(object.id), {}); });
+  }
+  if (object.dirt.flags & Dirt::kTookName) step.put(kKnownMovers, idKey(object.id), encode(type));
+  if (tools.rules_depend_on_path && type == FileType::kDirectory) step.put(kMovedDirectories, idKey(object.id), {});
+}
+
+// An object that only lost its last name is not worth a call.
+bool needsCapture(const ObjectRecord& record, uint8_t flags) {
+  return flags != Dirt::kLostName || (record.attributes.links > 1 && record.attributes.type != FileType::kDirectory);
+}
+
+// What the catalog has must not pass for tonight's.
+void markOld(const DirtyObject& object, const Note& why, Step& step) {
+  ObjectRecord record = *object.record;
+  record.old = record.data != ObjectRecord::kMissing;
+  step.put(kObjectsTable, recordKey(object.id), encodeRecord(record));
+  putNote(step, why);
+}
+
+void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
+  const ObjectRecord& record = *object.record;
+  const FileType type = record.attributes.type;
+  Visitor::Visit visit{object.id, type, &record, {}, !(object.dirt.flags & Dirt::kRevisited), object.listed};
+  const bool may_list = !object.listed || record.old || tools.context.parameters.exclude_caches;
+  if (type == FileType::kDirectory && may_list && tools.rules_depend_on_path && object.id != tools.catalog.root) {
+    visit.path = tools.rulePath(tools.ancestry.placeOf(object.id).value_or(Place{}));
+  }
+  if (tools.visitor.visit(visit, step)) {
+    if (object.dirt.writers.open() > 0) carryWriters(step, object.id, object.dirt.writers.open());
+  } else if (object.dirt.flags & Dirt::kChanged) {
+    // If it died late it keeps a name.
+    markOld(object, {.reason = Note::kVanished, .id = object.id}, step);
+  }
+}
+
+}  // namespace
+
+void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
+  std::vector<DirtyObject> batch;
+  size_t bytes = 0;
+  size_t spawned_bytes = 0;
+  Cursor objects = tools.catalog.objects.scan(idSpan(rows));
+  for (const Rows group : groupById(rows)) {
+    DirtyObject object{keyId(group[0].key)};
+    if (bytes > kJoinBytes) {
+      const Slice rest{{idKey(object.id), idSpan(rows).to}, true};
+      step.spawn(makeTask(CatchUpTask::kJoinObjects, rest, taskWeight(tools.context)));
+      break;
+    }
+    for (const BatchRow& row : group) object.dirt.add(row.key, row.value);
+    object.record = seekRecord(objects, object.id);
+    const size_t record_bytes = object.record ? objects.row()->value.size() : 0;
+    if (object.record && (object.dirt.flags & (Dirt::kLostName | Dirt::kTookName))) {
+      markMoved(tools, object, objects, step);
+    }
+    if (object.record ? !needsCapture(*object.record, object.dirt.flags) : object.dirt.writers.open() == 0) continue;
+    object.listed =
+        object.record && object.record->attributes.type == FileType::kDirectory && seekListed(objects, object.id);
+    batch.push_back(std::move(object));
+    bytes += record_bytes;
+    if (batch.size() < kBatchRows && bytes - spawned_bytes < kBatchBytes) continue;
+    spawnBatch(tools, CatchUpTask::kCapture, batch, step);
+    spawned_bytes = bytes;
+  }
+  spawnBatch(tools, CatchUpTask::kCapture, batch, step);
+}
+
+void captureAgain(CatchUpTools& tools, const std::vector<DirtyObject>& objects, Step& step) {
+  tools.fanOut(objects.size(), [&](size_t i) {
+    if (objects[i].record) return captureKnown(tools, objects[i], step);
+    // It is new, or may come into the tree while it is open. Its close may never be logged if it dies.
+    if (tools.probe(objects[i].id)) carryWriters(step, objects[i].id, objects[i].dirt.writers.open());
+  });
+}
+
+void giveUp(CatchUpTools& /*tools*/, const DirtyObject& object, Step& step) {
+  if (object.dirt.writers.open() > 0) carryWriters(step, object.id, object.dirt.writers.open());
+  if (!object.record) return;
+  markOld(object, {.reason = Note::kUnreadable, .id = object.id, .error = kKilledWalker.error}, step);
+  step.put(kRevisitTable, idKey(object.id), encode(object.record->attributes.type));
+}
+
+}  // namespace sheaf
