@@ -1,5 +1,6 @@
 #include "base/process.h"
 
+#include <malloc.h>
 #include <sched.h>
 #include <spawn.h>
 #include <sys/prctl.h>
@@ -81,6 +82,9 @@ std::unique_ptr<Stream> parentStream() {
   // A parent that died before this call shows as a closed socket.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, program_invocation_short_name);
+  // A child's threads only make blocking calls for its fibers. With a heap each, every one of them
+  // would hold on to the buffers that the fibers have freed.
+  mallopt(M_ARENA_MAX, 1);
   return socketStream(Descriptor(kParentSocket));
 }
 
