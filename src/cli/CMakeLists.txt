@@ -1,10 +1,5 @@
 # Commands register themselves, so they are compiled into the program and not into a library.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(sheaf ${sources})
-foreach(library repository engine source fuse browse backup restore upkeep monitor)
-  if(TARGET sheaf_${library})
-    target_link_libraries(sheaf PRIVATE sheaf_${library})
-  endif()
-endforeach()
 pkg_check_modules(TOML REQUIRED IMPORTED_TARGET tomlplusplus)
-target_link_libraries(sheaf PRIVATE PkgConfig::TOML)
+target_link_libraries(sheaf PRIVATE sheaf_backup sheaf_restore sheaf_upkeep sheaf_monitor PkgConfig::TOML)
