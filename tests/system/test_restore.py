@@ -167,7 +167,8 @@ def test_another_machine_helps_through_a_shared_scratch(repo, simfs_up, tmp_path
     repo.backup(source)
     options = ("--scratch", tmp_path / "scratch", "--jobs", 1, "--walkers", 1)
     helper = repo.start("join", "--wait", *options)
-    assert repo("restore", "latest", target, "--json", *options).lines("steal")
+    checkpoints = repo("restore", "latest", target, "--json", *options).lines("checkpoint")
+    assert len({line["job"] for line in checkpoints if line["phase"] == "files"}) == 2
     helper.wait()
     simfs("diff", source, target)
 
