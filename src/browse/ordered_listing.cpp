@@ -11,14 +11,16 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMostThreads = 16;
-constexpr size_t kStretchEntries = 16384;
+constexpr size_t kStretchEntries = 8192;
 constexpr size_t kStretchBytes = 4 * kMiB;
 // The first stretch, which decides whether threads are worth starting.
 constexpr size_t kFirstStretchEntries = 2048;
 constexpr size_t kStretchDepth = 64;
 constexpr size_t kFanOut = 32;
 // Of text and stretches that wait for their turn.
-constexpr size_t kBytesHeld = 64 * kMiB;
+// With one limit on them all, work from far ahead would use it up, and leave the front to one thread.
+constexpr size_t kBytesBefore = 24 * kMiB;
+constexpr size_t kBytesHeld = 256 * kMiB;
 constexpr size_t kItemBytes = 256;
 
 // Some names of one directory, with all below them.
@@ -73,13 +75,11 @@ class Sequencer {
  public:
   explicit Sequencer(const std::function<void(ByteView)>& write) : write_(write) {}
 
-  // The earliest stretch. Once too much is held, only one that nothing else precedes is given out.
+  // The earliest stretch.
   std::optional<std::pair<Bytes, Stretch>> take() {
     std::unique_lock lock(mutex_);
     const auto ended = [&] { return stopped_ || items_.empty(); };
-    changed_.wait(lock, [&] {
-      return ended() || (!untaken_.empty() && (held_ < kBytesHeld || *untaken_.begin() == items_.begin()->first));
-    });
+    changed_.wait(lock, [&] { return ended() || mayTake(); });
     if (ended()) return std::nullopt;
     Bytes key = std::move(untaken_.extract(untaken_.begin()).value());
     return std::pair(key, *items_.at(key).stretch);
@@ -112,6 +112,16 @@ class Sequencer {
   bool done() const { return items_.empty(); }
 
  private:
+  bool mayTake() const {
+    if (untaken_.empty()) return false;
+    size_t before = 0;
+    for (auto item = items_.begin(); item->first != *untaken_.begin(); ++item) {
+      before += item->second.memoryBytes();
+      if (before >= kBytesBefore || held_ >= kBytesHeld) return false;
+    }
+    return true;
+  }
+
   const std::function<void(ByteView)>& write_;
   std::mutex mutex_;
   std::condition_variable changed_;
