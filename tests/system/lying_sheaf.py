@@ -24,6 +24,10 @@ def lose_file(rows: list[Row]) -> None:
     del rows[at:at + 2]
 
 
+def lose_all(rows: list[Row]) -> None:
+    del rows[1:]
+
+
 def lose_link(rows: list[Row]) -> None:
     del rows[next(i for i, row in enumerate(rows) if row[0] == "n" and rows[i - 1][0] == "n")]
 
@@ -46,6 +50,7 @@ def edit(field: int, value: str, offset: int = 0) -> Callable[[list[Row]], None]
 
 LIES = {
     "lose_file": lose_file,
+    "lose_all": lose_all,
     "lose_link": lose_link,
     "double_object": double_object,
     "double_name": double_name,

@@ -36,9 +36,31 @@ def test_lies_in_the_listing(repo, simfs_up):
         assert findings(caught) - {"count"} == {kind}, lie
 
 
+def test_the_parts_together_miss_each_lost_object_once(repo, simfs_up):
+    filesystem = simfs_up("--files", 3000, "--sizes", "tiny")
+    simfs("churn", filesystem, "--files", 500)
+    repo.backup(filesystem, "--jobs", 1, "--walkers", 2)
+    objects = int(repo("ls", "latest", "--by-id").stdout.splitlines()[-1].split()[1])
+    parts = [simfs("judge", filesystem, "--sheaf", LIAR, "--part", f"{part}/3", "--threads", 4,
+                   env={**repo.env, "LIE": "lose_all"}, code=None) for part in (1, 2, 3)]
+    assert sum(part.summary["findings"].get("lost", 0) for part in parts) == objects
+
+
+def test_a_sample_is_restored_and_judged(repo, simfs_up):
+    filesystem, target = simfs_up("--files", 20000, "--sizes", "tiny"), simfs_up("--preset", "empty")
+    simfs("churn", filesystem, "--seconds", 0.5, "--rate", 2000)
+    repo.backup(filesystem, "--jobs", 1, "--walkers", 2)
+    paths = simfs("sample", filesystem, "--files", 1000, env=repo.env).out
+    assert 1200 < paths.count(b"\0") < 2500
+    repo("restore", "latest", target, "--paths-from", "-", "--jobs", 1, "--walkers", 2, input=paths)
+    assert judge(repo, filesystem, "--restored", target, "--sample")["restored_files"] == paths.count(b"\0")
+    assert "lost" in findings(judge(repo, filesystem, "--restored", target, code=1))
+
+
 @pytest.mark.parametrize("kind, change", [
     ("stale", lambda tree: (tree / "file").write_bytes(b"newer")),
     ("stale", lambda tree: os.chmod(tree / "file", 0o600)),
+    ("stale", lambda tree: os.utime(tree, (5, 5))),
     ("stale", lambda tree: os.unlink(tree / "file")),
     ("stale", lambda tree: os.rename(tree / "file", tree / "renamed")),
     ("lost", lambda tree: os.rename(tree.parent / "outside", tree / "inside")),

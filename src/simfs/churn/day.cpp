@@ -4,12 +4,12 @@
 
 #include "base/retry.h"
 #include "simfs/churn/churn.h"
-#include "source/pacer.h"
 
 namespace sheaf::simfs {
 namespace {
 
-constexpr size_t kChangesInFlight = 256;
+// A change is some five operations, and each may wait long behind those of a backup.
+constexpr size_t kChangesInFlight = 8192;
 // Changes that start together share their system calls, which leaves the cores to what is measured.
 constexpr Duration kTick = 10ms;
 // Moves of directories wait for one another. Those beyond this are left out, or they would hold up all else.
@@ -40,13 +40,17 @@ class Day {
 
   Tally run(Duration duration, double rate) {
     end_ = now() + duration;
-    pacer_.setRate(rate);
-    Group workers;
-    for (size_t worker = 0; worker < kChangesInFlight; ++worker) workers.spawn([this, rate] { work(rate > 0); });
-    for (size_t writer = 0; writer < kLongWriters; ++writer) workers.spawn([this] { holdFilesOpen(); });
-    sleepFor(duration);
-    pacer_.setRate(0);
-    workers.wait();
+    Group changes;
+    for (size_t writer = 0; writer < kLongWriters; ++writer) changes.spawn([this] { holdFilesOpen(); });
+    // Changes start on time however long they take, as those of many users do. A second is made up for at most.
+    double due = 0;
+    for (Instant last = now(); now() < end_; sleepFor(kTick)) {
+      const Duration passed = now() - last;
+      last += passed;
+      due = rate > 0 ? std::min(due + rate * toSeconds(passed), rate + 1) : kChangesInFlight;
+      for (; due >= 1 && changes.size() < kChangesInFlight; --due) changes.spawn([this] { makeOne(); });
+    }
+    changes.wait();
     return tally_;
   }
 
@@ -59,21 +63,18 @@ class Day {
   };
   static const std::array<Kind, 17> kKinds;
 
-  void work(bool paced) {
-    for (pacer_.take(); now() < end_; pacer_.take()) {
-      if (paced) sleepFor(kTick - now().time_since_epoch() % kTick);
-      const Kind* kind = draw();
-      while (kind->moves_directories && directory_moves_ >= kDirectoryMovesInFlight) kind = draw();
-      directory_moves_ += kind->moves_directories ? 1 : 0;
-      tolerate(Fault::kUnavailable, [&] {
-        for (int tries = 0; tries < kTriesForOneChange; ++tries) {
-          if ((this->*kind->make)() != 0) continue;
-          ++tally_[kind->name];
-          return;
-        }
-      });
-      directory_moves_ -= kind->moves_directories ? 1 : 0;
-    }
+  void makeOne() {
+    const Kind* kind = draw();
+    while (kind->moves_directories && directory_moves_ >= kDirectoryMovesInFlight) kind = draw();
+    directory_moves_ += kind->moves_directories ? 1 : 0;
+    tolerate(Fault::kUnavailable, [&] {
+      for (int tries = 0; tries < kTriesForOneChange && now() < end_; ++tries) {
+        if ((this->*kind->make)() != 0) continue;
+        ++tally_[kind->name];
+        return;
+      }
+    });
+    directory_moves_ -= kind->moves_directories ? 1 : 0;
   }
 
   const Kind* draw() {
@@ -313,7 +314,6 @@ class Day {
   Id striped_file_ = 0;
   size_t directory_moves_ = 0;
   Instant end_;
-  Pacer pacer_;
   Tally tally_;
 };
 

@@ -4,6 +4,7 @@
 #include "base/process.h"
 #include "simfs/cli/command.h"
 #include "simfs/cli/part_option.h"
+#include "simfs/judge/sample.h"
 #include "simfs/judge/trial.h"
 #include "simfs/survey/crew.h"
 
@@ -12,7 +13,7 @@ namespace {
 
 constexpr uint64_t kNamesForEachThread = 100'000;
 // Machines with different numbers of cores must agree on how the listing is cut.
-constexpr uint64_t kListingsInOnePart = 32;
+constexpr uint64_t kListingsInOnePart = 16;
 
 struct Options {
   std::string url;
@@ -44,7 +45,7 @@ int judge(Options options) {
 
   Client client(url.address);
   Truth truth(client);
-  const History history(truth);
+  const History history(url.address, truth, std::min<size_t>(client.serverCount(), usableCores()));
   const auto wanted_threads =
       static_cast<unsigned>(std::min<uint64_t>(history.numbers() / kNamesForEachThread + 1, usableCores()));
   const Circumstances circumstances{
@@ -78,12 +79,16 @@ int judge(Options options) {
   return findings.conclude(summary);
 }
 
+void addSnapshotOptions(CLI::App& app, Options& options) {
+  app.add_option("url", options.url, "The source of the backup")->required();
+  app.add_option("snapshot", options.snapshot, "An id, or a prefix of one")->capture_default_str();
+  app.add_option("-r,--repository", options.repository, "Passed on to sheaf, as is the environment");
+  app.add_option("--sheaf", options.program, "The program to ask; by default the one beside this");
+}
+
 const Command kJudge("judge", "Check a snapshot against the promises, from ground truth", [](CLI::App& app) -> Action {
   auto options = std::make_shared<Options>();
-  app.add_option("url", options->url, "The source of the backup")->required();
-  app.add_option("snapshot", options->snapshot, "An id, or a prefix of one")->capture_default_str();
-  app.add_option("-r,--repository", options->repository, "Passed on to sheaf, as is the environment");
-  app.add_option("--sheaf", options->program, "The program to ask; by default the one beside this");
+  addSnapshotOptions(app, *options);
   app.add_option("--from", options->from,
                  "What 'simfs mark' printed before the run; by default the snapshot's own start");
   app.add_option("--to", options->to, "The same, after the run");
@@ -97,6 +102,28 @@ const Command kJudge("judge", "Check a snapshot against the promises, from groun
   addPartOption(app, options->part);
   return [options] { return judge(*options); };
 });
+
+const Command kSample(
+    "sample", "Print paths of a snapshot's files, for 'sheaf restore --paths-from'", [](CLI::App& app) -> Action {
+      auto options = std::make_shared<Options>();
+      auto wanted = std::make_shared<SampleOptions>();
+      addSnapshotOptions(app, *options);
+      app.add_option("--files", wanted->files, "About this many of all files")->capture_default_str();
+      app.add_option("--changed", wanted->changed, "And of those that ever changed (default: all)");
+      app.add_option("--seed", wanted->seed, "Chooses them")->capture_default_str();
+      return [options, wanted] {
+        const Url url = parseUrl(options->url);
+        const Window window = Testimony(options->program, options->repository).facts(options->snapshot).window;
+        Client client(url.address);
+        Truth truth(client);
+        const History history(url.address, truth, std::min<size_t>(client.serverCount(), usableCores()));
+        const uint64_t unsure = drawSample(history, resolveDirectory(url), window, *wanted, [](const Bytes& path) {
+          if (std::fwrite(path.c_str(), path.size() + 1, 1, stdout) != 1) failSystem("cannot print the paths");
+        });
+        if (unsure > 0) fmt::print(stderr, "simfs: left out {} files whose paths changed during the run\n", unsure);
+        return 0;
+      };
+    });
 
 const Command kMark("mark", "Print the filesystem's true time, for the judge", [](CLI::App& app) -> Action {
   auto url = std::make_shared<std::string>();

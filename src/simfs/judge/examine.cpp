@@ -64,19 +64,17 @@ class Examination {
   // Writes and changes of names move an mtime without a word to the inode.
   bool hadMtime() const {
     if (claim_.attributes.type == FileType::kRegular) return mtime_written_ || (mtime_shown_ && had(Field::kMtime));
-    if (trail_ == nullptr || trail_->entry_times.empty()) return had(Field::kMtime);
-    // Each stripe of a directory has its own clock, so an older change may show the later time.
-    const Window window = stripesOf(id_) > 1 ? Window{0, window_.to} : window_;
-    std::vector<Trail::Mtime> times;
-    if (!wasCreated(id_)) times.push_back({0, history_.generator().attributes(id_).mtime.seconds});
-    for (const Trail::Inode& inode : trail_->inodes)
-      times.push_back({inode.stamp, decode<Attributes>(inode.attributes).mtime.seconds});
-    times.insert(times.end(), trail_->entry_times.begin(), trail_->entry_times.end());
-    std::ranges::sort(times, {}, &Trail::Mtime::stamp);
-    bool found = false;
-    forCurrent(times, window,
-               [&](const Trail::Mtime& time) { found |= claim_.attributes.mtime == Time{time.seconds}; });
-    return found;
+    if (trail_ == nullptr || trail_->mtimes.empty()) return had(Field::kMtime);
+    // An mtime is out of date once a change before the run came after it, both in its server's order and
+    // by its stamp. Stripes have a clock each, so there any older change may show the latest time.
+    const Stamp from = stripesOf(id_) > 1 ? 0 : window_.from;
+    const Time claimed = claim_.attributes.mtime;
+    Stamp replaced = 0;
+    for (auto time = trail_->mtimes.rbegin(); time != trail_->mtimes.rend(); ++time) {
+      if (time->stamp >= replaced && time->stamp <= window_.to && claimed == Time{time->seconds}) return true;
+      if (time->stamp <= from) replaced = std::max(replaced, time->stamp);
+    }
+    return replaced == 0 && !wasCreated(id_) && claimed == history_.generator().attributes(id_).mtime;
   }
 
   void replayContents() {

@@ -3,70 +3,128 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/codec.h"
+#include "simfs/survey/threads.h"
 
 namespace sheaf::simfs {
 namespace {
 
 constexpr int kMostPathDepth = 64;
+constexpr size_t kJournalsInFlight = 2;  // on one thread
 
 size_t hashOfPlace(Id directory, ByteView name) { return absl::HashOf(directory, name); }
 
 }  // namespace
 
-History::History(Truth& truth) : generator_(truth.generator()) {
-  truth.scan({
-      .name = [this](Stamp stamp, const NameEvent& event) { addName(stamp, event); },
-      .inode = [this](
-                   Stamp stamp,
-                   const InodeEvent& event) { trailFor(event.id).inodes.push_back({stamp, encode(event.attributes)}); },
-      .data =
-          [this](Stamp stamp, DataEvent event) {
-            const ByteView bytes = std::exchange(event.bytes, {});
-            trailFor(event.id).writes.push_back({stamp, event, Bytes(bytes)});
-          },
+History::History(const std::string& address, Truth& truth, unsigned threads) : generator_(truth.generator()) {
+  const Stamp mark = truth.mark();
+  const EventVisitor visitor{std::bind_front(&History::addName, this), std::bind_front(&History::addInode, this),
+                             std::bind_front(&History::addWrite, this)};
+  std::atomic<size_t> next_server = 0;
+  runOnThreads(threads, [&](unsigned) {
+    Client client(address);
+    Truth own(client);
+    parallelFor(kJournalsInFlight, kJournalsInFlight, [&](size_t) {
+      for (size_t server = next_server++; server < client.serverCount(); server = next_server++)
+        own.scan(visitor, server, mark);
+    });
   });
-  for (Trail& trail : trails_) {
-    std::ranges::sort(trail.writes, {}, &Trail::Write::stamp);
-    std::ranges::sort(trail.entry_times, {}, &Trail::Mtime::stamp);
+  uint64_t number = generator_.names();
+  for (Shard& shard : shards_) {
+    shard.first_number = std::exchange(number, number + shard.trails.size());
+    for (Trail& trail : shard.trails) std::ranges::sort(trail.writes, {}, &Trail::Write::stamp);
   }
+}
+
+template <typename Change>
+void History::change(Id id, const Change& apply) {
+  Shard& shard = shards_[shardOf(id)];
+  const std::scoped_lock lock(shard.mutex);
+  const auto [found, fresh] = shard.indexes.try_emplace(id, shard.trails.size());
+  if (fresh) shard.trails.push_back({id, firstTenures(id)});
+  apply(shard.trails[found->second]);
 }
 
 void History::addName(Stamp stamp, const NameEvent& event) {
-  trailFor(event.parent).entry_times.push_back({stamp, event.time});
+  change(event.parent, [&](Trail& trail) { trail.mtimes.push_back({stamp, event.time}); });
   if (event.previous != 0) {
-    for (Tenure& tenure : trailFor(event.previous).tenures) {
-      if (tenure.until == kForever && tenure.parent == event.parent && tenure.name == event.name) tenure.until = stamp;
-    }
+    change(event.previous, [&](Trail& trail) {
+      for (Tenure& tenure : trail.tenures) {
+        if (tenure.until == kForever && tenure.parent == event.parent && tenure.name == event.name)
+          tenure.until = stamp;
+      }
+    });
   }
-  if (event.entry.id != 0) {
-    trailFor(event.entry.id).tenures.push_back({event.parent, event.name, stamp});
-    holders_[hashOfPlace(event.parent, event.name)].push_back(event.entry.id);
-  }
+  if (event.entry.id == 0) return;
+  change(event.entry.id, [&](Trail& trail) { trail.tenures.push_back({event.parent, event.name, stamp}); });
+  const size_t place = hashOfPlace(event.parent, event.name);
+  Shard& shard = shards_[shardOf(event.parent)];
+  const std::scoped_lock lock(shard.mutex);
+  shard.holders[place].push_back(event.entry.id);
 }
 
-Trail& History::trailFor(Id id) {
-  const auto [found, fresh] = trail_indexes_.try_emplace(id, trails_.size());
-  if (fresh) trails_.push_back({id, firstTenures(id)});
-  return trails_[found->second];
+void History::addInode(Stamp stamp, const InodeEvent& event) {
+  Bytes encoded = encode(event.attributes);
+  change(event.id, [&](Trail& trail) {
+    trail.inodes.push_back({stamp, std::move(encoded)});
+    if (event.attributes.type == FileType::kDirectory) trail.mtimes.push_back({stamp, event.attributes.mtime.seconds});
+  });
+}
+
+void History::addWrite(Stamp stamp, DataEvent event) {
+  Bytes bytes(std::exchange(event.bytes, {}));
+  change(event.id, [&](Trail& trail) { trail.writes.push_back({stamp, event, std::move(bytes)}); });
 }
 
 const Trail* History::trail(Id id) const {
-  const auto found = trail_indexes_.find(id);
-  return found == trail_indexes_.end() ? nullptr : &trails_[found->second];
+  const Shard& shard = shards_[shardOf(id)];
+  const auto found = shard.indexes.find(id);
+  return found == shard.indexes.end() ? nullptr : &shard.trails[found->second];
 }
 
 std::optional<uint64_t> History::numberOf(Id id) const {
   if (!wasCreated(id)) return generator_.holds(id) ? std::optional(serialOf(id)) : std::nullopt;
-  const auto found = trail_indexes_.find(id);
-  return found == trail_indexes_.end() ? std::nullopt : std::optional(generator_.names() + found->second);
+  const Shard& shard = shards_[shardOf(id)];
+  const auto found = shard.indexes.find(id);
+  return found == shard.indexes.end() ? std::nullopt : std::optional(shard.first_number + found->second);
 }
 
 Id History::objectNumbered(uint64_t number) const {
-  const uint64_t computed = generator_.names();
-  const Id id = number < computed ? generator_.entry(number).id : trails_[number - computed].id;
-  return numberOf(id) == number ? id : 0;
+  if (number < generator_.names()) {
+    const Id id = generator_.entry(number).id;
+    return serialOf(id) == number ? id : 0;
+  }
+  const Id id = trailNumbered(number).id;
+  return wasCreated(id) ? id : 0;
+}
+
+const Trail& History::trailNumbered(uint64_t number) const {
+  const Shard& shard = *std::prev(std::ranges::upper_bound(shards_, number, {}, &Shard::first_number));
+  return shard.trails[number - shard.first_number];
+}
+
+// A computed file lives on its directory's server, and ids go by server, so a narrow range of ids
+// needs a look at each directory, but not at each file.
+void History::forNumbers(Id from, Id to, unsigned share, unsigned shares,
+                         const std::function<void(uint64_t)>& visit) const {
+  const auto for_share = [&](uint64_t start, uint64_t count, const auto& use) {
+    const uint64_t end = start + count * (share + 1) / shares;
+    for (uint64_t number = start + count * share / shares; number < end; ++number) use(number);
+  };
+  const uint64_t directories = generator_.directories();
+  for_share(0, directories, [&](uint64_t number) {
+    const Id directory = generator_.entry(number).id;
+    if (directory >= from && directory <= to) visit(number);
+    const uint32_t server = serverOf(directory);
+    const bool apart = makeId(generator_.names(), false, server) < from || makeId(directories, false, server) > to;
+    if (apart && stripesOf(directory) == 1) return;
+    for (uint64_t index = generator_.childCount(directory); index-- > 0;) {
+      if (const uint64_t child = generator_.child(directory, index); child >= directories) visit(child);
+    }
+  });
+  for_share(generator_.names(), numbers() - generator_.names(), visit);
 }
 
 Tenures History::firstTenures(Id id) const {
@@ -92,7 +150,8 @@ Tenures History::tenures(Id id, Window window) const {
 
 std::vector<Id> History::holders(Id directory, ByteView name) const {
   std::vector<Id> ids;
-  if (const auto found = holders_.find(hashOfPlace(directory, name)); found != holders_.end()) {
+  const auto& places = shards_[shardOf(directory)].holders;
+  if (const auto found = places.find(hashOfPlace(directory, name)); found != places.end()) {
     ids.assign(found->second.begin(), found->second.end());
   }
   if (wasCreated(directory)) return ids;

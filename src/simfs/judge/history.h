@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <mutex>
 
 #include "simfs/truth/truth.h"
 
@@ -30,7 +31,7 @@ struct Tenure {
 };
 using Tenures = boost::container::small_vector<Tenure, 1>;
 
-// All that has happened to one object, each list in order.
+// All that has happened to one object.
 struct Trail {
   struct Inode {
     Stamp stamp = 0;
@@ -50,23 +51,31 @@ struct Trail {
   Tenures tenures;
   std::vector<Inode> inodes;
   std::vector<Write> writes;
-  std::vector<Mtime> entry_times;  // when a directory's names changed
+  // Of a directory, in the order in which its server applied them. A change that spans servers may
+  // come after one with a later stamp.
+  std::vector<Mtime> mtimes;
 };
 
 // Safe to use from many threads.
 class History {
  public:
-  explicit History(Truth& truth);
+  // Reads the servers' journals side by side.
+  History(const std::string& address, Truth& truth, unsigned threads);
 
   const Generator& generator() const { return generator_; }
 
   // Every object that ever existed has a number below this. Some numbers have no object.
-  uint64_t numbers() const { return generator_.names() + trails_.size(); }
+  uint64_t numbers() const { return shards_.back().first_number + shards_.back().trails.size(); }
   std::optional<uint64_t> numberOf(Id id) const;
   Id objectNumbered(uint64_t number) const;
+  // Calls `visit` with the numbers of one of `shares` shares of the objects. It may leave out those
+  // with ids outside [from, to].
+  void forNumbers(Id from, Id to, unsigned share, unsigned shares, const std::function<void(uint64_t)>& visit) const;
 
   // Null if nothing has happened to it.
   const Trail* trail(Id id) const;
+  // Every trail has one of the numbers that follow the generator's.
+  const Trail& trailNumbered(uint64_t number) const;
   // The names that an object had at some time in the window.
   Tenures tenures(Id id, Window window) const;
   // Includes whatever ever had this name.
@@ -78,14 +87,28 @@ class History {
   Bytes pathOf(Id id, Window window) const;
 
  private:
+  static constexpr size_t kShards = 256;
+
+  // The mutex is needed only while the journals are read.
+  struct Shard {
+    std::mutex mutex;
+    std::deque<Trail> trails;
+    absl::flat_hash_map<Id, uint64_t> indexes;
+    absl::flat_hash_map<size_t, boost::container::small_vector<Id, 1>> holders;  // by the hash of the place
+    uint64_t first_number = 0;
+  };
+
+  // Neighbours share a shard, as they come together in a listing.
+  static size_t shardOf(Id id) { return (serialOf(id) / 1024 + serverOf(id) * 17) % kShards; }
   Tenures firstTenures(Id id) const;
-  Trail& trailFor(Id id);
+  template <typename Change>
+  void change(Id id, const Change& apply);
   void addName(Stamp stamp, const NameEvent& event);
+  void addInode(Stamp stamp, const InodeEvent& event);
+  void addWrite(Stamp stamp, DataEvent event);
 
   const Generator& generator_;
-  std::deque<Trail> trails_;
-  absl::flat_hash_map<Id, uint64_t> trail_indexes_;
-  absl::flat_hash_map<size_t, boost::container::small_vector<Id, 1>> holders_;  // by the hash of the place
+  std::vector<Shard> shards_{kShards};
 };
 
 }  // namespace sheaf::simfs

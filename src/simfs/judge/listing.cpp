@@ -34,9 +34,12 @@ class ListingCheck {
 
   // `range` is what was listed.
   void checkAbsent(const ListedRange& range, bool whole) {
-    trial_.forAbsent(listed_, [&](Id id, uint64_t number) {
-      const ObjectId key{trial_.filesystem, id};
-      if (key < range.from || (range.to && key >= *range.to)) return;
+    // The first of this filesystem's ids that is not below a bound.
+    const auto first_from = [this](ObjectId bound) {
+      return bound.high == trial_.filesystem ? bound.low : bound.high < trial_.filesystem ? 0 : UINT64_MAX;
+    };
+    const Id end = range.to ? first_from(*range.to) : UINT64_MAX;
+    trial_.forAbsent(listed_, first_from(range.from), std::max<Id>(end, 1) - 1, [&](Id id, uint64_t number) {
       if (trial_.owed(id) && !trial_.skipped(id)) {
         trial_.object(id, {"lost", "it existed for the whole run, and is not in the snapshot"});
       } else if (parents_.has(number)) {

@@ -28,7 +28,7 @@ class RestoreCheck {
     crew_.add([this, root](Crew::Clients& clients) { check(*clients[0], root); });
     crew_.run(trial_.threads);
     if (!tree_.sample) {
-      trial_.forAbsent(restored_, [this](Id id, uint64_t) {
+      trial_.forAbsent(restored_, 0, UINT64_MAX, [this](Id id, uint64_t) {
         if (!trial_.owed(id) || trial_.skipped(id)) return;
         trial_.object(id, {"lost", "it existed for the whole run, and was not restored"});
       });

@@ -64,13 +64,12 @@ void Trial::object(Id id, const Objection& objection, ByteView where) const {
                fmt::format("{}; id {:016x}{:016x}", objection.detail, filesystem, id));
 }
 
-void Trial::forAbsent(const Census& census, const std::function<void(Id, uint64_t)>& visit) const {
+void Trial::forAbsent(const Census& census, Id from, Id to, const std::function<void(Id, uint64_t)>& visit) const {
   runOnThreads(threads, [&](unsigned thread) {
-    const uint64_t end = history.numbers() * (thread + 1) / threads;
-    for (uint64_t number = history.numbers() * thread / threads; number < end; ++number) {
-      if (census.has(number)) continue;
-      if (const Id id = history.objectNumbered(number)) visit(id, number);
-    }
+    history.forNumbers(from, to, thread, threads, [&](uint64_t number) {
+      const Id id = census.has(number) ? 0 : history.objectNumbered(number);
+      if (id != 0 && id >= from && id <= to) visit(id, number);
+    });
   });
 }
 

@@ -55,8 +55,8 @@ class Trial : public Circumstances {
 
   // Records a finding. Below a directory that the run lists as unreadable, nothing is lost or stale.
   void object(Id id, const Objection& objection, ByteView where = "") const;
-  // Calls `visit` with every object that is not in the census, on several threads.
-  void forAbsent(const Census& census, const std::function<void(Id, uint64_t number)>& visit) const;
+  // Calls `visit` with every object that has an id in [from, to] and is not in the census, on several threads.
+  void forAbsent(const Census& census, Id from, Id to, const std::function<void(Id, uint64_t number)>& visit) const;
 
   const History& history;
   Findings& findings;

@@ -42,22 +42,24 @@ Stamp Truth::mark() {
 }
 
 void Truth::scan(const EventVisitor& visitor) {
-  GetHistory request{.complete_to = mark()};
+  const Stamp complete_to = mark();
+  for (size_t server = 0; server < client_.serverCount(); ++server) scan(visitor, server, complete_to);
+}
+
+void Truth::scan(const EventVisitor& visitor, size_t server, Stamp complete_to) {
+  const bool is_data_server = server >= client_.cluster().metadata_servers.size();
+  if (is_data_server ? !visitor.data : !visitor.name && !visitor.inode) return;
+  GetHistory request{.complete_to = complete_to};
   Bytes reply;
   const auto keep = [](ByteView body, void* result) { *static_cast<Bytes*>(result) = body; };
-  for (size_t server = 0; server < client_.serverCount(); ++server) {
-    const bool is_data_server = server >= client_.cluster().metadata_servers.size();
-    if (is_data_server ? !visitor.data : !visitor.name && !visitor.inode) continue;
-    request.offset = 0;
-    for (uint64_t end = UINT64_MAX; request.offset < end;) {
-      Batch batch;
-      batch.send(client_.channel(server), request, keep, &reply);
-      if (const Errno error = batch.wait()) failSystem("the history of " + client_.channel(server).address(), error);
-      Decoder in(reply);
-      request.offset = in.varint();
-      end = std::min(end, in.varint());
-      forEachNote(in.rest(), [&](Note note, ByteView body) { visitNote(visitor, server, note, body); });
-    }
+  for (uint64_t end = UINT64_MAX; request.offset < end;) {
+    Batch batch;
+    batch.send(client_.channel(server), request, keep, &reply);
+    if (const Errno error = batch.wait()) failSystem("the history of " + client_.channel(server).address(), error);
+    Decoder in(reply);
+    request.offset = in.varint();
+    end = std::min(end, in.varint());
+    forEachNote(in.rest(), [&](Note note, ByteView body) { visitNote(visitor, server, note, body); });
   }
 }
 

@@ -31,6 +31,8 @@ class Truth {
   // Every event so far, one server after another: the events of one name, one inode or one data
   // object come in their order, and all else must be sorted by stamp. Unset visitors are skipped.
   void scan(const EventVisitor& visitor);
+  // One server's, in the order in which it applied them, and all up to a mark at least.
+  void scan(const EventVisitor& visitor, size_t server, Stamp complete_to);
 
  private:
   Client& client_;
