@@ -20,9 +20,7 @@ constexpr size_t kLanes = 4;
 
 // A scan of all rows takes long steps, each worth a request to the store.
 Partitioning partitioning(SegmentCache& cache, BackupTask kind, const Table& changed, const Table& base, uint32_t weight) {
-  uint64_t rows = 0;
-  for (const Segment& segment : changed) rows += segment.rows;
-  rows = base.empty() ? std::clamp<uint64_t>(rows / 1024, 16384, 262144) : joinRows(cache, changed, base, 512);
+  const uint64_t rows = base.empty() ? joinRows(cache, changed, changed, 16384, 524288) : joinRows(cache, changed, base, 512);
   return {kind, rows, kind == BackupTask::kAuditObjects ? kIdBytes : 0, weight};
 }
 

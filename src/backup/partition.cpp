@@ -35,15 +35,14 @@ bool planMerges(Stage& stage, std::initializer_list<TableId> tables, size_t dept
   return planned;
 }
 
-uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalog, uint64_t least) {
+uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalog, uint64_t least, uint64_t most) {
   constexpr double kRequestsPerTask = 6;
-  constexpr double kMostRows = 16384;
   double rows = 0;
   double bytes = 1;
   for (const Segment& segment : changed) rows += static_cast<double>(segment.rows);
   for (const Segment& segment : catalog) bytes += static_cast<double>(segment.size);
   const double share = std::min(1.0, kRequestsPerTask * static_cast<double>(cache.state().store.requestCostBytes()) / bytes);
-  return std::max(least, static_cast<uint64_t>(std::min(rows * share, kMostRows)));
+  return std::clamp(static_cast<uint64_t>(rows * share), least, most);
 }
 
 void moveTable(Tables& tables, TableId from, TableId to) {
