@@ -182,21 +182,32 @@ class S3Store final : public Store {
   }
 
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
+    listSome(folder, {}, SIZE_MAX, visit);
+  }
+
+  std::optional<std::string> listSome(const std::string& folder, const std::string& after, size_t most,
+                                      const std::function<void(const Entry&)>& visit) override {
     checkFolder(folder);
     const std::string prefix = location_.prefix + folder;
+    const std::string start = after.empty() ? "" : "&start-after=" + escapeUrlPart(location_.prefix + after);
+    std::string last;
+    size_t listed = 0;
     // libcurl signs the parameters in the order given, and S3 in sorted order.
     for (std::string resume;;) {
-      const HttpResponse response =
-          send(request("GET", fmt::format("{}?{}list-type=2&prefix={}", bucket_, resume, escapeUrlPart(prefix))));
-      if (!bucket_seen_ && Complaint(response).code == "NoSuchBucket") return;
+      const HttpResponse response = send(
+          request("GET", fmt::format("{}?{}list-type=2&prefix={}{}", bucket_, resume, escapeUrlPart(prefix), start)));
+      if (!bucket_seen_ && Complaint(response).code == "NoSuchBucket") return std::nullopt;
       pugi::xml_document document;
       const pugi::xml_node page = parse(document, response, "ListBucketResult", "list " + folder);
       for (const pugi::xml_node object : page.children("Contents")) {
         const std::string_view name = object.child_value("Key");
         if (!name.starts_with(prefix) || !isKey(name.substr(location_.prefix.size()))) continue;
-        visit({std::string(name.substr(location_.prefix.size())), object.child("Size").text().as_ullong()});
+        last = name.substr(location_.prefix.size());
+        ++listed;
+        visit({last, object.child("Size").text().as_ullong()});
       }
-      if (!page.child("IsTruncated").text().as_bool()) return;
+      if (!page.child("IsTruncated").text().as_bool()) return std::nullopt;
+      if (listed >= most && last > after) return last;
       const std::string token = escapeUrlPart(page.child_value("NextContinuationToken"));
       const std::string previous = std::exchange(resume, fmt::format("continuation-token={}&", token));
       if (token.empty() || resume == previous) fail(Fault::kFailed, "the S3 store broke off its list of {}", folder);

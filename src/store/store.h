@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,15 @@ class Store {
   // Every object below `folder` (which ends in '/'), at any depth, in no order and in bounded memory.
   // What it shows is durable, even if its writer died inside put(). That get() succeeds proves less.
   virtual void list(const std::string& folder, const std::function<void(const Entry&)>& visit) = 0;
+  // Likewise, for the keys above `after`. A store that lists in key order stops after about `most` of
+  // them, and returns the `after` to go on with; the others list all.
+  virtual std::optional<std::string> listSome(const std::string& folder, const std::string& after, size_t /*most*/,
+                                              const std::function<void(const Entry&)>& visit) {
+    list(folder, [&](const Entry& entry) {
+      if (entry.key > after) visit(entry);
+    });
+    return std::nullopt;
+  }
   // Missing keys are no error.
   virtual void remove(const std::vector<std::string>& keys) = 0;
   // The bytes that are as cheap to read along as a second request would be.

@@ -30,7 +30,7 @@ class Prune final : public Program {
       case Phase::kStart:
         stage.name = "list";
         for (const std::string folder : {"packs/", "moved/", "segments/", "manifests/", "runs/", "logs/", "history/"}) {
-          stage.tasks.push_back(makeTask(kListFolder, folder, kPackWeight));
+          stage.tasks.push_back(makeTask(kListFolder, ListTask{folder}, kPackWeight));
         }
         break;
       case Phase::kList:

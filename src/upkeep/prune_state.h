@@ -18,6 +18,13 @@ enum : TableId {
 
 enum TaskKind : uint8_t { kListFolder, kMarkManifest, kMarkUses, kPlanPacks, kRemoveDead, kSpawnRewrites, kRewrite };
 
+// The keys in (after, until] of a folder. An empty `until` has no end.
+struct ListTask {
+  std::string folder;
+  std::string after;
+  std::string until;
+};
+
 enum class Phase : uint8_t { kStart, kList, kMark, kPlan, kFree, kCompact };
 
 struct State {

@@ -7,6 +7,7 @@ namespace sheaf::prune {
 namespace {
 
 constexpr size_t kListingBufferBytes = 16 * kMiB;
+constexpr size_t kListedInTask = 4000;
 constexpr uint64_t kObjectsInTask = 1000;
 constexpr size_t kFanOut = 64;
 
@@ -16,6 +17,22 @@ std::string runOf(std::string_view key) {
   key.remove_prefix(key.find('/') + 1);
   const bool named = key.find_first_not_of("0123456789abcdef") == kRunDigits && key[kRunDigits] == '/';
   return std::string(named ? key.substr(0, kRunDigits) : "");
+}
+
+// The rest of a listing that has got to `reached`. A run that fills a whole step is likely to be large, so
+// what is left of it is cut by the first digits of its writers' names.
+void spawnRest(ListTask rest, const std::string& reached, Step& step) {
+  constexpr int kCuts = 256;
+  const std::string run = runOf(reached);
+  const bool filled = !run.empty() && runOf(rest.after) == run;
+  rest.after = reached;
+  for (int digits = 0; filled && digits <= kCuts; ++digits) {
+    const std::string cut =
+        fmt::format("{}{}/{}", rest.folder, run, digits < kCuts ? fmt::format("{:02x}", digits) : "z");
+    if (cut <= rest.after || (!rest.until.empty() && cut >= rest.until)) continue;
+    step.spawn(makeTask(kListFolder, ListTask{rest.folder, std::exchange(rest.after, cut), cut}));
+  }
+  step.spawn(makeTask(kListFolder, rest));
 }
 
 class PruneWorker final : public Worker {
@@ -38,7 +55,7 @@ class PruneWorker final : public Worker {
   void run(const Task& task, Step& step) override {
     switch (task.kind) {
       case kListFolder:
-        return listFolder(decode<std::string>(task.state), step);
+        return listFolder(decode<ListTask>(task.state), step);
       case kMarkManifest:
         return noteDamage(step, [&] { markManifest(decode<SnapshotInfo>(task.state), step); });
       case kMarkUses:
@@ -79,17 +96,20 @@ class PruneWorker final : public Worker {
     return state_.live_runs.contains(run) || (key.starts_with("history/") && state_.snapshots.contains(run));
   }
 
-  void listFolder(const std::string& folder, Step& step) {
-    const bool packs = folder == "packs/" || folder == "moved/";
+  void listFolder(const ListTask& task, Step& step) {
+    const bool packs = task.folder == "packs/" || task.folder == "moved/";
+    const auto isPast = [&](const std::string& key) { return !task.until.empty() && key > task.until; };
+    // A directory is listed in one step, however large it is.
     RowBuffer rows;
     const auto drain = [&] { step.attach(packs ? kPacks : kDead, rows.drain(services_.sealer, sink_)); };
-    store_.list(folder, [&](const Store::Entry& entry) {
+    const auto reached = store_.listSome(task.folder, task.after, kListedInTask, [&](const Store::Entry& entry) {
       const std::optional<PackId> pack = parsePackKey(entry.key);
-      if (packs ? !pack : runOf(entry.key).empty()) return;
+      if (isPast(entry.key) || (packs ? !pack : runOf(entry.key).empty())) return;
       rows.add({packs ? copyKey(*pack, entry.key) : entry.key, encode(entry.size), step.stamp()});
       if (rows.memoryBytes() >= kListingBufferBytes) drain();
     });
     drain();
+    if (reached && !isPast(*reached)) spawnRest(task, *reached, step);
   }
 
   void markManifest(const SnapshotInfo& info, Step& step) {

@@ -83,6 +83,12 @@ TEST_P(StoreContract, ListsAndRemovesMoreThanAPage) {
     std::vector<std::string> keys(1100);
     parallelFor(keys.size(), 100, [&](size_t i) { store_->put(keys[i] = fmt::format("many/{}/{}", i % 3, i), "x"); });
     EXPECT_EQ(listed("many/").size(), keys.size());
+    std::vector<std::string> paged;
+    for (std::optional<std::string> after = "many/0/0"; after;) {
+      after = store_->listSome("many/", *after, 1, [&](const Store::Entry& entry) { paged.push_back(entry.key); });
+    }
+    EXPECT_EQ(paged.size(), keys.size() - 1);
+    EXPECT_EQ(std::set(paged.begin(), paged.end()).size(), paged.size());
     const std::string kept = std::exchange(keys[7], "many/never/written");
     store_->remove(keys);
     store_->remove({});

@@ -50,6 +50,17 @@ class WatchedStore : public Store {
     before("list", folder);
     inner_->list(folder, visit);
   }
+  std::optional<std::string> listSome(const std::string& folder, const std::string& after, size_t most,
+                                      const std::function<void(const Entry&)>& visit) override {
+    before("list", folder);
+    std::optional<std::string> reached;
+    size_t listed = 0;
+    inner_->listSome(folder, after, most, [&](const Entry& entry) {
+      if (++listed <= page_keys) visit(entry);
+      if (listed == page_keys) reached = entry.key;
+    });
+    return reached;
+  }
   void remove(const std::vector<std::string>& keys) override {
     for (const std::string& key : keys) {
       before("remove", key);
@@ -75,6 +86,7 @@ class WatchedStore : public Store {
 
   std::function<void(std::string_view call, const std::string& key)> before = [](auto, auto&) { yield(); };
   size_t request_cost = 64 * kKiB;
+  size_t page_keys = 1000;
   uint64_t reads = 0;
   uint64_t bytes_read = 0;
   uint64_t bytes_written = 0;

@@ -137,6 +137,24 @@ TEST(Prune, FreesWhatIsWhollyDeadWithoutWriting) {
   });
 }
 
+TEST(Prune, ListsALargeRunInPartsAndMissesNothing) {
+  simulate(1, [] {
+    Site site;
+    site.store.page_keys = 5;
+    size_t packs = 0;
+    for (const uint64_t writers : {1, 300, 2, 40}) {
+      const uint64_t run = randomNumber();
+      for (uint64_t left = writers; left > 0; --left) {
+        const uint64_t writer = randomNumber();
+        for (uint32_t number = randomNumber() % 12; number > 0; --number, ++packs)
+          site.store.put(packKey({run, writer, number}), "x");
+      }
+    }
+    EXPECT_EQ(counter(site.prune().counters, kObjectsRemoved), packs);
+    EXPECT_EQ(site.store.sizeOf("packs/"), 0);
+  });
+}
+
 TEST(Prune, LeavesStrayFilesAlone) {
   simulate(1, [] {
     Site site;
