@@ -101,7 +101,7 @@ class Planner {
   // renames them on another would give every round something to follow.
   bool readLate() {
     stage_.tables.erase(kDirtyPlaces);
-    stage_.tables.erase(kKnownMovers);
+    stage_.tables.erase(kArrivals);
     const std::optional<Cut> departures = logs_.cut();
     const std::optional<Cut> births = logs_.cut();
     if (!departures || !births) return false;
@@ -150,8 +150,8 @@ class Planner {
         break;
       case CatchUpState::kRefreshNames:
         stage_.tables.erase(kDirtyObjects);
-        // Listing a known directory again may have dropped some of them.
-        if (counter(stage_.counters, "directories") != state_.counted) stage_.tables.erase(kKnownMovers);
+        // Listing a known directory again may have added or dropped some of them.
+        if (counter(stage_.counters, "directories") != state_.counted) stage_.tables.erase(kArrivals);
         join("refreshing", CatchUpTask::kJoinNames, kDirtyPlaces, CatchUpState::kReadLate);
         break;
       case CatchUpState::kFollow:

@@ -75,19 +75,27 @@ void follow(CatchUpTools& tools, Leaver& leaver, Step& step) {
 std::vector<Leaver> joinLeavers(CatchUpTools& tools, Rows rows, Step& step) {
   std::vector<Leaver> leavers;
   std::set<ObjectId> parents;  // that known objects have left
-  Cursor objects = tools.catalog.objects.scan(idSpan(rows));
+  std::optional<Cursor> objects;
   for (const Rows group : groupById(rows)) {
     Leaver leaver{keyId(group[0].key)};
     bool newborn = false;
+    bool known = false;
     for (const BatchRow& row : group) {
       LateMark mark = parseLateMark(row.key, row.value);
       newborn = newborn || mark.kind == LateMark::kNewborn;
+      known = known || mark.kind == LateMark::kKnown;
       if (mark.kind == LateMark::kDeparted) leaver.places.push_back(std::move(mark.place));
     }
-    if (leaver.places.empty()) continue;
-    if (seekRecord(objects, leaver.id)) {
+    if (newborn || leaver.places.empty()) continue;
+    // If every round read the catalog for all late objects, each would leave more of them to the next.
+    if (!known) {
+      if (!objects) objects = tools.catalog.objects.scan({idKey(leaver.id), idSpan(rows).to});
+      known = seekRecord(*objects, leaver.id).has_value();
+      if (known) markLate(step, leaver.id, {LateMark::kKnown});
+    }
+    if (known) {
       for (const Place& place : leaver.places) parents.insert(place.parent);
-    } else if (!newborn && !tools.table(kDeadObjects).get(idKey(leaver.id))) {
+    } else if (!tools.table(kDeadObjects).get(idKey(leaver.id))) {
       leavers.push_back(std::move(leaver));
     }
   }

@@ -28,8 +28,8 @@ enum : TableId {
   kClaimants,
   // placeKey(), priority, id: files that ask for a free name. The first row of a place wins it.
   kClaims,
-  // idKey() -> FileType: known objects that took a name. It spares their lookups a read of the catalog.
-  kKnownMovers,
+  // idKey() -> its type if the catalog has it: objects that took a name. It spares lookups the catalog.
+  kArrivals,
   // Rows for kLooseTable, kept back because nothing is dropped before all is settled.
   kUnnamed,
   kEndOfCatchUpTables,
@@ -81,6 +81,7 @@ struct LateMark {
     kDeparted,  // by a record
     kArrived,
     kDoubted,  // the catalog has this name, and looking it up failed
+    kKnown,    // an earlier round found it in the catalog
   };
   Kind kind = kNewborn;
   Place place;

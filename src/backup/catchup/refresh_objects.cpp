@@ -28,7 +28,6 @@ void markMoved(const CatchUpTools& tools, const DirtyObject& object, Cursor& obj
     forEachBacklink(objects, object.id,
                     [&](const Place& place) { step.put(kDirtyPlaces, placeKey(place) + idKey(object.id), {}); });
   }
-  if (object.dirt.flags & Dirt::kTookName) step.put(kKnownMovers, idKey(object.id), encode(type));
   if (tools.rules_depend_on_path && type == FileType::kDirectory) step.put(kMovedDirectories, idKey(object.id), {});
 }
 
@@ -78,12 +77,13 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
     for (const BatchRow& row : group) object.dirt.add(row.key, row.value);
     object.record = seekRecord(objects, object.id);
     const size_t record_bytes = object.record ? objects.row()->value.size() : 0;
+    const auto type = object.record ? std::optional(object.record->attributes.type) : std::nullopt;
+    if (object.dirt.flags & Dirt::kTookName) step.put(kArrivals, idKey(object.id), encode(type));
     if (object.record && (object.dirt.flags & (Dirt::kLostName | Dirt::kTookName))) {
       markMoved(tools, object, objects, step);
     }
     if (object.record ? !needsCapture(*object.record, object.dirt.flags) : object.dirt.writers.open() == 0) continue;
-    object.listed =
-        object.record && object.record->attributes.type == FileType::kDirectory && seekListed(objects, object.id);
+    object.listed = type == FileType::kDirectory && seekListed(objects, object.id);
     batch.push_back(std::move(object));
     bytes += record_bytes;
     if (batch.size() < kBatchRows && bytes - spawned_bytes < kBatchBytes) continue;

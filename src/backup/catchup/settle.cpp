@@ -132,24 +132,19 @@ void settleFile(CatchUpTools& tools, ObjectId id, Mover mover, Step& step) {
 }  // namespace
 
 void unpin(CatchUpTools& tools, Rows rows, Step& step) {
-  std::vector<LateObject> late;
   Cursor objects = tools.catalog.objects.scan(idSpan(rows));
   for (const Rows group : groupById(rows)) {
-    if (std::optional<LateObject> object = weigh(tools, group, objects)) late.push_back(std::move(*object));
-  }
-  tools.fanOut(late.size(), [&](size_t i) {
-    const auto& [id, mover, unpinned] = late[i];
-    for (const Place& place : unpinned) {
-      step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
-      const std::optional<NameRow> row = tools.catalog.name(place);
-      if (row && row->id == id && !row->excluded) step.erase(kNamesTable, nameKey(place.parent, place.name));
-    }
+    const std::optional<LateObject> object = weigh(tools, group, objects);
+    if (!object) continue;
+    const auto& [id, mover, unpinned] = *object;
+    // If the row is another object's, the name changed hands late, and that one is unpinned too.
+    for (const Place& place : unpinned) eraseName(step, place, {id});
     for (const Place& place : mover.choices) carryPlace(step, place);
     markUnnamed(step, id);
     const bool directory = mover.type == FileType::kDirectory;
-    if (mover.choices.empty() || (directory && mover.newborn)) return;
+    if (mover.choices.empty() || (directory && mover.newborn)) continue;
     step.put(directory ? kUnsettledDirectories : kUnsettledFiles, idKey(id), encode(mover));
-  });
+  }
 }
 
 void settleDirectories(CatchUpTools& tools, Step& step) {

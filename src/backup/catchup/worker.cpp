@@ -12,6 +12,8 @@ constexpr size_t kJoinRows = 8192;
 constexpr uint64_t kJoinRequests = 8;
 constexpr size_t kLeastJoinRows = 8;
 constexpr size_t kMostJoins = 64;
+// Following also captures, though seldom.
+constexpr size_t kFollowRows = 1024;
 constexpr size_t kMostPieces = 256;
 // A task's join waits for the store, so a walker runs several. But it also takes the CPU, so a walker
 // must leave most of a small stage for others to steal.
@@ -22,25 +24,24 @@ struct SliceKind {
   size_t group_bytes;
   void (*run)(CatchUpTools&, Rows, Step&);
   void (*give_up)(CatchUpTools&, Rows, Step&) = run;
-  TableReader CatalogView::* joined = nullptr;  // if it only reads this
-
-  size_t batchRows() const { return joined != nullptr ? kJoinRows : kBatchRows; }
+  TableReader CatalogView::* joined = nullptr;  // the table that it reads in the same order
+  size_t batch_rows = kBatchRows;
 };
 
 SliceKind sliceKind(CatchUpTask kind) {
   switch (kind) {
     case CatchUpTask::kJoinObjects:
-      return {.table = kDirtyObjects, .group_bytes = kIdBytes, .run = joinObjects, .joined = &CatalogView::objects};
+      return {kDirtyObjects, kIdBytes, joinObjects, joinObjects, &CatalogView::objects, kJoinRows};
     case CatchUpTask::kJoinNames:
-      return {.table = kDirtyPlaces, .group_bytes = 0, .run = joinNames, .joined = &CatalogView::names};
+      return {kDirtyPlaces, 0, joinNames, joinNames, &CatalogView::names, kJoinRows};
     case CatchUpTask::kFollow:
-      return {kLateMarks, kIdBytes, followDepartures, giveUpDepartures};
+      return {kLateMarks, kIdBytes, followDepartures, giveUpDepartures, &CatalogView::objects, kFollowRows};
     case CatchUpTask::kFindMoved:
       return {kMovedDirectories, kIdBytes, findMoved};
     case CatchUpTask::kApplyRules:
       return {kNamesTable, 0, applyRules};
     case CatchUpTask::kUnpin:
-      return {kLateMarks, kIdBytes, unpin};
+      return {kLateMarks, kIdBytes, unpin, unpin, &CatalogView::objects, kJoinRows};
     case CatchUpTask::kSettleFiles:
       return {kClaimants, kIdBytes, settleFiles};
     default:
@@ -77,7 +78,7 @@ class CatchUpWorker : public Worker {
     if (kind == CatchUpTask::kSettleDirectories) return settleDirectories(tools_, step);
     if (kind == CatchUpTask::kCapture) return captureAgain(tools_, decode<std::vector<DirtyObject>>(task.state), step);
     if (kind == CatchUpTask::kLookUp) return lookUpAgain(tools_, decode<std::vector<DirtyPlace>>(task.state), step);
-    const std::vector<BatchRow> rows = takeBatch(task, sliceKind(kind).batchRows(), step);
+    const std::vector<BatchRow> rows = takeBatch(task, sliceKind(kind).batch_rows, step);
     if (!rows.empty()) sliceKind(kind).run(tools_, rows, step);
   }
 
@@ -183,7 +184,7 @@ std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, Tab
     const uint64_t work = kJoinRequests * context.repository.store().requestCostBytes();
     pieces = cutByCatalog(input, catalog.*how.joined, range, work, how.group_bytes);
   }
-  if (pieces.size() <= 1) pieces = input.divide(range, 2 * how.batchRows(), kMostPieces, how.group_bytes);
+  if (pieces.size() <= 1) pieces = input.divide(range, 2 * how.batch_rows, kMostPieces, how.group_bytes);
   // Joins hold their pages of the catalog, so a walker runs few.
   const uint32_t weight = how.joined != nullptr ? 2 * taskWeight(context) : taskWeight(context);
   std::vector<Task> tasks;
