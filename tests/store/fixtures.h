@@ -1,9 +1,11 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <optional>
+#include <random>
 
 #include "base/error.h"
 #include "base/fiber.h"
@@ -19,7 +21,8 @@ struct ScratchPath {
   // Files and folders, at any depth.
   size_t names() const { return std::distance(std::filesystem::recursive_directory_iterator(path), {}); }
 
-  std::string path = testing::TempDir() + "sheaf-test-" + randomName();
+  // Not from randomName(): under a virtual driver, tests that run side by side would draw the same.
+  std::string path = fmt::format("{}sheaf-test-{}-{:x}", testing::TempDir(), getpid(), std::random_device()());
 };
 
 template <typename Call>

@@ -115,9 +115,10 @@ def start(arguments: argparse.Namespace) -> int:
               "  partition job1,job2 store [--one-way]\n"
               "  heal\n"
               f"Logs are in {folder}. Leaving the shell stops and removes everything.", file=sys.stderr)
-        settings = {**console.env, "SOURCE": cluster.source.url, "PATH": f"{BIN}:{folder}:{os.environ['PATH']}"}
+        console.env.update(SOURCE=cluster.source.url, PATH=f"{BIN}:{folder}:{os.environ['PATH']}")
         shell = ["bash", "--norc", *(["-c", arguments.command] if arguments.command else [])]
-        return subprocess.run(words([*console.prefix, *shell]), env=environment(settings)).returncode
+        code = subprocess.run(words([*console.prefix, *shell]), env=environment(console.env)).returncode
+    return code
 
 
 def main() -> int:

@@ -26,7 +26,7 @@ def show(*command: object) -> None:
 
 
 def kill_a_walker(backup: Background) -> None:
-    backup.wait_for("progress", lambda line: line["busy_walkers"] > 0)
+    backup.wait_for("progress", lambda line: bool(line["busy_walkers"]))
     victim = wait_until(lambda: backup.pids("walker"), "a walker")[0]
     show("kill", "-9", victim)
     with contextlib.suppress(ProcessLookupError):
@@ -57,8 +57,9 @@ def back_up(sheaf: Sheaf, source: Simfs, with_a_kill: bool = False) -> None:
     if with_a_kill:
         kill_a_walker(backup)
     summary = follow(backup)
-    print(f"   {summary['verdict']} ({summary['mode']}): {summary['files']:,} files, of which {summary['files_read']:,} "
-          f"were read, in {summary['seconds']:.1f} s; {len(backup.lines('steal'))} steals between jobs")
+    print(f"   {summary['verdict']} ({summary['mode']}): {summary['files']:,} files, "
+          f"of which {summary['files_read']:,} were read, in {summary['seconds']:.1f} s; "
+          f"{len(backup.lines('steal'))} steals between jobs")
     show("simfs", "judge", source)
     simfs("judge", source, env=sheaf.env)
     print("   the judge agrees: nothing is lost, doubled, torn or stale")
