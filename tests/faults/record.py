@@ -1,0 +1,148 @@
+#!/usr/bin/env python3
+"""Records what Sheaf's commands say while machines fail, as JSON lines for check.py.
+
+Every line gets `at`, the time at which it was read. Once started, the recorder is not affected by
+a change of the clock; if the clock is wrong already, --clock-ahead says by how much.
+"""
+
+import argparse
+import json
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+Line = dict[str, Any]
+POLL_SECONDS = 0.2
+QUERY_SECONDS = 20
+
+
+class Recorder:
+    def __init__(self, clock_ahead: float) -> None:
+        self.origin = time.time() - time.monotonic() - clock_ahead
+        self.lock = threading.Lock()
+
+    def now(self) -> float:
+        return round(self.origin + time.monotonic(), 3)
+
+    def write(self, line: Line) -> None:
+        with self.lock:
+            print(json.dumps({"at": self.now(), **line}), flush=True)
+
+
+def parse(text: str) -> Line:
+    return dict(json.loads(text)) if text.startswith("{") else {"type": "text", "text": text.rstrip()}
+
+
+def query(*command: str) -> list[Line] | None:
+    """The command's lines, or None if it gave no answer."""
+    try:
+        done = subprocess.run(["sheaf", *command, "--json"], capture_output=True, text=True, timeout=QUERY_SECONDS)
+    except subprocess.TimeoutExpired:
+        return None
+    return [parse(text) for text in done.stdout.splitlines()] if done.returncode == 0 else None
+
+
+def children(pid: int, role: str) -> dict[int, str]:
+    """The jobs or walkers that a process has started, each with its job's name."""
+    listed = subprocess.run(["ps", "-o", "pid=,args=", "--ppid", str(pid)], capture_output=True, text=True)
+    rows = [row.split() for row in listed.stdout.splitlines()]
+    return {int(row[0]): row[3] for row in rows if row[2:3] == [role]}
+
+
+def walkers(pid: int) -> list[int]:
+    return [walker for job in children(pid, "job") for walker in children(job, "walker")]
+
+
+def strike(recorder: Recorder, pid: int, how: signal.Signals, fault: str, **more: str) -> None:
+    try:
+        os.kill(pid, how)
+    except ProcessLookupError:
+        return
+    recorder.write({"type": "fault", "fault": fault, **more})
+
+
+def kill_walkers(recorder: Recorder, pid: int) -> None:
+    draw = random.Random(os.uname().nodename + str(pid))
+    while True:
+        time.sleep(draw.uniform(1, 7))
+        if found := walkers(pid):
+            strike(recorder, draw.choice(found), signal.SIGKILL, "kill-walker")
+
+
+def stop_walker(recorder: Recorder, pid: int) -> None:
+    time.sleep(6)
+    before = walkers(pid)
+    strike(recorder, before[0], signal.SIGSTOP, "stop-walker")
+    while Path(f"/proc/{before[0]}").exists() or len(walkers(pid)) < len(before):
+        time.sleep(POLL_SECONDS)
+    recorder.write({"type": "replaced"})
+
+
+def kill_lead(recorder: Recorder, pid: int) -> None:
+    """Kills this machine's job if it leads when a phase is first seen."""
+    seen = set()
+    while True:
+        for line in query("status") or []:
+            if line["type"] == "status" and line.get("lead") and line["phase"] not in seen:
+                seen.add(line["phase"])
+                for job, name in children(pid, "job").items():
+                    if name == line["lead"]:
+                        strike(recorder, job, signal.SIGKILL, "kill-lead", phase=line["phase"], job=name)
+        time.sleep(POLL_SECONDS)
+
+
+FAULTS = {"kill-walkers": kill_walkers, "stop-walker": stop_walker, "kill-lead": kill_lead}
+
+
+def run(recorder: Recorder, options: argparse.Namespace) -> None:
+    recorder.write({"type": "start", "command": options.command[0]})
+    with subprocess.Popen(
+        ["sheaf", *options.command, "--json"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as process:
+        for fault in options.fault:
+            threading.Thread(target=FAULTS[fault], args=(recorder, process.pid), daemon=True).start()
+        for text in process.stdout or []:
+            recorder.write(parse(text))
+    recorder.write({"type": "exit", "command": options.command[0], "code": process.returncode})
+
+
+def watch(recorder: Recorder, _: argparse.Namespace) -> None:
+    """Asks for the snapshots and then the status, until a run has been seen to open and close."""
+    opened = False
+    while True:
+        snapshots = query("snapshots")
+        asked = recorder.now()
+        lines = query("status")
+        if lines:
+            shards = {line["shard"]: line["job"] for line in lines if line["type"] == "shard"}
+            listed = None if snapshots is None else [line["id"] for line in snapshots if line["type"] == "snapshot"]
+            status = next(line for line in lines if line["type"] == "status")
+            recorder.write({**status, "asked": asked, "shards": shards, "snapshots": listed})
+            if opened and not status["run"]:
+                break
+            opened = opened or bool(status["run"])
+        time.sleep(POLL_SECONDS)
+    for line in query("snapshots") or []:
+        recorder.write(line)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--clock-ahead", type=float, default=0, metavar="SECONDS")
+    actions = parser.add_subparsers(required=True)
+    runner = actions.add_parser("run", help="run one sheaf command")
+    runner.add_argument("--fault", action="append", choices=FAULTS, default=[], help="strike its own processes")
+    runner.add_argument("command", nargs=argparse.REMAINDER)
+    runner.set_defaults(action=run)
+    actions.add_parser("watch", help="poll status and snapshots through one run").set_defaults(action=watch)
+    options = parser.parse_args()
+    options.action(Recorder(options.clock_ahead), options)
+
+
+if __name__ == "__main__":
+    main()
