@@ -22,13 +22,13 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
             const Stage& start, const std::string& id) {
   // Nothing pins an object of a run that is not open yet, so one that starts from nothing stores nothing.
   const bool plain = encode(start) == encode(Stage{});
-  const Run run{.name = name,
-                .id = id,
-                .kind = kind,
-                .parameters = std::move(parameters),
-                .started = wallClock(),
-                .stage_object = plain ? "" : randomName(),
-                .stamp = start.stamp};
+  Run run{.name = name,
+          .id = id,
+          .kind = kind,
+          .parameters = std::move(parameters),
+          .started = wallClock(),
+          .stage_object = plain ? "" : randomName(),
+          .stamp = start.stamp};
   for (bool stored = plain;; stored = true) {
     const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
     if (version != Ledger::kAbsent && latest.live()) return latest;
