@@ -76,7 +76,9 @@ int judge(Options options) {
     if (!options.restored.sample) compareCounts(findings, "restored tree", restored, facts);
     summary.update({{"restored_files", restored.files}, {"restored_directories", restored.directories}});
   }
-  return findings.conclude(summary);
+  const int code = findings.conclude(summary);
+  // Freeing the history, piece by piece and on one thread, would take as long as reading it did.
+  std::_Exit(std::fflush(stdout) == 0 ? code : 1);
 }
 
 void addSnapshotOptions(CLI::App& app, Options& options) {

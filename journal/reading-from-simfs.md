@@ -1,0 +1,56 @@
+# Reading a file from simfs
+
+## The problem
+
+A million files a second leaves room for two metadata operations a file and very few round trips, and each copy
+must be proved to be of one instant.
+
+## Round trips
+
+The plain order is: open, version, read, version, close, each waiting for the last. Two facts shorten it. Nothing
+depends on the reply to a close. And one data server runs a client's requests in their order, so for a file of one
+stripe the two versions and the read can travel together, before the size is known. The price is a wasted read of
+up to 1 MiB for a larger file of one stripe. Files of several stripes keep the three steps, as servers have no order
+between them.
+
+One walker, 500,000 tiny files, three alternating runs, on a shared machine at a load of about 55. The second
+row is the same code with `eagerBytes()` giving 0.
+
+| Seconds | Data servers at 100 µs | At 2 ms |
+|---|---|---|
+| One trip to the data server | 8.5, 6.3, 7.7 | 7.7, 8.7, 7.9 |
+| Three | 7.6, 6.6, 8.7 | 11.9, 13.1, 11.9 |
+
+I had expected a gain at 100 µs too. There the width hides the trips, and any difference is lost in the noise.
+
+Where a read is unlikely (a known version, or attributes alone) the capture starts with the attributes and not with an
+open: one operation if nothing changed, three if it did. A full run of 5,000 quiet files in 484 directories takes 2.23
+operations a file.
+
+A range of a large file needs only one look at the version, after the read. The capture saw that version
+earlier, and a version never comes back.
+
+## What rests on a clock
+
+The proof does not. Two precautions apply to a file whose data changed in the last 30 s by the walker's clock:
+
+- It must keep its version for 50 ms, so that the other stripes of a write can land. Files under 64 KiB have one
+  piece and skip this.
+- The next run looks at it again. The log shows opens and closes, so this matters only for a handle that was
+  opened before Sheaf first registered. Such a writer is missed until it closes, or until a rescan, if it was
+  silent for 30 s when a run looked, or if the servers' clocks are that far behind.
+
+## Gaps that no reader can see
+
+A log without readers recorded nothing, so a reader that was dropped and registered again found its old position,
+with the same hash, at the end of the log. A test of the source showed it. simfs now writes a mark when logging
+starts.
+
+A log that loses records before anyone has read them, while their changes survive, cannot be told from a quiet
+one. Only a rescan repairs that. A lost tail that was read is noticed by its hash.
+
+## Restoring
+
+A file with contents costs a create under a temporary name, a close and a rename. An empty file, a link or a device
+without xattrs is made whole by one operation, so it gets its real name at once. Calls may be repeated by a job that
+was paused and has been replaced, so a temporary file that is already there is completed and never truncated.
