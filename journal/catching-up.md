@@ -44,10 +44,42 @@ worth that it keeps between runs.
 
 My wrong guess for the slow settling was the single task for directories. The progress lines showed one busy walker in the
 stage for *files*: it had started every batch of a small table at once, and left nothing to steal.
-The last two rows cannot be told apart on a directory store. The third stays because a join waits for one block
-after another, so on S3 it should want more tasks in flight. That is reasoned, not measured.
+The last two rows cannot be told apart on a directory store, where the profile of a 1% night is flat: loading
+catalog blocks takes 16%, and capturing 10%. I kept the third, guessing that S3 would want many small joins in flight.
 
-A profile of a 1% night is flat. The largest item is loading catalog blocks (16%), then capturing (10%).
+## Joins on S3
+
+That guess was wrong. On separate machines, with 100 million files and a MinIO that serves about 800 GETs a second, a night of a
+million changes took 63 s, where reading the whole catalog once takes 4 s. Small tasks shared pages of the catalog but ran on
+different walkers, and lookups of single objects each fetched a page. I counted requests with a directory store made to
+report S3's cost of a request (8 million files, 276 MB of catalog, 80,000 changed, 16 walkers, one run each):
+
+| | Refresh | Dropping nameless objects |
+|---|---|---|
+| Tasks of 128 changed rows | 1,289 GETs | 2,059 GETs |
+| "Cut the refresh's joins by the catalog, and read it once" | 668 GETs, 271 MB | 291 GETs |
+
+The changes: joins are cut by the catalog's bytes, and pass records and rows on in the tasks that ask the source. A
+directory that has a row counts as listed, so the join of names needs no second table. The join of objects notes the type of
+whatever took a name. An object that got a new name says so, and is not examined for dropping.
+
+Under churn, each round of following also read the catalog for every late object again. At that request rate a round
+would leave more late records to the next than it had itself. An object that is found is now marked, and read once.
+Settling still climbs from each late file's directory to the root: 2,700 to 3,100 GETs in all, under 5,000 changes a second.
+Marking detached directories from the top down would avoid the climbs, and was not tried.
+
+## Nights
+
+8 million tiny files, 8 metadata servers, 16 walkers, a directory store in memory:
+
+| Night | CPU s of Sheaf | Source operations | Seconds, at that load |
+|---|---|---|---|
+| No change | 0.5 | 0 | 0.08, and nothing stored but the manifest |
+| The directory of 266,000 files renamed | 0.6 | 8 | 0.16 |
+| 80,000 changed, 800,000 records; a young repository | 7.0 to 8.2 | 250,000 | 1.1 at load 26, 2.3 at 72 |
+| The same, after a dozen runs | 10.4 to 12.2 | 250,000 | 4.7 to 5.5 at load 80 |
+| The same changes among 800,000 files | 5.7 to 6.5 | 248,000 | 2.7 to 3.7 at load 95 |
+| chgrp of a million files | 17.3 | 1,022,037, no contents | 6.9 at load 85 |
 
 ## Files that changed lately
 
@@ -82,4 +114,5 @@ test now has at most 5,000 changes.
 ## What is left
 
 The walk does not know what other tasks of its stage have listed, so a directory that is renamed ahead of it is read twice.
-Under 5,000 changes a second a full run read 2.5% more files of 10 million, but 43% more of 200,000, most likely for this reason.
+Under 5,000 changes a second a full run read 2.5% and 44% more files in two runs of 10 million, and 43% more of 200,000, most likely for this reason.
+That alone can miss the target of at most 10% more time under churn.

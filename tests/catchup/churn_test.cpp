@@ -75,9 +75,9 @@ TEST_P(WithoutRule, DISABLED_FailsInSomeSeeds) { EXPECT_GT(sweep(Hazards::kNone,
 INSTANTIATE_TEST_SUITE_P(Churn, WithoutRule,
                          testing::Values(Omission{"TwoCuts", ChurnRule::kTwoCuts, 57},
                                          Omission{"RecheckOldRows", ChurnRule::kRecheckOldRows, 35},
-                                         Omission{"CarryOver", ChurnRule::kCarryOver, 926},
+                                         Omission{"CarryOver", ChurnRule::kCarryOver, 1294},
                                          Omission{"FollowDepartures", ChurnRule::kFollowDepartures, 3},
-                                         Omission{"KeepDeadParents", ChurnRule::kKeepDeadParents, 1198},
+                                         Omission{"KeepDeadParents", ChurnRule::kKeepDeadParents, 73},
                                          Omission{"UnpinMovedDirectories", ChurnRule::kUnpinMovedDirectories, 70}),
                          [](const auto& test) { return test.param.name; });
 
