@@ -4,48 +4,84 @@
 
 #include <algorithm>
 #include <ranges>
+#include <span>
 
 #include "restore/worker.h"
 
 namespace sheaf::restoring {
 namespace {
 
-// Many directories are made at once, so each reads few names until it is known to be large.
-constexpr size_t kFirstBatchRows = 256;
+// The most names of one directory that a task lists. Once it has handed on kBatchBytes, it takes only a few of each.
+constexpr size_t kListedNames = 16 * kBatchRows;
+constexpr size_t kLeastListedNames = 16;
 constexpr size_t kHeightBytes = 4;
 
 TableReader& namesOf(Context& context, const DirectoryTask& directory) {
   return directory.whole ? context.snapshot.names() : context.table(kChosen);
 }
 
-void handOn(const DirectoryTask& directory, const Batch& batch, Step& step) {
-  const Bytes handle = encode(directory.handle);
-  for (const auto& [key, value] : batch.rows | std::views::reverse) {
-    const ChosenName name = directory.whole ? ChosenName{true, decodeName(value)} : decode<ChosenName>(value);
-    if (name.row.excluded) continue;
-    if (name.row.type == FileType::kDirectory) {
-      step.spawn(makeTask(TaskKind::kMakeDirectory, DirectoryTask{name.row.id, parseNameKey(key), directory.handle,
-                                                                  directory.depth + 1, name.whole}));
-    } else {
-      step.put(kWanted, idKey(name.row.id) + key, handle);
-    }
-  }
+// Each name carries its directory's handle, which may hold a long path.
+size_t namesAtOnce(const DirectoryTask& directory) {
+  return std::clamp(kBatchBytes / (directory.handle.hint.size() + 1), kLeastListedNames, kListedNames);
 }
 
-void listSome(Context& context, const ListTask& task, size_t most_rows, Step& step) {
-  TableReader& names = namesOf(context, task.directory);
-  Batch batch;
-  std::vector<KeyRange> rest;
-  const auto damage = catchDamage(task.directory.place, [&] {
-    batch = readBatch(names, task.range, most_rows);
-    if (batch.rest) rest = names.divide(*batch.rest, kBatchRows / 2, kFanOut, 0);
-  });
-  if (damage) remark(step, *damage);
-  for (const KeyRange& range : rest | std::views::reverse) {
-    step.spawn(makeTask(TaskKind::kList, ListTask{task.directory, range}, kBatchWeight));
+// Sorts names out to the stages that make them.
+class NameSorter {
+ public:
+  NameSorter(Context& context, Step& step) : context_(context), step_(step) {}
+
+  // The names of `range`, from where `names` stands. What is beyond `most` of them is left to other tasks.
+  void take(const DirectoryTask& directory, const KeyRange& range, JoinCursor& names, size_t most) {
+    const Bytes handle = encode(directory.handle);
+    const auto damage = names.at(range.from, directory.place, [&](Cursor& cursor) {
+      for (; cursor.row() != nullptr && range.contains(cursor.row()->key); cursor.next()) {
+        if (most-- == 0) return spawnRest(directory, {Bytes(cursor.row()->key), range.to});
+        handOn(directory, handle, *cursor.row());
+      }
+    });
+    if (damage) remark(step_, *damage);
   }
-  handOn(task.directory, batch, step);
-}
+
+  size_t bytes() const { return bytes_; }
+
+  // With `may_go_on`, a few subdirectories are made within this stage.
+  void finish(bool may_go_on) {
+    std::ranges::sort(below_, {}, &DirectoryTask::id);
+    if (below_.empty()) return;
+    if (!(may_go_on && below_.size() <= kFewRows) && below_.front().depth < kSortedLevels) {
+      for (const DirectoryTask& directory : below_) step_.put(kDeeperLevel, idKey(directory.id), encode(directory));
+      return;
+    }
+    for (size_t i = 0; i < below_.size(); i += kFewRows) {
+      const std::span few = std::span(below_).subspan(i, std::min(kFewRows, below_.size() - i));
+      step_.spawn(makeTask(TaskKind::kMakeDirectories, std::vector(few.begin(), few.end()), kBatchWeight));
+    }
+  }
+
+ private:
+  void handOn(const DirectoryTask& directory, const Bytes& handle, const Row& row) {
+    const ChosenName name = directory.whole ? ChosenName{true, decodeName(row.value)} : decode<ChosenName>(row.value);
+    if (name.row.excluded) return;
+    bytes_ += kIdBytes + row.key.size() + handle.size();
+    if (name.row.type == FileType::kDirectory) {
+      below_.push_back({name.row.id, parseNameKey(row.key), directory.handle, directory.depth + 1, name.whole});
+    } else {
+      step_.put(kWanted, idKey(name.row.id).append(row.key), handle);
+    }
+  }
+
+  void spawnRest(const DirectoryTask& directory, const KeyRange& rest) {
+    const std::vector<KeyRange> pieces = namesOf(context_, directory).divide(rest, kListedNames / 2, kFanOut, 0);
+    for (const KeyRange& piece : pieces | std::views::reverse) {
+      step_.spawn(makeTask(TaskKind::kList, ListTask{directory, piece}, kBatchWeight));
+    }
+  }
+
+  Context& context_;
+  Step& step_;
+  std::vector<DirectoryTask> below_;
+  size_t bytes_ = 0;
+};
 
 void rememberToFinish(const DirectoryTask& directory, const ObjectRecord& record, Step& step) {
   const Bytes made = encode(MadeDirectory{directory.place, directory.handle, directory.whole, encodeRecord(record)});
@@ -71,31 +107,67 @@ void finishAll(Context& context, const std::vector<Batch::Entry>& rows, Step& st
   });
 }
 
-}  // namespace
-
-void makeDirectory(Context& context, DirectoryTask task, Step& step) {
-  ObjectRecord record;
-  const auto damage =
-      catchDamage(task.place, [&] { record = context.wanted(encodeRecord(context.snapshot.requireRecord(task.id))); });
-  if (damage) {
-    // What lies below may be sound. It gets a private directory.
-    remark(step, *damage);
-    record.attributes = {.type = FileType::kDirectory, .mode = S_IRWXU};
-  }
+// False if there is no directory to restore into.
+bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<ObjectRecord>& record, Step& step) {
   if (task.depth > 0) {
     OpenDirectory opener(context.target);
     TargetDirectory* parent = opener.open(task.handle, step, task.place);
-    if (parent == nullptr) return;
+    // What lies below a damaged record may be sound. It gets a private directory.
+    const Attributes attributes =
+        record ? record->attributes : Attributes{.type = FileType::kDirectory, .mode = S_IRWXU};
     Handle made;
-    if (!settle(step, parent->makeDirectory(task.place.name, record.attributes, made), task.place)) return;
+    if (parent == nullptr || !settle(step, parent->makeDirectory(task.place.name, attributes, made), task.place))
+      return false;
     task.handle = std::move(made);
     step.count("directories");
   }
-  if (!damage) rememberToFinish(task, record, step);
-  listSome(context, {task, prefixRange(idKey(task.id))}, kFirstBatchRows, step);
+  if (record) rememberToFinish(task, *record, step);
+  return true;
 }
 
-void listDirectory(Context& context, const ListTask& task, Step& step) { listSome(context, task, kBatchRows, step); }
+void makeAndList(Context& context, std::vector<DirectoryTask> directories, bool may_go_on, Step& step) {
+  if (directories.empty()) return;
+  const ObjectId last = directories.back().id;
+  std::vector<std::optional<ObjectRecord>> records;
+  JoinCursor objects(context.snapshot.objects(), last);
+  for (const DirectoryTask& directory : directories) {
+    ByteView encoded;
+    records.push_back(joinRecord(context, objects, directory.id, directory.place, encoded, step));
+  }
+  parallelFor(directories.size(), context.lanes(), [&](size_t i) {
+    if (!makeDirectory(context, directories[i], records[i], step)) directories[i].id = {};
+  });
+  JoinCursor names(context.snapshot.names(), last);
+  JoinCursor chosen(context.table(kChosen), last);
+  NameSorter sorter(context, step);
+  for (const DirectoryTask& directory : directories) {
+    if (!directory.id) continue;
+    sorter.take(directory, prefixRange(idKey(directory.id)), directory.whole ? names : chosen,
+                sorter.bytes() < kBatchBytes ? namesAtOnce(directory) : kLeastListedNames);
+  }
+  sorter.finish(may_go_on);
+}
+
+}  // namespace
+
+void makeLevel(Context& context, const RangeTask& task, Step& step) {
+  std::vector<DirectoryTask> directories;
+  for (const Batch::Entry& row : takeBatch(context.table(kLevel), TaskKind::kMakeLevel, task, step)) {
+    directories.push_back(decode<DirectoryTask>(row.value));
+  }
+  makeAndList(context, std::move(directories), /*may_go_on=*/false, step);
+}
+
+void makeDirectories(Context& context, std::vector<DirectoryTask> directories, Step& step) {
+  makeAndList(context, std::move(directories), /*may_go_on=*/true, step);
+}
+
+void listDirectory(Context& context, const ListTask& task, Step& step) {
+  JoinCursor names(namesOf(context, task.directory), task.directory.id);
+  NameSorter sorter(context, step);
+  sorter.take(task.directory, task.range, names, namesAtOnce(task.directory));
+  sorter.finish(/*may_go_on=*/false);
+}
 
 void finishDirectories(Context& context, const RangeTask& task, Step& step) {
   finishAll(context, takeBatch(context.table(kOpen), TaskKind::kFinish, task, step), step);

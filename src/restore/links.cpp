@@ -27,49 +27,18 @@ Bytes workKey(const ContentRef& content, ObjectId parent, ObjectId id) {
   return key;
 }
 
-// Finds the records of ascending ids, and goes on after damage.
-class RecordJoin {
- public:
-  RecordJoin(Context& context, ObjectId last) : context_(context), end_(prefixRange(idKey(last)).to) {}
-
-  // Nothing, with a remark, unless there is something to restore. `encoded` lasts until the next call.
-  std::optional<ObjectRecord> find(ObjectId id, const Place& place, ByteView& encoded, Step& step) {
-    std::optional<ObjectRecord> record;
-    const auto damage = catchDamage(place, [&] {
-      if (!cursor_) cursor_ = context_.snapshot.objects().scan({idKey(id), end_});
-      const std::optional<ByteView> value = seekEncodedRecord(*cursor_, id);
-      if (!value) fail(Fault::kDamaged, "the catalog has no record of object {}", formatId(id));
-      encoded = *value;
-      record = context_.wanted(encoded);
-    });
-    if (damage) {
-      cursor_.reset();
-      remark(step, *damage);
-    } else if (record->data == ObjectRecord::kMissing) {
-      record.reset();
-      remark(step, {RestoreRemark::kMissing, place});
-    }
-    return record;
-  }
-
- private:
-  Context& context_;
-  Bytes end_;
-  std::optional<Cursor> cursor_;
-};
-
 // Some names of one file. If its first name was not restored, the next one that can be takes the contents.
 void linkNames(Context& context, std::span<const Batch::Entry> names, std::optional<Handle>& file, Step& step) {
   const ObjectId id = keyId(names.front().key);
   if (!file) {
     if (const std::optional<Bytes> made = context.table(kMade).get(idKey(id))) file = decode<Handle>(*made);
   }
-  RecordJoin join(context, id);
+  JoinCursor objects(context.snapshot.objects(), id);
   OpenDirectory opener(context.target);
   for (const auto& [key, value] : names) {
     const Place place = placeOf(key);
     ByteView encoded;
-    const std::optional<ObjectRecord> record = join.find(id, place, encoded, step);
+    const std::optional<ObjectRecord> record = joinRecord(context, objects, id, place, encoded, step);
     TargetDirectory* directory = record ? opener.open(decode<Handle>(value), step, place) : nullptr;
     if (directory == nullptr) continue;
     if (!file) {
@@ -86,7 +55,7 @@ void planFiles(Context& context, const RangeTask& task, Step& step) {
   if (divideTask(context.table(kWanted), TaskKind::kPlan, task, step, kIdBytes)) return;
   const Batch batch = readBatch(context.table(kWanted), task.range);
   if (batch.rows.empty()) return;
-  RecordJoin join(context, keyId(batch.rows.back().key));
+  JoinCursor objects(context.snapshot.objects(), keyId(batch.rows.back().key));
   ObjectId previous = task.continued ? keyId(task.range.from) : ObjectId{};
   for (size_t i = 0; i < batch.rows.size(); ++i) {
     const auto& [key, value] = batch.rows[i];
@@ -97,7 +66,7 @@ void planFiles(Context& context, const RangeTask& task, Step& step) {
     }
     FileWork work{id, placeOf(key), decode<Handle>(value)};
     ByteView encoded;
-    const std::optional<ObjectRecord> record = join.find(id, work.place, encoded, step);
+    const std::optional<ObjectRecord> record = joinRecord(context, objects, id, work.place, encoded, step);
     if (!record) continue;
     work.record = encoded;
     work.linked = i + 1 < batch.rows.size() ? keyId(batch.rows[i + 1].key) == id : restContinues(batch);

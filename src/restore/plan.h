@@ -1,10 +1,11 @@
 #pragma once
 
 // The tables and tasks of a restore. Each stage reads one table in key order, and so sorts the work
-// for the next:
+// for the next. So the catalog is only ever read in key order, which is cheap in requests. The first
+// two go down the tree in a stage for each level.
 //
-//   selecting     kPaths      path                    ->
-//   directories   kChosen     parent, name            -> ChosenName; else the snapshot's names
+//   selecting     kPaths      parent, names to go     -> FollowedPath
+//   directories   kLevel      id                      -> DirectoryTask, with kChosen: parent, name -> ChosenName
 //   planning      kWanted     id, parent, name        -> Handle of the target's directory
 //   files         kWork       block, parent, id       -> FileWork
 //   publishing    kStaged     id                      -> FileWork, with kSpoiled: id -> RestoreRemark
@@ -18,7 +19,10 @@ namespace sheaf::restoring {
 
 enum ScratchTable : TableId {
   kPaths = kFirstScratchTable,
+  kDeeperPaths,
   kChosen,
+  kLevel,
+  kDeeperLevel,
   kWanted,
   kWork,
   kStaged,
@@ -31,16 +35,18 @@ enum ScratchTable : TableId {
 };
 
 enum class TaskKind : uint8_t {
-  kSelect,         // RangeTask
-  kMakeDirectory,  // DirectoryTask
-  kList,           // ListTask
-  kPlan,           // RangeTask
-  kMakeFiles,      // RangeTask
-  kFill,           // FillTask
-  kPublish,        // RangeTask
-  kLink,           // RangeTask
-  kFinish,         // RangeTask
-  kClose,          // RangeTask
+  kSelect,           // RangeTask: one name of each path
+  kSelectAll,        // RangeTask: all of its names
+  kMakeLevel,        // RangeTask
+  kMakeDirectories,  // a vector of DirectoryTask, by id
+  kList,             // ListTask
+  kPlan,             // RangeTask
+  kMakeFiles,        // RangeTask
+  kFill,             // FillTask
+  kPublish,          // RangeTask
+  kLink,             // RangeTask
+  kFinish,           // RangeTask
+  kClose,            // RangeTask
 };
 
 // A weight is a share of kWidth. A batch runs the same share of the target's calls at once.
@@ -53,6 +59,19 @@ constexpr size_t kBatchRows = 1024;
 constexpr size_t kBatchBytes = 4 * kMiB;
 // The most pieces that one task is cut into.
 constexpr size_t kFanOut = 32;
+
+// A stage of its own would cost more than the lookups that sorting saves, for so few rows or so deep down.
+constexpr size_t kFewRows = 256;
+constexpr uint32_t kSortedLevels = 24;
+
+// The names that a selected path has led through so far.
+struct FollowedPath {
+  struct Turn {
+    Bytes name;
+    NameRow row;
+  };
+  std::vector<Turn> turns;
+};
 
 // `whole` comes first, so that a selected directory beats the same one on the way to another path.
 struct ChosenName {

@@ -12,35 +12,50 @@ namespace sheaf {
 namespace restoring {
 namespace {
 
-// How many segments a scan may have to follow at once, and a lookup may have to try.
-constexpr size_t kScanDepth = 32;
-constexpr size_t kLookupDepth = 4;
+// How many segments a scan may have to follow at once. A page of each must fit in the cache.
+constexpr size_t kSortedDepth = 6;
 constexpr size_t kFirstTasks = 256;
-constexpr size_t kCatalogCacheBytes = 32 * kMiB;
 
 struct Phase {
   const char* name;
   TaskKind kind;
   TableId input;
   std::optional<TableId> looked_up;
+  std::optional<TableId> deeper;  // the input of the phase's next stage
   size_t group_bytes = 0;
 };
 
 constexpr std::array<Phase, 8> kPhases{{
-    {"selecting", TaskKind::kSelect, kPaths},
-    {"directories", TaskKind::kMakeDirectory, kChosen, kChosen},
-    {"planning", TaskKind::kPlan, kWanted, {}, kIdBytes},
+    {"selecting", TaskKind::kSelect, kPaths, {}, kDeeperPaths},
+    {"directories", TaskKind::kMakeLevel, kLevel, kChosen, kDeeperLevel},
+    {"planning", TaskKind::kPlan, kWanted, {}, {}, kIdBytes},
     {"files", TaskKind::kMakeFiles, kWork},
     {"publishing", TaskKind::kPublish, kStaged, kSpoiled},
-    {"links", TaskKind::kLink, kLinks, kMade, kIdBytes},
+    {"links", TaskKind::kLink, kLinks, kMade, {}, kIdBytes},
     {"attributes", TaskKind::kFinish, kOpen},
     {"closing", TaskKind::kClose, kClosed},
 }};
 
 struct Progress {
-  uint32_t begun = 0;  // phases
+  uint32_t phase = 0;
+  uint32_t level = 0;
+  bool begun = false;  // or its tables are still being sorted
   bool selective = false;
 };
+
+void leaveStage(Progress& progress, Tables& tables) {
+  const Phase& phase = kPhases.at(progress.phase);
+  progress.begun = false;
+  tables.erase(phase.input);
+  if (phase.deeper && !tables[*phase.deeper].empty()) {
+    tables[phase.input] = std::exchange(tables[*phase.deeper], {});
+    ++progress.level;
+    return;
+  }
+  if (phase.looked_up) tables.erase(*phase.looked_up);
+  ++progress.phase;
+  progress.level = 0;
+}
 
 class RestoreProgram final : public Program {
  public:
@@ -49,29 +64,27 @@ class RestoreProgram final : public Program {
       : repository_(repository),
         parameters_(std::move(parameters)),
         services_(services),
-        open_target_(std::move(open_target)),
-        catalog_(repository.store(), repository.sealer(), kCatalogCacheBytes),
-        contents_(repository.store(), repository.sealer()) {}
+        open_target_(std::move(open_target)) {}
 
   void advance(Stage& stage) override {
     Progress progress{.selective = stage.tables.contains(kPaths)};
     if (!stage.state.empty()) progress = decode<Progress>(stage.state);
+    if (progress.begun) leaveStage(progress, stage.tables);
     stage.state = encode(progress);
-    if (progress.begun > 0) stage.tables.erase(kPhases[progress.begun - 1].input);
 
     stage.name = "sorting";
-    if (progress.begun == kPhases.size()) {
-      if (planMerge(stage, kRemarks, kLookupDepth)) return;
+    if (progress.phase == kPhases.size()) {
+      if (planMerge(stage, kRemarks, kSortedDepth)) return;
       stage.state = encode(stage.tables[kRemarks]);
       stage.last = true;
       return;
     }
-    const Phase& phase = kPhases[progress.begun];
-    if (planMerge(stage, phase.input, kScanDepth)) return;
-    if (phase.looked_up && planMerge(stage, *phase.looked_up, kLookupDepth)) return;
+    const Phase& phase = kPhases[progress.phase];
+    if (planMerge(stage, phase.input, kSortedDepth)) return;
+    if (phase.looked_up && planMerge(stage, *phase.looked_up, kSortedDepth)) return;
     stage.name = phase.name;
-    stage.tasks = firstTasks(phase, stage.tables[phase.input], progress.selective);
-    ++progress.begun;
+    stage.tasks = firstTasks(phase, progress, stage.tables);
+    progress.begun = true;
     stage.state = encode(progress);
   }
 
@@ -80,28 +93,34 @@ class RestoreProgram final : public Program {
     if (target_->root().id != parameters_.root.id) {
       fail(Fault::kFailed, "{} is not the directory that this restore began in", parameters_.target.location);
     }
-    return restoring::makeWorker(snapshot(), contents_, *target_, parameters_, services_.cache, stage.tables);
+    return restoring::makeWorker(repository_, snapshot(), *target_, parameters_, services_.cache, stage.tables);
   }
 
  private:
-  SnapshotReader& snapshot() {
+  const Snapshot& snapshot() {
     if (!snapshot_) {
       Snapshot loaded = repository_.load(parameters_.snapshot);
-      if (!snapshot_) snapshot_.emplace(catalog_, std::move(loaded));
+      if (!snapshot_) snapshot_ = std::move(loaded);
     }
     return *snapshot_;
   }
 
-  std::vector<Task> firstTasks(const Phase& phase, const Table& input, bool selective) {
-    if (phase.kind == TaskKind::kMakeDirectory && (!selective || !input.empty())) {
-      return {makeTask(phase.kind, DirectoryTask{snapshot().root(), {}, parameters_.root, 0, !selective})};
+  std::vector<Task> firstTasks(const Phase& phase, const Progress& progress, Tables& tables) {
+    if (phase.kind == TaskKind::kMakeLevel && progress.level == 0) {
+      if (progress.selective && tables[kChosen].empty()) return {};
+      const DirectoryTask root{snapshot().root, {}, parameters_.root, 0, !progress.selective};
+      return {makeTask(TaskKind::kMakeDirectories, std::vector{root}, kBatchWeight)};
     }
+    const Table& input = tables[phase.input];
     if (input.empty()) return {};
+    uint64_t rows = 0;
+    for (const Segment& segment : input) rows += segment.rows;
+    const bool to_the_end = phase.kind == TaskKind::kSelect && (rows <= kFewRows || progress.level >= kSortedLevels);
     const size_t most = phase.kind == TaskKind::kClose ? 1 : kFirstTasks;
     std::vector<Task> tasks;
     TableReader table(services_.cache, input);
     for (const KeyRange& range : table.divide({}, kBatchRows / 2, most, phase.group_bytes)) {
-      tasks.push_back(makeTask(phase.kind, RangeTask{range}, kBatchWeight));
+      tasks.push_back(makeTask(to_the_end ? TaskKind::kSelectAll : phase.kind, RangeTask{range}, kBatchWeight));
     }
     std::ranges::reverse(tasks);
     return tasks;
@@ -111,9 +130,7 @@ class RestoreProgram final : public Program {
   RestoreParameters parameters_;
   Services& services_;
   std::function<std::shared_ptr<Target>()> open_target_;
-  SegmentCache catalog_;
-  ContentReader contents_;
-  std::optional<SnapshotReader> snapshot_;
+  std::optional<Snapshot> snapshot_;
   std::shared_ptr<Target> target_;
 };
 

@@ -1,5 +1,7 @@
 // Turning the user's paths into the names that lead to them.
 
+#include <algorithm>
+
 #include "restore/worker.h"
 
 namespace sheaf {
@@ -10,7 +12,10 @@ constexpr size_t kPathBytesHeld = 32 * kMiB;
 }  // namespace
 
 void RestoreSelection::add(ByteView path) {
-  paths_.add({.key = normalPath(path)});
+  // NULs keep the keys in the order of their first names. The root's id is not known here, so it is zero.
+  Bytes names = normalPath(path);
+  std::ranges::replace(names, '/', '\0');
+  paths_.add({.key = nameKey({}, names), .value = encode(restoring::FollowedPath{})});
   if (paths_.memoryBytes() >= kPathBytesHeld) spill();
 }
 
@@ -29,56 +34,73 @@ Stage RestoreSelection::startStage() {
 namespace restoring {
 namespace {
 
-// The names that lead to the last path. Sorted paths share most of them with the next.
-struct Trail {
-  struct Turn {
-    Bytes name;
-    NameRow row;
-    bool chosen = false;
-  };
-  std::vector<Turn> turns;
+struct Selected {
+  ObjectId parent;
+  ByteView rest;  // the names to go
+  FollowedPath followed;
+  bool ended = false;
 
-  bool follow(SnapshotReader& snapshot, const std::vector<ByteView>& names) {
-    size_t shared = 0;
-    while (shared < std::min(turns.size(), names.size()) && turns[shared].name == names[shared]) ++shared;
-    turns.resize(shared);
-    for (size_t i = shared; i < names.size(); ++i) {
-      const std::optional<NameRow> row = snapshot.lookUp(i == 0 ? snapshot.root() : turns.back().row.id, names[i]);
-      if (!row) return false;
-      turns.push_back({Bytes(names[i]), *row});
-    }
-    return true;
-  }
+  ByteView nextName() const { return rest.substr(0, rest.find('\0')); }
 
-  void choose(ObjectId parent, Step& step) {
-    for (Turn& turn : turns) {
-      const bool whole = &turn == &turns.back();
-      if (whole || !turn.chosen) step.put(kChosen, nameKey(parent, turn.name), encode(ChosenName{whole, turn.row}));
-      turn.chosen = true;
-      parent = turn.row.id;
-    }
+  Place asked() const {
+    Bytes path;
+    for (const FollowedPath::Turn& turn : followed.turns) path.append(turn.name).push_back('/');
+    std::ranges::replace_copy(rest, std::back_inserter(path), '\0', '/');
+    return {{}, path};
   }
 };
 
+// Only a path that is there to its end has the directories on its way made.
+void choose(ObjectId parent, const FollowedPath& followed, Step& step) {
+  for (const FollowedPath::Turn& turn : followed.turns) {
+    step.put(kChosen, nameKey(parent, turn.name), encode(ChosenName{&turn == &followed.turns.back(), turn.row}));
+    parent = turn.row.id;
+  }
+}
+
+// Takes each path one name further, and drops those that have ended.
+void followOneName(Context& context, std::vector<Selected>& paths, Step& step) {
+  std::ranges::sort(paths, {}, [](const Selected& path) { return std::tie(path.parent, path.rest); });
+  JoinCursor names(context.snapshot.names(), paths.back().parent);
+  for (Selected& path : paths) {
+    const Bytes key = nameKey(path.parent, path.nextName());
+    std::optional<NameRow> found;
+    std::optional<RestoreRemark> trouble = names.at(key, {}, [&](Cursor& cursor) {
+      if (cursor.row() != nullptr && cursor.row()->key == key) found = decodeName(cursor.row()->value);
+    });
+    if (!found || found->excluded) {
+      remark(step, {trouble ? trouble->kind : RestoreRemark::kNotFound, path.asked(), trouble ? trouble->cause : ""});
+      path.ended = true;
+      continue;
+    }
+    path.followed.turns.push_back({Bytes(path.nextName()), *found});
+    path.parent = found->id;
+    path.rest.remove_prefix(std::min(path.rest.size(), path.nextName().size() + 1));
+    path.ended = path.rest.empty();
+    if (path.ended) choose(context.snapshot.root(), path.followed, step);
+  }
+  std::erase_if(paths, [](const Selected& path) { return path.ended; });
+}
+
 }  // namespace
 
-void selectPaths(Context& context, const RangeTask& task, Step& step) {
-  const std::vector<Batch::Entry> paths = takeBatch(context.table(kPaths), TaskKind::kSelect, task, step);
-  constexpr size_t kLanes = 16;
-  parallelFor(kLanes, kLanes, [&](size_t lane) {
-    Trail trail;
-    for (size_t i = paths.size() * lane / kLanes; i < paths.size() * (lane + 1) / kLanes; ++i) {
-      const Place asked{{}, paths[i].key};
-      bool found = false;
-      const auto damage = catchDamage(asked, [&] { found = trail.follow(context.snapshot, splitPath(asked.name)); });
-      if (found) {
-        trail.choose(context.snapshot.root(), step);
-      } else {
-        remark(step, damage.value_or(RestoreRemark{RestoreRemark::kNotFound, asked}));
-      }
-      yieldIfBusy();
-    }
-  });
+void selectPaths(Context& context, TaskKind kind, const RangeTask& task, Step& step) {
+  const std::vector<Batch::Entry> rows = takeBatch(context.table(kPaths), kind, task, step);
+  std::vector<Selected> paths;
+  for (const auto& [key, value] : rows) {
+    const ObjectId parent = keyId(key);
+    paths.push_back(
+        {parent ? parent : context.snapshot.root(), ByteView(key).substr(kIdBytes), decode<FollowedPath>(value)});
+  }
+  // Near the root all paths pass through the same few directories, and sorting them again gains nothing.
+  const auto close_together = [&] {
+    return std::ranges::all_of(paths, [&](const Selected& path) { return path.parent == paths.front().parent; });
+  };
+  for (bool first = true; !paths.empty() && (first || kind == TaskKind::kSelectAll || close_together());
+       first = false) {
+    followOneName(context, paths, step);
+  }
+  for (const Selected& path : paths) step.put(kDeeperPaths, nameKey(path.parent, path.rest), encode(path.followed));
 }
 
 }  // namespace restoring

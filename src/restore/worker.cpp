@@ -8,9 +8,9 @@ namespace {
 
 class RestoreWorker final : public Worker {
  public:
-  RestoreWorker(SnapshotReader& snapshot, ContentReader& contents, Target& target, const RestoreParameters& parameters,
+  RestoreWorker(Repository& repository, const Snapshot& snapshot, Target& target, const RestoreParameters& parameters,
                 SegmentCache& scratch, Tables tables)
-      : context_{snapshot, contents, target, parameters}, placed_anew_(target.filesPlacedAnew()) {
+      : context_{repository, snapshot, target, parameters}, placed_anew_(target.filesPlacedAnew()) {
     for (TableId id = kPaths; id <= kRemarks; ++id) {
       context_.tables[id] = std::make_unique<TableReader>(scratch, std::move(tables[id]));
     }
@@ -20,13 +20,16 @@ class RestoreWorker final : public Worker {
 
   void run(const Task& task, Step& step) override {
     const auto kind = static_cast<TaskKind>(task.kind);
-    touched_target_ |= kind != TaskKind::kSelect && kind != TaskKind::kPlan;
+    touched_target_ |= kind != TaskKind::kSelect && kind != TaskKind::kSelectAll && kind != TaskKind::kPlan;
     const auto range = [&] { return decode<RangeTask>(task.state); };
     switch (kind) {
       case TaskKind::kSelect:
-        return selectPaths(context_, range(), step);
-      case TaskKind::kMakeDirectory:
-        return makeDirectory(context_, decode<DirectoryTask>(task.state), step);
+      case TaskKind::kSelectAll:
+        return selectPaths(context_, kind, range(), step);
+      case TaskKind::kMakeLevel:
+        return makeLevel(context_, range(), step);
+      case TaskKind::kMakeDirectories:
+        return makeDirectories(context_, decode<std::vector<DirectoryTask>>(task.state), step);
       case TaskKind::kList:
         return listDirectory(context_, decode<ListTask>(task.state), step);
       case TaskKind::kPlan:
@@ -65,9 +68,9 @@ class RestoreWorker final : public Worker {
 
 }  // namespace
 
-std::unique_ptr<Worker> makeWorker(SnapshotReader& snapshot, ContentReader& contents, Target& target,
+std::unique_ptr<Worker> makeWorker(Repository& repository, const Snapshot& snapshot, Target& target,
                                    const RestoreParameters& parameters, SegmentCache& scratch, const Tables& tables) {
-  return std::make_unique<RestoreWorker>(snapshot, contents, target, parameters, scratch, tables);
+  return std::make_unique<RestoreWorker>(repository, snapshot, target, parameters, scratch, tables);
 }
 
 ObjectRecord Context::wanted(ByteView encoded) const {
@@ -144,6 +147,37 @@ std::optional<RestoreRemark> catchDamage(const Place& place, const std::function
     if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
     return RestoreRemark{RestoreRemark::kDamaged, place, error.what()};
   }
+}
+
+std::optional<RestoreRemark> JoinCursor::at(const Bytes& key, const Place& place,
+                                            const std::function<void(Cursor&)>& read) {
+  std::optional<RestoreRemark> damage = catchDamage(place, [&] {
+    if (!cursor_) cursor_ = table_.scan({key, end_});
+    cursor_->seek(key);
+    read(*cursor_);
+  });
+  if (damage) cursor_.reset();
+  return damage;
+}
+
+std::optional<ObjectRecord> joinRecord(Context& context, JoinCursor& objects, ObjectId id, const Place& place,
+                                       ByteView& encoded, Step& step) {
+  std::optional<ObjectRecord> record;
+  const Bytes key = recordKey(id);
+  const auto damage = objects.at(key, place, [&](Cursor& cursor) {
+    const Row* row = cursor.row();
+    if (row == nullptr || row->key != key)
+      fail(Fault::kDamaged, "the catalog has no record of object {}", formatId(id));
+    encoded = row->value;
+    record = context.wanted(encoded);
+  });
+  if (damage) {
+    remark(step, *damage);
+  } else if (record->data == ObjectRecord::kMissing) {
+    record.reset();
+    remark(step, {RestoreRemark::kMissing, place});
+  }
+  return record;
 }
 
 TargetDirectory* OpenDirectory::open(const Handle& handle, Step& step, const Place& place) {

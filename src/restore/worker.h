@@ -10,11 +10,16 @@ namespace sheaf::restoring {
 struct Context {
   static constexpr size_t kContentBytesInFlight = 48 * kMiB;
 
-  SnapshotReader& snapshot;
-  ContentReader& contents;
+  static constexpr size_t kCatalogCacheBytes = 64 * kMiB;
+
+  Repository& repository;
+  const Snapshot& manifest;
   Target& target;
   const RestoreParameters& parameters;
   std::map<TableId, std::unique_ptr<TableReader>> tables;
+  SegmentCache catalog{repository.store(), repository.sealer(), kCatalogCacheBytes};
+  SnapshotReader snapshot{catalog, manifest};
+  ContentReader contents{repository.store(), repository.sealer()};
   Budget content_bytes{kContentBytesInFlight};
 
   TableReader& table(TableId id) const { return *tables.at(id); }
@@ -63,9 +68,27 @@ class OpenDirectory {
   std::unique_ptr<TargetDirectory> directory_;
 };
 
-void selectPaths(Context& context, const RangeTask& task, Step& step);
+// A cursor for ascending keys that opens on first use, and again after damage.
+class JoinCursor {
+ public:
+  JoinCursor(TableReader& table, ObjectId last) : table_(table), end_(prefixRange(idKey(last)).to) {}
+  // Runs `read` with the cursor at the first row from `key` on. As catchDamage().
+  std::optional<RestoreRemark> at(const Bytes& key, const Place& place, const std::function<void(Cursor&)>& read);
 
-void makeDirectory(Context& context, DirectoryTask task, Step& step);
+ private:
+  TableReader& table_;
+  Bytes end_;
+  std::optional<Cursor> cursor_;
+};
+
+// Nothing, with a remark, unless there is something to restore. `encoded` lasts until the cursor moves.
+std::optional<ObjectRecord> joinRecord(Context& context, JoinCursor& objects, ObjectId id, const Place& place,
+                                       ByteView& encoded, Step& step);
+
+void selectPaths(Context& context, TaskKind kind, const RangeTask& task, Step& step);
+
+void makeLevel(Context& context, const RangeTask& task, Step& step);
+void makeDirectories(Context& context, std::vector<DirectoryTask> directories, Step& step);
 void listDirectory(Context& context, const ListTask& task, Step& step);
 void finishDirectories(Context& context, const RangeTask& task, Step& step);
 void closeDirectories(Context& context, const RangeTask& task, Step& step);
@@ -82,7 +105,7 @@ void countFile(Step& step, const Place& place, const ObjectRecord& record);
 
 void linkFiles(Context& context, const RangeTask& task, Step& step);
 
-std::unique_ptr<Worker> makeWorker(SnapshotReader& snapshot, ContentReader& contents, Target& target,
+std::unique_ptr<Worker> makeWorker(Repository& repository, const Snapshot& snapshot, Target& target,
                                    const RestoreParameters& parameters, SegmentCache& scratch, const Tables& tables);
 
 }  // namespace sheaf::restoring

@@ -126,14 +126,42 @@ TEST(Restore, LargeDirectoriesAndLinkGroupsSpanBatches) {
   simulate([] {
     Scene scene;
     const ObjectId linked = scene.make(kRoot, "linked");
-    for (int i = 0; i < 9000; ++i) {
+    for (int i = 0; i < 17000; ++i) {
       scene.make(kRoot, fmt::format("file{}", i));
       scene.site.filesystem.link(linked, {kRoot, fmt::format("link{}", i)});
     }
     scene.backUp();
     scene.restore();
     scene.expectEqual(kRoot, MemoryTarget::kRoot);
-    EXPECT_EQ(counter(scene.counters, "files"), 18001);
+    EXPECT_EQ(counter(scene.counters, "files"), 34001);
+  });
+}
+
+TEST(Restore, WideAndDeepTreesGoLevelByLevel) {
+  simulate([] {
+    Scene scene;
+    std::vector<Bytes> leaves;
+    for (int i = 0; i < 300; ++i) {
+      Bytes path = fmt::format("d{}", i);
+      ObjectId directory = scene.make(kRoot, path, FileType::kDirectory);
+      for (int depth = 0; depth < 28; ++depth) {
+        directory = scene.make(directory, "d", FileType::kDirectory);
+        path += "/d";
+      }
+      scene.make(directory, "leaf");
+      leaves.push_back(path + "/leaf");
+    }
+    scene.backUp();
+    scene.restore();
+    scene.expectEqual(kRoot, MemoryTarget::kRoot);
+
+    scene.target = std::make_shared<MemoryTarget>();
+    scene.twins.clear();
+    leaves.emplace_back("d7/d/d/typo/d");
+    scene.restore(leaves);
+    scene.expectEqual(kRoot, MemoryTarget::kRoot);
+    EXPECT_THAT(scene.remarks, ElementsAre(Pair(RestoreRemark::kNotFound, "d7/d/d/typo/d")));
+    EXPECT_EQ(counter(scene.counters, "directories"), 300 * 29);
   });
 }
 
