@@ -4,6 +4,7 @@
 
 #include "backup/catchup/worker.h"
 #include "backup/partition.h"
+#include "base/retry.h"
 #include "engine/merge.h"
 
 namespace sheaf {
@@ -19,10 +20,19 @@ constexpr int kMostEnrollments = 3;
 // The snapshot that the logs were last read for. Even a full run goes on from there, or it would lose
 // count of the files that are open for writing. Null if there is none of this filesystem.
 const Snapshot* predecessor(BackupContext& context, const BackupState& state) {
-  const BackupState last{.base = state.base ? state.base : context.repository.head(context.parameters.name)};
-  if (!last.base) return nullptr;
-  const Snapshot& snapshot = context.base(last);
-  return decode<BackupResume>(snapshot.resume).identity == context.parameters.identity ? &snapshot : nullptr;
+  if (state.base) return &context.base(state);
+  const BackupState last{.base = context.repository.head(context.parameters.name)};
+  const Snapshot* found = nullptr;
+  const auto load = [&] {
+    const Snapshot& snapshot = context.base(last);
+    for (const Segment& segment : tableOf(snapshot.tables, kCarriedWriters)) {
+      verifySegment(context.repository.store(), context.repository.sealer(), segment);
+    }
+    if (decode<BackupResume>(snapshot.resume).identity == context.parameters.identity) found = &snapshot;
+  };
+  // A full run is the way past a damaged snapshot.
+  if (last.base) tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
+  return found;
 }
 
 // Takes one step. Most steps plan a stage, which has no tasks if there is nothing to do.
