@@ -77,8 +77,11 @@ def test_a_full_disk_is_named_and_the_run_resumes(owned, simfs_up):
     run("mount", "-o", "remount,size=30M", disk.path)
     stopped = repo("backup", source, *FEW, "--json", code=4)
     assert stopped.summary["verdict"] == "incomplete" and "No space left" in stopped.stderr
-    assert not list((repo.path / "~drafts").iterdir())
+    # A job that is ended in the midst of a put leaves its draft, which must go by itself in time.
+    drafts = [repo.path / "~drafts" / "planted", *(repo.path / "~drafts").iterdir()]
+    run("touch", "--date", "11 minutes ago", *drafts)
 
     run("mount", "-o", "remount,size=1G", disk.path)
     assert repo.backup(source, *FEW)["verdict"] == "complete"
+    assert not any(draft.exists() for draft in drafts)
     assert_restores(repo, source, simfs_up)
