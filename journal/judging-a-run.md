@@ -39,11 +39,22 @@ Sheaf choose its own window, so `simfs mark` gives independent bounds, and the t
   Sheaf now lists such a stand-in, and the judge accepts it only if the directory really died in the run.
 - With the servers' clocks ten minutes behind, it found stale files after a `--full` run. That run had dropped
   the count of open writers, and the rule about lately changed files, which reads a clock, had been hiding it.
+- Now and then (12 times in 100 million files) it called a directory's mtime stale that was the
+  live filesystem's own. I had assumed that a server applies changes in the order of their stamps. One that spans
+  servers can be applied after a later one. An mtime now counts as replaced only by a change that is later in both orders.
 - It took the cluster's switch to say whether a log was owed. A run that keeps losing its log falls back on
   listing again, so it now goes by the proof that the snapshot states.
 
 202 runs in a row (nights, rescans and full runs, of a few thousand files at 1,000 changes a second, half of them
 of a subtree that others moved into and out of) were restored and judged without a finding.
+
+## Parts
+
+On separate machines a 64th part of 100 million files cost 30 CPU seconds, of which its listing was 2. Every part
+computed the id of every object to see whether it was its own, and read all journals on one thread. A part now
+looks at each directory, and at the files only of those on its servers; and journals are read side by side. Every
+part still holds the whole history, since the range of a part is known only once its listing starts. So one part
+for each machine is cheapest.
 
 ## Churn
 
@@ -58,6 +69,9 @@ waiting there. Two alternating runs of 15 s each, asking for 5,000 changes a sec
 |---|---|---|---|
 | Workers free to queue | 49,525 and 52,483 | 6.7 | 25 and 27 |
 | At most 16 directory moves in flight, changes started in ticks of 10 ms | 74,909 and 74,837 | 4.1 and 4.5 | 14 and 18 |
+
+Behind a backup's queues, at a round trip of 2 ms, 256 workers still made only 860 changes a second. Changes now
+start on time, each as its own fiber, with up to 8,192 in flight.
 
 ## diff
 
