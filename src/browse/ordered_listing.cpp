@@ -10,7 +10,9 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kMostThreads = 16;
+constexpr size_t kMostThreads = 8;
+// A walk is at one block of each layer of both tables, for each metadata server.
+constexpr size_t kThreadCacheBytes = 96 * kMiB;
 constexpr size_t kStretchEntries = 8192;
 constexpr size_t kStretchBytes = 4 * kMiB;
 // The first stretch, which decides whether threads are worth starting.
@@ -147,7 +149,7 @@ void listInOrder(const RepositoryAccess& access, SnapshotReader& snapshot, Objec
     SnapshotReader own(cache, snapshot.snapshot());
     while (auto taken = sequencer.take()) run(own, taken->first, std::move(taken->second), kStretchEntries);
   };
-  readOnThreads(access, kMostThreads, work, [&] { sequencer.stop(); });
+  readOnThreads(access, kMostThreads, kThreadCacheBytes, work, [&] { sequencer.stop(); });
 }
 
 }  // namespace sheaf

@@ -98,17 +98,17 @@ const KeyRange* RangeQueue::take() {
 }
 
 void RangeQueue::drain(const RepositoryAccess& access, const ThreadBody& body) {
-  readOnThreads(access, ranges_.size(), body, [&] { next_ = ranges_.size(); });
+  readOnThreads(access, ranges_.size(), kThreadCacheBytes, body, [&] { next_ = ranges_.size(); });
 }
 
-void readOnThreads(const RepositoryAccess& access, size_t most, const ThreadBody& body,
+void readOnThreads(const RepositoryAccess& access, size_t most, size_t cache_bytes, const ThreadBody& body,
                    const std::function<void()>& stop) {
   std::vector<std::exception_ptr> failures(std::min<size_t>(threadCount(), most));
   const auto work = [&](std::exception_ptr& failure) {
     try {
       runFibers([&] {
         Repository repository(access);
-        SegmentCache cache(repository.store(), repository.sealer(), kThreadCacheBytes);
+        SegmentCache cache(repository.store(), repository.sealer(), cache_bytes);
         body(cache, repository);
       });
     } catch (const std::exception&) {

@@ -13,7 +13,7 @@ using ThreadBody = std::function<void(SegmentCache&, Repository&)>;
 
 // Runs `body` as a fiber on each core, up to `most`. If one throws, `stop` must make the others return,
 // and the exception is rethrown.
-void readOnThreads(const RepositoryAccess& access, size_t most, const ThreadBody& body,
+void readOnThreads(const RepositoryAccess& access, size_t most, size_t cache_bytes, const ThreadBody& body,
                    const std::function<void()>& stop);
 
 // Ranges of ids, each of which goes to one thread.
