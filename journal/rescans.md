@@ -22,6 +22,9 @@ requests for each directory.
 names, and an entry whose name and id match costs nothing more. No task waits for a parent, and a directory of 40 million
 files is no special case for the records. The ranges are shuffled, since neighbouring ids share a metadata server.
 
+Where requests are dear it still reads too much: 3.5 GB for a catalog of 0.35 GB, in the trial of
+[audit-requests.md](audit-requests.md). Its tasks are far smaller than a page, and we suspect that stealing spreads them.
+
 It needs listings that give ids, and rules that do not depend on paths. Other sources go down the tree, with the cursors.
 
 **Finding deletions** needs a directory's whole listing in name order, and listings come in hash order. Up to 12 MiB one

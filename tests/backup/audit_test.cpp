@@ -1,7 +1,6 @@
 // Takes rows out of a run's catalog, or puts false ones in, just before its audit.
 
 #include "backup/fixture.h"
-#include "engine/local.h"
 #include "table/buffered_sink.h"
 
 namespace sheaf {
@@ -22,43 +21,33 @@ constexpr uint64_t kLateStamp = 1000;
 
 Row erased(const Bytes& key) { return {key, {}, kLateStamp, true}; }
 
-class TamperedProgram : public Program {
+class TamperedProgram : public ForwardingProgram {
  public:
-  TamperedProgram(Program& program, std::function<void(Stage&)> tamper) : program_(program), tamper_(std::move(tamper)) {}
+  TamperedProgram(Store& store, const Tree& tree, Tamper tamper) : store_(store), tree_(tree), tamper_(std::move(tamper)) {}
 
   void advance(Stage& stage) override {
     if (!stage.state.empty() && decode<BackupState>(stage.state).phase == BackupState::kSeal && tamper_) {
-      std::exchange(tamper_, {})(stage);
+      TableReader objects(services->cache, stage.tables[kObjectsTable]);
+      std::map<TableId, RowBuffer> rows;
+      std::exchange(tamper_, {})(tree_, objects, rows);
+      BufferedSink sink(services->run);
+      for (auto& [id, buffer] : rows) addTables(stage.tables, {{id, buffer.drain(services->sealer, sink)}});
+      sink.storeIn(store_);
     }
-    program_.advance(stage);
+    backup->advance(stage);
   }
-  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
-    return program_.makeWorker(stage, sink);
-  }
-  void conclude(const Stage& last) override { program_.conclude(last); }
 
  private:
-  Program& program_;
-  std::function<void(Stage&)> tamper_;
+  Store& store_;
+  Tree tree_;
+  Tamper tamper_;
 };
 
 // What a tampered run fails with. It must publish nothing.
 std::string refusal(MemorySite& site, const Tree& tree, const Tamper& tamper) {
   const size_t snapshots = site.repository.snapshots().size();
-  const std::unique_ptr<Source> source = makeMemorySource(site.filesystem);
-  SegmentCache cache(*site.store, site.repository.sealer());
-  Services services{randomName(), site.repository.sealer(), cache};
-  const std::unique_ptr<Program> backup = makeBackup(site.repository, *source, site.parameters, services);
-  TamperedProgram program(*backup, [&](Stage& stage) {
-    TableReader objects(cache, stage.tables[kObjectsTable]);
-    std::map<TableId, RowBuffer> rows;
-    tamper(tree, objects, rows);
-    BufferedSink sink(services.run);
-    for (auto& [id, buffer] : rows) addTables(stage.tables, {{id, buffer.drain(services.sealer, sink)}});
-    sink.storeIn(*site.store);
-  });
   try {
-    runLocally(program, {}, services, *site.store);
+    TamperedProgram(*site.store, tree, tamper).run(site);
   } catch (const Error& error) {
     EXPECT_EQ(error.fault(), Fault::kDamaged);
     EXPECT_EQ(site.repository.snapshots().size(), snapshots);

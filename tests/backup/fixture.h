@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/driver.h"
+#include "engine/local.h"
 #include "support/memory_site.h"
 
 namespace sheaf {
@@ -26,6 +27,31 @@ inline MemorySite::Night backUp(MemorySite& site, Verdict verdict = Verdict::kCo
   EXPECT_EQ(night.info.verdict, verdict);
   return night;
 }
+
+// Stands between the engine and a backup, for a test to override one call.
+class ForwardingProgram : public Program {
+ public:
+  SnapshotInfo run(MemorySite& site) {
+    const std::unique_ptr<Source> source = makeMemorySource(site.filesystem);
+    SegmentCache cache(*site.store, site.repository.sealer());
+    Services own{randomName(), site.repository.sealer(), cache};
+    const std::unique_ptr<Program> program = makeBackup(site.repository, *source, site.parameters, own);
+    services = &own;
+    backup = program.get();
+    return decode<BackupState>(runLocally(*this, {}, own, *site.store).state).result;
+  }
+
+  void advance(Stage& stage) override { backup->advance(stage); }
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    return backup->makeWorker(stage, sink);
+  }
+  void conclude(const Stage& last) override { backup->conclude(last); }
+
+ protected:
+  // During run().
+  Services* services = nullptr;
+  Program* backup = nullptr;
+};
 
 inline void change(MemoryFilesystem& filesystem, const ChurnMix& mix, int times) {
   while (times-- > 0) filesystem.change(mix);
