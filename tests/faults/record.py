@@ -66,7 +66,7 @@ def strike(recorder: Recorder, pid: int, how: signal.Signals, fault: str, **more
     recorder.write({"type": "fault", "fault": fault, **more})
 
 
-def kill_walkers(recorder: Recorder, pid: int) -> None:
+def kill_walkers(recorder: Recorder, pid: int, _: list[str]) -> None:
     draw = random.Random(os.uname().nodename + str(pid))
     while True:
         time.sleep(draw.uniform(1, 7))
@@ -74,7 +74,7 @@ def kill_walkers(recorder: Recorder, pid: int) -> None:
             strike(recorder, draw.choice(found), signal.SIGKILL, "kill-walker")
 
 
-def stop_walker(recorder: Recorder, pid: int) -> None:
+def stop_walker(recorder: Recorder, pid: int, _: list[str]) -> None:
     time.sleep(6)
     before = walkers(pid)
     strike(recorder, before[0], signal.SIGSTOP, "stop-walker")
@@ -83,11 +83,12 @@ def stop_walker(recorder: Recorder, pid: int) -> None:
     recorder.write({"type": "replaced"})
 
 
-def kill_lead(recorder: Recorder, pid: int) -> None:
+def kill_lead(recorder: Recorder, pid: int, command: list[str]) -> None:
     """Kills this machine's job if it leads when a phase is first seen."""
+    scratch = command[command.index("--scratch"):][:2] if "--scratch" in command else []
     seen = set()
     while True:
-        for line in query("status") or []:
+        for line in query("status", *scratch) or []:
             if line["type"] == "status" and line.get("lead") and line["phase"] not in seen:
                 seen.add(line["phase"])
                 for job, name in children(pid, "job").items():
@@ -105,7 +106,7 @@ def run(recorder: Recorder, options: argparse.Namespace) -> None:
         ["sheaf", *options.command, "--json"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
     ) as process:
         for fault in options.fault:
-            threading.Thread(target=FAULTS[fault], args=(recorder, process.pid), daemon=True).start()
+            threading.Thread(target=FAULTS[fault], args=(recorder, process.pid, options.command), daemon=True).start()
         for text in process.stdout or []:
             recorder.write(parse(text))
     recorder.write({"type": "exit", "command": options.command[0], "code": process.returncode})

@@ -1,0 +1,120 @@
+#!/usr/bin/env python3
+"""Checks the record of one run, as record.py wrote it on every machine, against the promises.
+
+Whether the snapshot holds the right entries is for `simfs judge` to say. A machine that was lost for
+good is noted in the record as {"at": TIME, "type": "fault", "fault": "lose-machine", "job": "HOST-"}.
+"""
+
+import argparse
+import json
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+from record import Line
+
+RECOVERY_SECONDS = 10
+CLOCK_SLACK_SECONDS = 0.25  # between the recorders of different machines
+EXIT_CODES = {"complete": 0, "partial": 3, "incomplete": 4}
+
+
+def of(record: list[Line], kind: str) -> list[Line]:
+    return [line for line in record if line["type"] == kind]
+
+
+def open_statuses(record: list[Line]) -> list[Line]:
+    return [line for line in of(record, "status") if line["run"]]
+
+
+def lost_acknowledgements(record: list[Line]) -> Iterator[str]:
+    statuses = open_statuses(record)
+    claims = of(record, "checkpoint") + statuses
+    for status in statuses:
+        before = [claim["saved"] for claim in claims if claim["at"] < status["asked"] - CLOCK_SLACK_SECONDS]
+        if status["saved"] < max(before, default=0):
+            yield f"{max(before)} files were acknowledged, but at {status['at']} status says {status['saved']}"
+    if len({status["run"] for status in statuses}) > 1:
+        yield "the run started over"
+
+
+def early_successes(record: list[Line]) -> Iterator[str]:
+    successes = [line["at"] for line in of(record, "summary") if line["verdict"] != "incomplete"]
+    successes += [line["at"] for line in of(record, "left") if line["finished"]]
+    for status in open_statuses(record):
+        if status["verdict"] != "incomplete":
+            yield f"at {status['at']} an open run is called {status['verdict']}"
+        if status["shards_open"] or status["phase"] != "publish":
+            if status["run"] in (status["snapshots"] or []):
+                yield f"at {status['at']} the snapshot is listed with work left"
+            if any(at < status["asked"] - CLOCK_SLACK_SECONDS for at in successes):
+                yield f"at {status['at']} work is left, after a command reported the end"
+
+
+def bad_endings(record: list[Line]) -> Iterator[str]:
+    for line in of(record, "error"):
+        yield f"{line['file']}: {line['message']}"
+    verdicts = {}
+    for line in record:
+        if line["type"] == "summary":
+            verdicts[line["file"]] = line["verdict"]
+        elif line["type"] == "exit":
+            allowed = (0, 4) if line["command"] == "join" else (EXIT_CODES.get(verdicts.pop(line["file"], "")),)
+            if line["code"] not in allowed:
+                yield f"{line['file']}: {line['command']} ended with exit code {line['code']}"
+    ends = of(record, "snapshot") or of(record, "summary")
+    if not ends or ends[-1]["verdict"] != "complete":
+        yield "the run did not end complete"
+    for snapshot in of(record, "snapshot"):
+        for summary in of(record, "summary"):
+            if summary["snapshot"] == snapshot["id"] and summary["verdict"] != "incomplete":
+                if any(summary[key] != snapshot[key] for key in ("verdict", "files", "directories", "skipped")):
+                    yield "the summary and the listed snapshot differ"
+
+
+def recovery(record: list[Line], fault: Line) -> float | None:
+    """Seconds until the fault's walker, or its job's shards and role, had a successor."""
+    if fault["fault"] == "stop-walker":
+        ends = [line for line in of(record, "replaced") if line["file"] == fault["file"]]
+    else:
+        ends, held = [], set()
+        for status in of(record, "status"):
+            owned = {shard for shard, job in status["shards"].items() if job.startswith(fault["job"])}
+            held |= owned
+            waiting = owned or any(status["shards"].get(shard) == "" for shard in held)
+            if not waiting and not (status.get("lead") or "").startswith(fault["job"]):
+                ends.append(status)
+    return next((end["at"] - fault["at"] for end in ends if end.get("asked", end["at"]) > fault["at"]), None)
+
+
+def check(record: list[Line]) -> Line:
+    findings = [*lost_acknowledgements(record), *early_successes(record), *bad_endings(record)]
+    if of(record, "snapshot") and not open_statuses(record):
+        findings.append("the run was never seen open, so nothing was checked")
+    recoveries = []
+    for fault in of(record, "fault"):
+        if fault["fault"] in ("stop-walker", "kill-lead", "lose-machine"):
+            seconds = recovery(record, fault)
+            name = f"{fault['fault']} {fault.get('phase', '')}".strip()
+            recoveries.append([name, seconds and round(seconds, 1)])
+            if seconds is None or seconds > RECOVERY_SECONDS:
+                findings.append(f"{name} at {fault['at']}: no successor within {RECOVERY_SECONDS} s")
+    counts = {kind: len(of(record, kind)) for kind in ("checkpoint", "status", "takeover", "fault")}
+    return {"passed": not findings, **counts, "recoveries": recoveries, "findings": findings}
+
+
+def read(paths: list[Path]) -> list[Line]:
+    """A last line without its end is that of a recorder that was killed."""
+    lines = [{**json.loads(text), "file": path.name} for path in paths for text in path.read_text().split("\n")[:-1]]
+    return sorted(lines, key=lambda line: line["at"])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("files", nargs="+", type=Path)
+    result = check(read(parser.parse_args().files))
+    print(json.dumps(result))
+    return 0 if result["passed"] else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
