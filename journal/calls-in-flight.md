@@ -36,3 +36,11 @@ Counted with `strace -c`, 3,866 files on ext4.
 | Restore | 8 | create, write, utimens, chmod, statx, name_to_handle_at, close, rename |
 
 In a profile of a full run of 256,000 such files, these calls were 23% of all CPU time, about 11 µs a file.
+
+## Through the simfs mount
+
+A full run makes ten FUSE requests for a file: lookup, open, listxattr, the layout, three for the project id, read, stat and
+release. The mount is the limit. 60,000 files took 8.0, 9.6 and 9.3 s with 32, 8 and 4 walkers, and 3.4, 2.9 and 3.4 s with no
+change (load average 30 to 50). Beside the best peer, rclone, on 7,500 files, that was 2.3 times as fast for a full run and 2.0
+times with no change (load average 45 to 60), short of the 4 times that was aimed at. Leaving out project ids would save three
+requests in ten, but lose data that a restore needs.
