@@ -1,0 +1,54 @@
+# The order of a restore
+
+**The problem.** Names are kept by directory, records by id, and bytes by the night and the walker that read them. No one
+order is cheap for all three, a directory may hold 40 million names, and nothing may be held in memory for each file. So each
+stage sorts its output for the next: names by id, then files by block.
+
+All figures are from a shared 32-core machine at a load of 50 to 160, so CPU seconds and requests are the ones to trust.
+
+## Files in block order, or in name order
+
+100,000 `small` files, half of them in one directory, restored to simfs by 4 walkers:
+
+| Order | Sheaf's CPU |
+|---|---|
+| By name (61974f0, "Try making files in name order") | 32.9 s |
+| **By block** | 6.8 s |
+
+A backup reads a large directory in hash order, so in name order nearly every file opens a block of its own. That gets worse
+with the directory's size and the snapshot's age. The extra sort is cheap: in a restore of 4 million `tiny` files, the planning
+tasks, sealing and reading the sorted rows were each about 2 to 3% of Sheaf's CPU. The largest part is the simfs client.
+
+## A task for each directory, or a stage for each level
+
+The first version made each directory in a task of its own, which looked up its record and its names. That was a wrong guess
+that the local disk hid. On eight machines with MinIO it made 70,000 directories in 33 s: a thousand tasks at different places
+in two tables of many layers leave nothing in a cache of 512 KiB pages. Selected paths were resolved in the same way.
+
+Now both go down level by level in id order (aae2700, "Go down the tree level by level, in id order"; its parent is the
+loser). Ranged reads of the catalog, counted in a directory store that was told to use S3's page size, with 8 walkers and a
+snapshot of 20 million files (716 MB of segments):
+
+| Restore | A task for each | A stage for each level |
+|---|---|---|
+| A subtree of 1,073,556 files | 43,201 (21 GB) | 3,178 (1.3 GB) |
+| 76,890 scattered files | 146,979 (74 GB) | 7,019 (3.1 GB) |
+
+A tree 10,000 levels deep must not cost 10,000 stages. So the top of the tree, while it is narrow, and everything below level
+24 are done by tasks within one stage.
+
+Left alone: the subtree's 136 MB of contents took 2,621 reads of packs and 763 MB. Whether that is blocks shared with other
+subtrees, or walkers reading the same block, was not found out.
+
+## Smaller decisions
+
+- **Hard links.** The first name in id order gets the contents, and a later stage links the rest. If the first is taken by
+  another file, the link stage makes the next name itself. Going round the stages again would cost a round for each name.
+- **Directories' attributes** go in one stage, in any order. Only those that their owner may not enter need children first,
+  and they are rare enough for one chain of tasks.
+- **Which directories are ours** must survive a crash, or a restore into `/tmp` would give it the snapshot's mode. The mark
+  is the mode 1700, on the directory itself.
+- **Batches** went from 4,096 names to 1,024 on a wrong diagnosis: a test saw no steal, and the cause was that stages start
+  already split. They stayed small, since a running task cannot be stolen; the two sizes were not compared.
+- **The name of a run** comes from the command as typed, so that it resumes after `latest` has moved. The names of temporary
+  files also hold the snapshot's id, or the holes of one snapshot's file could keep another's bytes.
