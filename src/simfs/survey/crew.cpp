@@ -1,12 +1,16 @@
 #include "simfs/survey/crew.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "simfs/survey/threads.h"
 
 namespace sheaf::simfs {
 namespace {
 
-constexpr size_t kTasksInFlight = 64;
+// A task may run 80 fibers, each stack is two mappings, and Linux allows a process 65,530 by default.
+constexpr size_t kTasksInAll = 384;
+constexpr size_t kTasksOnThread = 64;
 constexpr Duration kIdlePause = 1ms;
 
 }  // namespace
@@ -25,10 +29,10 @@ Crew::Task Crew::take() {
   return task;
 }
 
-void Crew::work() {
+void Crew::work(size_t width) {
   Clients clients;
   for (const std::string& address : addresses_) clients.push_back(std::make_unique<Client>(address));
-  parallelFor(kTasksInFlight, kTasksInFlight, [&](size_t) {
+  parallelFor(width, width, [&](size_t) {
     while (unfinished_ > 0 && !failed_) {
       if (const Task task = take()) {
         task(clients);
@@ -41,9 +45,10 @@ void Crew::work() {
 }
 
 void Crew::run(unsigned threads) {
-  runOnThreads(threads, [this](unsigned) {
+  const size_t width = std::clamp<size_t>(kTasksInAll / threads, 1, kTasksOnThread);
+  runOnThreads(threads, [this, width](unsigned) {
     try {
-      work();
+      work(width);
     } catch (...) {
       failed_ = true;
       throw;

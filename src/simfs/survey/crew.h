@@ -22,7 +22,7 @@ class Crew {
   void run(unsigned threads);
 
  private:
-  void work();
+  void work(size_t width);
   Task take();
 
   std::vector<std::string> addresses_;
