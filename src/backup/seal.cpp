@@ -13,11 +13,13 @@ constexpr std::string_view kSkipped = "audit_skipped";
 constexpr std::string_view kSkippedBytes = "audit_skipped_bytes";
 constexpr std::string_view kErrors = "audit_errors";
 constexpr uint32_t kMostRepairs = 4;
+// Each note costs lookups at random places of the catalog.
+constexpr size_t kNotesAtOnce = 16;
 
 uint32_t weightIn(const BackupContext& context) { return shareOf(context.source.info().width, 3); }
 
 // The notes without an object all share one id, so no cut respects ids.
-Partitioning sweeping(const BackupContext& context) { return {BackupTask::kSweepNotes, 4096, 0, weightIn(context)}; }
+Partitioning sweeping(const BackupContext& context) { return {BackupTask::kSweepNotes, 256, 0, weightIn(context)}; }
 
 Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupState& state) {
   Tables tables = stage.tables;
@@ -137,14 +139,18 @@ bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<Object
 
 void Sealing::sweepNotes(const KeyRange& range, Step& step) {
   if (spawnPartitions(notes_, range, sweeping(context_), step)) return;
+  std::vector<std::pair<Note, uint64_t>> stamped;
   for (Cursor rows = notes_.scan(range); rows.row(); rows.next()) {
-    const auto note = decode<Note>(rows.row()->value);
+    stamped.emplace_back(decode<Note>(rows.row()->value), rows.row()->stamp);
+  }
+  parallelFor(stamped.size(), kNotesAtOnce, [&](size_t i) {
+    const auto& [note, stamp] = stamped[i];
     const std::optional<ObjectRecord> record = note.id ? catalog_.record(note.id) : std::nullopt;
-    if (!holds(note, rows.row()->stamp, record)) continue;
+    if (!holds(note, stamp, record)) return;
     putNote(step, note);
     step.count(note.isError() ? kErrors : kSkipped);
     if (record && explainsSkip(note.reason)) step.count(kSkippedBytes, record->attributes.size);
-  }
+  });
 }
 
 }  // namespace sheaf

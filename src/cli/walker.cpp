@@ -1,5 +1,6 @@
 #include "engine/walker.h"
 
+#include "base/retry.h"
 #include "cli/command.h"
 #include "cli/launch.h"
 #include "engine/frame.h"
@@ -11,7 +12,10 @@ const Command kCommand("walker", "", [](CLI::App& app) -> Action {
   app.add_option("job", "Its job, for the list of processes");
   return [](Session&) {
     const std::unique_ptr<Stream> daemon = parentStream();
-    Site site(decode<SiteAddress>(FrameStream(*daemon).receive().record));
+    Frame first;
+    // A short run may end before all of its walkers have started.
+    if (!tolerate(Fault::kUnavailable, [&] { first = FrameStream(*daemon).receive(); })) return Exit::kComplete;
+    Site site(decode<SiteAddress>(first.record));
     runWalker(*daemon, site.workspace().store, site.workspace().sealer, site.factory());
     return Exit::kComplete;
   };
