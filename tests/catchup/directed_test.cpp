@@ -218,6 +218,22 @@ TEST(CatchUp, AppliesExcludeRulesAgainBelowADirectoryThatMoved) {
   });
 }
 
+TEST(CatchUp, AppliesThemBelowADirectoryWhoseOnlyRowLiesInADetachedOne) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    scene.parameters.excludes = {"/old/out"};
+    const ObjectId job = scene.mkdir(kRoot, "old");
+    const ObjectId result = scene.create(job, "out");
+    const ObjectId gone = scene.mkdir(kRoot, "gone");
+    scene.create(gone, "next");
+    scene.night(BackupMode::kFull);
+    fs.rename({kRoot, "old"}, {kRoot, "new"});
+    fs.rename({kRoot, "gone"}, {kTop, "gone"});
+    fs.remove({gone, "next"});
+    scene.during("refreshing", [&] { fs.rename({kRoot, "new"}, {gone, "next"}); });
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"new", "out"}), result);
+  });
+}
+
 TEST(CatchUp, AFailedLookupDeletesNothingAndIsTriedUntilItSucceeds) {
   play([](Scene& scene, MemoryFilesystem& fs) {
     const ObjectId sick = scene.mkdir(kRoot, "sick");

@@ -1,6 +1,7 @@
 #include "backup/catchup/ancestry.h"
 
 #include <bit>
+#include <deque>
 
 #include "backup/catchup/marks.h"
 
@@ -17,9 +18,6 @@ std::optional<Place> Ancestry::placeOf(ObjectId directory) {
   std::optional<Place> place;
   if (std::vector<Place> places = catalog_.places(directory, 1); !places.empty()) {
     place = std::move(places[0]);
-  } else if (late_ != nullptr) {
-    const Cursor departures = late_->scan(prefixRange(latePrefix(directory, LateMark::kDeparted)));
-    if (const Row* row = departures.row()) place = parseLateMark(row->key, row->value).place;
   }
   if (remembered_.size() >= kMostRemembered) remembered_.clear();
   remembered_[directory] = place;
@@ -40,7 +38,35 @@ ObjectId Ancestry::climb(ObjectId directory, std::vector<Bytes>* names) {
   return directory;
 }
 
+std::vector<Place> Ancestry::candidates(ObjectId directory) {
+  std::vector<Place> places = catalog_.places(directory, SIZE_MAX);
+  for (Cursor rows = late_->scan(prefixRange(latePrefix(directory, LateMark::kDeparted))); rows.row(); rows.next()) {
+    places.push_back(parseLateMark(rows.row()->key, rows.row()->value).place);
+  }
+  return places;
+}
+
+bool Ancestry::connect(ObjectId directory) {
+  if (reached(directory)) return true;
+  if (late_ == nullptr) return false;
+  // For each ancestor that the search has met, the child that it came from.
+  std::map<ObjectId, std::pair<ObjectId, Place>> below{{directory, {}}};
+  for (std::deque<ObjectId> open{directory}; !open.empty(); open.pop_front()) {
+    for (const Place& place : candidates(open.front())) {
+      if (!below.try_emplace(place.parent, open.front(), place).second) continue;
+      if (!reached(place.parent)) {
+        open.push_back(place.parent);
+        continue;
+      }
+      for (ObjectId id = place.parent; id != directory; id = below[id].first) pinned_.insert(below[id]);
+      return true;
+    }
+  }
+  return false;
+}
+
 Bytes Ancestry::path(const Place& place) {
+  connect(place.parent);
   std::vector<Bytes> names;
   Bytes path;
   if (climb(place.parent, &names) != catalog_.root) path = Bytes("\0/", 2);

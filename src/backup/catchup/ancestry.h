@@ -7,13 +7,15 @@ namespace sheaf {
 // Where directories are, by their backlinks. It remembers a bounded number. Any fiber may use it.
 class Ancestry {
  public:
-  // With `late`, a directory that has no name counts as being at a place that it left.
+  // With `late`, directories are not settled yet, and may end up at places that they left.
   Ancestry(CatalogView& catalog, TableReader* late) : catalog_(catalog), late_(late) {}
 
   std::optional<Place> placeOf(ObjectId directory);
   // The root if that reaches the directory, else its ancestor that has no name, or zero in a cycle.
   ObjectId top(ObjectId directory) { return climb(directory, nullptr); }
   bool reached(ObjectId directory) { return top(directory) == catalog_.root; }
+  // Whether it is reached, or can be by other places of its ancestors, which then count from now on.
+  bool connect(ObjectId directory);
   // From the root, with no slash at either end. A place that the root does not reach gets a path
   // that starts with an impossible name, so that only rules for any depth match it.
   Bytes path(const Place& place);
@@ -23,6 +25,7 @@ class Ancestry {
   void forgetPins() { pinned_.clear(); }
 
  private:
+  std::vector<Place> candidates(ObjectId directory);
   ObjectId climb(ObjectId directory, std::vector<Bytes>* names);
 
   CatalogView& catalog_;

@@ -90,8 +90,13 @@ std::vector<Leaver> joinLeavers(CatchUpTools& tools, Rows rows, Step& step) {
     // If every round read the catalog for all late objects, each would leave more of them to the next.
     if (!known) {
       if (!objects) objects = tools.catalog.objects.scan({idKey(leaver.id), idSpan(rows).to});
-      known = seekRecord(*objects, leaver.id).has_value();
+      const std::optional<ObjectRecord> record = seekRecord(*objects, leaver.id);
+      known = record.has_value();
       if (known) markLate(step, leaver.id, {LateMark::kKnown});
+      // Its row may no longer lie below the moved ancestor that it will be settled under.
+      if (known && tools.rules_depend_on_path && record->attributes.type == FileType::kDirectory) {
+        step.put(kMovedDirectories, idKey(leaver.id), {});
+      }
     }
     if (known) {
       for (const Place& place : leaver.places) parents.insert(place.parent);

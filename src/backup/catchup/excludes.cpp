@@ -19,7 +19,7 @@ void descend(const CatchUpTools& tools, ObjectId directory, Step& step) {
 
 void findMoved(CatchUpTools& tools, Rows rows, Step& step) {
   tools.fanOut(rows.size(), [&](size_t i) {
-    if (tools.ancestry.reached(keyId(rows[i].key))) descend(tools, keyId(rows[i].key), step);
+    if (tools.ancestry.connect(keyId(rows[i].key))) descend(tools, keyId(rows[i].key), step);
   });
 }
 
