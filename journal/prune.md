@@ -1,0 +1,67 @@
+# Prune shrinks each pack in place, and takes no lock
+
+**The problem.** Small files share blocks, so after some months nearly every block is partly dead. Space must come back
+without rewriting a catalog of billions of rows, beside running backups and restores, after any crash, and on a full disk.
+
+## Where the forwarding table goes
+
+The design was to move live blocks into new packs, and write a forwarding table for each old one. Working it through,
+before any code:
+
+| | Gather into new packs | **A smaller copy of the same pack** |
+|---|---|---|
+| A second prune | Forwards the forwards: chains, or tables that are rewritten | Replaces the copy; offsets stay the original ones |
+| Marking | Must follow the tables | Needs only the catalog |
+| Two prunes at once | Need a lock | Agree on which copy is the later |
+| Number of objects | Falls | Stays: thin packs are not joined |
+
+Only the second was built. The forwarding table is inside each thinned block. Simply zeroing the dead bytes would have
+needed no table at all, but a marking bug would then restore zeros and not fail.
+
+A reader pays a failed request and a listing for each moved pack. The cost in objects is accepted: a pack that keeps one
+small file stays one small object.
+
+## What is live
+
+Counting every row of every kept segment is cheap, but the base layer holds replaced rows until it is rewritten, which
+may be never. Scanning each snapshot is exact, and costs 42 scans for 42 snapshots. So segments are grouped by the set of
+snapshots that hold them and read once, and a row is live if it wins in some snapshot.
+
+A pack is rewritten when over 15% of it is unused, which bounds the packs at 1.18 times their live bytes. With 20 million
+`tiny` files and two nights of 1%, that rewrote 5 packs and left 23.7 MiB of 1.5 GB; a limit of 0 rewrote 457 more.
+
+## Why there is no lock
+
+A lock needs room on the disk, and someone to break it. Instead, nothing that was dead once can come alive: a run refers
+only to its own objects and to its source's newest snapshot, which is never forgotten. `upkeep/prune.h` has the rules. The
+checkpoints live outside the repository, so a full disk does not stop it.
+
+That opened one hole: a stopped prune, resumed after the repository was put back from a copy, would delete by the wrong
+list. A resume now compares the snapshots first.
+
+A seeded test runs three prunes, a forget, a check, a reader and backups at once, and stalls any store call for up to 3 s.
+It passed 3,000 seeds. The unit tests caught three planted bugs: ignoring live runs, deleting a copy before its successor
+is stored, and marking rows that have lost. What they and reading found in the real code:
+
+- `check` blamed a whole block when a prune had removed only a forgotten snapshot's bytes from it.
+- A snapshot that the store listed, and then failed to find, was taken as just forgotten. Prune would have deleted its
+  data. Now only a tombstone means that, and a gap in the sequence stops prune too.
+- The listing was one task, which the engine would have replaced as stuck on a large S3 store.
+
+## Partial snapshots
+
+Counting only complete snapshots, and dropping the other partial ones, would let one complete night erase months in which
+a single file was unreadable. So a partial snapshot also stays for a period that has no complete one.
+
+## A year
+
+`bench/year.py` was run twice; [the manual](../docs/upkeep.md#figures) has the second run. The first compared nights 359 to
+365 with nights 2 to 8, and missed: 1.97 times the time for each file, where the target is 1.5. Those nights were
+eighteen minutes apart on a shared machine whose load had gone from about 60 to over 150. The late ones also made 1.74
+times the calls to the source, which we put down to files that changed lately being looked at again: with a night every
+three seconds, "lately" spans many nights. Neither says anything of the repository's age.
+
+So the second run lets a young repository back up the same nights, turn about with the old one, and found 1.16. That
+comparison leans the other way: the young one's full backup has just met all the lately changed files, so it made 3.3
+times the calls. At this size a night is also mostly fixed cost, about 0.6 s. The stored bytes, which depend on neither,
+were 1.14 times the young one's, with one merge among the seven nights. A year at millions of files has not been played.
