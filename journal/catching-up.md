@@ -65,8 +65,12 @@ whatever took a name. An object that got a new name says so, and is not examined
 
 Under churn, each round of following also read the catalog for every late object again. At that request rate a round
 would leave more late records to the next than it had itself. An object that is found is now marked, and read once.
-Settling still climbs from each late file's directory to the root: 2,700 to 3,100 GETs in all, under 5,000 changes a second.
-Marking detached directories from the top down would avoid the climbs, and was not tried.
+
+Settling climbs from each choice of place to the root. It took the late objects in the order of their ids, so those climbs were
+scattered, and one task made them for all directories. On separate machines with 24 million files that took 24 s. Now the objects
+are sorted by place, and parallel tasks do the directories' lookups first. With 6 million files, 20 ms added to each GET and 5,000
+changes a second, settling went from 3,106 GETs and 4.1 s to 1,808 and 3.0 s (one run each). Marking detached directories from the top
+down would avoid the climbs altogether, and was not tried.
 
 ## Nights
 
@@ -98,6 +102,8 @@ The plain seeds passed as soon as the audit did. Everything else came from the s
 | hazards, about 1 seed in 1,000 | A name was listed twice, and a rescan then dropped its directory: the loser's backlink stayed | backlinks into unlisted directories are erased |
 | the same | A directory moved and was listed under two exclude states; the stub won, and the backlink stayed | a row beats a stub at equal stamps |
 | hazards; the judge | `--rescan` and `--full` started from the logs' ends, and lost count of open writers | every run goes on from the last cut if it can |
+| hazards, 1 seed in 25,000 | A moved directory's only row lay in a detached one, so the exclude rules were not applied again below it | any of an ancestor's places may lead to the root |
+| 2 of 12,000 seeds that all had rules on paths | Settling pieced together a path that never existed, and a rule matched it | such a path removes nothing that has been read |
 | the judge | A directory that died before it was read again kept stale attributes, unlisted | it is marked old and listed; the oracle now checks directories' times |
 
 With evenly spread churn, leaving out the second cut failed none of 15,000 seeds: the real cuts read all logs at once,

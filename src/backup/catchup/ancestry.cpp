@@ -69,7 +69,7 @@ Bytes Ancestry::path(const Place& place) {
   connect(place.parent);
   std::vector<Bytes> names;
   Bytes path;
-  if (climb(place.parent, &names) != catalog_.root) path = Bytes("\0/", 2);
+  if (climb(place.parent, &names) != catalog_.root) path = pathFromNowhere({});
   for (auto name = names.rbegin(); name != names.rend(); ++name) path += *name + '/';
   return path + place.name;
 }

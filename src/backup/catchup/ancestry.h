@@ -4,6 +4,9 @@
 
 namespace sheaf {
 
+// It starts with an impossible name, so that only rules for any depth match it.
+inline Bytes pathFromNowhere(ByteView path) { return Bytes("\0/", 2).append(path); }
+
 // Where directories are, by their backlinks. It remembers a bounded number. Any fiber may use it.
 class Ancestry {
  public:
@@ -16,8 +19,7 @@ class Ancestry {
   bool reached(ObjectId directory) { return top(directory) == catalog_.root; }
   // Whether it is reached, or can be by other places of its ancestors, which then count from now on.
   bool connect(ObjectId directory);
-  // From the root, with no slash at either end. A place that the root does not reach gets a path
-  // that starts with an impossible name, so that only rules for any depth match it.
+  // From the root, with no slash at either end, or else from nowhere.
   Bytes path(const Place& place);
 
   // Gives a directory a place that the catalog does not show yet.

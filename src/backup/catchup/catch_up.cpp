@@ -186,12 +186,14 @@ class Planner {
   }
 
   void planSettling() {
+    stage_.name = "settling";
     if (state_.next == CatchUpState::kUnpin) {
-      join("settling", CatchUpTask::kUnpin, kLateMarks, CatchUpState::kSettleDirectories);
+      join("settling", CatchUpTask::kUnpin, kLateMarks, CatchUpState::kWeighDirectories);
+    } else if (state_.next == CatchUpState::kWeighDirectories) {
+      join("settling", CatchUpTask::kWeighDirectories, kUnsettledDirectories, CatchUpState::kSettleDirectories);
     } else if (state_.next == CatchUpState::kSettleDirectories) {
-      stage_.name = "settling";
-      stage_.tables.erase(kLateMarks);
-      if (has(kUnsettledDirectories)) stage_.tasks = {makeTask(CatchUpTask::kSettleDirectories, Slice{})};
+      if (planMerge(stage_, kWeighedDirectories, kDeepestInput)) return;
+      if (has(kWeighedDirectories)) stage_.tasks = {makeTask(CatchUpTask::kSettleDirectories, Slice{})};
       state_.next = CatchUpState::kSettleFiles;
     } else if (!has(kUnsettledFiles)) {
       state_.next = CatchUpState::kFinish;

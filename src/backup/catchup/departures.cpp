@@ -58,7 +58,7 @@ void reportUnread(const CatchUpTools& tools, const Leaver& leaver, int error, St
 void follow(CatchUpTools& tools, Leaver& leaver, Step& step) {
   if (!leftListed(tools, leaver)) return;
   const FileType type = tools.excludes() ? tools.probe(leaver.id).value_or(FileType::kUnknown) : FileType::kUnknown;
-  std::erase_if(leaver.places, [&](const Place& place) { return tools.excluded(place, leaver.id, type); });
+  std::erase_if(leaver.places, [&](const Place& place) { return tools.surelyExcluded(place, leaver.id, type); });
   if (leaver.places.empty()) return;
   const Place& place = leaver.places[0];
   if (tools.state.follow_rounds >= kMostFollowRounds) return reportUnread(tools, leaver, EAGAIN, step);
@@ -104,9 +104,10 @@ std::vector<Leaver> joinLeavers(CatchUpTools& tools, Rows rows, Step& step) {
       leavers.push_back(std::move(leaver));
     }
   }
-  for (const ObjectId parent : parents) {
-    if (isDead(tools, parent) && !tools.catalog.record(parent)) keepDeadParent(parent, step);
-  }
+  const std::vector<ObjectId> left(parents.begin(), parents.end());
+  tools.fanOut(left.size(), [&](size_t i) {
+    if (isDead(tools, left[i]) && !tools.catalog.record(left[i])) keepDeadParent(left[i], step);
+  });
   return leavers;
 }
 

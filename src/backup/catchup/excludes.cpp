@@ -25,10 +25,13 @@ void findMoved(CatchUpTools& tools, Rows rows, Step& step) {
 
 void applyRules(CatchUpTools& tools, Rows rows, Step& step) {
   const Bytes prefix = tools.rulePath({keyId(rows[0].key), {}});
+  // Leaving out what has been read can wait for the next run, which will know the path.
+  const bool steady = tools.steady(keyId(rows[0].key));
   for (const BatchRow& entry : rows) {
     const Place place = parseNameKey(entry.key);
     const NameRow row = decodeName(entry.value);
-    if (tools.visitor.excluded(prefix + place.name, place, {row.id}, row.type) != row.excluded) {
+    const bool excluded = tools.visitor.excluded(prefix + place.name, place, {row.id}, row.type);
+    if (excluded != row.excluded && (steady || !excluded)) {
       step.put(kDirtyPlaces, placeKey(place), {});
     } else if (!row.excluded && row.type == FileType::kDirectory && tools.ancestry.placeOf(row.id) == place &&
                !tools.table(kMovedDirectories).get(idKey(row.id))) {

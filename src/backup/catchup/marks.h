@@ -22,10 +22,13 @@ enum : TableId {
   kDeadObjects,
   // idKey(): directories below which the exclude rules must be applied again.
   kMovedDirectories,
-  // idKey() -> Mover: objects that need a place. The files that a round leaves are the next one's claimants.
+  // placeKey() of a choice, id -> Mover: objects that need a place. In this order their lookups and
+  // their ancestors share pages. The files that a round leaves are the next one's claimants.
   kUnsettledDirectories,
   kUnsettledFiles,
   kClaimants,
+  // idKey() -> Mover, with its prospects.
+  kWeighedDirectories,
   // placeKey(), priority, id: files that ask for a free name. The first row of a place wins it.
   kClaims,
   // idKey() -> its type if the catalog has it: objects that took a name. It spares lookups the catalog.
@@ -93,6 +96,12 @@ LateMark parseLateMark(ByteView key, ByteView value);
 // The prefix of an object's marks of one kind.
 Bytes latePrefix(ObjectId id, LateMark::Kind kind);
 
+// What the catalog says of a place while no directory that moved has one.
+struct Prospect {
+  bool taken = false;
+  ObjectId top;  // Ancestry::top() of its parent
+};
+
 struct Mover {
   FileType type = FileType::kUnknown;
   bool newborn = false;
@@ -102,6 +111,7 @@ struct Mover {
   std::vector<Place> choices;  // places that it had, the best first
   bool claiming = false;       // the round before claimed choices[next - 1]
   uint64_t next = 0;
+  std::vector<Prospect> prospects;  // of a directory's choices
 };
 
 }  // namespace sheaf

@@ -21,6 +21,7 @@ struct CatchUpState {
     kApplyRules,
     kEndRules,
     kUnpin,
+    kWeighDirectories,
     kSettleDirectories,
     kSettleFiles,
     kFinish,
@@ -57,7 +58,8 @@ enum class CatchUpTask : uint8_t {
   kFindMoved,                   // kMovedDirectories
   kApplyRules,                  // kNamesTable, within one directory
   kUnpin,                       // kLateMarks
-  kSettleDirectories,           // kUnsettledDirectories, all of it
+  kWeighDirectories,            // kUnsettledDirectories
+  kSettleDirectories,           // kWeighedDirectories, all of it
   kSettleFiles,                 // kClaimants
 };
 

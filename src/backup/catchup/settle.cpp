@@ -11,6 +11,7 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kLongestName = 255;
+constexpr size_t kChoicesAtOnce = 4;
 
 struct LateObject {
   ObjectId id;
@@ -105,7 +106,7 @@ void claim(ObjectId id, const Mover& mover, Step& step) {
   out.byte(2 * mover.empty + mover.newborn);
   out.fixed64(mover.next);
   step.put(kClaims, key + idKey(id), {});
-  step.put(kUnsettledFiles, idKey(id), encode(mover));
+  step.put(kUnsettledFiles, placeKey(mover.choices[mover.next - 1]) + idKey(id), encode(mover));
 }
 
 void settleFile(CatchUpTools& tools, ObjectId id, Mover mover, Step& step) {
@@ -116,7 +117,7 @@ void settleFile(CatchUpTools& tools, ObjectId id, Mover mover, Step& step) {
     return;
   }
   const auto usable = [&](const Place& place) {
-    return tools.ancestry.reached(place.parent) && !tools.excluded(place, id, mover.type);
+    return tools.ancestry.reached(place.parent) && !tools.surelyExcluded(place, id, mover.type);
   };
   while (mover.next < mover.choices.size() && tools.state.claim_rounds < kMostClaimRounds) {
     const Place& place = mover.choices[mover.next++];
@@ -143,28 +144,36 @@ void unpin(CatchUpTools& tools, Rows rows, Step& step) {
     markUnnamed(step, id);
     const bool directory = mover.type == FileType::kDirectory;
     if (mover.choices.empty() || (directory && mover.newborn)) continue;
-    step.put(directory ? kUnsettledDirectories : kUnsettledFiles, idKey(id), encode(mover));
+    step.put(directory ? kUnsettledDirectories : kUnsettledFiles, placeKey(mover.choices[0]) + idKey(id),
+             encode(mover));
   }
+}
+
+void weighDirectories(CatchUpTools& tools, Rows rows, Step& step) {
+  tools.fanOut(rows.size(), [&](size_t i) {
+    auto mover = decode<Mover>(rows[i].value);
+    mover.prospects.resize(mover.choices.size());
+    parallelFor(mover.choices.size(), kChoicesAtOnce, [&](size_t rank) {
+      const Place& place = mover.choices[rank];
+      mover.prospects[rank] = {taken(tools.catalog, place), tools.ancestry.top(place.parent)};
+    });
+    step.put(kWeighedDirectories, idKey(parsePlaceKey(rows[i].key).second), encode(mover));
+  });
 }
 
 void settleDirectories(CatchUpTools& tools, Step& step) {
   tools.ancestry.forgetPins();  // of an attempt that failed
   std::map<ObjectId, Mover> movers;
-  std::vector<Option> options;
-  for (Cursor cursor = tools.table(kUnsettledDirectories).scan({}); cursor.row() != nullptr; cursor.next()) {
-    const ObjectId id = keyId(cursor.row()->key);
-    const Mover& mover = movers[id] = decode<Mover>(cursor.row()->value);
-    for (size_t rank = 0; rank < mover.choices.size(); ++rank) options.push_back({false, rank, id});
-  }
-  const auto placeOf = [&](const Option& option) -> const Place& { return movers.at(option.id).choices[option.rank]; };
-
   // An option opens once the nameless directory that it hangs from has been placed.
   std::map<ObjectId, std::vector<Option>> waiting;
-  tools.fanOut(options.size(), [&](size_t i) {
-    options[i].taken = taken(tools.catalog, placeOf(options[i]));
-    const ObjectId top = tools.ancestry.top(placeOf(options[i]).parent);
-    waiting[top].push_back(options[i]);
-  });
+  for (Cursor cursor = tools.table(kWeighedDirectories).scan({}); cursor.row() != nullptr; cursor.next()) {
+    const ObjectId id = keyId(cursor.row()->key);
+    const Mover& mover = movers[id] = decode<Mover>(cursor.row()->value);
+    for (size_t rank = 0; rank < mover.prospects.size(); ++rank) {
+      waiting[mover.prospects[rank].top].push_back({mover.prospects[rank].taken, rank, id});
+    }
+  }
+  const auto placeOf = [&](const Option& option) -> const Place& { return movers.at(option.id).choices[option.rank]; };
 
   std::priority_queue<Option, std::vector<Option>, std::greater<>> open;
   std::set<ObjectId> placed;
@@ -177,7 +186,7 @@ void settleDirectories(CatchUpTools& tools, Step& step) {
     const Option option = open.top();
     open.pop();
     Place place = placeOf(option);
-    if (placed.contains(option.id) || tools.excluded(place, option.id, FileType::kDirectory)) continue;
+    if (placed.contains(option.id) || tools.surelyExcluded(place, option.id, FileType::kDirectory)) continue;
     if (option.taken) {
       place = putRenamed(tools.catalog, option.id, movers.at(option.id), place, step);
     } else if (given.insert(place).second) {
@@ -192,8 +201,9 @@ void settleDirectories(CatchUpTools& tools, Step& step) {
 }
 
 void settleFiles(CatchUpTools& tools, Rows rows, Step& step) {
-  tools.fanOut(rows.size(),
-               [&](size_t i) { settleFile(tools, keyId(rows[i].key), decode<Mover>(rows[i].value), step); });
+  tools.fanOut(rows.size(), [&](size_t i) {
+    settleFile(tools, parsePlaceKey(rows[i].key).second, decode<Mover>(rows[i].value), step);
+  });
 }
 
 }  // namespace sheaf

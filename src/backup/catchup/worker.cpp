@@ -14,6 +14,7 @@ constexpr size_t kLeastJoinRows = 8;
 constexpr size_t kMostJoins = 64;
 // Following also captures, though seldom.
 constexpr size_t kFollowRows = 1024;
+constexpr size_t kSettleRows = 256;
 constexpr size_t kMostPieces = 256;
 // A task's join waits for the store, so a walker runs several. But it also takes the CPU, so a walker
 // must leave most of a small stage for others to steal.
@@ -43,7 +44,9 @@ SliceKind sliceKind(CatchUpTask kind) {
     case CatchUpTask::kUnpin:
       return {kLateMarks, kIdBytes, unpin, unpin, &CatalogView::objects, kJoinRows};
     case CatchUpTask::kSettleFiles:
-      return {kClaimants, kIdBytes, settleFiles};
+      return {kClaimants, 0, settleFiles, settleFiles, &CatalogView::names, kSettleRows};
+    case CatchUpTask::kWeighDirectories:
+      return {kUnsettledDirectories, 0, weighDirectories, weighDirectories, &CatalogView::names, kSettleRows};
     default:
       Decoder::malformed();
   }
@@ -161,6 +164,20 @@ Bytes CatchUpTools::rulePath(const Place& place) {
 
 bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type) {
   return excludes() && visitor.excluded(rulePath(place), place, {id}, type);
+}
+
+bool CatchUpTools::steady(ObjectId directory) {
+  if (!ancestry.reached(directory)) return false;
+  for (; directory != catalog.root; directory = ancestry.placeOf(directory)->parent) {
+    if (table(kLateMarks).scan(prefixRange(idKey(directory))).row() != nullptr) return false;
+  }
+  return true;
+}
+
+bool CatchUpTools::surelyExcluded(const Place& place, ObjectId id, FileType type) {
+  if (!excluded(place, id, type)) return false;
+  return !rules_depend_on_path || steady(place.parent) ||
+         visitor.excluded(pathFromNowhere(place.name), place, {id}, type);
 }
 
 bool CatchUpTools::excludes() const {

@@ -36,6 +36,11 @@ class CatchUpTools {
   // For the visitor: empty unless exclude rules need it.
   Bytes rulePath(const Place& place);
   bool excluded(const Place& place, ObjectId id, FileType type);
+  // Whether the root reaches the directory by places that no late record touches. Any other path is
+  // pieced together from different moments, and may never have existed.
+  bool steady(ObjectId directory);
+  // Excluded, and not only by such a path.
+  bool surelyExcluded(const Place& place, ObjectId id, FileType type);
   // Whether anything can be excluded at all.
   bool excludes() const;
   // The object's type, or nothing if it is gone. It reads no contents.
@@ -98,6 +103,7 @@ void applyRules(CatchUpTools& tools, Rows rows, Step& step);
 
 // settle.cpp
 void unpin(CatchUpTools& tools, Rows rows, Step& step);
+void weighDirectories(CatchUpTools& tools, Rows rows, Step& step);
 void settleDirectories(CatchUpTools& tools, Step& step);
 void settleFiles(CatchUpTools& tools, Rows rows, Step& step);
 
