@@ -2,7 +2,7 @@
 
 Tests on real processes reach a few dozen interleavings a minute, and a failure among them does not come back. All of
 the engine's time, randomness and waiting go through fibers, so the same code can run on a simulated clock instead:
-about 12 ms of CPU for a seed of `tally`, and 30 to 50 ms for `nights` (shared machine).
+a seed costs tens of milliseconds.
 
 ## Choices
 
@@ -10,13 +10,13 @@ about 12 ms of CPU for a seed of `tally`, and 30 to 50 ms for `nights` (shared m
   that ignores the expected version, and a monitor that rewrites a stolen checkpoint or hides spawned shards.
 - **Attempts, not just entries.** Work that is lost and done again gives the same snapshot, so comparing results can't
   show that an acknowledged entry was lost. In `tally` each attempt stores a random number, and the monitor reads every
-  checkpoint as it is committed. This caught 19 of the 31 seeds that fail without fencing.
+  checkpoint as it is committed. Of the first 31 seeds that failed without fencing, this caught 19.
 - **A few kinds of fault for each seed**, and strikes at the moment that a swap lands.
 - **Old jobs live on** into the next run, and a request outlives the process that sent it.
 
 ## What it found
 
-The engine alone passed its first 10,000 seeds. The bugs were where two parts meet:
+Most bugs were where two parts meet, and some took tens of thousands of seeds:
 
 | Bug | Seeds | Fix |
 |---|---|---|
@@ -24,6 +24,7 @@ The engine alone passed its first 10,000 seeds. The bugs were where two parts me
 | Prune removed the first stage of a run between its put and the swap that opens the run | 1 in 4,000 | A run stores nothing before it is open |
 | A lead read an abort in one fiber, and committed its next stage from the abort's version in another | 1 in over 20,000 | No commit follows a record that has ended |
 | A lead woke after its run had ended, missed the mark that stops it, and cleared the change logs under the next run, which had to rescan | 1 in over 30,000 | It also looks whether its snapshot is published |
+| A shard merged segments that its walkers had reported but that were not uploaded yet, and the job failed | 3 in over 32,000 | Only segments of the last checkpoint are merged |
 
 ## Where the simulator was wrong
 
