@@ -5,8 +5,8 @@ namespace sheaf {
 namespace {
 
 Exit init(Session& session, bool encrypt) {
-  const RepositoryAccess access =
-      initRepository(session.requireLocation(), session.ledger, encrypt, encrypt ? session.password(true) : Bytes());
+  const RepositoryAccess access = initRepository(session.requireLocation(), session.ledger, encrypt,
+                                                 encrypt ? session.password(true) : session.givenPassword());
   if (session.json) {
     Json line = {{"type", "repository"}, {"id", access.id}, {"encrypted", encrypt}};
     setBytes(line, "location", access.location);

@@ -43,9 +43,14 @@ Bytes promptNewPassword() {
   return password;
 }
 
-Bytes Session::password(bool is_new) const {
+Bytes Session::givenPassword() const {
   if (!password_file.empty()) return readPasswordFile(password_file);
-  if (const char* given = std::getenv("SHEAF_PASSWORD"); given != nullptr && *given != '\0') return given;
+  const char* given = std::getenv("SHEAF_PASSWORD");
+  return given != nullptr ? given : "";
+}
+
+Bytes Session::password(bool is_new) const {
+  if (Bytes given = givenPassword(); !given.empty()) return given;
   return is_new ? promptNewPassword() : prompt("Password: ");
 }
 
@@ -57,6 +62,8 @@ const std::string& Session::requireLocation() const {
 const RepositoryAccess& Session::access() {
   if (!access_) {
     access_ = unlockRepository(requireLocation(), [this] { return password(); });
+    if (const Bytes given = access_->key.encrypt ? "" : givenPassword(); !given.empty())
+      requireMadeWith(*access_, given);
     if (!ledger.empty()) access_->ledger = ledger;
   }
   return *access_;

@@ -19,7 +19,9 @@ class Session {
   bool json = false;
   bool quiet = false;
 
-  // From SHEAF_PASSWORD, --password-file or a prompt, which asks twice for a new one.
+  // From --password-file or SHEAF_PASSWORD; empty without either.
+  Bytes givenPassword() const;
+  // That, or else from a prompt, which asks twice for a new one.
   Bytes password(bool is_new = false) const;
   // Throws Error(kUsage) if none was given.
   const std::string& requireLocation() const;

@@ -122,14 +122,23 @@ RepositoryAccess initRepository(const std::string& location, const std::string& 
   recordLedger(store, access);
   store.remove(listKeys(store, "keys/"));
   nlohmann::ordered_json config = {{"format", kRepositoryFormat}, {"id", access.id}, {"encrypted", encrypt}};
-  if (encrypt) {
-    addKey(store, access, password);
-  } else {
-    config["secret"] = toHex(access.key.secret);
-  }
+  if (!password.empty()) addKey(store, access, password);
+  if (!encrypt) config["secret"] = toHex(access.key.secret);
   config["checksum"] = checksumOf(access);
   store.put(kConfig, config.dump() + "\n");
   return access;
+}
+
+void requireMadeWith(const RepositoryAccess& access, ByteView password) {
+  const std::unique_ptr<Store> store = openStore(access.location);
+  if (!keysOpenedBy(*store, access.id, password).empty() &&
+      openKey(*store, access.id, password).secret == access.key.secret) {
+    return;
+  }
+  fail(Fault::kFailed,
+       "{} is not encrypted, and was not made with the password that is given. If it should be encrypted, somebody "
+       "has replaced it. If not, give no password",
+       access.location);
 }
 
 RepositoryAccess unlockRepository(const std::string& location, const std::function<Bytes()>& password) {

@@ -28,6 +28,10 @@ RepositoryAccess initRepository(const std::string& location, const std::string& 
 // `password` is asked only if the repository needs one.
 RepositoryAccess unlockRepository(const std::string& location, const std::function<Bytes()>& password);
 
+// Whoever gives a password expects secrecy, and anybody who can write the store can put an unencrypted
+// repository in its place. So this throws unless the unencrypted one was made with that password.
+void requireMadeWith(const RepositoryAccess& access, ByteView password);
+
 // The full location of a ledger; an empty one is inside a directory repository, and refused for S3.
 std::string resolveLedger(const std::string& location, const std::string& ledger);
 // Makes `access.ledger` the one that the repository names from now on.

@@ -120,3 +120,14 @@ def test_a_moved_repository_takes_its_ledger_along(repo, tree, tmp_path):
     repo.path.rename(tmp_path / "moved")
     assert repo.backup(tree, "-r", tmp_path / "moved")["mode"] == "rescan"
     assert not repo.path.exists()
+
+
+def test_unencrypted_repository_cannot_be_slipped_in_for_an_encrypted_one(repo, tmp_path):
+    (tmp_path / "tree").mkdir()
+    keys = {path.name: path.read_bytes() for path in (repo.path / "keys").iterdir()}
+    shutil.rmtree(repo.path)
+    repo("init", "--no-encryption", env={"SHEAF_PASSWORD": "a forger's"})
+    for name, key in keys.items():
+        (repo.path / "keys" / name).write_bytes(key)
+    assert "is not encrypted" in repo("backup", tmp_path / "tree", code=1).stderr
+    assert repo.json("snapshots", env={"SHEAF_PASSWORD": None}) == []
