@@ -32,13 +32,18 @@ earlier, and a version never comes back.
 
 ## What rests on a clock
 
-The proof does not. Two precautions apply to a file whose data changed in the last 30 s by the walker's clock:
+The proof does not. Two precautions go by how lately a file's data changed, by the walker's clock:
 
-- It must keep its version for 50 ms, so that the other stripes of a write can land. Files under 64 KiB have one
-  piece and skip this.
-- The next run looks at it again. The log shows opens and closes, so this matters only for a handle that was
-  opened before Sheaf first registered. Such a writer is missed until it closes, or until a rescan, if it was
-  silent for 30 s when a run looked, or if the servers' clocks are that far behind.
+- Within 30 s, it must keep its version for 50 ms, so that the other stripes of a write can land. Files under 64 KiB
+  have one piece and skip this.
+- Within two days, the next run looks at it again, if a walk found it. The log shows opens and closes, so this matters
+  only for a handle that was opened before Sheaf first registered. Such a writer is missed until it closes, or until a
+  rescan, if it was silent for that long when a run looked.
+
+The second was at first 30 s too. With the servers' clocks 600 s behind, the judge then found a stale file in a
+`complete` snapshot, and the test was wrongly changed to register before the churn began. A log file that gets a line
+a minute would have been missed in the same way with true clocks. The wider window costs one operation a night for each
+file that changed in the two days before a walk, until it is two days old.
 
 ## Gaps that no reader can see
 

@@ -23,10 +23,9 @@ SHAPE = ("--files", 12000, "--big-directory", 6000, "--sizes", "tiny")
 def test_runs_under_churn_stay_right(switches, mode, repo, simfs_up):
     filesystem = simfs_up(*SHAPE)
     simfs("set", filesystem, *switches)
-    # Registers with the logs. Writes through older handles are found only by their times, so no promise covers them.
-    repo.backup(filesystem, *JOBS)
+    # Some files are open since before Sheaf registers, and their writers die: no log ever mentions them.
     with churning(filesystem, "--rate", 1000):
-        first = repo.backup(filesystem, *JOBS, "--full", code=None)
+        first = repo.backup(filesystem, *JOBS, code=None)
     # Without a log, directories that keep turning up can use up the passes, and the run then says so.
     assert first["verdict"] == "complete" or mode == "rescan"
     judge(repo, filesystem)
@@ -47,6 +46,28 @@ def test_a_gap_in_a_log_means_a_rescan(accident, repo, simfs_up):
     assert rescan["files_read"] <= 300
     judge(repo, filesystem)
     assert repo.backup(filesystem, *JOBS)["mode"] == "log"
+
+
+@pytest.mark.parametrize("skew", [0, -7200])
+def test_writes_through_a_handle_older_than_the_registration_are_found(skew, repo, simfs_up, tmp_path):
+    filesystem = simfs_up("--preset", "empty")
+    simfs("set", filesystem, "--clock-skew", skew)
+    with mounted(filesystem, tmp_path / "mnt") as mount, (mount / "log").open("wb", buffering=0) as log:
+        for night, mode in enumerate(["full", "log", "log", "log"], 1):
+            log.write(b"line\n")
+            assert repo.backup(filesystem, *JOBS)["mode"] == mode
+            assert repo("dump", "latest", "log").out == b"line\n" * night
+
+
+def test_a_rescan_repairs_a_log_tail_that_was_lost_unread(repo, simfs_up):
+    """No reader can tell such a log from a quiet one."""
+    filesystem = simfs_up(*SHAPE)
+    repo.backup(filesystem, *JOBS)
+    simfs("churn", filesystem, "--files", 300, "--seed", 1)
+    simfs("set", filesystem, "--lose-log-tail", 1_000_000)
+    assert repo.backup(filesystem, *JOBS)["files_read"] == 0
+    assert 0 < repo.backup(filesystem, *JOBS, "--rescan")["files_read"] <= 300
+    judge(repo, filesystem)
 
 
 @pytest.mark.parametrize("known", [False, True])

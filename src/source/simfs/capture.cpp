@@ -9,13 +9,15 @@ using simfs::Errno;
 
 // The most that is read before the size is known, which saves most files two round trips.
 constexpr uint64_t kMostEagerBytes = kMiB;
-// Covers whole-second times and ordinary skew. A wrong clock costs only the two precautions that
-// depend on this, and never the proof.
+// Covers whole-second times and ordinary skew. The proof of a copy does not depend on it.
 constexpr int64_t kLatelySeconds = 30;
+// No log mentions a handle that is older than the registration, so only its file's time can betray it.
+// This outlasts a nightly writer's pause, and a clock that is set to the wrong zone.
+constexpr int64_t kMayBeOpenSeconds = 2 * 86'400;
 // Long enough for the other stripes of a write to arrive.
 constexpr Duration kStandStill = 50ms;
 
-bool lately(std::optional<int64_t> ctime) { return ctime && *ctime >= wallClock().seconds - kLatelySeconds; }
+bool within(int64_t seconds, std::optional<int64_t> ctime) { return ctime && *ctime >= wallClock().seconds - seconds; }
 
 // Closes without waiting for the reply: closing after reading cannot fail in a way that matters.
 void closeInBackground(SimfsConnection& connection, const simfs::File& file) { Batch(connection).close(file); }
@@ -39,7 +41,7 @@ class Capturer {
     if (error != 0) return outcomeOf(error);
 
     Attributes& attributes = file_.attributes;
-    if (attributes.type == FileType::kDirectory) capture_.settled = !lately(attributes.ctime.seconds);
+    if (attributes.type == FileType::kDirectory) capture_.settled = !within(kLatelySeconds, attributes.ctime.seconds);
     if (file_.more_xattrs) batch_.getXattrs(id, attributes.xattrs);
     if (attributes.type == FileType::kSymlink) batch_.readLink(id, attributes.link_target);
     error = attributes.type == FileType::kRegular ? captureData() : batch_.wait();
@@ -63,7 +65,7 @@ class Capturer {
     Errno error = batch_.wait();
     simfs::merge(file_.attributes, before);
     capture_.version = before.version;
-    capture_.settled = !lately(before.ctime);
+    capture_.settled = !within(kMayBeOpenSeconds, before.ctime);
     if (error != 0 || !wanted || request_.known_version == before.version) return error;
 
     bool look_again = false;
@@ -75,7 +77,7 @@ class Capturer {
       look_again = true;
     }
     // A write that spans stripes lands piece by piece. A smaller file has only one piece.
-    if (error == 0 && !capture_.settled && before.size >= simfs::kStripeAlignment) {
+    if (error == 0 && within(kLatelySeconds, before.ctime) && before.size >= simfs::kStripeAlignment) {
       sleepFor(kStandStill);
       look_again = true;
     }
