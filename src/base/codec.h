@@ -4,6 +4,7 @@
 
 #include <endian.h>
 
+#include <array>
 #include <boost/pfr/core.hpp>
 #include <concepts>
 #include <cstring>
@@ -24,8 +25,12 @@ class Encoder {
 
   void byte(uint8_t value) { out_.push_back(static_cast<char>(value)); }
   void varint(uint64_t value) {
-    for (; value >= 0x80; value >>= 7) byte(static_cast<uint8_t>(value | 0x80));
-    byte(static_cast<uint8_t>(value));
+    if (value < 0x80) return byte(static_cast<uint8_t>(value));
+    std::array<char, 10> bytes;
+    size_t size = 0;
+    for (; value >= 0x80; value >>= 7) bytes[size++] = static_cast<char>(value | 0x80);
+    bytes[size++] = static_cast<char>(value);
+    out_.append(bytes.data(), size);
   }
   void signedVarint(int64_t value) { varint((static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63)); }
   // Big-endian, so that keys sort as their numbers do.
@@ -82,13 +87,8 @@ class Decoder {
 
   uint8_t byte() { return static_cast<uint8_t>(raw(1)[0]); }
   uint64_t varint() {
-    uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      const uint8_t next = byte();
-      value |= uint64_t{next & 0x7fU} << shift;
-      if (next < 0x80) return value;
-    }
-    malformed();
+    if (in_.empty() || static_cast<uint8_t>(in_[0]) >= 0x80) return longVarint();
+    return byte();
   }
   int64_t signedVarint() {
     const uint64_t value = varint();
@@ -142,6 +142,20 @@ class Decoder {
   [[noreturn]] static void malformed() { throw Error(Fault::kDamaged, "a record is cut short or malformed"); }
 
  private:
+  // Apart, so that the usual case of one byte is inlined.
+  [[gnu::noinline]] uint64_t longVarint() {
+    const ByteView bytes = in_.substr(0, 10);
+    uint64_t value = 0;
+    for (size_t i = 0; i < bytes.size(); ++i) {
+      const auto next = static_cast<uint8_t>(bytes[i]);
+      value |= uint64_t{next & 0x7fU} << (7 * i);
+      if (next >= 0x80) continue;
+      in_.remove_prefix(i + 1);
+      return value;
+    }
+    malformed();
+  }
+
   template <typename T>
   T native() {
     T value;
