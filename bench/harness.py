@@ -49,6 +49,13 @@ class Measured:
     floor: float  # the busiest server's work over its capacity
     metadata_operations: int
     memory: Figures
+    checkpoints: list[Line]
+
+    def phases(self) -> Figures:
+        """How the seconds of a full run divide."""
+        walked = min(line["seconds"] for line in self.checkpoints if line["saved"] >= self.summary["files"])
+        merged = max(line["seconds"] for line in self.checkpoints if line["phase"] != "seal")
+        return {"walk_s": walked, "merge_s": merged - walked, "rest_s": self.seconds - merged}
 
     @property
     def rate(self) -> float:
@@ -58,8 +65,8 @@ class Measured:
 class Site:
     """A simfs cluster, and a repository for it."""
 
-    def __init__(self, source: Simfs, repo: Sheaf) -> None:
-        self.source, self.repo = source, repo
+    def __init__(self, source: Simfs, repo: Sheaf, judged: bool) -> None:
+        self.source, self.repo, self.judged = source, repo, judged
 
     def servers(self, cluster: Simfs) -> list[Line]:
         lines = simfs("stats", cluster, "--json").out.splitlines()
@@ -77,7 +84,8 @@ class Site:
         pairs = list(zip(before, self.servers(cluster)))
         return Measured(command.wait().summary, seconds, cpu / seconds / len(os.sched_getaffinity(0)),
                         max(new["busy_seconds"] - old["busy_seconds"] for old, new in pairs),
-                        sum(new["operations"] - old["operations"] for old, new in pairs if new["kind"] == "mds"), peaks)
+                        sum(new["operations"] - old["operations"] for old, new in pairs if new["kind"] == "mds"), peaks,
+                        command.lines("checkpoint"))
 
     def backup(self, *options: object, mode: str = "full", memory: bool = False, judge: bool = True) -> Measured:
         measured = self.measure(self.source, "backup", self.source, *options, memory=memory)
@@ -87,7 +95,8 @@ class Site:
         return measured
 
     def judge(self, *options: object) -> None:
-        simfs("judge", self.source, *options, env=self.repo.env, timeout=MOST_SECONDS)
+        if self.judged:
+            simfs("judge", self.source, *options, env=self.repo.env, timeout=MOST_SECONDS)
 
     def evict(self) -> None:
         """Takes the repository out of the page cache."""
@@ -100,8 +109,8 @@ class Site:
 
 
 class Bench:
-    def __init__(self, folder: Path, scale: float) -> None:
-        self.folder, self.scale = folder, scale
+    def __init__(self, folder: Path, scale: float, judged: bool = True) -> None:
+        self.folder, self.scale, self.judged = folder, scale, judged
 
     def scaled(self, count: int) -> int:
         return max(1, int(count * self.scale))
@@ -138,7 +147,7 @@ class Bench:
     def site(self, files: int, *options: object, sizes: str = "tiny", mds: int = 16) -> Iterator[Site]:
         with self.cluster("--files", self.scaled(files), "--sizes", sizes, *options, mds=mds) as source:
             with self.repository() as repo:
-                yield Site(source, repo)
+                yield Site(source, repo, self.judged)
 
     def full(self, files: int, *options: object, sizes: str = "tiny", mds: int = 16) -> Measured:
         with self.site(files, *options, sizes=sizes, mds=mds) as site:

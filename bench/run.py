@@ -5,6 +5,7 @@ import argparse
 import statistics
 import sys
 import tempfile
+import time
 import traceback
 from pathlib import Path
 
@@ -36,18 +37,21 @@ def main() -> int:
     parser.add_argument("--scale", type=float, default=1, help="multiplies the number of files")
     parser.add_argument("--repeat", type=int, default=1)
     parser.add_argument("--dir", type=Path, default=Path("/var/tmp"), help="on a disk with 30 GB free")
+    parser.add_argument("--no-judge", action="store_true", help="trust a backup's own verdict, to tune faster")
     options = parser.parse_args()
     if unknown := set(options.names) - set(BENCHMARKS):
         parser.error(f"no such benchmark: {', '.join(sorted(unknown))}")
 
     failed = False
     with tempfile.TemporaryDirectory(prefix="sheaf-bench-", dir=options.dir) as folder:
-        bench = Bench(Path(folder), options.scale)
+        bench = Bench(Path(folder), options.scale, not options.no_judge)
         for name in options.names or BENCHMARKS:
             try:
-                print(f"{name}: {describe([BENCHMARKS[name](bench) for _ in range(options.repeat)])}", flush=True)
+                started = time.monotonic()
+                figures = describe([BENCHMARKS[name](bench) for _ in range(options.repeat)])
+                print(f"{name} ({time.monotonic() - started:.0f} s): {figures}", flush=True)
             except Exception:
-                traceback.print_exc()
+                traceback.print_exc(limit=-3)
                 print(f"{name}: FAILED", flush=True)
                 failed = True
     return int(failed)

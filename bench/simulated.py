@@ -25,7 +25,8 @@ def full(bench: Bench) -> Figures:
         chgrp = site.backup(mode="log")
     return {"files/s": first.rate, "s": first.seconds, "cpu": first.cpu_share, "catalog_B": catalog / entries,
             "quiet_s": quiet.seconds, "quiet_B": quiet.summary["bytes_stored"], "rescan_s": rescan.seconds,
-            "night_s": night.seconds, "chgrp_s": chgrp.seconds, "chgrp_read_B": chgrp.summary["bytes_read"]}
+            "night_s": night.seconds, "chgrp_s": chgrp.seconds, "chgrp_read_B": chgrp.summary["bytes_read"],
+            **first.phases()}
 
 
 def tenth(bench: Bench) -> Figures:
@@ -85,6 +86,26 @@ def jobs(bench: Bench) -> Figures:
         with bench.site(files) as site:
             rates.append(site.backup("--jobs", count, "--walkers", 1).rate)
     return {"one_files/s": rates[0], "16/one": rates[1] / rates[0]}
+
+
+def vary(bench: Bench, variants: dict[str, tuple[object, ...]]) -> Figures:
+    figures = {}
+    for name, options in variants.items():
+        with bench.site(EVEN) as site:
+            run = site.backup(*options)
+        found = {"s": run.seconds, "cpu": run.cpu_share, "MB": run.summary["bytes_stored"] / 1e6, **run.phases()}
+        figures |= {f"{name}_{what}": value for what, value in found.items()}
+    return figures
+
+
+def interval(bench: Bench) -> Figures:
+    """What the checkpoint interval costs."""
+    return vary(bench, {str(seconds): ("--checkpoint-interval", seconds) for seconds in (0.5, 2, 8)})
+
+
+def division(bench: Bench) -> Figures:
+    """32 walkers as one job, and as two. The default on 32 cores is four."""
+    return vary(bench, {f"{count}x": ("--jobs", count, "--walkers", 32 // count) for count in (1, 2)})
 
 
 def crowd(bench: Bench) -> Figures:
@@ -160,4 +181,4 @@ def stalled_store(bench: Bench) -> Figures:
     return peaks
 
 
-BENCHMARKS = (full, tenth, four, sizes, shapes, jobs, restore, memory, large, crowd)
+BENCHMARKS = (full, tenth, four, sizes, shapes, jobs, restore, memory, large, interval, division, crowd)
