@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "backup/pending.h"
+#include "backup/rounds.h"
 
 namespace sheaf {
 namespace {
@@ -44,6 +45,7 @@ class Listing {
     if (task_.part == ListTask::kNothing) return deliver();
     Outcome outcome = walk_.source.openDirectory(task_.directory.handle, directory_);
     if (outcome.ok()) outcome = read();
+    if (left_alone_) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
       // Other ranges will have put names in the catalog by then.
       if (way() == Way::kFresh) task_.directory.way = Way::kCompare;
@@ -81,6 +83,8 @@ class Listing {
       } else if (!outcome.ok()) {
         return outcome;
       }
+      left_alone_ = task_.part == ListTask::kWhole && std::exchange(first_page_, false) && !takeOnListing(walk_, task_, page, step_);
+      if (left_alone_) return {};
       cookies_ = directory_->cookies();
       if (task_.part == ListTask::kRange && cookies_.kind != Cookies::kComputed) return {Outcome::kStaleCookie};
       if (task_.part == ListTask::kStream) cookies_.kind = Cookies::kStream;
@@ -218,6 +222,8 @@ class Listing {
   Cookies cookies_;
   std::vector<DirectoryEntry> entries_;
   size_t bytes_ = 0;
+  bool first_page_ = true;
+  bool left_alone_ = false;
   std::optional<Outcome> failure_;
   std::optional<ListTask> remainder_;
   std::optional<Budget::Lease> medium_;

@@ -35,13 +35,14 @@ bool isUnchanged(const Capture& capture, const std::optional<Previous>& previous
 void revisit(ObjectId id, FileType type, Step& step) { step.put(kRevisitTable, idKey(id), encode(type)); }
 
 // Catalogued directories that are met by id are listed again only if their last listing failed.
-void enterDirectory(Walk& walk, Node node, const std::optional<Previous>& previous, Step& step) {
+void enterDirectory(Walk& walk, ListTask task, const std::optional<Previous>& previous, Step& step) {
+  Node& node = task.directory;
   if (node.way == Way::kUnknown && previous && !previous->spare) {
     if (!previous->record.old && (previous->listed || walk.catalog.fullyListed(node.handle.id))) return;
     node.way = Way::kCompare;
   }
   step.count("directories");
-  spawnListing(walk, {std::move(node)}, step);
+  spawnListing(walk, task, step);
 }
 
 // Starts on the chunks of `record`, which is written once they are all there.
@@ -148,7 +149,7 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   revisit(id, file.type, step);
   if (outcome.code == Outcome::kGone && file.parent && !file.changed) slipAway(walk, {{file.parent}}, step);
   // Its entries may be readable where its attributes are not.
-  if (directory) enterDirectory(walk, file.node, previous, step);
+  if (directory) enterDirectory(walk, {file.node}, previous, step);
 }
 
 size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture,
@@ -172,7 +173,9 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture,
       putNote(step, {.reason = Note::kMountPoint, .id = file.node.handle.id});
       spawnListing(walk, {std::move(file.node), ListTask::kNothing}, step);
     } else if (directory) {
-      enterDirectory(walk, std::move(file.node), previous, step);
+      ListTask listing{std::move(file.node)};
+      if (listing.directory.handle.id != walk.catalog.root) listing.changed = record.attributes.ctime.seconds;
+      enterDirectory(walk, std::move(listing), previous, step);
     }
     return bytes;
   }

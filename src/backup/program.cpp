@@ -6,6 +6,7 @@
 #include "backup/damage.h"
 #include "backup/partition.h"
 #include "backup/pending.h"
+#include "backup/rounds.h"
 #include "backup/seal.h"
 #include "backup/tidy.h"
 #include "backup/worker.h"
@@ -30,7 +31,8 @@ class Planner {
       : context_(context), stage_(stage), state_(state), width_(context.source.info().width) {}
 
   void advance() {
-    for (const TableId input : {kPendingInput, kSeenInput, kLooseInput, kNotesInput}) stage_.tables.erase(input);
+    for (const TableId input : {kPendingInput, kSeenInput, kLooseInput, kNotesInput, kPutOffInput}) stage_.tables.erase(input);
+    state_.stage_began = wallClock();
     if (state_.phase == BackupState::kOpen) return open();
     if (state_.phase == BackupState::kAudit) return endAudit();
     if (finishDeferredWork()) return;
@@ -96,6 +98,9 @@ class Planner {
 
   // Whatever follows sees a catalog with nothing half done, and cheap to read.
   bool finishDeferredWork() {
+    // The rounds of a first walk read nothing of the catalog, so it is merged once, after them.
+    if (state_.phase == BackupState::kCatchUp && mergeCatalog(kWorkingDepth)) return true;
+    if (planRound(cache(), stage_, state_, width_)) return true;
     // Layers of equal size would all be rewritten by the first night that merges.
     state_.flattening = state_.flattening && mergeCatalog(kFlatEnough, 1);
     if (state_.flattening) return true;

@@ -44,6 +44,8 @@ struct BackupState {
   Bytes catch_up;           // the catch-up's own
   uint32_t gaps = 0;        // in the log, during this run
   Time walk_began;
+  Time stage_began;
+  uint32_t rounds = 0;  // in a row, of directories that were put off
   uint32_t passes = 0;        // of listing again, where there is no log
   uint32_t last_miss = 0;  // the last that found something older than the walk
   uint32_t last_sure_miss = 0;
@@ -77,6 +79,11 @@ constexpr TableId kRelistTable = 23;
 // id -> (empty): files whose stored contents `sheaf check` found damaged.
 constexpr TableId kDamagedTable = 24;
 constexpr TableId kNotesInput = 25;
+// id -> encode(Node): directories for the next round, and the same during it (backup/rounds.h).
+constexpr TableId kPutOffTable = 26;
+constexpr TableId kPutOffInput = 27;
+// id -> (empty): directories that the rounds so far have listed.
+constexpr TableId kEnteredTable = 28;
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
 
 enum class BackupTask : uint8_t {
@@ -98,6 +105,7 @@ enum class BackupTask : uint8_t {
   kMendBacklinks,
   kRecheck,
   kSweep,
+  kRound,
 };
 constexpr uint8_t kFirstCatchUpKind = 64;  // to 127
 

@@ -52,6 +52,7 @@ struct ListTask {
   uint64_t batches = 0;   // handed out before a kRemainder
   bool spill = false;     // the entries go to kSeenTable
   bool apart = false;     // it has killed walkers: list, and leave the entries to batches
+  std::optional<int64_t> changed;  // the ctime, where it was met; unset if no other task can have it
 };
 
 struct Entry {

@@ -62,6 +62,8 @@ class Walk {
   TableReader relist;
   TableReader pending;
   TableReader seen;
+  TableReader put_off;
+  TableReader entered;
   ContentWriter contents;
 
   Budget requests;

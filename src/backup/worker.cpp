@@ -3,6 +3,7 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/damage.h"
 #include "backup/pending.h"
+#include "backup/rounds.h"
 #include "backup/seal.h"
 #include "backup/tidy.h"
 
@@ -97,6 +98,8 @@ class BackupWorker final : public Worker {
         return runRecheck(walk_, decode<KeyRange>(state), step);
       case BackupTask::kSweep:
         return runSweep(walk_, decode<KeyRange>(state), step);
+      case BackupTask::kRound:
+        return runRound(walk_, decode<KeyRange>(state), step);
       case BackupTask::kTidy:
         return tidier_.tidy(decode<KeyRange>(state), step);
       case BackupTask::kDrop:
