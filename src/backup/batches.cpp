@@ -23,7 +23,8 @@ void joinRecords(Walk& walk, std::vector<Entry>& entries, std::vector<std::optio
     const size_t end = std::min(i + kEntriesPerCursor, entries.size());
     while (i < end && !entries[i].guess()) ++i;
     if (i == end) return;
-    Cursor rows = walk.catalog.objects.scan({recordKey(entries[i].guess()), recordKey(entries[end - 1].guess()) + '\0'});
+    Cursor rows =
+        walk.catalog.objects.scan({recordKey(entries[i].guess()), recordKey(entries[end - 1].guess()) + '\0'});
     for (; i < end && bytes < kTaskSlack; ++i) {
       const Bytes key = recordKey(entries[i].guess());
       rows.seek(key);
@@ -99,7 +100,7 @@ void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) 
   std::vector<Entry>& entries = batch.entries;
   if (entries.empty()) return finishBatch(batch, step);
   std::vector<std::optional<Bytes>> stored(entries.size());
-  if (isRescan(batch.directory.way)) joinRecords(walk, entries, stored);
+  if (isRescan(batch.directory.way) || batch.directory.way == Way::kUnknown) joinRecords(walk, entries, stored);
   const size_t next = takeSome(walk, entries.size(), [&](size_t i) {
     return EntryVisit(walk, directory, batch.directory, entries[i], stored[i], step).run();
   });

@@ -31,7 +31,8 @@ class Planner {
       : context_(context), stage_(stage), state_(state), width_(context.source.info().width) {}
 
   void advance() {
-    for (const TableId input : {kPendingInput, kSeenInput, kLooseInput, kNotesInput, kPutOffInput}) stage_.tables.erase(input);
+    for (const TableId input : {kPendingInput, kSeenInput, kLooseInput, kNotesInput, kPutOffInput})
+      stage_.tables.erase(input);
     state_.stage_began = wallClock();
     if (state_.phase == BackupState::kOpen) return open();
     if (state_.phase == BackupState::kAudit) return endAudit();
@@ -80,7 +81,8 @@ class Planner {
   }
 
   void startFromBase() {
-    std::erase_if(stage_.tables, [](const auto& table) { return table.first != kSpareTable && table.first != kDamagedTable; });
+    std::erase_if(stage_.tables,
+                  [](const auto& table) { return table.first != kSpareTable && table.first != kDamagedTable; });
     for (const TableId id : {kNamesTable, kObjectsTable}) stage_.tables[id] = tableOf(context_.base(state_).tables, id);
     state_.walk_began = wallClock();
     state_.flattening = !state_.base;
@@ -90,6 +92,7 @@ class Planner {
 
   void walk(Way way) {
     state_.mend_before_drops = way == Way::kCompare;
+    state_.spreading = way == Way::kFresh && state_.logged;
     if (way == Way::kCompare && state_.base && canSweep(context_.source.info(), context_.parameters)) {
       return planSweep(cache(), stage_, width_);
     }
@@ -100,7 +103,7 @@ class Planner {
   bool finishDeferredWork() {
     // The rounds of a first walk read nothing of the catalog, so it is merged once, after them.
     if (state_.phase == BackupState::kCatchUp && mergeCatalog(kWorkingDepth)) return true;
-    if (planRound(cache(), stage_, state_, width_)) return true;
+    if (planRound(context_, stage_, state_)) return true;
     // Layers of equal size would all be rewritten by the first night that merges.
     state_.flattening = state_.flattening && mergeCatalog(kFlatEnough, 1);
     if (state_.flattening) return true;
@@ -142,7 +145,9 @@ class Planner {
   void relist() {
     stage_.name = "list again";
     if (state_.passes > 0) {
-      const auto grew = [&](std::string_view name) { return counter(stage_.counters, name) != counter(state_.counted, name); };
+      const auto grew = [&](std::string_view name) {
+        return counter(stage_.counters, name) != counter(state_.counted, name);
+      };
       if (grew(kMissedCounter)) state_.last_miss = state_.passes;
       if (grew(kSurelyMissedCounter)) state_.last_sure_miss = state_.passes;
       // If no directory has changed since it was listed, all listings were true at the walk's end.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/catchup/catch_up.h"
 #include "backup/partition.h"
 #include "engine/merge.h"
 
@@ -12,6 +13,8 @@ namespace {
 constexpr int64_t kClockSlackSeconds = 3;
 // Each round gets at least one level deeper. After so many, the rest is walked at the risk of repeats.
 constexpr uint32_t kMostRounds = 48;
+constexpr uint32_t kMostSpreadingRounds = 10;
+constexpr uint64_t kSpreadEnough = 200'000;  // directories
 constexpr uint64_t kRowsPerTask = 64;
 
 Partitioning partitioning(size_t width) { return {BackupTask::kRound, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
@@ -20,11 +23,23 @@ bool changedSince(const ListTask& task, Time time) {
   return task.changed && *task.changed >= time.seconds - kClockSlackSeconds;
 }
 
-// Reading it twice costs less than a round would.
-bool isSmallLeaf(const DirectoryPage& page) {
-  return !page.resume && std::ranges::none_of(page.entries, [](const DirectoryEntry& entry) {
+size_t subdirectories(const DirectoryPage& page) {
+  return std::ranges::count_if(page.entries, [](const DirectoryEntry& entry) {
     return entry.type == FileType::kDirectory || entry.type == FileType::kUnknown;
   });
+}
+
+bool shouldWait(const Walk& walk, const ListTask& task, const DirectoryPage& first) {
+  const BackupState& state = walk.state;
+  if (!state.spreading) return changedSince(task, state.stage_began) && state.rounds < kMostRounds;
+  // A large directory of files would hold up the next level.
+  return task.changed || (state.rounds > 0 && first.resume && 2 * subdirectories(first) < first.entries.size());
+}
+
+bool goesOnSpreading(BackupContext& context, const Table& put_off, const BackupState& state) {
+  uint64_t rows = 0;
+  for (const Segment& segment : put_off) rows += segment.rows;
+  return rows < kSpreadEnough && state.rounds < kMostSpreadingRounds && logsHaveGrown(context, state);
 }
 
 }  // namespace
@@ -32,13 +47,14 @@ bool isSmallLeaf(const DirectoryPage& page) {
 bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first, Step& step) {
   const Way way = task.directory.way;
   if (!walk.state.logged || (way != Way::kFresh && way != Way::kUnknown)) return true;
-  const bool leaf = isSmallLeaf(first);
+  // Reading such a one twice costs less than a round would.
+  const bool small_leaf = !first.resume && subdirectories(first) == 0;
   // The catch-up must know even of these: listing one again in a later round could take names away.
-  if (leaf && way == Way::kFresh) return true;
+  if (small_leaf && way == Way::kFresh) return true;
   const Bytes key = idKey(task.directory.handle.id);
-  if (!leaf && changedSince(task, walk.state.walk_began)) {
-    if (walk.put_off.get(key) || walk.entered.get(key)) return false;
-    if (changedSince(task, walk.state.stage_began) && walk.state.rounds < kMostRounds) {
+  if (!small_leaf) {
+    if (changedSince(task, walk.state.walk_began) && (walk.put_off.get(key) || walk.entered.get(key))) return false;
+    if (shouldWait(walk, task, first)) {
       step.put(kPutOffTable, key, encode(task.directory));
       return false;
     }
@@ -47,17 +63,20 @@ bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first,
   return true;
 }
 
-bool planRound(SegmentCache& cache, Stage& stage, BackupState& state, size_t width) {
+bool planRound(BackupContext& context, Stage& stage, BackupState& state) {
   if (!hasRows(stage.tables, kPutOffTable)) {
     // From here on directories can be dropped, and the catalog tells which are listed.
     stage.tables.erase(kEnteredTable);
     state.rounds = 0;
+    state.spreading = false;
     return false;
   }
   if (planMerges(stage, {kPutOffTable, kEnteredTable}, kWorkingDepth)) return true;
+  state.spreading = state.spreading && goesOnSpreading(context, stage.tables[kPutOffTable], state);
   ++state.rounds;
   moveTable(stage.tables, kPutOffTable, kPutOffInput);
-  planPartitions(cache, stage.tables[kPutOffInput], partitioning(width), stage.tasks);
+  planPartitions(context.services.cache, stage.tables[kPutOffInput], partitioning(context.source.info().width),
+                 stage.tasks);
   return true;
 }
 

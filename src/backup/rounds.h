@@ -4,6 +4,10 @@
 // of its stage have listed. So one that has changed since the stage began is put off to a further
 // stage, a *round*, which can. Clocks only decide whether it is worth asking: a directory is passed over
 // only if another task has taken on its listing, and the log covers it from then on.
+//
+// One that is renamed behind the walk is missed, and left to the catch-up, which is slower. Nothing that
+// a task holds by its id can be missed. So while the source is changing, the first rounds *spread*: they
+// take the tree level by level, until no large subtree is left without a task.
 
 #include "backup/walk.h"
 
@@ -13,7 +17,7 @@ namespace sheaf {
 bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first, Step& step);
 
 // For advance(): true if directories were put off, which are then the stage.
-bool planRound(SegmentCache& cache, Stage& stage, BackupState& state, size_t width);
+bool planRound(BackupContext& context, Stage& stage, BackupState& state);
 void runRound(Walk& walk, const KeyRange& range, Step& step);
 
 }  // namespace sheaf

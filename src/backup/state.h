@@ -24,7 +24,7 @@ struct BackupParameters {
   std::string reader;  // the name of the change log registration
   Time started;
   bool accept_change = false;  // of identity
-  uint8_t omitted_rule = 0;  // a ChurnRule, which only tests leave out
+  uint8_t omitted_rule = 0;    // a ChurnRule, which only tests leave out
 };
 
 // Snapshot::resume.
@@ -45,16 +45,17 @@ struct BackupState {
   uint32_t gaps = 0;        // in the log, during this run
   Time walk_began;
   Time stage_began;
-  uint32_t rounds = 0;  // in a row, of directories that were put off
-  uint32_t passes = 0;        // of listing again, where there is no log
+  bool spreading = false;  // the rounds go down one level each
+  uint32_t rounds = 0;     // in a row, of directories that were put off
+  uint32_t passes = 0;     // of listing again, where there is no log
   uint32_t last_miss = 0;  // the last that found something older than the walk
   uint32_t last_sure_miss = 0;
   uint64_t pass_stamp = 0;  // rows with a higher stamp are the last pass's, or later
   bool flattening = false;  // a first walk's layers have yet to be merged into one
   uint32_t repairs = 0;
   bool mend_before_drops = false;  // a rescan has yet to have its backlinks checked
-  Counters counted;     // the stage's counters when the last pass or audit began
-  SnapshotInfo result;  // with kDone
+  Counters counted;                // the stage's counters when the last pass or audit began
+  SnapshotInfo result;             // with kDone
 };
 
 // Ids 3 to 15 go into the manifest, and the next run finds them in its base alone: they start empty.

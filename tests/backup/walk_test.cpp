@@ -141,6 +141,33 @@ TEST(Walk, ASubtreeThatKeepsMovingIsReadOnceByTheCatchUp) {
   for (uint64_t seed = 0; seed < 40; ++seed) expectMoverReadOnce(seed, true);
 }
 
+// A subtree three levels down moves into the root once the walk has read some other files.
+TEST(Walk, ABusySourceHasItsUpperLevelsTakenFirst) {
+  for (int victim = 0; victim < 6; ++victim) {
+    onSite(victim, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId busy = filesystem.make({kRoot, "busy"}, FileType::kRegular);
+      std::vector<Place> subtrees;
+      for (int i = 0; i < 6; ++i) {
+        const ObjectId upper = filesystem.make({kRoot, std::to_string(i)}, FileType::kDirectory);
+        subtrees.push_back({filesystem.make({upper, "middle"}, FileType::kDirectory), "subtree"});
+        makeFiles(filesystem, {filesystem.make(subtrees.back(), FileType::kDirectory), "files"}, 50);
+      }
+      sleepFor(1min);
+      int calls = 0;
+      filesystem.before_call = [&](std::string_view) {
+        filesystem.chgrp(busy);
+        if (++calls == 150) filesystem.rename(subtrees[victim], {kRoot, "moved"});
+      };
+      uint64_t walked = 0;
+      site.before_stage = [&](const Stage& stage) {
+        if (stage.name == "reading logs" && walked == 0) walked = counter(stage.counters, "files");
+      };
+      backUp(site);
+      EXPECT_EQ(walked, 301);
+    });
+  }
+}
+
 TEST(Walk, AnUnreadableFileIsPartialUntilItCanBeRead) {
   onSite(7, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId file = filesystem.at({makeFiles(filesystem, {kRoot, "d"}, 3), "1"});

@@ -239,6 +239,11 @@ bool openLogs(BackupContext& context, BackupState& state, ByteView resume) {
   return continues;
 }
 
+bool logsHaveGrown(BackupContext& context, const BackupState& state) {
+  const auto own = decode<CatchUpState>(state.catch_up);
+  return Logs(context, own.logs).cut().value_or(own.opened) != own.opened;
+}
+
 CatchUp advanceCatchUp(BackupContext& context, Stage& stage, BackupState& state) {
   auto own = decode<CatchUpState>(state.catch_up);
   const CatchUp result = Planner(context, stage, state, own).step();

@@ -10,6 +10,8 @@ namespace sheaf {
 // Opens the run, or opens it anew after a gap: registers and notes the positions. `resume` is the
 // base's BackupResume::logs, or empty if the run walks anyway. True if the logs continue from there.
 bool openLogs(BackupContext& context, BackupState& state, ByteView resume);
+// Whether anything was logged since the position at which they were opened.
+bool logsHaveGrown(BackupContext& context, const BackupState& state);
 
 enum class CatchUp : uint8_t {
   kWorking,  // `stage` has its name and tasks; with no tasks it is called again at once
