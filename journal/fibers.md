@@ -1,7 +1,7 @@
 # Fibers, not coroutines or threads
 
 **The problem.** A walker needs a thousand or more requests in flight, at about 30 µs of CPU a file for everything. The
-same code must run on a fake clock, so that a failure replays from its seed. The design named Asio or liburing.
+same code must run on a fake clock, so that a failure replays from its seed. The first plan was Asio or liburing.
 
 | Option | For | Against |
 |---|---|---|

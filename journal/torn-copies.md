@@ -55,6 +55,9 @@ at one moment. 72,000 captures crammed onto one core did not repeat it. The like
 writeback, and waited for the disk. So the wait is now 2 s, and lately stamped files are examined even if no page is dirty. No wait
 can tell a stalled writer from an idle one; the copy is then still a state that the file had.
 
+The racing writers did not guard that wait: with it set to zero they still passed, since a stall is so rare. A test now
+stalls a store halfway for 1 s, and fails with the old 250 ms.
+
 Holes were first found by `SEEK_HOLE` for every range of a large file. That call scans to the next hole, so a dense file
 costs quadratic time; the simfs mount even reads the data to answer it. Ranges now seek only for data, and find its end
 by its zeros.

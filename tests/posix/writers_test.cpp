@@ -55,7 +55,8 @@ class Writers : public InDirectory {
     size_t accepted = 0;
     size_t torn = 0;
     parallelFor(captures, kWidth, [&](size_t i) {
-      sleepFor(i % kWidth * 200us);
+      // Spread over several of the writer's rests.
+      sleepFor(i % kWidth * 1ms);
       Capture found;
       const Outcome::Code code = capture("file", found);
       EXPECT_TRUE(code == Outcome::kOk || code == Outcome::kBusy) << int{code};
@@ -103,6 +104,22 @@ POSIX_TEST(Writers, RestlessMappingTearsNoCopy) {
   char* bytes = map();
   startWriter(1us, [&](char value) { return std::memset(bytes, value, kFileBytes) != nullptr; });
   captureMany();
+  ::munmap(bytes, kFileBytes);
+}
+
+POSIX_TEST(Writers, MappingThatStallsHalfwayTearsNoCopy) {
+  char* bytes = map();
+  open();
+  std::memset(bytes, 'b', kFileBytes / 2);
+  Capture found;
+  Group capturing;
+  capturing.spawn([&] {
+    const Outcome::Code code = capture("file", found);
+    EXPECT_TRUE(code == Outcome::kBusy || (code == Outcome::kOk && found.contents->bytes == Bytes(kFileBytes, 'b')));
+  });
+  sleepFor(1s);
+  std::memset(bytes, 'b', kFileBytes);
+  capturing.wait();
   ::munmap(bytes, kFileBytes);
 }
 
