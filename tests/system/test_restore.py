@@ -190,3 +190,11 @@ def test_any_servers_keeps_the_striping_and_says_so(repo, simfs_up):
     simfs("diff", source, exact)
     assert "servers that the target chose" in repo("restore", "latest", free, "--any-servers").stdout
     assert [line["type"] for line in repo.json("diff", "latest", free, "--read-data")] == ["summary"]
+
+
+def test_repeating_a_finished_restore_changes_nothing(repo, simfs_up):
+    source, target = simfs_up("--files", 3000, "--sizes", "tiny"), simfs_up("--preset", "empty")
+    repo.backup(source)
+    for _ in range(2):
+        repo("restore", "latest", target)
+        simfs("diff", source, target)

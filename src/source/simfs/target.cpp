@@ -19,6 +19,9 @@ constexpr size_t kCallsInFlight = 1024;
 // The mode of a directory that a restore has made and not finished. It is the only record of that
 // which survives a crash.
 constexpr uint32_t kUnfinishedMode = 01700;
+// The hint of a directory that may have been there before. Its names are looked up before anything is
+// made for them, since even a temporary file would change its time.
+constexpr const char* kMayBeInUse = "in use";
 
 bool sameShape(const LayoutExtent& a, const LayoutExtent& b) {
   return a.end == b.end && a.stripe_size == b.stripe_size && a.stripe_count == b.stripe_count && a.pool == b.pool;
@@ -51,7 +54,7 @@ class SimfsTarget final : public Target {
     if (const Errno error = makeRoot(url.path)) failSystem("cannot open the target " + options.location, error);
   }
 
-  Handle root() const override { return {connection_.objectId(root_)}; }
+  Handle root() const override { return {connection_.objectId(root_), kMayBeInUse}; }
   size_t width() const override { return kCallsInFlight; }
   Outcome openDirectory(const Handle& handle, std::unique_ptr<TargetDirectory>& directory) override;
   void sync() override { connection_.sync(); }
@@ -115,7 +118,11 @@ class SimfsTarget final : public Target {
 
 class SimfsTargetDirectory final : public TargetDirectory {
  public:
-  SimfsTargetDirectory(SimfsTarget& target, Id id) : target_(target), connection_(target.connection_), id_(id) {}
+  SimfsTargetDirectory(SimfsTarget& target, const Handle& handle)
+      : target_(target),
+        connection_(target.connection_),
+        id_(connection_.localId(handle.id)),
+        in_use_(!handle.hint.empty()) {}
 
   Outcome makeDirectory(ByteView name, const Attributes& attributes, Handle& made) override {
     const Attributes unfinished{.type = FileType::kDirectory, .mode = kUnfinishedMode, .layout = attributes.layout};
@@ -124,7 +131,7 @@ class SimfsTargetDirectory final : public TargetDirectory {
     if (error == EEXIST) {
       const Occupant occupant = inspect(name, attributes);
       if (occupant.error != 0) return outcomeOf(occupant.error);
-      made = {connection_.objectId(occupant.entry.id)};
+      made = {connection_.objectId(occupant.entry.id), kMayBeInUse};
       if (occupant.entry.type == FileType::kDirectory) return {};
       if (!occupant.replace) return {Outcome::kExists};
       error = connection_.unlink(id_, name);
@@ -135,6 +142,10 @@ class SimfsTargetDirectory final : public TargetDirectory {
   }
 
   Outcome makeFile(ByteView name, const Attributes& attributes, const Contents& contents, Handle& made) override {
+    if (in_use_) {
+      const Occupant occupant = inspect(name, attributes);
+      if (occupant.error != ENOENT && !occupant.replace) return accept(occupant, attributes, made);
+    }
     simfs::File file;
     if (attributes.size == 0 && attributes.xattrs.empty()) {
       // One operation makes all of it, so it needs no temporary name.
@@ -316,10 +327,11 @@ class SimfsTargetDirectory final : public TargetDirectory {
   SimfsTarget& target_;
   SimfsConnection& connection_;
   Id id_;
+  bool in_use_;
 };
 
 Outcome SimfsTarget::openDirectory(const Handle& handle, std::unique_ptr<TargetDirectory>& directory) {
-  directory = std::make_unique<SimfsTargetDirectory>(*this, connection_.localId(handle.id));
+  directory = std::make_unique<SimfsTargetDirectory>(*this, handle);
   return {};
 }
 
