@@ -1,0 +1,53 @@
+"""Repositories that earlier versions wrote. If one of these fails, fix the code: users have such repositories too."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from format_fixture import SOURCE, inventory
+
+FIXTURES = Path(__file__).parents[1] / "fixtures"
+
+
+@pytest.fixture(params=["format-1"])
+def expected(request, sheaf):
+    """Puts a copy of the repository in place, and gives what each of its snapshots holds."""
+    shutil.copytree(FIXTURES / request.param / "repository", sheaf.path)
+    return json.loads((FIXTURES / request.param / "contents.json").read_text())
+
+
+def restored(sheaf, snapshot, target):
+    # The files are root's, and anyone else is told that they come back with another owner.
+    sheaf("restore", snapshot, target, code=0 if os.geteuid() == 0 else 3)
+    return inventory(target)
+
+
+def test_it_opens_checks_and_restores(sheaf, expected, tmp_path):
+    assert list(sheaf.path.glob("moved/*/*/*")) and list(sheaf.path.glob("snapshots/*/*.forgotten"))
+    assert [line["id"] for line in sheaf.json("snapshots")] == list(expected)
+    assert sheaf("check", "--read-data", "--json").summary["verdict"] == "sound"
+    assert "password" in sheaf("snapshots", env={"SHEAF_PASSWORD": "wrong"}, code=1).stderr
+    for snapshot, contents in expected.items():
+        assert restored(sheaf, snapshot, tmp_path / snapshot) == contents
+
+
+@pytest.mark.parametrize("ledger_lost", [False, True])
+def test_it_takes_a_new_backup_and_a_prune(ledger_lost, sheaf, expected, tmp_path):
+    if ledger_lost:
+        shutil.rmtree(sheaf.path / "ledger")
+        sheaf("rebuild-ledger")
+    tree = tmp_path / "tree"
+    restored(sheaf, "latest", tree)
+    (tree / "later").write_text("gamma")
+    new = sheaf.backup(tree, "--name", SOURCE, "--accept-new-filesystem")["snapshot"]
+    oldest = next(iter(expected))
+    del expected[oldest]
+    sheaf("forget", oldest, "--prune", "--max-unused", 0)
+    sheaf("check", "--read-data")
+    for snapshot, contents in expected.items():
+        assert restored(sheaf, snapshot, tmp_path / snapshot) == contents
+    sheaf("restore", new, tmp_path / "new")
+    assert inventory(tmp_path / "new") == inventory(tree)
