@@ -7,6 +7,7 @@ good is noted in the record as {"at": TIME, "type": "fault", "fault": "lose-mach
 
 import argparse
 import json
+import math
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -71,19 +72,34 @@ def bad_endings(record: list[Line]) -> Iterator[str]:
                     yield "the summary and the listed snapshot differ"
 
 
-def recovery(record: list[Line], fault: Line) -> float | None:
+def released(record: list[Line], fault: Line) -> float:
+    """When status first showed the lost job as neither the lead nor an owner, and none of its shards waiting."""
+    held = set()
+    for status in of(record, "status"):
+        owned = {shard for shard, job in status["shards"].items() if job.startswith(fault["job"])}
+        held |= owned
+        waiting = owned or any(status["shards"].get(shard) == "" for shard in held)
+        if status["asked"] > fault["at"] and not waiting and not (status.get("lead") or "").startswith(fault["job"]):
+            return float(status["at"])
+    return math.inf
+
+
+def next_line(record: list[Line], kind: str, after: Line, same: str) -> float:
+    later = (line for line in of(record, kind) if line["at"] > after["at"] and line[same] == after[same])
+    return next((float(line["at"]) for line in later), math.inf)
+
+
+def recovery(record: list[Line], fault: Line) -> float:
     """Seconds until the fault's walker, or its job's shards and role, had a successor."""
     if fault["fault"] == "stop-walker":
-        ends = [line for line in of(record, "replaced") if line["file"] == fault["file"]]
-    else:
-        ends, held = [], set()
-        for status in of(record, "status"):
-            owned = {shard for shard, job in status["shards"].items() if job.startswith(fault["job"])}
-            held |= owned
-            waiting = owned or any(status["shards"].get(shard) == "" for shard in held)
-            if not waiting and not (status.get("lead") or "").startswith(fault["job"]):
-                ends.append(status)
-    return next((end["at"] - fault["at"] for end in ends if end.get("asked", end["at"]) > fault["at"]), None)
+        return next_line(record, "replaced", fault, "file") - float(fault["at"])
+    ends = [released(record, fault)]
+    # Status names no owner for a shard without a checkpoint, so only a takeover shows that it was lost.
+    for takeover in of(record, "takeover"):
+        if 0 < takeover["at"] - fault["at"] < RECOVERY_SECONDS:
+            if not takeover["job"] or takeover["job"].startswith(fault["job"]):
+                ends.append(next_line(record, "checkpoint", takeover, "shard"))
+    return max(ends) - float(fault["at"])
 
 
 def check(record: list[Line]) -> Line:
@@ -95,8 +111,8 @@ def check(record: list[Line]) -> Line:
         if fault["fault"] in ("stop-walker", "kill-lead", "lose-machine"):
             seconds = recovery(record, fault)
             name = f"{fault['fault']} {fault.get('phase', '')}".strip()
-            recoveries.append([name, seconds and round(seconds, 1)])
-            if seconds is None or seconds > RECOVERY_SECONDS:
+            recoveries.append([name, round(seconds, 1) if seconds < math.inf else None])
+            if seconds > RECOVERY_SECONDS:
                 findings.append(f"{name} at {fault['at']}: no successor within {RECOVERY_SECONDS} s")
     counts = {kind: len(of(record, kind)) for kind in ("checkpoint", "status", "takeover", "fault")}
     return {"passed": not findings, **counts, "recoveries": recoveries, "findings": findings}
@@ -104,8 +120,10 @@ def check(record: list[Line]) -> Line:
 
 def read(paths: list[Path]) -> list[Line]:
     """A last line without its end is that of a recorder that was killed."""
-    lines = [{**json.loads(text), "file": path.name} for path in paths for text in path.read_text().split("\n")[:-1]]
-    return sorted(lines, key=lambda line: line["at"])
+    lines: list[Line] = [
+        {**json.loads(text), "file": path.name} for path in paths for text in path.read_text().split("\n")[:-1]
+    ]
+    return sorted(lines, key=lambda line: float(line["at"]))
 
 
 def main() -> int:

@@ -1,0 +1,46 @@
+# Checking the promises on separate machines
+
+The simulator leaves out the real store, ledger, source and command line. So the promises were checked once more from
+outside, on 21 virtual machines, knowing only the documents and what the commands print. The results and the hardware are in
+[docs/promises.md](../docs/promises.md). The build was that of "Record what the commands say while machines fail".
+
+## What is checked
+
+The judge says whether a snapshot is right in the end. It cannot see a run that lost acknowledged work and did it again,
+or that claimed success for a moment. For that, every line of every command is stamped with the time, and a machine that
+takes no fault asks for `snapshots` and then `status` in a loop. In that order, a listed snapshot followed by open work
+is a real contradiction, and no race. The checker requires that `saved` is never below a count acknowledged before the
+question was asked.
+
+Its limits: it compares counts, not entries, and only as often as `status` answers: 121 times in the longest run, of 705 s.
+Restores were recorded without `status`, so for them it checks only the ending. `test_fault_record.py` plants eleven
+lies in a record, and each is found.
+
+## What it found
+
+- **Restoring again over a finished restore moved every directory's mtime**, and still said `complete`. It was found by
+  accident: the power was cut 7 s after a restore had ended, and the same command was run again. The judge
+  reported all 29,001 directories. It needs no fault: 968 of 968 on one machine, into simfs; the one directory looked at on a POSIX target kept its time.
+- **A slow job holds the end of a stage.** With one machine at 20 Mbit/s, 23.9 of 24.1 million files were saved after
+  33 s, and then only 8 walkers were busy until 42 s. Waiting tasks are stolen; what a job has begun, or has yet to upload,
+  presumably cannot be.
+- **Under churn the walk is the smaller part of a run.** Without faults, 24 million files were walked in 25 s and merged by 41 s.
+  Catching up took until 119 s, and sealing then waited over 30 s for a single task. In the run with the faults,
+  following departures ended at 337 s, and one stage of settling kept 64 walkers and all five remaining store machines busy for over 130 s.
+- **Takeover on a saturated store passed 10 s.** Two backups and a restore shared the machines, just after a power cut. One
+  shard was fenced after 1.9 s, but its successor's first checkpoint came after 11.2 s. `status` itself took 5 to 7 s to answer.
+- A restore that lost power before it had made a directory started anew. Three helpers that had already joined the old run ended
+  with exit code 1, "the run was aborted", and did not join the new one.
+
+## Wrong guesses
+
+- A run was expected to take 30 to 60 s, from the speed of the walk. The first took over 160 s, and a time limit
+  killed all its jobs while sealing. It resumed and passed, but the plan of one run for each few faults had to go.
+  One run of 705 s took most of them, so a failure would have been hard to attribute. Its churn ended after 402 s; a
+  second run had churn during a power cut.
+- Takeover was first timed from `status` alone, as the moment that the dead job owned nothing. That gave 2.9 s for the destroyed
+  machine and 1.6 to 2.4 s for killed leads. It was too kind: `status` names no owner for a shard without a checkpoint. The checker now
+  also waits for the successor's first checkpoint, which gives 4.8 s and 1.8 to 5.8 s from the same records.
+- The replacement for the destroyed store machine did not start. Later tests ran on five of six, and a second machine's
+  drive was emptied in its stead. The timed walks are therefore slower than the first one, and may be bound by the
+  store, which would make a lost job look cheap.
