@@ -21,6 +21,7 @@ lies in a record, and each is found.
 - **Restoring again over a finished restore moved every directory's mtime**, and still said `complete`. It was found by
   accident: the power was cut 7 s after a restore had ended, and the same command was run again. The judge
   reported all 29,001 directories. It needs no fault: 968 of 968 on one machine, into simfs; the one directory looked at on a POSIX target kept its time.
+  Fixed by d8ed605, "Leave a directory's time alone when a repeated restore to simfs has nothing to do"; the case on one machine passes since.
 - **A slow job holds the end of a stage.** With one machine at 20 Mbit/s, 23.9 of 24.1 million files were saved after
   33 s, and then only 8 walkers were busy until 42 s. Waiting tasks are stolen; what a job has begun, or has yet to upload,
   presumably cannot be.
