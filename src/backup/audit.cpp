@@ -93,6 +93,7 @@ struct Object {
   std::optional<ObjectRecord> record;
   uint64_t names = 0;
   uint64_t name_sum = 0;
+  ObjectId parent;  // of its last name
   Coverage listed;
   uint64_t chunks_end = 0;
   bool chunks_fit = true;
@@ -109,6 +110,7 @@ void Object::add(const Row& row, const AuditHooks& hooks) {
     if (hooks.content && record->content.size != 0) hooks.content(id, record->content);
   } else if (key.part == ObjectPart::kBacklink) {
     ++names;
+    parent = key.parent;
     name_sum += hashName(row.key.substr(kIdBytes + 1), id, type());
   } else if (key.part == ObjectPart::kListed) {
     listed.add(key.first, key.second);
@@ -194,7 +196,7 @@ std::optional<Defect> judge(const Object& object, ObjectId root, TableReader& no
 
 AuditTotals auditTotals(const Counters& counters, const Counters& before) {
   const auto added = [&](std::string_view name) { return counter(counters, name) - counter(before, name); };
-  return {added(kFiles), added(kDirectories), added(kBytes), added(kRoots), added(kNameSum) == 0};
+  return {added(kFiles), added(kDirectories), added(kBytes), added(kRoots), added(kNameSum) == 0, added(kCutOffCounter) == 0};
 }
 
 Auditor::Auditor(SegmentCache& cache, const Tables& tables, ObjectId root, const Snapshot& base, uint32_t weight)
@@ -256,6 +258,13 @@ void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& ho
   step.count(kNameSum, sum);
 }
 
+std::optional<ObjectId> Auditor::newParent(ObjectId directory) {
+  for (Changes rows(changed_objects_, partRange(directory, ObjectPart::kBacklink), base_stamp_); rows.row(); rows.next()) {
+    if (!rows.row()->deleted) return parseObjectKey(rows.row()->key).parent;
+  }
+  return std::nullopt;
+}
+
 void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& hooks) {
   Sums now;
   Sums then;
@@ -266,6 +275,13 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
     now.add(object, catalog_.root);
     if (const auto defect = judge(object, catalog_.root, notes_)) hooks.defect(*defect);
     if (hooks.doubtful && object.names > 1 && object.record && object.record->attributes.links == 1) hooks.doubtful(object.id);
+    if (object.type() == FileType::kDirectory && object.names == 1 && object.parent != old.parent) {
+      if (base_stamp_ == 0) {
+        noteParent(step, object.id, object.parent);
+      } else {
+        (old.record ? from_moved_ : among_new_).climb(object.parent, step);
+      }
+    }
     const bool was_directory = old.type() == FileType::kDirectory && object.type() != FileType::kDirectory;
     if (was_directory && catalog_.names.scan(prefixRange(idKey(object.id))).row()) hooks.defect({object.id, "is gone but has entries"});
   }

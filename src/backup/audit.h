@@ -2,10 +2,11 @@
 
 // Checks a catalog by its rows alone, in tasks, and counts what it holds. Each directory has one name
 // and no gap in its listing; each file has whole contents or a note; no file with one link has two
-// names; and every name has its object and its directory.
+// names; every name has its object and its directory; and the root reaches every directory.
 
 #include "backup/catalog_view.h"
 #include "backup/partition.h"
+#include "backup/reach.h"
 
 namespace sheaf {
 
@@ -32,6 +33,8 @@ struct AuditTotals {
   uint64_t roots = 0;
   // Names and backlinks are sorted differently, so they are compared by the sums of their hashes.
   bool names_match = false;
+  // It means something only if nothing else is wrong, and once planReach() is over.
+  bool all_reached = false;
 };
 
 // `before` is the counters as they were when the audit's stage began.
@@ -43,15 +46,17 @@ class Auditor {
   // `weight` is that of each task.
   Auditor(SegmentCache& cache, const Tables& tables, ObjectId root, const Snapshot& base = {}, uint32_t weight = 1);
 
-  // Their kinds are BackupTask::kAuditNames and kAuditObjects.
+  // Their kinds are BackupTask::kAuditNames and kAuditObjects. The stages of planReach() must follow.
   std::vector<Task> tasks();
   static bool runs(const Task& task);
-  // Writes no rows.
+  // Writes only to kParentsTable.
   void run(const Task& task, Step& step, const AuditHooks& hooks);
 
  private:
   void auditNames(const KeyRange& range, Step& step, const AuditHooks& hooks);
   void auditObjects(const KeyRange& range, Step& step, const AuditHooks& hooks);
+
+  std::optional<ObjectId> newParent(ObjectId directory);
 
   SegmentCache& cache_;
   CatalogView catalog_;
@@ -64,6 +69,9 @@ class Auditor {
   TableReader changed_objects_;
   Partitioning name_tasks_;
   Partitioning object_tasks_;
+  // A new cycle holds a directory that has moved, or else only new ones.
+  Climber from_moved_{[this](ObjectId id) { return onlyParent(catalog_.objects, id); }};
+  Climber among_new_{[this](ObjectId id) { return newParent(id); }};
 };
 
 }  // namespace sheaf

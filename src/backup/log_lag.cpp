@@ -8,6 +8,14 @@ std::string logReader(const std::string& repository_id, const std::string& sourc
   return fmt::format("sheaf-{}-{}", repository_id, source);
 }
 
+bool releaseLog(const std::string& location, const std::string& reader) {
+  const std::unique_ptr<Source> source = openSource({location});
+  ChangeLog* log = source->changeLog();
+  if (log == nullptr || !log->persistent()) return false;
+  log->withdraw(reader);
+  return true;
+}
+
 std::vector<LogLag> logLag(Repository& repository, const std::string& repository_id, const SnapshotInfo& head) {
   const auto resume = decode<BackupResume>(repository.load(head).resume);
   if (resume.logs.empty()) return {};

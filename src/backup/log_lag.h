@@ -12,6 +12,10 @@ struct LogLag {
 // The name under which a repository's runs of a source register with a persistent log.
 std::string logReader(const std::string& repository_id, const std::string& source);
 
+// Ends the source's registration, so that its logs keep no more records for this repository. The next
+// run is then a rescan. False if there is no persistent log.
+bool releaseLog(const std::string& location, const std::string& reader);
+
 // What each change log has gathered since the source's newest snapshot. It opens the source, and is
 // empty if that snapshot was not made with a persistent log.
 std::vector<LogLag> logLag(Repository& repository, const std::string& repository_id, const SnapshotInfo& head);

@@ -53,7 +53,11 @@ void planAudit(BackupContext& context, Stage& stage, BackupState& state) {
 bool acceptAudit(BackupContext& context, Stage& stage, BackupState& state) {
   const AuditTotals totals = auditTotals(stage.counters, state.counted);
   if (totals.roots != (state.base ? 0 : 1)) refuse("it has no root directory");
-  if (totals.names_match && !hasRows(stage.tables, kLooseTable)) return true;
+  if (totals.names_match && !hasRows(stage.tables, kLooseTable)) {
+    if (!totals.all_reached) refuse("it has directories that the root does not reach");
+    return !planReach(context.services.cache, stage);
+  }
+  stage.tables.erase(kParentsTable);
   if (state.repairs == kMostRepairs) refuse("its names and its objects do not match");
   ++state.repairs;
   state.phase = BackupState::kSeal;
@@ -104,9 +108,11 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
       state_(state),
       catalog_(catalog),
       auditor_(makeAuditor(context, stage, state)),
+      reach_(context.services.cache, stage.tables),
       notes_(context.services.cache, tableOf(stage.tables, kNotesInput)) {}
 
 void Sealing::run(const Task& task, Step& step) {
+  if (Reach::runs(task)) return reach_.run(task, step);
   if (!Auditor::runs(task)) return sweepNotes(decode<KeyRange>(task.state), step);
   const auto defect = [&](const Defect& found) {
     if (found.surplus_names && mayTrim(context_, state_)) return keepOneName(step, found.id);

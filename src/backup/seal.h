@@ -7,7 +7,7 @@
 namespace sheaf {
 
 void planAudit(BackupContext& context, Stage& stage, BackupState& state);
-// After that stage. False if the catalog is being mended, and must be audited again. Throws
+// After that stage. False if the audit goes on, or the catalog is being mended for another. Throws
 // Error(kDamaged) if it cannot be a snapshot.
 bool acceptAudit(BackupContext& context, Stage& stage, BackupState& state);
 // Stores the manifest, and sets `state.result`.
@@ -27,6 +27,7 @@ class Sealing {
   const BackupState& state_;
   CatalogView& catalog_;
   Auditor auditor_;
+  Reach reach_;
   TableReader notes_;
 };
 

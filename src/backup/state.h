@@ -85,6 +85,9 @@ constexpr TableId kPutOffTable = 26;
 constexpr TableId kPutOffInput = 27;
 // id -> (empty): directories that the rounds so far have listed.
 constexpr TableId kEnteredTable = 28;
+// The parents of directories, for the audit (backup/reach.h).
+constexpr TableId kParentsTable = 29;
+constexpr TableId kParentsInput = 30;
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
 
 enum class BackupTask : uint8_t {
@@ -107,6 +110,8 @@ enum class BackupTask : uint8_t {
   kRecheck,
   kSweep,
   kRound,
+  kPeel,
+  kClimb,
 };
 constexpr uint8_t kFirstCatchUpKind = 64;  // to 127
 

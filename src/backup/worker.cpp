@@ -110,6 +110,8 @@ class BackupWorker final : public Worker {
         return runStoreAgain(walk_, decode<KeyRange>(state), step);
       case BackupTask::kAuditNames:
       case BackupTask::kAuditObjects:
+      case BackupTask::kPeel:
+      case BackupTask::kClimb:
       case BackupTask::kSweepNotes:
         return sealing_->run(task, step);
     }

@@ -1,3 +1,5 @@
+#include "backup/log_lag.h"
+#include "backup/state.h"
 #include "cli/output.h"
 #include "cli/runner.h"
 
@@ -9,6 +11,20 @@ struct Options {
   std::string name;
 };
 
+// The registration stays only where a snapshot lets the next run go on from it.
+void releaseUnusedLog(Repository& repository, const BackupParameters& parameters) {
+  try {
+    if (const std::optional<SnapshotInfo> head = repository.head(parameters.name)) {
+      const auto resume = decode<BackupResume>(repository.load(*head).resume);
+      if (resume.identity == parameters.identity && !resume.logs.empty()) return;
+    }
+    releaseLog(parameters.location, parameters.reader);
+  } catch (const Error& error) {
+    warn(fmt::format("{}. If the source has a change log, it keeps records until `sheaf release {} --name {}`",
+                     error.what(), sheaf::quoted(parameters.location), parameters.name));
+  }
+}
+
 Exit abort(Session& session, const Options& options) {
   Runner runner(session, options.runner);
   const std::optional<Run> run = onlyLiveRun(runner.workspace(), options.name);
@@ -16,6 +32,7 @@ Exit abort(Session& session, const Options& options) {
   if (!runner.abandon(*run)) {
     fail(Fault::kFailed, "{} has done all of its work; 'sheaf join' finishes it", run->name);
   }
+  if (run->kind == kBackupKind) releaseUnusedLog(session.repository(), decode<BackupParameters>(run->parameters));
   if (session.json) {
     printJson({{"type", "aborted"}, {"run", run->id}, {"name", run->name}});
   } else {

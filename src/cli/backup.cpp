@@ -225,13 +225,43 @@ Exit backUp(Session& session, Options options) {
   return printSummary(session, report, parameters.name, mode);
 }
 
+Exit release(Session& session, BackupParameters parameters) {
+  checkName(parameters.name);
+  parameters.location = normalLocation(parameters.location);
+  if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
+  Runner runner(session, {});
+  const std::optional<Run> run = findRun(runner.workspace(), "backup-" + parameters.name);
+  if (run && run->live()) fail(Fault::kFailed, "a run of {} is open: finish it, or give it up with `sheaf abort`", parameters.name);
+  if (!run && !session.repository().head(parameters.name)) {
+    fail(Fault::kNotFound, "{} was never backed up here; if it was under another name, give --name", parameters.name);
+  }
+  const bool released = releaseLog(parameters.location, logReader(session.access().id, parameters.name));
+  if (session.json) {
+    printJson({{"type", "summary"}, {"source", parameters.name}, {"released", released}});
+  } else if (!session.quiet) {
+    fmt::print("{}: {}\n", parameters.name,
+               released ? "its change log keeps no more records for this repository" : "it has no lasting change log");
+  }
+  return Exit::kComplete;
+}
+
+void addSourceChoice(CLI::App& app, BackupParameters& parameters) {
+  app.add_option("SOURCE", parameters.location, "A directory, or simfs://host:port/path")->required();
+  app.add_option("--name", parameters.name, "The source's name in the repository; by default made from its location");
+}
+
+const Command kRelease("release", "Let go of the change log of a source that is no longer backed up", [](CLI::App& app) -> Action {
+  auto parameters = std::make_shared<BackupParameters>();
+  addSourceChoice(app, *parameters);
+  return [parameters](Session& session) { return release(session, *parameters); };
+});
+
 const ProgramKind kKind(kBackupKind, openBackup);
 
 const Command kCommand("backup", "Back up a source, or resume its open run", [](CLI::App& app) -> Action {
   auto options = std::make_shared<Options>();
   BackupParameters& parameters = options->parameters;
-  app.add_option("SOURCE", parameters.location, "A directory, or simfs://host:port/path")->required();
-  app.add_option("--name", parameters.name, "The source's name in the repository; by default made from its location");
+  addSourceChoice(app, parameters);
   CLI::Option* full = app.add_flag("--full", parameters.full, "Read and store everything again");
   app.add_flag("--rescan", parameters.rescan,
                "Compare every entry with the last snapshot, and not only what the log names")

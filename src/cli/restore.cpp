@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/retry.h"
 #include "browse/tree_walk.h"
 #include "cli/browsing.h"
 #include "cli/path_list.h"
@@ -69,6 +70,13 @@ bool isSmall(Repository& repository, const SnapshotInfo& info, PathList& paths) 
   }
   if (entries == 0) paths.forEach([&](ByteView path) { snapshot.resolve(path); });
   return ScratchRun::isSmall(entries, bytes);
+}
+
+Layout rootLayout(Repository& repository, const SnapshotInfo& info) {
+  Layout layout;
+  // The restore itself finds out what can be saved.
+  tolerate(Fault::kDamaged, [&] { layout = OpenSnapshot(repository, info).reader.resolve("").record.attributes.layout; });
+  return layout;
 }
 
 // The same for the same command, even once "latest" has come to mean another snapshot.
@@ -187,6 +195,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
   // Half-filled files of another snapshot must not be taken up.
   parameters.target.restore = name + parameters.snapshot.id;
   const bool small = isSmall(session.repository(), parameters.snapshot, paths);
+  if (parameters.layouts) parameters.target.root_layout = rootLayout(session.repository(), parameters.snapshot);
   parameters.root = openTarget(parameters.target)->root();
 
   ScratchRun scratch(session, options.runner, name, small);

@@ -55,6 +55,7 @@ struct TargetOptions {
   std::string restore;   // a name for this restore, the same when it resumes
   Overwrite overwrite = Overwrite::kNever;
   bool any_servers = false;
+  Layout root_layout;  // for the directory, if it is made: its own striping cannot be set later
 };
 
 std::unique_ptr<Target> openTarget(const TargetOptions& options);

@@ -136,6 +136,7 @@ class Planner {
     SegmentCache cache(repository_.store(), repository_.sealer(), kCatalogCacheBytes);
     for (; place < state_.snapshots.size(); ++place) {
       enter(Phase::kAudit, "audit");
+      stage_.tables.erase(kParentsTable);
       state_.audited = place;
       state_.has_base = !whole && mayAuditChanges(place);
       state_.counted = stage_.counters;
@@ -155,6 +156,7 @@ class Planner {
     const AuditTotals totals = auditTotals(stage_.counters, state_.counted);
     if (totals.roots != (state_.has_base ? 0 : 1)) return "has no root directory";
     if (!totals.names_match) return "has names and objects that do not match";
+    if (!totals.all_reached) return "has directories that the root does not reach";
     const uint64_t files = base.files + totals.files;
     const uint64_t directories = base.directories + totals.directories;
     if (files == info.files && directories == info.directories) return {};
@@ -166,6 +168,8 @@ class Planner {
     const uint32_t place = state_.audited;
     const bool defects = counter(stage_.counters, kDefects) != counter(state_.counted, kDefects);
     const std::string wrong = defects ? "" : judgeTotals();
+    if (!defects && wrong.empty() && planReach(services_.cache, stage_)) return;
+    stage_.tables.erase(kParentsInput);
     if (!defects && wrong.empty()) return audit(place + 1);
     // An audit of changes can only acquit: the fault may be that its base has just been pruned.
     if (state_.has_base) return audit(place, true);

@@ -31,7 +31,8 @@ class CheckWorker final : public Worker {
         state_(decode<State>(stage.state)),
         catalog_cache_(store_, sealer_, kCatalogCacheBytes),
         packs_(services.cache, tableOf(stage.tables, kPacks)),
-        lost_(services.cache, tableOf(stage.tables, kLostBlocks)) {}
+        lost_(services.cache, tableOf(stage.tables, kLostBlocks)),
+        reach_(services.cache, stage.tables) {}
 
   size_t width() const override { return kUpkeepWidth; }
 
@@ -48,7 +49,7 @@ class CheckWorker final : public Worker {
       case kBlame:
         return scanning(task, step, [&] { blame(task, step); });
       default:
-        return audit(task, step);
+        return Reach::runs(task) ? reach_.run(task, step) : audit(task, step);
     }
   }
 
@@ -186,6 +187,7 @@ class CheckWorker final : public Worker {
   SegmentCache catalog_cache_;
   TableReader packs_;
   TableReader lost_;
+  Reach reach_;
   Budget opening_{1};
   std::unique_ptr<Auditor> auditor_;
 };

@@ -1,6 +1,7 @@
 // Takes rows out of a run's catalog, or puts false ones in, just before its audit.
 
 #include "backup/fixture.h"
+#include "backup/reach.h"
 #include "table/buffered_sink.h"
 
 namespace sheaf {
@@ -116,6 +117,76 @@ TEST(Audit, RefusesEntriesOfADirectoryThatIsGone) {
       rows[kObjectsTable].add(erased(Bytes(own.row()->key)));
     }
   });
+}
+
+void putName(std::map<TableId, RowBuffer>& rows, ObjectId parent, ObjectId directory) {
+  rows[kNamesTable].add({nameKey(parent, "loop"), encodeName({directory, FileType::kDirectory}), kLateStamp});
+  rows[kObjectsTable].add({backlinkKey(directory, parent, "loop"), {}, kLateStamp});
+}
+
+TEST(Audit, RefusesDirectoriesThatHaveMovedIntoEachOther) {
+  expectRefused("the root does not reach", [](const Tree& tree, TableReader&, auto& rows) {
+    for (const auto& [name, id] : {std::pair("small", tree.small), std::pair("big", tree.big)}) {
+      rows[kNamesTable].add(erased(nameKey(kRoot, name)));
+      rows[kObjectsTable].add(erased(backlinkKey(id, kRoot, name)));
+    }
+    putName(rows, tree.small, tree.big);
+    putName(rows, tree.big, tree.small);
+  });
+}
+
+TEST(Audit, RefusesACycleOfNewDirectories) {
+  for (const uint64_t length : {1, 2, 50}) {
+    expectRefused("the root does not reach", [&](const Tree&, TableReader&, auto& rows) {
+      for (uint64_t i = 0; i < length; ++i) {
+        rows[kObjectsTable].add({recordKey({9, i}), encodeRecord({{.type = FileType::kDirectory}}), kLateStamp});
+        rows[kObjectsTable].add({listedKey({9, i}, 0, UINT64_MAX), {}, kLateStamp});
+        putName(rows, {9, (i + 1) % length}, {9, i});
+      }
+    });
+  }
+}
+
+// 10,000 directories, ten in each, of which one near the top may hang from its own descendant.
+class PeelingProgram : public Program {
+ public:
+  PeelingProgram(SegmentCache& cache, bool cycle) : cache_(cache), cycle_(cycle) {}
+
+  void advance(Stage& stage) override {
+    if (stages++ == 0) return stage.tasks.push_back({});
+    stage.last = !planReach(cache_, stage, 100);
+  }
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
+    struct Peeler : Worker {
+      Peeler(SegmentCache& cache, const Stage& stage, bool cycle) : reach(cache, stage.tables), cycle(cycle) {}
+      size_t width() const override { return 1; }
+      void run(const Task& task, Step& step) override {
+        if (Reach::runs(task)) return reach.run(task, step);
+        for (uint64_t i = 1; i < 10000; ++i) noteParent(step, {1, i}, {1, cycle && i == 7 ? 7777 : i / 10});
+      }
+      Reach reach;
+      bool cycle;
+    };
+    return std::make_unique<Peeler>(cache_, stage, cycle_);
+  }
+
+  int stages = 0;
+
+ private:
+  SegmentCache& cache_;
+  bool cycle_;
+};
+
+TEST(Audit, PeelingKeepsACycleAndMakesNone) {
+  for (const bool cycle : {false, true}) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem&) {
+      SegmentCache cache(*site.store, site.repository.sealer());
+      Services services{randomName(), site.repository.sealer(), cache};
+      PeelingProgram program(cache, cycle);
+      EXPECT_EQ(counter(runLocally(program, {}, services, *site.store).counters, kCutOffCounter) > 0, cycle);
+      EXPECT_GT(program.stages, 4);
+    });
+  }
 }
 
 TEST(Audit, RefusesADoubledFile) {

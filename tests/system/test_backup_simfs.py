@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from programs import simfs
+from simfs_tools import servers
 
 FEW = ["--jobs", 2, "--walkers", 2]
 # Slow enough that a run spans many checkpoints.
@@ -90,3 +91,29 @@ def test_a_killed_run_is_incomplete_and_resumes(repo, simfs_up):
     assert (summary["verdict"], summary["mode"], summary["files"]) == ("complete", "full", 30000)
     # Linked files count as saved by name, and are read at the walk's end.
     assert summary["files_read"] <= 30000 - saved + 300
+
+
+def test_a_change_log_is_kept_only_for_a_run_that_can_use_it(repo, simfs_up):
+    fs = simfs_up("--files", 20000, "--sizes", "tiny", *SLOW)
+
+    def readers():
+        return max(server.get("log_readers", 0) for server in servers(fs))
+
+    def start_and_abort():
+        backup = repo.start("backup", fs, "--full", *FEW, *OFTEN)
+        backup.wait_for("checkpoint", lambda line: line["saved"] > 0)
+        backup.kill()
+        assert readers() == 1
+        assert "is open" in repo("release", fs, code=1).stderr
+        repo("abort")
+
+    start_and_abort()
+    assert readers() == 0
+    repo.backup(fs, *FEW)
+    start_and_abort()
+    assert repo.backup(fs, *FEW)["mode"] == "log"
+
+    assert "--name" in repo("release", fs, "--name", "mistyped", code=1).stderr
+    assert repo("release", fs, "--json").summary["released"]
+    assert readers() == 0
+    assert judged(repo, fs)["mode"] == "rescan"

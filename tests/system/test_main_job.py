@@ -95,3 +95,11 @@ def test_writes_through_a_handle_that_stays_open_are_found(repo, simfs_up, tmp_p
                 late.write(b"1")
                 assert repo.backup(filesystem, *JOBS)["files_read"] == 2
                 judge(repo, filesystem)
+
+
+def test_a_striped_root_restores_into_a_new_directory(repo, simfs_up):
+    filesystem = simfs_up("--files", 2000, "--sizes", "tiny", "--big-directory", 1000, "--big-stripes", 3)
+    repo.backup(f"{filesystem}/big", *JOBS)
+    target = f"{simfs_up('--preset', 'empty')}/new/place"
+    assert repo("restore", "latest", target, "--json").summary["verdict"] == "complete"
+    simfs("diff", f"{filesystem}/big", target)

@@ -31,6 +31,22 @@ TEST(Check, FindsRowsThatAreAuthenticButWrong) {
   expectFound([&](Site& site) { site.put(kObjectsTable, recordKey({2, 7}), encodeRecord(record)); }, "is missing");
 }
 
+TEST(Check, FindsADirectoryThatTheRootDoesNotReach) {
+  simulate(1, [] {
+    Site site;
+    const ObjectId loop{3, 1};
+    site.put(kObjectsTable, recordKey(loop), encodeRecord({{.type = FileType::kDirectory}}));
+    site.put(kObjectsTable, listedKey(loop, 0, UINT64_MAX), {});
+    site.put(kObjectsTable, backlinkKey(loop, loop, "self"), {});
+    site.put(kNamesTable, nameKey(loop, "self"), encodeName({loop, FileType::kDirectory}));
+    site.directories = 1;
+    site.publish();
+    const std::vector<Problem> problems = site.check();
+    ASSERT_EQ(problems.size(), 1);
+    EXPECT_THAT(problems[0].message, HasSubstr("the root does not reach"));
+  });
+}
+
 TEST(Check, FindsAFlippedBitInEveryObject) {
   simulate(1, [] {
     Site site;

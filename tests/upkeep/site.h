@@ -48,7 +48,7 @@ class Site {
     sink_->storeIn(store);
     next_.root = kRoot;
     ++next_.stamp;
-    next_.info = {.id = run, .source = "home", .sequence = next_.stamp, .verdict = verdict, .files = files_.size()};
+    next_.info = {.id = run, .source = "home", .sequence = next_.stamp, .verdict = verdict, .files = files_.size(), .directories = directories};
     saved[run] = files_;
     return repository.stageManifest(next_);
   }
@@ -122,6 +122,7 @@ class Site {
   SegmentCache scratch_cache{*scratch, repository.sealer()};
   std::map<std::string, Files> saved;
   std::string run = randomName();
+  uint64_t directories = 0;  // that a test has put
 
  private:
   std::optional<BufferedSink> sink_{std::in_place, run};

@@ -77,8 +77,14 @@ class SimfsTarget final : public Target {
       path.remove_prefix(name.size());
       if (name.empty()) continue;
       simfs::File made;
-      Errno error =
-          connection_.create(root_, name, {.type = FileType::kDirectory, .mode = 0755}, false, Access::kRead, made);
+      Attributes attributes{.type = FileType::kDirectory, .mode = 0755};
+      if (path.find_first_not_of('/') == ByteView::npos) attributes.layout = options_.root_layout;
+      Errno error = connection_.create(root_, name, attributes, false, Access::kRead, made);
+      // Finishing the directory reports what it lacks.
+      if (error == EINVAL) {
+        attributes.layout = {};
+        error = connection_.create(root_, name, attributes, false, Access::kRead, made);
+      }
       if (error != 0 && error != EEXIST) return error;
       simfs::Entry entry;
       if (error = connection_.lookUp(root_, name, entry); error != 0) return error;

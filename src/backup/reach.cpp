@@ -1,0 +1,88 @@
+#include "backup/reach.h"
+
+#include "backup/partition.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMostRemembered = 250'000;
+constexpr uint64_t kRowsPerTask = 65536;
+
+// The keys of kParentsTable. A row of the second kind holds the id's own parent.
+Bytes isParentKey(ObjectId id) { return idKey(id) + '\0'; }
+Bytes parentKey(ObjectId id) { return idKey(id) + '\1'; }
+
+Partitioning partitioning(BackupTask kind) { return {kind, kRowsPerTask, kIdBytes, UINT16_MAX}; }
+
+uint64_t rowsOf(const Table& table) {
+  uint64_t rows = 0;
+  for (const Segment& segment : table) rows += segment.rows;
+  return rows;
+}
+
+}  // namespace
+
+void Climber::climb(ObjectId from, Step& step) {
+  std::set<ObjectId> passed;
+  for (std::optional<ObjectId> at = from; at && !sound_.contains(*at); at = parent_of_(*at)) {
+    if (!passed.insert(*at).second) return step.count(kCutOffCounter);
+  }
+  if (sound_.size() > kMostRemembered) sound_.clear();
+  sound_.merge(passed);
+}
+
+std::optional<ObjectId> onlyParent(TableReader& objects, ObjectId directory) {
+  Cursor rows = objects.scan(partRange(directory, ObjectPart::kBacklink));
+  if (!rows.row()) return std::nullopt;
+  const ObjectId parent = parseObjectKey(rows.row()->key).parent;
+  rows.next();
+  return rows.row() ? std::nullopt : std::optional(parent);
+}
+
+void noteParent(Step& step, ObjectId directory, ObjectId parent) {
+  step.put(kParentsTable, parentKey(directory), idKey(parent));
+  step.put(kParentsTable, isParentKey(parent), {});
+}
+
+bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_climbed) {
+  if (hasRows(stage.tables, kParentsTable) && planMerges(stage, {kParentsTable}, kWorkingDepth)) return true;
+  const uint64_t before = rowsOf(tableOf(stage.tables, kParentsInput));
+  stage.tables.erase(kParentsInput);
+  if (!hasRows(stage.tables, kParentsTable)) return false;
+  moveTable(stage.tables, kParentsTable, kParentsInput);
+  const Table& input = stage.tables[kParentsInput];
+  // Long chains hardly shrink.
+  const bool peel = rowsOf(input) > most_climbed && (before == 0 || 2 * rowsOf(input) < before);
+  planPartitions(cache, input, partitioning(peel ? BackupTask::kPeel : BackupTask::kClimb), stage.tasks);
+  return true;
+}
+
+Reach::Reach(SegmentCache& cache, const Tables& tables)
+    : parents_(cache, tableOf(tables, kParentsInput)), climber_([this](ObjectId id) {
+        const std::optional<Bytes> parent = parents_.get(parentKey(id));
+        return parent ? std::optional(keyId(*parent)) : std::nullopt;
+      }) {}
+
+bool Reach::runs(const Task& task) {
+  const auto kind = static_cast<BackupTask>(task.kind);
+  return kind == BackupTask::kPeel || kind == BackupTask::kClimb;
+}
+
+void Reach::run(const Task& task, Step& step) {
+  const auto kind = static_cast<BackupTask>(task.kind);
+  const auto range = decode<KeyRange>(task.state);
+  if (spawnPartitions(parents_, range, partitioning(kind), step)) return;
+  std::optional<ObjectId> last_parent;
+  for (Cursor rows = parents_.scan(range); rows.row(); rows.next()) {
+    const ObjectId id = keyId(rows.row()->key);
+    if (rows.row()->value.empty()) {
+      last_parent = id;
+    } else if (id == last_parent && kind == BackupTask::kPeel) {
+      noteParent(step, id, keyId(rows.row()->value));
+    } else if (id == last_parent) {
+      climber_.climb(keyId(rows.row()->value), step);
+    }
+  }
+}
+
+}  // namespace sheaf
