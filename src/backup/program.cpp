@@ -94,7 +94,7 @@ class Planner {
     state_.mend_before_drops = way == Way::kCompare;
     state_.spreading = way == Way::kFresh && state_.logged;
     if (way == Way::kCompare && state_.base && canSweep(context_.source.info(), context_.parameters)) {
-      return planSweep(cache(), stage_, state_, width_);
+      return planSweep(cache(), stage_, width_);
     }
     stage_.tasks.push_back(makeTask(BackupTask::kRoot, RootTask{way}));
   }

@@ -52,7 +52,6 @@ struct BackupState {
   uint32_t last_sure_miss = 0;
   uint64_t pass_stamp = 0;  // rows with a higher stamp are the last pass's, or later
   bool flattening = false;  // a first walk's layers have yet to be merged into one
-  uint64_t sweep_rows = 0;  // in one range of a rescan that follows the catalog
   uint32_t repairs = 0;
   bool mend_before_drops = false;  // a rescan has yet to have its backlinks checked
   Counters counted;                // the stage's counters when the last pass or audit began

@@ -10,14 +10,12 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kRecordsPerTask = 512;
 // An object has two or three rows.
-constexpr uint64_t kLeastRangeRows = 1024;
-constexpr uint64_t kMostRangeRows = 65536;
+constexpr uint64_t kRowsPerTask = 1024;
 constexpr size_t kMostRecordBytes = 1 * kMiB;
 
-Partitioning sweeping(uint64_t rows, size_t width) {
-  return {BackupTask::kSweep, rows, kIdBytes, static_cast<uint32_t>(std::min(kBatchLanes, (width + 1) / 2))};
+Partitioning sweeping(size_t width) {
+  return {BackupTask::kSweep, kRowsPerTask, kIdBytes, static_cast<uint32_t>(std::min(kBatchLanes, (width + 1) / 2))};
 }
 
 size_t sweepObject(Walk& walk, ObjectId id, ByteView stored, Step& step) {
@@ -39,18 +37,14 @@ bool canSweep(const SourceInfo& source, const BackupParameters& parameters) {
   return source.opens_by_id && source.lists_ids && !ExcludeRules(parameters.excludes).dependsOnPath();
 }
 
-void planSweep(SegmentCache& cache, Stage& stage, BackupState& state, size_t width) {
-  // A range spans a few pages of the catalog, and its tasks follow one another. If they all waited at
-  // once, stealing would have many walkers fetch each page.
-  const Table& objects = stage.tables[kObjectsTable];
-  state.sweep_rows = joinRows(cache, objects, objects, 3 * kLeastRangeRows, 3 * kMostRangeRows) / 3;
-  planPartitions(cache, objects, sweeping(state.sweep_rows, width), stage.tasks);
+void planSweep(SegmentCache& cache, Stage& stage, size_t width) {
+  planPartitions(cache, stage.tables[kObjectsTable], sweeping(width), stage.tasks);
   // Neighbouring ids share a metadata server, and in order they would keep one busy at a time.
   std::ranges::shuffle(stage.tasks, std::mt19937_64(randomNumber()));
 }
 
 void salvageSweep(Walk& walk, const KeyRange& range, Step& step) {
-  if (spawnPartitions(walk.catalog.objects, range, sweeping(kLeastRangeRows, walk.source.info().width), step)) return;
+  if (spawnPartitions(walk.catalog.objects, range, sweeping(walk.source.info().width), step)) return;
   for (Cursor rows = walk.catalog.objects.scan(range); rows.row(); rows.next()) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
     if (key.part != ObjectPart::kRecord) continue;
@@ -59,7 +53,7 @@ void salvageSweep(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 void runSweep(Walk& walk, const KeyRange& range, Step& step) {
-  const Partitioning how = sweeping(walk.state.sweep_rows, walk.source.info().width);
+  const Partitioning how = sweeping(walk.source.info().width);
   if (spawnPartitions(walk.catalog.objects, range, how, step)) return;
   std::vector<std::pair<ObjectId, Bytes>> records;
   size_t bytes = 0;
@@ -67,18 +61,16 @@ void runSweep(Walk& walk, const KeyRange& range, Step& step) {
   for (Cursor rows = walk.catalog.objects.scan(range); rows.row() && !rest; rows.next()) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
     if (key.part != ObjectPart::kRecord) continue;
-    if (bytes > kMostRecordBytes || records.size() == kRecordsPerTask) {
+    if (bytes > kMostRecordBytes) {
       rest = key.id;
     } else {
       bytes += records.emplace_back(key.id, rows.row()->value).second.size();
     }
   }
-  const auto leave = [&](ObjectId from, const Bytes& to) { step.spawn(makeTask(how.kind, KeyRange{idKey(from), to}, how.weight)); };
-  // Spawned first, it runs after the listings that this task leads to.
-  if (rest) leave(*rest, range.to);
   const size_t done =
       takeSome(walk, records.size(), [&](size_t i) { return sweepObject(walk, records[i].first, records[i].second, step); });
-  if (done < records.size()) leave(records[done].first, rest ? idKey(*rest) : range.to);
+  if (done < records.size()) rest = records[done].first;
+  if (rest) step.spawn(makeTask(how.kind, KeyRange{idKey(*rest), range.to}, how.weight));
 }
 
 }  // namespace sheaf

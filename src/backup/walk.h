@@ -114,7 +114,7 @@ void runCompare(Walk& walk, const NamesTask& task, Step& step);
 
 // sweep.cpp
 bool canSweep(const SourceInfo& source, const BackupParameters& parameters);
-void planSweep(SegmentCache& cache, Stage& stage, BackupState& state, size_t width);
+void planSweep(SegmentCache& cache, Stage& stage, size_t width);
 void salvageSweep(Walk& walk, const KeyRange& range, Step& step);
 void runSweep(Walk& walk, const KeyRange& range, Step& step);
 
