@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cstring>
 #include <filesystem>
+#include <memory>
 
 namespace sheaf {
 namespace {
@@ -39,16 +40,18 @@ void writeAll(int file, ByteView bytes, const std::string& path) {
 // Returns the tail that is left for the page cache: all of it where the filesystem has no direct I/O.
 ByteView writeDirectly(int file, ByteView bytes, const std::string& path) {
   if (bytes.size() < kDirectFromBytes || fcntl(file, F_SETFL, O_DIRECT) != 0) return bytes;
-  struct alignas(kDirectWriteBytes) Buffer {
-    char bytes[kDirectWriteBytes];
-  };
-  const auto buffer = std::make_unique_for_overwrite<Buffer>();
+  // Not from the heap, where aligned buffers among the objects left more in gaps than in use.
+  size_t mapped = 2 * kDirectWriteBytes;
+  void* buffer = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (buffer == MAP_FAILED) failSystem("cannot write " + path);
+  const std::shared_ptr<void> mapping(buffer, [mapped](void* start) { munmap(start, mapped); });
+  std::align(kDirectWriteBytes, kDirectWriteBytes, buffer, mapped);
   // One huge page is one segment of a request to the disk, where small pages are 512.
-  madvise(buffer->bytes, kDirectWriteBytes, MADV_HUGEPAGE);
+  madvise(buffer, kDirectWriteBytes, MADV_HUGEPAGE);
   while (bytes.size() >= kDirectAlignment) {
     const size_t size = std::min(kDirectWriteBytes, bytes.size() / kDirectAlignment * kDirectAlignment);
-    std::memcpy(buffer->bytes, bytes.data(), size);
-    const ssize_t written = ::write(file, buffer->bytes, size);
+    std::memcpy(buffer, bytes.data(), size);
+    const ssize_t written = ::write(file, buffer, size);
     // EINVAL: this filesystem wants another alignment.
     if (written < 0 && errno != EINTR && errno != EINVAL) failSystem("cannot write " + path);
     bytes.remove_prefix(std::max<ssize_t>(written, 0));
