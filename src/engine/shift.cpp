@@ -5,8 +5,9 @@
 namespace sheaf {
 namespace {
 
-// Rows are sorted and reported at this size, and no task starts at twice as much.
+// Rows are sorted and reported at the first size, and no task starts at the second.
 constexpr size_t kReportRowBytes = 20 * kMiB;
+constexpr size_t kMaxRowBytes = 24 * kMiB;
 // No task starts while this much waits for the daemon: a slow store slows the walker down.
 constexpr size_t kMaxUnsentBytes = 32 * kMiB;
 constexpr uint64_t kCarefulTasks = 1000;
@@ -75,8 +76,7 @@ void Shift::shareIfAsked() {
 
 bool Shift::canStart() const {
   if (queue_.empty()) return false;
-  if (output_.objectBytes() + sending_bytes_ > kMaxUnsentBytes || output_.rowBytes() > 2 * kReportRowBytes)
-    return false;
+  if (output_.objectBytes() + sending_bytes_ > kMaxUnsentBytes || output_.rowBytes() > kMaxRowBytes) return false;
   if (uplink_.setup.careful) return running_.empty();
   return busy_weight_ + output_.weight(queue_.back().held.task) <= output_.width();
 }

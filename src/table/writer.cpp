@@ -148,7 +148,13 @@ void RowBuffer::add(const Row& row) {
   packed_.append(reinterpret_cast<const char*>(&head), sizeof head).append(row.key).append(row.value);
 }
 
-void RowBuffer::append(const RowBuffer& other) { packed_ += other.packed_; }
+void RowBuffer::append(const RowBuffer& other) {
+  // One step, to a size that gets a mapping of its own. Doubling would leave as much again in the heap.
+  constexpr size_t kSmall = 2 * kMiB;
+  constexpr size_t kLarge = 64 * kMiB;
+  if (packed_.size() + other.packed_.size() > kSmall) packed_.reserve(kLarge);
+  packed_ += other.packed_;
+}
 
 Table RowBuffer::drain(Sealer& sealer, ObjectSink& sink) {
   const Bytes packed = std::exchange(packed_, {});
