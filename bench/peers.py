@@ -193,18 +193,13 @@ def compare(bench: Bench, source: Path, tools: list[type[Tool]], width: int, res
 
 
 def local(bench: Bench) -> Figures:
-    """480,000 files on the local disk, warm: Sheaf and restic."""
-    return compare(bench, local_tree(bench), [Ours, Restic], CORES)
-
-
-def copiers(bench: Bench) -> Figures:
-    """The same files: sharded tar, and fpsync."""
-    return compare(bench, local_tree(bench), [Tar, Fpsync], CORES)
+    """480,000 files on the local disk, warm: Sheaf, restic and sharded tar."""
+    return compare(bench, local_tree(bench), [Ours, Restic, Tar], CORES)
 
 
 def slower(bench: Bench) -> Figures:
-    """The same files: sharded borg, and rclone."""
-    return compare(bench, local_tree(bench), [Borg, Rclone], CORES)
+    """The same files: sharded borg, rclone and fpsync."""
+    return compare(bench, local_tree(bench), [Borg, Rclone, Fpsync], CORES)
 
 
 def mounted(bench: Bench) -> Figures:
@@ -217,4 +212,4 @@ def mounted(bench: Bench) -> Figures:
             run("fusermount3", "-uz", mount)
 
 
-BENCHMARKS = (local, copiers, slower, mounted)
+BENCHMARKS = (local, slower, mounted)

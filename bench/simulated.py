@@ -11,13 +11,13 @@ EVEN = 6 * MILLION  # the tree that the shapes are compared with
 
 
 def full(bench: Bench) -> Figures:
-    """20 million tiny files; then the same tree's nights."""
+    """20 million tiny files; then the same tree's nights. Each builds on the last, so the judge sees them all."""
     with bench.site(20 * MILLION) as site:
         first = site.backup()
         entries = first.summary["files"] + first.summary["directories"]
         catalog = sum(path.stat().st_size for path in (site.repo.path / "segments").rglob("*") if path.is_file())
         quiet = site.backup(mode="log", judge=False)
-        rescan = site.backup("--rescan", mode="rescan")
+        rescan = site.backup("--rescan", mode="rescan", judge=False)
         simfs("churn", site.source, "--files", bench.scaled(200_000))
         night = site.backup(mode="log")
         site.backup(mode="log", judge=False)
@@ -47,7 +47,7 @@ def sizes(bench: Bench) -> Figures:
     """Small files, real sizes, and one huge file. The floor counts the repository's disk too."""
     disk = bench.disk_rate()
     figures = {"disk_GB/s": disk / 1e9}
-    for name, files, options in (("small", MILLION, ()), ("real", 8000, ()),
+    for name, files, options in (("small", MILLION, ()), ("real", 16000, ()),
                                  ("huge", 1, ("--huge-file", bench.scaled(16 << 30)))):
         with bench.site(files, *options, sizes=name.replace("huge", "tiny")) as site:
             run = site.backup()
@@ -80,12 +80,12 @@ def shapes(bench: Bench) -> Figures:
 
 
 def jobs(bench: Bench) -> Figures:
-    """1 and 16 jobs of one walker."""
-    rates = []
-    for count, files in ((1, MILLION), (16, 12 * MILLION)):
-        with bench.site(files) as site:
-            rates.append(site.backup("--jobs", count, "--walkers", 1).rate)
-    return {"one_files/s": rates[0], "16/one": rates[1] / rates[0]}
+    """1, 8 and 16 jobs of one walker, with enough metadata servers not to be the limit."""
+    rates = {}
+    for count in (1, 8, 16):
+        with bench.site(count * MILLION, mds=32) as site:
+            rates[count] = site.backup("--jobs", count, "--walkers", 1).rate
+    return {"one_files/s": rates[1], "8/one": rates[8] / rates[1], "16/one": rates[16] / rates[1]}
 
 
 def vary(bench: Bench, variants: dict[str, tuple[object, ...]]) -> Figures:
