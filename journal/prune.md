@@ -5,7 +5,7 @@ without rewriting a catalog of billions of rows, beside running backups and rest
 
 ## Where the forwarding table goes
 
-The design was to move live blocks into new packs, and write a forwarding table for each old one. Working it through,
+The first plan was to move live blocks into new packs, and write a forwarding table for each old one. Working it through,
 before any code:
 
 | | Gather into new packs | **A smaller copy of the same pack** |
@@ -64,4 +64,5 @@ three seconds, "lately" spans many nights. Neither says anything of the reposito
 So the second run lets a young repository back up the same nights, turn about with the old one, and found 1.16. That
 comparison leans the other way: the young one's full backup has just met all the lately changed files, so it made 3.3
 times the calls. At this size a night is also mostly fixed cost, about 0.6 s. The stored bytes, which depend on neither,
-were 1.14 times the young one's, with one merge among the seven nights. A year at millions of files has not been played.
+were 1.14 times the young one's, with one merge among the seven nights. Both runs were made when "lately" meant 30 s
+([it is now two days](reading-from-simfs.md#what-rests-on-a-clock)). A year at millions of files has not been played.

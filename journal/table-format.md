@@ -2,7 +2,7 @@
 
 **The problem.** A full backup writes three rows a file, for 1.2 billion files, and may spend about 3 µs a file on all
 their sorting, merging, compressing and encrypting. A night seeks millions of keys in 2.4 billion rows, and one path must
-be found cold in an object store. The design said to try RocksDB's table files first.
+be found cold in an object store. The plan was to try RocksDB's table files first.
 
 **Method.** `bench/rows.cpp` takes the 4.39 million entries of a real snapshot of simfs (`tiny` sizes), writes them in
 batches of 80,000 as walkers do, merges them, and reads them. The store is in memory and counts requests. Times are the

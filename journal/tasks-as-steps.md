@@ -1,7 +1,7 @@
 # Tasks are short steps, and stages talk through tables
 
 **The problem.** Any prefix of a walker's stream must be consistent while hundreds of its tasks are in flight, and a
-task must be splittable for thieves. The design sketched long tasks with progress records, split on demand.
+task must be splittable for thieves. The first plan had long tasks with progress records, split on demand.
 
 **Option 1: long tasks.** Each kind needs `save`, `split` and `resume`, and a steal must interrupt a running task at a
 safe point. Backup, catch-up, restore, check and prune have over 30 kinds between them. Not built.

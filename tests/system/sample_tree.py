@@ -46,5 +46,6 @@ def paths_below(root: Path) -> list[bytes]:
 
 
 def assert_same(source: Path, copy: Path) -> None:
-    changes = run("rsync", "-aHAXnci", "--delete", "--modify-window=-1", f"{source}/", f"{copy}/").stdout
+    rsync = ["rsync", "-aHAX", "--checksum", "--numeric-ids", "--modify-window=-1", "--delete", "--dry-run", "-i"]
+    changes = run(*rsync, f"{source}/", f"{copy}/").stdout
     assert changes == "", changes

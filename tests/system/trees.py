@@ -6,6 +6,7 @@ import stat
 from pathlib import Path
 
 from programs import run
+from sample_tree import assert_same
 
 MIB = 1 << 20
 ODD_NAMES = [b"caf\xe9", b"line\nbreak", b"\x1b[31mred", b" ", b"-rf", b"back\\slash", b"*", b"x" * 255, "日本".encode()]
@@ -86,8 +87,7 @@ def describe(root: Path, *tool: object) -> list[bytes]:
 
 
 def assert_identical(original: Path, copy: Path, projects: bool = False) -> None:
-    rsync = ["rsync", "-aHAX", "--checksum", "--numeric-ids", "--modify-window=-1", "--delete", "--dry-run", "-i"]
-    assert run(*rsync, f"{original}/", copy).stdout == ""
+    assert_same(original, copy)
     tools: list[list[object]] = [
         ["stat", "--format=%n %f %u %g %y %t:%T"],
         ["getfacl", "--numeric", "--physical"],
