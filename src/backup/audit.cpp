@@ -19,8 +19,10 @@ constexpr std::string_view kNameSum = "audit_name_sum";
 constexpr size_t kLanes = 4;
 
 // A scan of all rows takes long steps, each worth a request to the store.
-Partitioning partitioning(SegmentCache& cache, BackupTask kind, const Table& changed, const Table& base, uint32_t weight) {
-  const uint64_t rows = base.empty() ? joinRows(cache, changed, changed, 16384, 524288) : joinRows(cache, changed, base, 512);
+Partitioning partitioning(SegmentCache& cache, BackupTask kind, const Table& changed, const Table& base,
+                          uint32_t weight) {
+  const uint64_t rows =
+      base.empty() ? joinRows(cache, changed, changed, 16384, 524288) : joinRows(cache, changed, base, 512);
   return {kind, rows, kind == BackupTask::kAuditObjects ? kIdBytes : 0, weight};
 }
 
@@ -196,7 +198,8 @@ std::optional<Defect> judge(const Object& object, ObjectId root, TableReader& no
 
 AuditTotals auditTotals(const Counters& counters, const Counters& before) {
   const auto added = [&](std::string_view name) { return counter(counters, name) - counter(before, name); };
-  return {added(kFiles), added(kDirectories), added(kBytes), added(kRoots), added(kNameSum) == 0, added(kCutOffCounter) == 0};
+  return {added(kFiles), added(kDirectories),  added(kBytes),
+          added(kRoots), added(kNameSum) == 0, added(kCutOffCounter) == 0};
 }
 
 Auditor::Auditor(SegmentCache& cache, const Tables& tables, ObjectId root, const Snapshot& base, uint32_t weight)
@@ -210,7 +213,8 @@ Auditor::Auditor(SegmentCache& cache, const Tables& tables, ObjectId root, const
       changed_names_(cache, new_names_),
       changed_objects_(cache, new_objects_),
       name_tasks_(partitioning(cache, BackupTask::kAuditNames, new_names_, tableOf(base.tables, kNamesTable), weight)),
-object_tasks_(partitioning(cache, BackupTask::kAuditObjects, new_objects_, tableOf(base.tables, kObjectsTable), weight)) {}
+      object_tasks_(
+          partitioning(cache, BackupTask::kAuditObjects, new_objects_, tableOf(base.tables, kObjectsTable), weight)) {}
 
 std::vector<Task> Auditor::tasks() {
   std::vector<Task> tasks;
@@ -231,8 +235,10 @@ void Auditor::run(const Task& task, Step& step, const AuditHooks& hooks) {
   const Partitioning& how = names ? name_tasks_ : object_tasks_;
   TableReader& changed = names ? changed_names_ : changed_objects_;
   if (spawnPartitions(changed, range, how, step)) return;
-  const std::vector<KeyRange> slices = base_stamp_ == 0 ? std::vector{range} : sliceChanges({changed, range, base_stamp_}, how.group_bytes);
-  parallelFor(slices.size(), kLanes, [&](size_t i) { names ? auditNames(slices[i], step, hooks) : auditObjects(slices[i], step, hooks); });
+  const std::vector<KeyRange> slices =
+      base_stamp_ == 0 ? std::vector{range} : sliceChanges({changed, range, base_stamp_}, how.group_bytes);
+  parallelFor(slices.size(), kLanes,
+              [&](size_t i) { names ? auditNames(slices[i], step, hooks) : auditObjects(slices[i], step, hooks); });
 }
 
 void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& hooks) {
@@ -259,7 +265,8 @@ void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& ho
 }
 
 std::optional<ObjectId> Auditor::newParent(ObjectId directory) {
-  for (Changes rows(changed_objects_, partRange(directory, ObjectPart::kBacklink), base_stamp_); rows.row(); rows.next()) {
+  for (Changes rows(changed_objects_, partRange(directory, ObjectPart::kBacklink), base_stamp_); rows.row();
+       rows.next()) {
     if (!rows.row()->deleted) return parseObjectKey(rows.row()->key).parent;
   }
   return std::nullopt;
@@ -274,7 +281,8 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
     then.add(old, catalog_.root);
     now.add(object, catalog_.root);
     if (const auto defect = judge(object, catalog_.root, notes_)) hooks.defect(*defect);
-    if (hooks.doubtful && object.names > 1 && object.record && object.record->attributes.links == 1) hooks.doubtful(object.id);
+    if (hooks.doubtful && object.names > 1 && object.record && object.record->attributes.links == 1)
+      hooks.doubtful(object.id);
     if (object.type() == FileType::kDirectory && object.names == 1 && object.parent != old.parent) {
       if (base_stamp_ == 0) {
         noteParent(step, object.id, object.parent);
@@ -283,7 +291,8 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
       }
     }
     const bool was_directory = old.type() == FileType::kDirectory && object.type() != FileType::kDirectory;
-    if (was_directory && catalog_.names.scan(prefixRange(idKey(object.id))).row()) hooks.defect({object.id, "is gone but has entries"});
+    if (was_directory && catalog_.names.scan(prefixRange(idKey(object.id))).row())
+      hooks.defect({object.id, "is gone but has entries"});
   }
   step.count(kFiles, now.files - then.files);
   step.count(kDirectories, now.directories - then.directories);

@@ -19,7 +19,10 @@ void runStoreAgain(Walk& walk, const KeyRange& range, Step& step) {
     const ObjectId id = keyId(rows.row()->key);
     const std::optional<ObjectRecord> record = walk.catalog.record(id);
     if (!record || record->attributes.type != FileType::kRegular) continue;
-    spawnFile(walk, {.node = {{id}, Way::kUnknown}, .type = FileType::kRegular, .size = record->attributes.size, .alone = true}, step);
+    spawnFile(
+        walk,
+        {.node = {{id}, Way::kUnknown}, .type = FileType::kRegular, .size = record->attributes.size, .alone = true},
+        step);
   }
 }
 

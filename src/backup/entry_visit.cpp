@@ -17,7 +17,8 @@ ObjectId mountPointId(const Place& place) {
 
 }  // namespace
 
-EntryVisit::EntryVisit(Walk& walk, Directory& directory, const Node& parent, const Entry& entry, const std::optional<Bytes>& stored, Step& step)
+EntryVisit::EntryVisit(Walk& walk, Directory& directory, const Node& parent, const Entry& entry,
+                       const std::optional<Bytes>& stored, Step& step)
     : walk_(walk),
       directory_(directory),
       parent_(parent),
@@ -56,8 +57,9 @@ bool EntryVisit::identify() {
 
 bool EntryVisit::leaveOut(FileType type, ObjectId id) {
   if (!walk_.filter.match(parent_, place_.name, type, id)) return false;
-  const bool stays = entry_.held && (parent_.way == Way::kRelist || (entry_.held->excluded && entry_.held->type == type &&
-                                                                     entry_.held->id == entry_.listed.id));
+  const bool stays =
+      entry_.held && (parent_.way == Way::kRelist ||
+                      (entry_.held->excluded && entry_.held->type == type && entry_.held->id == entry_.listed.id));
   if (!stays) name({entry_.listed.id, type, true});
   return true;
 }
@@ -126,7 +128,9 @@ size_t EntryVisit::takeCaptured() {
 size_t EntryVisit::takeForWalk() {
   const ObjectId guess = id_ ? id_ : entry_.guess();
   if (parent_.way != Way::kFresh && guess) recall(guess);
-  const auto known = [&] { return (parent_.way == Way::kUnknown || parent_.way == Way::kSweep) && id_ && previous_ && !previous_->spare; };
+  const auto known = [&] {
+    return (parent_.way == Way::kUnknown || parent_.way == Way::kSweep) && id_ && previous_ && !previous_->spare;
+  };
   if (!known() && (isUnchanged() || capture())) return 0;
   if (known()) {
     name({id_, previous_->record.attributes.type});

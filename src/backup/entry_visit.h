@@ -9,7 +9,8 @@ namespace sheaf {
 class EntryVisit {
  public:
   // `stored` is the record of `entry.guess()` if that has been looked up, and empty if there is none.
-  EntryVisit(Walk& walk, Directory& directory, const Node& parent, const Entry& entry, const std::optional<Bytes>& stored, Step& step);
+  EntryVisit(Walk& walk, Directory& directory, const Node& parent, const Entry& entry,
+             const std::optional<Bytes>& stored, Step& step);
 
   // Returns the bytes of rows and contents that it cost.
   size_t run();

@@ -83,7 +83,8 @@ class Listing {
       } else if (!outcome.ok()) {
         return outcome;
       }
-      left_alone_ = task_.part == ListTask::kWhole && std::exchange(first_page_, false) && !takeOnListing(walk_, task_, page, step_);
+      left_alone_ = task_.part == ListTask::kWhole && std::exchange(first_page_, false) &&
+                    !takeOnListing(walk_, task_, page, step_);
       if (left_alone_) return {};
       cookies_ = directory_->cookies();
       if (task_.part == ListTask::kRange && cookies_.kind != Cookies::kComputed) return {Outcome::kStaleCookie};
@@ -188,7 +189,8 @@ class Listing {
       remainder_->batches = position + 1 + (task_.spill ? 0 : (entries_.size() - 1) / kBatchEntries + 1);
       spawnListing(walk_, *remainder_, step_);
     }
-    if (isWhole()) walk_.directory_entries += (std::min<double>(entries_.size(), kBatchLanes) - walk_.directory_entries) / 32;
+    if (isWhole())
+      walk_.directory_entries += (std::min<double>(entries_.size(), kBatchLanes) - walk_.directory_entries) / 32;
     BatchTask batch{task_.directory};
     if (task_.spill) {
       deferCompare(task_.directory, step_);

@@ -152,12 +152,13 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   if (directory) enterDirectory(walk, {file.node}, previous, step);
 }
 
-size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture,
-                  const std::optional<Previous>& previous, Step& step) {
+size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, const std::optional<Previous>& previous,
+                  Step& step) {
   const Attributes& attributes = capture.attributes;
   if (file.type == FileType::kUnknown && attributes.type != FileType::kUnknown) {
     // It may have been given names while it could not be read.
-    for (const Place& place : walk.catalog.places(file.node.handle.id, kMostLinks)) putName(step, place, {file.node.handle.id, attributes.type});
+    for (const Place& place : walk.catalog.places(file.node.handle.id, kMostLinks))
+      putName(step, place, {file.node.handle.id, attributes.type});
   }
   if (attributes.type != FileType::kUnknown) file.type = attributes.type;
   file.size = attributes.size;

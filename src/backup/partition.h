@@ -20,7 +20,8 @@ bool spawnPartitions(TableReader& table, const KeyRange& range, const Partitioni
 
 // The rows of `changed` for one task that joins them with `catalog`: at least `least`, and enough to span
 // several requests' worth of the catalog. Smaller tasks would fetch the same pages on many walkers.
-uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalog, uint64_t least, uint64_t most = 16384);
+uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalog, uint64_t least,
+                  uint64_t most = 16384);
 
 // Gives a table another id, under which the next stage reads it while it writes the first anew.
 void moveTable(Tables& tables, TableId from, TableId to);

@@ -50,7 +50,8 @@ void settleFile(Walk& walk, ObjectId id, Open& open, Step& step) {
     auto& [number, attempt] = *open.attempts.begin();
     const Outcome outcome = open.spoiled.at(number);
     ++attempt.file.tries;
-    if (!mayRetry(attempt.file, outcome)) return skipObject(walk, attempt.file, outcome, attempt.record.attributes, step);
+    if (!mayRetry(attempt.file, outcome))
+      return skipObject(walk, attempt.file, outcome, attempt.record.attributes, step);
     open.file = attempt.file;
   }
   if (!open.file) return;

@@ -75,7 +75,9 @@ bool acceptAudit(BackupContext& context, Stage& stage, BackupState& state) {
 void stageSnapshot(BackupContext& context, const Stage& stage, BackupState& state) {
   const BackupParameters& parameters = context.parameters;
   const AuditTotals totals = auditTotals(stage.counters, state.counted);
-  const auto swept = [&](std::string_view name) { return counter(stage.counters, name) - counter(state.counted, name); };
+  const auto swept = [&](std::string_view name) {
+    return counter(stage.counters, name) - counter(state.counted, name);
+  };
   const SnapshotInfo base = state.base.value_or(SnapshotInfo{});
   Snapshot snapshot{.root = context.source.info().root.id, .stamp = stage.stamp};
   snapshot.info = {.id = context.services.run,

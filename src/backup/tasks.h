@@ -13,7 +13,7 @@ constexpr uint64_t kLastCookie = UINT64_MAX;
 enum class Way : uint8_t {
   kFresh,    // the catalog is empty
   kCompare,  // a rescan: make the catalog match, reading and writing only what changed
-  kSweep,  // the same, but catalogued objects only get their names: sweep.cpp visits them
+  kSweep,    // the same, but catalogued objects only get their names: sweep.cpp visits them
   kUnknown,  // the catch-up: give names, but pass over known objects
   kRelist,   // a pass of listing again: add what the walk missed, and take nothing away
 };
@@ -25,8 +25,8 @@ inline bool isRescan(Way way) { return way == Way::kCompare || way == Way::kSwee
 struct Node {
   Handle handle;
   Way way = Way::kFresh;
-  Bytes rules;         // of a directory: its state in the exclude rules
-  bool cache = false;  // of a directory that is being listed: it holds a cache tag
+  Bytes rules;          // of a directory: its state in the exclude rules
+  bool cache = false;   // of a directory that is being listed: it holds a cache tag
   bool walked = false;  // of a directory in a pass: an earlier listing was taken in whole
 };
 
@@ -47,11 +47,11 @@ struct ListTask {
   Part part = kWhole;
   uint64_t from = 0;
   uint64_t to = kLastCookie;
-  uint64_t high = 0;  // Cookies::high, in a kRange
-  uint64_t expected = 0;  // entries in a kRange
-  uint64_t batches = 0;   // handed out before a kRemainder
-  bool spill = false;     // the entries go to kSeenTable
-  bool apart = false;     // it has killed walkers: list, and leave the entries to batches
+  uint64_t high = 0;               // Cookies::high, in a kRange
+  uint64_t expected = 0;           // entries in a kRange
+  uint64_t batches = 0;            // handed out before a kRemainder
+  bool spill = false;              // the entries go to kSeenTable
+  bool apart = false;              // it has killed walkers: list, and leave the entries to batches
   std::optional<int64_t> changed;  // the ctime, where it was met; unset if no other task can have it
 };
 
@@ -77,8 +77,8 @@ struct FileTask {
   FileType type = FileType::kUnknown;
   ObjectId parent;  // zero if unknown
   uint64_t size = 0;
-  uint32_t tries = 0;  // that have failed
-  bool alone = false;  // no other task of this stage reads it, whatever its links
+  uint32_t tries = 0;    // that have failed
+  bool alone = false;    // no other task of this stage reads it, whatever its links
   bool changed = false;  // it was found busy, so it is none of the untouched files that a run must have
 };
 

@@ -51,8 +51,12 @@ void planMending(SegmentCache& cache, Stage& stage, uint64_t base_stamp, size_t 
 }
 
 Tidier::Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state, CatalogView& catalog, size_t width)
- : state_(state), catalog_(catalog), loose_(cache, tableOf(stage.tables, kLooseInput)),
-   changed_(cache, newerThan(tableOf(stage.tables, kObjectsTable), state.base_stamp)), tidying_(tidying(cache, stage.tables, width)), width_(width) {}
+    : state_(state),
+      catalog_(catalog),
+      loose_(cache, tableOf(stage.tables, kLooseInput)),
+      changed_(cache, newerThan(tableOf(stage.tables, kObjectsTable), state.base_stamp)),
+      tidying_(tidying(cache, stage.tables, width)),
+      width_(width) {}
 
 void Tidier::tidy(const KeyRange& range, Step& step) {
   if (spawnPartitions(loose_, range, tidying_, step)) return;
@@ -118,7 +122,8 @@ void Tidier::dropRows(ObjectId id, const KeyRange& range, std::optional<uint64_t
 void Tidier::dropEntries(const KeyRange& range, Step& step) {
   const std::vector<KeyRange> parts = catalog_.names.divide(range, kRowsPerDrop, 256, 0);
   if (parts.size() > 1) {
-    for (const KeyRange& part : parts) step.spawn(makeTask(BackupTask::kDrop, DropTask{true, part}, shareOf(width_, 16)));
+    for (const KeyRange& part : parts)
+      step.spawn(makeTask(BackupTask::kDrop, DropTask{true, part}, shareOf(width_, 16)));
     return;
   }
   for (Cursor rows = catalog_.names.scan(range); rows.row(); rows.next()) {
@@ -127,7 +132,8 @@ void Tidier::dropEntries(const KeyRange& range, Step& step) {
     eraseName(step, place, row);
     if (row.excluded) continue;
     // Going down within the stage spares a deep tree one stage for each level.
-    if (row.type == FileType::kDirectory && row.id != catalog_.root && catalog_.places(row.id, 2) == std::vector{place}) {
+    if (row.type == FileType::kDirectory && row.id != catalog_.root &&
+        catalog_.places(row.id, 2) == std::vector{place}) {
       step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(row.id)), row.id}, shareOf(width_, 64)));
     } else {
       dropIfNameless(step, row.id);

@@ -42,7 +42,9 @@ class Walk {
 
   std::optional<Previous> previous(ObjectId id);
   // Spares a first walk the lookup.
-  std::optional<Previous> previous(const Node& node) { return node.way == Way::kFresh ? std::nullopt : previous(node.handle.id); }
+  std::optional<Previous> previous(const Node& node) {
+    return node.way == Way::kFresh ? std::nullopt : previous(node.handle.id);
+  }
   Previous asPrevious(ObjectId id, ObjectRecord record, bool is_spare = false);
   std::optional<Previous> spareOf(ObjectId id);
   // Updates `entry_bytes`.
@@ -131,8 +133,8 @@ void runDescend(Walk& walk, const NamesTask& task, Step& step);
 CaptureRequest requestFor(const std::optional<Previous>& previous, uint64_t read_limit, bool alone = false);
 // Does what follows from a capture of `file`, whose outcome is not kGone: writes its record, or leaves
 // that to later tasks. Returns the bytes that it cost.
-size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture,
-                  const std::optional<Previous>& previous, Step& step);
+size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, const std::optional<Previous>& previous,
+                  Step& step);
 void spawnFile(Walk& walk, const FileTask& file, Step& step);
 void runFile(Walk& walk, FileTask file, Step& step);
 // Gives up on the object for this run. It keeps its last good version, if it has one.

@@ -25,7 +25,8 @@ class WalkVisitor final : public Visitor {
     if (visit.known) previous->listed = visit.listed;
     file.alone = visit.known != nullptr;
     Capture capture;
-    const Outcome outcome = walk_.source.capture(file.node.handle, file.type, requestFor(previous, kInlineFileBytes, file.alone), capture);
+    const Outcome outcome =
+        walk_.source.capture(file.node.handle, file.type, requestFor(previous, kInlineFileBytes, file.alone), capture);
     if (outcome.code == Outcome::kGone) return std::nullopt;
     const FileType type = capture.attributes.type != FileType::kUnknown ? capture.attributes.type : file.type;
     if (visit.watched && walk_.source.info().exact_versions && type == FileType::kRegular) capture.settled = true;
@@ -52,7 +53,9 @@ class WalkVisitor final : public Visitor {
     return walk_.filter.excludesCaches() && walk_.catalog.name({directory, Bytes(kCacheTagName)});
   }
 
-  bool changedAsCache(const Handle& directory) { return holdsCacheTag(directory.id) != walk_.filter.isCache(directory); }
+  bool changedAsCache(const Handle& directory) {
+    return holdsCacheTag(directory.id) != walk_.filter.isCache(directory);
+  }
 
   Walk& walk_;
 };
@@ -144,7 +147,8 @@ class BackupWorker final : public Worker {
   }
 
   void limit(const Limits& limits) override {
-    context_.source.limit(static_cast<double>(limits.operations_per_second), static_cast<double>(limits.bytes_per_second));
+    context_.source.limit(static_cast<double>(limits.operations_per_second),
+                          static_cast<double>(limits.bytes_per_second));
   }
 
  private:

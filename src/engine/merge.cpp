@@ -155,7 +155,8 @@ std::vector<Task> takeTierMerges(Tables& tables) {
     for (const auto& [tier, layers] : tiers) {
       const uint64_t work = layers.front().work;
       size_t count = work > kMostTieredLayer ? 0 : layers.size() / kFanIn * kFanIn;
-      if (count == 0 && work >= kLeastStayingWork && work < kMostSmallLayer && layers.size() >= kSmallFanIn) count = layers.size();
+      if (count == 0 && work >= kLeastStayingWork && work < kMostSmallLayer && layers.size() >= kSmallFanIn)
+        count = layers.size();
       append(table, segmentsOf(std::span(layers).subspan(count)));
       for (Task& task : mergeTasks(id, segmentsOf(std::span(layers).first(count)), Deletions::kShow)) {
         tasks.push_back(std::move(task));

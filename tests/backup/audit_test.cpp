@@ -24,7 +24,8 @@ Row erased(const Bytes& key) { return {key, {}, kLateStamp, true}; }
 
 class TamperedProgram : public ForwardingProgram {
  public:
-  TamperedProgram(Store& store, const Tree& tree, Tamper tamper) : store_(store), tree_(tree), tamper_(std::move(tamper)) {}
+  TamperedProgram(Store& store, const Tree& tree, Tamper tamper)
+      : store_(store), tree_(tree), tamper_(std::move(tamper)) {}
 
   void advance(Stage& stage) override {
     if (!stage.state.empty() && decode<BackupState>(stage.state).phase == BackupState::kSeal && tamper_) {

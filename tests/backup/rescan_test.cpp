@@ -10,7 +10,11 @@ uint64_t seeds() {
 }
 
 MemoryFilesystem::Options drawOptions(uint64_t seed, bool logged) {
-  return {.large_share = 0.1, .logged = logged, .cookies = static_cast<Cookies::Kind>(seed % 3), .page_entries = 1 + seed % 2, .lists_ids = seed % 5 < 3};
+  return {.large_share = 0.1,
+          .logged = logged,
+          .cookies = static_cast<Cookies::Kind>(seed % 3),
+          .page_entries = 1 + seed % 2,
+          .lists_ids = seed % 5 < 3};
 }
 
 TEST(Rescan, ReadsNothingOfARenamedDirectory) {
@@ -154,7 +158,8 @@ TEST(Relisting, RunningOutOfPassesIsPartial) {
       const Bytes name = std::to_string(moved++);
       if (stage.name != "seal") filesystem.rename({MemoryFilesystem::kTop, name}, {kRoot, name});
     };
-    EXPECT_THAT(reasons(site, backUp(site, Verdict::kPartial)), testing::ElementsAre(Note::kStillChanging, Note::kUnlisted));
+    EXPECT_THAT(reasons(site, backUp(site, Verdict::kPartial)),
+                testing::ElementsAre(Note::kStillChanging, Note::kUnlisted));
   });
 }
 

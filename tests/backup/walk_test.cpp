@@ -117,8 +117,8 @@ void expectMoverReadOnce(uint64_t seed, bool by_catch_up) {
   onSite(seed, {.page_entries = 64, .width = 2}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     if (by_catch_up) backUp(site);
     const ObjectId top = filesystem.make({kRoot, "top"}, FileType::kDirectory);
-    std::vector<ObjectId> homes;
-    for (int i = 0; i < 20; ++i) homes.push_back(makeFiles(filesystem, {top, std::to_string(i)}, 1));
+    std::vector<ObjectId> homes(20);
+    for (size_t i = 0; i < homes.size(); ++i) homes[i] = makeFiles(filesystem, {top, std::to_string(i)}, 1);
     Place place{homes[0], "mover"};
     const ObjectId mover = filesystem.make(place, FileType::kDirectory);
     for (int i = 0; i < 10; ++i) makeFiles(filesystem, {mover, std::to_string(i)}, 20);

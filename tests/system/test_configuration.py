@@ -62,7 +62,10 @@ def test_manual_page_renders_every_command(sheaf):
     assert "sheaf walker" not in page.stdout
 
 
-@pytest.mark.parametrize("typed, expected", [("sheaf bac", "backup"), ("sheaf -r x backup --exclude-f", "--exclude-file")])
+@pytest.mark.parametrize("typed, expected", [
+    ("sheaf bac", "backup"), ("sheaf -r x backup --exclude-f", "--exclude-file"),
+])
 def test_bash_completes(sheaf, typed, expected):
-    script = f'{sheaf("generate", "bash").stdout}\nCOMP_WORDS=({typed}); COMP_CWORD={typed.count(" ")}; _sheaf; echo "${{COMPREPLY[@]}}"'
+    script = sheaf("generate", "bash").stdout
+    script += f'\nCOMP_WORDS=({typed}); COMP_CWORD={typed.count(" ")}; _sheaf; echo "${{COMPREPLY[@]}}"'
     assert run("bash", "-c", script).stdout.strip() == expected

@@ -14,7 +14,9 @@ from selenium.webdriver.common.by import By
 
 from programs import BIN, run, simfs
 
-HOSTILE = [b"<img src=x onerror=document.title='hit'>", b"<script>document.title='hit'<", b"a&amp;b", b"\xff\x1b[31m\nx"]
+HOSTILE = [
+    b"<img src=x onerror=document.title='hit'>", b"<script>document.title='hit'<", b"a&amp;b", b"\xff\x1b[31m\nx",
+]
 
 
 def values(text, name):

@@ -48,7 +48,12 @@ class Site {
     sink_->storeIn(store);
     next_.root = kRoot;
     ++next_.stamp;
-    next_.info = {.id = run, .source = "home", .sequence = next_.stamp, .verdict = verdict, .files = files_.size(), .directories = directories};
+    next_.info = {.id = run,
+                  .source = "home",
+                  .sequence = next_.stamp,
+                  .verdict = verdict,
+                  .files = files_.size(),
+                  .directories = directories};
     saved[run] = files_;
     return repository.stageManifest(next_);
   }
