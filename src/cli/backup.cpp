@@ -60,6 +60,22 @@ void checkName(const std::string& name) {
        kLongestName);
 }
 
+// A pattern that starts with the source's own path would silently match nothing, unless that path is
+// repeated below the source.
+void refuseAbsolutePatterns(const BackupParameters& parameters, const std::string& typed) {
+  for (std::string root : {parameters.location, typed}) {
+    while (root.ends_with('/')) root.pop_back();
+    std::error_code error;
+    if (!root.starts_with('/') || fs::exists(parameters.location + root, error)) continue;
+    for (const Bytes& pattern : parameters.excludes) {
+      const size_t start = pattern.starts_with('!') ? 1 : 0;
+      if (!pattern.substr(start).starts_with(root + '/')) continue;
+      fail(Fault::kUsage, "the exclude pattern {} matches nothing, since a leading / stands for the source: write {}",
+           sheaf::quoted(pattern), sheaf::quoted(pattern.substr(0, start) + pattern.substr(start + root.size())));
+    }
+  }
+}
+
 // The directories that the backup itself writes to.
 std::vector<ObjectId> ownDirectories(const std::string& source, std::initializer_list<std::string> places) {
   std::vector<ObjectId> ids;
@@ -184,12 +200,15 @@ Exit backUp(Session& session, Options options) {
   BackupParameters& parameters = options.parameters;
   checkName(parameters.name);
   parameters.started = options.time.empty() ? wallClock() : parsePastTime(options.time);
+  if (parameters.started > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
   std::vector<Bytes> patterns;
   for (const std::string& file : options.exclude_files)
     std::ranges::move(readExcludeFile(file), std::back_inserter(patterns));
   parameters.excludes.insert(parameters.excludes.begin(), patterns.begin(), patterns.end());
   const ExcludeRules checked(parameters.excludes);
-  parameters.location = normalLocation(parameters.location);
+  const std::string typed = parameters.location;
+  parameters.location = normalLocation(typed);
+  refuseAbsolutePatterns(parameters, typed);
   if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
   const std::unique_ptr<Source> source = openSource({parameters.location, parameters.cross_mounts});
   parameters.identity = source->info().identity;
@@ -231,7 +250,8 @@ Exit release(Session& session, BackupParameters parameters) {
   if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
   Runner runner(session, {});
   const std::optional<Run> run = findRun(runner.workspace(), "backup-" + parameters.name);
-  if (run && run->live()) fail(Fault::kFailed, "a run of {} is open: finish it, or give it up with `sheaf abort`", parameters.name);
+  if (run && run->live())
+    fail(Fault::kFailed, "a run of {} is open: finish it, or give it up with `sheaf abort`", parameters.name);
   if (!run && !session.repository().head(parameters.name)) {
     fail(Fault::kNotFound, "{} was never backed up here; if it was under another name, give --name", parameters.name);
   }
@@ -250,11 +270,12 @@ void addSourceChoice(CLI::App& app, BackupParameters& parameters) {
   app.add_option("--name", parameters.name, "The source's name in the repository; by default made from its location");
 }
 
-const Command kRelease("release", "Let go of the change log of a source that is no longer backed up", [](CLI::App& app) -> Action {
-  auto parameters = std::make_shared<BackupParameters>();
-  addSourceChoice(app, *parameters);
-  return [parameters](Session& session) { return release(session, *parameters); };
-});
+const Command kRelease("release", "Let go of the change log of a source that is no longer backed up",
+                       [](CLI::App& app) -> Action {
+                         auto parameters = std::make_shared<BackupParameters>();
+                         addSourceChoice(app, *parameters);
+                         return [parameters](Session& session) { return release(session, *parameters); };
+                       });
 
 const ProgramKind kKind(kBackupKind, openBackup);
 

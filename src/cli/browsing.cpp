@@ -59,7 +59,7 @@ std::string entryJson(const Bytes& path, const SnapshotEntry& entry) {
 
 void addSnapshotChoice(CLI::App& app, SnapshotChoice& choice) {
   app.add_option("SNAPSHOT", choice.name, "An id, a prefix of one, or 'latest'")->required();
-  app.add_option("--source", choice.source, "Choose among the snapshots of the source with this name");
+  app.add_option("--source", choice.source, "Choose among the snapshots of the source with this name or location");
 }
 
 void writeOutput(ByteView bytes) {

@@ -12,7 +12,9 @@ struct SnapshotChoice {
   std::string name;
   std::string source;
 
-  SnapshotInfo find(Session& session) const { return session.repository().findSnapshot(name, source); }
+  SnapshotInfo find(Session& session) const {
+    return session.repository().findSnapshot(name, session.sourceNamed(source));
+  }
 };
 
 // The SNAPSHOT argument, and --source.

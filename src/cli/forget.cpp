@@ -86,12 +86,15 @@ const Command kCommand("forget", "Take snapshots off the list, by name or by a p
   auto options = std::make_shared<Options>();
   app.add_option("snapshots", options->forget.names, "Ids, or prefixes of ids");
   addRules(app, options->forget.policy);
-  app.add_option("--source", options->forget.source, "Only those of the source with this name");
+  app.add_option("--source", options->forget.source, "Only those of the source with this name or location");
   app.add_flag("-n,--dry-run", options->forget.dry_run, "Only show what would be forgotten");
   app.add_flag("--force", options->forget.force, "Accept a sharp fall in the number of files");
   app.add_flag("--prune", options->prune, "Then prune");
   addPruneOptions(app, options->pruning);
-  return [options](Session& session) { return run(session, *options); };
+  return [options](Session& session) {
+    options->forget.source = session.sourceNamed(options->forget.source);
+    return run(session, *options);
+  };
 });
 
 }  // namespace

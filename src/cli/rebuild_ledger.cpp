@@ -8,14 +8,14 @@ namespace {
 // A ledger that had missed a snapshot has missed the end of its runs as well. They go first, so that an
 // interrupted rebuild leaves a ledger that is still refused.
 size_t abortRunsIfStale(Repository& repository) {
+  Workspace workspace{repository.store(), repository.ledger(), repository.sealer()};
+  size_t aborted = abortDamagedRuns(workspace);
   try {
     repository.heads();
-    return 0;
+    return aborted;
   } catch (const Error& error) {
-    if (error.fault() != Fault::kFailed) throw;
+    if (error.fault() != Fault::kFailed && error.fault() != Fault::kDamaged) throw;
   }
-  Workspace workspace{repository.store(), repository.ledger(), repository.sealer()};
-  size_t aborted = 0;
   for (const Run& run : listRuns(workspace)) aborted += abortRun(workspace, run.name) ? 1 : 0;
   return aborted;
 }

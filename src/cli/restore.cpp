@@ -1,5 +1,7 @@
 #include "restore/restore.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 
@@ -75,7 +77,8 @@ bool isSmall(Repository& repository, const SnapshotInfo& info, PathList& paths) 
 Layout rootLayout(Repository& repository, const SnapshotInfo& info) {
   Layout layout;
   // The restore itself finds out what can be saved.
-  tolerate(Fault::kDamaged, [&] { layout = OpenSnapshot(repository, info).reader.resolve("").record.attributes.layout; });
+  tolerate(Fault::kDamaged,
+           [&] { layout = OpenSnapshot(repository, info).reader.resolve("").record.attributes.layout; });
   return layout;
 }
 
@@ -126,7 +129,7 @@ Exit exitOf(const Counters& counters, const RestoreOptions& options, bool everyt
   const auto any = [&](RestoreRemark::Kind kind) { return counter(counters, remarkName(kind)) > 0; };
   const bool lacking = any(RestoreRemark::kFailed) || any(RestoreRemark::kDamaged) || any(RestoreRemark::kNotFound) ||
                        any(RestoreRemark::kInexact) || (any(RestoreRemark::kMissing) && !everything) ||
-                       (any(RestoreRemark::kKept) && options.overwrite.empty());
+                       (any(RestoreRemark::kKept) && options.overwrite != "never" && options.overwrite != "if-newer");
   return lacking ? Exit::kPartial : Exit::kComplete;
 }
 
@@ -179,6 +182,19 @@ bool resumes(ScratchRun& scratch, RestoreParameters& parameters) {
   return true;
 }
 
+// The newest snapshot of all may be another source's than was meant.
+void checkChoice(Session& session, const RestoreOptions& options, const RestoreParameters& parameters) {
+  if (session.isInRepository(parameters.target.location)) {
+    fail(Fault::kUsage, "the target {} is part of the repository", sheaf::quoted(options.target));
+  }
+  if (options.snapshot.name != "latest" || !options.snapshot.source.empty() || session.sourceNames().size() < 2) return;
+  const std::string doubt = fmt::format("there are several sources, and the latest snapshot is of {} ({})",
+                                        parameters.snapshot.source, sheaf::quoted(parameters.snapshot.location));
+  if (parameters.target.overwrite != Overwrite::kNever)
+    fail(Fault::kUsage, "{}. With --overwrite, give --source or an id", doubt);
+  warn(doubt + "; --source chooses another");
+}
+
 Exit restore(Session& session, const RestoreOptions& options) {
   PathList paths;
   for (const std::string& path : options.paths) {
@@ -191,6 +207,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
       .location = absoluteLocation(options.target),
       .overwrite = options.overwrite.empty() ? Overwrite::kNever : kOverwriteNames.at(options.overwrite),
       .any_servers = options.any_servers};
+  checkChoice(session, options, parameters);
   const std::string name = restoreName(session, options, parameters.target, paths);
   // Half-filled files of another snapshot must not be taken up.
   parameters.target.restore = name + parameters.snapshot.id;
@@ -211,8 +228,9 @@ Exit restore(Session& session, const RestoreOptions& options) {
   if (options.overwrite.empty() && counter(report.run.counters, remarkName(RestoreRemark::kKept)) > 0) {
     warn("nothing is replaced without --overwrite");
   }
-  if (!options.no_layouts && counter(report.run.counters, remarkName(RestoreRemark::kInexact)) > 0) {
-    warn("for a target without striping or project ids, there is --no-layouts");
+  if (counter(report.run.counters, remarkName(RestoreRemark::kInexact)) > 0) {
+    if (::geteuid() != 0) warn("only root can give files to other users and groups");
+    if (!options.no_layouts) warn("for a target without striping or project ids, there is --no-layouts");
   }
   if (parameters.snapshot.verdict == Verdict::kPartial) {
     warn(fmt::format("the snapshot is partial: `sheaf skipped {}` lists what it lacks", parameters.snapshot.id));

@@ -1,10 +1,13 @@
 #include "cli/session.h"
 
+#include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <filesystem>
 #include <fstream>
 
 #include "base/error.h"
+#include "repository/listing.h"
 
 namespace sheaf {
 namespace {
@@ -16,6 +19,17 @@ Bytes prompt(const char* question) {
   const char* answer = getpass(question);
   if (answer == nullptr) failSystem("cannot read the password");
   return answer;
+}
+
+// Without links, dots or a slash at the end. A URL only loses the slash.
+std::string resolved(std::string location) {
+  std::error_code error;
+  if (location.find("://") == std::string::npos) {
+    const std::string path = std::filesystem::weakly_canonical(std::filesystem::absolute(location, error), error);
+    if (!error) location = path;
+  }
+  while (location.size() > 1 && location.ends_with('/')) location.pop_back();
+  return location;
 }
 
 }  // namespace
@@ -72,6 +86,35 @@ const RepositoryAccess& Session::access() {
 Repository& Session::repository() {
   if (!repository_) repository_ = std::make_unique<Repository>(access());
   return *repository_;
+}
+
+std::set<std::string> Session::sourceNames() {
+  std::set<std::string> names;
+  for (const Listed& listed : readListing(repository().store())) names.insert(listed.source);
+  return names;
+}
+
+std::string Session::sourceNamed(const std::string& text) {
+  if (text.empty()) return text;
+  const std::set<std::string> names = sourceNames();
+  if (names.contains(text)) return text;
+  const std::string wanted = resolved(text);
+  std::set<std::string> found;
+  for (const SnapshotInfo& info : repository().snapshots([](const Error& /*damage*/) {})) {
+    if (info.location == wanted) found.insert(info.source);
+  }
+  if (found.size() == 1) return *found.begin();
+  if (!found.empty()) fail(Fault::kUsage, "{} was backed up under several names: {}", text, fmt::join(found, ", "));
+  fail(Fault::kNotFound, "there is no snapshot of {}{}{}", text, names.empty() ? "" : "; the sources are ",
+       fmt::join(names, ", "));
+}
+
+bool Session::isInRepository(const std::string& path) {
+  const std::string inner = resolved(path) + '/';
+  const auto holds = [&](const std::string& place) {
+    return !place.empty() && inner.starts_with(resolved(place) + '/');
+  };
+  return holds(access().location) || holds(access().ledger);
 }
 
 }  // namespace sheaf

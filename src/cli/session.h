@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "repository/repository.h"
 
 namespace sheaf {
@@ -28,6 +30,12 @@ class Session {
   // These unlock the repository on first use.
   const RepositoryAccess& access();
   Repository& repository();
+  // The name of the source that `text` names, by its name or its location; empty if `text` is. Throws if there
+  // is no snapshot of it.
+  std::string sourceNamed(const std::string& text);
+  std::set<std::string> sourceNames();
+  // Whether the path, which need not exist, lies in the repository's or the ledger's directory.
+  bool isInRepository(const std::string& path);
 
  private:
   std::optional<RepositoryAccess> access_;

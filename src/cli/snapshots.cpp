@@ -22,8 +22,8 @@ Exit listSnapshots(Session& session, const std::string& source) {
 
 const Command kCommand("snapshots", "List the snapshots, oldest first", [](CLI::App& app) -> Action {
   auto source = std::make_shared<std::string>();
-  app.add_option("--source", *source, "Only those of the source with this name");
-  return [source](Session& session) { return listSnapshots(session, *source); };
+  app.add_option("--source", *source, "Only those of the source with this name or location");
+  return [source](Session& session) { return listSnapshots(session, session.sourceNamed(*source)); };
 });
 
 }  // namespace

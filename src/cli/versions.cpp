@@ -140,8 +140,11 @@ const Command kCommand("versions", "List the saved versions of a path, also afte
                          auto options = std::make_shared<VersionsOptions>();
                          app.add_option("PATH", options->path, "Relative to the snapshots' root")->required();
                          app.add_option("--source", options->source,
-                                        "Only in the snapshots of the source with this name");
-                         return [options](Session& session) { return listVersions(session, *options); };
+                                        "Only in the snapshots of the source with this name or location");
+                         return [options](Session& session) {
+                           options->source = session.sourceNamed(options->source);
+                           return listVersions(session, *options);
+                         };
                        });
 
 }  // namespace

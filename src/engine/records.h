@@ -67,7 +67,13 @@ struct Versioned {
 template <typename Record>
 Versioned<Record> openRecord(Workspace& workspace, const std::string& key, const Ledger::Value& value) {
   if (value.version == Ledger::kAbsent) return {};
-  return {decode<Record>(workspace.sealer.open(key, value.bytes)), value.version};
+  try {
+    return {decode<Record>(workspace.sealer.open(key, value.bytes)), value.version};
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kDamaged) throw;
+    fail(Fault::kDamaged, "{} in the ledger: {}; `sheaf {}` gives the run up", key, error.what(),
+         key.starts_with(runKey("")) ? "rebuild-ledger" : "abort");
+  }
 }
 
 template <typename Record>

@@ -1,5 +1,6 @@
 #include "engine/run.h"
 
+#include "base/retry.h"
 #include "engine/records.h"
 
 namespace sheaf {
@@ -35,6 +36,17 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
     if (!stored) RunRecords(workspace, run.id).preparePut(run.stage_object, StagePlan{start})();
     if (prepareSwap(workspace, runKey(name), version, run)()) return run;
   }
+}
+
+size_t abortDamagedRuns(Workspace& workspace) {
+  size_t aborted = 0;
+  for (const auto& [key, value] : workspace.ledger.list(runKey(""))) {
+    if (tolerate(Fault::kDamaged, [&] { openRecord<Run>(workspace, key, value); })) continue;
+    Run run{.name = key.substr(runKey("").size()), .id = randomName()};
+    run.state = Run::kAborted;
+    aborted += prepareSwap(workspace, key, value.version, run)() ? 1 : 0;
+  }
+  return aborted;
 }
 
 bool abortRun(Workspace& workspace, const std::string& name) {

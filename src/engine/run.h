@@ -51,6 +51,8 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
 
 // Gives up the open run, after which it can commit nothing. False if there was none.
 bool abortRun(Workspace& workspace, const std::string& name);
+// Replaces the records that cannot be read with those of aborted runs, and counts them.
+size_t abortDamagedRuns(Workspace& workspace);
 
 // The stage that a live run is in. Throws Error(kNotFound) if it has moved on and been cleaned up.
 Stage loadStage(Workspace& workspace, const Run& run);

@@ -83,7 +83,9 @@ MasterKey openKey(Store& store, const std::string& repository_id, ByteView passw
   for (const std::string& key : keys) {
     if (!readKey(store, key)) fail(Fault::kDamaged, "{} is damaged, and the password opens no other key", key);
   }
-  fail(Fault::kFailed, "wrong password: it opens none of the repository's keys");
+  const bool padded = password.starts_with(' ') || password.ends_with(' ') || password.ends_with('\t');
+  fail(Fault::kFailed, "wrong password: it opens none of the repository's keys{}",
+       padded ? ". It starts or ends with a blank, which counts" : "");
 }
 
 std::vector<std::string> keysOpenedBy(Store& store, const std::string& repository_id, ByteView password) {

@@ -86,6 +86,13 @@ POSIX_TEST(Lustre, AsksForTheSavedServersOrAnyButNeverTheFirst) {
   EXPECT_EQ(requested(true), plain(0x0BD30BD0, 1, kMiB, 2, 0xffff, "flash"));
 }
 
+POSIX_TEST(Lustre, MakesAStripedRootInANurseryThatItRemoves) {
+  const auto target =
+      openPosixTarget({.location = root_ / "new/out", .root_layout = {.directory_stripes = 4}}, &traits_);
+  EXPECT_TRUE(std::filesystem::is_directory(root_ / "new/out"));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(root_ / "new"), {}), 1);
+}
+
 POSIX_TEST(Lustre, KeepsEveryComponent) {
   const Bytes on_mdt = plain(0x0BD10BD0, 0x100, 64 * kKiB, 0, 0xffff);
   const Bytes narrow = plain(0x0BD10BD0, 1, kMiB, 1, 0xffff);

@@ -110,6 +110,7 @@ def test_each_source_has_its_own_runs(repo, tmp_path):
     (["source/large"], 1, "directory"),
     (["source", "--name", "No/Name"], 2, "--name"),
     (["source", "--time", "2026-02-30"], 2, "not a time"),
+    (["source", "--time", "2999-01-01"], 2, "in the future"),
     (["source", "--exclude-file", "missing"], None, "missing"),
 ])
 def test_bad_input_is_named(repo, source, arguments, code, cause):

@@ -8,11 +8,26 @@
 namespace sheaf::posix {
 namespace {
 
-Node openRoot(const std::string& location) {
+// Its striping is fixed when it is made, which takes a directory of the target above it.
+void makeStriped(const std::filesystem::path& path, const TargetOptions& options, const Traits* traits) {
+  Node parent(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY);
+  if (!parent) return;
+  TargetRoot above(options, std::move(parent), traits);
+  Handle made;
+  // If this fails it is made plainly, and finishing it reports what it lacks.
+  std::ignore =
+      PosixTargetDirectory(above, {above.identify(above.node, above.node.status())})
+          .makeDirectory(path.filename().native(), {.type = FileType::kDirectory, .layout = options.root_layout}, made);
+}
+
+Node openRoot(const TargetOptions& options, const Traits* traits) {
+  const std::string& location = options.location;
   std::filesystem::path path = std::filesystem::path(location).lexically_normal();
   if (!path.has_filename()) path = path.parent_path();
   std::error_code ignored;  // mkdir tells
   std::filesystem::create_directories(path.parent_path(), ignored);
+  if (options.root_layout.directory_stripes > 0 && !exists(symlink_status(path, ignored)))
+    makeStriped(path, options, traits);
   if (::mkdir(path.c_str(), kUnfinishedMode) != 0 && errno != EEXIST) failSystem("cannot make the target " + location);
   Node node(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY);
   if (!node) failSystem("cannot open the target " + location);
@@ -30,7 +45,7 @@ bool isEmpty(const Node& directory) {
 class PosixTarget : public Target {
  public:
   PosixTarget(const TargetOptions& options, const Traits* traits)
-      : root_(options, openRoot(options.location), traits), handle_{root_.identify(root_.node, root_.node.status())} {}
+      : root_(options, openRoot(options, traits), traits), handle_{root_.identify(root_.node, root_.node.status())} {}
 
   Handle root() const override { return handle_; }
   size_t width() const override { return root_.dispatcher.width(); }
