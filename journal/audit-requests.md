@@ -16,3 +16,13 @@ walkers, a catalog of 352 MiB, and a night of 100,000 changes. One run each.
 
 **Wrong guess.** The first change left the full audit at 1,137 MiB. Its tasks were already a thousandth of the table each, which
 we took to be large. For this catalog that is less than one page.
+
+## Reaching every directory
+
+The audit shows that each directory has one name in a directory that exists, which a detached cycle also satisfies. Climbing from each of 120
+million directories would read the catalog at random, and going down from the root would take a stage for each level. Neither was built.
+
+Only directories that are parents can lie on a cycle, and they are about a tenth. So the audit, which reads the directories in order anyway, writes each one's parent
+to a scratch table. Stages peel off the leaves in key order until a million rows are left or the table no longer halves, and the last stage climbs in what is left.
+An incremental needs no stage: a new cycle holds a moved directory, from which it climbs in the catalog, or else only new ones, which it follows in its own rows.
+With 10 million files, all of a full run's seal took 1.2 s of 19.2 (12 walkers, load 43).

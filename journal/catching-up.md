@@ -119,14 +119,7 @@ test now has at most 5,000 changes.
 
 ## What is left
 
-The walk does not know what other tasks of its stage have listed, so a directory that is renamed ahead of it is read twice.
-Under 5,000 changes a second a full run read 2.5% and 44% more files in two runs of 10 million, and 43% more of 200,000, most likely for this reason.
-That alone can miss the target of at most 10% more time under churn.
-
-One remedy was tried and not kept: put off a directory whose ctime is later than both its mtime and the walk's start, and skip
-it in the next stage if it has been listed by then. On 2 million files with 4 walkers it cut the files read from 2.26 to 2.02 million
-with one seed of churn, and from 2.70 to 2.39 million with another. But the CPU time went from 59 to 81 s in the first and from 83 to 80 s in the
-second, at load 80 to 110, so it showed no gain. It deserves a measurement on a quiet machine.
+Directories that are renamed during the walk have [an entry of their own](rounds.md).
 
 The catch-up's work grows with its own duration, since changes that come meanwhile are late. With the CPU starved (load 110), it
 took 21 s after a walk of 87 s; at load 50 it took 5 s after 31 s.

@@ -23,7 +23,17 @@ names, and an entry whose name and id match costs nothing more. No task waits fo
 files is no special case for the records. The ranges are shuffled, since neighbouring ids share a metadata server.
 
 Where requests are dear it still reads too much: 3.5 GB for a catalog of 0.35 GB, in the trial of
-[audit-requests.md](audit-requests.md). Its tasks are far smaller than a page, and we suspect that stealing spreads them.
+[audit-requests.md](audit-requests.md). Its tasks are far smaller than a page, and stealing deals them out one by one.
+Two remedies made it worse. On MinIO, with 3 million files, 16 walkers and a catalog of 104 MiB, one run each:
+
+| Way | MiB that MinIO sent |
+|---|---|
+| As it is: 512 ranges, each divided into small tasks | 488 and 498 |
+| Ranges of a few pages, each swept from end to end (commit 0daaba7, "Try sweeping each range of the catalog from end to end") | 936 |
+| Ranges of six requests, each divided by the walker that takes it | 1,404 |
+
+We had guessed that larger ranges would keep a page on one walker. With few ranges, most walkers seem to live on stolen pieces of all of
+them. Stealing runs of neighbouring tasks is the next thing to try.
 
 It needs listings that give ids, and rules that do not depend on paths. Other sources go down the tree, with the cursors.
 

@@ -41,7 +41,8 @@ uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalo
   double bytes = 1;
   for (const Segment& segment : changed) rows += static_cast<double>(segment.rows);
   for (const Segment& segment : catalog) bytes += static_cast<double>(segment.size);
-  const double share = std::min(1.0, kRequestsPerTask * static_cast<double>(cache.state().store.requestCostBytes()) / bytes);
+  const double share =
+      std::min(1.0, kRequestsPerTask * static_cast<double>(cache.state().store.requestCostBytes()) / bytes);
   return std::clamp(static_cast<uint64_t>(rows * share), least, most);
 }
 

@@ -92,7 +92,7 @@ class Planner {
 
   void walk(Way way) {
     state_.mend_before_drops = way == Way::kCompare;
-    state_.spreading = way == Way::kFresh && state_.logged;
+    state_.spreading = state_.logged && !state_.base;
     if (way == Way::kCompare && state_.base && canSweep(context_.source.info(), context_.parameters)) {
       return planSweep(cache(), stage_, width_);
     }
@@ -102,7 +102,8 @@ class Planner {
   // Whatever follows sees a catalog with nothing half done, and cheap to read.
   bool finishDeferredWork() {
     // The rounds of a first walk read nothing of the catalog, so it is merged once, after them.
-    if (state_.phase == BackupState::kCatchUp && mergeCatalog(kWorkingDepth)) return true;
+    const bool reads_catalog = state_.phase == BackupState::kCatchUp || state_.mend_before_drops;
+    if (reads_catalog && hasRows(stage_.tables, kPutOffTable) && mergeCatalog(kWorkingDepth)) return true;
     if (planRound(context_, stage_, state_)) return true;
     // Layers of equal size would all be rewritten by the first night that merges.
     state_.flattening = state_.flattening && mergeCatalog(kFlatEnough, 1);

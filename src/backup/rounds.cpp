@@ -46,11 +46,14 @@ bool goesOnSpreading(BackupContext& context, const Table& put_off, const BackupS
 
 bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first, Step& step) {
   const Way way = task.directory.way;
-  if (!walk.state.logged || (way != Way::kFresh && way != Way::kUnknown)) return true;
+  // The catch-up compares a directory only for a reason of its own, which another task may not have had.
+  const bool may_repeat =
+      way == Way::kCompare ? walk.state.phase == BackupState::kWalk : way == Way::kFresh || way == Way::kUnknown;
+  if (!walk.state.logged || !may_repeat) return true;
   // Reading such a one twice costs less than a round would.
   const bool small_leaf = !first.resume && subdirectories(first) == 0;
   // The catch-up must know even of these: listing one again in a later round could take names away.
-  if (small_leaf && way == Way::kFresh) return true;
+  if (small_leaf && way != Way::kUnknown) return true;
   const Bytes key = idKey(task.directory.handle.id);
   if (!small_leaf) {
     if (changedSince(task, walk.state.walk_began) && (walk.put_off.get(key) || walk.entered.get(key))) return false;

@@ -22,7 +22,8 @@ size_t sweepObject(Walk& walk, ObjectId id, ByteView stored, Step& step) {
   const std::optional<Previous> previous = walk.asPrevious(id, decodeRecord(stored));
   FileTask file{{{id}, Way::kSweep}, previous->record.attributes.type};
   Capture capture;
-  const Outcome outcome = walk.source.capture(file.node.handle, file.type, requestFor(previous, kInlineFileBytes), capture);
+  const Outcome outcome =
+      walk.source.capture(file.node.handle, file.type, requestFor(previous, kInlineFileBytes), capture);
   if (file.type != FileType::kDirectory) step.count("files");
   if (outcome.code != Outcome::kGone) return takeObject(walk, std::move(file), outcome, capture, previous, step);
   if (id == walk.catalog.root) fail(Fault::kNotFound, "the source's root is gone");
@@ -67,8 +68,8 @@ void runSweep(Walk& walk, const KeyRange& range, Step& step) {
       bytes += records.emplace_back(key.id, rows.row()->value).second.size();
     }
   }
-  const size_t done =
-      takeSome(walk, records.size(), [&](size_t i) { return sweepObject(walk, records[i].first, records[i].second, step); });
+  const size_t done = takeSome(walk, records.size(),
+                               [&](size_t i) { return sweepObject(walk, records[i].first, records[i].second, step); });
   if (done < records.size()) rest = records[done].first;
   if (rest) step.spawn(makeTask(how.kind, KeyRange{idKey(*rest), range.to}, how.weight));
 }

@@ -113,32 +113,38 @@ TEST(Walk, OnlyTheChunksOfTheRecordsAttemptStay) {
 }
 
 // Moves a subtree of 200 files from one of 20 directories to another before every call.
-void expectMoverReadOnce(uint64_t seed, bool by_catch_up) {
-  onSite(seed, {.page_entries = 64, .width = 2}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-    if (by_catch_up) backUp(site);
-    const ObjectId top = filesystem.make({kRoot, "top"}, FileType::kDirectory);
-    std::vector<ObjectId> homes(20);
-    for (size_t i = 0; i < homes.size(); ++i) homes[i] = makeFiles(filesystem, {top, std::to_string(i)}, 1);
-    Place place{homes[0], "mover"};
-    const ObjectId mover = filesystem.make(place, FileType::kDirectory);
-    for (int i = 0; i < 10; ++i) makeFiles(filesystem, {mover, std::to_string(i)}, 20);
-    sleepFor(1min);
-    filesystem.before_call = [&](std::string_view) {
-      const Place next{homes[filesystem.random() % 4], "mover"};
-      if (next != place && filesystem.rename(place, next)) place = next;
-    };
-    const auto night = backUp(site);
-    EXPECT_EQ(night.info.files, 220);
-    EXPECT_EQ(counter(night.counters, "files_read"), 220);
-  });
+void expectMoverReadOnce(uint64_t seed, BackupMode mode) {
+  onSite(seed, {.page_entries = 64, .width = 2, .lists_ids = false},
+         [&](MemorySite& site, MemoryFilesystem& filesystem) {
+           if (mode != BackupMode::kFull) backUp(site);
+           site.parameters.rescan = mode == BackupMode::kRescan;
+           const ObjectId top = filesystem.make({kRoot, "top"}, FileType::kDirectory);
+           std::vector<ObjectId> homes(20);
+           for (size_t i = 0; i < homes.size(); ++i) homes[i] = makeFiles(filesystem, {top, std::to_string(i)}, 1);
+           Place place{homes[0], "mover"};
+           const ObjectId mover = filesystem.make(place, FileType::kDirectory);
+           for (int i = 0; i < 10; ++i) makeFiles(filesystem, {mover, std::to_string(i)}, 20);
+           sleepFor(1min);
+           filesystem.before_call = [&](std::string_view) {
+             const Place next{homes[filesystem.random() % 4], "mover"};
+             if (next != place && filesystem.rename(place, next)) place = next;
+           };
+           const auto night = backUp(site);
+           EXPECT_EQ(night.info.files, 220);
+           EXPECT_EQ(counter(night.counters, "files_read"), 220);
+         });
 }
 
 TEST(Walk, ASubtreeThatKeepsMovingIsReadOnce) {
-  for (uint64_t seed = 0; seed < 40; ++seed) expectMoverReadOnce(seed, false);
+  for (uint64_t seed = 0; seed < 40; ++seed) expectMoverReadOnce(seed, BackupMode::kFull);
+}
+
+TEST(Walk, ASubtreeThatKeepsMovingIsReadOnceByARescan) {
+  for (uint64_t seed = 0; seed < 40; ++seed) expectMoverReadOnce(seed, BackupMode::kRescan);
 }
 
 TEST(Walk, ASubtreeThatKeepsMovingIsReadOnceByTheCatchUp) {
-  for (uint64_t seed = 0; seed < 40; ++seed) expectMoverReadOnce(seed, true);
+  for (uint64_t seed = 0; seed < 40; ++seed) expectMoverReadOnce(seed, BackupMode::kLog);
 }
 
 // A subtree three levels down moves into the root once the walk has read some other files.
