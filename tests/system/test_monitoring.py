@@ -82,7 +82,8 @@ def test_hostile_names_stay_text_in_the_report(repo, browser, tmp_path):
         os.makedirs(os.path.join(tree, name))
     mount = os.path.join(tree, HOSTILE[0])
     # A mount point is listed as skipped.
-    run("unshare", "-rm", "sh", "-c", 'mount -t tmpfs none "$1" && exec "$2" backup "$3"', "sh", mount,
+    namespaces = "-m" if os.geteuid() == 0 else "-rm"
+    run("unshare", namespaces, "sh", "-c", 'mount -t tmpfs none "$1" && exec "$2" backup "$3"', "sh", mount,
         BIN / "sheaf", tree, env=repo.env)
     repo("report", "latest", "--output", tmp_path / "report.html")
     browser.get((tmp_path / "report.html").as_uri())
