@@ -30,7 +30,7 @@ lies in a record, and each is found.
   following departures ended at 337 s, and one stage of settling kept 64 walkers and all five remaining store machines busy for over 130 s.
 - **Takeover on a saturated store passed 10 s.** Two backups and a restore shared the machines, just after a power cut. One
   shard was fenced after 1.9 s, but its successor's first checkpoint came after 11.2 s. `status` itself took 5 to 7 s to answer.
-- A restore that lost power before it had made a directory started anew. Three helpers that had already joined the old run ended
+- A restore that lost power before it had made a directory started anew. Three machines that had already joined the old run ended
   with exit code 1, "the run was aborted", and did not join the new one.
 
 ## Wrong guesses
