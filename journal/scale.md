@@ -54,4 +54,4 @@ ordered changes from two servers wrongly.
 
 **Renames ahead of the walk.** A directory that moves from the walked part of the tree into the rest was walked twice: up
 to 55% more reads under churn that moves large subtrees 30 times a second. That grows with the walk's length, so it had to
-go before a walk of ten minutes. `src/backup/rounds.h` describes the rounds that replaced it.
+go before a walk of ten minutes. [rounds.md](rounds.md) has the remedy.
