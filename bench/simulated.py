@@ -89,7 +89,7 @@ def jobs(bench: Bench) -> Figures:
 
 
 def vary(bench: Bench, variants: dict[str, tuple[object, ...]]) -> Figures:
-    figures = {}
+    figures: Figures = {}
     for name, options in variants.items():
         with bench.site(EVEN) as site:
             run = site.backup(*options)
@@ -150,7 +150,7 @@ def large(bench: Bench) -> Figures:
 
 def memory(bench: Bench) -> Figures:
     """The largest walker and daemon: plain, with long names, with large xattrs, and with a store that stalls."""
-    figures = {}
+    figures: Figures = {}
     for name, files, options in (("plain", MILLION, ()), ("names", 3 * MILLION, ("--name-bytes", 255)),
                                  ("xattrs", 100_000, ("--xattr-bytes", 60 << 10))):
         with bench.site(files, *options) as site:
@@ -176,8 +176,9 @@ def stalled_store(bench: Bench) -> Figures:
             backup.wait()
             simfs("judge", source, env=repo.env)
         finally:
-            for thing in (repo, minio, etcd):
-                thing.stop()
+            repo.stop()
+            minio.stop()
+            etcd.stop()
     return peaks
 
 
