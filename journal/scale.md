@@ -55,3 +55,10 @@ ordered changes from two servers wrongly.
 **Renames ahead of the walk.** A directory that moves from the walked part of the tree into the rest was walked twice: up
 to 55% more reads under churn that moves large subtrees 30 times a second. That grows with the walk's length, so it had to
 go before a walk of ten minutes. [rounds.md](rounds.md) has the remedy.
+
+## 1.2 billion files
+
+Not run. No cluster of 20 machines or more could be had when the code was ready, and one machine lacks the disk: the run
+stores about 260 GB. The plan was 32 metadata servers on 8 machines, 20 for MinIO in sets of 4, and 13 for jobs. What is
+most likely to break there is the catch-up, where every lookup misses the cache, and the space that merged-away segments
+hold until the run ends.
