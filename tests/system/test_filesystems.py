@@ -112,7 +112,8 @@ def test_plain_user(owned):
 
 @needs_root
 def test_copy_of_a_system_directory(repo, tmp_path):
-    run("rsync", "-aHAX", "--max-size=2M", "/usr/" if LONG else "/usr/share/perl/", tmp_path / "tree")
+    original = "/usr" if LONG else os.path.dirname(os.__file__)
+    run("rsync", "-aHAX", "--max-size=2M", f"{original}/", tmp_path / "tree")
     assert repo.backup(tmp_path / "tree")["verdict"] == "complete"
     repo("restore", "latest", tmp_path / "copy")
     assert_identical(tmp_path / "tree", tmp_path / "copy")
