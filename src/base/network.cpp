@@ -44,6 +44,11 @@ class SocketStream : public Stream {
     }
   }
 
+  void dropUndeliveredOnClose() override {
+    const linger reset{.l_onoff = 1, .l_linger = 0};
+    setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
+  }
+
  private:
   Descriptor socket_;
 };

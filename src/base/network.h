@@ -16,6 +16,9 @@ class Stream {
   // Waits for at least one byte. Zero means that the other end has closed.
   virtual size_t read(char* out, size_t capacity) = 0;
   virtual void write(ByteView bytes) = 0;
+  // Makes a close, also by the death of the process, drop what has not been delivered. Otherwise
+  // the kernel goes on trying for minutes.
+  virtual void dropUndeliveredOnClose() {}
 
   void readExactly(char* out, size_t size);
 };

@@ -1,4 +1,4 @@
-"""Backups on several hosts, with MinIO and etcd, while the network between them is cut."""
+"""Backups and restores on several hosts, with MinIO and etcd, while the network between them is cut."""
 
 import os
 import sys
@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster
-from programs import BIN, run, wait_until
+from programs import BIN, Simfs, run, wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
@@ -71,6 +71,25 @@ def test_nothing_is_published_without_the_store(night):
     console = night.cluster.machines[0]
     assert run(*night.hosts.prefix("store"), BIN / "sheaf", "snapshots", "--json", env=console.env).lines() == []
     night.finish_and_judge()
+
+
+def test_nothing_lands_in_a_finished_restore_when_a_cut_heals(owned, needs_minio, needs_etcd):
+    cluster = owned(Cluster, 2, "--files", 40000, "--sizes", "tiny")
+    hosts, source, (first, second) = cluster.hosts, cluster.source, cluster.machines
+    first.backup(source, *SMALL_JOB)
+    target = owned(Simfs, "--host", hosts.address("source"), "--preset", "empty", "--slots", 1, prefix=source.prefix)
+    options = ("--scratch", cluster.minio.location("scratch"), *SMALL_JOB)
+    restore = first.start("restore", "latest", target, *options)
+    restore.wait_for("checkpoint")
+    helper = second.start("join", *options)
+    restore.wait_for("checkpoint", lambda line: line["saved"] and line["job"].startswith(hosts.address("job1")))
+    hosts.partition(["job1"], ["source"], one_way=True)
+    assert restore.wait().summary["verdict"] == "complete"
+    helper.wait()
+    hosts.heal()
+    closing = (*second.prefix, "ss", "-Htn", "state", "fin-wait-1", "dst", hosts.address("source"))
+    wait_until(lambda: not run(*closing).out, "the kernel to deliver what it still holds")
+    run(*source.prefix, BIN / "simfs", "diff", source, target)
 
 
 def test_one_command_starts_a_cluster(needs_minio, needs_etcd):

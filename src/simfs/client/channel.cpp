@@ -79,6 +79,8 @@ void Channel::converse() {
   std::optional<MessageReader> reader;
   gave_up_waiting_ = !within(options_.patience, [&] {
     stream = options_.network->connect(peer_.address);
+    // A change that was given up must not land when a cut heals, long after others have finished its work.
+    stream->dropUndeliveredOnClose();
     greet(*stream, reader.emplace(*stream));
   });
   if (gave_up_waiting_) fail(Fault::kUnavailable, "it does not answer");
