@@ -89,6 +89,12 @@ def next_line(record: list[Line], kind: str, after: Line, same: str) -> float:
     return next((float(line["at"]) for line in later), math.inf)
 
 
+def is_newer(record: list[Line], takeover: Line, fault: Line) -> bool:
+    """Whether status showed, after the fault, that the shard did not exist yet. Then a later fault cost it."""
+    between = (line for line in open_statuses(record) if fault["at"] < line["asked"] and line["at"] < takeover["at"])
+    return any(takeover["shard"] not in status["shards"] for status in between)
+
+
 def recovery(record: list[Line], fault: Line) -> float:
     """Seconds until the fault's walker, or its job's shards and role, had a successor."""
     if fault["fault"] == "stop-walker":
@@ -97,7 +103,7 @@ def recovery(record: list[Line], fault: Line) -> float:
     # Status names no owner for a shard without a checkpoint, so only a takeover shows that it was lost.
     for takeover in of(record, "takeover"):
         if 0 < takeover["at"] - fault["at"] < RECOVERY_SECONDS:
-            if not takeover["job"] or takeover["job"].startswith(fault["job"]):
+            if takeover["job"].startswith(fault["job"]) or not (takeover["job"] or is_newer(record, takeover, fault)):
                 ends.append(next_line(record, "checkpoint", takeover, "shard"))
     return max(ends) - float(fault["at"])
 

@@ -112,13 +112,14 @@ def run(recorder: Recorder, options: argparse.Namespace) -> None:
     recorder.write({"type": "exit", "command": options.command[0], "code": process.returncode})
 
 
-def watch(recorder: Recorder, _: argparse.Namespace) -> None:
+def watch(recorder: Recorder, options: argparse.Namespace) -> None:
     """Asks for the snapshots and then the status, until a run has been seen to open and close."""
+    scratch = ["--scratch", options.scratch] if options.scratch else []
     opened = False
     while True:
-        snapshots = query("snapshots")
+        snapshots = None if scratch else query("snapshots")
         asked = recorder.now()
-        lines = query("status")
+        lines = query("status", *scratch)
         if lines:
             shards = {line["shard"]: line["job"] for line in lines if line["type"] == "shard"}
             listed = None if snapshots is None else [line["id"] for line in snapshots if line["type"] == "snapshot"]
@@ -128,8 +129,9 @@ def watch(recorder: Recorder, _: argparse.Namespace) -> None:
                 break
             opened = opened or bool(status["run"])
         time.sleep(POLL_SECONDS)
-    for line in query("snapshots") or []:
-        recorder.write(line)
+    if not scratch:
+        for line in query("snapshots") or []:
+            recorder.write(line)
 
 
 def main() -> None:
@@ -140,7 +142,9 @@ def main() -> None:
     runner.add_argument("--fault", action="append", choices=FAULTS, default=[], help="strike its own processes")
     runner.add_argument("command", nargs=argparse.REMAINDER)
     runner.set_defaults(action=run)
-    actions.add_parser("watch", help="poll status and snapshots through one run").set_defaults(action=watch)
+    watcher = actions.add_parser("watch", help="poll status and snapshots through one run")
+    watcher.add_argument("--scratch", help="of a restore, to watch that")
+    watcher.set_defaults(action=watch)
     options = parser.parse_args()
     options.action(Recorder(options.clock_ahead), options)
 

@@ -44,6 +44,14 @@ def test_a_true_record_passes(tmp_path):
     assert (code, result["recoveries"]) == (0, [["lose-machine", 4]])
 
 
+@pytest.mark.parametrize("shards, seconds", [({"s": "b-1"}, 1), ({"s": "b-1", "t": ""}, 11)])
+def test_a_fault_is_blamed_only_for_shards_that_existed(tmp_path, shards, seconds):
+    record = true_record()
+    record["between"] = {**status(4, 5, "b-1"), "shards": shards}
+    record["successor"]["at"] = 14
+    assert check(record, tmp_path)[1]["recoveries"] == [["lose-machine", seconds]]
+
+
 @pytest.mark.parametrize("line, change, finding", [
     ("checkpoint", {"saved": 6}, "6 files were acknowledged"),
     ("after", {"run": "other"}, "started over"),
