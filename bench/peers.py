@@ -203,11 +203,14 @@ def slower(bench: Bench) -> Figures:
 
 
 def mounted(bench: Bench) -> Figures:
-    """30,000 files through the simfs mount. restic, which examines one file at a time, would take many minutes."""
+    """30,000 files through the simfs mount.
+
+    restic would take many minutes, and borg fails on names that are not UTF-8.
+    """
     with bench.cluster("--files", bench.scaled(30_000), "--sizes", "small", mds=4) as cluster, bench.scratch() as mount:
         simfs("mount", cluster, mount)
         try:
-            return compare(bench, mount, [Ours, Rclone, Tar, Borg, Fpsync], 2 * CORES, restores=False)
+            return compare(bench, mount, [Ours, Rclone, Tar, Fpsync], 2 * CORES, restores=False)
         finally:
             run("fusermount3", "-uz", mount)
 
