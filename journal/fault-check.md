@@ -45,3 +45,33 @@ lies in a record, and each is found.
 - The replacement for the destroyed store machine did not start. Later tests ran on five of six, and a second machine's
   drive was emptied in its stead. The timed walks are therefore slower than the first one, and may be bound by the
   store, which would make a lost job look cheap.
+
+## Again, on one machine
+
+The walk, the seal, the catch-up, merges and restore changed after that, so the check was repeated in network namespaces,
+with `tests/faults/campaign.py`. Runs took 4 to 65 s, and a few faults each. The build was a478cd3, "Link the journal
+of rounds". No backup broke a promise. Restores did, twice, for one reason: the ledger fences a job's commits, but nothing
+fences its writes to the target.
+
+- **Requests outlived their process.** A job was cut off from the target, one way, and the others finished the restore
+  1.7 s before the cut healed. The judge then found 617 temporary files and 23 directories with a new time; with the
+  cut the other way, 411 files. The job had closed its sockets, but the kernel kept their queued creates and delivered them.
+  30eec9a, "Drop a simfs client's undelivered requests when it gives up", closes with a reset. Its test fails
+  on the build before it, and five restores with such cuts passed after it.
+- **A walker that wakes late still writes.** This is not fixed. With a host paused until the restore had ended, two runs
+  passed, presumably because the job woke first and killed its walkers as stuck. With the walkers woken 0.2 s before their job, two of two failed.
+  A walker that ends itself after oversleeping would narrow the window but not close it, and rests on a clock. A sweep for temporary
+  names cannot catch what comes after the end. Neither was built. Closing it needs a target that can evict a client.
+
+Three mistakes were the check's own:
+
+- The checker reported 10.0 s without a successor. The record showed a new lead at work after 2.2 s: it had blamed that kill for
+  the takeover of a shard that was made 7 s later, and lost to another kill. It now leaves out a shard that `status`
+  showed not to exist after the fault. The limit is unchanged, and the same record gives 2.9 s.
+- Faults first struck as soon as a run opened, and killed hosts that held nothing: no takeover followed. They now wait until
+  every host is busy, and the backups were done again with a million files. In restores that still mostly meant the
+  `directories` phase, where neither bug shows; hence `--phase`.
+- The first restores had their scratch in a local directory, so the lead listened on loopback and worked alone. They are not counted.
+
+A last round ran on f5e5d6a, "Strike runs on the one-machine cluster with a list of faults": 9 full runs, 9 incrementals and 8
+restores, with every fault but the late walkers and eight of the twelve cuts, and then the stale ledger and the restores without it. All passed.
