@@ -1,5 +1,6 @@
 """Fixtures of the whole-system tests. Whatever they start is stopped, and removed, when the test ends."""
 
+import ctypes
 import itertools
 import os
 import shutil
@@ -8,6 +9,8 @@ import pytest
 
 from programs import Sheaf, Simfs, run
 from servers import Etcd, Minio
+
+CLONE_NEWNS = 0x20000
 
 
 def require(program, how):
@@ -19,6 +22,13 @@ def require(program, how):
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
     item.failed = (yield).get_result().failed or getattr(item, "failed", False)
+
+
+@pytest.fixture(autouse=True, scope="session")
+def own_mounts():
+    """A namespace that another worker's test makes would copy our mounts, and keep them alive past their umount."""
+    if os.geteuid() == 0 and ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0:
+        run("mount", "--make-rprivate", "/", code=None)
 
 
 @pytest.fixture(autouse=True)
