@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/fiber.h"
 #include "store/backends.h"
 #include "store/http/service.h"
 #include "store/key.h"
@@ -24,6 +25,8 @@ constexpr size_t kMaxDeletedKeys = 50;
 constexpr size_t kDeletesAtOnce = 32;
 constexpr size_t kOffloadHashFromBytes = 64 * kKiB;
 constexpr Duration kStallLimit = 30s;
+constexpr int kRepeatsOfDeniedWrite = 8;
+constexpr Duration kPauseAfterDeniedWrite = 10ms;
 
 struct S3Location {
   std::vector<std::string> endpoints;
@@ -103,6 +106,9 @@ struct Complaint {
     }
     return status == 408 || status == 429 || (status >= 500 && status != 501 && !full());
   }
+  // MinIO keeps prefixes as folders, and a removal takes the empty ones along. So it can answer a
+  // write that had just made its folder, though nothing is wrong with the write.
+  bool lostFolder() const { return code == "AccessDenied" || code == "NoSuchKey"; }
   std::string text() const {
     return code.empty() ? fmt::format("HTTP status {}", status) : printable(code + ": " + message);
   }
@@ -154,6 +160,11 @@ class S3Store final : public Store {
     // A new repository gets its bucket, as it would its directory. One that was lost must be noticed.
     if (!bucket_seen_ && Complaint(response).code == "NoSuchBucket") {
       makeBucket();
+      response = send(upload);
+    }
+    for (int repeats = 1; bucket_seen_ && repeats <= kRepeatsOfDeniedWrite && Complaint(response).lostFolder();
+         ++repeats) {
+      sleepFor(repeats * kPauseAfterDeniedWrite);
       response = send(upload);
     }
     if (response.status != 200) Complaint(response).raise("write " + key);

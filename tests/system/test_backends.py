@@ -1,5 +1,6 @@
 """The C++ contract tests of stores and ledgers, on real MinIO and etcd, well and unwell."""
 
+import itertools
 import json
 import signal
 import time
@@ -45,6 +46,22 @@ def test_store_does_not_retry_a_lasting_error(owned, minio, status, code):
     proxy = owned(FaultyProxy, minio.address, lambda *_: (status, code))
     assert code in contract("store", f"s3:http://{proxy.address}/sheaf", minio.env, "BearsARepeatedPut*", 1)
     assert next(proxy.numbers) == 1
+
+
+@pytest.mark.parametrize("fault", [(403, "AccessDenied"), (404, "NoSuchKey")])
+def test_store_repeats_a_write_whose_folder_a_removal_took(owned, minio, fault):
+    puts = itertools.count()
+
+    def spoil(_, method):
+        return fault if method == "PUT" and next(puts) in (20, 21, 22) else None
+
+    proxy = owned(FaultyProxy, minio.address, spoil)
+    contract("store", f"s3:http://{proxy.address}/sheaf", minio.env, "WritesIntoAFolder*")
+
+
+def test_store_gives_up_on_a_right_to_write_that_was_withdrawn(owned, minio):
+    proxy = owned(FaultyProxy, minio.address, lambda n, _: (403, "AccessDenied") if n > 0 else None)
+    assert "AccessDenied" in contract("store", f"s3:http://{proxy.address}/sheaf", minio.env, "BearsARepeatedPut*", 1)
 
 
 def test_store_names_a_wrong_secret(minio):
