@@ -146,10 +146,7 @@ class BackupWorker final : public Worker {
     step.count("source_operations", operations - std::exchange(operations_, operations));
   }
 
-  void limit(const Limits& limits) override {
-    context_.source.limit(static_cast<double>(limits.operations_per_second),
-                          static_cast<double>(limits.bytes_per_second));
-  }
+  Throttle* throttle() override { return &context_.source.throttle(); }
 
  private:
   void runRoot(const RootTask& task, Step& step) {

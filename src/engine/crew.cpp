@@ -42,6 +42,25 @@ void Crew::limit(const Limits& limits) {
   for (Lane& lane : lanes_) lane.poke();
 }
 
+CreditRequest Crew::takeCreditRequest() {
+  floor_.credit_asked = false;
+  grant({});
+  CreditRequest request{.returned = std::exchange(floor_.unspent, {})};
+  for (Lane& lane : lanes_) addCredit(request.wanted, lane.account().wanted);
+  return request;
+}
+
+void Crew::grant(const Credit& credit) {
+  addCredit(floor_.unspent, credit);
+  if (floor_.unspent.empty()) return;
+  std::vector<Account*> accounts;
+  for (Lane& lane : lanes_) accounts.push_back(&lane.account());
+  dealCredit(floor_.unspent, accounts);
+  for (Lane& lane : lanes_) {
+    if (!lane.account().granted.empty()) lane.poke();
+  }
+}
+
 size_t Crew::busyWalkers() const { return std::ranges::count_if(lanes_, &Lane::busy); }
 
 uint64_t Crew::spareTasks() const {

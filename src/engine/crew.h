@@ -21,6 +21,10 @@ class Crew {
   // Drops the shard, with all that is not yet committed.
   void abandon();
   void limit(const Limits& limits);
+  // Whether a walker has asked for credit since the last call of takeCreditRequest().
+  bool asksForCredit() const { return floor_.credit_asked; }
+  CreditRequest takeCreditRequest();
+  void grant(const Credit& credit);
 
   bool finished() const { return floor_.pool.empty() && busyWalkers() == 0; }
   size_t busyWalkers() const;

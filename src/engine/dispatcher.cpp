@@ -37,6 +37,8 @@ void Dispatcher::hear(Member* member) {
   changed_.notifyAll();
   if (member == nullptr) return;
   for (const ShardState& state : member->status.committed) learn(state, true);
+  member->account.wanted = member->status.credit.wanted;
+  mint_.takeBack(member->status.credit.returned);
   if (!member->status.stalled) member->stalled_since.reset();
   if (member->status.stalled && !member->stalled_since) member->stalled_since = now();
   if (member->status.stop_all && !std::exchange(stop_all_, true)) {
@@ -87,7 +89,7 @@ const ShardBoard& Dispatcher::runStage(const StagePlan& plan, const std::string&
     arrangeSteals(holders);
     shareLimits();
     sleepFor(kPausePerMember * roster_.members().size());
-    changed_.awaitFor(kHeartbeat, [this] { return dirty_; });
+    changed_.awaitFor(limits_ == Limits{} ? kHeartbeat : kCreditTick, [this] { return dirty_; });
   }
   return board_;
 }
@@ -175,16 +177,12 @@ void Dispatcher::arrangeSteals(const Holders& holders) {
 }
 
 void Dispatcher::shareLimits() {
-  uint64_t busy = 0;
-  for (const Member* member : roster_.members()) {
-    busy += member->shard().empty() ? 0 : std::max(member->status.busy_walkers, 1U);
-  }
-  const auto share = [busy](uint64_t cap) {
-    return cap == 0 ? 0 : std::max<uint64_t>(cap / std::max<uint64_t>(busy, 1), 1);
-  };
-  const Limits each{share(limits_.operations_per_second), share(limits_.bytes_per_second)};
+  std::vector<Account*> accounts;
+  for (Member* member : roster_.members()) accounts.push_back(&member->account);
+  mint_.deal(limits_, accounts);
   for (Member* member : roster_.members()) {
-    if (std::exchange(member->order.limits, each) != each) member->post();
+    const bool changed = std::exchange(member->order.limits, limits_).value_or(Limits{}) != limits_;
+    if (changed || !member->account.granted.empty()) member->post();
   }
 }
 

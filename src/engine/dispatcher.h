@@ -39,6 +39,7 @@ class Dispatcher {
   std::string job_;
   Roster roster_;
   Limits limits_;
+  Mint mint_;
   bool stop_all_ = false;
 
   std::string phase_;

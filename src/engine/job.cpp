@@ -57,13 +57,13 @@ class Job::State {
       status_.troubled = trouble_.recent();
       status_.stalled = trouble_.stalled();
       status_.stopping = wishes_.stop;
+      status_.credit = crew_.takeCreditRequest();
       const Bytes message = encode(status_);
       status_.committed.clear();
       status_due_ = false;
       link.send(message);
-      // The lead divides caps by the number of busy walkers.
-      crew_.changed().awaitFor(
-          kHeartbeat, [this] { return status_due_ || (capped_ && status_.busy_walkers != crew_.busyWalkers()); });
+      crew_.changed().awaitFor(kCreditTick, [this] { return status_due_; });
+      crew_.changed().awaitFor(kHeartbeat - kCreditTick, [this] { return status_due_ || crew_.asksForCredit(); });
     }
   }
 
@@ -71,8 +71,8 @@ class Job::State {
     while (!ended_) {
       auto order = decode<LeadOrder>(link.receive());
       for (const Notice& notice : order.notices) host_.notify(notice);
-      capped_ = order.limits != Limits{};
-      crew_.limit(order.limits);
+      if (order.limits) crew_.limit(*order.limits);
+      crew_.grant(order.credit);
       wishes_.thieves = order.thieves;
       if (!order.drop.empty() && order.drop == status_.shard) dropped_ = true;
       if (order.assignment) accept(std::move(*order.assignment));
@@ -148,7 +148,6 @@ class Job::State {
 
   JobStatus status_;
   bool status_due_ = false;
-  bool capped_ = false;
   bool dropped_ = false;
   size_t spawned_ = 0;
   Assignment assignment_;

@@ -93,6 +93,7 @@ void Lane::sendOrders(FrameStream& frames) {
     while (true) {
       wake_.await([this] { return std::exchange(order_due_, false); });
       order_.limits = floor_.limits;
+      order_.credit = std::exchange(account_.granted, {});
       frames.send(encode(std::exchange(order_, {.share = order_.share})));
     }
   });
@@ -121,6 +122,11 @@ Lane::End Lane::receiveMessages(FrameStream& frames) {
     unreachable_ = message.failure.has_value();
     if (unreachable_) floor_.trouble.note(message.failure->message);
     queued_ = message.queued;
+    if (message.credit) {
+      account_.wanted = std::move(message.credit->wanted);
+      addCredit(floor_.unspent, message.credit->returned);
+      if (!std::exchange(floor_.credit_asked, true)) floor_.changed();
+    }
     if (message.report) apply(std::move(*message.report));
     if (std::exchange(ready_, message.ready) != message.ready || message.report) floor_.changed();
     if (!message.object.empty()) floor_.uploader.add({std::move(message.object), std::move(frame.payload)});
@@ -164,6 +170,7 @@ void Lane::bury(End end, bool crashed) {
   copyTasks(floor_.pool);
   tasks_.clear();
   order_.share = reporting_ = false;
+  account_ = {};
   floor_.changed();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/allowance.h"
 #include "engine/frame.h"
 #include "engine/lane_messages.h"
 #include "engine/uploader.h"
@@ -20,6 +21,8 @@ struct Floor {
   Results results;
   std::map<Bytes, unsigned> blame;  // by encoded task, for the deaths of careful walkers
   std::function<void()> changed;
+  Credit unspent;             // to go back to the lead
+  bool credit_asked = false;  // since the lead was last told
 };
 
 // The daemon's side of one walker: it mirrors the walker's tasks, and replaces it when it dies.
@@ -41,7 +44,8 @@ class Lane {
   void give(std::vector<Task> tasks);
   void askToShare();
   void askToReport();
-  // Tells the walker of the floor's limits.
+  Account& account() { return account_; }
+  // Tells the walker of the floor's limits, and of its credit.
   void poke();
   // Forgets the tasks, and replaces the walker.
   void abandon();
@@ -68,6 +72,7 @@ class Lane {
   bool reporting_ = false;
   bool unreachable_ = false;
   bool productive_ = false;
+  Account account_;
   uint64_t stamp_ = 0;
   uint64_t queued_ = 0;
   uint64_t running_alone_ = 0;

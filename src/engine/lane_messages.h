@@ -29,6 +29,7 @@ struct WalkerOrder {
   bool share = false;  // hand back half of the queue, as soon as there is one
   bool report_now = false;
   Limits limits;
+  Credit credit;
 };
 
 // The change to a walker's tasks, with all that the finished ones wrote. The objects that it refers
@@ -54,6 +55,7 @@ struct WalkerMessage {
   std::string object;  // the key of the frame's payload
   std::optional<Report> report;
   std::optional<Failure> failure;  // kUnavailable passes; any other stops the job
+  std::optional<CreditRequest> credit;
 };
 
 // Removes every `stride`-th task, starting with the oldest. Old tasks are the large ones, so this

@@ -22,6 +22,7 @@ struct JobStatus {
   bool stopping = false;
   bool stop_all = false;
   std::vector<ShardState> committed;  // since the last message
+  CreditRequest credit;
 };
 
 struct Assignment {
@@ -32,14 +33,15 @@ struct Assignment {
 };
 
 struct LeadOrder {
-  uint32_t thieves = 0;  // how many idle jobs this one should feed
-  Limits limits;         // for each walker
+  uint32_t thieves = 0;          // how many idle jobs this one should feed
+  std::optional<Limits> limits;  // once the lead has read them
   bool stop = false;
   std::optional<Run> ended;
   // These are said once.
   std::optional<Assignment> assignment;
   std::string drop;  // a shard that is no longer this job's
   std::vector<Notice> notices;
+  Credit credit;
 };
 
 // Encrypts and authenticates each message, bound to this connection, its direction and its place in

@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "base/throttle.h"
 #include "engine/step.h"
 #include "table/reader.h"
 
@@ -28,7 +29,7 @@ struct Services {
   SegmentCache& cache;  // likewise
 };
 
-// Caps for one walker, or for a whole run. 0 is no cap.
+// Caps for a whole run. 0 is no cap.
 struct Limits {
   uint64_t operations_per_second = 0;  // to each metadata server
   uint64_t bytes_per_second = 0;
@@ -53,7 +54,8 @@ class Worker {
   virtual void flush(Step& /*step*/) {}
   // Called after flush(), before the report leaves: make effects outside the store durable. May wait.
   virtual void sync() {}
-  virtual void limit(const Limits& /*limits*/) {}
+  // What holds its work to the run's caps, if they apply.
+  virtual Throttle* throttle() { return nullptr; }
 };
 
 class Program {

@@ -47,6 +47,7 @@ void Roster::converse(Link& link) {
           while (true) {
             LeadOrder& order = member.order;
             member.order_due = false;
+            order.credit = std::exchange(member.account.granted, {});
             link.send(encode(std::exchange(order, {order.thieves, order.limits, order.stop, order.ended})));
             member.wake.awaitFor(kHeartbeat, [&] { return member.order_due; });
           }

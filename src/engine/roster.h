@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "engine/allowance.h"
 #include "engine/link.h"
 
 namespace sheaf {
@@ -10,6 +11,7 @@ namespace sheaf {
 struct Member {
   JobStatus status;
   LeadOrder order;
+  Account account;
   std::optional<Assignment> unanswered;
   std::optional<Instant> stalled_since;
   bool order_due = false;

@@ -24,6 +24,11 @@ void Uplink::send(WalkerMessage message, ByteView payload) {
 Shift::Shift(Uplink& uplink, Program& program, Services& services, Stage stage)
     : uplink_(uplink), stage_(std::move(stage)), output_(program, stage_, services) {}
 
+// Nobody fetches credit until the next shift runs.
+Shift::~Shift() {
+  if (Throttle* throttle = output_.worker().throttle()) throttle->cap(false, false);
+}
+
 void Shift::obey(WalkerOrder order) {
   if (queue_.empty() && running_.empty()) {
     keep_until_ = now() + kWalkerKeepsWork;
@@ -32,13 +37,22 @@ void Shift::obey(WalkerOrder order) {
   for (HeldTask& held : order.tasks) queue_.push_back({std::move(held), true});
   share_ = order.share;
   report_now_ |= order.report_now;
-  output_.worker().limit(order.limits);
+  if (Throttle* throttle = output_.worker().throttle()) {
+    throttle->cap(order.limits.operations_per_second > 0, order.limits.bytes_per_second > 0);
+    throttle->grant(order.credit);
+  }
   changed_.notifyAll();
   output_.filled().notifyAll();
 }
 
 void Shift::run() {
-  race({[this] { dispatch(); }, [this] { deliver(); }});
+  race({[this] { dispatch(); }, [this] { deliver(); }, [this] { askForCredit(); }});
+}
+
+void Shift::askForCredit() {
+  Throttle* throttle = output_.worker().throttle();
+  if (throttle == nullptr) return Signal().wait();
+  while (true) uplink_.send({.credit = throttle->nextRequest()});
 }
 
 void Shift::dispatch() {

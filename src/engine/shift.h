@@ -22,6 +22,7 @@ struct Uplink {
 class Shift {
  public:
   Shift(Uplink& uplink, Program& program, Services& services, Stage stage);
+  ~Shift();
 
   void obey(WalkerOrder order);
   // Ends only by an exception.
@@ -40,6 +41,7 @@ class Shift {
   void startNewest(Group& steps);
   void runTask(Running::iterator entry);
 
+  void askForCredit();
   void deliver();
   bool reportDue() const;
   void report(uint64_t starting = 0);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "base/throttle.h"
 #include "source/attributes.h"
 #include "source/change_log.h"
 
@@ -107,8 +108,8 @@ class Source {
 
   // The requests made so far.
   virtual uint64_t operations() const = 0;
-  // Caps this process's requests a second to each metadata server, and its bytes a second. 0 is no cap.
-  virtual void limit(double operations_per_second, double bytes_per_second) = 0;
+  // It pays this for each request to a metadata server, and for each byte before it is read.
+  virtual Throttle& throttle() = 0;
 };
 
 struct SourceOptions {

@@ -105,9 +105,6 @@ TEST(Timing, SwitchesSlowAServerAndAClient) {
     Contents contents;
     ASSERT_EQ(client.open(cluster.generator.entry(1).id, Access::kRead, file), 0);
     EXPECT_NEAR(toSeconds(timeOf([&] { client.read(file, {0, 16 * kMiB}, contents); })), 1.0, 0.01);
-    client.limit(100, 8 * kMiB);
-    EXPECT_NEAR(toSeconds(timeOfBatch(client, 1000)), 10.0, 0.1);
-    EXPECT_GE(timeOf([&] { client.read(file, {0, 16 * kMiB}, contents); }), 1980ms);
   });
 }
 

@@ -1,6 +1,5 @@
 
 #include "simfs/virtual_cluster.h"
-#include "source/pacer.h"
 #include "source/simfs/simfs.h"
 
 namespace sheaf::simfs {
@@ -138,25 +137,6 @@ TEST(SimfsChangeLog, EveryKindOfGapIsNoticed) {
       EXPECT_FALSE(log.continues("reader", 0, position));
     });
   }
-}
-
-TEST(Pacer, HoldsItsRateAndFollowsAChange) {
-  VirtualCluster::run({}, [](VirtualCluster&) {
-    Pacer pacer;
-    pacer.setRate(1000);
-    int taken = 0;
-    Group takers;
-    for (int taker = 0; taker < 100; ++taker) {
-      takers.spawn([&] {
-        for (;; ++taken) pacer.take();
-      });
-    }
-    sleepFor(10s);
-    EXPECT_NEAR(std::exchange(taken, 0), 10'000, 100);
-    pacer.setRate(10);
-    sleepFor(10s);
-    EXPECT_NEAR(taken, 100, 2);
-  });
 }
 
 }  // namespace

@@ -120,7 +120,7 @@ class MemorySource : public Source {
   }
 
   uint64_t operations() const override { return operations_; }
-  void limit(double /*operations_per_second*/, double /*bytes_per_second*/) override {}
+  Throttle& throttle() override { return throttle_; }
 
   // The start of every call on an object, which is set unless it is gone.
   Outcome reach(std::string_view call, ObjectId id, const MemoryFilesystem::Object*& object) {
@@ -137,6 +137,7 @@ class MemorySource : public Source {
   SourceInfo info_;
   MemoryLog log_;
   uint64_t operations_ = 0;
+  Throttle throttle_;
 };
 
 class MemoryDirectory : public Directory {

@@ -101,3 +101,10 @@ def test_cap_is_never_passed_and_can_be_lowered(repo, source):
     repo("limit", "--max-ops", 200)
     time.sleep(5)
     assert 0 < busiest_rate() <= 220
+
+
+def test_byte_cap_holds_from_the_first_read(repo, simfs_up):
+    source = simfs_up("--mds", 2, "--oss", 2, "--files", FILES, "--sizes", "real")
+    summary = repo.backup(source, *SMALL, "--max-rate", "8M", "--stop-at", "3s", code=4)
+    read = sum(server["bytes_read"] for server in json.loads(simfs("stats", source, "--json").stdout)["servers"])
+    assert read <= summary["seconds"] * 8 * 2**20

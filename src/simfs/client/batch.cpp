@@ -81,13 +81,9 @@ void Batch::forget() {
 Errno Batch::wait() {
   done_.await([this] { return waiting_ == 0; });
   forget();
-  uint64_t bytes_read = 0;
-  for (const Contents* contents : reads_) bytes_read += contents->bytes.size();
-  reads_.clear();
   split_reads_.clear();
   const Errno error = std::exchange(error_, 0);
   if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
-  if (bytes_read > 0) client_->paceBytes(bytes_read);
   return error;
 }
 
@@ -147,7 +143,6 @@ void Batch::read(const File& file, Span range, Contents& contents) {
   }
   size_t parts = 0;
   forEachPart(file.attributes.layout, range, [&](uint32_t, uint32_t, Span) { ++parts; });
-  reads_.push_back(&contents);
   if (parts > 1) split_reads_.push_back(std::make_shared<SplitRead>(contents, parts, range.size));
   size_t index = 0;
   forEachPart(file.attributes.layout, range, [&](uint32_t object, uint32_t server, Span part) {

@@ -16,7 +16,6 @@ constexpr size_t kKeptBytes = 4 * kMiB;
 constexpr Duration kReconnectPause = 20ms;
 constexpr Duration kFirstRepeatPause = 100us;
 constexpr Duration kLongestRepeatPause = 20ms;
-constexpr Duration kPaceInterval = 10ms;
 // Silence is counted in ticks, so that a client that was itself paused does not blame the server.
 constexpr int kSilentTicks = 10;
 constexpr uint32_t kLeastRefusals = 4;
@@ -112,7 +111,7 @@ void Channel::sendRequests(Stream& stream) {
   while (true) {
     work_.await([this] { return unsent() > 0; });
     gather();
-    size_t left = pace();
+    size_t left = throttle_ != nullptr ? throttle_->takeSome(meter_, unsent()) : unsent();
     sent_at_ = now();
     if (!timed_ && due_again_.empty()) timed_ = {next_to_send_, sent_at_};
     for (out.clear(); left > 0 && unsent() > 0 && out.size() < kSendBytes; --left) {
@@ -140,18 +139,6 @@ void Channel::gather() {
     yield();
     quiet = traffic_->submitted == submitted ? quiet + 1 : 0;
   }
-}
-
-// How many requests may go now.
-size_t Channel::pace() {
-  if (requests_per_second_ <= 0) return SIZE_MAX;
-  const Instant time = now();
-  paced_until_ = std::max(paced_until_, time - kPaceInterval);
-  if (paced_until_ > time) sleepFor(paced_until_ - time);
-  const double rate = std::max(requests_per_second_, 0.1);
-  const size_t count = std::min(unsent(), 1 + static_cast<size_t>(rate * toSeconds(kPaceInterval)));
-  paced_until_ += Duration(static_cast<int64_t>(1e9 * static_cast<double>(count) / rate));
-  return count;
 }
 
 void Channel::receiveReplies(MessageReader& reader) {

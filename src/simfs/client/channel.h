@@ -30,7 +30,10 @@ class Channel {
 
   const std::string& address() const { return peer_.address; }
   uint64_t requests() const { return end_; }
-  void limit(double requests_per_second) { requests_per_second_ = requests_per_second; }
+  void payFrom(Throttle& throttle, Meter meter) {
+    throttle_ = &throttle;
+    meter_ = meter;
+  }
 
   // Sends one request, and waits. `reply` must own its bytes.
   template <typename Request, typename Reply>
@@ -85,7 +88,6 @@ class Channel {
   void greet(Stream& stream, MessageReader& reader) const;
   void sendRequests(Stream& stream);
   void gather();
-  size_t pace();
   void receiveReplies(MessageReader& reader);
   void watch();
   void repeatLater(uint64_t number);
@@ -110,8 +112,8 @@ class Channel {
   size_t in_flight_ = 0;
   uint64_t replies_ = 0;
   bool gave_up_waiting_ = false;
-  double requests_per_second_ = 0;
-  Instant paced_until_;
+  Throttle* throttle_ = nullptr;
+  Meter meter_ = 0;
   Instant sent_at_;
   std::optional<std::pair<uint64_t, Instant>> timed_;  // a request, and when it left
   Duration round_trip_{};                              // smoothed

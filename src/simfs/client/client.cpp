@@ -8,7 +8,6 @@ namespace sheaf::simfs {
 namespace {
 
 constexpr Duration kSyncPoll = 1ms;
-constexpr Duration kByteBurst = 10ms;
 
 template <typename Add>
 Errno once(Client& client, const Add& add) {
@@ -38,6 +37,7 @@ Client::Client(const std::string& address, const ClientOptions& options) {
       channels_.push_back(std::make_unique<Channel>(peer, options, traffic));
     }
   }
+  for (size_t i = 0; i < cluster_.metadata_servers.size(); ++i) channels_[i]->payFrom(throttle_, meterOfServer(i));
 }
 
 Client::~Client() = default;
@@ -64,19 +64,6 @@ uint64_t Client::operations() const {
   uint64_t sum = 0;
   for (size_t i = 0; i < cluster_.metadata_servers.size(); ++i) sum += channels_[i]->requests();
   return sum;
-}
-
-void Client::limit(double operations_per_second, double bytes_per_second) {
-  for (size_t i = 0; i < cluster_.metadata_servers.size(); ++i) channels_[i]->limit(operations_per_second);
-  bytes_per_second_ = bytes_per_second;
-}
-
-void Client::paceBytes(uint64_t bytes) {
-  if (bytes_per_second_ <= 0) return;
-  const Instant time = now();
-  bytes_free_at_ = std::max(bytes_free_at_, time - kByteBurst) +
-                   Duration(static_cast<int64_t>(1e9 * static_cast<double>(bytes) / bytes_per_second_));
-  if (bytes_free_at_ > time) sleepFor(bytes_free_at_ - time);
 }
 
 Errno Client::lookUp(Id directory, ByteView name, Entry& entry) {

@@ -12,6 +12,7 @@
 
 #include "base/fiber.h"
 #include "base/network.h"
+#include "base/throttle.h"
 #include "simfs/client/settings.h"
 
 namespace sheaf::simfs {
@@ -55,8 +56,8 @@ class Client {
   const Settings& settings() const { return settings_; }
   // The requests made so far to metadata servers.
   uint64_t operations() const;
-  // Caps requests a second to each metadata server, and bytes read a second in all. 0 is no cap.
-  void limit(double operations_per_second, double bytes_per_second);
+  // Each request to a metadata server is paid for from this. Bytes are the caller's to pay for.
+  Throttle& throttle() { return throttle_; }
 
   // One operation each, on each stripe of a striped directory where that matters.
   Errno lookUp(Id directory, ByteView name, Entry& entry);  // ".." is the parent
@@ -123,12 +124,10 @@ class Client {
   Channel& serverOfName(Id directory, ByteView name);
   Channel& dataServer(uint32_t server);
   Channel& logServer(uint32_t server);
-  void paceBytes(uint64_t bytes);
 
   Cluster cluster_;
   Settings settings_;
-  double bytes_per_second_ = 0;
-  Instant bytes_free_at_;
+  Throttle throttle_;
   std::vector<std::unique_ptr<Channel>> channels_;
 };
 
@@ -193,7 +192,6 @@ class Batch {
   std::exception_ptr failure_;
   Signal done_;
   boost::container::small_vector<Sent, 4> sent_;
-  boost::container::small_vector<const Contents*, 1> reads_;
   std::vector<std::shared_ptr<SplitRead>> split_reads_;
 };
 

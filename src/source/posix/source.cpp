@@ -1,6 +1,5 @@
 #include "base/budget.h"
 #include "base/codec.h"
-#include "source/pacer.h"
 #include "source/posix/dispatcher.h"
 #include "source/posix/fanotify.h"
 #include "source/posix/listing.h"
@@ -24,10 +23,7 @@ class PosixSource : public Source {
   }
   Outcome read(const Handle& handle, uint64_t version, Span range, Contents& contents, uint64_t& next_data) override;
   uint64_t operations() const override { return operations_; }
-  void limit(double operations_per_second, double bytes_per_second) override {
-    operation_pacer_.setRate(operations_per_second);
-    byte_pacer_.setRate(bytes_per_second);
-  }
+  Throttle& throttle() override { return throttle_; }
 
   const Tree& tree() const { return tree_; }
   // How to open an object of this type for a capture. A directory on a server need not be opened at all.
@@ -38,7 +34,7 @@ class PosixSource : public Source {
   // One operation: a capture, a lookup, a page or a range.
   template <typename Call>
   Outcome run(Call&& call) {
-    operation_pacer_.take();
+    throttle_.take(meterOfServer(0));
     ++operations_;
     const Outcome outcome = dispatcher_.run(call);
     // A server says this of a file that was deleted between two requests, and of a client in trouble.
@@ -49,6 +45,8 @@ class PosixSource : public Source {
   Outcome captureFrom(Find find, const CaptureRequest& request, Capture& capture);
 
  private:
+  template <typename Find>
+  uint64_t payForContents(Find& find, const CaptureRequest& request);
   Duration beginCapture(Found& found, Time now, const CaptureRequest& request, Capture& capture) const;
   bool readAttributes(Found& found, Attributes& attributes) const;
 
@@ -57,8 +55,7 @@ class PosixSource : public Source {
   Dispatcher dispatcher_;
   SourceInfo info_;
   std::optional<std::unique_ptr<ChangeLog>> log_;
-  Pacer operation_pacer_;
-  Pacer byte_pacer_;
+  Throttle throttle_;
   uint64_t operations_ = 0;
 };
 
@@ -148,8 +145,24 @@ Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directo
   });
 }
 
+// Under a cap on bytes, a look of its own tells the size. The capture itself meets whatever goes wrong here.
+template <typename Find>
+uint64_t PosixSource::payForContents(Find& find, const CaptureRequest& request) {
+  if (request.read_limit == 0 || !throttle_.caps(kByteMeter)) return 0;
+  uint64_t size = 0;
+  const Outcome outcome = run([&] {
+    const auto status = find().status;
+    const bool wanted = request.known_version != versionOf(status) && !(request.skip_linked && status.stx_nlink > 1);
+    if (wanted && S_ISREG(status.stx_mode) && status.stx_size <= request.read_limit) size = status.stx_size;
+  });
+  if (!outcome.ok()) return 0;
+  throttle_.take(kByteMeter, size);
+  return size;
+}
+
 template <typename Find>
 Outcome PosixSource::captureFrom(Find find, const CaptureRequest& request, Capture& capture) {
+  const uint64_t paid = payForContents(find, request);
   const Time now = wallClock();
   Found held;
   Duration pause{};
@@ -168,8 +181,8 @@ Outcome PosixSource::captureFrom(Find find, const CaptureRequest& request, Captu
     });
     if (isStale(outcome)) outcome = {Outcome::kBusy};
   }
+  throttle_.settle(kByteMeter, paid, capture.contents ? capture.contents->bytes.size() : 0);
   if (!outcome.ok()) capture.contents.reset();
-  if (capture.contents) byte_pacer_.take(static_cast<double>(capture.contents->bytes.size()));
   return outcome;
 }
 
@@ -214,6 +227,7 @@ bool PosixSource::readAttributes(Found& found, Attributes& attributes) const {
 }
 
 Outcome PosixSource::read(const Handle& handle, uint64_t version, Span range, Contents& contents, uint64_t& next_data) {
+  throttle_.take(kByteMeter, range.size);
   const Outcome outcome = run([&] {
     Found found = tree_.find(handle, FileType::kRegular);
     if (found.volume == nullptr || versionOf(found.status) != version) refuse(Outcome::kBusy);
@@ -226,7 +240,7 @@ Outcome PosixSource::read(const Handle& handle, uint64_t version, Span range, Co
     contents = readRange(found, range, next_data);
     requireSameVersion(found);
   });
-  if (outcome.ok()) byte_pacer_.take(static_cast<double>(contents.bytes.size()));
+  throttle_.settle(kByteMeter, range.size, outcome.ok() ? contents.bytes.size() : 0);
   return outcome;
 }
 

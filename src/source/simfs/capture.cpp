@@ -46,6 +46,7 @@ class Capturer {
     if (attributes.type == FileType::kSymlink) batch_.readLink(id, attributes.link_target);
     error = attributes.type == FileType::kRegular ? captureData() : batch_.wait();
     if (open_) closeInBackground(connection_, file_);
+    connection_.throttle().settle(kByteMeter, paid_, capture_.contents ? capture_.contents->bytes.size() : 0);
     capture_.attributes = std::move(attributes);
     if (error != 0 || busy_) capture_.contents.reset();
     return error == 0 && busy_ ? Outcome{Outcome::kBusy} : outcomeOf(error);
@@ -54,7 +55,9 @@ class Capturer {
  private:
   Errno captureData() {
     const bool wanted = request_.read_limit > 0 && !(request_.skip_linked && file_.attributes.links > 1);
-    const uint64_t eager_bytes = wanted && open_ ? eagerBytes() : 0;
+    const bool capped = wanted && connection_.throttle().caps(kByteMeter);
+    if (const Errno error = capped ? payForContents() : 0) return error;
+    const uint64_t eager_bytes = wanted && open_ && !capped ? eagerBytes() : 0;
     DataState before;
     DataState after;
     batch_.getData(file_, before);
@@ -86,6 +89,16 @@ class Capturer {
     return error;
   }
 
+  // With a look of its own, so that the wait does not lie between the two that prove the copy.
+  Errno payForContents() {
+    DataState state;
+    batch_.getData(file_, state);
+    if (const Errno error = batch_.wait()) return error;
+    if (state.size <= request_.read_limit && request_.known_version != state.version) paid_ = state.size;
+    connection_.throttle().take(kByteMeter, paid_);
+    return 0;
+  }
+
   // A read can travel between two looks at the version only if one data server runs all three, in
   // their order. Within the first stripe unit it is one operation, whatever the size turns out to be.
   uint64_t eagerBytes() const {
@@ -111,6 +124,7 @@ class Capturer {
   simfs::File file_;
   bool open_ = false;
   bool busy_ = false;
+  uint64_t paid_ = 0;
   Batch batch_;
 };
 
@@ -131,8 +145,10 @@ Outcome readSimfsRange(SimfsConnection& connection, simfs::Id id, uint64_t versi
   next_data = range.offset + range.size;
   DataState after;
   Batch batch(connection);
+  connection.throttle().take(kByteMeter, range.size);
   batch.read(file, range, contents);
   Errno error = batch.wait();
+  connection.throttle().settle(kByteMeter, range.size, contents.bytes.size());
   if (error == 0 && (contents.spans.empty() || contents.spans.back().offset + contents.spans.back().size < next_data)) {
     batch.seekData(file, next_data, next_data);
     error = batch.wait();

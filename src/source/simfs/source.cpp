@@ -89,9 +89,7 @@ class SimfsSource final : public Source {
 
   uint64_t operations() const override { return connection_.operations(); }
 
-  void limit(double operations_per_second, double bytes_per_second) override {
-    connection_.limit(operations_per_second, bytes_per_second);
-  }
+  Throttle& throttle() override { return connection_.throttle(); }
 
  private:
   SimfsConnection connection_;

@@ -1,0 +1,92 @@
+#include "base/throttle.h"
+
+#include <algorithm>
+#include <memory>
+
+namespace sheaf {
+namespace {
+
+// A purse keeps what five ticks use, to last while more is on its way. That is all that can burst.
+constexpr double kRemembered = 0.6;
+constexpr double kReserve = 2;
+
+}  // namespace
+
+void addCredit(Credit& sum, const Credit& more) {
+  sum.resize(std::max(sum.size(), more.size()));
+  for (Meter meter = 0; meter < more.size(); ++meter) sum[meter] += more[meter];
+}
+
+void Throttle::cap(bool requests, bool bytes) {
+  if (requests == requests_ && bytes == bytes_) return;
+  requests_ = requests;
+  bytes_ = bytes;
+  granted_.notifyAll();
+}
+
+Throttle::Purse& Throttle::purse(Meter meter) {
+  while (purses_.size() <= meter) purses_.emplace_back();
+  return purses_[meter];
+}
+
+uint64_t Throttle::pay(Meter meter, uint64_t least, uint64_t most) {
+  Purse& from = purse(meter);
+  from.awaited += most;
+  const std::shared_ptr<void> leave(nullptr, [&](void*) { from.awaited -= most; });
+  if (!from.asked) needed_.notifyAll();
+  const Budget::Lease turn = from.turn.take();
+  granted_.await([&] { return !caps(meter) || std::cmp_greater_equal(from.balance, least); });
+  if (!caps(meter)) return most;
+  const uint64_t paid = std::min<uint64_t>(most, from.balance);
+  settle(meter, 0, paid);
+  return paid;
+}
+
+void Throttle::settle(Meter meter, uint64_t paid, uint64_t used) {
+  if (!caps(meter) || paid == used) return;
+  Purse& from = purse(meter);
+  const auto more = static_cast<int64_t>(used - paid);
+  from.balance -= more;
+  from.lately_used = std::max(from.lately_used + static_cast<double>(more), 0.0);
+  if (more < 0) granted_.notifyAll();
+  if (!from.asked) needed_.notifyAll();
+}
+
+bool Throttle::isIdle() const {
+  return std::ranges::none_of(purses_,
+                              [](const Purse& each) { return each.asked || each.awaited > 0 || each.balance != 0; });
+}
+
+bool Throttle::isNewlyNeeded() const {
+  return std::ranges::any_of(purses_, [](const Purse& each) { return !each.asked && each.awaited > 0; });
+}
+
+CreditRequest Throttle::nextRequest() {
+  needed_.await([this] { return !isIdle(); });
+  const bool tick = !needed_.awaitFor(next_tick_ - now(), [this] { return isNewlyNeeded(); }) || now() >= next_tick_;
+  if (tick) next_tick_ = now() + kCreditTick;
+  CreditRequest request{Credit(purses_.size()), Credit(purses_.size())};
+  for (Meter meter = 0; meter < purses_.size(); ++meter) {
+    Purse& each = purses_[meter];
+    const int64_t target = static_cast<int64_t>(each.awaited) + static_cast<int64_t>(kReserve * each.lately_used);
+    if (!caps(meter)) {
+      each.balance = 0;
+    } else if (each.balance > target) {
+      request.returned[meter] = std::exchange(each.balance, target) - target;
+    } else {
+      request.wanted[meter] = target - each.balance;
+    }
+    each.asked = target > 0 || each.balance != 0;
+    if (tick) each.lately_used *= kRemembered;
+  }
+  return request;
+}
+
+void Throttle::grant(const Credit& credit) {
+  if (credit.empty()) return;
+  for (Meter meter = 0; meter < credit.size(); ++meter) purse(meter).balance += static_cast<int64_t>(credit[meter]);
+  granted_.notifyAll();
+  needed_.notifyAll();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,71 @@
+#pragma once
+
+// Caps are held with credit: nothing is sent or read before it has been paid for, and credit is made
+// in one place, at the rate of the cap (engine/allowance.h). This is the end that spends it.
+
+#include <deque>
+
+#include "base/budget.h"
+
+namespace sheaf {
+
+// What a cap counts: bytes read, or the requests to one metadata server.
+using Meter = size_t;
+constexpr Meter kByteMeter = 0;
+constexpr Meter meterOfServer(size_t server) { return 1 + server; }
+
+// Amounts by meter. Those past the end are 0.
+using Credit = std::vector<uint64_t>;
+void addCredit(Credit& sum, const Credit& more);
+
+struct CreditRequest {
+  Credit wanted;    // replaces what was wanted before
+  Credit returned;  // not needed after all
+};
+
+// How often credit is asked for while it is in use.
+constexpr Duration kCreditTick = 50ms;
+
+// One process's credit, shared by its fibers in the order of their arrival.
+class Throttle {
+ public:
+  // Nothing is capped at first. Lifting a cap frees those who wait.
+  void cap(bool requests, bool bytes);
+  bool caps(Meter meter) const { return meter == kByteMeter ? bytes_ : requests_; }
+
+  // Waits until `amount` is paid for.
+  void take(Meter meter, uint64_t amount = 1) {
+    if (caps(meter) && amount > 0) pay(meter, amount, amount);
+  }
+  // Waits until at least one of `most` is paid for, and returns how many are.
+  uint64_t takeSome(Meter meter, uint64_t most) { return caps(meter) && most > 0 ? pay(meter, 1, most) : most; }
+  // For work that has cost `used` where `paid` was taken.
+  void settle(Meter meter, uint64_t paid, uint64_t used);
+
+  // Waits until there is something to ask for, to call off or to give back.
+  CreditRequest nextRequest();
+  void grant(const Credit& credit);
+
+ private:
+  struct Purse {
+    int64_t balance = 0;
+    uint64_t awaited = 0;
+    double lately_used = 0;
+    bool asked = false;
+    Budget turn{1};
+  };
+
+  Purse& purse(Meter meter);
+  uint64_t pay(Meter meter, uint64_t least, uint64_t most);
+  bool isIdle() const;
+  bool isNewlyNeeded() const;
+
+  bool requests_ = false;
+  bool bytes_ = false;
+  std::deque<Purse> purses_;
+  Instant next_tick_;
+  Signal granted_;
+  Signal needed_;
+};
+
+}  // namespace sheaf

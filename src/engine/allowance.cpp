@@ -1,0 +1,56 @@
+#include "engine/allowance.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sheaf {
+namespace {
+
+// How much idle time may be made up for. It hides late timers and messages.
+constexpr double kSavedSeconds = 0.3;
+// Far above any real rate, and far below an overflow.
+constexpr double kMostSaved = 1e15;
+
+void payRound(Meter meter, uint64_t& pool, const std::vector<Account*>& accounts) {
+  for (Account* account : accounts) {
+    if (meter >= account->wanted.size()) continue;
+    account->owed.resize(account->wanted.size());
+    const uint64_t paid = std::min({pool, account->wanted[meter], account->owed[meter]});
+    account->wanted[meter] -= paid;
+    account->owed[meter] = std::min(account->owed[meter] - paid, account->wanted[meter]);
+    pool -= paid;
+    if (paid == 0) continue;
+    account->granted.resize(std::max(account->granted.size(), meter + 1));
+    account->granted[meter] += paid;
+  }
+}
+
+}  // namespace
+
+void dealCredit(Credit& pool, const std::vector<Account*>& accounts) {
+  for (Meter meter = 0; meter < pool.size(); ++meter) {
+    payRound(meter, pool[meter], accounts);
+    if (pool[meter] == 0) continue;
+    for (Account* account : accounts) {
+      if (meter < account->wanted.size()) account->owed[meter] = account->wanted[meter];
+    }
+    payRound(meter, pool[meter], accounts);
+  }
+}
+
+void Mint::deal(const Limits& limits, const std::vector<Account*>& accounts) {
+  const Instant instant = now();
+  const double seconds = toSeconds(instant - std::exchange(earned_until_, instant));
+  for (const Account* account : accounts) pool_.resize(std::max(pool_.size(), account->wanted.size()));
+  fractions_.resize(pool_.size());
+  for (Meter meter = 0; meter < pool_.size(); ++meter) {
+    const auto rate = static_cast<double>(meter == kByteMeter ? limits.bytes_per_second : limits.operations_per_second);
+    double whole = 0;
+    fractions_[meter] = std::modf(fractions_[meter] + rate * seconds, &whole);
+    const double most = std::min(std::ceil(rate * kSavedSeconds), kMostSaved);
+    pool_[meter] = static_cast<uint64_t>(std::min(static_cast<double>(pool_[meter]) + whole, most));
+  }
+  dealCredit(pool_, accounts);
+}
+
+}  // namespace sheaf
