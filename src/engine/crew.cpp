@@ -25,6 +25,7 @@ void Crew::begin(const Stage& stage, std::vector<Task> tasks, Results results) {
   }
   floor_.pool = std::move(tasks);
   floor_.results = std::move(results);
+  floor_.damage.reset();
   demand_ = false;
   feed();
 }
@@ -103,7 +104,7 @@ std::vector<Task> Crew::takeLoot() {
   return std::exchange(floor_.pool, {});
 }
 
-void Crew::mergeTiers(Tables durable) {
+void Crew::mergeTiers(Tables durable, Litter& litter) {
   lanes_.splice(lanes_.end(), lanes_, lanes_.begin());
   const auto lane = std::ranges::find_if(lanes_, [](const Lane& each) { return each.ready() && each.busy(); });
   if (lane == lanes_.end()) return;
@@ -113,6 +114,7 @@ void Crew::mergeTiers(Tables durable) {
   if (merges.empty()) return;
   addTables(durable, later);
   floor_.results.tables = std::move(durable);
+  litter.watch(merges);
   lane->give(std::move(merges));
 }
 

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "engine/lane.h"
+#include "engine/litter.h"
 
 namespace sheaf {
 
@@ -32,6 +33,7 @@ class Crew {
   uint64_t spareTasks() const;
   std::vector<Task> tasks() const;
   const Results& results() const { return floor_.results; }
+  const std::optional<Failure>& damage() const { return floor_.damage; }
 
   // While set, walkers hand in half of their work whenever the pool is empty.
   void setDemand(bool demand);
@@ -40,7 +42,7 @@ class Crew {
   std::vector<Task> takeLoot();
   // Hands small segments to a walker to merge, so that checkpoints stay small. `durable` is the tables
   // as the last checkpoint has them: what has been added since may not be in the store yet.
-  void mergeTiers(Tables durable);
+  void mergeTiers(Tables durable, Litter& litter);
   // Waits for a report from every busy walker.
   void collectReports();
 

@@ -115,6 +115,10 @@ Lane::End Lane::receiveMessages(FrameStream& frames) {
     fruitless = excused ? Duration() : fruitless + (now() - asked_at);
     if (fruitless > kIdlePatience * patience_) return End::kStuck;
 
+    if (message.failure && message.failure->fault == Fault::kDamaged && busy()) {
+      floor_.damage = message.failure;
+      return End::kAbandoned;
+    }
     if (message.failure && message.failure->fault != Fault::kUnavailable) {
       failure_ = message.failure;
       return End::kDied;

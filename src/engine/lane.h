@@ -20,6 +20,8 @@ struct Floor {
   std::vector<Task> pool;  // tasks that no walker holds, oldest first
   Results results;
   std::map<Bytes, unsigned> blame;  // by encoded task, for the deaths of careful walkers
+  // What a task found missing or unsound. It counts only if the shard is still this job's.
+  std::optional<Failure> damage;
   std::function<void()> changed;
   Credit unspent;             // to go back to the lead
   bool credit_asked = false;  // since the lead was last told

@@ -3,6 +3,7 @@
 #include "base/retry.h"
 #include "engine/dispatcher.h"
 #include "engine/lane_messages.h"
+#include "engine/litter.h"
 #include "engine/timing.h"
 
 namespace sheaf {
@@ -18,6 +19,7 @@ class Lead {
         records_(workspace_, term_.run.id),
         cache_(workspace_.store, workspace_.sealer),
         services_{term_.run.id, workspace_.sealer, cache_},
+        litter_(workspace_.store, term_.run.id),
         dispatcher_(records_, term_.listener, term_.link_sealer, term_.run.id, term_.record.record.job) {}
 
   void run() {
@@ -80,8 +82,11 @@ class Lead {
 
     for (bool fresh = false; run_.record.state == Run::kOpen; fresh = true) {
       if (!plan_.shards.empty()) runStage(fresh);
+      std::vector<std::string> merged = litter_.takeUnused({}, {&plan_.stage.tables});
       advanceStage(*program_, plan_.stage);
+      litter_.watch(plan_.stage.tasks);
       if (!commitStage()) return;
+      litter_.remove(std::move(merged));
     }
     Group history;
     history.spawn([this] { saveHistory(workspace_.store, workspace_.sealer, term_.run.id, plan_.history); });
@@ -152,6 +157,7 @@ class Lead {
   RunRecords records_;
   SegmentCache cache_;
   Services services_;
+  Litter litter_;
   Dispatcher dispatcher_;
   std::unique_ptr<Program> program_;
   Versioned<Run> run_;

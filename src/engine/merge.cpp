@@ -166,6 +166,15 @@ std::vector<Task> takeTierMerges(Tables& tables) {
   return tasks;
 }
 
+std::set<std::string> mergeInputs(const std::vector<Task>& tasks) {
+  std::set<std::string> objects;
+  for (const Task& task : tasks) {
+    if (task.kind != kMergeKind) continue;
+    for (Segment& segment : decode<Merge>(task.state).inputs) objects.insert(std::move(segment.object));
+  }
+  return objects;
+}
+
 void runMerge(const Task& task, Step& step, Services& services, ObjectSink& sink) {
   auto merge = decode<Merge>(task.state);
   Table result = std::exchange(merge.inputs, {});

@@ -2,6 +2,8 @@
 
 // Merging segments is a kind of task that every walker can run, whatever the program.
 
+#include <set>
+
 #include "engine/program.h"
 
 namespace sheaf {
@@ -25,6 +27,9 @@ bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole = D
 // For a shard: takes small segments out of `tables` once there are many of one size, and returns
 // the tasks that merge them.
 std::vector<Task> takeTierMerges(Tables& tables);
+
+// The objects that the merges among `tasks` read or pass on.
+std::set<std::string> mergeInputs(const std::vector<Task>& tasks);
 
 // The share of a walker that a merge task takes while it runs, as 1 / kMergesAtOnce of its width.
 constexpr size_t kMergesAtOnce = 2;

@@ -95,6 +95,7 @@ class RunRecords {
   RunRecords(Workspace& workspace, std::string run) : workspace_(workspace), run_(std::move(run)) {}
 
   Workspace& workspace() { return workspace_; }
+  const std::string& run() const { return run_; }
 
   // A put that can be repeated. `name` must be fresh from randomName().
   template <typename Record>

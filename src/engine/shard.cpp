@@ -3,7 +3,12 @@
 namespace sheaf {
 
 Shard::Shard(RunRecords& records, Crew& crew, Trouble& trouble, ShardWishes& wishes, Options options)
-    : records_(records), crew_(crew), trouble_(trouble), wishes_(wishes), options_(std::move(options)) {}
+    : records_(records),
+      crew_(crew),
+      trouble_(trouble),
+      wishes_(wishes),
+      options_(std::move(options)),
+      litter_(records.workspace().store, records.run()) {}
 
 Shard::End Shard::run(const Assignment& assignment) {
   begin(assignment);
@@ -11,7 +16,9 @@ Shard::End Shard::run(const Assignment& assignment) {
     std::vector<Task> loot = awaitCheckpoint();
     const bool stopping = wishes_.stop;
     if (stopping) crew_.collectReports();
+    const std::optional<Failure> damage = crew_.damage();
     if (!commit(std::move(loot))) return End::kLost;
+    if (damage) throw Error(damage->fault, damage->message);
     if (state_.done()) return End::kDone;
     if (stopping) return End::kStopped;
   }
@@ -19,6 +26,7 @@ Shard::End Shard::run(const Assignment& assignment) {
 
 void Shard::begin(const Assignment& assignment) {
   state_ = assignment.shard;
+  litter_.forget();
   Checkpoint checkpoint;
   Group reads;
   reads.spawn(
@@ -38,7 +46,7 @@ void Shard::begin(const Assignment& assignment) {
 }
 
 std::vector<Task> Shard::awaitCheckpoint() {
-  while (!crew_.finished() && !wishes_.stop) {
+  while (!crew_.finished() && !wishes_.stop && !crew_.damage()) {
     const bool robbed = wishes_.thieves > 0 && now() >= keep_until_;
     crew_.setDemand(robbed);
     if (robbed && crew_.hasLoot()) {
@@ -73,6 +81,7 @@ bool Shard::commit(std::vector<Task> loot) {
                      .tasks = checkpoint.tasks.size(),
                      .spawned = state_.record.spawned,
                      .counters = checkpoint.results.counters};
+  litter_.spare(loot);
   Group puts;
   const auto put = [&](const std::string& name, const Checkpoint& object) {
     puts.spawn([this, call = records_.preparePut(name, object)] { trouble_.insist(call); });
@@ -97,7 +106,8 @@ bool Shard::commit(std::vector<Task> loot) {
   state_.version = *version;
   state_.record = std::move(record);
   options_.committed(state_);
-  crew_.mergeTiers(std::move(checkpoint.results.tables));
+  litter_.remove(litter_.takeUnused(checkpoint.tasks, {&checkpoint.results.tables, &stage_.tables}));
+  crew_.mergeTiers(std::move(checkpoint.results.tables), litter_);
   commit_at_ = started + options_.checkpoint_interval;
   // A steal costs the thief about two checkpoints, so steals at a faster pace cannot pay.
   if (robbed) keep_until_ = now() + std::clamp<Duration>(now() - started, kJobKeepsWork, 10 * kJobKeepsWork);

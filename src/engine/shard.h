@@ -51,6 +51,7 @@ class Shard {
   Instant commit_at_;
   Instant keep_until_;
   Group removals_;
+  Litter litter_;
 };
 
 }  // namespace sheaf

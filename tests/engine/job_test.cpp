@@ -7,6 +7,7 @@
 
 #include "base/retry.h"
 #include "engine/link.h"
+#include "engine/merge.h"
 #include "engine/survey.h"
 #include "engine/walker.h"
 
@@ -27,12 +28,15 @@ using Probe = std::function<void(uint64_t)>;
 
 class Counting : public Program {
  public:
-  explicit Counting(Probe probe) : probe_(std::move(probe)) {}
+  Counting(Probe probe, Services& services) : probe_(std::move(probe)), services_(services) {}
 
   void advance(Stage& stage) override {
-    stage.last = !stage.name.empty();
-    stage.name = "count";
-    if (!stage.last) stage.tasks.push_back(makeTask(0, Numbers{0, kNumbers}));
+    if (std::exchange(stage.name, "count").empty()) return stage.tasks.push_back(makeTask(0, Numbers{0, kNumbers}));
+    if (planMerge(stage, 0, 1)) return;
+    TableReader table(services_.cache, stage.tables[0]);
+    for (Cursor rows = table.scan({}); rows.row(); rows.next()) ++stage.counters["rows"];
+    for (const Segment& segment : stage.tables[0]) stage.counters["segments"] += segment.object.empty() ? 0 : 1;
+    stage.last = true;
   }
 
   std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
@@ -67,6 +71,7 @@ class Counting : public Program {
   };
 
   Probe probe_;
+  Services& services_;
 };
 
 // Takes its time over segments, as a busy store does.
@@ -141,7 +146,9 @@ class JobTest : public testing::Test, public Host {
   }
 
   static ProgramFactory factory(const Probe& probe) {
-    return [probe](const std::string&, ByteView, Services&) { return std::make_unique<Counting>(probe); };
+    return [probe](const std::string&, ByteView, Services& services) {
+      return std::make_unique<Counting>(probe, services);
+    };
   }
   sheaf::Run open() { return openRun(workspace_, "count", "count", {}); }
   std::unique_ptr<Job> makeJob(bool watches) {
@@ -159,6 +166,7 @@ class JobTest : public testing::Test, public Host {
 
   static void expectEachOnce(const Counters& counters) {
     EXPECT_EQ(counter(counters, "files"), kNumbers);
+    EXPECT_EQ(counter(counters, "rows"), kNumbers);
     EXPECT_EQ(counter(counters, "sum"), kNumbers * (kNumbers - 1) / 2);
   }
 
@@ -183,6 +191,15 @@ TEST_F(JobTest, JobsStealAndCountEachNumberOnce) {
 
 TEST_F(JobTest, ShardMergesOnlySegmentsThatAreInTheStore) {
   runFibers([&] { expectEachOnce(finish(1)); });
+}
+
+TEST_F(JobTest, MergedSegmentsAreRemovedDuringTheRun) {
+  runFibers([&] {
+    const Counters counters = finish(1);
+    uint64_t left = 0;
+    store_->list("segments/", [&](const Store::Entry&) { ++left; });
+    EXPECT_EQ(left, counter(counters, "segments"));
+  });
 }
 
 TEST_F(JobTest, TaskThatKillsWalkersIsHalvedDownToItsEntry) {

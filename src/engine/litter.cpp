@@ -1,0 +1,39 @@
+#include "engine/litter.h"
+
+#include "base/retry.h"
+#include "engine/merge.h"
+
+namespace sheaf {
+
+Litter::Litter(Store& store, const std::string& run) : store_(store), folder_(fmt::format("segments/{}/", run)) {}
+
+void Litter::watch(const std::vector<Task>& tasks) {
+  for (const std::string& object : mergeInputs(tasks)) {
+    if (object.starts_with(folder_)) watched_.insert(object);
+  }
+}
+
+void Litter::spare(const std::vector<Task>& tasks) {
+  for (const std::string& object : mergeInputs(tasks)) watched_.erase(object);
+}
+
+std::vector<std::string> Litter::takeUnused(const std::vector<Task>& tasks,
+                                            std::initializer_list<const Tables*> tables) {
+  if (watched_.empty()) return {};
+  std::set<std::string> unused = std::exchange(watched_, {});
+  for (const std::string& object : mergeInputs(tasks)) watched_.insert(unused.extract(object));
+  for (const Tables* some : tables) {
+    for (const auto& [id, table] : *some) {
+      for (const Segment& segment : table) unused.erase(segment.object);
+    }
+  }
+  return {unused.begin(), unused.end()};
+}
+
+void Litter::remove(std::vector<std::string> objects) {
+  if (objects.empty()) return;
+  removals_.spawn(
+      [this, objects = std::move(objects)] { tolerate(Fault::kUnavailable, [&] { store_.remove(objects); }); });
+}
+
+}  // namespace sheaf
