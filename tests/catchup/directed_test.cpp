@@ -109,6 +109,49 @@ TEST(CatchUp, KeepsAPathThatIsReplacedByARename) {
   });
 }
 
+TEST(CatchUp, KeepsEachLinkThatIsRenamedLate) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId file = scene.create(kRoot, "still");
+    for (const char* name : {"once", "twice", "last"}) fs.link(file, {kRoot, name});
+    fs.link(file, {kTop, "outside"});
+    scene.night(BackupMode::kFull);
+    scene.create(kRoot, "trigger");
+    scene.during("refreshing", [&] {
+      fs.rename({kRoot, "once"}, {kRoot, "once1"});
+      fs.rename({kRoot, "twice"}, {kRoot, "twice1"});
+      fs.rename({kRoot, "twice1"}, {kRoot, "twice2"});
+      fs.rename({kTop, "outside"}, {kTop, "outside1"});
+      fs.rename({kRoot, "last"}, {kRoot, "last1"});
+    });
+    const auto named = [](std::initializer_list<Bytes> names) {
+      std::set<Place> places;
+      for (const Bytes& name : names) places.insert({kRoot, name});
+      return places;
+    };
+    EXPECT_TRUE(std::ranges::includes(scene.rows(BackupMode::kLog).backlinks.at(file),
+                                      named({"still", "once", "twice", "last"})));
+    EXPECT_EQ(scene.rows(BackupMode::kLog).backlinks.at(file), named({"still", "once1", "twice2", "last1"}));
+  });
+}
+
+TEST(CatchUp, KeepsManyLinksThatAreAllRenamedLateAndNoMore) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    constexpr int kLinks = 30;
+    const ObjectId file = scene.create(kRoot, "0");
+    for (int i = 1; i < kLinks; ++i) fs.link(file, {kRoot, std::to_string(i)});
+    const SnapshotRows before = scene.rows(BackupMode::kFull);
+    scene.create(kRoot, "trigger");
+    scene.during("refreshing", [&] {
+      for (int i = 0; i < kLinks; ++i) {
+        const Bytes name = std::to_string(i);
+        fs.rename({kRoot, name}, {kRoot, name + "x"});
+        fs.rename({kRoot, name + "x"}, {kRoot, name + "y"});
+      }
+    });
+    EXPECT_EQ(scene.rows(BackupMode::kLog).backlinks.at(file), before.backlinks.at(file));
+  });
+}
+
 TEST(CatchUp, AQuietNightAsksNothingOfTheSource) {
   play([](Scene& scene, MemoryFilesystem&) {
     scene.fill(kRoot, 100);

@@ -106,6 +106,7 @@ Oracle::Oracle(MemoryFilesystem& filesystem, const std::vector<std::string>& exc
     if (object.places.size() > 1) linked_.insert(id);
     oldest_[id] = newest_[id] = {object.version, object.attributes.gid, object.attributes.mtime};
   }
+  lasting_ = always_;
   filesystem.watch = [this](const Change& change) { observe(change); };
 }
 
@@ -121,6 +122,7 @@ void Oracle::observe(const Change& change) {
     newest_[change.id] = {object->version, object->attributes.gid};
     if (object->places.size() > 1) linked_.insert(change.id);
   }
+  if (change.from && lasting_[change.id].erase(*change.from) > 0 && change.to) lasting_[change.id].insert(*change.to);
   if (change.from) forgetLeavers(change.id);
 }
 
@@ -136,6 +138,7 @@ void Oracle::forgetLeavers(ObjectId moved) {
     if (always == always_.end()) continue;
     const std::set<Place> places = placesInside(id);
     std::erase_if(always->second, [&](const Place& place) { return !places.contains(place); });
+    std::erase_if(lasting_[id], [&](const Place& place) { return !places.contains(place); });
     if (places.empty()) always_.erase(always);
   }
 }
@@ -180,6 +183,9 @@ std::string Oracle::checkNames(const SnapshotRows& rows) const {
   }
   for (const auto& [id, places] : always_) {
     if (!rows.backlinks.contains(id)) return about(id, "is missing");
+    const ObjectRecord& record = rows.records.at(id);
+    const bool skipped = record.old || record.data == ObjectRecord::kMissing;
+    if (!skipped && rows.backlinks.at(id).size() < lasting_.at(id).size()) return about(id, "lacks one of its links");
     if (!touched_.contains(id) && !std::ranges::includes(rows.backlinks.at(id), places)) {
       return about(id, "is untouched and has the wrong names");
     }

@@ -59,6 +59,8 @@ class Oracle {
   uint64_t changes_ = 0;
   // What was inside at every moment, each with those of its names that were.
   std::map<ObjectId, std::set<Place>> always_;
+  // The same, with the present name of each link that was inside at every moment, renamed or not.
+  std::map<ObjectId, std::set<Place>> lasting_;
   std::set<std::pair<Place, ObjectId>> had_;  // names at any moment, anywhere
   std::set<ObjectId> touched_;
   std::set<ObjectId> linked_;  // with several names at some moment

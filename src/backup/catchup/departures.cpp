@@ -34,7 +34,7 @@ bool takeHeir(CatchUpTools& tools, const Place& place, Step& step) {
   FileType type = FileType::kUnknown;
   if (!tools.context.source.openDirectory({place.parent}, directory).ok()) return false;
   if (!directory->lookUp(place.name, heir, type).ok()) return false;
-  if (type == FileType::kUnknown) type = tools.probe(heir.id).value_or(FileType::kDirectory);
+  if (type == FileType::kUnknown) type = tools.probeType(heir.id, FileType::kDirectory);
   if (type == FileType::kDirectory || tools.excluded(place, heir.id, type)) return false;
   if (!tools.catalog.record(heir.id) && !tools.visitor.visit({heir.id, type}, step)) return false;
   markLate(step, heir.id, {LateMark::kHeir, place});
@@ -57,7 +57,7 @@ void reportUnread(const CatchUpTools& tools, const Leaver& leaver, int error, St
 
 void follow(CatchUpTools& tools, Leaver& leaver, Step& step) {
   if (!leftListed(tools, leaver)) return;
-  const FileType type = tools.excludes() ? tools.probe(leaver.id).value_or(FileType::kUnknown) : FileType::kUnknown;
+  const FileType type = tools.excludes() ? tools.probeType(leaver.id, FileType::kUnknown) : FileType::kUnknown;
   std::erase_if(leaver.places, [&](const Place& place) { return tools.surelyExcluded(place, leaver.id, type); });
   if (leaver.places.empty()) return;
   const Place& place = leaver.places[0];

@@ -34,7 +34,8 @@ void noteDirt(const Change& change, bool count_writers, DirtById& dirt, Step& st
 
 void noteMoves(const Change& change, Step& step) {
   if (change.from) markLate(step, change.id, {LateMark::kDeparted, *change.from, change.time});
-  if (change.to) markLate(step, change.id, {LateMark::kArrived, *change.to});
+  if (change.to) markLate(step, change.id, {LateMark::kArrived, *change.to, change.time});
+  if (change.from && !change.to) markLate(step, change.id, {LateMark::kUnlinked, *change.from});
 }
 
 }  // namespace

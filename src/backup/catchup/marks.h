@@ -83,12 +83,13 @@ struct LateMark {
     kHeir,      // it holds the name of a file that died unread
     kDeparted,  // by a record
     kArrived,
-    kDoubted,  // the catalog has this name, and looking it up failed
-    kKnown,    // an earlier round found it in the catalog
+    kDoubted,   // the catalog has this name, and looking it up failed
+    kKnown,     // an earlier round found it in the catalog
+    kUnlinked,  // it departed for no other place
   };
   Kind kind = kNewborn;
   Place place;
-  Time time;  // of the earliest departure
+  Time time;  // of the earliest such record
 };
 
 void markLate(Step& step, ObjectId id, const LateMark& mark);
@@ -107,11 +108,15 @@ struct Mover {
   bool newborn = false;
   bool empty = false;  // it has no contents from this run
   bool doubted = false;
-  bool named = false;          // it keeps a name that no late record touched
-  std::vector<Place> choices;  // places that it had, the best first
-  bool claiming = false;       // the round before claimed choices[next - 1]
-  uint64_t next = 0;
+  std::vector<Place> choices;       // places that it had, the best first
   std::vector<Prospect> prospects;  // of a directory's choices
+  // The rest is for files.
+  std::vector<ObjectId> homes;    // the directories of names that no late record touched
+  uint64_t links = 1;             // it gets no more names than its record counts
+  uint64_t wanted = 1;            // nor more new ones than this
+  uint64_t names = 0;             // that it has
+  std::vector<uint64_t> claimed;  // the choices that the round before asked for
+  uint64_t next = 0;              // the first that is untried
 };
 
 }  // namespace sheaf

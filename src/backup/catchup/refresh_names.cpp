@@ -50,7 +50,7 @@ std::optional<FileType> knownType(CatchUpTools& tools, ObjectId id) {
 // The row that a name which was just looked up should have. Nothing if its object has gone since.
 std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameRow row, Step& step) {
   const bool same = dirty.old && !dirty.old->excluded && dirty.old->id == row.id;
-  if (row.type == FileType::kUnknown) row.type = tools.probe(row.id).value_or(FileType::kUnknown);
+  if (row.type == FileType::kUnknown) row.type = tools.probeType(row.id, FileType::kUnknown);
   row.excluded = tools.excluded(dirty.place, row.id, row.type);
   if (row.excluded) return row;
   if (same) return dirty.old;

@@ -13,12 +13,6 @@ namespace {
 constexpr size_t kLongestName = 255;
 constexpr size_t kChoicesAtOnce = 4;
 
-struct LateObject {
-  ObjectId id;
-  Mover mover;
-  std::vector<Place> unpinned;
-};
-
 bool taken(CatalogView& catalog, const Place& place) {
   const std::optional<NameRow> row = catalog.name(place);
   return row && !row->excluded;
@@ -27,41 +21,6 @@ bool taken(CatalogView& catalog, const Place& place) {
 void giveName(Step& step, const Place& place, const NameRow& row) {
   putName(step, place, row);
   markNamed(step, row.id);
-}
-
-// Clocks only rank the choices: heirs' places, places left from the earliest on, then the catalog's.
-std::optional<LateObject> weigh(const CatchUpTools& tools, Rows group, Cursor& objects) {
-  LateObject object{keyId(group[0].key)};
-  const std::optional<ObjectRecord> record = seekRecord(objects, object.id);
-  if (!record || object.id == tools.catalog.root) return std::nullopt;
-  Mover& mover = object.mover;
-  mover.type = record->attributes.type;
-  mover.empty = record->old || record->data == ObjectRecord::kMissing;
-  const bool directory = mover.type == FileType::kDirectory;
-
-  std::vector<LateMark> marks;
-  for (const BatchRow& row : group) marks.push_back(parseLateMark(row.key, row.value));
-  std::ranges::sort(marks, {}, [](const LateMark& mark) { return std::tie(mark.kind, mark.time, mark.place); });
-  std::set<Place> touched;
-  std::set<Place> doubted;
-  for (const LateMark& mark : marks) {
-    if (mark.kind == LateMark::kNewborn) mover.newborn = true;
-    if (mark.kind == LateMark::kHeir || mark.kind == LateMark::kDeparted) mover.choices.push_back(mark.place);
-    if (mark.kind == LateMark::kDeparted || mark.kind == LateMark::kArrived) touched.insert(mark.place);
-    if (mark.kind == LateMark::kDoubted && (directory || record->attributes.links <= 1)) doubted.insert(mark.place);
-  }
-  mover.doubted = !doubted.empty();
-  const bool unpin_all = directory && tools.obeys(ChurnRule::kUnpinMovedDirectories);
-  forEachBacklink(objects, object.id, [&](const Place& place) {
-    if (unpin_all || touched.contains(place) || doubted.contains(place)) {
-      object.unpinned.push_back(place);
-    } else {
-      mover.named = true;
-    }
-  });
-  std::ranges::partition(object.unpinned, [&](const Place& place) { return !doubted.contains(place); });
-  mover.choices.insert(mover.choices.end(), object.unpinned.begin(), object.unpinned.end());
-  return object;
 }
 
 // Stores the object as name~id, shortened to what filesystems take, and lists it.
@@ -85,69 +44,78 @@ struct Option {
   auto operator<=>(const Option&) const = default;
 };
 
-// Whether the file still has a name that no late record touched, and that the root reaches.
-bool stillNamed(CatchUpTools& tools, ObjectId id) {
-  bool named = false;
-  Cursor objects = tools.catalog.objects.scan(prefixRange(idKey(id)));
-  forEachBacklink(objects, id, [&](const Place& place) { named = named || tools.ancestry.reached(place.parent); });
-  return named;
-}
-
 // The file that has won the place in an earlier round, or zero.
 ObjectId winnerOf(CatchUpTools& tools, const Place& place) {
   const Cursor claims = tools.table(kClaims).scan(prefixRange(placeKey(place)));
   return claims.row() != nullptr ? parsePlaceKey(claims.row()->key).second : ObjectId{};
 }
 
-// Files with contents go first, and of those the ones that the snapshot must hold.
-void claim(ObjectId id, const Mover& mover, Step& step) {
-  Bytes key = placeKey(mover.choices[mover.next - 1]);
+// Files that have no name go first, then those with contents, and of those the ones that the snapshot must hold.
+void claim(ObjectId id, const Mover& mover, uint64_t choice, Step& step) {
+  Bytes key = placeKey(mover.choices[choice]);
   Encoder out(key);
-  out.byte(2 * mover.empty + mover.newborn);
-  out.fixed64(mover.next);
+  out.byte(4 * (mover.names > 0) + 2 * mover.empty + mover.newborn);
+  out.fixed64(choice);
   step.put(kClaims, key + idKey(id), {});
-  step.put(kUnsettledFiles, placeKey(mover.choices[mover.next - 1]) + idKey(id), encode(mover));
+}
+
+bool usable(CatchUpTools& tools, ObjectId id, const Mover& mover, const Place& place) {
+  return place.parent && tools.ancestry.reached(place.parent) && !tools.surelyExcluded(place, id, mover.type);
+}
+
+bool wantsMore(const Mover& mover, uint64_t beyond = 0) {
+  return beyond < mover.wanted && mover.names + beyond < mover.links;
+}
+
+// A place that it has got is no choice any more.
+void useChoice(Mover& mover, Place& place) {
+  place = {};
+  ++mover.names;
+  --mover.wanted;
+}
+
+uint64_t liveLinks(CatchUpTools& tools, ObjectId id) {
+  const std::optional<Attributes> live = tools.probe(id);
+  return !live ? 0 : live->type == FileType::kUnknown ? UINT64_MAX : live->links;
+}
+
+// Its places are all taken. Only links that still exist are worth an odd name.
+void renameRest(CatchUpTools& tools, ObjectId id, Mover& mover, Step& step) {
+  std::optional<uint64_t> live;
+  for (Place& place : mover.choices) {
+    if (!wantsMore(mover) || !usable(tools, id, mover, place)) continue;
+    if (!live) live = liveLinks(tools, id);
+    if (mover.names >= *live) return;
+    putRenamed(tools.catalog, id, mover, place, step);
+    useChoice(mover, place);
+  }
 }
 
 void settleFile(CatchUpTools& tools, ObjectId id, Mover mover, Step& step) {
-  if (mover.claiming) {
-    const Place& claimed = mover.choices[mover.next - 1];
-    if (winnerOf(tools, claimed) == id) return giveName(step, claimed, {id, mover.type});
-  } else if (mover.named && stillNamed(tools, id)) {
-    return;
+  // The record's count may be from before the run, if the file could not be read again.
+  if (mover.next == 0 && mover.links > 1) mover.links = std::clamp<uint64_t>(liveLinks(tools, id), 1, mover.links);
+  for (const ObjectId home : std::exchange(mover.homes, {})) mover.names += tools.ancestry.reached(home);
+  for (const uint64_t choice : std::exchange(mover.claimed, {})) {
+    Place& place = mover.choices[choice];
+    if (winnerOf(tools, place) != id) continue;
+    giveName(step, place, {id, mover.type});
+    useChoice(mover, place);
   }
-  const auto usable = [&](const Place& place) {
-    return tools.ancestry.reached(place.parent) && !tools.surelyExcluded(place, id, mover.type);
-  };
-  while (mover.next < mover.choices.size() && tools.state.claim_rounds < kMostClaimRounds) {
-    const Place& place = mover.choices[mover.next++];
-    if (!usable(place) || taken(tools.catalog, place) || winnerOf(tools, place)) continue;
-    mover.claiming = true;
-    return claim(id, mover, step);
+  const size_t end = tools.state.claim_rounds < kMostClaimRounds ? mover.choices.size() : 0;
+  for (; mover.next < end && wantsMore(mover, mover.claimed.size()); ++mover.next) {
+    const Place& place = mover.choices[mover.next];
+    if (!usable(tools, id, mover, place) || taken(tools.catalog, place) || winnerOf(tools, place)) continue;
+    claim(id, mover, mover.next, step);
+    mover.claimed.push_back(mover.next);
   }
-  if (mover.newborn) return;
-  const auto wanted = std::ranges::find_if(mover.choices, usable);
-  if (wanted != mover.choices.end() && tools.probe(id)) putRenamed(tools.catalog, id, mover, *wanted, step);
+  if (!mover.claimed.empty()) {
+    step.put(kUnsettledFiles, placeKey(mover.choices[mover.claimed[0]]) + idKey(id), encode(mover));
+  } else if (!mover.newborn) {
+    renameRest(tools, id, mover, step);
+  }
 }
 
 }  // namespace
-
-void unpin(CatchUpTools& tools, Rows rows, Step& step) {
-  Cursor objects = tools.catalog.objects.scan(idSpan(rows));
-  for (const Rows group : groupById(rows)) {
-    const std::optional<LateObject> object = weigh(tools, group, objects);
-    if (!object) continue;
-    const auto& [id, mover, unpinned] = *object;
-    // If the row is another object's, the name changed hands late, and that one is unpinned too.
-    for (const Place& place : unpinned) eraseName(step, place, {id});
-    for (const Place& place : mover.choices) carryPlace(step, place);
-    markUnnamed(step, id);
-    const bool directory = mover.type == FileType::kDirectory;
-    if (mover.choices.empty() || (directory && mover.newborn)) continue;
-    step.put(directory ? kUnsettledDirectories : kUnsettledFiles, placeKey(mover.choices[0]) + idKey(id),
-             encode(mover));
-  }
-}
 
 void weighDirectories(CatchUpTools& tools, Rows rows, Step& step) {
   tools.fanOut(rows.size(), [&](size_t i) {

@@ -185,10 +185,14 @@ bool CatchUpTools::excludes() const {
   return !parameters.excludes.empty() || parameters.exclude_caches || !parameters.own_directories.empty();
 }
 
-std::optional<FileType> CatchUpTools::probe(ObjectId id) {
+std::optional<Attributes> CatchUpTools::probe(ObjectId id) {
   Capture capture;
   if (context.source.capture({id}, FileType::kUnknown, {}, capture).code == Outcome::kGone) return std::nullopt;
-  return capture.attributes.type;
+  return std::move(capture.attributes);
+}
+
+FileType CatchUpTools::probeType(ObjectId id, FileType if_gone) {
+  return probe(id).value_or(Attributes{.type = if_gone}).type;
 }
 
 uint32_t taskWeight(const BackupContext& context) { return shareOf(context.source.info().width, kTasksAtOnce); }

@@ -43,8 +43,9 @@ class CatchUpTools {
   bool surelyExcluded(const Place& place, ObjectId id, FileType type);
   // Whether anything can be excluded at all.
   bool excludes() const;
-  // The object's type, or nothing if it is gone. It reads no contents.
-  std::optional<FileType> probe(ObjectId id);
+  // Nothing if the object is gone. It reads no contents.
+  std::optional<Attributes> probe(ObjectId id);
+  FileType probeType(ObjectId id, FileType if_gone);
 
   BackupContext& context;
   const CatchUpState state;
@@ -101,8 +102,10 @@ void giveUpDepartures(CatchUpTools& tools, Rows rows, Step& step);
 void findMoved(CatchUpTools& tools, Rows rows, Step& step);
 void applyRules(CatchUpTools& tools, Rows rows, Step& step);
 
-// settle.cpp
+// unpin.cpp
 void unpin(CatchUpTools& tools, Rows rows, Step& step);
+
+// settle.cpp
 void weighDirectories(CatchUpTools& tools, Rows rows, Step& step);
 void settleDirectories(CatchUpTools& tools, Step& step);
 void settleFiles(CatchUpTools& tools, Rows rows, Step& step);

@@ -1,0 +1,122 @@
+// Finds the objects that moved after the first cut and need a place, and ranks the places that they had.
+
+#include <algorithm>
+#include <set>
+
+#include "backup/catchup/worker.h"
+
+namespace sheaf {
+namespace {
+
+// Counting too few of a file's other names can only give it one more.
+constexpr size_t kMostHomes = 64;
+
+// The late marks of one object.
+struct Moves {
+  explicit Moves(Rows group) {
+    for (const BatchRow& row : group) {
+      LateMark mark = parseLateMark(row.key, row.value);
+      if (mark.kind == LateMark::kNewborn) newborn = true;
+      if (mark.kind == LateMark::kHeir) inherited.push_back(mark.place);
+      if (mark.kind == LateMark::kDeparted) departed[mark.place] = mark.time;
+      if (mark.kind == LateMark::kArrived) arrived[mark.place] = mark.time;
+      if (mark.kind == LateMark::kDoubted) doubted.insert(mark.place);
+      if (mark.kind == LateMark::kUnlinked) unlinked.insert(mark.place);
+    }
+  }
+
+  // Clocks only rank them. First come those that it had at the cut, one for each link.
+  std::vector<Place> left() const {
+    std::vector<std::tuple<int, bool, Time, Place>> ranked;
+    for (const auto& [place, time] : departed) {
+      const auto arrival = arrived.find(place);
+      const int doubt = arrival == arrived.end() ? 0 : time <= arrival->second ? 1 : 2;
+      ranked.emplace_back(doubt, unlinked.contains(place), time, place);
+    }
+    std::ranges::sort(ranked);
+    std::vector<Place> places;
+    for (auto& each : ranked) places.push_back(std::move(std::get<Place>(each)));
+    return places;
+  }
+
+  bool newborn = false;
+  std::vector<Place> inherited;
+  std::map<Place, Time> departed;
+  std::map<Place, Time> arrived;
+  std::set<Place> doubted;
+  std::set<Place> unlinked;
+};
+
+struct LateObject {
+  ObjectId id;
+  ObjectRecord record;
+  std::vector<Place> places;  // by its backlinks
+  Moves moves;
+
+  bool directory() const { return record.attributes.type == FileType::kDirectory; }
+  bool linked() const { return !directory() && record.attributes.links > 1; }
+  bool empty() const { return record.old || record.data == ObjectRecord::kMissing; }
+};
+
+// Heirs' places, places that it left, and then the catalog's.
+std::vector<Place> rankChoices(const LateObject& object, std::vector<Place> unpinned) {
+  const Moves& moves = object.moves;
+  std::vector<Place> choices;
+  std::set<Place> seen;
+  const auto add = [&](const Place& place) {
+    if (seen.insert(place).second) choices.push_back(place);
+  };
+  std::ranges::for_each(moves.inherited, add);
+  std::ranges::for_each(moves.left(), add);
+  std::ranges::partition(unpinned, [&](const Place& place) { return !moves.doubted.contains(place); });
+  std::ranges::for_each(unpinned, add);
+  // Two links can leave the same place.
+  if (object.linked()) {
+    for (const auto& [place, time] : moves.arrived) add(place);
+  }
+  return choices;
+}
+
+void unsettle(const CatchUpTools& tools, const LateObject& object, Step& step) {
+  const Moves& moves = object.moves;
+  Mover mover{object.record.attributes.type, moves.newborn, object.empty(), !moves.doubted.empty()};
+  const bool unpin_all = object.directory() && tools.obeys(ChurnRule::kUnpinMovedDirectories);
+  std::vector<Place> unpinned;
+  for (const Place& place : object.places) {
+    if (unpin_all || moves.departed.contains(place) || moves.arrived.contains(place) || moves.doubted.contains(place)) {
+      unpinned.push_back(place);
+      // If the row is another object's, the name changed hands late, and that one is unpinned too.
+      eraseName(step, place, {object.id});
+    } else if (mover.homes.size() < kMostHomes) {
+      mover.homes.push_back(place.parent);
+    }
+  }
+  mover.choices = rankChoices(object, std::move(unpinned));
+  if (object.linked()) {
+    // Without an order of the records, one link that moved twice looks like two that moved once.
+    mover.links = object.record.attributes.links;
+    mover.wanted = std::max({size_t{1}, moves.departed.size(), moves.arrived.size()});
+  }
+  for (const Place& place : mover.choices) carryPlace(step, place);
+  markUnnamed(step, object.id);
+  if (mover.choices.empty() || (object.directory() && mover.newborn)) return;
+  step.put(object.directory() ? kUnsettledDirectories : kUnsettledFiles, placeKey(mover.choices[0]) + idKey(object.id),
+           encode(mover));
+}
+
+}  // namespace
+
+void unpin(CatchUpTools& tools, Rows rows, Step& step) {
+  Cursor objects = tools.catalog.objects.scan(idSpan(rows));
+  for (const Rows group : groupById(rows)) {
+    const ObjectId id = keyId(group[0].key);
+    std::optional<ObjectRecord> record = seekRecord(objects, id);
+    if (!record || id == tools.catalog.root) continue;
+    LateObject object{id, std::move(*record), {}, Moves(group)};
+    if (object.linked()) object.moves.doubted.clear();
+    forEachBacklink(objects, id, [&](const Place& place) { object.places.push_back(place); });
+    unsettle(tools, object, step);
+  }
+}
+
+}  // namespace sheaf
