@@ -277,6 +277,20 @@ TEST(CatchUp, AppliesThemBelowADirectoryWhoseOnlyRowLiesInADetachedOne) {
   });
 }
 
+TEST(CatchUp, AppliesThemBelowADirectoryThatIsSeenToMoveANightLater) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    scene.parameters.excludes = {"/sick/old/out"};
+    const ObjectId sick = scene.mkdir(kRoot, "sick");
+    const ObjectId result = scene.create(scene.mkdir(sick, "old"), "out");
+    scene.night(BackupMode::kFull);
+    fs.rename({sick, "old"}, {sick, "new"});
+    fs.failing = [&](ObjectId id) { return id == sick; };
+    scene.night(BackupMode::kLog, Verdict::kPartial);
+    fs.failing = [](ObjectId) { return false; };
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"sick", "new", "out"}), result);
+  });
+}
+
 TEST(CatchUp, AFailedLookupDeletesNothingAndIsTriedUntilItSucceeds) {
   play([](Scene& scene, MemoryFilesystem& fs) {
     const ObjectId sick = scene.mkdir(kRoot, "sick");

@@ -94,9 +94,7 @@ std::vector<Leaver> joinLeavers(CatchUpTools& tools, Rows rows, Step& step) {
       known = record.has_value();
       if (known) markLate(step, leaver.id, {LateMark::kKnown});
       // Its row may no longer lie below the moved ancestor that it will be settled under.
-      if (known && tools.rules_depend_on_path && record->attributes.type == FileType::kDirectory) {
-        step.put(kMovedDirectories, idKey(leaver.id), {});
-      }
+      if (known) tools.notePathChanged(leaver.id, record->attributes.type, step);
     }
     if (known) {
       for (const Place& place : leaver.places) parents.insert(place.parent);

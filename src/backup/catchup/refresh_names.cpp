@@ -56,6 +56,7 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
   if (same) return dirty.old;
   if (const std::optional<FileType> type = knownType(tools, row.id)) {
     markNamed(step, row.id);
+    tools.notePathChanged(row.id, *type, step);
     return NameRow{row.id, *type};
   }
   const Bytes path = row.type == FileType::kDirectory ? tools.rulePath(dirty.place) : Bytes();
@@ -83,7 +84,11 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   }
   if (row == dirty.old) return;
   if (dirty.old) eraseName(step, dirty.place, *dirty.old);
-  if (dirty.old && !dirty.old->excluded) markUnnamed(step, dirty.old->id);
+  if (dirty.old && !dirty.old->excluded) {
+    markUnnamed(step, dirty.old->id);
+    // The record of its move may be nights old, if this lookup has been failing.
+    tools.notePathChanged(dirty.old->id, dirty.old->type, step);
+  }
   if (row) putName(step, dirty.place, *row);
 }
 

@@ -23,12 +23,11 @@ bool seekListed(Cursor& objects, ObjectId id) {
 
 // Only a record that moves an object can make one of its names wrong.
 void markMoved(const CatchUpTools& tools, const DirtyObject& object, Cursor& objects, Step& step) {
-  const FileType type = object.record->attributes.type;
   if (tools.obeys(ChurnRule::kRecheckOldRows)) {
     forEachBacklink(objects, object.id,
                     [&](const Place& place) { step.put(kDirtyPlaces, placeKey(place) + idKey(object.id), {}); });
   }
-  if (tools.rules_depend_on_path && type == FileType::kDirectory) step.put(kMovedDirectories, idKey(object.id), {});
+  tools.notePathChanged(object.id, object.record->attributes.type, step);
 }
 
 // An object that only lost its last name is not worth a call.

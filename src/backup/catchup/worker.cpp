@@ -180,6 +180,10 @@ bool CatchUpTools::surelyExcluded(const Place& place, ObjectId id, FileType type
          visitor.excluded(pathFromNowhere(place.name), place, {id}, type);
 }
 
+void CatchUpTools::notePathChanged(ObjectId id, FileType type, Step& step) const {
+  if (rules_depend_on_path && type == FileType::kDirectory) step.put(kMovedDirectories, idKey(id), {});
+}
+
 bool CatchUpTools::excludes() const {
   const BackupParameters& parameters = context.parameters;
   return !parameters.excludes.empty() || parameters.exclude_caches || !parameters.own_directories.empty();

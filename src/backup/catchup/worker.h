@@ -41,6 +41,8 @@ class CatchUpTools {
   bool steady(ObjectId directory);
   // Excluded, and not only by such a path.
   bool surelyExcluded(const Place& place, ObjectId id, FileType type);
+  // Has the rules applied again below the object, if it is a directory and they depend on paths.
+  void notePathChanged(ObjectId id, FileType type, Step& step) const;
   // Whether anything can be excluded at all.
   bool excludes() const;
   // Nothing if the object is gone. It reads no contents.
