@@ -10,6 +10,7 @@
 #include "cli/browsing.h"
 #include "cli/path_list.h"
 #include "cli/scratch_run.h"
+#include "engine/survey.h"
 #include "source/source.h"
 
 namespace sheaf {
@@ -162,8 +163,20 @@ bool isEmptyDirectory(const std::string& location) {
   const std::unique_ptr<Source> tree = openSource({location});
   std::unique_ptr<Directory> root;
   DirectoryPage page;
-  return tree->openDirectory(tree->info().root, root).ok() && root->list(0, 2, page).ok() &&
-         std::ranges::all_of(page.entries, [](const DirectoryEntry& entry) { return entry.name == "lost+found"; });
+  return tree->openDirectory(tree->info().root, root).ok() && root->list(0, kEntriesToTellEmpty, page).ok() &&
+         countsAsEmpty(page.entries);
+}
+
+// Whether the target still holds what the run has put there, as far as a glance can tell.
+bool isIntact(Workspace& workspace, const Run& run, const RestoreParameters& begun) {
+  const Counters made = surveyRun(workspace, run).counters;
+  if (counter(made, "files") + counter(made, "directories") > 0 && isEmptyDirectory(begun.target.location))
+    return false;
+  // Other machines may be moving the run on, so a loss counts only if the stage has outlasted the look.
+  bool lost = false;
+  tolerate(Fault::kNotFound, [&] { lost = hasLostWorkshop(loadStage(workspace, run), *openTarget(begun.target)); });
+  const std::optional<Run> latest = findRun(workspace, run.name);
+  return !lost || (latest && latest->stamp != run.stamp);
 }
 
 // Takes over the parameters of the unfinished run, unless its target has been deleted or emptied since.
@@ -171,7 +184,7 @@ bool resumes(ScratchRun& scratch, RestoreParameters& parameters) {
   const std::optional<Run> run = scratch.unfinished();
   if (!run) return false;
   const auto begun = decode<RestoreParameters>(run->parameters);
-  if (begun.root.id != parameters.root.id || isEmptyDirectory(parameters.target.location)) {
+  if (begun.root.id != parameters.root.id || !isIntact(scratch.workspace(), *run, begun)) {
     scratch.abandon();
     return false;
   }
@@ -209,16 +222,22 @@ Exit restore(Session& session, const RestoreOptions& options) {
       .any_servers = options.any_servers};
   checkChoice(session, options, parameters);
   const std::string name = restoreName(session, options, parameters.target, paths);
-  // Half-filled files of another snapshot must not be taken up.
-  parameters.target.restore = name + parameters.snapshot.id;
+  parameters.target.restore = name;
   const bool small = isSmall(session.repository(), parameters.snapshot, paths);
   if (parameters.layouts) parameters.target.root_layout = rootLayout(session.repository(), parameters.snapshot);
-  parameters.root = openTarget(parameters.target)->root();
+  const std::unique_ptr<Target> target = openTarget(parameters.target);
+  parameters.root = target->root();
 
   ScratchRun scratch(session, options.runner, name, small);
   RestoreSelection selection(scratch.workspace().sealer, scratch.workspace().store, scratch.newId());
-  if (!resumes(scratch, parameters) && !paths.everything()) paths.forEach([&](ByteView path) { selection.add(path); });
-  const RunReport report = scratch.drive("restore", encode(parameters), selection.startStage());
+  if (!resumes(scratch, parameters)) {
+    if (!paths.everything()) paths.forEach([&](ByteView path) { selection.add(path); });
+    parameters.target.attempt = target->begin();
+  }
+  // The same command on another machine may have been quicker.
+  parameters = decode<RestoreParameters>(scratch.open("restore", encode(parameters), selection.startStage()));
+  target->keepOnly(parameters.target.attempt);
+  const RunReport report = scratch.drive();
   if (report.exit != Exit::kComplete) {
     warn(report.failure + "; the same command resumes the restore");
     printSummary(session, parameters, report, report.exit);

@@ -28,12 +28,20 @@ std::optional<Run> ScratchRun::unfinished() {
   return run && run->live() ? run : std::nullopt;
 }
 
-RunReport ScratchRun::drive(const std::string& kind, const Bytes& parameters, const Stage& start) {
-  if (runner_) return runner_->drive(openRun(workspace(), name_, kind, parameters, start, new_id_));
+const Bytes& ScratchRun::open(const std::string& kind, const Bytes& parameters, const Stage& start) {
+  run_ = runner_ ? openRun(workspace(), name_, kind, parameters, start, new_id_)
+                 : Run{.kind = kind, .parameters = parameters};
+  start_ = start;
+  return run_.parameters;
+}
+
+RunReport ScratchRun::drive() {
+  if (runner_) return runner_->drive(run_);
   const Instant started = now();
   Services services{new_id_, workspace().sealer, *cache_};
-  const std::unique_ptr<Program> program = ProgramKind::find(kind)(session_.repository(), parameters, services);
-  const Stage last = runLocally(*program, start, services, workspace().store);
+  const std::unique_ptr<Program> program =
+      ProgramKind::find(run_.kind)(session_.repository(), run_.parameters, services);
+  const Stage last = runLocally(*program, start_, services, workspace().store);
   return {.run = {.state = Run::kClosed, .result = last.state, .counters = last.counters},
           .counters = last.counters,
           .seconds = toSeconds(now() - started)};

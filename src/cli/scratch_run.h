@@ -17,12 +17,17 @@ class ScratchRun {
 
   Workspace& workspace() { return runner_ ? runner_->workspace() : *memory_; }
   SegmentCache& cache() { return *cache_; }
-  // What the id will be if drive() starts a run.
+  // What the id will be if open() starts a run.
   const std::string& newId() const { return new_id_; }
   // The run of this name that was left unfinished, if any.
   std::optional<Run> unfinished();
-  // Resumes that one, or else starts a run with these arguments.
-  RunReport drive(const std::string& kind, const Bytes& parameters, const Stage& start);
+  // Takes up that one, or else opens a run with these arguments. Returns the parameters that it has.
+  const Bytes& open(const std::string& kind, const Bytes& parameters, const Stage& start);
+  RunReport drive();
+  RunReport drive(const std::string& kind, const Bytes& parameters, const Stage& start) {
+    open(kind, parameters, start);
+    return drive();
+  }
   // Gives up the unfinished run.
   void abandon();
 
@@ -38,6 +43,8 @@ class ScratchRun {
   std::optional<Workspace> memory_;
   std::optional<Runner> runner_;
   std::optional<SegmentCache> cache_;
+  Run run_;
+  Stage start_;
 };
 
 // A SOURCE or TARGET as every process can use it: a URL, or an absolute path.

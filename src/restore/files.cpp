@@ -1,5 +1,5 @@
-// Making files. A small one is read and verified before its name appears. A large one is filled under
-// a temporary name by many tasks, and published by a later stage if none of them met trouble.
+// Making files. A small one is read and verified before its name appears. A large one is filled in
+// the workshop by many tasks, and published by a later stage if none of them met trouble.
 
 #include "browse/file_reader.h"
 #include "restore/worker.h"
@@ -17,7 +17,7 @@ struct File {
 };
 
 void keepForLinks(const FileWork& work, const std::optional<Handle>& made, Step& step) {
-  if (made && work.linked) step.put(kMade, idKey(work.id), encode(*made));
+  if (made && work.linked) step.put(kMade, idKey(work.id), encode(MadeFile{*made, work.directory, work.place.name}));
 }
 
 std::optional<Handle> makeSmall(Context& context, TargetDirectory& directory, const Place& place,
@@ -35,25 +35,25 @@ std::optional<Handle> makeSmall(Context& context, TargetDirectory& directory, co
   return made;
 }
 
-std::optional<RestoreRemark> writePiece(Context& context, const Handle& staged, const FilePiece& piece, Step& step) {
+std::optional<RestoreRemark> writePiece(Context& context, const Handle& staged, Time mtime, const FilePiece& piece,
+                                        Step& step) {
   const Budget::Lease lease = context.content_bytes.take(piece.chunk.content.size);
   Contents contents;
   if (auto damage = catchDamage({}, [&] { contents = readPiece(context.contents, piece); })) return damage;
   step.count("bytes_read", contents.bytes.size());
-  return judge(context.target.write(staged, contents), {});
+  return judge(context.target.write(staged, contents, mtime), {});
 }
 
 std::optional<Handle> publish(TargetDirectory& directory, const Place& place, const ObjectRecord& record,
-                              std::optional<RestoreRemark> trouble, Step& step) {
+                              const Handle& staged, std::optional<RestoreRemark> trouble, Step& step) {
   Handle made;
   if (trouble) {
     trouble->place = place;
     remark(step, *trouble);
-  } else if (settle(step, directory.publish(place.name, record.attributes, made), place)) {
+  } else if (settle(step, directory.publish(place.name, record.attributes, staged, made), place)) {
     countFile(step, place, record);
     return made;
   }
-  directory.discard(place.name);
   return std::nullopt;
 }
 
@@ -62,9 +62,11 @@ void stageLarge(TargetDirectory& directory, const File& file, Step& step) {
   const uint64_t size = file.record.attributes.size;
   Handle staged;
   if (!settle(step, directory.stage(work.place.name, file.record.attributes, staged), work.place)) return;
-  step.put(kStaged, idKey(work.id), encode(work));
+  step.put(kStaged, idKey(work.id), encode(StagedFile{work, staged}));
   if (!staged.id) return;  // an earlier restore has published it
-  step.spawn(makeTask(TaskKind::kFill, FillTask{work.id, staged, file.record.attempt, size, {0, size}}, kFillWeight));
+  step.spawn(makeTask(TaskKind::kFill,
+                      FillTask{work.id, staged, file.record.attempt, size, {0, size}, file.record.attributes.mtime},
+                      kFillWeight));
 }
 
 // This task's share of the rows. Other tasks get the rest, in shares of about equal bytes.
@@ -147,7 +149,7 @@ void fillFile(Context& context, const FillTask& task, Step& step) {
   if (too_much) return splitFill(task, step);
   if (trouble) pieces.clear();
   parallelFor(pieces.size(), kFanOut, [&](size_t i) {
-    if (auto met = writePiece(context, task.staged, pieces[i], step)) trouble = std::move(met);
+    if (auto met = writePiece(context, task.staged, task.mtime, pieces[i], step)) trouble = std::move(met);
   });
   if (trouble) step.put(kSpoiled, idKey(task.id), encode(*trouble));
 }
@@ -155,13 +157,14 @@ void fillFile(Context& context, const FillTask& task, Step& step) {
 void publishFiles(Context& context, const RangeTask& task, Step& step) {
   const std::vector<Batch::Entry> rows = takeBatch(context.table(kStaged), TaskKind::kPublish, task, step);
   parallelFor(rows.size(), context.lanes(), [&](size_t i) {
-    const auto work = decode<FileWork>(rows[i].value);
+    const auto [work, staged] = decode<StagedFile>(rows[i].value);
     std::optional<RestoreRemark> trouble;
     if (const auto spoiled = context.table(kSpoiled).get(rows[i].key)) trouble = decode<RestoreRemark>(*spoiled);
     OpenDirectory opener(context.target);
     TargetDirectory* directory = opener.open(work.directory, step, work.place);
     if (directory == nullptr) return;
-    keepForLinks(work, publish(*directory, work.place, context.wanted(work.record), std::move(trouble), step), step);
+    keepForLinks(work, publish(*directory, work.place, context.wanted(work.record), staged, std::move(trouble), step),
+                 step);
   });
 }
 
@@ -174,12 +177,12 @@ std::optional<Handle> makeFileNow(Context& context, TargetDirectory& directory, 
   const auto damage = catchDamage(place, [&] {
     forEachPiece(context.snapshot, id, record, {0, staged.id ? record.attributes.size : 0},
                  [&](const FilePiece& piece) {
-                   trouble = writePiece(context, staged, piece, step);
+                   trouble = writePiece(context, staged, record.attributes.mtime, piece, step);
                    return !trouble;
                  });
   });
   context.target.sync();
-  return publish(directory, place, record, damage ? damage : trouble, step);
+  return publish(directory, place, record, staged, damage ? damage : trouble, step);
 }
 
 }  // namespace sheaf::restoring

@@ -27,14 +27,26 @@ Bytes workKey(const ContentRef& content, ObjectId parent, ObjectId id) {
   return key;
 }
 
+// Two walkers that overwrite one name each make a file, and the one that was committed may not be the last.
+bool findAgain(Context& context, const MadeFile& first, const Attributes& attributes, Handle& file) {
+  std::unique_ptr<TargetDirectory> directory;
+  Handle found;
+  if (!context.target.openDirectory(first.directory, Workshop::kLinks, directory).ok() ||
+      !directory->publish(first.name, attributes, {}, found).ok()) {
+    return false;
+  }
+  file = std::move(found);
+  return true;
+}
+
 // Some names of one file. If its first name was not restored, the next one that can be takes the contents.
 void linkNames(Context& context, std::span<const Batch::Entry> names, std::optional<Handle>& file, Step& step) {
   const ObjectId id = keyId(names.front().key);
-  if (!file) {
-    if (const std::optional<Bytes> made = context.table(kMade).get(idKey(id))) file = decode<Handle>(*made);
-  }
+  std::optional<MadeFile> first;
+  if (const std::optional<Bytes> made = context.table(kMade).get(idKey(id))) first = decode<MadeFile>(*made);
+  if (!file && first) file = first->file;
   JoinCursor objects(context.snapshot.objects(), id);
-  OpenDirectory opener(context.target);
+  OpenDirectory opener(context.target, Workshop::kLinks);
   for (const auto& [key, value] : names) {
     const Place place = placeOf(key);
     ByteView encoded;
@@ -43,9 +55,13 @@ void linkNames(Context& context, std::span<const Batch::Entry> names, std::optio
     if (directory == nullptr) continue;
     if (!file) {
       file = makeFileNow(context, *directory, id, place, *record, step);
-    } else if (settle(step, directory->link(place.name, *file, record->attributes), place)) {
-      countFile(step, place, *record);
+      continue;
     }
+    Outcome outcome = directory->link(place.name, *file, record->attributes);
+    if (outcome.code == Outcome::kGone && first && findAgain(context, *first, record->attributes, *file)) {
+      outcome = directory->link(place.name, *file, record->attributes);
+    }
+    if (settle(step, outcome, place)) countFile(step, place, *record);
   }
 }
 

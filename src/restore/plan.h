@@ -8,8 +8,10 @@
 //   directories   kLevel      id                      -> DirectoryTask, with kChosen: parent, name -> ChosenName
 //   planning      kWanted     id, parent, name        -> Handle of the target's directory
 //   files         kWork       block, parent, id       -> FileWork
-//   publishing    kStaged     id                      -> FileWork, with kSpoiled: id -> RestoreRemark
-//   links         kLinks      id, parent, name        -> as kWanted, with kMade: id -> Handle
+//   publishing    kStaged     id                      -> StagedFile, with kSpoiled: id -> RestoreRemark
+//   clearing                                             one task, for the workshop of the stages so far
+//   links         kLinks      id, parent, name        -> as kWanted, with kMade: id -> MadeFile
+//   clearing                                             and for that of the links
 //   attributes    kOpen       id                      -> MadeDirectory
 //   closing       kClosed     height, id              -> MadeDirectory
 
@@ -47,6 +49,7 @@ enum class TaskKind : uint8_t {
   kLink,             // RangeTask
   kFinish,           // RangeTask
   kClose,            // RangeTask
+  kClear,            // Workshop
 };
 
 // A weight is a share of kWidth. A batch runs the same share of the target's calls at once.
@@ -115,12 +118,24 @@ struct FileWork {
   bool linked = false;  // more names follow
 };
 
+struct StagedFile {
+  FileWork work;
+  Handle staged;
+};
+
+struct MadeFile {
+  Handle file;
+  Handle directory;
+  Bytes name;
+};
+
 struct FillTask {
   ObjectId id;
   Handle staged;
   uint64_t attempt = 0;
   uint64_t size = 0;
   Span range;
+  Time mtime;
 };
 
 }  // namespace sheaf::restoring

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "engine/merge.h"
 #include "restore/worker.h"
@@ -16,22 +17,28 @@ namespace {
 constexpr size_t kSortedDepth = 6;
 constexpr size_t kFirstTasks = 256;
 
+// A table that stays empty.
+constexpr TableId kNoInput = kRemarks + 1;
+
 struct Phase {
   const char* name;
   TaskKind kind;
-  TableId input;
+  TableId input = kNoInput;
   std::optional<TableId> looked_up;
   std::optional<TableId> deeper;  // the input of the phase's next stage
   size_t group_bytes = 0;
+  std::optional<Workshop> clears;
 };
 
-constexpr std::array<Phase, 8> kPhases{{
+constexpr std::array<Phase, 10> kPhases{{
     {"selecting", TaskKind::kSelect, kPaths, {}, kDeeperPaths},
     {"directories", TaskKind::kMakeLevel, kLevel, kChosen, kDeeperLevel},
     {"planning", TaskKind::kPlan, kWanted, {}, {}, kIdBytes},
     {"files", TaskKind::kMakeFiles, kWork},
     {"publishing", TaskKind::kPublish, kStaged, kSpoiled},
+    {.name = "clearing", .kind = TaskKind::kClear, .clears = Workshop::kFiles},
     {"links", TaskKind::kLink, kLinks, kMade, {}, kIdBytes},
+    {.name = "clearing", .kind = TaskKind::kClear, .clears = Workshop::kLinks},
     {"attributes", TaskKind::kFinish, kOpen},
     {"closing", TaskKind::kClose, kClosed},
 }};
@@ -106,6 +113,7 @@ class RestoreProgram final : public Program {
   }
 
   std::vector<Task> firstTasks(const Phase& phase, const Progress& progress, Tables& tables) {
+    if (phase.clears) return {makeTask(phase.kind, *phase.clears)};
     if (phase.kind == TaskKind::kMakeLevel && progress.level == 0) {
       if (progress.selective && tables[kChosen].empty()) return {};
       const DirectoryTask root{snapshot().root, {}, parameters_.root, 0, !progress.selective};
@@ -140,6 +148,14 @@ class RestoreProgram final : public Program {
 std::unique_ptr<Program> makeRestoreProgram(Repository& repository, const RestoreParameters& parameters,
                                             Services& services, std::function<std::shared_ptr<Target>()> open_target) {
   return std::make_unique<restoring::RestoreProgram>(repository, parameters, services, std::move(open_target));
+}
+
+bool hasLostWorkshop(const Stage& stage, Target& target) {
+  using restoring::kPhases;
+  if (stage.last) return false;
+  const size_t phase = stage.state.empty() ? 0 : decode<restoring::Progress>(stage.state).phase;
+  const auto later = std::span(kPhases).subspan(std::min(phase + 1, kPhases.size()));
+  return std::ranges::any_of(later, [&](const auto& each) { return each.clears && target.cleared(*each.clears); });
 }
 
 std::string_view remarkName(RestoreRemark::Kind kind) {

@@ -18,9 +18,12 @@ struct RestoreParameters {
   Handle root;          // the target's, when the restore began
 };
 
-// The target is opened on first use. An empty start stage restores everything.
+// The target is opened on first use, and begin() has been called on it. An empty start stage restores everything.
 std::unique_ptr<Program> makeRestoreProgram(Repository& repository, const RestoreParameters& parameters,
                                             Services& services, std::function<std::shared_ptr<Target>()> open_target);
+
+// Whether a restore that stands at `stage` cannot go on, since someone has deleted its temporary files.
+bool hasLostWorkshop(const Stage& stage, Target& target);
 
 // Any number of paths to restore, in bounded memory. They keep their places below the target.
 class RestoreSelection {

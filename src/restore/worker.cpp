@@ -46,6 +46,8 @@ class RestoreWorker final : public Worker {
         return finishDirectories(context_, range(), step);
       case TaskKind::kClose:
         return closeDirectories(context_, range(), step);
+      case TaskKind::kClear:
+        return context_.target.clear(decode<Workshop>(task.state));
     }
     fail(Fault::kFailed, "this restore was started by a newer release");
   }
@@ -184,7 +186,7 @@ TargetDirectory* OpenDirectory::open(const Handle& handle, Step& step, const Pla
   if (directory_ && id_ == handle.id) return directory_.get();
   id_ = handle.id;
   directory_.reset();
-  if (!settle(step, target_.openDirectory(handle, directory_), place)) directory_.reset();
+  if (!settle(step, target_.openDirectory(handle, workshop_, directory_), place)) directory_.reset();
   return directory_.get();
 }
 

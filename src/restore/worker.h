@@ -58,12 +58,13 @@ std::optional<RestoreRemark> catchDamage(const Place& place, const std::function
 // Opens a directory of the target again only if the one before was another.
 class OpenDirectory {
  public:
-  explicit OpenDirectory(Target& target) : target_(target) {}
+  explicit OpenDirectory(Target& target, Workshop workshop = Workshop::kFiles) : target_(target), workshop_(workshop) {}
   // Null, with a remark on `place`, if it cannot be opened.
   TargetDirectory* open(const Handle& handle, Step& step, const Place& place);
 
  private:
   Target& target_;
+  Workshop workshop_;
   ObjectId id_;
   std::unique_ptr<TargetDirectory> directory_;
 };

@@ -65,7 +65,7 @@ class Lustre : public InDirectory {
     std::filesystem::remove_all(root_ / "out");
     const auto target = openPosixTarget({root_ / "out", "restore", Overwrite::kNever, any_servers}, &traits_);
     std::unique_ptr<TargetDirectory> directory;
-    EXPECT_TRUE(target->openDirectory(target->root(), directory).ok());
+    EXPECT_TRUE(target->openDirectory(target->root(), Workshop::kFiles, directory).ok());
     Handle made;
     EXPECT_EQ(directory->makeFile("file", found_.attributes, *found_.contents, made).code, Outcome::kOk);
     Bytes lov(4096, '\0');

@@ -10,7 +10,16 @@ class Restoring : public InDirectory {
   void openTarget(Overwrite overwrite = Overwrite::kNever) {
     out_.reset();
     target_ = openPosixTarget({root_ / "out", "restore", overwrite});
-    ASSERT_TRUE(target_->openDirectory(target_->root(), out_).ok());
+    target_->keepOnly(target_->begin());
+    out_ = enter(target_->root());
+  }
+  std::unique_ptr<TargetDirectory> enter(const Handle& handle, Workshop workshop = Workshop::kFiles) {
+    std::unique_ptr<TargetDirectory> directory;
+    EXPECT_TRUE(target_->openDirectory(handle, workshop, directory).ok());
+    return directory;
+  }
+  void clearWorkshops() {
+    for (const Workshop workshop : {Workshop::kFiles, Workshop::kLinks}) target_->clear(workshop);
   }
   static Attributes attributesOf(FileType type, uint64_t size = 0, int64_t mtime = 1000) {
     return {.type = type, .mode = 0750, .uid = ::geteuid(), .gid = ::getegid(), .size = size, .mtime = {mtime}};
@@ -44,6 +53,7 @@ POSIX_TEST(Restoring, OverwritesOnlyAsAsked) {
   EXPECT_EQ(make("a", "six", 1001), Outcome::kOk);
   EXPECT_EQ(get("out/a"), "six");
   EXPECT_EQ(make("directory", "one"), Outcome::kExists);
+  clearWorkshops();
   EXPECT_EQ(entries("out"), 2);
 }
 
@@ -65,20 +75,63 @@ POSIX_TEST(Restoring, EveryStepOfALargeFileCanBeRepeated) {
   const Attributes attributes = attributesOf(FileType::kRegular, 6);
   Handle staged;
   ASSERT_TRUE(out_->stage("a", attributes, staged).ok());
-  ASSERT_TRUE(target_->write(staged, {{{3, 3}}, "two"}).ok());
+  ASSERT_TRUE(target_->write(staged, {{{3, 3}}, "old"}, attributes.mtime).ok());
   ASSERT_TRUE(out_->stage("a", attributes, staged).ok());
-  ASSERT_TRUE(target_->write(staged, {{{0, 3}}, "one"}).ok());
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(target_->write(staged, {{{0, 6}}, "onetwo"}, attributes.mtime).ok());
   EXPECT_FALSE(fs::exists(root_ / "out/a"));
   for (int i = 0; i < 2; ++i) {
-    ASSERT_TRUE(out_->publish("a", attributes, made_).ok());
+    ASSERT_TRUE(out_->publish("a", attributes, staged, made_).ok());
     ASSERT_TRUE(out_->link("b", made_, attributes).ok());
   }
   ASSERT_TRUE(out_->stage("a", attributes, staged).ok());
   EXPECT_FALSE(staged.id);
+  clearWorkshops();
   for (int i = 0; i < 2; ++i) EXPECT_TRUE(out_->finish(attributesOf(FileType::kDirectory), true).ok());
   target_->sync();
   EXPECT_EQ(get("out/b"), "onetwo");
   EXPECT_EQ(entries("out"), 2);
+}
+
+POSIX_TEST(Restoring, WhatComesLateChangesNothing) {
+  const Attributes folder = attributesOf(FileType::kDirectory);
+  const Attributes file = attributesOf(FileType::kRegular, 3);
+  fs::create_directories(root_ / "out/theirs");
+  for (const std::string name : {"ours", "theirs"}) {
+    openTarget(Overwrite::kAlways);
+    Handle directory;
+    Handle staged;
+    ASSERT_TRUE(out_->makeDirectory(name, folder, directory).ok());
+    const auto late = enter(directory);
+    ASSERT_TRUE(late->makeFile("a", file, {{{0, 3}}, "one"}, made_).ok());
+    ASSERT_TRUE(late->stage("a", file, staged).ok());
+    clearWorkshops();
+    ASSERT_TRUE(enter(directory)->finish(folder, false).ok());
+    const auto finished = fs::last_write_time(root_ / "out" / name);
+
+    const auto later = enter(directory);
+    for (TargetDirectory* walker : {late.get(), later.get()}) {
+      Handle unused;
+      for (const char* wanted : {"a", "b"}) {
+        EXPECT_FALSE(walker->makeFile(wanted, file, {{{0, 3}}, "two"}, unused).ok());
+        EXPECT_FALSE(walker->stage(wanted, file, unused).ok());
+        std::ignore = walker->publish(wanted, file, staged, unused);
+      }
+    }
+    EXPECT_FALSE(target_->write(staged, {{{0, 3}}, "two"}, {}).ok());
+    EXPECT_EQ(get("out/" + name + "/a"), "one");
+    EXPECT_EQ(entries("out/" + name), 1);
+    EXPECT_EQ(fs::last_write_time(root_ / "out" / name), finished);
+  }
+  EXPECT_EQ(entries("out"), 2);
+}
+
+POSIX_TEST(Restoring, ARootThatIsNotRestoredKeepsItsTime) {
+  fs::create_directories(root_ / "out/theirs");
+  const auto before = fs::last_write_time(root_ / "out") - 1h;
+  fs::last_write_time(root_ / "out", before);
+  openTarget();
+  clearWorkshops();
+  EXPECT_EQ(fs::last_write_time(root_ / "out"), before);
 }
 
 POSIX_TEST(Restoring, FollowsNoSymlinkAndNoOddName) {
@@ -95,7 +148,7 @@ POSIX_TEST(Restoring, FollowsNoSymlinkAndNoOddName) {
   fs::remove(root_ / "out/d");
   fs::create_symlink("../outside", root_ / "out/d");
   std::unique_ptr<TargetDirectory> opened;
-  EXPECT_EQ(target_->openDirectory(directory, opened).code, Outcome::kGone);
+  EXPECT_EQ(target_->openDirectory(directory, Workshop::kFiles, opened).code, Outcome::kGone);
 
   const Attributes attributes = attributesOf(FileType::kRegular, 4);
   Handle staged;
@@ -105,8 +158,8 @@ POSIX_TEST(Restoring, FollowsNoSymlinkAndNoOddName) {
     fs::remove(temporary);
     hard ? fs::create_hard_link(root_ / "outside/victim", temporary)
          : fs::create_symlink("../outside/victim", temporary);
-    EXPECT_FALSE(target_->write(staged, {{{0, 4}}, "evil"}).ok());
-    EXPECT_FALSE(out_->publish("big", attributes, made_).ok());
+    EXPECT_FALSE(target_->write(staged, {{{0, 4}}, "evil"}, {}).ok());
+    EXPECT_FALSE(out_->publish("big", attributes, staged, made_).ok());
   }
   EXPECT_EQ(get("outside/victim"), "safe");
   EXPECT_EQ(entries("outside"), 2);

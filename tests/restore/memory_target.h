@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/fiber.h"
 #include "browse/file_reader.h"
@@ -19,7 +20,6 @@ class MemoryTarget final : public Target {
     Attributes attributes;
     Data data;
     std::map<Bytes, ObjectId, std::less<>> children;
-    std::map<Bytes, ObjectId, std::less<>> staged;
     bool finished = false;
   };
 
@@ -34,12 +34,18 @@ class MemoryTarget final : public Target {
   uint64_t filesPlacedAnew() const override { return 0; }
   void sync() override {}
 
-  Outcome openDirectory(const Handle& handle, std::unique_ptr<TargetDirectory>& directory) override {
+  std::string begin() override { return "attempt"; }
+  void keepOnly(const std::string& /*attempt*/) override {}
+  bool cleared(Workshop workshop) override { return cleared_workshops.contains(workshop); }
+  void clear(Workshop workshop) override { cleared_workshops.insert(workshop); }
+
+  Outcome openDirectory(const Handle& handle, Workshop /*workshop*/,
+                        std::unique_ptr<TargetDirectory>& directory) override {
     directory = std::make_unique<Opened>(*this, objects.at(handle.id));
     return {};
   }
 
-  Outcome write(const Handle& staged, const Contents& contents) override {
+  Outcome write(const Handle& staged, const Contents& contents, Time /*mtime*/) override {
     pause();
     if (write_error != 0) return {Outcome::kFailed, write_error};
     addData(contents, objects.at(staged.id).data);
@@ -53,6 +59,7 @@ class MemoryTarget final : public Target {
   }
 
   std::map<ObjectId, Object> objects{{kRoot, {}}};
+  std::set<Workshop> cleared_workshops;
   int write_error = 0;
   bool made_in_finished = false;
 
@@ -73,21 +80,15 @@ class MemoryTarget final : public Target {
       return place(name, target_.add(std::move(file)), made);
     }
 
-    Outcome stage(ByteView name, const Attributes& attributes, Handle& staged) override {
+    Outcome stage(ByteView /*name*/, const Attributes& attributes, Handle& staged) override {
       pause();
-      if (!self_.staged.contains(name)) self_.staged.emplace(name, target_.add({attributes}));
-      staged = {self_.staged.find(name)->second};
+      staged = {target_.add({attributes})};
       return {};
     }
 
-    Outcome publish(ByteView name, const Attributes& /*attributes*/, Handle& made) override {
-      const auto staged = self_.staged.extract(Bytes(name));
-      if (staged) return place(name, staged.mapped(), made);
-      return self_.children.contains(name) ? place(name, self_.children.find(name)->second, made)
-                                           : Outcome{Outcome::kGone};
+    Outcome publish(ByteView name, const Attributes& /*attributes*/, const Handle& staged, Handle& made) override {
+      return place(name, staged.id, made);
     }
-
-    void discard(ByteView name) override { self_.staged.erase(Bytes(name)); }
 
     Outcome link(ByteView name, const Handle& existing, const Attributes& /*attributes*/) override {
       Handle made;

@@ -56,6 +56,7 @@ struct Scene {
     Repeating program(makeRestoreProgram(site.repository, {.snapshot = info, .root = target->root()}, services,
                                          [&] { return target; }));
     const Stage last = runLocally(program, selection.startStage(), services, *scratch);
+    EXPECT_THAT(target->cleared_workshops, ElementsAre(Workshop::kFiles, Workshop::kLinks));
     counters = last.counters;
     remarks.clear();
     forEachRemark(cache, last.state, [&](const RestoreRemark& r) { remarks.emplace_back(r.kind, r.place.name); });
@@ -73,7 +74,6 @@ struct Scene {
       MemoryTarget::addData(MemoryFilesystem::contents(saved, object.version, object.attributes.size), data);
     }
     EXPECT_EQ(copy.data, data);
-    EXPECT_THAT(copy.staged, IsEmpty());
     ASSERT_EQ(copy.children.size(), object.children.size());
     for (const auto& [name, id] : object.children) expectEqual(id, copy.children.at(name));
   }
@@ -83,7 +83,6 @@ struct Scene {
     for (const Bytes& name : path) id = target->objects.at(id).children.at(name);
     std::vector<Bytes> names;
     for (const auto& [name, child] : target->objects.at(id).children) names.push_back(name);
-    EXPECT_THAT(target->objects.at(id).staged, IsEmpty());
     return names;
   }
 

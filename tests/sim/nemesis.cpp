@@ -4,7 +4,6 @@ namespace sheaf::sim {
 namespace {
 
 constexpr Duration kLongestStorm = 30s;
-constexpr Duration kLongestFault = 12s;
 // Far more than any healthy run of a simulation's size takes.
 constexpr Duration kTimeToFinish = 300s;
 constexpr Node kServers[] = {kStore, kLedger, kSource};

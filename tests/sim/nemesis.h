@@ -4,6 +4,8 @@
 
 namespace sheaf::sim {
 
+constexpr Duration kLongestFault = 12s;
+
 // Strikes the cluster with faults. Each seed has its own few kinds and its own pace, since a bug that
 // needs one fault many times over is hidden by a mix of all.
 class Nemesis {

@@ -166,6 +166,9 @@ class Site {
     });
     target_.losePower();
     target_.compare(snapshots_.at(parameters.snapshot.sequence));
+    // Paused walkers wake.
+    sleepFor(kLongestFault);
+    target_.compare(snapshots_.at(parameters.snapshot.sequence));
     ++world_.seen["restore"];
   }
 

@@ -29,40 +29,42 @@ std::map<uint64_t, Bytes> joined(const std::map<uint64_t, Bytes>& spans) {
 
 class SimTarget::Folder final : public TargetDirectory {
  public:
-  Folder(SimTarget& target, ObjectId id) : target_(target), id_(id) {}
+  Folder(SimTarget& target, ObjectId id, Workshop workshop) : target_(target), id_(id), workshop_(workshop) {}
 
   Outcome makeDirectory(ByteView name, const Attributes& /*attributes*/, Handle& made) override {
-    return make(name, {}, made);
-  }
-
-  Outcome makeFile(ByteView name, const Attributes& attributes, const Contents& contents, Handle& made) override {
-    return make(name, {attributes, spansOf(contents)}, made);
-  }
-
-  Outcome stage(ByteView name, const Attributes& /*attributes*/, Handle& staged) override {
     if (!reach()) return {Outcome::kGone};
-    staged = {names().contains(place(name)) ? ObjectId{} : add(temporary(name), {})};
+    if (!names().contains(place(name))) giveName(name, add({}));
+    made = {names().at(place(name))};
     return {};
   }
 
-  Outcome publish(ByteView name, const Attributes& attributes, Handle& made) override {
+  Outcome makeFile(ByteView name, const Attributes& attributes, const Contents& contents, Handle& made) override {
+    Handle staged;
+    if (const Outcome outcome = stage(name, attributes, staged); !outcome.ok()) return outcome;
+    target_.tree_.objects.at(staged.id).spans = spansOf(contents);
+    return publish(name, attributes, staged, made);
+  }
+
+  Outcome stage(ByteView /*name*/, const Attributes& attributes, Handle& staged) override {
+    if (!reach() || target_.cleared(workshop_)) return {Outcome::kGone};
+    staged = {add({attributes})};
+    target_.tree_.workshops.at(workshop_).insert(staged.id);
+    return {};
+  }
+
+  Outcome publish(ByteView name, const Attributes& /*attributes*/, const Handle& staged, Handle& made) override {
     if (!reach()) return {Outcome::kGone};
-    if (const auto staged = names().extract(temporary(name))) {
-      names()[place(name)] = staged.mapped();
-      target_.tree_.objects.at(staged.mapped()).attributes = attributes;
-    }
+    const bool waits = !target_.cleared(workshop_) && target_.tree_.workshops.at(workshop_).erase(staged.id) > 0;
+    if (waits && (target_.overwrites_ || !names().contains(place(name)))) giveName(name, staged.id);
     if (!names().contains(place(name))) return {Outcome::kGone};
     made = {names().at(place(name))};
     return {};
   }
 
-  void discard(ByteView name) override {
-    if (reach()) names().erase(temporary(name));
-  }
-
   Outcome link(ByteView name, const Handle& existing, const Attributes& /*attributes*/) override {
     if (!reach() || !target_.tree_.objects.contains(existing.id)) return {Outcome::kGone};
-    return {names().emplace(place(name), existing.id).first->second == existing.id ? Outcome::kOk : Outcome::kExists};
+    if (!names().contains(place(name))) giveName(name, existing.id);
+    return {names().at(place(name)) == existing.id ? Outcome::kOk : Outcome::kExists};
   }
 
   Outcome finish(const Attributes& attributes, bool /*only_if_made*/) override {
@@ -74,37 +76,39 @@ class SimTarget::Folder final : public TargetDirectory {
  private:
   std::map<Place, ObjectId>& names() { return target_.tree_.names; }
   Place place(ByteView name) const { return {id_, Bytes(name)}; }
-  Place temporary(ByteView name) const { return {id_, fmt::format(".{}.staged", name)}; }
 
   bool reach() {
     visit(target_.world_, kSource);
     return target_.tree_.objects.contains(id_);
   }
 
-  Outcome make(ByteView name, const Object& object, Handle& made) {
-    if (!reach()) return {Outcome::kGone};
-    made = {add(place(name), object)};
-    return {};
+  ObjectId add(const Object& object) {
+    const ObjectId id{kRoot.high, ++target_.last_id_};
+    target_.tree_.objects[id] = object;
+    return id;
   }
 
-  // What has the name stays.
-  ObjectId add(const Place& at, const Object& object) {
-    const auto [name, added] = names().emplace(at, ObjectId{kRoot.high, ++target_.last_id_});
-    if (!added) return name->second;
-    target_.tree_.objects[name->second] = object;
-    return name->second;
+  void giveName(ByteView name, ObjectId id) {
+    target_.tree_.objects.erase(std::exchange(names()[place(name)], id));
+    ++target_.tree_.objects.at(id_).attributes.mtime.seconds;
   }
 
   SimTarget& target_;
   ObjectId id_;
+  Workshop workshop_;
 };
 
-Outcome SimTarget::openDirectory(const Handle& handle, std::unique_ptr<TargetDirectory>& directory) {
-  directory = std::make_unique<Folder>(*this, handle.id);
+void SimTarget::clear(Workshop workshop) {
+  visit(world_, kSource);
+  tree_.workshops.erase(workshop);
+}
+
+Outcome SimTarget::openDirectory(const Handle& handle, Workshop workshop, std::unique_ptr<TargetDirectory>& directory) {
+  directory = std::make_unique<Folder>(*this, handle.id, workshop);
   return {};
 }
 
-Outcome SimTarget::write(const Handle& staged, const Contents& contents) {
+Outcome SimTarget::write(const Handle& staged, const Contents& contents, Time /*mtime*/) {
   visit(world_, kSource);
   if (!tree_.objects.contains(staged.id)) return {Outcome::kGone};
   tree_.objects.at(staged.id).spans.merge(spansOf(contents));
@@ -137,7 +141,8 @@ void SimTarget::compare(const SnapshotRows& snapshot) const {
       ++names;
     }
   }
-  if (names != tree_.names.size()) fail(Fault::kFailed, "the restore has left names that the snapshot does not have");
+  if (names != tree_.names.size() || !tree_.workshops.empty())
+    fail(Fault::kFailed, "the restore has left names that the snapshot does not have");
 }
 
 }  // namespace sheaf::sim

@@ -10,7 +10,12 @@ constexpr Shape kEmpty{.metadata_servers = 2, .data_servers = 2};
 struct Restore {
   explicit Restore(VirtualCluster& cluster, Overwrite overwrite = Overwrite::kNever)
       : client(*cluster.client), target(openSimfsTarget({"simfs://mds:0", "restore", overwrite}, cluster)) {
-    EXPECT_TRUE(target->openDirectory(target->root(), root).ok());
+    target->begin();
+    EXPECT_TRUE(target->openDirectory(target->root(), Workshop::kFiles, root).ok());
+  }
+
+  void clearWorkshops() const {
+    for (const Workshop workshop : {Workshop::kFiles, Workshop::kLinks}) target->clear(workshop);
   }
 
   Outcome::Code put(ByteView name, const Bytes& bytes, int64_t mtime, const Layout& layout = {}) {
@@ -52,6 +57,7 @@ TEST(SimfsTarget, OverwritesOnlyAsTold) {
       EXPECT_EQ(restore.put("newer", "new", 60), expected.at("newer") == "new" ? Outcome::kOk : Outcome::kExists);
       EXPECT_EQ(restore.put("older", "new", 40), expected.at("older") == "new" ? Outcome::kOk : Outcome::kExists);
       EXPECT_EQ(restore.put("directory", "new", 60), Outcome::kExists);
+      restore.clearWorkshops();
       EXPECT_EQ(restore.files(), expected);
     });
   }
@@ -69,6 +75,7 @@ TEST(SimfsTarget, AFileCutOffAtAnyMomentIsWholeAfterARepeat) {
       EXPECT_EQ(restore.put(name, "whole", 1), Outcome::kOk);
       expected[name] = "whole";
     }
+    restore.clearWorkshops();
     EXPECT_EQ(restore.files(), expected);
   });
 }
@@ -79,20 +86,42 @@ TEST(SimfsTarget, EachStepOfALargeFileMayBeRepeated) {
     const Attributes attributes{.type = FileType::kRegular, .size = 1000, .mtime = {7}, .xattrs = {{"user.a", "b"}}};
     Handle staged;
     Handle again;
-    ASSERT_TRUE(restore.root->stage("large", attributes, staged).ok());
-    ASSERT_TRUE(restore.target->write(staged, {{{10, 4}}, "data"}).ok());
     ASSERT_TRUE(restore.root->stage("large", attributes, again).ok());
-    EXPECT_EQ(again.id, staged.id);
+    ASSERT_TRUE(restore.target->write(again, {{{20, 4}}, "lost"}, {}).ok());
+    ASSERT_TRUE(restore.root->stage("large", attributes, staged).ok());
+    for (int round = 0; round < 2; ++round) ASSERT_TRUE(restore.target->write(staged, {{{10, 4}}, "data"}, {}).ok());
     EXPECT_FALSE(restore.files().contains("large"));
     for (int round = 0; round < 2; ++round) {
-      ASSERT_TRUE(restore.root->publish("large", attributes, restore.made).ok());
+      ASSERT_TRUE(restore.root->publish("large", attributes, staged, restore.made).ok());
       ASSERT_TRUE(restore.root->link("link", restore.made, attributes).ok());
       EXPECT_EQ(restore.made.id, staged.id);
     }
     ASSERT_TRUE(restore.root->stage("large", attributes, again).ok());
     EXPECT_FALSE(again.id);
+    restore.clearWorkshops();
     EXPECT_EQ(restore.files(), (std::map<Bytes, Bytes>{{"large", "data"}, {"link", "data"}}));
   });
+}
+
+TEST(SimfsTarget, AFileThatIsOvertakenAtAnyMomentLeavesNoTrace) {
+  for (Duration start = 0us; start < 3ms; start += 50us) {
+    VirtualCluster::run(kEmpty, [start](VirtualCluster& cluster) {
+      Restore restore(cluster, Overwrite::kAlways);
+      ASSERT_EQ(restore.put("a", "one", 1), Outcome::kOk);
+      Group late;
+      late.spawn([&] {
+        sleepFor(start);
+        restore.put("a", "one", 1);
+      });
+      sleepFor(1ms);
+      restore.clearWorkshops();
+      const auto held = listAll(restore.client, restore.client.cluster().root);
+      late.wait();
+      EXPECT_NE(restore.put("b", "two", 1), Outcome::kOk);
+      EXPECT_EQ(listAll(restore.client, restore.client.cluster().root), held);
+      EXPECT_EQ(restore.files(), (std::map<Bytes, Bytes>{{"a", "one"}}));
+    });
+  }
 }
 
 TEST(SimfsTarget, SaysWhatBecameOfALayout) {
@@ -104,6 +133,7 @@ TEST(SimfsTarget, SaysWhatBecameOfALayout) {
     EXPECT_EQ(restore.target->filesPlacedAnew(), 1);
     EXPECT_EQ(restore.put("too wide", "x", 1, {{{UINT64_MAX, kMiB, 3, "", {0, 1, 2}}}}), Outcome::kInexact);
     EXPECT_EQ(restore.put("unaligned", "x", 1, {{{UINT64_MAX, 1000, 1}}}), Outcome::kInexact);
+    restore.clearWorkshops();
     EXPECT_EQ(restore.files().size(), 4);
   });
 }
@@ -116,7 +146,7 @@ TEST(SimfsTarget, ADirectoryThatWasThereKeepsItsAttributes) {
     for (const ByteView name : {"ours", "theirs"}) {
       std::unique_ptr<TargetDirectory> directory;
       ASSERT_TRUE(restore.root->makeDirectory(name, saved, restore.made).ok());
-      ASSERT_TRUE(restore.target->openDirectory(restore.made, directory).ok());
+      ASSERT_TRUE(restore.target->openDirectory(restore.made, Workshop::kFiles, directory).ok());
       for (int round = 0; round < 2; ++round) EXPECT_EQ(directory->finish(saved, true).ok(), name == "ours");
       Attributes found;
       ASSERT_EQ(restore.client.stat(restore.made.id.low, found), 0);

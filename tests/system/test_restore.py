@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 
 import pytest
 
@@ -128,9 +129,10 @@ def test_directories_that_nobody_may_enter_are_closed_last(repo, tmp_path):
     assert_same(tmp_path / "source", tmp_path / "out")
 
 
-def start_and_freeze(repo, out):
+def start_and_freeze(repo, out, *options):
     """A restore that has committed some files, and has more to do."""
-    command = repo.start("restore", "latest", out, "--jobs", 1, "--walkers", 1, "--checkpoint-interval", 0.05)
+    command = repo.start("restore", "latest", out, *options, "--jobs", 1, "--walkers", 1,
+                         "--checkpoint-interval", 0.05)
     saved = command.wait_for("checkpoint", lambda line: line["saved"] > 0)["saved"]
     command.signal_all(signal.SIGSTOP)
     return command, saved
@@ -149,7 +151,7 @@ def test_a_killed_restore_resumes_with_the_snapshot_that_it_began(repo, simfs_up
     simfs("diff", source, target)
 
 
-@pytest.mark.parametrize("doomed", ["out", "out/*"])
+@pytest.mark.parametrize("doomed", ["out", "out/*", "out/[!.]*", "out/.*"])
 def test_a_restore_starts_anew_if_its_target_was_deleted(repo, tmp_path, doomed):
     source = make_many(tmp_path / "source", 40, 200)
     repo.backup(source)
@@ -158,6 +160,34 @@ def test_a_restore_starts_anew_if_its_target_was_deleted(repo, tmp_path, doomed)
     for directory in list(tmp_path.glob(doomed)):
         shutil.rmtree(directory)
     repo("restore", "latest", tmp_path / "out")
+    assert_same(source, tmp_path / "out")
+
+
+def overtake(repo, out, *options):
+    """Another command finishes the restore while the first is frozen. Then its walker wakes, and does what it can."""
+    late, _ = start_and_freeze(repo, out, *options)
+    repo("restore", "latest", out, *options)
+    [walker] = late.pids("walker")
+    os.kill(walker, signal.SIGCONT)
+    time.sleep(1)
+
+
+@pytest.mark.parametrize("overwrite", ["never", "always"])
+def test_a_walker_that_wakes_after_the_end_changes_nothing_in_simfs(repo, simfs_up, overwrite):
+    source = simfs_up("--files", 10000, "--sizes", "tiny")
+    target = simfs_up("--preset", "empty", "--slots", 1)  # slow enough to be caught at work
+    repo.backup(source)
+    overtake(repo, target, "--overwrite", overwrite)
+    simfs("diff", source, target)
+
+
+@pytest.mark.parametrize("existing", [False, True], ids=["new directories", "existing directories"])
+def test_a_walker_that_wakes_after_the_end_changes_nothing_in_a_path(repo, tmp_path, existing):
+    source = make_many(tmp_path / "source", 40, 500)
+    repo.backup(source)
+    for directory in source.iterdir() if existing else ():
+        (tmp_path / "out" / directory.name).mkdir(parents=True)
+    overtake(repo, tmp_path / "out", *["--overwrite", "always"] * existing)
     assert_same(source, tmp_path / "out")
 
 

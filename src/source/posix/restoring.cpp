@@ -25,6 +25,10 @@ int setProject(const Node& node, const Attributes& attributes) {
   return ::ioctl(node.fd(), FS_IOC_FSSETXATTR, &extended) == 0 ? 0 : errno;
 }
 
+bool isZero(ByteView bytes) { return bytes.find_first_not_of('\0') == ByteView::npos; }
+
+}  // namespace
+
 int setTime(const Node& node, Time mtime) {
   const timespec times[] = {{.tv_nsec = UTIME_OMIT}, {mtime.seconds, mtime.nanoseconds}};
   if ((node.pathOnly() ? ::utimensat(node.fd(), "", times, AT_EMPTY_PATH) : ::futimens(node.fd(), times)) != 0)
@@ -33,10 +37,6 @@ int setTime(const Node& node, Time mtime) {
   if (mtime.seconds > 0 && mtime.seconds < INT32_MAX) return 0;
   return node.status(AT_STATX_FORCE_SYNC).stx_mtime.tv_sec == mtime.seconds ? 0 : ERANGE;
 }
-
-bool isZero(ByteView bytes) { return bytes.find_first_not_of('\0') == ByteView::npos; }
-
-}  // namespace
 
 int applyAttributes(const Node& node, const Volume& volume, const Attributes& attributes, const Start& start) {
   int first_error = 0;

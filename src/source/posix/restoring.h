@@ -14,6 +14,7 @@ struct Start {
   bool may_have_xattrs = false;
 };
 
+int setTime(const Node& node, Time mtime);
 // All but the layout, in the one order in which nothing undoes what came before.
 int applyAttributes(const Node& node, const Volume& volume, const Attributes& attributes, const Start& start);
 

@@ -12,12 +12,15 @@ namespace {
 void makeStriped(const std::filesystem::path& path, const TargetOptions& options, const Traits* traits) {
   Node parent(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY);
   if (!parent) return;
-  TargetRoot above(options, std::move(parent), traits);
+  TargetOptions plain = options;
+  plain.attempt.clear();
+  TargetRoot above(plain, std::move(parent), traits);
   Handle made;
   // If this fails it is made plainly, and finishing it reports what it lacks.
   std::ignore =
-      PosixTargetDirectory(above, {above.identify(above.node, above.node.status())})
+      PosixTargetDirectory(above, {above.identify(above.node, above.node.status())}, Workshop::kFiles)
           .makeDirectory(path.filename().native(), {.type = FileType::kDirectory, .layout = options.root_layout}, made);
+  above.workshops.removeAnnex(above.node);
 }
 
 Node openRoot(const TargetOptions& options, const Traits* traits) {
@@ -34,12 +37,11 @@ Node openRoot(const TargetOptions& options, const Traits* traits) {
   return node;
 }
 
-// A new filesystem counts as empty.
 bool isEmpty(const Node& directory) {
   const Node own = checked(directory.open(".", O_RDONLY | O_DIRECTORY));
   DirectoryPage page;
-  Listing(own, own.status(), traitsOf("")).list(0, 2, page);
-  return page.entries.empty() || (page.entries.size() == 1 && page.entries[0].name == "lost+found");
+  Listing(own, own.status(), traitsOf("")).list(0, kEntriesToTellEmpty, page);
+  return countsAsEmpty(page.entries);
 }
 
 class PosixTarget : public Target {
@@ -51,11 +53,37 @@ class PosixTarget : public Target {
   size_t width() const override { return root_.dispatcher.width(); }
   uint64_t filesPlacedAnew() const override { return root_.placed_anew; }
 
-  Outcome openDirectory(const Handle& handle, std::unique_ptr<TargetDirectory>& directory) override {
+  std::string begin() override {
+    const std::string attempt = randomName();
+    insist("prepare", [&] {
+      // An empty root is as good as one that we made.
+      if (isEmpty(root_.node)) root_.node.setMode(kUnfinishedMode);
+      // Chosen paths may go below a root that this user cannot write to.
+      const bool writable = ::faccessat(root_.node.fd(), ".", W_OK, AT_EACCESS) == 0;
+      root_.options.attempt = writable ? attempt : "";
+      if (writable) root_.workshops.make();
+    });
+    sync();
+    return root_.options.attempt;
+  }
+
+  void keepOnly(const std::string& attempt) override {
+    insist("remove old temporary files from", [&] { root_.workshops.keepOnly(attempt); });
+  }
+
+  bool cleared(Workshop workshop) override {
+    bool gone = false;
+    insist("examine", [&] { gone = root_.workshops.cleared(workshop); });
+    return gone;
+  }
+
+  void clear(Workshop workshop) override {
+    insist("remove the temporary files from", [&] { root_.workshops.clear(workshop); });
+  }
+
+  Outcome openDirectory(const Handle& handle, Workshop workshop, std::unique_ptr<TargetDirectory>& directory) override {
     return root_.dispatcher.run([&] {
-      // An empty root is as good as one that we made. Marking it any sooner could undo its finish().
-      if (handle.hint.empty() && isEmpty(root_.node)) root_.node.setMode(kUnfinishedMode);
-      auto opened = std::make_unique<PosixTargetDirectory>(root_, handle);
+      auto opened = std::make_unique<PosixTargetDirectory>(root_, handle, workshop);
       const std::lock_guard lock(mutex_);
       Node& touched = touched_[opened->status().stx_mnt_id];
       if (!touched) touched = Node(checked(::fcntl(opened->node().fd(), F_DUPFD_CLOEXEC, 0)), O_RDONLY);
@@ -63,19 +91,20 @@ class PosixTarget : public Target {
     });
   }
 
-  Outcome write(const Handle& staged, const Contents& contents) override {
+  Outcome write(const Handle& staged, const Contents& contents, Time mtime) override {
     return root_.dispatcher.run([&] {
       // Opening whatever has the name could set off a device.
       Status status;
       Node file = checked(root_.open(staged, O_PATH, status).reopen(O_WRONLY));
       file.write(contents);
       if (!root_.volume.traits().syncs_as_whole) checked(::fsync(file.fd()));
+      if (!root_.node.openBeneath(staged.hint, O_PATH)) setTime(file, mtime);
       file.close();
     });
   }
 
   void sync() override {
-    const Outcome outcome = Dispatcher::runOnPool([&] {
+    insist("sync", [&] {
       std::vector<int> mounts = {root_.node.fd()};
       const uint64_t own = root_.node.status(AT_STATX_DONT_SYNC).stx_mnt_id;
       {
@@ -86,10 +115,14 @@ class PosixTarget : public Target {
       }
       for (const int mount : mounts) checked(::syncfs(mount));
     });
-    if (!outcome.ok()) failSystem("cannot sync the target " + root_.options.location, outcome.error);
   }
 
  private:
+  void insist(const char* verb, const std::function<void()>& call) const {
+    const Outcome outcome = Dispatcher::runOnPool(call);
+    if (!outcome.ok()) failSystem(fmt::format("cannot {} the target {}", verb, root_.options.location), outcome.error);
+  }
+
   TargetRoot root_;
   Handle handle_;
   std::mutex mutex_;
@@ -103,7 +136,16 @@ TargetRoot::TargetRoot(TargetOptions target, Node directory, const Traits* trait
       node(std::move(directory)),
       mount(mountOf(node.status())),
       volume(node, mount, traits != nullptr ? *traits : traitsOf(mount.type)),
-      dispatcher(volume.traits().local) {}
+      dispatcher(volume.traits().local),
+      workshops(options, node, volume.traits(), dispatcher.width()),
+      start(startIn(node)) {}
+
+Start TargetRoot::startIn(const Node& directory) const {
+  Start made{.may_have_acl = directory.xattr(kDefaultAcl).has_value()};
+  // Depending on the mount, a new file gets our group or the directory's.
+  if (volume.traits().local && directory.status().stx_gid == ::getegid()) made.owner = {uid, ::getegid()};
+  return made;
+}
 
 ObjectId TargetRoot::identify(const Node& object, const Status& status) const {
   FileHandle unused;
@@ -111,7 +153,7 @@ ObjectId TargetRoot::identify(const Node& object, const Status& status) const {
 }
 
 Node TargetRoot::open(const Handle& handle, int flags, Status& status) const {
-  Node object = node.openBeneath(handle.hint, flags);
+  Node object = node.openBeneath(pathOf(handle), flags);
   if (!object && (errno == ENOENT || errno == ENOTDIR || errno == ELOOP)) refuse(Outcome::kGone);
   if (!object) refuseErrno();
   status = object.status(AT_STATX_DONT_SYNC);

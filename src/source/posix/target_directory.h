@@ -4,42 +4,45 @@
 
 #include "source/posix/dispatcher.h"
 #include "source/posix/restoring.h"
-#include "source/target.h"
+#include "source/posix/workshops.h"
 
 namespace sheaf::posix {
 
-// A directory that a restore made has this mode until it is finished. It keeps other users out, and
-// tells a resumed restore which directories are its own.
-constexpr uint32_t kUnfinishedMode = S_ISVTX | S_IRWXU;
-
 // What the directories of one target share. A Handle's hint is a path from the root, which is followed
-// without symlinks; its id then proves that the object is still the same.
+// without symlinks; its id then proves that the object is still the same. A slash before it marks a
+// directory that was there before the restore, or lies below one.
 struct TargetRoot {
   TargetRoot(TargetOptions target, Node directory, const Traits* traits);
 
   ObjectId identify(const Node& object, const Status& status) const;
   Node open(const Handle& handle, int flags, Status& status) const;
+  // Of what is made in `directory`.
+  Start startIn(const Node& directory) const;
 
   TargetOptions options;
   Node node;
   Mount mount;
   Volume volume;
   Dispatcher dispatcher;
+  Workshops workshops;
   uint32_t uid = ::geteuid();
-  uint32_t gid = ::getegid();
+  Start start;  // of what is made in the workshops
   std::atomic<uint64_t> placed_anew = 0;
 };
+
+inline ByteView pathOf(const Handle& handle) {
+  return ByteView(handle.hint).substr(handle.hint.starts_with('/') ? 1 : 0);
+}
 
 class PosixTargetDirectory : public TargetDirectory {
  public:
   // Blocks, and throws Refusal.
-  PosixTargetDirectory(TargetRoot& root, const Handle& handle);
+  PosixTargetDirectory(TargetRoot& root, const Handle& handle, Workshop workshop);
 
   Outcome makeDirectory(ByteView name, const Attributes& attributes, Handle& made) override;
   Outcome makeFile(ByteView name, const Attributes& attributes, const Contents& contents, Handle& made) override;
   Outcome stage(ByteView name, const Attributes& attributes, Handle& staged) override;
-  Outcome publish(ByteView name, const Attributes& attributes, Handle& made) override;
-  void discard(ByteView name) override;
+  Outcome publish(ByteView name, const Attributes& attributes, const Handle& staged, Handle& made) override;
   Outcome link(ByteView name, const Handle& existing, const Attributes& attributes) override;
   Outcome finish(const Attributes& attributes, bool only_if_made) override;
 
@@ -54,20 +57,23 @@ class PosixTargetDirectory : public TargetDirectory {
   Holder holderOf(const Bytes& name, const Attributes& attributes, const Contents* contents, Handle& same) const;
   bool mayReplace(const Status& existing, const Attributes& attributes) const;
 
-  Bytes temporaryName(ByteView name) const;
-  Node create(const Bytes& temporary, const Attributes& attributes) const;
-  Node openOwn(const Bytes& temporary, const Attributes& attributes) const;
-  void createDirectory(const Bytes& name, const Attributes& attributes) const;
+  const Workshops::Bench& bench();
+  Start start() const { return annexed_ ? root_.startIn(node_) : root_.start; }
+  Node create(const Bytes& temporary, const Attributes& attributes);
+  void createDirectory(const Bytes& name, const Attributes& attributes);
   int complete(Node node, const Bytes& name, const Attributes& attributes, const Start& start, Handle& made) const;
-  bool moveIn(const Bytes& temporary, const Bytes& name, bool replace) const;
+  bool moveIn(const Node& from, const Bytes& temporary, const Bytes& name, bool replace) const;
+  void findPublished(const Bytes& name, const Attributes& attributes, const Handle& staged, Handle& made) const;
   Handle handleOf(const Node& object, ByteView name) const;
   bool unfinished() const { return (status_.stx_mode & ALLPERMS & ~S_ISGID) == kUnfinishedMode; }
 
   TargetRoot& root_;
+  Workshop workshop_;
+  bool annexed_;  // it has a bench of its own
   Bytes path_;
   Status status_{};
   Node node_;
-  Start start_;  // of what is made here
+  std::shared_ptr<const Workshops::Bench> bench_;
   Layout defaults_;
 };
 

@@ -1,11 +1,10 @@
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "base/error.h"
 #include "simfs/client/protocol.h"
 #include "source/simfs/connection.h"
 #include "source/simfs/simfs.h"
+#include "source/simfs/workshops.h"
 
 namespace sheaf {
 namespace {
@@ -16,11 +15,8 @@ using simfs::Errno;
 using simfs::Id;
 
 constexpr size_t kCallsInFlight = 1024;
-// The mode of a directory that a restore has made and not finished. It is the only record of that
-// which survives a crash.
-constexpr uint32_t kUnfinishedMode = 01700;
-// The hint of a directory that may have been there before. Its names are looked up before anything is
-// made for them, since even a temporary file would change its time.
+// The hint of a directory that may have been there before. Its names are likely to be taken, so they
+// are looked up before anything is made for them.
 constexpr const char* kMayBeInUse = "in use";
 
 bool sameShape(const LayoutExtent& a, const LayoutExtent& b) {
@@ -48,19 +44,33 @@ bool looksRestored(const Attributes& saved, const Attributes& found) {
 class SimfsTarget final : public Target {
  public:
   SimfsTarget(const TargetOptions& options, const simfs::Url& url, Network& network)
-      : options_(options),
-        connection_(url.address, {.network = &network}),
-        name_seed_(XXH3_64bits(options.restore.data(), options.restore.size())) {
+      : options_(options), connection_(url.address, {.network = &network}), workshops_(connection_, options_, root_) {
     if (const Errno error = makeRoot(url.path)) failSystem("cannot open the target " + options.location, error);
   }
 
   Handle root() const override { return {connection_.objectId(root_), kMayBeInUse}; }
   size_t width() const override { return kCallsInFlight; }
-  Outcome openDirectory(const Handle& handle, std::unique_ptr<TargetDirectory>& directory) override;
+  Outcome openDirectory(const Handle& handle, Workshop workshop, std::unique_ptr<TargetDirectory>& directory) override;
+  void keepOnly(const std::string& attempt) override { workshops_.keepOnly(attempt); }
+  bool cleared(Workshop workshop) override { return workshops_.find(workshop) == 0; }
+  void clear(Workshop workshop) override { workshops_.clear(workshop); }
   void sync() override { connection_.sync(); }
   uint64_t filesPlacedAnew() const override { return placed_anew_; }
 
-  Outcome write(const Handle& staged, const Contents& contents) override {
+  std::string begin() override {
+    simfs::Page page;
+    Errno error = connection_.list(root_, 0, kEntriesToTellEmpty, page);
+    const bool empty = countsAsEmpty(page.entries) && page.resume == simfs::kEndCookie;
+    if (error == 0 && empty) error = connection_.setAttributes(root_, {.mode = kUnfinishedMode});
+    if (error != 0) failSystem("cannot prepare the target " + options_.location, error);
+    options_.attempt = randomName();
+    workshops_.make();
+    sync();
+    return options_.attempt;
+  }
+
+  // No write moves the mtime.
+  Outcome write(const Handle& staged, const Contents& contents, Time /*mtime*/) override {
     simfs::File file;
     const Errno error = connection_.open(connection_.localId(staged.id), Access::kWrite, file);
     return outcomeOf(error != 0 ? error : fillAndClose(file, contents, 0));
@@ -91,10 +101,7 @@ class SimfsTarget final : public Target {
       if (entry.type != FileType::kDirectory) return ENOTDIR;
       root_ = entry.id;
     }
-    simfs::Page page;
-    if (const Errno error = connection_.list(root_, 0, 1, page)) return error;
-    const bool empty = page.entries.empty() && page.resume == simfs::kEndCookie;
-    return empty ? connection_.setAttributes(root_, {.mode = kUnfinishedMode}) : 0;
+    return 0;
   }
 
   // Writes the contents, and makes the file at least `size` long.
@@ -117,31 +124,32 @@ class SimfsTarget final : public Target {
 
   TargetOptions options_;
   SimfsConnection connection_;
-  uint64_t name_seed_;
   Id root_ = 0;
+  SimfsWorkshops workshops_;
   uint64_t placed_anew_ = 0;
 };
 
 class SimfsTargetDirectory final : public TargetDirectory {
  public:
-  SimfsTargetDirectory(SimfsTarget& target, const Handle& handle)
+  SimfsTargetDirectory(SimfsTarget& target, const Handle& handle, Id workshop)
       : target_(target),
         connection_(target.connection_),
         id_(connection_.localId(handle.id)),
+        workshop_(workshop),
         in_use_(!handle.hint.empty()) {}
 
   Outcome makeDirectory(ByteView name, const Attributes& attributes, Handle& made) override {
     const Attributes unfinished{.type = FileType::kDirectory, .mode = kUnfinishedMode, .layout = attributes.layout};
     simfs::File directory;
-    Errno error = create(name, unfinished, directory);
-    if (error == EEXIST) {
+    Errno error = create(id_, name, unfinished, directory);
+    // The second look is for another process that replaces the same file.
+    for (int look = 0; error == EEXIST && look < 2; ++look) {
       const Occupant occupant = inspect(name, attributes);
-      if (occupant.error != 0) return outcomeOf(occupant.error);
       made = {connection_.objectId(occupant.entry.id), kMayBeInUse};
-      if (occupant.entry.type == FileType::kDirectory) return {};
-      if (!occupant.replace) return {Outcome::kExists};
-      error = connection_.unlink(id_, name);
-      if (error == 0) error = create(name, unfinished, directory);
+      if (occupant.error == 0 && occupant.entry.type == FileType::kDirectory) return {};
+      if (occupant.error == 0 && !occupant.replace) return {Outcome::kExists};
+      error = occupant.error != 0 ? occupant.error : removeFile(name);
+      if (error == 0 || error == ENOENT || error == ENOTDIR) error = create(id_, name, unfinished, directory);
     }
     made = {connection_.objectId(directory.id)};
     return outcomeOf(error);
@@ -153,16 +161,10 @@ class SimfsTargetDirectory final : public TargetDirectory {
       if (occupant.error != ENOENT && !occupant.replace) return accept(occupant, attributes, made);
     }
     simfs::File file;
-    if (attributes.size == 0 && attributes.xattrs.empty()) {
-      // One operation makes all of it, so it needs no temporary name.
-      const Errno error = create(name, attributes, file);
-      if (error == 0) return report(attributes, file, made);
-      if (error != EEXIST) return outcomeOf(error);
-    }
     const Bytes temporary = temporaryName(name);
     Errno error = prepare(temporary, attributes, contents, file);
     if (error == 0) return giveName(temporary, name, attributes, file, made);
-    connection_.unlink(id_, temporary);
+    connection_.unlink(workshop_, temporary);
     return outcomeOf(error);
   }
 
@@ -171,22 +173,18 @@ class SimfsTargetDirectory final : public TargetDirectory {
     const Occupant occupant = inspect(name, attributes);
     if (occupant.error != ENOENT && !occupant.replace) return occupant.outcome();
     simfs::File file;
-    const Errno error = prepare(temporaryName(name), attributes, {}, file);
-    staged = {connection_.objectId(file.id)};
+    const Bytes temporary = temporaryName(name);
+    const Errno error = prepare(temporary, attributes, {}, file);
+    staged = {connection_.objectId(file.id), temporary};
     return outcomeOf(error);
   }
 
-  Outcome publish(ByteView name, const Attributes& attributes, Handle& made) override {
-    const Bytes temporary = temporaryName(name);
-    simfs::Entry entry;
+  Outcome publish(ByteView name, const Attributes& attributes, const Handle& staged, Handle& made) override {
     simfs::Inode file;
-    Errno error = connection_.lookUp(id_, temporary, entry);
-    if (error == 0) error = connection_.getAttributes(entry.id, file);
+    const Errno error = staged.id ? connection_.getAttributes(connection_.localId(staged.id), file) : ENOENT;
     if (error == ENOENT) return accept(inspect(name, attributes), attributes, made);
-    return error == 0 ? giveName(temporary, name, attributes, file, made) : outcomeOf(error);
+    return error == 0 ? giveName(staged.hint, name, attributes, file, made) : outcomeOf(error);
   }
-
-  void discard(ByteView name) override { connection_.unlink(id_, temporaryName(name)); }
 
   Outcome link(ByteView name, const Handle& existing, const Attributes& attributes) override {
     const Id file = connection_.localId(existing.id);
@@ -195,12 +193,12 @@ class SimfsTargetDirectory final : public TargetDirectory {
     const Occupant occupant = inspect(name, attributes);
     if (occupant.error != 0 || occupant.entry.id == file) return outcomeOf(occupant.error);
     // A separate copy is not what was saved, however alike it looks.
-    const bool differs = target_.options_.overwrite == Overwrite::kIfChanged && occupant.restored;
-    if (!occupant.replace && !differs) return {Outcome::kExists};
+    if (occupant.entry.type == FileType::kDirectory || !mayReplace(attributes, occupant.mtime, false)) {
+      return {Outcome::kExists};
+    }
     const Bytes temporary = temporaryName(name);
-    connection_.unlink(id_, temporary);
-    error = connection_.link(file, id_, temporary);
-    return outcomeOf(error != 0 ? error : connection_.rename(id_, temporary, id_, name));
+    error = connection_.link(file, workshop_, temporary);
+    return outcomeOf(error != 0 ? error : connection_.rename(workshop_, temporary, id_, name));
   }
 
   Outcome finish(const Attributes& attributes, bool only_if_made) override {
@@ -228,6 +226,7 @@ class SimfsTargetDirectory final : public TargetDirectory {
     Errno error = 0;
     simfs::Entry entry;
     Layout layout;
+    Time mtime;
     bool restored = false;
     bool replace = false;
 
@@ -244,46 +243,52 @@ class SimfsTargetDirectory final : public TargetDirectory {
     if (occupant.error != 0) return occupant;
     occupant.restored = looksRestored(saved, found);
     occupant.layout = std::move(found.layout);
-    const Overwrite rule = target_.options_.overwrite;
-    occupant.replace = rule == Overwrite::kAlways || (rule == Overwrite::kIfChanged && !occupant.restored) ||
-                       (rule == Overwrite::kIfNewer && saved.mtime.seconds > found.mtime.seconds);
+    occupant.mtime = found.mtime;
+    occupant.replace = mayReplace(saved, found.mtime, occupant.restored);
     return occupant;
   }
 
-  // In a striped directory the first number in a name picks its stripe. With the final name's, the
-  // rename stays on one server, as Lustre arranges for the temporary names of rsync.
-  Bytes temporaryName(ByteView name) const {
-    const uint32_t stripe = simfs::serverOfName(id_, name, UINT32_MAX) - simfs::serverOf(id_);
-    const XXH128_hash_t hash = XXH3_128bits_withSeed(name.data(), name.size(), target_.name_seed_);
-    return fmt::format(".sheaf-{}-{:016x}{:016x}", stripe, hash.high64, hash.low64);
+  bool mayReplace(const Attributes& saved, Time found, bool alike) const {
+    return replaces(target_.options_.overwrite, {{saved.mtime.seconds}, found, alike});
+  }
+
+  Bytes temporaryName(ByteView name) { return target_.workshops_.freshName(workshop_, id_, name); }
+
+  // An unlink that came late would remove the directory that has taken the name. A rename onto a file cannot.
+  Errno removeFile(ByteView name) {
+    const Bytes temporary = temporaryName(name);
+    simfs::File unused;
+    Errno error = create(workshop_, temporary, {.type = FileType::kFifo}, unused);
+    if (error == 0) error = connection_.rename(id_, name, workshop_, temporary);
+    connection_.unlink(workshop_, temporary);
+    return error;
   }
 
   // A layout that simfs refuses is left out, which the comparison afterwards notices.
-  Errno create(ByteView name, const Attributes& attributes, simfs::File& made, Access access = Access::kRead) {
+  Errno create(Id parent, ByteView name, const Attributes& attributes, simfs::File& made,
+               Access access = Access::kRead) {
     const bool any_servers = target_.options_.any_servers;
-    Errno error = any_servers ? EINVAL : connection_.create(id_, name, attributes, true, access, made);
+    Errno error = any_servers ? EINVAL : connection_.create(parent, name, attributes, true, access, made);
     if (error != EINVAL) return error;
     Attributes looser = attributes;
     for (LayoutExtent& extent : looser.layout.extents) extent.servers.clear();
-    error = connection_.create(id_, name, looser, true, access, made);
+    error = connection_.create(parent, name, looser, true, access, made);
     looser.layout = {};
-    return error != EINVAL ? error : connection_.create(id_, name, looser, true, access, made);
+    return error != EINVAL ? error : connection_.create(parent, name, looser, true, access, made);
   }
 
-  // One that is there already was left by a crash, or is being filled with the same bytes by a job
-  // that took over. So it is completed, and never cut short or replaced.
   Errno prepare(ByteView temporary, const Attributes& attributes, const Contents& contents, simfs::File& file) {
-    const bool regular = attributes.type == FileType::kRegular;
-    const Access access = regular ? Access::kWrite : Access::kRead;
-    Errno error = create(temporary, attributes, file, access);
-    if (error == EEXIST) {
-      simfs::Entry entry;
-      error = connection_.lookUp(id_, temporary, entry);
-      if (error == 0) error = connection_.getAttributes(entry.id, file);
-      if (error == 0) error = setAttributes(file, attributes);
-      if (error == 0 && regular) error = connection_.open(entry.id, access, file);
+    if (attributes.type != FileType::kRegular) return create(workshop_, temporary, attributes, file);
+    std::optional<Attributes> inheriting;
+    if (attributes.layout.extents.empty() && in_use_) {
+      simfs::Inode directory;
+      if (const Errno error = connection_.getAttributes(id_, directory)) return error;
+      inheriting.emplace(attributes).layout.extents = directory.attributes.layout.extents;
     }
-    return error == 0 && regular ? target_.fillAndClose(file, contents, attributes.size) : error;
+    const bool empty = attributes.size == 0;
+    const Errno error = create(workshop_, temporary, inheriting ? *inheriting : attributes, file,
+                               empty ? Access::kRead : Access::kWrite);
+    return error == 0 && !empty ? target_.fillAndClose(file, contents, attributes.size) : error;
   }
 
   // The mode comes last, since it ends a directory's time as unfinished.
@@ -302,17 +307,17 @@ class SimfsTargetDirectory final : public TargetDirectory {
   }
 
   Outcome giveName(ByteView temporary, ByteView name, const Attributes& saved, const simfs::Inode& file, Handle& made) {
-    Errno error = connection_.rename(id_, temporary, id_, name, false);
+    Errno error = connection_.rename(workshop_, temporary, id_, name, false);
     if (error == EEXIST || error == ENOENT) {
       const Occupant occupant = inspect(name, saved);
       if (error == ENOENT || !occupant.replace) {
-        connection_.unlink(id_, temporary);
+        connection_.unlink(workshop_, temporary);
         return accept(occupant, saved, made);
       }
-      error = connection_.rename(id_, temporary, id_, name);
+      error = connection_.rename(workshop_, temporary, id_, name);
     }
     if (error == 0) return report(saved, file, made);
-    connection_.unlink(id_, temporary);
+    connection_.unlink(workshop_, temporary);
     return outcomeOf(error);
   }
 
@@ -333,11 +338,13 @@ class SimfsTargetDirectory final : public TargetDirectory {
   SimfsTarget& target_;
   SimfsConnection& connection_;
   Id id_;
+  Id workshop_;  // zero if it has been cleared
   bool in_use_;
 };
 
-Outcome SimfsTarget::openDirectory(const Handle& handle, std::unique_ptr<TargetDirectory>& directory) {
-  directory = std::make_unique<SimfsTargetDirectory>(*this, handle);
+Outcome SimfsTarget::openDirectory(const Handle& handle, Workshop workshop,
+                                   std::unique_ptr<TargetDirectory>& directory) {
+  directory = std::make_unique<SimfsTargetDirectory>(*this, handle, workshops_.recall(workshop));
   return {};
 }
 
