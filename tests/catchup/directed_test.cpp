@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "backup/catchup/progress.h"
 #include "base/driver.h"
 #include "support/memory_site.h"
 
@@ -284,9 +285,9 @@ TEST(CatchUp, AppliesThemBelowADirectoryThatIsSeenToMoveANightLater) {
     const ObjectId result = scene.create(scene.mkdir(sick, "old"), "out");
     scene.night(BackupMode::kFull);
     fs.rename({sick, "old"}, {sick, "new"});
-    fs.failing = [&](ObjectId id) { return id == sick; };
+    scene.deadly = [](const Task& task) { return task.kind == static_cast<uint8_t>(CatchUpTask::kLookUp); };
     scene.night(BackupMode::kLog, Verdict::kPartial);
-    fs.failing = [](ObjectId) { return false; };
+    scene.deadly = [](const Task&) { return false; };
     EXPECT_EQ(scene.rows(BackupMode::kLog).at({"sick", "new", "out"}), result);
   });
 }
