@@ -58,6 +58,30 @@ struct LateObject {
   bool empty() const { return record.old || record.data == ObjectRecord::kMissing; }
 };
 
+// A row at a place where the object did not arrive late was true at the instant between the cuts, like
+// those of the objects that never moved. So it can stand, with no look at its directory's ancestors.
+// Null if there is none, or if the object may have had a second name then.
+const Place* standingPlace(const LateObject& object) {
+  const Moves& moves = object.moves;
+  if (moves.newborn || object.linked() || object.empty() || !moves.doubted.empty() || !moves.inherited.empty())
+    return nullptr;
+  if (!object.directory() && !moves.unlinked.empty() && moves.departed.size() > 1) return nullptr;
+  const auto stands = [&](const Place& place) { return !moves.arrived.contains(place); };
+  if (std::ranges::count_if(object.places, stands) != 1) return nullptr;
+  const Place& place = *std::ranges::find_if(object.places, stands);
+  return moves.departed.contains(place) ? &place : nullptr;
+}
+
+void keepPlace(const LateObject& object, const Place& kept, Step& step) {
+  for (const Place& place : object.places) {
+    if (place != kept) eraseName(step, place, {object.id});
+    carryPlace(step, place);
+  }
+  // A listing may have given the row to whatever arrived there later.
+  putName(step, kept, {object.id, object.record.attributes.type});
+  markNamed(step, object.id);
+}
+
 // Heirs' places, places that it left, and then the catalog's.
 std::vector<Place> rankChoices(const LateObject& object, std::vector<Place> unpinned) {
   const Moves& moves = object.moves;
@@ -115,7 +139,11 @@ void unpin(CatchUpTools& tools, Rows rows, Step& step) {
     LateObject object{id, std::move(*record), {}, Moves(group)};
     if (object.linked()) object.moves.doubted.clear();
     forEachBacklink(objects, id, [&](const Place& place) { object.places.push_back(place); });
-    unsettle(tools, object, step);
+    if (const Place* place = standingPlace(object)) {
+      keepPlace(object, *place, step);
+    } else {
+      unsettle(tools, object, step);
+    }
   }
 }
 
