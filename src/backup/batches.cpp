@@ -33,6 +33,70 @@ void joinRecords(Walk& walk, std::vector<Entry>& entries, std::vector<std::optio
   });
 }
 
+// What one task may have in flight, and may spend.
+class Allowance {
+ public:
+  Allowance(Walk& walk, size_t count)
+      : walk_(walk),
+        expected_(std::min(count * walk.entry_bytes, kTaskBytes)),
+        lanes_(std::clamp<size_t>(expected_ / walk.entry_bytes, 1, walk.weighRequests(kBatchLanes))),
+        memory_(walk.entry_memory.take(expected_)),
+        requests_(walk.requests.take(lanes_)) {}
+
+  size_t lanes() const { return lanes_; }
+  bool usedUp() const { return spent_ >= 2 * expected_ + kTaskSlack; }
+  void spend(size_t bytes) {
+    spent_ += bytes;
+    walk_.noteEntryCost(bytes);
+  }
+
+ private:
+  Walk& walk_;
+  size_t expected_;
+  size_t lanes_;
+  size_t spent_ = 0;
+  Budget::Lease memory_;
+  Budget::Lease requests_;
+};
+
+// As takeSome(), on one fiber. In a first walk nothing has to be looked up before a capture.
+size_t takeInWaves(Walk& walk, Directory& directory, const BatchTask& batch, Step& step) {
+  const std::span entries(batch.entries);
+  const std::optional<Bytes> nothing_stored;
+  Allowance allowance(walk, entries.size());
+  std::vector<EntryCapture> captures;
+  captures.reserve(allowance.lanes());
+  size_t next = 0;
+  while (next < entries.size() && !allowance.usedUp()) {
+    const auto wave = entries.subspan(next, std::min(allowance.lanes(), entries.size() - next));
+    captures.clear();
+    for (const auto& [listed, held] : wave) {
+      const bool known = listed.id && listed.type != FileType::kUnknown;
+      if (known && !walk.filter.match(batch.directory, listed.name, listed.type, listed.id)) {
+        captures.emplace_back().entry = &listed;
+      }
+    }
+    directory.captureAll(requestFor(std::nullopt, kInlineFileBytes), captures);
+    auto ahead = captures.begin();
+    for (const Entry& entry : wave) {
+      const bool captured = ahead != captures.end() && ahead->entry == &entry.listed;
+      EntryVisit visit(walk, directory, batch.directory, entry, nothing_stored, step);
+      allowance.spend(visit.run(captured ? &*ahead++ : nullptr));
+    }
+    next += wave.size();
+  }
+  return next;
+}
+
+size_t takeOnFibers(Walk& walk, Directory& directory, BatchTask& batch, Step& step) {
+  std::vector<Entry>& entries = batch.entries;
+  std::vector<std::optional<Bytes>> stored(entries.size());
+  if (isRescan(batch.directory.way) || batch.directory.way == Way::kUnknown) joinRecords(walk, entries, stored);
+  return takeSome(walk, entries.size(), [&](size_t i) {
+    return EntryVisit(walk, directory, batch.directory, entries[i], stored[i], step).run();
+  });
+}
+
 }  // namespace
 
 void finishBatch(const BatchTask& batch, Step& step) {
@@ -79,19 +143,10 @@ void spawnBatches(Walk& walk, const Node& directory, std::vector<Entry> entries,
 }
 
 size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& take) {
-  const size_t estimate = walk.entry_bytes;
-  const size_t expected = std::min(count * estimate, kTaskBytes);
-  const size_t lanes = std::clamp<size_t>(expected / estimate, 1, walk.weighRequests(kBatchLanes));
-  const Budget::Lease memory = walk.entry_memory.take(expected);
-  const Budget::Lease requests = walk.requests.take(lanes);
+  Allowance allowance(walk, count);
   size_t next = 0;
-  size_t bytes = 0;
-  parallelFor(lanes, lanes, [&](size_t) {
-    while (next < count && bytes < 2 * expected + kTaskSlack) {
-      const size_t cost = take(next++);
-      bytes += cost;
-      walk.noteEntryCost(cost);
-    }
+  parallelFor(allowance.lanes(), allowance.lanes(), [&](size_t) {
+    while (next < count && !allowance.usedUp()) allowance.spend(take(next++));
   });
   return next;
 }
@@ -99,11 +154,8 @@ size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& t
 void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) {
   std::vector<Entry>& entries = batch.entries;
   if (entries.empty()) return finishBatch(batch, step);
-  std::vector<std::optional<Bytes>> stored(entries.size());
-  if (isRescan(batch.directory.way) || batch.directory.way == Way::kUnknown) joinRecords(walk, entries, stored);
-  const size_t next = takeSome(walk, entries.size(), [&](size_t i) {
-    return EntryVisit(walk, directory, batch.directory, entries[i], stored[i], step).run();
-  });
+  const bool in_waves = batch.directory.way == Way::kFresh && walk.source.info().captures_together;
+  const size_t next = in_waves ? takeInWaves(walk, directory, batch, step) : takeOnFibers(walk, directory, batch, step);
   if (next == entries.size()) return finishBatch(batch, step);
   entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(next));
   spawnBatch(walk, batch, step);

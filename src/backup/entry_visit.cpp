@@ -29,7 +29,8 @@ EntryVisit::EntryVisit(Walk& walk, Directory& directory, const Node& parent, con
       id_(entry.listed.id),
       type_(entry.listed.type) {}
 
-size_t EntryVisit::run() {
+size_t EntryVisit::run(EntryCapture* ahead) {
+  ahead_ = ahead;
   if (type_ != FileType::kUnknown && leaveOut(type_, id_)) return 0;
   // What may be left out, or passed over, is not read before that is known.
   const bool unsure_of_rules = type_ == FileType::kUnknown && (parent_.cache || !walk_.filter.rules().empty());
@@ -77,8 +78,13 @@ bool EntryVisit::isUnchanged() {
 
 bool EntryVisit::capture() {
   for (int tries = 0; tries < kLookupTries; ++tries) {
-    capture_ = {};
-    outcome_ = directory_.capture(entry_.listed, requestFor(previous_, kInlineFileBytes), capture_);
+    if (EntryCapture* ahead = std::exchange(ahead_, nullptr)) {
+      capture_ = std::move(ahead->capture);
+      outcome_ = ahead->outcome;
+    } else {
+      capture_ = {};
+      outcome_ = directory_.capture(entry_.listed, requestFor(previous_, kInlineFileBytes), capture_);
+    }
     if (outcome_.code != Outcome::kFailed || capture_.handle.id) break;
   }
   const ObjectId guess = id_ ? id_ : entry_.guess();

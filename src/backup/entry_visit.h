@@ -12,8 +12,8 @@ class EntryVisit {
   EntryVisit(Walk& walk, Directory& directory, const Node& parent, const Entry& entry,
              const std::optional<Bytes>& stored, Step& step);
 
-  // Returns the bytes of rows and contents that it cost.
-  size_t run();
+  // Returns the bytes of rows and contents that it cost. `ahead` stands for the first try at a capture.
+  size_t run(EntryCapture* ahead = nullptr);
 
  private:
   size_t takeForWalk();
@@ -40,6 +40,7 @@ class EntryVisit {
   ObjectId id_;
   FileType type_;
   std::optional<Previous> previous_;
+  EntryCapture* ahead_ = nullptr;
   Capture capture_;
   Outcome outcome_;
 };

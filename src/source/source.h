@@ -3,6 +3,7 @@
 // The filesystem that is backed up. Calls wait as fibers, and many run at once.
 
 #include <memory>
+#include <span>
 #include <string>
 
 #include "base/throttle.h"
@@ -45,6 +46,12 @@ struct DirectoryEntry {
   uint64_t next_cookie = 0;            // of the entry after this one
 };
 
+struct EntryCapture {
+  const DirectoryEntry* entry = nullptr;
+  Outcome outcome;
+  Capture capture;
+};
+
 struct DirectoryPage {
   std::vector<DirectoryEntry> entries;  // without "." and ".."
   // Where to go on so that nothing is missed, which may repeat the last few entries. Unset at the end.
@@ -75,6 +82,10 @@ class Directory {
   virtual Outcome lookUp(ByteView name, Handle& handle, FileType& type) = 0;
   // Captures a listed entry: by its id where it has one, else whatever has the name now.
   virtual Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) = 0;
+  // The same for each of some tens of entries, whose types are known.
+  virtual void captureAll(const CaptureRequest& request, std::span<EntryCapture> entries) {
+    for (EntryCapture& each : entries) each.outcome = capture(*each.entry, request, each.capture);
+  }
 };
 
 struct SourceInfo {
@@ -86,6 +97,8 @@ struct SourceInfo {
   bool lists_ids = false;
   // True if every write changes the version, so that `known_version` need not have been `settled`.
   bool exact_versions = false;
+  // True if Directory::captureAll() has its entries in flight together, at less cost than a fiber for each.
+  bool captures_together = false;
   // How many captures one process should have in flight.
   size_t width = 1;
 };

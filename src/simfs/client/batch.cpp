@@ -87,6 +87,15 @@ Errno Batch::wait() {
   return error;
 }
 
+void Batch::open(Id id, File& file, Access access) {
+  file.access = access;
+  Inode& inode = file;
+  Channel& server = client_->metadataServer(id);
+  if (access == Access::kWrite) return send(server, Plain<Op::kOpenForWriting>{id}, Channel::readReply<Inode>, &inode);
+  if (stripesOf(id) > 1) return getAttributes(id, inode);
+  send(server, Plain<Op::kOpen>{id}, Channel::readReply<Inode>, &inode);
+}
+
 void Batch::getAttributes(Id id, Inode& inode) {
   inode.id = 0;
   for (uint32_t stripe = 0; stripe < stripesOf(id); ++stripe) {

@@ -84,10 +84,7 @@ Errno Client::readLink(Id id, Bytes& target) {
 }
 
 Errno Client::open(Id id, Access access, File& file) {
-  file.access = access;
-  Inode& inode = file;
-  if (access == Access::kWrite) return metadataServer(id).call(Plain<Op::kOpenForWriting>{id}, inode);
-  return stripesOf(id) > 1 ? getAttributes(id, inode) : metadataServer(id).call(Plain<Op::kOpen>{id}, inode);
+  return once(*this, [&](Batch& batch) { batch.open(id, file, access); });
 }
 
 Errno Client::close(const File& file) {

@@ -145,6 +145,7 @@ class Batch {
   Batch& operator=(const Batch&) = delete;
   ~Batch();
 
+  void open(Id id, File& file, Access access = Access::kRead);
   void getAttributes(Id id, Inode& inode);
   void getXattrs(Id id, std::vector<Xattr>& xattrs);
   void readLink(Id id, Bytes& target);

@@ -22,12 +22,13 @@ bool within(int64_t seconds, std::optional<int64_t> ctime) { return ctime && *ct
 // Closes without waiting for the reply: closing after reading cannot fail in a way that matters.
 void closeInBackground(SimfsConnection& connection, const simfs::File& file) { Batch(connection).close(file); }
 
+// One capture, as steps that each send requests and name the step that takes the replies. So one
+// fiber can lead many, whose state then lies together and not on as many cold stacks.
 class Capturer {
  public:
-  Capturer(SimfsConnection& connection, const CaptureRequest& request, Capture& capture)
-      : connection_(connection), request_(request), capture_(capture), batch_(connection) {}
-
-  Outcome run(simfs::Id id, FileType type) {
+  Capturer(SimfsConnection& connection, simfs::Id id, FileType type, const CaptureRequest& request, Capture& capture,
+           Outcome& outcome)
+      : connection_(connection), request_(request), capture_(capture), outcome_(outcome), batch_(connection) {
     capture_.handle = {connection_.objectId(id)};
     capture_.version = 0;
     capture_.settled = true;
@@ -37,66 +38,46 @@ class Capturer {
     // An open tells the attributes too, but needs a close: start with it only if a read is likely.
     const bool may_be_file = type == FileType::kRegular || type == FileType::kUnknown;
     open_ = may_be_file && request_.read_limit > 0 && !request_.known_version;
-    Errno error = open_ ? connection_.open(id, simfs::Access::kRead, file_) : connection_.getAttributes(id, file_);
-    if (error != 0) return outcomeOf(error);
+    open_ ? batch_.open(id, file_) : batch_.getAttributes(id, file_);
+  }
 
-    Attributes& attributes = file_.attributes;
-    if (attributes.type == FileType::kDirectory) capture_.settled = !within(kLatelySeconds, attributes.ctime.seconds);
-    if (file_.more_xattrs) batch_.getXattrs(id, attributes.xattrs);
-    if (attributes.type == FileType::kSymlink) batch_.readLink(id, attributes.link_target);
-    error = attributes.type == FileType::kRegular ? captureData() : batch_.wait();
-    if (open_) closeInBackground(connection_, file_);
-    connection_.throttle().settle(kByteMeter, paid_, capture_.contents ? capture_.contents->bytes.size() : 0);
-    capture_.attributes = std::move(attributes);
-    if (error != 0 || busy_) capture_.contents.reset();
-    return error == 0 && busy_ ? Outcome{Outcome::kBusy} : outcomeOf(error);
+  // Takes the next step, if there is one. True if another follows.
+  bool advance() {
+    if (next_ != nullptr) (this->*std::exchange(next_, nullptr))(batch_.wait());
+    return next_ != nullptr;
   }
 
  private:
-  Errno captureData() {
-    const bool wanted = request_.read_limit > 0 && !(request_.skip_linked && file_.attributes.links > 1);
-    const bool capped = wanted && connection_.throttle().caps(kByteMeter);
-    if (const Errno error = capped ? payForContents() : 0) return error;
-    const uint64_t eager_bytes = wanted && open_ && !capped ? eagerBytes() : 0;
-    DataState before;
-    DataState after;
-    batch_.getData(file_, before);
-    if (eager_bytes > 0) {
-      batch_.read(file_, {0, eager_bytes}, capture_.contents.emplace());
-      batch_.getData(file_, after);
-    }
-    Errno error = batch_.wait();
-    simfs::merge(file_.attributes, before);
-    capture_.version = before.version;
-    capture_.settled = !within(kMayBeOpenSeconds, before.ctime);
-    if (error != 0 || !wanted || request_.known_version == before.version) return error;
+  bool wanted() const { return request_.read_limit > 0 && !(request_.skip_linked && file_.attributes.links > 1); }
 
-    bool look_again = false;
-    if (before.size > request_.read_limit) {
-      capture_.contents.reset();
-      after = before;
-    } else if (eager_bytes == 0 || before.size > eager_bytes) {
-      error = readWhole(before.size);
-      look_again = true;
+  void takeInode(Errno error) {
+    if (error != 0) {
+      outcome_ = outcomeOf(error);
+      return;
     }
-    // A write that spans stripes lands piece by piece. A smaller file has only one piece.
-    if (error == 0 && within(kLatelySeconds, before.ctime) && before.size >= simfs::kStripeAlignment) {
-      sleepFor(kStandStill);
-      look_again = true;
+    Attributes& attributes = file_.attributes;
+    if (attributes.type == FileType::kDirectory) capture_.settled = !within(kLatelySeconds, attributes.ctime.seconds);
+    if (file_.more_xattrs) batch_.getXattrs(file_.id, attributes.xattrs);
+    if (attributes.type == FileType::kSymlink) batch_.readLink(file_.id, attributes.link_target);
+    next_ = &Capturer::finish;
+    if (attributes.type != FileType::kRegular) return;
+    const bool capped = wanted() && connection_.throttle().caps(kByteMeter);
+    eager_bytes_ = wanted() && open_ && !capped ? eagerBytes() : 0;
+    batch_.getData(file_, before_);
+    if (eager_bytes_ > 0) {
+      batch_.read(file_, {0, eager_bytes_}, capture_.contents.emplace());
+      batch_.getData(file_, after_);
     }
-    if (error == 0 && look_again) error = connection_.getData(file_, after);
-    busy_ = after.version != before.version;
-    return error;
+    next_ = capped ? &Capturer::payForContents : &Capturer::takeFirstLook;
   }
 
-  // With a look of its own, so that the wait does not lie between the two that prove the copy.
-  Errno payForContents() {
-    DataState state;
-    batch_.getData(file_, state);
-    if (const Errno error = batch_.wait()) return error;
-    if (state.size <= request_.read_limit && request_.known_version != state.version) paid_ = state.size;
+  // After a look of its own, so that the wait does not lie between the two that prove the copy.
+  void payForContents(Errno error) {
+    if (error != 0) return finish(error);
+    if (before_.size <= request_.read_limit && request_.known_version != before_.version) paid_ = before_.size;
     connection_.throttle().take(kByteMeter, paid_);
-    return 0;
+    batch_.getData(file_, before_);
+    next_ = &Capturer::takeFirstLook;
   }
 
   // A read can travel between two looks at the version only if one data server runs all three, in
@@ -107,24 +88,80 @@ class Capturer {
     return std::min({request_.read_limit, layout.extents.front().stripe_size, kMostEagerBytes});
   }
 
-  Errno readWhole(uint64_t size) {
-    Contents& contents = capture_.contents.emplace();
-    if (size == 0) return 0;
-    if (!open_) {
-      simfs::File opened;
-      if (const Errno error = connection_.open(file_.id, simfs::Access::kRead, opened)) return error;
-      open_ = true;
+  void takeFirstLook(Errno error) {
+    simfs::merge(file_.attributes, before_);
+    capture_.version = before_.version;
+    capture_.settled = !within(kMayBeOpenSeconds, before_.ctime);
+    if (error != 0 || !wanted() || request_.known_version == before_.version) return finish(error);
+    if (before_.size > request_.read_limit) {
+      capture_.contents.reset();
+      after_ = before_;
+    } else if (eager_bytes_ == 0 || before_.size > eager_bytes_) {
+      capture_.contents.emplace();
+      look_again_ = true;
+      if (before_.size > 0) return open_ ? readWhole(0) : openLate();
     }
-    return connection_.read(file_, {0, size}, contents);
+    takeContents(0);
+  }
+
+  void openLate() {
+    batch_.open(file_.id, *(opened_late_ = std::make_unique<simfs::File>()));
+    next_ = &Capturer::readWhole;
+  }
+
+  void readWhole(Errno error) {
+    if (error != 0) return finish(error);
+    open_ = true;
+    batch_.read(file_, {0, before_.size}, *capture_.contents);
+    next_ = &Capturer::takeContents;
+  }
+
+  void takeContents(Errno error) {
+    if (error != 0) return finish(error);
+    // A write that spans stripes lands piece by piece. A smaller file has only one piece.
+    if (before_.size >= simfs::kStripeAlignment && within(kLatelySeconds, before_.ctime)) {
+      still_until_ = now() + kStandStill;
+      next_ = &Capturer::lookAgain;
+    } else {
+      look_again_ ? lookAgain(0) : compare(0);
+    }
+  }
+
+  void lookAgain(Errno /*none*/) {
+    if (still_until_ && *still_until_ > now()) sleepFor(*still_until_ - now());
+    batch_.getData(file_, after_);
+    next_ = &Capturer::compare;
+  }
+
+  void compare(Errno error) {
+    finish(error);
+    if (error != 0 || after_.version == before_.version) return;
+    capture_.contents.reset();
+    outcome_ = {Outcome::kBusy};
+  }
+
+  void finish(Errno error) {
+    if (open_) closeInBackground(connection_, file_);
+    connection_.throttle().settle(kByteMeter, paid_, capture_.contents ? capture_.contents->bytes.size() : 0);
+    capture_.attributes = std::move(file_.attributes);
+    if (error != 0) capture_.contents.reset();
+    outcome_ = outcomeOf(error);
   }
 
   SimfsConnection& connection_;
   const CaptureRequest& request_;
   Capture& capture_;
-  simfs::File file_;
+  Outcome& outcome_;
+  void (Capturer::*next_)(Errno) = &Capturer::takeInode;
   bool open_ = false;
-  bool busy_ = false;
+  bool look_again_ = false;
+  uint64_t eager_bytes_ = 0;
   uint64_t paid_ = 0;
+  std::optional<Instant> still_until_;
+  simfs::File file_;
+  std::unique_ptr<simfs::File> opened_late_;
+  DataState before_;
+  DataState after_;
   Batch batch_;
 };
 
@@ -132,7 +169,29 @@ class Capturer {
 
 Outcome captureSimfsObject(SimfsConnection& connection, simfs::Id id, FileType type, const CaptureRequest& request,
                            Capture& capture) {
-  return Capturer(connection, request, capture).run(id, type);
+  Outcome outcome;
+  Capturer capturer(connection, id, type, request, capture, outcome);
+  while (capturer.advance()) {
+  }
+  return outcome;
+}
+
+void captureSimfsEntries(SimfsConnection& connection, const CaptureRequest& request, std::span<EntryCapture> entries) {
+  if (connection.throttle().caps(kByteMeter)) {
+    // On one fiber, each wait for credit would lie between the looks of the other captures.
+    return parallelFor(entries.size(), entries.size(), [&](size_t i) {
+      auto& [entry, outcome, capture] = entries[i];
+      outcome = captureSimfsObject(connection, connection.localId(entry->id), entry->type, request, capture);
+    });
+  }
+  std::vector<std::optional<Capturer>> capturers(entries.size());
+  for (size_t i = 0; i < entries.size(); ++i) {
+    auto& [entry, outcome, capture] = entries[i];
+    capturers[i].emplace(connection, connection.localId(entry->id), entry->type, request, capture, outcome);
+  }
+  for (bool more = true; std::exchange(more, false);) {
+    for (size_t i = 0; i < entries.size(); ++i) more |= capturers[i]->advance();
+  }
 }
 
 // The capture saw `version` before this began, and a version never comes back: one look suffices.

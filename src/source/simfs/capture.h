@@ -8,9 +8,10 @@
 
 namespace sheaf {
 
-// As Source::capture() and Source::read().
+// As Source::capture(), Directory::captureAll() and Source::read().
 Outcome captureSimfsObject(SimfsConnection& connection, simfs::Id id, FileType type, const CaptureRequest& request,
                            Capture& capture);
+void captureSimfsEntries(SimfsConnection& connection, const CaptureRequest& request, std::span<EntryCapture> entries);
 Outcome readSimfsRange(SimfsConnection& connection, simfs::Id id, uint64_t version, Span range, Contents& contents,
                        uint64_t& next_data);
 

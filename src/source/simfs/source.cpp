@@ -49,6 +49,10 @@ class SimfsDirectory final : public Directory {
     return captureSimfsObject(connection_, object.id, object.type, request, capture);
   }
 
+  void captureAll(const CaptureRequest& request, std::span<EntryCapture> entries) override {
+    captureSimfsEntries(connection_, request, entries);
+  }
+
  private:
   SimfsConnection& connection_;
   simfs::Id id_;
@@ -67,6 +71,7 @@ class SimfsSource final : public Source {
     info_.opens_by_id = true;
     info_.exact_versions = true;
     info_.lists_ids = true;
+    info_.captures_together = true;
     info_.width = kCapturesInFlight;
     if (connection_.settings().change_log) log_ = makeSimfsChangeLog(connection_);
   }
