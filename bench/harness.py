@@ -2,12 +2,15 @@
 
 import contextlib
 import json
+import mmap
 import os
 import re
+import select
 import shutil
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable, Iterator
@@ -18,7 +21,7 @@ from programs import Background, Line, Sheaf, Simfs, run, simfs  # noqa: E402
 __all__ = ["Bench", "Figures", "Measured", "Sheaf", "Simfs", "Site", "peak_memory", "run", "simfs", "timed"]
 
 Figures = dict[str, float]
-MOST_SECONDS = 1800
+MOST_SECONDS = float(os.environ.get("SHEAF_BENCH_SECONDS", 1800))  # for any one command
 
 
 def timed(action: Callable[[], object]) -> float:
@@ -76,10 +79,11 @@ class Site:
         before, cpu, started = self.servers(cluster), busy_cpu_seconds(), time.monotonic()
         command = self.repo.start(*arguments)
         peaks: Figures = {}
-        while memory and command.running():
-            peak_memory(command, peaks)
-            time.sleep(0.5)
-        command.process.wait()
+        with open(os.pidfd_open(command.process.pid)) as process:
+            while not select.select([process], [], [], 0.25)[0]:
+                assert time.monotonic() - started < MOST_SECONDS, f"no end after {command.lines()[-2:]}"
+                if memory:
+                    peak_memory(command, peaks)
         seconds, cpu = time.monotonic() - started, busy_cpu_seconds() - cpu
         pairs = list(zip(before, self.servers(cluster)))
         return Measured(command.wait().summary, seconds, cpu / seconds / len(os.sched_getaffinity(0)),
@@ -105,7 +109,8 @@ class Site:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def check_contents(self) -> None:
-        self.repo("check", "--read-data", timeout=MOST_SECONDS)
+        if self.judged:
+            self.repo("check", "--read-data", timeout=MOST_SECONDS)
 
 
 class Bench:
@@ -153,10 +158,21 @@ class Bench:
         with self.site(files, *options, sizes=sizes, mds=mds) as site:
             return site.backup()
 
-    def disk_rate(self) -> float:
-        """The bytes a second that the repository's disk takes from eight direct writers."""
-        with self.scratch() as folder:
-            mib = max(16, self.scaled(512) // 16 * 16)
-            script = f"for i in 1 2 3 4 5 6 7 8; do dd if=/dev/zero of=$i bs=16M count={mib // 16} " \
-                     "oflag=direct conv=fsync status=none & done; wait"
-            return 8 * mib * 2**20 / timed(lambda: run("sh", "-c", script, cwd=folder))
+    def disk_rate(self, size: int) -> float:
+        """The bytes a second at which the repository's disk takes about `size` random bytes, in its best manner:
+        eight long files, written directly from huge pages and synced once."""
+        writers, block = 8, 4 << 20
+        blocks = max(1, size // writers // block)
+        with self.scratch() as folder, mmap.mmap(-1, block, mmap.MAP_PRIVATE) as noise:
+            noise.madvise(mmap.MADV_HUGEPAGE)
+            noise.write(os.urandom(block))
+
+            def write(number: int) -> None:
+                with open(os.open(folder / str(number), os.O_WRONLY | os.O_CREAT | os.O_DIRECT), "wb", 0) as file:
+                    for _ in range(blocks):
+                        assert file.write(noise) == block
+                    os.fsync(file)
+
+            os.sync()
+            with ThreadPoolExecutor(writers) as pool:
+                return writers * blocks * block / timed(lambda: list(pool.map(write, range(writers))))

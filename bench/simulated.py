@@ -1,6 +1,7 @@
 """The benchmarks on simfs. Each snapshot is checked by the judge, outside the timing."""
 
 import signal
+import statistics
 import time
 
 from harness import Bench, Figures, Sheaf, peak_memory, simfs, timed
@@ -45,14 +46,18 @@ def four(bench: Bench) -> Figures:
 
 def sizes(bench: Bench) -> Figures:
     """Small files, real sizes, and one huge file. The floor counts the repository's disk too."""
-    disk = bench.disk_rate()
-    figures = {"disk_GB/s": disk / 1e9}
-    for name, files, options in (("small", MILLION, ()), ("real", 16000, ()),
-                                 ("huge", 1, ("--huge-file", bench.scaled(16 << 30)))):
+    runs, rates = {}, []
+    for name, files, options in (("small", 3 * MILLION // 2, ()), ("real", 16000, ()),
+                                 ("huge", 1, ("--huge-file", bench.scaled(24 << 30)))):
         with bench.site(files, *options, sizes=name.replace("huge", "tiny")) as site:
-            run = site.backup()
+            runs[name] = site.backup()
             site.check_contents()
-        figures |= {f"{name}_GB/s": run.summary["bytes_read"] / run.seconds / 1e9, f"{name}_cpu": run.cpu_share,
+        rates.append(bench.disk_rate(runs[name].summary["bytes_stored"] // 2))
+    disk = statistics.median(rates)
+    figures = {"disk_GB/s": disk / 1e9, "disk_best/worst": max(rates) / min(rates)}
+    for name, run in runs.items():
+        figures |= {f"{name}_s": run.seconds, f"{name}_GB/s": run.summary["bytes_read"] / run.seconds / 1e9,
+                    f"{name}_cpu": run.cpu_share,
                     f"{name}/floor": run.seconds / max(run.floor, run.summary["bytes_stored"] / disk)}
     return figures
 
@@ -80,12 +85,14 @@ def shapes(bench: Bench) -> Figures:
 
 
 def jobs(bench: Bench) -> Figures:
-    """1, 8 and 16 jobs of one walker, with enough metadata servers not to be the limit."""
-    rates = {}
-    for count in (1, 8, 16):
+    """1 and 16 jobs of one walker, with enough metadata servers not to be the limit."""
+    figures = {}
+    for count in (1, 16):
         with bench.site(count * MILLION, mds=32) as site:
-            rates[count] = site.backup("--jobs", count, "--walkers", 1).rate
-    return {"one_files/s": rates[1], "8/one": rates[8] / rates[1], "16/one": rates[16] / rates[1]}
+            run = site.backup("--jobs", count, "--walkers", 1)
+        found = {"files/s": run.rate, "cpu": run.cpu_share, **run.phases()}
+        figures |= {f"{count}_{what}": value for what, value in found.items()}
+    return figures | {"16/1": figures["16_files/s"] / figures["1_files/s"]}
 
 
 def vary(bench: Bench, variants: dict[str, tuple[object, ...]]) -> Figures:
