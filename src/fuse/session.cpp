@@ -59,7 +59,7 @@ ssize_t FuseSession::writeReply(int fd, iovec* parts, int count, void* self) {
   return ::writev(fd, parts, count);
 }
 
-bool FuseSession::receive(Bytes& buffer, Bytes& request) {
+bool FuseSession::receive(Bytes& buffer, Bytes& request, const std::function<void()>& wait) {
   const int fd = fuse_session_fd(session_.get());
   while (fuse_session_exited(session_.get()) == 0) {
     const ssize_t size = ::read(fd, buffer.data(), buffer.size());
@@ -70,7 +70,7 @@ bool FuseSession::receive(Bytes& buffer, Bytes& request) {
     if (size == 0 || errno == ENODEV) break;
     // ENOENT is a request that was withdrawn.
     if (errno != EAGAIN && errno != EINTR && errno != ENOENT) failSystem("cannot read from FUSE");
-    if (errno == EAGAIN) waitReadable(fd, kExitCheckInterval);
+    if (errno == EAGAIN) wait();
   }
   return false;
 }
@@ -80,8 +80,18 @@ void FuseSession::serve(void* filesystem) {
   Bytes buffer(kLargestRequest, '\0');
   Signal answered;
   size_t in_flight = 0;
+  // A request wakes every thread that watches the device, under a lock that all requests need. So the first
+  // thread watches, and any other only while it has no answer to come back for.
+  const bool first = !served_.exchange(true);
+  const std::function<void()> wait = [&] {
+    if (first || in_flight == 0) {
+      waitReadable(fuse_session_fd(session_.get()), kExitCheckInterval);
+    } else {
+      answered.wait();
+    }
+  };
   Group requests;
-  for (Bytes request; receive(buffer, request);) {
+  for (Bytes request; receive(buffer, request, wait);) {
     ++in_flight;
     requests.spawn([&, request = std::move(request)]() mutable {
       const fuse_buf message{.size = request.size(), .mem = request.data()};

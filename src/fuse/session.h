@@ -10,6 +10,7 @@
 #include <fuse_lowlevel.h>
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -39,9 +40,10 @@ class FuseSession {
 
  private:
   static ssize_t writeReply(int fd, iovec* parts, int count, void* self);
-  bool receive(Bytes& buffer, Bytes& request);
+  bool receive(Bytes& buffer, Bytes& request, const std::function<void()>& wait);
 
   std::atomic<bool> greeted_ = false;
+  std::atomic<bool> served_ = false;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;
 };
 
