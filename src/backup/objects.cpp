@@ -105,7 +105,14 @@ size_t takeRegular(Walk& walk, const FileTask& file, Capture& capture, const std
 
 CaptureRequest requestFor(const std::optional<Previous>& previous, uint64_t read_limit, bool alone) {
   CaptureRequest request{.read_limit = read_limit, .skip_linked = !alone};
-  if (previous && previous->vouches) request.known_version = previous->record.version;
+  if (!previous) return request;
+  const ObjectRecord& record = previous->record;
+  if (previous->vouches) request.known_version = record.version;
+  if (record.attributes.type == FileType::kDirectory && record.settled && !record.old) {
+    request.known_directory = &record.attributes;
+    request.known_id = previous->id;
+  }
+  return request;
   return request;
 }
 

@@ -38,7 +38,7 @@ Previous Walk::asPrevious(ObjectId id, ObjectRecord record, bool is_spare) {
   const bool is_damaged = has_damage_ && damaged.get(idKey(id));
   const bool has_contents = record.data == ObjectRecord::kWhole || record.data == ObjectRecord::kChunked;
   const bool vouches = has_contents && !is_damaged && (record.settled || source.info().exact_versions);
-  return {std::move(record), is_spare, is_damaged, vouches};
+  return {std::move(record), is_spare, is_damaged, vouches, false, id};
 }
 
 std::optional<Previous> Walk::spareOf(ObjectId id) {

@@ -34,6 +34,7 @@ struct Previous {
   bool damaged = false;  // its contents must not be used again
   bool vouches = false;  // its contents are the file's for as long as the version is equal
   bool listed = false;   // a directory that is known to be fully listed
+  ObjectId id;
 };
 
 class Walk {
@@ -130,6 +131,7 @@ void runRecheck(Walk& walk, const KeyRange& range, Step& step);
 void runDescend(Walk& walk, const NamesTask& task, Step& step);
 
 // objects.cpp
+// The request points into `previous`.
 CaptureRequest requestFor(const std::optional<Previous>& previous, uint64_t read_limit, bool alone = false);
 // Does what follows from a capture of `file`, whose outcome is not kGone: writes its record, or leaves
 // that to later tasks. Returns the bytes that it cost.

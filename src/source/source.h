@@ -21,6 +21,10 @@ struct CaptureRequest {
   bool skip_linked = false;
   // The caller also has the attributes that go with `known_version`, so the source may answer `unchanged`.
   bool known_attributes = false;
+  // A directory's attributes from a capture that was `settled`. If the object is `known_id` and its status is the
+  // same, the source may take the xattrs, the project and the layout from here.
+  const Attributes* known_directory = nullptr;
+  ObjectId known_id;
 };
 
 struct Capture {

@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/xattr.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/descriptor.h"
@@ -111,6 +113,26 @@ POSIX_TEST(Reading, WriteInTheSameTickIsNotSettled) {
   EXPECT_FALSE(found.settled);
   top_.reset();
   source_.reset();
+}
+
+POSIX_TEST(Reading, KnownDirectoryIsExaminedAgainOnceItChanges) {
+  fs::create_directory(root_ / "a");
+  open();
+  const Capture first = settledCapture("a");
+  Attributes known = first.attributes;
+  known.xattrs = {{"user.only", "in the catalog"}};
+  const auto xattrs_if_known_as = [&](ObjectId id) {
+    Capture again;
+    EXPECT_TRUE(top_->capture({"a", FileType::kDirectory}, {.known_directory = &known, .known_id = id}, again).ok());
+    return again.attributes.xattrs;
+  };
+  EXPECT_EQ(xattrs_if_known_as(first.handle.id), known.xattrs);
+  EXPECT_EQ(xattrs_if_known_as(source_->info().root.id), first.attributes.xattrs);
+
+  ASSERT_EQ(::setxattr((root_ / "a").c_str(), "user.new", "1", 1, 0), 0);
+  const std::vector<Xattr> now = xattrs_if_known_as(first.handle.id);
+  EXPECT_EQ(std::ranges::count(now, "user.new", &Xattr::name), 1);
+  EXPECT_EQ(std::ranges::count(now, "user.only", &Xattr::name), 0);
 }
 
 POSIX_TEST(Reading, KnownVersionIsNotReadUntilItChanges) {

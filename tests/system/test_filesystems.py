@@ -54,6 +54,23 @@ def test_rescan_reads_only_what_changed(repo, owned, kind):
 
 
 @needs_root
+@pytest.mark.parametrize("kind", LOCAL_KINDS)
+def test_rescan_sees_what_no_log_would_show(repo, owned, kind):
+    tree = owned(Local, kind).path / "tree"
+    make_plain_tree(tree)
+    with open(tree / "d0/held", "wb", buffering=0) as held:
+        held.write(b"opened before the first backup")
+        os.utime(held.fileno(), (0, 0))
+        time.sleep(0.1)
+        repo.backup(tree, *FEW)
+        os.pwrite(held.fileno(), b"OPENED", 0)
+        os.setxattr(tree / "d1", "user.late", b"1")
+        assert repo.backup(tree, *FEW)["files_read"] == 1
+        repo("restore", "latest", tree.parent / "copy", *FEW)
+    assert_identical(tree, tree.parent / "copy")
+
+
+@needs_root
 def test_btrfs_subvolumes_belong_to_the_tree(repo, owned):
     tree = owned(Local, "btrfs").path / "tree"
     tree.mkdir()

@@ -2,6 +2,7 @@
 #include "base/codec.h"
 #include "source/posix/dispatcher.h"
 #include "source/posix/fanotify.h"
+#include "source/posix/layouts.h"
 #include "source/posix/listing.h"
 #include "source/posix/posix.h"
 #include "source/posix/reading.h"
@@ -11,6 +12,16 @@ namespace {
 
 bool isStale(Outcome outcome) { return outcome.error == ESTALE || outcome.error == ENOENT; }
 
+// Whatever else a directory has changes only with its ctime, unless it is shown the root's default layout.
+bool isKnownDirectory(const Found& found, ObjectId id, const CaptureRequest& request) {
+  if (request.known_directory == nullptr || request.known_id != id) return false;
+  const LayoutFormat* layouts = found.volume->traits().layouts;
+  if (layouts != nullptr && layouts->showsRootDefault()) return false;
+  Attributes now = *request.known_directory;
+  copyStatus(found.status, now);
+  return now == *request.known_directory;
+}
+
 class PosixSource : public Source {
  public:
   PosixSource(const SourceOptions& options, const Traits* traits);
@@ -19,17 +30,18 @@ class PosixSource : public Source {
   ChangeLog* changeLog() override;
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
   Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override {
-    return captureFrom([&] { return tree_.find(handle, openedAs(type)); }, request, capture);
+    return captureFrom([&] { return tree_.find(handle, openedAs(type, request)); }, request, capture);
   }
   Outcome read(const Handle& handle, uint64_t version, Span range, Contents& contents, uint64_t& next_data) override;
   uint64_t operations() const override { return operations_; }
   Throttle& throttle() override { return throttle_; }
 
   const Tree& tree() const { return tree_; }
-  // How to open an object of this type for a capture. A directory on a server need not be opened at all.
-  FileType openedAs(FileType type) const {
+  // How to open an object of this type for a capture. A directory on a server is opened only for its project id.
+  FileType openedAs(FileType type, const CaptureRequest& request) const {
     const Traits& traits = tree_.volume().traits();
-    return type != FileType::kDirectory || traits.local || traits.projects ? type : FileType::kUnknown;
+    const bool asks_project = traits.projects && request.known_directory == nullptr;
+    return type != FileType::kDirectory || traits.local || asks_project ? type : FileType::kUnknown;
   }
   // One operation: a capture, a lookup, a page or a range.
   template <typename Call>
@@ -93,7 +105,7 @@ class PosixDirectory : public Directory {
         return {};
       }
     }
-    return source_.captureFrom([&] { return find(entry); }, request, capture);
+    return source_.captureFrom([&] { return find(entry, request); }, request, capture);
   }
 
  private:
@@ -106,9 +118,9 @@ class PosixDirectory : public Directory {
     return versionOf(status) == version;
   }
 
-  Found find(const DirectoryEntry& entry) const {
+  Found find(const DirectoryEntry& entry, const CaptureRequest& request) const {
     const Tree& tree = source_.tree();
-    const FileType type = source_.openedAs(entry.type);
+    const FileType type = source_.openedAs(entry.type, request);
     if (entry.id && tree.opensById() && !isForeign(entry.id)) return tree.find(Handle{entry.id}, type);
     Found found = tree.find(found_, entry.name, type);
     if (entry.id && found.handle.id != entry.id) refuse(Outcome::kGone);
@@ -194,6 +206,10 @@ Duration PosixSource::beginCapture(Found& found, Time now, const CaptureRequest&
   copyStatus(found.status, attributes);
   if (found.volume == nullptr) refuse(Outcome::kMountPoint);
   capture.settled = cautionByAge(found, now).settled;
+  if (isKnownDirectory(found, capture.handle.id, request)) {
+    attributes = *request.known_directory;
+    return {};
+  }
   const bool online = readAttributes(found, attributes);
   if (attributes.type != FileType::kRegular || request.known_version == capture.version) return {};
   if (!online) refuse(Outcome::kOffline);
