@@ -1,21 +1,25 @@
 """Sheaf beside other tools, tuned as their experts would. Figures are files a second, with the final sync.
 
 Every tool's result is restored, and compared with the source by the names and bytes of its regular files.
+SHEAF_TOOLS="sheaf tar" runs only those.
 """
 
+import contextlib
 import hashlib
 import math
 import multiprocessing
 import os
 import random
 import stat
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Iterator
 
 from harness import MOST_SECONDS, Bench, Figures, Sheaf, run, simfs, timed
 
 CORES = len(os.sched_getaffinity(0))
 TOP_DIRECTORIES = 64
+ROOM_FOR_A_FILE = 26_000
 
 
 def make_part(root: Path, files: int, part: int) -> None:
@@ -29,18 +33,43 @@ def make_part(root: Path, files: int, part: int) -> None:
         (directory / f"file-{part}-{i}").write_bytes(contents[:size])
 
 
-def local_tree(bench: Bench) -> Path:
-    root = bench.folder / "local-tree"
-    if not root.exists():
+@contextlib.contextmanager
+def fresh_ext4(bench: Bench, files: int) -> Iterator[Path]:
+    """An empty filesystem with room for that many files, on the same disk. It needs root.
+
+    Deleting files one by one can take ten times as long as making them, and slows whoever makes files next.
+    """
+    with bench.scratch() as folder:
+        image, root = folder / "image", folder / "root"
+        root.mkdir()
+        run("fallocate", "--length", 2**30 + files * ROOM_FOR_A_FILE, image)
+        run("mkfs.ext4", "-q", "-N", 2 * files + 10_000, "-E", "nodiscard,assume_storage_prezeroed=1", image)
+        device = run("losetup", "--find", "--show", "--direct-io=on", image).stdout.strip()
+        try:
+            run("mount", device, root)
+        finally:
+            run("losetup", "--detach", device)  # takes effect once it is unmounted
+        try:
+            (root / "files").mkdir()
+            yield root / "files"
+        finally:
+            run("umount", root, timeout=MOST_SECONDS)
+
+
+@contextlib.contextmanager
+def local_tree(bench: Bench) -> Iterator[Path]:
+    files = bench.scaled(480_000)
+    with fresh_ext4(bench, files) as root:
         with multiprocessing.Pool(CORES) as pool:
-            pool.starmap(make_part, [(root, bench.scaled(480_000), part) for part in range(TOP_DIRECTORIES)])
-    return root
+            pool.starmap(make_part, [(root, files, part) for part in range(TOP_DIRECTORIES)])
+        yield root
 
 
-def entries(root: Path) -> list[str]:
-    """What lies two levels down, and the files above it: between them, everything."""
-    found = run("find", "-mindepth", 1, "-maxdepth", 2, "(", "-path", "./*/*", "-o", "!", "-type", "d", ")", "-print0",
-                cwd=root)
+def entries(root: Path, depth: int = 2) -> list[str]:
+    """What lies that many levels down, and the files above it: between them, everything."""
+    deepest = "." + "/*" * depth
+    found = run("find", "-mindepth", 1, "-maxdepth", depth, "(", "-path", deepest, "-o", "!", "-type", "d", ")",
+                "-print0", cwd=root)
     return found.stdout.split("\0")[:-1]
 
 
@@ -60,10 +89,15 @@ def digest(root: Path) -> tuple[int, int]:
 
 
 class Tool:
-    """Keeps its backup of `source` in `folder`. A second backup() finds that nothing has changed."""
+    """Keeps its backup of `source` in `folder`. A second backup() finds that nothing has changed.
 
-    def __init__(self, folder: Path, source: Path, width: int) -> None:
-        self.folder, self.source, self.width = folder, source, width
+    It does `width` things at once. Shards are dealt what lies `depth` levels down.
+    """
+
+    mirrors = False  # it stores a file for each file
+
+    def __init__(self, folder: Path, source: Path, width: int, depth: int) -> None:
+        self.folder, self.source, self.width, self.depth = folder, source, width, depth
         self.store = folder / "store"
         self.env = {"XDG_CACHE_HOME": str(folder / "cache"), "TMPDIR": str(folder), "RESTIC_PASSWORD": "x",
                     "BORG_PASSPHRASE": "x", "BORG_BASE_DIR": str(folder), "RCLONE_CONFIG": "/dev/null"}
@@ -80,9 +114,9 @@ class Tool:
             cwd=cwd or self.source, timeout=MOST_SECONDS)
 
     def deal_shards(self) -> None:
-        found = sorted(entries(self.source))
+        found = sorted(entries(self.source, self.depth))
         for shard in range(self.width):
-            Path(f"{self.store}/{shard}.list").write_bytes(os.fsencode("\0".join(found[shard::self.width])))
+            Path(f"{self.store}/{shard}.list").write_bytes(os.fsencode("\0".join([*found[shard::self.width], ""])))
 
     def prepare(self) -> None:
         """What is not timed."""
@@ -121,6 +155,21 @@ class Restic(Tool):
         self.restic("restore", "latest", "--target", target)
 
 
+class Restics(Restic):
+    """One restic walks with one thread, which is slow on a server. Here each shard has a restic of its own."""
+
+    def prepare(self) -> None:
+        self.in_shards('restic --repo "$0" --quiet init')
+
+    def backup(self) -> None:
+        self.deal_shards()
+        self.in_shards('restic --repo "$0" --quiet backup --read-concurrency 8 --no-scan --no-extra-verify '
+                       '--group-by host --files-from-raw "$0.list"')
+
+    def restore(self, target: Path) -> None:
+        self.in_shards('restic --repo "$0" --quiet restore latest --target .', target)
+
+
 class Tar(Tool):
     """With no catalog and no encryption."""
 
@@ -132,8 +181,8 @@ class Tar(Tool):
 
     def restore(self, target: Path) -> None:
         # Shards that make the same directory at once trip over each other.
-        for entry in filter(lambda entry: entry.is_dir(follow_symlinks=False), os.scandir(self.source)):
-            (target / entry.name).mkdir()
+        for directory in {os.path.dirname(entry) for entry in entries(self.source, self.depth)}:
+            (target / directory).mkdir(parents=True, exist_ok=True)
         self.in_shards('tar --extract --zstd --file="$0.full"', target)
 
 
@@ -143,13 +192,17 @@ class Borg(Tool):
 
     def backup(self) -> None:
         self.deal_shards()
-        self.in_shards('xargs -0 -s 2000000 -a "$0.list" borg create --compression=zstd,1 --noflags "$0::{now:%s.%f}"')
+        # It fails if an argument is not UTF-8.
+        self.in_shards('find -files0-from "$0.list" -print0 | borg create --compression=zstd,1 --noflags --noacls '
+                       '--noxattrs --paths-from-stdin --paths-delimiter="\\0" "$0::{now:%s.%f}"')
 
     def restore(self, target: Path) -> None:
         self.in_shards('borg extract "$0::$(borg list --short --last 1 "$0")"', target)
 
 
 class Fpsync(Tool):
+    mirrors = True
+
     def copy(self, source: Path, target: Path) -> None:
         self.call("fpsync", "-n", self.width, "-f", 500, "-t", self.folder / "queue", f"{source}/", f"{target}/")
 
@@ -171,48 +224,56 @@ def with_sync(action: Callable[..., None], *arguments: Path) -> float:
     return timed(lambda: action(*arguments)) + timed(os.sync)
 
 
-def compare(bench: Bench, source: Path, tools: list[type[Tool]], width: int, restores: bool = True) -> Figures:
-    expected = digest(source)
-    figures: Figures = {}
-    for kind in tools:
-        name = "sheaf" if kind is Ours else kind.__name__.lower()
-        with bench.scratch() as folder:
-            tool, target = kind(folder, source, width), folder / "restored"
-            target.mkdir()
-            figures[f"{name}_full"] = expected[0] / with_sync(tool.backup)
-            if kind in (Ours, Restic):
-                figures[f"{name}_mib"] = int(run("du", "-sb", tool.store).stdout.split()[0]) / 2**20
-            figures[f"{name}_same"] = expected[0] / with_sync(tool.backup)
-            seconds = with_sync(tool.restore, target)
-            if restores:
-                figures[f"{name}_restore"] = expected[0] / seconds
-            assert digest(target) == expected, f"{name} did not restore the source"
-            doomed = [top / entry for top in (target, tool.store) for entry in os.listdir(top)]
-            run("xargs", "-0", "-n1", f"-P{CORES}", "rm", "-rf", input=b"\0".join(map(os.fsencode, doomed)))
+@dataclass
+class Tuning:
+    kind: type[Tool]
+    width: int = CORES
+    depth: int = 2
+
+    @property
+    def name(self) -> str:
+        return "sheaf" if self.kind is Ours else self.kind.__name__.lower()
+
+
+def measure(bench: Bench, source: Path, expected: tuple[int, int], tuning: Tuning) -> Figures:
+    files = expected[0]
+    with fresh_ext4(bench, files) if tuning.kind.mirrors else bench.scratch() as folder:
+        tool = tuning.kind(folder, source, tuning.width, tuning.depth)
+        figures = {"full": files / with_sync(tool.backup)}
+        if not tool.mirrors:
+            figures["mib"] = int(run("du", "-sb", tool.store).stdout.split()[0]) / 2**20
+        figures["same"] = files / with_sync(tool.backup)
+        with fresh_ext4(bench, files) as target:
+            figures["restore"] = files / with_sync(tool.restore, target)
+            assert digest(target) == expected, f"{tuning.name} did not restore the source"
     return figures
 
 
+def compare(bench: Bench, source: Path, *tunings: Tuning) -> Figures:
+    expected = digest(source)
+    wanted = os.environ.get("SHEAF_TOOLS", "").split()
+    return {f"{tuning.name}_{name}": value for tuning in tunings if not wanted or tuning.name in wanted
+            for name, value in measure(bench, source, expected, tuning).items()}
+
+
 def local(bench: Bench) -> Figures:
-    """480,000 files on the local disk, warm: Sheaf, restic and sharded tar."""
-    return compare(bench, local_tree(bench), [Ours, Restic, Tar], CORES)
-
-
-def slower(bench: Bench) -> Figures:
-    """The same files: sharded borg, rclone and fpsync."""
-    return compare(bench, local_tree(bench), [Borg, Rclone, Fpsync], CORES)
+    """480,000 files on ext4, warm: Sheaf, restic, tar, borg, fpsync and rclone. It needs root."""
+    with local_tree(bench) as source:
+        return compare(bench, source, *map(Tuning, (Ours, Restic, Tar, Borg, Fpsync, Rclone)))
 
 
 def mounted(bench: Bench) -> Figures:
-    """30,000 files through the simfs mount.
+    """100,000 files through the simfs mount: the same tools. It needs root."""
+    tunings = [Tuning(Ours), Tuning(Tar, 256, 3), Tuning(Rclone, 128), Tuning(Restics, 64, 3), Tuning(Borg, 64, 3),
+               Tuning(Fpsync, 128)]
+    with bench.cluster("--files", bench.scaled(100_000), "--sizes", "small", mds=4) as cluster:
+        with bench.scratch() as mount:
+            simfs("mount", cluster, mount)
+            try:
+                figures = compare(bench, mount, *tunings)
+            finally:
+                run("fusermount3", "-uz", mount)
+    return {name: value for name, value in figures.items() if name.endswith(("_full", "_same"))}
 
-    restic would take many minutes, and borg fails on names that are not UTF-8.
-    """
-    with bench.cluster("--files", bench.scaled(30_000), "--sizes", "small", mds=4) as cluster, bench.scratch() as mount:
-        simfs("mount", cluster, mount)
-        try:
-            return compare(bench, mount, [Ours, Rclone, Tar, Fpsync], 2 * CORES, restores=False)
-        finally:
-            run("fusermount3", "-uz", mount)
 
-
-BENCHMARKS = (local, slower, mounted)
+BENCHMARKS = (local, mounted)
