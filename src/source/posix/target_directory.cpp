@@ -129,11 +129,13 @@ int PosixTargetDirectory::complete(Node node, const Bytes& name, const Attribute
 bool PosixTargetDirectory::moveIn(const Node& from, const Bytes& temporary, const Bytes& name, bool replace) const {
   // An annex outlasts its workshop.
   if (annexed_ && replace) root_.workshops.refuseIfCleared(workshop_);
-  int result = ::renameat2(from.fd(), temporary.c_str(), node_.fd(), name.c_str(), replace ? 0 : RENAME_NOREPLACE);
-  // Most network filesystems take no flags.
-  if (result != 0 && errno == EINVAL && !replace) {
-    result = ::linkat(from.fd(), temporary.c_str(), node_.fd(), name.c_str(), 0);
-    if (result == 0) ::unlinkat(from.fd(), temporary.c_str(), 0);
+  // A rename between two directories takes a lock on the whole filesystem, and a link does not.
+  int result = replace ? ::renameat(from.fd(), temporary.c_str(), node_.fd(), name.c_str())
+                       : ::linkat(from.fd(), temporary.c_str(), node_.fd(), name.c_str(), 0);
+  if (result == 0 && !replace) ::unlinkat(from.fd(), temporary.c_str(), 0);
+  // Some filesystems have no links, and others take no flags for a rename.
+  if (result != 0 && !replace && (errno == EPERM || errno == ENOTSUP || errno == ENOSYS)) {
+    result = ::renameat2(from.fd(), temporary.c_str(), node_.fd(), name.c_str(), RENAME_NOREPLACE);
   }
   if (result != 0 && errno != EEXIST && errno != ENOENT) refuseErrno();
   return result == 0;
