@@ -96,7 +96,9 @@ bool EntryVisit::capture() {
   if (type_ != FileType::kRegular || entry_.listed.type != type_) {
     if (leaveOut(type_, id_)) return true;
   }
-  if (parent_.way != Way::kFresh && id_ != guess) previous_ = walk_.previous(id_);
+  if (parent_.way == Way::kNew ? !outcome_.ok() || walk_.mayBeKnown(capture_.attributes)
+                               : parent_.way != Way::kFresh && id_ != guess)
+    previous_ = walk_.previous(id_);
   return false;
 }
 
@@ -133,9 +135,9 @@ size_t EntryVisit::takeCaptured() {
 
 size_t EntryVisit::takeForWalk() {
   const ObjectId guess = id_ ? id_ : entry_.guess();
-  if (parent_.way != Way::kFresh && guess) recall(guess);
+  if (!startsEmpty(parent_.way) && guess) recall(guess);
   const auto known = [&] {
-    return (parent_.way == Way::kUnknown || parent_.way == Way::kSweep) && id_ && previous_ && !previous_->spare;
+    return (isCatchUp(parent_.way) || parent_.way == Way::kSweep) && id_ && previous_ && !previous_->spare;
   };
   if (!known() && (isUnchanged() || capture())) return 0;
   if (known()) {

@@ -49,6 +49,7 @@ class Listing {
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
       // Other ranges will have put names in the catalog by then.
       if (way() == Way::kFresh) task_.directory.way = Way::kCompare;
+      if (way() == Way::kNew) task_.directory.way = Way::kUnknown;
       return deferStream(task_.directory, step_);
     }
     if (outcome.code == Outcome::kGone) {
@@ -167,7 +168,7 @@ class Listing {
 
   // Whether this listing writes listed ranges. One that replaces others first erases theirs.
   bool claimRanges() {
-    if (way() == Way::kFresh || !isWhole()) return true;
+    if (startsEmpty(way()) || !isWhole()) return true;
     // A pass takes no names away, so it cannot make up for a listing that failed.
     if (way() == Way::kRelist) return !walk_.catalog.fullyListed(id_);
     const bool alone = !task_.spill && !remainder_ && task_.to == kLastCookie;

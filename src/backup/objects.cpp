@@ -37,7 +37,7 @@ void revisit(ObjectId id, FileType type, Step& step) { step.put(kRevisitTable, i
 // Catalogued directories that are met by id are listed again only if their last listing failed.
 void enterDirectory(Walk& walk, ListTask task, const std::optional<Previous>& previous, Step& step) {
   Node& node = task.directory;
-  if (node.way == Way::kUnknown && previous && !previous->spare) {
+  if (isCatchUp(node.way) && previous && !previous->spare) {
     if (!previous->record.old && (previous->listed || walk.catalog.fullyListed(node.handle.id))) return;
     node.way = Way::kCompare;
   }
@@ -93,7 +93,9 @@ size_t takeRegular(Walk& walk, const FileTask& file, Capture& capture, const std
   if (record.attributes.links > 1 && !file.alone) {
     deferFile(file, step);
   } else if (file.size <= kChunkBytes) {
-    spawnFile(walk, file, step);
+    FileTask read = file;
+    if (previous && !previous->spare) read.known = previous->record;
+    spawnFile(walk, read, step);
   } else {
     step.count("files_read");
     beginAttempt(walk, file, std::move(record), RangeTask::kRead, capture.needs_second_read, previous, step);
@@ -169,6 +171,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   }
   if (attributes.type != FileType::kUnknown) file.type = attributes.type;
   file.size = attributes.size;
+  if (isCatchUp(file.node.way)) file.node.way = previous || !outcome.ok() ? Way::kUnknown : walk.wayForNew(attributes);
   const bool usable = outcome.ok() || (outcome.code == Outcome::kOffline && isUnchanged(capture, previous));
   if (usable && file.type == FileType::kRegular) return takeRegular(walk, file, capture, previous, step);
 
@@ -204,7 +207,8 @@ void spawnFile(Walk& walk, const FileTask& file, Step& step) {
 void runFile(Walk& walk, FileTask file, Step& step) {
   if (file.tries > 1) sleepFor(kRetryPause * (file.tries - 1));
   const Handle& handle = file.node.handle;
-  const std::optional<Previous> previous = walk.previous(file.node);
+  const std::optional<Previous> previous =
+      file.known ? walk.asPrevious(handle.id, *std::exchange(file.known, {})) : walk.previous(file.node);
   // One that has outgrown its weight comes back as a heavier task.
   const uint64_t limit = std::clamp(2 * file.size, kInlineFileBytes, kChunkBytes);
   Capture capture;

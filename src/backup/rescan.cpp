@@ -19,7 +19,7 @@ std::vector<Entry> joinNames(Walk& walk, const NamesTask& task, std::vector<Dire
   std::vector<Entry> entries;
   entries.reserve(listed.size());
   for (DirectoryEntry& entry : listed) entries.push_back({std::move(entry)});
-  if (task.directory.way == Way::kFresh) return entries;
+  if (startsEmpty(task.directory.way)) return entries;
 
   const auto name = [](const Entry& entry) { return ByteView(entry.listed.name); };
   std::ranges::sort(entries, {}, name);

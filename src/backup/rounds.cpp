@@ -48,12 +48,12 @@ bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first,
   const Way way = task.directory.way;
   // The catch-up compares a directory only for a reason of its own, which another task may not have had.
   const bool may_repeat =
-      way == Way::kCompare ? walk.state.phase == BackupState::kWalk : way == Way::kFresh || way == Way::kUnknown;
+      way == Way::kCompare ? walk.state.phase == BackupState::kWalk : way == Way::kFresh || isCatchUp(way);
   if (!walk.state.logged || !may_repeat) return true;
   // Reading such a one twice costs less than a round would.
   const bool small_leaf = !first.resume && subdirectories(first) == 0;
   // The catch-up must know even of these: listing one again in a later round could take names away.
-  if (small_leaf && way != Way::kUnknown) return true;
+  if (small_leaf && !isCatchUp(way)) return true;
   const Bytes key = idKey(task.directory.handle.id);
   if (!small_leaf) {
     if (changedSince(task, walk.state.walk_began) && (walk.put_off.get(key) || walk.entered.get(key))) return false;

@@ -16,7 +16,12 @@ enum class Way : uint8_t {
   kSweep,    // the same, but catalogued objects only get their names: sweep.cpp visits them
   kUnknown,  // the catch-up: give names, but pass over known objects
   kRelist,   // a pass of listing again: add what the walk missed, and take nothing away
+  kNew,      // as kUnknown, where the catalog has nothing: only what has changed lately is looked up
 };
+
+// Whether it is taken for granted that the catalog has no rows for a directory, or for a file's task.
+inline bool startsEmpty(Way way) { return way == Way::kFresh || way == Way::kNew; }
+inline bool isCatchUp(Way way) { return way == Way::kUnknown || way == Way::kNew; }
 
 // Whether names that a listing lacks are removed.
 inline bool isRescan(Way way) { return way == Way::kCompare || way == Way::kSweep; }
@@ -77,9 +82,10 @@ struct FileTask {
   FileType type = FileType::kUnknown;
   ObjectId parent;  // zero if unknown
   uint64_t size = 0;
-  uint32_t tries = 0;    // that have failed
-  bool alone = false;    // no other task of this stage reads it, whatever its links
-  bool changed = false;  // it was found busy, so it is none of the untouched files that a run must have
+  uint32_t tries = 0;                 // that have failed
+  bool alone = false;                 // no other task of this stage reads it, whatever its links
+  bool changed = false;               // it was found busy, so it is none of the untouched files that a run must have
+  std::optional<ObjectRecord> known;  // its record in this stage's catalog, which spares the lookup
 };
 
 // Chunks [from, to) of one attempt at a large file.

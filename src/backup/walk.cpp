@@ -7,6 +7,7 @@ namespace {
 
 // For the files and chunks that are tasks of their own.
 constexpr uint64_t kReadMemory = 32 * kMiB;
+constexpr int64_t kClockSlackSeconds = 30;
 
 }  // namespace
 
@@ -27,11 +28,23 @@ Walk::Walk(BackupContext& context, const Stage& stage, const BackupState& state,
       contents(sealer, sink),
       requests(source.info().width),
       has_spare_(hasRows(stage.tables, kSpareTable)),
-      has_damage_(hasRows(stage.tables, kDamagedTable)) {}
+      has_damage_(hasRows(stage.tables, kDamagedTable)),
+      known_until_((state.base ? state.base->started : state.walk_began).seconds - kClockSlackSeconds) {}
 
 std::optional<Previous> Walk::previous(ObjectId id) {
   std::optional<ObjectRecord> record = catalog.record(id);
   return record ? asPrevious(id, std::move(*record)) : spareOf(id);
+}
+
+Way Walk::wayForNew(const Attributes& attributes) const {
+  const bool gained_entries = attributes.type == FileType::kDirectory && attributes.mtime.seconds >= known_until_;
+  return has_spare_ || gained_entries ? Way::kUnknown : Way::kNew;
+}
+
+bool Walk::mayBeKnown(const Attributes& attributes) const {
+  if (attributes.ctime.seconds >= known_until_) return true;
+  // Beside reading a large file, a lookup costs little.
+  return attributes.type != FileType::kDirectory && (attributes.links > 1 || attributes.size > kChunkBytes);
 }
 
 Previous Walk::asPrevious(ObjectId id, ObjectRecord record, bool is_spare) {

@@ -44,8 +44,13 @@ class Walk {
   std::optional<Previous> previous(ObjectId id);
   // Spares a first walk the lookup.
   std::optional<Previous> previous(const Node& node) {
-    return node.way == Way::kFresh ? std::nullopt : previous(node.handle.id);
+    return startsEmpty(node.way) ? std::nullopt : previous(node.handle.id);
   }
+  // The way for an object that the catch-up has met and the catalog lacks.
+  Way wayForNew(const Attributes& attributes) const;
+  // Whether an object in a directory that the catalog lacks is worth a lookup. To be known it must have
+  // another link, or have been moved there. If a clock hides that, the object is only read once more.
+  bool mayBeKnown(const Attributes& attributes) const;
   Previous asPrevious(ObjectId id, ObjectRecord record, bool is_spare = false);
   std::optional<Previous> spareOf(ObjectId id);
   // Updates `entry_bytes`.
@@ -83,6 +88,7 @@ class Walk {
  private:
   bool has_spare_;
   bool has_damage_;
+  int64_t known_until_;  // what the catalog holds was true at this second, or later
 };
 
 // listing.cpp

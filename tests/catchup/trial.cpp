@@ -30,6 +30,7 @@ class Trial {
     MemoryFilesystem& filesystem = site_.filesystem;
     site_.parameters.omitted_rule = static_cast<uint8_t>(omitted);
     for (uint64_t left = 20 + random_() % 100; left > 0; --left) filesystem.change(kGrowingMix);
+    if (chance(0.5)) sleepFor(1h);
     filesystem.before_call = [this](std::string_view call) { pause(call); };
     filesystem.failing = [this](ObjectId id) { return id != MemoryFilesystem::kRoot && drawError(); };
     site_.deadly = [this](const Task& task) {
@@ -47,6 +48,8 @@ class Trial {
       if (const std::string broken = backUp(night, tally); !broken.empty()) {
         return fmt::format("night {}: {}", night, broken);
       }
+      // Timestamps decide what is worth a lookup.
+      if (chance(0.5)) sleepFor(1h);
       for (uint64_t left = random_() % 15; left > 0; --left) filesystem.change(mix_);
     }
     return {};
@@ -66,7 +69,8 @@ class Trial {
             .large_share = hazard(0.1) ? 0.2 : 0,
             .cookies = hazard(0.3) ? oneOf({Cookies::kSaved, Cookies::kStream}) : Cookies::kComputed,
             .page_entries = oneOf<size_t>({1, 1, 3}),
-            .width = oneOf<size_t>({1, 4, 16})};
+            .width = oneOf<size_t>({1, 4, 16}),
+            .clock_lag = hazard(0.3) ? 1'000'000 : 0};
   }
 
   // Calls that are in flight together reach the filesystem in any order.

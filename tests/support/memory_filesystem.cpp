@@ -183,7 +183,7 @@ void MemoryFilesystem::move(size_t server, Change change) {
 // The nanoseconds tell changes apart that the virtual clock does not.
 void MemoryFilesystem::touch(ObjectId id, bool modified) {
   Attributes& attributes = objects_.at(id).attributes;
-  attributes.ctime = {wallClock().seconds, static_cast<uint32_t>(++clock_)};
+  attributes.ctime = {wallClock().seconds - options.clock_lag, static_cast<uint32_t>(++clock_)};
   if (modified) attributes.mtime = attributes.ctime;
 }
 

@@ -45,6 +45,7 @@ class MemoryFilesystem {
     size_t page_entries = 1;
     size_t width = 4;
     bool lists_ids = true;  // whether a source says so
+    int64_t clock_lag = 0;  // of its timestamps, in seconds
   };
 
   struct Object {

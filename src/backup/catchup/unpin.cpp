@@ -58,6 +58,16 @@ struct LateObject {
   bool empty() const { return record.old || record.data == ObjectRecord::kMissing; }
 };
 
+// Where a lookup failed, a listing may have given the name to its present holder, which need not be late.
+void dropLostNames(CatalogView& catalog, LateObject& object, Step& step) {
+  for (const Place& place : object.moves.doubted) {
+    const std::optional<NameRow> row = catalog.name(place);
+    if (row && !row->excluded && row->id == object.id) continue;
+    step.erase(kObjectsTable, backlinkKey(object.id, place.parent, place.name));
+    std::erase(object.places, place);
+  }
+}
+
 // A row at a place where the object did not arrive late was true at the instant between the cuts, like
 // those of the objects that never moved. So it can stand, with no look at its directory's ancestors.
 // Null if there is none, or if the object may have had a second name then.
@@ -137,8 +147,9 @@ void unpin(CatchUpTools& tools, Rows rows, Step& step) {
     std::optional<ObjectRecord> record = seekRecord(objects, id);
     if (!record || id == tools.catalog.root) continue;
     LateObject object{id, std::move(*record), {}, Moves(group)};
-    if (object.linked()) object.moves.doubted.clear();
     forEachBacklink(objects, id, [&](const Place& place) { object.places.push_back(place); });
+    dropLostNames(tools.catalog, object, step);
+    if (object.linked()) object.moves.doubted.clear();
     if (const Place* place = standingPlace(object)) {
       keepPlace(object, *place, step);
     } else {
