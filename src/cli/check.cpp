@@ -4,6 +4,7 @@
 
 #include "cli/browsing.h"
 #include "cli/upkeep_run.h"
+#include "upkeep/records.h"
 
 namespace sheaf {
 namespace {
@@ -30,19 +31,18 @@ std::string describeSnapshots(const std::vector<std::string>& ids) {
   return fmt::format(" (in {} snapshots, from {} to {})", ids.size(), ids.front(), ids.back());
 }
 
-Totals printFindings(const Session& session, CheckFindings& findings) {
+Totals printFindings(Session& session, CheckFindings& findings) {
   Totals totals;
   LinePrinter out;
-  findings.forEachProblem([&](const Problem& problem) {
+  const auto print = [&](const Problem& problem, std::string_view aside) {
     totals.problems += problem.harmless ? 0 : 1;
-    if (!session.json) {
-      return out.print(problem.harmless
-                           ? fmt::format("warning: {}, but no snapshot uses it", problem.message)
-                           : fmt::format("problem: {}{}", problem.message, describeSnapshots(problem.snapshots)));
-    }
-    out.print(Json{{"type", problem.harmless ? "warning" : "problem"},
-                   {"message", problem.message},
-                   {"snapshots", problem.snapshots}});
+    const char* type = problem.harmless ? "warning" : "problem";
+    if (!session.json) return out.print(fmt::format("{}: {}{}", type, problem.message, aside));
+    out.print(Json{{"type", type}, {"message", problem.message}, {"snapshots", problem.snapshots}});
+  };
+  checkRecords(session.repository(), [&](const Problem& problem) { print(problem, ""); });
+  findings.forEachProblem([&](const Problem& problem) {
+    print(problem, problem.harmless ? ", but no snapshot uses it" : describeSnapshots(problem.snapshots));
   });
   out.flush();
   findings.forEachFile([&](const DamagedFile& file) {
@@ -77,8 +77,8 @@ void printSummary(const Session& session, const RunReport& report, size_t snapsh
   fmt::print("Checked {} snapshots, {} segments and {} packs, and read {} of those packs whole.\n", snapshots,
              counted(kSegmentsChecked), counted(kPacksChecked), counted(kPacksRead));
   if (totals.problems == 0) return fmt::print("No problems were found.\n");
-  fmt::print("Problems: {}. Damaged files: {}. The next backup stores again what the newest snapshots have lost.\n",
-             totals.problems, totals.files);
+  fmt::print("Problems: {}. Damaged files: {}.{}\n", totals.problems, totals.files,
+             totals.files > 0 ? " The next backup stores again what the newest snapshots have lost." : "");
 }
 
 // The findings stand even if the repository is full or read-only.

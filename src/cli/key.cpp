@@ -27,11 +27,12 @@ class Keyring {
     if (!session_.json) fmt::print("  {:<16}  {:<20}  Host\n", "ID", "Created");
     for (const KeyInfo& key : listPasswordKeys(*store_)) {
       if (!session_.json) {
-        fmt::print("{} {:<16}  {:<20}  {}\n", isOwn(key.id) ? '*' : ' ', key.id, formatTime(key.created),
-                   sheaf::quoted(key.host));
+        fmt::print("{} {:<16}  {:<20}  {}\n", isOwn(key.id) ? '*' : ' ', key.id,
+                   key.damaged ? "damaged" : formatTime(key.created), sheaf::quoted(key.host));
         continue;
       }
       Json line = {{"type", "key"}, {"id", key.id}, {"current", isOwn(key.id)}, {"created", formatTime(key.created)}};
+      line["damaged"] = key.damaged;
       setBytes(line, "host", key.host);
       printJson(line);
     }

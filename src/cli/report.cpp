@@ -124,9 +124,12 @@ Exit writeReport(Session& session, const Options& options) {
   Repository& repository = session.repository();
   const SnapshotInfo info = options.snapshot.find(session);
   OpenSnapshot open(repository, info);
-  const std::string page = kHead + overview(info) +
-                           charts(loadHistory(repository.store(), repository.sealer(), info.id)) +
-                           largestDirectories(session, open.reader) + skipped(open.reader) + "</html>\n";
+  History history;
+  if (!tolerate(Fault::kDamaged, [&] { history = loadHistory(repository.store(), repository.sealer(), info.id); })) {
+    warn("the run's timeline is damaged, so the report has no charts");
+  }
+  const std::string page = kHead + overview(info) + charts(history) + largestDirectories(session, open.reader) +
+                           skipped(open.reader) + "</html>\n";
   const std::string path = options.output.empty() ? fmt::format("sheaf-{}.html", info.id) : options.output;
   if (path == "-") {
     writeOutput(page);

@@ -1,6 +1,7 @@
 #include "cli/runner.h"
 
 #include <sys/eventfd.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <filesystem>
@@ -139,9 +140,15 @@ RunReport Runner::join(const Run& run) { return state_->work(run, true); }
 std::string defaultScratch(Session& session, const std::string& /*name*/) {
   const char* cache = std::getenv("XDG_CACHE_HOME");
   const char* home = std::getenv("HOME");
-  if (cache != nullptr && *cache == '/') return fmt::format("{}/sheaf/{}", cache, session.access().id);
-  if (home != nullptr && *home == '/') return fmt::format("{}/.cache/sheaf/{}", home, session.access().id);
-  fail(Fault::kUsage, "there is no place for checkpoints: set HOME or XDG_CACHE_HOME, or give --scratch");
+  const char* base = cache != nullptr && *cache == '/' ? cache : home;
+  if (base == nullptr || *base != '/') {
+    fail(Fault::kUsage, "there is no place for checkpoints: set HOME or XDG_CACHE_HOME, or give --scratch");
+  }
+  // Under sudo it may be a user's, who could not use a folder that root had made there.
+  if (struct stat status{}; geteuid() == 0 && stat(base, &status) == 0 && status.st_uid != 0) {
+    return "/var/cache/sheaf/" + session.access().id;
+  }
+  return fmt::format("{}{}/sheaf/{}", base, base == cache ? "" : "/.cache", session.access().id);
 }
 
 std::vector<Run> liveRuns(Workspace& workspace, const std::string& name) {

@@ -8,9 +8,8 @@
 //     then the older versions, lowest first.
 // So either the paused writer sees the newer version, or its draft is gone before the name is free.
 
-#include <sys/stat.h>
-
 #include <charconv>
+#include <cstdio>
 
 #include "base/fiber.h"
 #include "ledger/backends.h"
@@ -24,6 +23,8 @@ using Version = Ledger::Version;
 
 // An attempt is repeated only when another writer has changed the key or its folder meanwhile.
 constexpr int kMaxAttempts = 1000;
+// The path ends in the ledger's folder and the repository's id. Both may be made anew in a user's repository.
+constexpr int kOwnLevels = 2;
 constexpr char kKeySuffix = '@';
 
 std::string versionPath(const std::string& folder, Version version) { return fmt::format("{}/{}", folder, version); }
@@ -52,7 +53,7 @@ struct Versions {
 
 class DirectoryLedger final : public Ledger {
  public:
-  explicit DirectoryLedger(const std::string& path) : tree_(path) {}
+  explicit DirectoryLedger(const std::string& path) : tree_(path, kOwnLevels) {}
 
   Value get(const std::string& key) override {
     checkKey(key);
@@ -155,7 +156,7 @@ class DirectoryLedger final : public Ledger {
     const std::string draft = fmt::format("/{}~{}", first, token);
     tree_.makeFolder(FileTree::kDrafts, again);
     tree_.makeFolder(parentOf(folder), again);
-    if (::mkdir(tree_.absolute(staged).c_str(), S_IRWXU) != 0 && !isGone()) {
+    if (!makeOneFolder(tree_.absolute(staged)) && !isGone()) {
       failSystem("cannot write " + tree_.absolute(staged));
     }
     if (tree_.writeFile(staged + draft, bytes) && link(staged + draft, versionPath(staged, first)) &&

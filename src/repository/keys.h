@@ -10,6 +10,7 @@ struct KeyInfo {
   std::string id;
   Time created;
   std::string host;
+  bool damaged = false;
 };
 
 // Returns the new key's id. Refuses an empty password.
@@ -18,7 +19,7 @@ std::string addKey(Store& store, const RepositoryAccess& access, ByteView passwo
 std::vector<KeyInfo> listPasswordKeys(Store& store);
 void removeKey(Store& store, const std::string& id);
 
-// The master key. Throws if the password opens no key.
+// The master key. Throws if the password opens no key, and tells a damaged key from a wrong password.
 MasterKey openKey(Store& store, const std::string& repository_id, ByteView password);
 // The ids of all that it opens.
 std::vector<std::string> keysOpenedBy(Store& store, const std::string& repository_id, ByteView password);

@@ -1,6 +1,7 @@
 #include "store/file_tree.h"
 
 #include <fcntl.h>
+#include <sys/fsuid.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -68,11 +69,32 @@ bool syncPath(const std::string& path) {
   return false;
 }
 
+// Calls `make(folder, name)`, which sets errno if it fails. Root does so as the folder's owner: what it
+// made in its own name would lock a user out of their repository, and a chown afterwards could be cut
+// short, or led astray by a link.
+template <typename Make>
+int makeAsOwner(const std::string& path, const Make& make) {
+  if (geteuid() != 0) return make(AT_FDCWD, path.c_str());
+  const size_t name = path.rfind('/') + 1;
+  const Descriptor folder(::open(path.substr(0, name).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  struct stat status{};
+  if (!folder || fstat(folder.get(), &status) != 0) return -1;
+  if (status.st_uid == 0) return make(folder.get(), &path[name]);
+  // These change the calling thread alone.
+  const int group = setfsgid(status.st_gid);
+  setfsuid(status.st_uid);
+  const int result = make(folder.get(), &path[name]);
+  setfsuid(0);
+  setfsgid(group);
+  return result;
+}
+
 // Makes the root and whatever is missing above it. Folders that were there are not ours to sync.
-void makeRoot(const fs::path& path) {
+void makeRoot(const fs::path& path, int given_levels) {
   if (::access(path.c_str(), F_OK) == 0) return;
-  if (errno == ENOENT && path.has_relative_path()) makeRoot(path.parent_path());
-  if (::mkdir(path.c_str(), kFolderMode) != 0 && errno != EEXIST) failSystem("cannot make " + path.string());
+  if (errno == ENOENT && path.has_relative_path()) makeRoot(path.parent_path(), given_levels - 1);
+  const bool made = given_levels > 0 ? makeOneFolder(path) : ::mkdir(path.c_str(), kFolderMode) == 0;
+  if (!made && errno != EEXIST) failSystem("cannot make " + path.string());
   syncPath(path.parent_path());
 }
 
@@ -81,6 +103,10 @@ void makeRoot(const fs::path& path) {
 std::string parentOf(const std::string& path) {
   const size_t slash = path.rfind('/');
   return slash == std::string::npos ? std::string() : path.substr(0, slash);
+}
+
+bool makeOneFolder(const std::string& path) {
+  return makeAsOwner(path, [](int folder, const char* name) { return mkdirat(folder, name, kFolderMode); }) == 0;
 }
 
 FolderReader::FolderReader(std::string path) : path_(std::move(path)), folder_(opendir(path_.c_str()), closedir) {
@@ -98,7 +124,7 @@ const char* FolderReader::next() {
   return nullptr;
 }
 
-FileTree::FileTree(const std::string& root) {
+FileTree::FileTree(const std::string& root, int given_levels) : given_levels_(given_levels) {
   if (root.empty()) fail(Fault::kUsage, "the name of a directory is empty");
   root_ = fs::absolute(root);
   while (root_.size() > 1 && root_.ends_with('/')) root_.pop_back();
@@ -106,7 +132,9 @@ FileTree::FileTree(const std::string& root) {
 
 bool FileTree::writeFile(const std::string& path, ByteView bytes) const {
   const std::string name = absolute(path);
-  const Descriptor file(::open(name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kFileMode));
+  const Descriptor file(makeAsOwner(name, [](int folder, const char* last) {
+    return openat(folder, last, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kFileMode);
+  }));
   if (!file && isGone()) return false;
   if (!file) failSystem("cannot create " + name);
   try {
@@ -151,11 +179,11 @@ void FileTree::removeFile(const std::string& path) const {
 void FileTree::makeFolder(const std::string& path, bool may_be_gone) {
   if (const std::lock_guard lock(mutex_); !may_be_gone && durable_folders_.contains(path)) return;
   if (path.empty()) {
-    makeRoot(root_);
+    makeRoot(root_, given_levels_);
   } else {
     makeFolder(parentOf(path), may_be_gone);
     const std::string name = absolute(path);
-    if (::mkdir(name.c_str(), kFolderMode) != 0 && errno != EEXIST) {
+    if (!makeOneFolder(name) && errno != EEXIST) {
       if (isGone()) return;  // The caller's next step fails too, and it asks again.
       failSystem("cannot make " + name);
     }

@@ -25,6 +25,9 @@ inline bool isGone(int code = errno) { return code == ENOENT || code == ESTALE; 
 // Up to the last '/', which is left out; empty if there is none.
 std::string parentOf(const std::string& path);
 
+// One mkdir(2), with FileTree's mode and owner. False leaves errno set.
+bool makeOneFolder(const std::string& path);
+
 class FolderReader {
  public:
   // A missing folder has no names.
@@ -40,14 +43,16 @@ class FolderReader {
   std::unique_ptr<DIR, int (*)(DIR*)> folder_;
 };
 
-// Paths are relative to the root, which is made when the first file is.
+// Paths are relative to the root, which is made when the first file is. What the superuser makes
+// belongs to the owner of the folder that it is made in.
 class FileTree {
  public:
   // Holds what is not yet, or no longer, under its real name. Whatever a crash leaves there is
   // swept away later, so a writer that was paused may find its draft gone, and must start again.
   static constexpr const char* kDrafts = "~drafts";
 
-  explicit FileTree(const std::string& root);
+  // A root that the superuser makes is its own, but for the last `given_levels` folders of that path.
+  explicit FileTree(const std::string& root, int given_levels = 0);
 
   std::string absolute(const std::string& path) const { return path.empty() ? root_ : root_ + '/' + path; }
 
@@ -71,6 +76,7 @@ class FileTree {
 
  private:
   std::string root_;
+  int given_levels_;
   std::atomic<bool> swept_ = false;
   std::mutex mutex_;
   std::set<std::string> durable_folders_;

@@ -36,7 +36,7 @@ void saveCheckPlace(Repository& repository, uint64_t place);
 struct Problem {
   std::string message;
   std::vector<std::string> snapshots;
-  bool harmless = false;  // damage to bytes that no snapshot uses
+  bool harmless = false;  // no snapshot and no later backup needs what is damaged
 };
 
 struct DamagedFile {

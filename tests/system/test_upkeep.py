@@ -8,6 +8,7 @@ import signal
 import pytest
 
 from programs import run, wait_until
+from trees import flip
 
 JOBS = ("--jobs", 2, "--walkers", 2)
 
@@ -65,13 +66,6 @@ def objects(repo, folder=""):
 
 def size_of(repo):
     return sum(path.stat().st_size for path in objects(repo))
-
-
-def flip(path, offset=None):
-    data = bytearray(path.read_bytes())
-    data[len(data) // 2 if offset is None else offset] ^= 1
-    path.unlink()
-    path.write_bytes(data)
 
 
 def cut(path):

@@ -100,3 +100,11 @@ def assert_identical(original: Path, copy: Path, projects: bool = False) -> None
 
 def allocated(path: Path) -> int:
     return path.stat().st_blocks * 512
+
+
+def flip(path: Path, offset: int | None = None) -> None:
+    """Flips one bit, by default in the middle."""
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2 if offset is None else offset] ^= 1
+    path.unlink()
+    path.write_bytes(data)
