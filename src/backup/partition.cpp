@@ -7,6 +7,9 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMostParts = 512;
+constexpr size_t kDearRequestBytes = 256 * kKiB;
+constexpr size_t kDearInputDepth = 4;
+constexpr size_t kCheapInputDepth = 48;
 
 }  // namespace
 
@@ -44,6 +47,10 @@ uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalo
   const double share =
       std::min(1.0, kRequestsPerTask * static_cast<double>(cache.state().store.requestCostBytes()) / bytes);
   return std::clamp(static_cast<uint64_t>(rows * share), least, most);
+}
+
+size_t inputDepth(SegmentCache& cache) {
+  return cache.state().store.requestCostBytes() >= kDearRequestBytes ? kDearInputDepth : kCheapInputDepth;
 }
 
 void moveTable(Tables& tables, TableId from, TableId to) {

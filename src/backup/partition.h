@@ -37,5 +37,7 @@ inline uint32_t shareOf(size_t width, size_t at_once) { return (width - 1) / at_
 
 // How many segments may overlap in a table that a stage reads.
 constexpr size_t kWorkingDepth = 24;
+// The same for a scratch table that all walkers read. Where requests are dear, each would make one for every segment.
+size_t inputDepth(SegmentCache& cache);
 
 }  // namespace sheaf

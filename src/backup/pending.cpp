@@ -104,7 +104,7 @@ void deferCompare(const Node& directory, Step& step) {
 
 bool planPending(SegmentCache& cache, Stage& stage, size_t width) {
   if (!hasRows(stage.tables, kPendingTable)) return false;
-  if (planMerges(stage, {kPendingTable, kSeenTable}, kWorkingDepth)) return true;
+  if (planMerges(stage, {kPendingTable, kSeenTable}, inputDepth(cache))) return true;
   moveTable(stage.tables, kPendingTable, kPendingInput);
   moveTable(stage.tables, kSeenTable, kSeenInput);
   planPartitions(cache, stage.tables[kPendingInput], partitioning(shareOf(width, 8)), stage.tasks);

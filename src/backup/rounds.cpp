@@ -74,7 +74,7 @@ bool planRound(BackupContext& context, Stage& stage, BackupState& state) {
     state.spreading = false;
     return false;
   }
-  if (planMerges(stage, {kPutOffTable, kEnteredTable}, kWorkingDepth)) return true;
+  if (planMerges(stage, {kPutOffTable, kEnteredTable}, inputDepth(context.services.cache))) return true;
   state.spreading = state.spreading && goesOnSpreading(context, stage.tables[kPutOffTable], state);
   ++state.rounds;
   moveTable(stage.tables, kPutOffTable, kPutOffInput);

@@ -40,7 +40,7 @@ void keepOneName(Step& step, ObjectId id) { step.put(kLooseTable, idKey(id).appe
 
 bool planTidy(SegmentCache& cache, Stage& stage, size_t width) {
   if (!hasRows(stage.tables, kLooseTable)) return false;
-  if (planMerges(stage, {kLooseTable}, kWorkingDepth)) return true;
+  if (planMerges(stage, {kLooseTable}, inputDepth(cache))) return true;
   moveTable(stage.tables, kLooseTable, kLooseInput);
   planPartitions(cache, stage.tables[kLooseInput], tidying(cache, stage.tables, width), stage.tasks);
   return true;
@@ -85,6 +85,8 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
   const std::vector<Place> places = catalog_.places(id, file ? 1 : kMostPlaces);
   if (places.empty()) {
     dropRows(id, prefixRange(idKey(id)), std::nullopt, step);
+    // The seal would have to look it up to find this out of date.
+    if (record && record->old) step.erase(kNotesTable, noteKey({.reason = Note::kVanished, .id = id}));
     if (!file) step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
     return;
   }

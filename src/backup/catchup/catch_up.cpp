@@ -5,16 +5,12 @@
 #include "backup/catchup/worker.h"
 #include "backup/partition.h"
 #include "base/retry.h"
-#include "engine/merge.h"
 
 namespace sheaf {
 namespace {
 
-// Every batch reads a block of each segment that overlaps it, so deeper tables are merged first.
-constexpr size_t kDeepestInput = 48;
-// Where requests are dear, every walker would make one for each segment of a large input.
-constexpr size_t kDeepestDearInput = 4;
-constexpr size_t kDearRequestBytes = 256 * kKiB;
+// For a table that only one task reads.
+constexpr size_t kDeepestSolitaryInput = 256;
 constexpr int kMostEnrollments = 3;
 
 // The snapshot that the logs were last read for. Even a full run goes on from there, or it would lose
@@ -138,12 +134,19 @@ class Planner {
     return true;
   }
 
-  // Plans tasks over all of a table, unless it must be merged first, in which case the step comes again.
-  bool join(const char* name, CatchUpTask kind, TableId table, CatchUpState::Next next) {
+  bool merge(std::initializer_list<TableId> tables) {
+    return planMerges(stage_, tables, inputDepth(context_.services.cache));
+  }
+
+  // Plans tasks over all of a table. If that or those that they look things up in must be merged first, the step comes
+  // again.
+  bool join(const char* name, CatchUpTask kind, TableId table, CatchUpState::Next next,
+            std::initializer_list<TableId> consulted = {}) {
     stage_.name = name;
     if (has(table)) {
-      const bool dear = table <= kDirtyPlaces && context_.repository.store().requestCostBytes() >= kDearRequestBytes;
-      if (planMerge(stage_, table, dear ? kDeepestDearInput : kDeepestInput)) return false;
+      merge({table});
+      merge(consulted);
+      if (!stage_.tasks.empty()) return false;
       TableReader input(context_.services.cache, stage_.tables[table]);
       CatalogView catalog(context_.services.cache, stage_.tables, context_.source.info().root.id);
       stage_.tasks = sliceTasks(context_, kind, input, catalog, {});
@@ -162,11 +165,12 @@ class Planner {
         stage_.tables.erase(kDirtyObjects);
         // Listing a known directory again may have added or dropped some of them.
         if (counter(stage_.counters, "directories") != state_.counted) stage_.tables.erase(kArrivals);
-        join("refreshing", CatchUpTask::kJoinNames, kDirtyPlaces, CatchUpState::kReadLate);
+        join("refreshing", CatchUpTask::kJoinNames, kDirtyPlaces, CatchUpState::kReadLate, {kArrivals});
         break;
       case CatchUpState::kFollow:
         state_.counted = counter(stage_.counters, kFollowedCounter);
-        state_.follow_rounds += join("following", CatchUpTask::kFollow, kLateMarks, CatchUpState::kEndRound);
+        state_.follow_rounds +=
+            join("following", CatchUpTask::kFollow, kLateMarks, CatchUpState::kEndRound, {kDeadObjects});
         break;
       case CatchUpState::kEndRound:
         // A round that read nothing has left every row older than its cut.
@@ -192,12 +196,12 @@ class Planner {
     } else if (state_.next == CatchUpState::kWeighDirectories) {
       join("settling", CatchUpTask::kWeighDirectories, kUnsettledDirectories, CatchUpState::kSettleDirectories);
     } else if (state_.next == CatchUpState::kSettleDirectories) {
-      if (planMerge(stage_, kWeighedDirectories, kDeepestInput)) return;
+      if (planMerges(stage_, {kWeighedDirectories}, kDeepestSolitaryInput)) return;
       if (has(kWeighedDirectories)) stage_.tasks = {makeTask(CatchUpTask::kSettleDirectories, Slice{})};
       state_.next = CatchUpState::kSettleFiles;
     } else if (!has(kUnsettledFiles)) {
       state_.next = CatchUpState::kFinish;
-    } else if (!planMerge(stage_, kUnsettledFiles, kDeepestInput) && !planMerge(stage_, kClaims, kDeepestInput)) {
+    } else if (!merge({kUnsettledFiles, kClaims})) {
       moveTable(stage_.tables, kUnsettledFiles, kClaimants);
       state_.claim_rounds += join("settling", CatchUpTask::kSettleFiles, kClaimants, CatchUpState::kSettleFiles);
     }

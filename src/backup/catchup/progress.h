@@ -77,6 +77,7 @@ struct Digest {
 struct Slice {
   KeyRange range;
   bool small = false;  // it is known to be one batch
+  uint8_t cuts = 0;    // how often it has been cut by the catalog
 };
 
 // What a join found in the catalog, so that the task that asks the source need not read it.

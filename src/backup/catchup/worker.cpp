@@ -1,5 +1,7 @@
 #include "backup/catchup/worker.h"
 
+#include <array>
+
 #include "backup/partition.h"
 #include "source/exclude.h"
 
@@ -8,12 +10,15 @@ namespace {
 
 // A join that only reads the catalog takes so much of it that its requests to the store are few and
 // large, and that no other walker needs the same pages.
-constexpr size_t kJoinRows = 8192;
+constexpr size_t kJoinRows = 32768;
 constexpr uint64_t kJoinRequests = 8;
 constexpr size_t kLeastJoinRows = 8;
-constexpr size_t kMostJoins = 64;
+// The lead makes the first cut, and walkers the second. Each piece costs requests for the input and for
+// every layer of the catalog, so a huge catalog has larger pieces rather than more.
+constexpr std::array<size_t, 2> kMostJoins{64, 16};
+constexpr size_t kLeastPieceRows = 512;
 // Following also captures, though seldom.
-constexpr size_t kFollowRows = 1024;
+constexpr size_t kFollowRows = 8192;
 constexpr size_t kSettleRows = 256;
 constexpr size_t kMostPieces = 256;
 // A task's join waits for the store, so a walker runs several. But it also takes the CPU, so a walker
@@ -54,9 +59,9 @@ SliceKind sliceKind(CatchUpTask kind) {
 
 // Cuts a range by how much of the catalog it spans, unless it has too few rows to be worth that.
 std::vector<KeyRange> cutByCatalog(TableReader& input, TableReader& joined, const KeyRange& range, uint64_t work,
-                                   size_t group_bytes) {
+                                   size_t most, size_t group_bytes) {
   size_t rows = 0;
-  for (Cursor cursor = input.scan(range); cursor.row() && rows < kMostJoins * kLeastJoinRows; cursor.next()) ++rows;
+  for (Cursor cursor = input.scan(range); cursor.row() && rows < most * kLeastJoinRows; cursor.next()) ++rows;
   std::vector<KeyRange> pieces{range};
   if (rows < 2 * kLeastJoinRows) return pieces;
   for (const KeyRange& piece : joined.divideWork(range, work, rows / kLeastJoinRows)) {
@@ -110,7 +115,7 @@ class CatchUpWorker : public Worker {
     TableReader& table = tools_.table(sliceKind(kind).table);
     const auto slice = decode<Slice>(task.state);
     std::vector<Task> pieces =
-        slice.small ? std::vector<Task>{} : sliceTasks(tools_.context, kind, table, tools_.catalog, slice.range);
+        slice.small ? std::vector<Task>{} : sliceTasks(tools_.context, kind, table, tools_.catalog, slice);
     std::vector<BatchRow> rows;
     if (pieces.size() <= 1) {
       pieces.clear();
@@ -125,7 +130,8 @@ class CatchUpWorker : public Worker {
         rows.push_back({Bytes(row.key), Bytes(row.value)});
       }
       if (pieces.empty()) return rows;
-      pieces.push_back(makeTask(kind, Slice{{from, slice.range.to}, pieces.size() < kMostPieces}, task.weight));
+      pieces.push_back(
+          makeTask(kind, Slice{{from, slice.range.to}, pieces.size() < kMostPieces, slice.cuts}, task.weight));
     }
     // In key order here, so that each finds the blocks of the one before in the cache.
     for (auto piece = pieces.rbegin(); piece != pieces.rend(); ++piece) step.spawn(std::move(*piece));
@@ -202,19 +208,21 @@ FileType CatchUpTools::probeType(ObjectId id, FileType if_gone) {
 uint32_t taskWeight(const BackupContext& context) { return shareOf(context.source.info().width, kTasksAtOnce); }
 
 std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& input, CatalogView& catalog,
-                             const KeyRange& range) {
+                             const Slice& slice) {
   const SliceKind how = sliceKind(kind);
   std::vector<KeyRange> pieces;
-  if (how.joined != nullptr) {
+  if (how.joined != nullptr && slice.cuts < kMostJoins.size()) {
     const uint64_t work = kJoinRequests * context.repository.store().requestCostBytes();
-    pieces = cutByCatalog(input, catalog.*how.joined, range, work, how.group_bytes);
+    pieces = cutByCatalog(input, catalog.*how.joined, slice.range, work, kMostJoins[slice.cuts], how.group_bytes);
   }
-  if (pieces.size() <= 1) pieces = input.divide(range, 2 * how.batch_rows, kMostPieces, how.group_bytes);
+  const auto cuts = static_cast<uint8_t>(pieces.size() > 1 ? slice.cuts + 1 : kMostJoins.size());
+  if (pieces.size() <= 1)
+    pieces = input.divide(slice.range, std::max(how.batch_rows / 2, kLeastPieceRows), kMostPieces, how.group_bytes);
   // Joins hold their pages of the catalog, so a walker runs few.
   const uint32_t weight = how.joined != nullptr ? 2 * taskWeight(context) : taskWeight(context);
   std::vector<Task> tasks;
   tasks.reserve(pieces.size());
-  for (KeyRange& piece : pieces) tasks.push_back(makeTask(kind, Slice{std::move(piece)}, weight));
+  for (KeyRange& piece : pieces) tasks.push_back(makeTask(kind, Slice{std::move(piece), false, cuts}, weight));
   return tasks;
 }
 

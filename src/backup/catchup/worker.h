@@ -67,7 +67,7 @@ class CatchUpTools {
 uint32_t taskWeight(const BackupContext& context);
 // Tasks of one kind for the pieces of a range of its input, cut by the indexes of that or the catalog.
 std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& input, CatalogView& catalog,
-                             const KeyRange& range);
+                             const Slice& slice);
 // Leaves `batch` empty.
 template <typename Item>
 void spawnBatch(const CatchUpTools& tools, CatchUpTask kind, std::vector<Item>& batch, Step& step) {
