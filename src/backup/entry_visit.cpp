@@ -58,6 +58,9 @@ bool EntryVisit::identify() {
 
 bool EntryVisit::leaveOut(FileType type, ObjectId id) {
   if (!walk_.filter.match(parent_, place_.name, type, id)) return false;
+  // If the directory is known after all, its path may not be the one that the snapshot will give it.
+  if (parent_.way == Way::kNew && (parent_.cache || walk_.filter.rules().dependsOnPath()) && walk_.catalog.name(place_))
+    return true;
   const bool stays =
       entry_.held && (parent_.way == Way::kRelist ||
                       (entry_.held->excluded && entry_.held->type == type && entry_.held->id == entry_.listed.id));
