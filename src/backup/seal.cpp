@@ -1,5 +1,7 @@
 #include "backup/seal.h"
 
+#include <algorithm>
+
 #include "backup/catchup/catch_up.h"
 #include "backup/filter.h"
 #include "backup/partition.h"
@@ -32,6 +34,12 @@ Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupStat
 // may one that is mounted twice.
 bool mayTrim(const BackupContext& context, const BackupState& state) {
   return !state.logged || context.parameters.cross_mounts;
+}
+
+// Such a directory keeps its old names, and after a gap in the log nothing says which have left it.
+bool inUnlistedDirectory(CatalogView& catalog, ObjectId id) {
+  return std::ranges::any_of(catalog.places(id, SIZE_MAX),
+                             [&](const Place& place) { return !catalog.fullyListed(place.parent); });
 }
 
 [[noreturn]] void refuse(const std::string& why) {
@@ -117,7 +125,8 @@ void Sealing::run(const Task& task, Step& step) {
   if (Reach::runs(task)) return reach_.run(task, step);
   if (!Auditor::runs(task)) return sweepNotes(decode<KeyRange>(task.state), step);
   const auto defect = [&](const Defect& found) {
-    if (found.surplus_names && mayTrim(context_, state_)) return keepOneName(step, found.id);
+    if (found.surplus_names && (mayTrim(context_, state_) || inUnlistedDirectory(catalog_, found.id)))
+      return keepOneName(step, found.id);
     refuse(fmt::format("object {} {}", formatId(found.id), found.what));
   };
   const auto doubtful = [&](ObjectId id) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "backup/catchup/catch_up.h"
 #include "base/fiber.h"
 
 namespace sheaf {
@@ -163,7 +164,10 @@ void Tidier::trimNames(ObjectId id, Step& step) {
   std::multimap<size_t, Place> by_depth;
   for (Place& place : catalog_.places(id, kMostPlaces)) by_depth.emplace(depthOf(place.parent), std::move(place));
   if (id != catalog_.root && !by_depth.empty()) by_depth.erase(by_depth.begin());
-  for (const auto& [depth, place] : by_depth) takeName(id, place, step);
+  for (const auto& [depth, place] : by_depth) {
+    takeName(id, place, step);
+    if (state_.logged) carryPlace(step, place);  // it may be the true one
+  }
 }
 
 void Tidier::mendBacklinks(const KeyRange& range, Step& step) {

@@ -324,6 +324,22 @@ TEST(CatchUp, AGapMeansARescan) {
   });
 }
 
+TEST(CatchUp, ARescanFindsWhatLeftAnUnreadableDirectoryDuringAGap) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId sick = scene.mkdir(kRoot, "sick");
+    const ObjectId deep = scene.mkdir(scene.mkdir(kRoot, "a"), "b");
+    const ObjectId file = scene.create(scene.mkdir(sick, "moved"), "file");
+    scene.night(BackupMode::kFull);
+    fs.rename({sick, "moved"}, {deep, "moved"});
+    fs.dropReaders(0);
+    fs.failing = [&](ObjectId id) { return id == sick; };
+    scene.night(BackupMode::kRescan, Verdict::kPartial);
+    scene.night(BackupMode::kLog, Verdict::kPartial);
+    fs.failing = [](ObjectId) { return false; };
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"a", "b", "moved", "file"}), file);
+  });
+}
+
 TEST(CatchUp, ALongWalkClearsOnlyWhatItHasCopied) {
   play([](Scene& scene, MemoryFilesystem& fs) {
     for (int i = 0; i < 150; ++i) fs.change(kGrowingMix);
