@@ -88,6 +88,17 @@ def digest(root: Path) -> tuple[int, int]:
     return sum(count for count, _ in parts), sum(total for _, total in parts)
 
 
+def evict_file(path: str) -> None:
+    with open(path, "rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def evict(root: Path) -> None:
+    """Takes the contents of synced files out of the page cache: nobody restores what they have just written."""
+    with multiprocessing.Pool(CORES) as pool:
+        pool.map(evict_file, run("find", root, "-type", "f", "-print0").stdout.split("\0")[:-1])
+
+
 class Tool:
     """Keeps its backup of `source` in `folder`. A second backup() finds that nothing has changed.
 
@@ -243,6 +254,7 @@ def measure(bench: Bench, source: Path, expected: tuple[int, int], tuning: Tunin
         if not tool.mirrors:
             figures["mib"] = int(run("du", "-sb", tool.store).stdout.split()[0]) / 2**20
         figures["same"] = files / with_sync(tool.backup)
+        evict(folder)
         with fresh_ext4(bench, files) as target:
             figures["restore"] = files / with_sync(tool.restore, target)
             assert digest(target) == expected, f"{tuning.name} did not restore the source"
