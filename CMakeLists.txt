@@ -30,7 +30,7 @@ endif()
 find_package(Boost 1.81 REQUIRED COMPONENTS context)
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(COMMON REQUIRED IMPORTED_TARGET fmt libzstd libcrypto libxxhash liburing)
+pkg_check_modules(COMMON REQUIRED IMPORTED_TARGET fmt libzstd libcrypto libxxhash)
 
 # Each folder of src/ is a library with a CMakeLists.txt of its own, and uses only those before it.
 function(sheaf_library name)

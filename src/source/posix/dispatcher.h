@@ -16,15 +16,11 @@ class Dispatcher {
   // How many calls one process should have in flight.
   size_t width() const { return local_ ? kLocalWidth : kRemoteWidth; }
 
-  bool usesRing() const { return way_ == "ring"; }
-  void noteNextIsCached() { next_is_cached_ = true; }
-
   // Returns what `call` refuses with, if it does.
   template <typename Call>
   Outcome run(Call&& call) {
     if (local_ && ++calls_ % kCallsPerLook == 0) look();
-    const bool cached = std::exchange(next_is_cached_, false);
-    if (way_.empty() ? pooled_ : way_ != "place" && !cached) return runOnPool(call);
+    if (pooled_) return runOnPool(call);
     yieldIfBusy();
     return guarded(call);
   }
@@ -59,9 +55,6 @@ class Dispatcher {
     pooled_ = usage.ru_inblock - std::exchange(sectors_, usage.ru_inblock) >= kColdSectors;
   }
 
-  // For the trial: place, threads or ring.
-  std::string way_ = std::getenv("SHEAF_CALLS") != nullptr ? std::getenv("SHEAF_CALLS") : "";
-  bool next_is_cached_ = false;
   bool local_;
   bool pooled_;
   uint64_t calls_ = 0;

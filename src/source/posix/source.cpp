@@ -6,7 +6,6 @@
 #include "source/posix/listing.h"
 #include "source/posix/posix.h"
 #include "source/posix/reading.h"
-#include "source/posix/ring.h"
 
 namespace sheaf::posix {
 namespace {
@@ -44,16 +43,6 @@ class PosixSource : public Source {
     const bool asks_project = traits.projects && request.known_directory == nullptr;
     return type != FileType::kDirectory || traits.local || asks_project ? type : FileType::kUnknown;
   }
-  void fetch(const Node& directory, const DirectoryEntry& entry, bool contents) {
-    if (!dispatcher_.usesRing()) return;
-    if (!ring_) ring_.emplace();
-    if (contents && entry.type == FileType::kRegular) {
-      ring_->fetchContents(directory.fd(), entry.name.c_str());
-    } else {
-      ring_->fetchInode(directory.fd(), entry.name.c_str());
-    }
-    dispatcher_.noteNextIsCached();
-  }
   // One operation: a capture, a lookup, a page or a range.
   template <typename Call>
   Outcome run(Call&& call) {
@@ -76,7 +65,6 @@ class PosixSource : public Source {
   Tree tree_;
   Mappings mappings_;
   Dispatcher dispatcher_;
-  std::optional<Ring> ring_;
   SourceInfo info_;
   std::optional<std::unique_ptr<ChangeLog>> log_;
   Throttle throttle_;
@@ -108,7 +96,6 @@ class PosixDirectory : public Directory {
   }
 
   Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) override {
-    source_.fetch(found_.node, entry, !request.known_version);
     if (entry.id && request.known_version && request.known_attributes) {
       bool same = false;
       if (source_.run([&] { same = hasVersion(entry.name, *request.known_version); }).ok() && same) {
