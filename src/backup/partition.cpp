@@ -39,14 +39,13 @@ bool planMerges(Stage& stage, std::initializer_list<TableId> tables, size_t dept
 }
 
 uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalog, uint64_t least, uint64_t most) {
-  constexpr double kRequestsPerTask = 6;
-  double rows = 0;
-  double bytes = 1;
-  for (const Segment& segment : changed) rows += static_cast<double>(segment.rows);
-  for (const Segment& segment : catalog) bytes += static_cast<double>(segment.size);
-  const double share =
-      std::min(1.0, kRequestsPerTask * static_cast<double>(cache.state().store.requestCostBytes()) / bytes);
-  return std::clamp(static_cast<uint64_t>(rows * share), least, most);
+  // Each task also pays for an index and a page of every layer, so tasks grow once there are enough of them.
+  constexpr uint64_t kEnoughTasks = 1024;
+  const uint64_t request = cache.state().store.requestCostBytes();
+  const uint64_t bytes = storedBytes(catalog);
+  const uint64_t tasks =
+      std::max<uint64_t>(1, bytes / std::clamp(bytes / kEnoughTasks, 6 * request + 1, 24 * request + 1));
+  return std::clamp(rowCount(changed) / tasks, least, most);
 }
 
 size_t inputDepth(SegmentCache& cache) {

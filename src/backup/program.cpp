@@ -23,6 +23,8 @@ constexpr uint32_t kCleanPasses = 2;
 constexpr size_t kSnapshotDepth = 8;
 constexpr size_t kMergedDepth = 5;
 constexpr size_t kFlatEnough = 3;
+// The store holds a merge's rows twice until its stage ends, so large merges take turns.
+constexpr uint64_t kMergedAloneBytes = 4 * kGiB;
 
 // One call of Program::advance(). Its functions leave the stage without tasks to be called again.
 class Planner {
@@ -123,7 +125,9 @@ class Planner {
     bool planned = false;
     for (const TableId id : {kNamesTable, kObjectsTable}) {
       if (overlapDepth(stage_.tables[id]) <= deepest) continue;
+      const uint64_t before = storedBytes(stage_.tables[id]);
       planned |= planMerge(stage_, id, wanted, Deletions::kHide, state_.base_stamp);
+      if (before - storedBytes(stage_.tables[id]) > kMergedAloneBytes) break;
     }
     return planned;
   }

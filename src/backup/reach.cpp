@@ -14,12 +14,6 @@ Bytes parentKey(ObjectId id) { return idKey(id) + '\1'; }
 
 Partitioning partitioning(BackupTask kind) { return {kind, kRowsPerTask, kIdBytes, UINT16_MAX}; }
 
-uint64_t rowsOf(const Table& table) {
-  uint64_t rows = 0;
-  for (const Segment& segment : table) rows += segment.rows;
-  return rows;
-}
-
 }  // namespace
 
 void Climber::climb(ObjectId from, Step& step) {
@@ -45,14 +39,14 @@ void noteParent(Step& step, ObjectId directory, ObjectId parent) {
 }
 
 bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_climbed) {
-  if (hasRows(stage.tables, kParentsTable) && planMerges(stage, {kParentsTable}, kWorkingDepth)) return true;
-  const uint64_t before = rowsOf(tableOf(stage.tables, kParentsInput));
+  if (hasRows(stage.tables, kParentsTable) && planMerges(stage, {kParentsTable}, inputDepth(cache))) return true;
+  const uint64_t before = rowCount(tableOf(stage.tables, kParentsInput));
   stage.tables.erase(kParentsInput);
   if (!hasRows(stage.tables, kParentsTable)) return false;
   moveTable(stage.tables, kParentsTable, kParentsInput);
   const Table& input = stage.tables[kParentsInput];
   // Long chains hardly shrink.
-  const bool peel = rowsOf(input) > most_climbed && (before == 0 || 2 * rowsOf(input) < before);
+  const bool peel = rowCount(input) > most_climbed && (before == 0 || 2 * rowCount(input) < before);
   planPartitions(cache, input, partitioning(peel ? BackupTask::kPeel : BackupTask::kClimb), stage.tasks);
   return true;
 }

@@ -29,9 +29,7 @@ SegmentCache::SegmentCache(Store& store, Sealer& sealer, size_t capacity_bytes)
 SegmentCache::~SegmentCache() = default;
 
 Budget::Lease SegmentCache::holdPiece(const Table& table, uint64_t piece) {
-  uint64_t size = 0;
-  for (const Segment& segment : table) size += segment.size;
-  return state_->pieces.take(std::min(size, 2 * piece));
+  return state_->pieces.take(std::min(storedBytes(table), 2 * piece));
 }
 
 std::shared_ptr<const SegmentIndex> SegmentCache::State::index(const Segment& segment, bool with_data) {

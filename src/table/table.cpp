@@ -35,6 +35,18 @@ KeyRange prefixRange(ByteView prefix) {
   return {Bytes(prefix), std::move(to)};
 }
 
+uint64_t rowCount(const Table& table) {
+  uint64_t rows = 0;
+  for (const Segment& segment : table) rows += segment.rows;
+  return rows;
+}
+
+uint64_t storedBytes(const Table& table) {
+  uint64_t bytes = 0;
+  for (const Segment& segment : table) bytes += segment.size;
+  return bytes;
+}
+
 size_t overlapDepth(const Table& table) {
   size_t chains = 0;
   assignChains(table, chains);

@@ -53,6 +53,8 @@ struct KeyRange {
 
 // The keys that start with `prefix`.
 KeyRange prefixRange(ByteView prefix);
+uint64_t rowCount(const Table& table);
+uint64_t storedBytes(const Table& table);
 // The most segments that overlap at one key: what a lookup may have to read.
 size_t overlapDepth(const Table& table);
 // Deals the segments out into overlapDepth() chains, each in key order and free of overlaps.
