@@ -123,6 +123,28 @@ POSIX_TEST(Writers, MappingThatStallsHalfwayTearsNoCopy) {
   ::munmap(bytes, kFileBytes);
 }
 
+// No reader can tell a stalled writer from an idle one. What matters is that the half does not stay.
+POSIX_TEST(Writers, MappingThatStallsPastWritebackIsReadAgainByTheNextRun) {
+  char* bytes = map();
+  std::memset(bytes, 'b', kFileBytes);
+  std::memset(bytes, 'c', kFileBytes / 2);
+  ASSERT_EQ(::msync(bytes, kFileBytes, MS_SYNC), 0);
+  sleepFor(100ms);
+  open();
+  Capture half;
+  ASSERT_EQ(capture("file", half), Outcome::kOk);
+  EXPECT_EQ(half.contents->bytes, Bytes(kFileBytes / 2, 'c') + Bytes(kFileBytes / 2, 'b'));
+
+  std::memset(bytes + kFileBytes / 2, 'c', kFileBytes / 2);
+  ::munmap(bytes, kFileBytes);
+  CaptureRequest request{.read_limit = kFileBytes};
+  if (half.settled) request.known_version = half.version;
+  Capture whole;
+  ASSERT_TRUE(top_->capture({"file", FileType::kRegular}, request, whole).ok());
+  ASSERT_TRUE(whole.contents);
+  EXPECT_EQ(whole.contents->bytes, Bytes(kFileBytes, 'c'));
+}
+
 POSIX_TEST(Writers, MappedFileIsSavedButLookedAtAgain) {
   char* bytes = map();
   bytes[0] = 'b';

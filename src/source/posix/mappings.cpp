@@ -19,7 +19,8 @@ std::optional<bool> hasDirtyPages(const Node& file, Span range) {
     uint64_t cached, dirty, under_writeback, evicted, lately_evicted;
   } pages{};
   if (::syscall(kCachestat, file.fd(), &range, &pages, 0) != 0) return std::nullopt;
-  return pages.dirty != 0;
+  // Writeback may have begun between two stores of one update.
+  return pages.dirty != 0 || pages.under_writeback != 0;
 }
 
 }  // namespace
