@@ -1,7 +1,7 @@
 """Sheaf beside other tools, tuned as their experts would. Figures are files a second, with the final sync.
 
 Every tool's result is restored, and compared with the source by the names and bytes of its regular files.
-SHEAF_TOOLS="sheaf tar" runs only those.
+SHEAF_TOOLS="sheaf tar tar:128:3" runs only those; the numbers are another width and depth.
 """
 
 import contextlib
@@ -261,28 +261,36 @@ def measure(bench: Bench, source: Path, expected: tuple[int, int], tuning: Tunin
     return figures
 
 
-def compare(bench: Bench, source: Path, *tunings: Tuning) -> Figures:
-    expected = digest(source)
-    wanted = os.environ.get("SHEAF_TOOLS", "").split()
-    return {f"{tuning.name}_{name}": value for tuning in tunings if not wanted or tuning.name in wanted
+def chosen(usual: list[Tuning]) -> dict[str, Tuning]:
+    by_name = {tuning.name: tuning for tuning in usual}
+    tunings = {}
+    for wish in os.environ.get("SHEAF_TOOLS", "").split():
+        name, *numbers = wish.split(":")
+        tunings[wish] = Tuning(by_name[name].kind, *map(int, numbers)) if numbers else by_name[name]
+    return tunings or by_name
+
+
+def compare(bench: Bench, source: Path, usual: list[Tuning]) -> Figures:
+    tunings, expected = chosen(usual), digest(source)
+    return {f"{label}_{name}": value for label, tuning in tunings.items()
             for name, value in measure(bench, source, expected, tuning).items()}
 
 
 def local(bench: Bench) -> Figures:
     """480,000 files on ext4, warm: Sheaf, restic, tar, borg, fpsync and rclone. It needs root."""
     with local_tree(bench) as source:
-        return compare(bench, source, *map(Tuning, (Ours, Restic, Tar, Borg, Fpsync, Rclone)))
+        return compare(bench, source, [Tuning(kind) for kind in (Ours, Restic, Tar, Borg, Fpsync, Rclone)])
 
 
 def mounted(bench: Bench) -> Figures:
     """100,000 files through the simfs mount: the same tools. It needs root."""
-    tunings = [Tuning(Ours), Tuning(Tar, 256, 3), Tuning(Rclone, 128), Tuning(Restics, 64, 3), Tuning(Borg, 64, 3),
+    tunings = [Tuning(Ours), Tuning(Tar, 256, 3), Tuning(Rclone, 64), Tuning(Restics, 64, 3), Tuning(Borg, 64, 3),
                Tuning(Fpsync, 128)]
     with bench.cluster("--files", bench.scaled(100_000), "--sizes", "small", mds=4) as cluster:
         with bench.scratch() as mount:
             simfs("mount", cluster, mount)
             try:
-                figures = compare(bench, mount, *tunings)
+                figures = compare(bench, mount, tunings)
             finally:
                 run("fusermount3", "-uz", mount)
     return {name: value for name, value in figures.items() if name.endswith(("_full", "_same"))}
