@@ -279,7 +279,8 @@ def compare(bench: Bench, source: Path, usual: list[Tuning]) -> Figures:
 def local(bench: Bench) -> Figures:
     """480,000 files on ext4, warm: Sheaf, restic, tar, borg, fpsync and rclone. It needs root."""
     with local_tree(bench) as source:
-        return compare(bench, source, [Tuning(kind) for kind in (Ours, Restic, Tar, Borg, Fpsync, Rclone)])
+        figures = compare(bench, source, [Tuning(kind) for kind in (Ours, Restic, Tar, Borg, Fpsync, Rclone)])
+    return {**figures, "disk_mib_s": bench.disk_rate() / 2**20}
 
 
 def mounted(bench: Bench) -> Figures:
