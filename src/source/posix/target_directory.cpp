@@ -26,11 +26,6 @@ void refuseIfInexact(int error) {
   if (error != 0) refuse(Outcome::kInexact, error);
 }
 
-void fill(const Node& file, const Attributes& attributes, const Contents& contents) {
-  file.write(contents);
-  if (endOf(contents) != attributes.size) checked(::ftruncate(file.fd(), static_cast<off_t>(attributes.size)));
-}
-
 // Removes a temporary name on the way out.
 class Temporary {
  public:
@@ -146,19 +141,6 @@ bool PosixTargetDirectory::moveIn(const Node& from, const Bytes& temporary, cons
   return result == 0;
 }
 
-// The quick way on a local filesystem. If it comes late, it finds the name taken and leaves no trace.
-bool PosixTargetDirectory::makeNameless(const Bytes& name, const Attributes& attributes, const Contents& contents,
-                                        Handle& made) const {
-  if (attributes.type != FileType::kRegular || !root_.volume.traits().local) return false;
-  const Node file = node_.open(".", O_TMPFILE | O_WRONLY, kPrivate);
-  if (!file) return false;
-  fill(file, attributes, contents);
-  const int error = complete(Node(checked(::dup(file.fd())), O_WRONLY), name, attributes, start(), made);
-  if (::linkat(file.fd(), "", node_.fd(), name.c_str(), AT_EMPTY_PATH) != 0) return false;
-  refuseIfInexact(error);
-  return true;
-}
-
 Outcome PosixTargetDirectory::makeFile(ByteView name, const Attributes& attributes, const Contents& contents,
                                        Handle& made) {
   return root_.dispatcher.run([&] {
@@ -167,12 +149,13 @@ Outcome PosixTargetDirectory::makeFile(ByteView name, const Attributes& attribut
     const Holder holder = unfinished() && !annexed_ ? kNobody : holderOf(real, attributes, &contents, made);
     if (holder == kSameFile) return;
 
-    if (holder == kNobody && makeNameless(real, attributes, contents, made)) return;
-
     const Node& from = bench().node;
     Temporary temporary(from, root_.workshops.freshName());
     Node node = create(temporary.name(), attributes);
-    if (attributes.type == FileType::kRegular) fill(node, attributes, contents);
+    if (attributes.type == FileType::kRegular) {
+      node.write(contents);
+      if (endOf(contents) != attributes.size) checked(::ftruncate(node.fd(), static_cast<off_t>(attributes.size)));
+    }
     const int error = complete(std::move(node), real, attributes, start(), made);
     if (!moveIn(from, temporary.name(), real, holder == kReplaceable)) {
       if (holderOf(real, attributes, &contents, made) == kSameFile) return;

@@ -63,7 +63,6 @@ class PosixTargetDirectory : public TargetDirectory {
   void createDirectory(const Bytes& name, const Attributes& attributes);
   int complete(Node node, const Bytes& name, const Attributes& attributes, const Start& start, Handle& made) const;
   bool moveIn(const Node& from, const Bytes& temporary, const Bytes& name, bool replace) const;
-  bool makeNameless(const Bytes& name, const Attributes& attributes, const Contents& contents, Handle& made) const;
   void findPublished(const Bytes& name, const Attributes& attributes, const Handle& staged, Handle& made) const;
   Handle handleOf(const Node& object, ByteView name) const;
   bool unfinished() const { return (status_.stx_mode & ALLPERMS & ~S_ISGID) == kUnfinishedMode; }
