@@ -29,7 +29,8 @@ size_t Dispatcher::hands() const {
 }
 
 bool Dispatcher::available(const Member& member) const {
-  return !member.status.stopping && !(member.status.troubled && any_healthy_);
+  return !member.status.stopping && !(member.status.troubled && any_healthy_) &&
+         !(now() < member.rest_until && any_rested_);
 }
 
 void Dispatcher::hear(Member* member) {
@@ -71,6 +72,7 @@ const ShardBoard& Dispatcher::runStage(const StagePlan& plan, const std::string&
   while (!board_.done()) {
     if (failure) std::rethrow_exception(failure);
     dirty_ = false;
+    races_.settle();
     Holders holders = findHolders();
     for (const auto& [id, entry] : board_.open()) {
       if (now() < roll_called || fencing_.size() >= kFencesAtOnce) break;
@@ -86,25 +88,32 @@ const ShardBoard& Dispatcher::runStage(const StagePlan& plan, const std::string&
       });
     }
     assign(holders);
+    races_.watch(holders);
+    arrangeRaces();
     arrangeSteals(holders);
     shareLimits();
     sleepFor(kPausePerMember * roster_.members().size());
     changed_.awaitFor(limits_ == Limits{} ? kHeartbeat : kCreditTick, [this] { return dirty_; });
   }
+  races_.endStage();
   return board_;
 }
 
-Dispatcher::Holders Dispatcher::findHolders() {
-  any_healthy_ = std::ranges::any_of(
-      roster_.members(), [](const Member* member) { return !member->status.troubled && !member->status.stopping; });
+Holders Dispatcher::findHolders() {
+  any_healthy_ = any_rested_ = false;
+  for (const Member* member : roster_.members()) {
+    const bool healthy = !member->status.troubled && !member->status.stopping;
+    any_healthy_ |= healthy;
+    any_rested_ |= healthy && now() >= member->rest_until;
+  }
   Holders holders;
   for (Member* member : roster_.members()) {
     const std::string& id = member->shard();
-    if (id.empty()) continue;
+    if (id.empty() || member->standing == Member::kRival) continue;
     const auto entry = board_.open().find(id);
     const bool stuck = any_healthy_ && member->stalled_since && now() - *member->stalled_since > kRetryPause;
-    if (entry != board_.open().end() && !entry->second.free && !stuck && !fencing_.contains(id) &&
-        holders.emplace(entry->first, member).second) {
+    if (entry != board_.open().end() && !entry->second.free && !stuck && member->standing == Member::kHolder &&
+        !fencing_.contains(id) && holders.emplace(entry->first, member).second) {
       continue;
     }
     // A job that has just committed the end of its shard is about to say so.
@@ -137,23 +146,52 @@ void Dispatcher::fence(const std::string& id) {
   }
 }
 
-void Dispatcher::assign(Holders& holders) {
-  auto next = board_.open().begin();
+void Dispatcher::send(Member& member, const ShardState& shard, Stint::Origin origin, Member::Standing standing) {
+  member.standing = standing;
+  member.unanswered = Assignment{randomNumber(), stage_object_, shard, origin};
+  member.order.assignment = member.unanswered;
+  member.order.raced = standing == Member::kRival;
+  member.order.drop.clear();
+  member.post();
+}
+
+std::vector<Member*> Dispatcher::idleMembers() const {
+  std::vector<Member*> idle;
   for (Member* member : roster_.members()) {
-    if (!member->shard().empty() || !available(*member)) continue;
-    next = std::find_if(next, board_.open().end(), [](const auto& shard) { return shard.second.free; });
+    if (member->shard().empty() && available(*member)) idle.push_back(member);
+  }
+  std::ranges::sort(idle, {}, [at = now()](const Member* member) {
+    return std::pair(at < member->slow_until, member->status.commit_ms);
+  });
+  return idle;
+}
+
+void Dispatcher::assign(Holders& holders) {
+  const auto is_free = [](const auto& shard) { return shard.second.free; };
+  auto next = std::ranges::find_if(board_.open(), is_free);
+  for (Member* member : idleMembers()) {
     if (next == board_.open().end()) return;
     next->second.free = false;
-    member->unanswered = Assignment{randomNumber(), stage_object_, next->second.state, next->second.origin};
-    member->order.assignment = member->unanswered;
-    member->order.drop.clear();
-    member->post();
+    send(*member, next->second.state, next->second.origin, Member::kHolder);
     holders.emplace(next->first, member);
+    next = std::find_if(next, board_.open().end(), is_free);
+  }
+  const auto leaving = [](const Member* member) {
+    return member->standing == Member::kBeaten && !member->shard().empty();
+  };
+  if (next != board_.open().end() && std::ranges::none_of(roster_.members(), leaving)) races_.callOneOff();
+}
+
+void Dispatcher::arrangeRaces() {
+  // Under a cap every job is slow, and a rival would spend the holder's share.
+  if (limits_ != Limits{}) return;
+  for (Member* member : idleMembers()) {
+    if (const auto* entry = races_.enter(*member)) send(*member, entry->state, Stint::kStolen, Member::kRival);
   }
 }
 
 void Dispatcher::arrangeSteals(const Holders& holders) {
-  size_t idle = 0;
+  const size_t idle = idleMembers().size();
   std::vector<Member*> victims;
   for (Member* member : roster_.members()) {
     const auto holder = holders.find(member->shard());
@@ -161,7 +199,6 @@ void Dispatcher::arrangeSteals(const Holders& holders) {
       victims.push_back(member);
     } else {
       member->order.thieves = 0;
-      idle += member->shard().empty() && available(*member);
     }
   }
   // Some victims will have nothing to give, so twice as many are asked. Those already asked come

@@ -2,8 +2,7 @@
 
 #include <set>
 
-#include "engine/board.h"
-#include "engine/roster.h"
+#include "engine/races.h"
 
 namespace sheaf {
 
@@ -23,13 +22,15 @@ class Dispatcher {
   const ShardBoard& runStage(const StagePlan& plan, const std::string& stage_object, bool fresh);
 
  private:
-  using Holders = std::map<std::string_view, Member*>;
-
   void hear(Member* member);
   void learn(const ShardState& state, bool fresh);
   Holders findHolders();
   void fence(const std::string& id);
+  // The quickest first.
+  std::vector<Member*> idleMembers() const;
   void assign(Holders& holders);
+  void arrangeRaces();
+  void send(Member& member, const ShardState& shard, Stint::Origin origin, Member::Standing standing);
   void arrangeSteals(const Holders& holders);
   void shareLimits();
   bool available(const Member& member) const;
@@ -46,8 +47,10 @@ class Dispatcher {
   std::string stage_object_;
   Counters earlier_;
   ShardBoard board_;
+  Races races_{roster_, board_};
   std::set<std::string> fencing_;
   bool any_healthy_ = false;
+  bool any_rested_ = false;
   bool dirty_ = false;
   Signal changed_;
 };

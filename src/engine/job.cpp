@@ -44,6 +44,7 @@ class Job::State {
       if (!link) return;
       tolerate(Fault::kUnavailable, [&] { race({[&] { speak(*link); }, [&] { listen(*link); }}); });
       wishes_.thieves = 0;
+      wishes_.raced = false;
     }
   }
 
@@ -57,6 +58,7 @@ class Job::State {
       status_.troubled = trouble_.recent();
       status_.stalled = trouble_.stalled();
       status_.stopping = wishes_.stop;
+      status_.commit_ms = shard_.commitTime() / 1ms;
       status_.credit = crew_.takeCreditRequest();
       const Bytes message = encode(status_);
       status_.committed.clear();
@@ -74,6 +76,7 @@ class Job::State {
       if (order.limits) crew_.limit(*order.limits);
       crew_.grant(order.credit);
       wishes_.thieves = order.thieves;
+      wishes_.raced = order.raced;
       if (!order.drop.empty() && order.drop == status_.shard) dropped_ = true;
       if (order.assignment) accept(std::move(*order.assignment));
       if (order.stop && !wishes_.stop) stop(false);

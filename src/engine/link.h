@@ -23,6 +23,7 @@ struct JobStatus {
   bool stop_all = false;
   std::vector<ShardState> committed;  // since the last message
   CreditRequest credit;
+  uint32_t commit_ms = 0;  // how long its last checkpoint took
 };
 
 struct Assignment {
@@ -37,6 +38,7 @@ struct LeadOrder {
   std::optional<Limits> limits;  // once the lead has read them
   bool stop = false;
   std::optional<Run> ended;
+  bool raced = false;  // another job works on its shard too
   // These are said once.
   std::optional<Assignment> assignment;
   std::string drop;  // a shard that is no longer this job's

@@ -9,11 +9,17 @@ namespace sheaf {
 
 // A job that is connected to the lead.
 struct Member {
+  // What it is to the shard of its last assignment (engine/races.h).
+  enum Standing : uint8_t { kHolder, kRival, kBeaten };
+
   JobStatus status;
   LeadOrder order;
   Account account;
   std::optional<Assignment> unanswered;
   std::optional<Instant> stalled_since;
+  Standing standing = kHolder;
+  Instant slow_until;
+  Instant rest_until;
   bool order_due = false;
   Signal wake;
 

@@ -1,6 +1,16 @@
 #include "engine/shard.h"
 
 namespace sheaf {
+namespace {
+
+// The same in any order.
+size_t digestOf(const std::vector<Task>& tasks) {
+  size_t sum = 0;
+  for (const Task& task : tasks) sum += std::hash<Bytes>()(task.state) * (2 * task.kind + 1);
+  return sum;
+}
+
+}  // namespace
 
 Shard::Shard(RunRecords& records, Crew& crew, Trouble& trouble, ShardWishes& wishes, Options options)
     : records_(records),
@@ -40,7 +50,9 @@ void Shard::begin(const Assignment& assignment) {
   history_ = std::move(checkpoint.history);
   history_.push_back({options_.job, stage_.name, assignment.origin, wallClock()});
   inherited_ = checkpoint.results.counters;
-  commit_at_ = now() + options_.checkpoint_interval;
+  committed_tasks_ = digestOf(checkpoint.tasks);
+  // A successor shows that it has the shard before any upload can hold its checkpoint up.
+  commit_at_ = now() + (assignment.origin == Stint::kTakenOver ? 0s : options_.checkpoint_interval);
   keep_until_ = now() + kJobKeepsWork;
   crew_.begin(stage_, std::move(checkpoint.tasks), std::move(checkpoint.results));
 }
@@ -55,8 +67,13 @@ std::vector<Task> Shard::awaitCheckpoint() {
       if (!loot.empty()) return loot;
       continue;
     }
-    if (now() >= commit_at_) break;
-    crew_.changed().waitFor((now() < keep_until_ ? std::min(keep_until_, commit_at_) : commit_at_) - now());
+    if (now() < commit_at_) {
+      crew_.changed().waitFor((now() < keep_until_ ? std::min(keep_until_, commit_at_) : commit_at_) - now());
+    } else if (wishes_.raced && digestOf(crew_.tasks()) == committed_tasks_) {
+      crew_.changed().wait();
+    } else {
+      break;
+    }
   }
   return {};
 }
@@ -103,6 +120,8 @@ bool Shard::commit(std::vector<Task> loot) {
     removals_.spawn(
         [this, name = state_.record.checkpoint] { tolerate(Fault::kUnavailable, [&] { records_.remove(name); }); });
   }
+  committed_tasks_ = digestOf(checkpoint.tasks);
+  commit_time_ = now() - started;
   state_.version = *version;
   state_.record = std::move(record);
   options_.committed(state_);
@@ -110,7 +129,7 @@ bool Shard::commit(std::vector<Task> loot) {
   crew_.mergeTiers(std::move(checkpoint.results.tables), litter_);
   commit_at_ = started + options_.checkpoint_interval;
   // A steal costs the thief about two checkpoints, so steals at a faster pace cannot pay.
-  if (robbed) keep_until_ = now() + std::clamp<Duration>(now() - started, kJobKeepsWork, 10 * kJobKeepsWork);
+  if (robbed) keep_until_ = now() + std::clamp<Duration>(commit_time_, kJobKeepsWork, 10 * kJobKeepsWork);
   return true;
 }
 

@@ -8,6 +8,7 @@ namespace sheaf {
 // What the lead and the user want of a job's shard. Notify the crew's signal after a change.
 struct ShardWishes {
   uint32_t thieves = 0;
+  bool raced = false;  // a checkpoint would decide a race, so it waits until there is progress
   bool stop = false;
 };
 
@@ -28,6 +29,8 @@ class Shard {
   // Unless it ends with kDone, the crew must abandon its work. Throws Error(kNotFound) if the
   // assignment's objects are gone.
   End run(const Assignment& assignment);
+  // How long the last checkpoint took.
+  Duration commitTime() const { return commit_time_; }
 
  private:
   void begin(const Assignment& assignment);
@@ -48,6 +51,8 @@ class Shard {
   ShardState state_;
   History history_;
   Counters inherited_;
+  size_t committed_tasks_ = 0;  // their digest
+  Duration commit_time_{};
   Instant commit_at_;
   Instant keep_until_;
   Group removals_;

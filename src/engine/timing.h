@@ -33,6 +33,12 @@ constexpr Duration kJobKeepsWork = 30ms;
 // How long a robbed job waits for its slower walkers to hand in their halves.
 constexpr Duration kGatherLoot = 50ms;
 
+// A job that is asked for work, and gives none for this long, gets a rival.
+constexpr Duration kRivalPatience = 1s;
+// One that its rival beats counts as slow for a while. It sits out the next seconds, and the first of each stage.
+constexpr Duration kSlowMemory = 30s;
+constexpr Duration kSlowRest = 5s;
+
 // After failing to reach a server: the pause before the next try, and how long the job counts as troubled.
 constexpr Duration kRetryPause = 1s;
 constexpr Duration kTroubleMemory = 15s;

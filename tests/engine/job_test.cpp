@@ -78,7 +78,7 @@ class Counting : public Program {
 class SlowStore : public Store {
  public:
   void put(const std::string& key, ByteView bytes) override {
-    if (key.starts_with("segments/")) sleepFor(30ms);
+    if (key.starts_with("segments/")) sleepFor(std::exchange(next_delay, 30ms));
     store_->put(key, bytes);
   }
   Bytes get(const std::string& key) override { return store_->get(key); }
@@ -90,6 +90,8 @@ class SlowStore : public Store {
   }
   void remove(const std::vector<std::string>& keys) override { store_->remove(keys); }
   size_t requestCostBytes() const override { return store_->requestCostBytes(); }
+
+  Duration next_delay = 30ms;
 
  private:
   std::unique_ptr<Store> store_ = makeMemoryStore();
@@ -128,6 +130,7 @@ class JobTest : public testing::Test, public Host {
       }
       Signal crash;
       const Probe probe = [&](uint64_t number) {
+        if (number == 0) sleepFor(std::exchange(first_task_, {}));
         if (number != poison_) return;
         crash.notifyAll();
         Signal().wait();
@@ -170,11 +173,12 @@ class JobTest : public testing::Test, public Host {
     EXPECT_EQ(counter(counters, "sum"), kNumbers * (kNumbers - 1) / 2);
   }
 
-  std::unique_ptr<Store> store_ = std::make_unique<SlowStore>();
+  std::unique_ptr<SlowStore> store_ = std::make_unique<SlowStore>();
   std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
   Sealer sealer_{{Bytes(32, 'k')}};
   Workspace workspace_{*store_, *ledger_, sealer_};
   std::optional<uint64_t> poison_;
+  Duration first_task_{};  // the first time that it runs
   ProgramFactory factory_ = factory({});
   Bytes garbage_;
   std::vector<Notice> notices_;
@@ -229,6 +233,19 @@ TEST_F(JobTest, KilledJobLeavesWhatWasAcknowledged) {
     EXPECT_GE(counter(surveyRun(workspace_, open()).counters, "files"), saved());
     expectEachOnce(finish(2));
     EXPECT_EQ(noticed(Notice::kTakeover), 1U);
+  });
+}
+
+TEST_F(JobTest, NobodyWaitsForASlowUpload) {
+  store_->next_delay = 24h;
+  runFibers([&] { expectEachOnce(finish(3)); });
+}
+
+TEST_F(JobTest, NobodyWaitsForASlowTask) {
+  first_task_ = 24h;
+  runFibers([&] {
+    expectEachOnce(finish(3));
+    EXPECT_EQ(noticed(Notice::kWarning), 0U) << "it ended only because the walker was replaced as stuck";
   });
 }
 

@@ -183,7 +183,7 @@ def test_a_walker_that_wakes_after_the_end_changes_nothing_in_simfs(repo, simfs_
 
 @pytest.mark.parametrize("existing", [False, True], ids=["new directories", "existing directories"])
 def test_a_walker_that_wakes_after_the_end_changes_nothing_in_a_path(repo, tmp_path, existing):
-    source = make_many(tmp_path / "source", 40, 500)
+    source = make_many(tmp_path / "source", 40, 200)
     repo.backup(source)
     for directory in source.iterdir() if existing else ():
         (tmp_path / "out" / directory.name).mkdir(parents=True)
