@@ -11,10 +11,14 @@ namespace {
 
 // Timestamps may be whole seconds, from a server's clock.
 constexpr int64_t kClockSlackSeconds = 3;
+// Little can be listed twice this early in a round, and busy directories lie in one another, so each
+// level of them would cost a round.
+constexpr int64_t kBriefSeconds = 2;
 // Each round gets at least one level deeper. After so many, the rest is walked at the risk of repeats.
 constexpr uint32_t kMostRounds = 48;
 constexpr uint32_t kMostSpreadingRounds = 10;
 constexpr uint64_t kSpreadEnough = 200'000;  // directories
+constexpr uint64_t kTellingLevel = 1000;
 constexpr uint64_t kRowsPerTask = 64;
 
 Partitioning partitioning(size_t width) { return {BackupTask::kRound, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
@@ -31,15 +35,22 @@ size_t subdirectories(const DirectoryPage& page) {
 
 bool shouldWait(const Walk& walk, const ListTask& task, const DirectoryPage& first) {
   const BackupState& state = walk.state;
-  if (!state.spreading) return changedSince(task, state.stage_began) && state.rounds < kMostRounds;
+  if (!state.spreading) {
+    const bool brief = state.rounds > 0 && wallClock().seconds < state.stage_began.seconds + kBriefSeconds;
+    return changedSince(task, state.stage_began) && !brief && state.rounds < kMostRounds;
+  }
   // A large directory of files would hold up the next level.
   return task.changed || (state.rounds > 0 && first.resume && 2 * subdirectories(first) < first.entries.size());
 }
 
-bool goesOnSpreading(BackupContext& context, const Table& put_off, const BackupState& state) {
+bool goesOnSpreading(BackupContext& context, const Stage& stage, BackupState& state) {
   uint64_t rows = 0;
-  for (const Segment& segment : put_off) rows += segment.rows;
-  return rows < kSpreadEnough && state.rounds < kMostSpreadingRounds && logsHaveGrown(context, state);
+  for (const Segment& segment : tableOf(stage.tables, kPutOffTable)) rows += segment.rows;
+  const uint64_t directories = counter(stage.counters, "directories");
+  const uint64_t met = directories - std::exchange(state.directories_met, directories);
+  // Where many of a level are leaves, the subtrees that are left are small.
+  const bool near_leaves = met == 0 || (met >= kTellingLevel && 4 * rows < 3 * met);
+  return rows < kSpreadEnough && !near_leaves && state.rounds < kMostSpreadingRounds && logsHaveGrown(context, state);
 }
 
 }  // namespace
@@ -75,7 +86,7 @@ bool planRound(BackupContext& context, Stage& stage, BackupState& state) {
     return false;
   }
   if (planMerges(stage, {kPutOffTable, kEnteredTable}, inputDepth(context.services.cache))) return true;
-  state.spreading = state.spreading && goesOnSpreading(context, stage.tables[kPutOffTable], state);
+  state.spreading = state.spreading && goesOnSpreading(context, stage, state);
   ++state.rounds;
   moveTable(stage.tables, kPutOffTable, kPutOffInput);
   planPartitions(context.services.cache, stage.tables[kPutOffInput], partitioning(context.source.info().width),
