@@ -10,6 +10,8 @@ constexpr size_t kMostParts = 512;
 constexpr size_t kDearRequestBytes = 256 * kKiB;
 constexpr size_t kDearInputDepth = 4;
 constexpr size_t kCheapInputDepth = 48;
+// The store holds a merge's rows twice until its stage ends, so large merges take turns.
+constexpr uint64_t kMergedAloneBytes = 4 * kGiB;
 
 }  // namespace
 
@@ -35,6 +37,17 @@ Table newerThan(Table table, uint64_t stamp) {
 bool planMerges(Stage& stage, std::initializer_list<TableId> tables, size_t depth) {
   bool planned = false;
   for (const TableId table : tables) planned |= hasRows(stage.tables, table) && planMerge(stage, table, depth);
+  return planned;
+}
+
+bool mergeCatalog(Stage& stage, const BackupState& state, size_t deepest, size_t wanted) {
+  bool planned = false;
+  for (const TableId id : {kNamesTable, kObjectsTable}) {
+    if (overlapDepth(stage.tables[id]) <= deepest) continue;
+    const uint64_t before = storedBytes(stage.tables[id]);
+    planned |= planMerge(stage, id, wanted, Deletions::kHide, state.base_stamp);
+    if (before - storedBytes(stage.tables[id]) > kMergedAloneBytes) break;
+  }
   return planned;
 }
 

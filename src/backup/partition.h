@@ -37,7 +37,10 @@ inline uint32_t shareOf(size_t width, size_t at_once) { return (width - 1) / at_
 
 // How many segments may overlap in a table that a stage reads.
 constexpr size_t kWorkingDepth = 24;
-// The same for a scratch table that all walkers read. Where requests are dear, each would make one for every segment.
+// planMerge() for both tables of the catalog. It goes well below `deepest`, so that the next few stages need none.
+bool mergeCatalog(Stage& stage, const BackupState& state, size_t deepest = kWorkingDepth, size_t wanted = 5);
+// How many may overlap in a scratch table that all walkers read. Where requests are dear, each would make one for every
+// segment.
 size_t inputDepth(SegmentCache& cache);
 
 }  // namespace sheaf

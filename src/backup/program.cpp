@@ -21,10 +21,7 @@ constexpr uint32_t kMostPasses = 12;
 constexpr uint32_t kCleanPasses = 2;
 // How many segments a lookup in a snapshot may have to read.
 constexpr size_t kSnapshotDepth = 8;
-constexpr size_t kMergedDepth = 5;
 constexpr size_t kFlatEnough = 3;
-// The store holds a merge's rows twice until its stage ends, so large merges take turns.
-constexpr uint64_t kMergedAloneBytes = 4 * kGiB;
 
 // One call of Program::advance(). Its functions leave the stage without tasks to be called again.
 class Planner {
@@ -33,6 +30,22 @@ class Planner {
       : context_(context), stage_(stage), state_(state), width_(context.source.info().width) {}
 
   void advance() {
+    plan();
+    if (state_.phase != BackupState::kAudit && !stage_.tasks.empty() && stage_.tasks[0].kind == kMergeKind)
+      mergeOthers();
+  }
+
+ private:
+  SegmentCache& cache() { return context_.services.cache; }
+
+  // A stage costs its commits, however little it does. So one that merges takes along what would soon need another.
+  void mergeOthers() {
+    for (const auto& [id, table] : stage_.tables) {
+      if (id >= kNotesTable && id != kSpareTable && id != kDamagedTable) planMerges(stage_, {id}, kSnapshotDepth);
+    }
+  }
+
+  void plan() {
     for (const TableId input : {kPendingInput, kSeenInput, kLooseInput, kNotesInput, kPutOffInput})
       stage_.tables.erase(input);
     state_.stage_began = wallClock();
@@ -49,9 +62,6 @@ class Planner {
       seal();
     }
   }
-
- private:
-  SegmentCache& cache() { return context_.services.cache; }
 
   void open() {
     const BackupParameters& parameters = context_.parameters;
@@ -105,12 +115,15 @@ class Planner {
   bool finishDeferredWork() {
     // The rounds of a first walk read nothing of the catalog, so it is merged once, after them.
     const bool reads_catalog = state_.phase == BackupState::kCatchUp || state_.mend_before_drops;
-    if (reads_catalog && hasRows(stage_.tables, kPutOffTable) && mergeCatalog(kWorkingDepth)) return true;
+    if (reads_catalog && hasRows(stage_.tables, kPutOffTable) && mergeCatalog(stage_, state_)) return true;
     if (planRound(context_, stage_, state_)) return true;
     // Layers of equal size would all be rewritten by the first night that merges.
-    state_.flattening = state_.flattening && mergeCatalog(kFlatEnough, 1);
+    state_.flattening = state_.flattening && mergeCatalog(stage_, state_, kFlatEnough, 1);
     if (state_.flattening) return true;
-    if (mergeCatalog(kWorkingDepth) || planMerges(stage_, {kRelistTable}, kWorkingDepth)) return true;
+    // The catch-up merges it along with its own tables, and only for the stages that read it.
+    const bool will_read = state_.phase != BackupState::kCatchUp || hasRows(stage_.tables, kPendingTable) ||
+                           hasRows(stage_.tables, kLooseTable);
+    if ((will_read && mergeCatalog(stage_, state_)) || planMerges(stage_, {kRelistTable}, kWorkingDepth)) return true;
     if (planPending(cache(), stage_, width_)) return true;
     // Once a directory is dropped, nothing shows which backlinks into it had lost their names before.
     if (std::exchange(state_.mend_before_drops, false) && hasRows(stage_.tables, kLooseTable)) {
@@ -118,18 +131,6 @@ class Planner {
       return true;
     }
     return planTidy(cache(), stage_, width_);
-  }
-
-  // A merge goes well below `deepest`, so that the next few stages need none.
-  bool mergeCatalog(size_t deepest, size_t wanted = kMergedDepth) {
-    bool planned = false;
-    for (const TableId id : {kNamesTable, kObjectsTable}) {
-      if (overlapDepth(stage_.tables[id]) <= deepest) continue;
-      const uint64_t before = storedBytes(stage_.tables[id]);
-      planned |= planMerge(stage_, id, wanted, Deletions::kHide, state_.base_stamp);
-      if (before - storedBytes(stage_.tables[id]) > kMergedAloneBytes) break;
-    }
-    return planned;
   }
 
   void catchUp() {
@@ -173,7 +174,7 @@ class Planner {
 
   void seal() {
     stage_.name = "seal";
-    bool merging = mergeCatalog(kSnapshotDepth);
+    bool merging = mergeCatalog(stage_, state_, kSnapshotDepth);
     for (TableId id = kNotesTable; id < kFirstScratchTable; ++id) merging |= planMerges(stage_, {id}, kWorkingDepth);
     if (merging) return;
     state_.phase = BackupState::kAudit;

@@ -144,6 +144,7 @@ class Planner {
             std::initializer_list<TableId> consulted = {}) {
     stage_.name = name;
     if (has(table)) {
+      mergeCatalog(stage_, backup_);
       merge({table});
       merge(consulted);
       if (!stage_.tasks.empty()) return false;
@@ -201,7 +202,7 @@ class Planner {
       state_.next = CatchUpState::kSettleFiles;
     } else if (!has(kUnsettledFiles)) {
       state_.next = CatchUpState::kFinish;
-    } else if (!merge({kUnsettledFiles, kClaims})) {
+    } else if (!mergeCatalog(stage_, backup_) && !merge({kUnsettledFiles, kClaims})) {
       moveTable(stage_.tables, kUnsettledFiles, kClaimants);
       state_.claim_rounds += join("settling", CatchUpTask::kSettleFiles, kClaimants, CatchUpState::kSettleFiles);
     }
