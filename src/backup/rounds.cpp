@@ -11,9 +11,6 @@ namespace {
 
 // Timestamps may be whole seconds, from a server's clock.
 constexpr int64_t kClockSlackSeconds = 3;
-// Little can be listed twice this early in a round, and busy directories lie in one another, so each
-// level of them would cost a round.
-constexpr int64_t kBriefSeconds = 2;
 // Each round gets at least one level deeper. After so many, the rest is walked at the risk of repeats.
 constexpr uint32_t kMostRounds = 48;
 constexpr uint32_t kMostSpreadingRounds = 10;
@@ -35,10 +32,7 @@ size_t subdirectories(const DirectoryPage& page) {
 
 bool shouldWait(const Walk& walk, const ListTask& task, const DirectoryPage& first) {
   const BackupState& state = walk.state;
-  if (!state.spreading) {
-    const bool brief = state.rounds > 0 && wallClock().seconds < state.stage_began.seconds + kBriefSeconds;
-    return changedSince(task, state.stage_began) && !brief && state.rounds < kMostRounds;
-  }
+  if (!state.spreading) return changedSince(task, state.stage_began) && state.rounds < kMostRounds;
   // A large directory of files would hold up the next level.
   return task.changed || (state.rounds > 0 && first.resume && 2 * subdirectories(first) < first.entries.size());
 }
