@@ -52,7 +52,7 @@ start_minio() {
   local host drives=()
   for host in "${minio_hosts[@]}"; do drives+=("http://$host:9000$2/minio"); done
   MINIO_ROOT_USER=$user MINIO_ROOT_PASSWORD=$secret MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CI_CD=on \
-    MINIO_STORAGE_CLASS_STANDARD=EC:${PARITY:-2} start "$2/minio" minio server --quiet --address :9000 "${drives[@]}"
+    MINIO_SCANNER_SPEED=slowest MINIO_STORAGE_CLASS_STANDARD=EC:${PARITY:-2} start "$2/minio" minio server --quiet --address :9000 "${drives[@]}"
 }
 
 start_etcd() {
