@@ -1,15 +1,10 @@
 #include "backup/log_lag.h"
 #include "backup/state.h"
 #include "cli/output.h"
-#include "cli/runner.h"
+#include "cli/run_choice.h"
 
 namespace sheaf {
 namespace {
-
-struct Options {
-  RunnerOptions runner;
-  std::string name;
-};
 
 // The registration stays only where a snapshot lets the next run go on from it.
 void releaseUnusedLog(Repository& repository, const BackupParameters& parameters) {
@@ -25,27 +20,22 @@ void releaseUnusedLog(Repository& repository, const BackupParameters& parameters
   }
 }
 
-Exit abort(Session& session, const Options& options) {
-  Runner runner(session, options.runner);
-  const std::optional<Run> run = onlyLiveRun(runner.workspace(), options.name);
-  if (!run) fail(Fault::kNotFound, "no run is open");
-  if (!runner.abandon(*run)) {
-    fail(Fault::kFailed, "{} has done all of its work; 'sheaf join' finishes it", run->name);
+Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
+  const Run run = choice.require(runner.workspace());
+  if (!runner.abandon(run)) {
+    fail(Fault::kFailed, "{} has done all of its work; 'sheaf join' finishes it", run.name);
   }
-  if (run->kind == kBackupKind) releaseUnusedLog(session.repository(), decode<BackupParameters>(run->parameters));
+  if (run.kind == kBackupKind) releaseUnusedLog(session.repository(), decode<BackupParameters>(run.parameters));
   if (session.json) {
-    printJson({{"type", "aborted"}, {"run", run->id}, {"name", run->name}});
+    printJson({{"type", "aborted"}, {"run", run.id}, {"name", run.name}});
   } else {
-    fmt::print("aborted {} ({}); 'sheaf prune' frees what it stored\n", run->name, run->id);
+    fmt::print("aborted {} ({}); 'sheaf prune' frees what it stored\n", run.name, run.id);
   }
   return Exit::kComplete;
 }
 
-const Command kCommand("abort", "Give up the open run", [](CLI::App& app) -> Action {
-  auto options = std::make_shared<Options>();
-  addRunChoice(app, options->name, options->runner);
-  return [options](Session& session) { return abort(session, *options); };
-});
+const Command kCommand("abort", "Give up the open run",
+                       [](CLI::App& app) -> Action { return onChosenRun(app, abort); });
 
 }  // namespace
 }  // namespace sheaf

@@ -1,45 +1,66 @@
 #include "base/retry.h"
 #include "cli/output.h"
-#include "cli/runner.h"
+#include "cli/run_choice.h"
 
 namespace sheaf {
 namespace {
 
 constexpr Duration kWaitPoll = 250ms;
+// Between giving a run up and opening the one that replaces it.
+constexpr Duration kReplacementGap = 5s;
 
-struct Options {
-  RunnerOptions runner;
-  std::string name;
-  bool wait = false;
-};
+Run awaitRun(Workspace& workspace, const RunChoice& choice) {
+  while (true) {
+    if (std::optional<Run> run = persist([&] { return choice.find(workspace); })) return std::move(*run);
+    sleepFor(kWaitPoll);
+  }
+}
 
-Exit join(Session& session, const Options& options) {
-  Runner runner(session, options.runner);
-  const auto find = [&] { return onlyLiveRun(runner.workspace(), options.name); };
-  std::optional<Run> run = options.wait ? persist(find) : find();
-  for (; !run && options.wait; run = persist(find)) sleepFor(kWaitPoll);
-  if (!run) fail(Fault::kNotFound, "no run is open; start one with 'sheaf backup', or give --wait");
+// The run that has taken this one's place, as when a restore starts anew.
+std::optional<Run> findReplacement(Workspace& workspace, const Run& run) {
+  std::optional<Run> latest;
+  within(kReplacementGap, [&] {
+    const auto look = [&] { return findRun(workspace, run.name); };
+    while ((latest = persist(look)) && latest->id == run.id && latest->state == Run::kAborted) sleepFor(kWaitPoll);
+  });
+  return latest && latest->id != run.id ? latest : std::nullopt;
+}
 
+RunReport lend(Session& session, Runner& runner, const Run& run) {
   if (session.json) {
-    printJson({{"type", "joined"}, {"run", run->id}, {"name", run->name}});
+    printJson({{"type", "joined"}, {"run", run.id}, {"name", run.name}});
   } else if (!session.quiet) {
-    fmt::print("joined {} ({})\n", run->name, run->id);
+    fmt::print("joined {} ({})\n", run.name, run.id);
     std::fflush(stdout);
   }
-  const RunReport report = runner.join(*run);
+  RunReport report = runner.join(run);
   if (session.json) {
-    printJson({{"type", "left"}, {"run", run->id}, {"finished", report.failure.empty()}, {"seconds", report.seconds}});
+    printJson({{"type", "left"}, {"run", run.id}, {"finished", report.failure.empty()}, {"seconds", report.seconds}});
+  }
+  return report;
+}
+
+Exit join(Session& session, Runner& runner, const RunChoice& choice, bool wait) {
+  Workspace& workspace = runner.workspace();
+  RunReport report = lend(session, runner,
+                          wait ? awaitRun(workspace, choice)
+                               : choice.require(workspace, "; start one with 'sheaf backup', or give --wait"));
+  while (wait && report.exit == Exit::kFailed) {
+    const std::optional<Run> next = findReplacement(workspace, report.run);
+    if (!next) break;
+    report = lend(session, runner, *next);
   }
   if (!report.failure.empty()) warn(report.failure);
   return report.exit;
 }
 
 const Command kCommand("join", "Lend this machine to the open run", [](CLI::App& app) -> Action {
-  auto options = std::make_shared<Options>();
-  addRunChoice(app, options->name, options->runner);
-  addRunnerOptions(app, options->runner);
-  app.add_flag("--wait", options->wait, "Wait for a run to open");
-  return [options](Session& session) { return join(session, *options); };
+  auto wait = std::make_shared<bool>();
+  app.add_flag("--wait", *wait, "Wait for a run to open, and go on to one that replaces it");
+  const auto act = [wait](Session& session, Runner& runner, const RunChoice& choice) {
+    return join(session, runner, choice, *wait);
+  };
+  return onChosenRun(app, act, addRunnerOptions);
 });
 
 }  // namespace

@@ -1,26 +1,18 @@
 #include "cli/output.h"
-#include "cli/runner.h"
+#include "cli/run_choice.h"
 
 namespace sheaf {
 namespace {
 
-struct Options {
-  RunnerOptions runner;
-  LimitOptions limits;
-  std::string name;
-};
-
-Exit limit(Session& session, const Options& options) {
-  Runner runner(session, options.runner);
-  const std::optional<Run> run = onlyLiveRun(runner.workspace(), options.name);
-  if (!run) fail(Fault::kNotFound, "no run is open");
-  const Limits limits = options.limits.over(readLimits(runner.workspace(), run->name));
-  writeLimits(runner.workspace(), run->name, limits);
+Exit limit(Session& session, Runner& runner, const RunChoice& choice, const LimitOptions& options) {
+  const Run run = choice.require(runner.workspace());
+  const Limits limits = options.over(readLimits(runner.workspace(), run.name));
+  writeLimits(runner.workspace(), run.name, limits);
   const auto [operations, bytes] = limits;
   if (session.json) {
-    printJson({{"type", "limits"}, {"name", run->name}, {"max_ops", operations}, {"max_rate", bytes}});
+    printJson({{"type", "limits"}, {"name", run.name}, {"max_ops", operations}, {"max_rate", bytes}});
   } else {
-    fmt::print("{}: requests to each metadata server {}; reading {}\n", run->name,
+    fmt::print("{}: requests to each metadata server {}; reading {}\n", run.name,
                operations == 0 ? "not capped" : fmt::format("at most {}/s", operations),
                bytes == 0 ? "not capped" : fmt::format("at most {}/s", formatBytes(bytes)));
   }
@@ -28,10 +20,11 @@ Exit limit(Session& session, const Options& options) {
 }
 
 const Command kCommand("limit", "Show or change the open run's caps", [](CLI::App& app) -> Action {
-  auto options = std::make_shared<Options>();
-  addRunChoice(app, options->name, options->runner);
-  addLimitOptions(app, options->limits);
-  return [options](Session& session) { return limit(session, *options); };
+  auto options = std::make_shared<LimitOptions>();
+  addLimitOptions(app, *options);
+  return onChosenRun(app, [options](Session& session, Runner& runner, const RunChoice& choice) {
+    return limit(session, runner, choice, *options);
+  });
 });
 
 }  // namespace

@@ -180,14 +180,9 @@ bool isIntact(Workspace& workspace, const Run& run, const RestoreParameters& beg
 }
 
 // Takes over the parameters of the unfinished run, unless its target has been deleted or emptied since.
-bool resumes(ScratchRun& scratch, RestoreParameters& parameters) {
-  const std::optional<Run> run = scratch.unfinished();
-  if (!run) return false;
-  const auto begun = decode<RestoreParameters>(run->parameters);
-  if (begun.root.id != parameters.root.id || !isIntact(scratch.workspace(), *run, begun)) {
-    scratch.abandon();
-    return false;
-  }
+bool resumes(Workspace& workspace, const Run& run, RestoreParameters& parameters) {
+  const auto begun = decode<RestoreParameters>(run.parameters);
+  if (begun.root.id != parameters.root.id || !isIntact(workspace, run, begun)) return false;
   if (begun.snapshot.id != parameters.snapshot.id) {
     warn(fmt::format("resuming the restore of snapshot {}, which was the latest when it began", begun.snapshot.id));
   }
@@ -229,13 +224,19 @@ Exit restore(Session& session, const RestoreOptions& options) {
   parameters.root = target->root();
 
   ScratchRun scratch(session, options.runner, name, small);
-  RestoreSelection selection(scratch.workspace().sealer, scratch.workspace().store, scratch.newId());
-  if (!resumes(scratch, parameters)) {
+  const std::optional<Run> unfinished = scratch.unfinished();
+  if (unfinished && resumes(scratch.workspace(), *unfinished, parameters)) {
+    scratch.resume(*unfinished);
+  } else {
+    RestoreSelection selection(scratch.workspace().sealer, scratch.workspace().store, scratch.newId());
     if (!paths.everything()) paths.forEach([&](ByteView path) { selection.add(path); });
+    const Stage start = selection.startStage();
     parameters.target.attempt = target->begin();
+    // Last, as machines that have joined it wait only a moment for the next.
+    if (unfinished) scratch.abandon();
+    // The same command on another machine may have been quicker.
+    parameters = decode<RestoreParameters>(scratch.open("restore", encode(parameters), start));
   }
-  // The same command on another machine may have been quicker.
-  parameters = decode<RestoreParameters>(scratch.open("restore", encode(parameters), selection.startStage()));
   target->keepOnly(parameters.target.attempt);
   const RunReport report = scratch.drive();
   if (report.exit != Exit::kComplete) {

@@ -9,6 +9,7 @@
 #include "cli/local_jobs.h"
 #include "cli/progress.h"
 #include "engine/survey.h"
+#include "repository/run_folders.h"
 
 namespace sheaf {
 namespace {
@@ -42,7 +43,7 @@ SiteAddress siteAddress(Session& session, const std::string& scratch) {
 // Only what runs put there, as the user may have named a directory that holds other things.
 void emptyScratch(const std::filesystem::path& scratch, const std::string& run) {
   std::error_code ignored;
-  for (const char* folder : {"segments", "packs", "history", "runs"}) {
+  for (const char* folder : kRunFolders) {
     std::filesystem::remove_all(scratch / folder / run, ignored);
     std::filesystem::remove(scratch / folder, ignored);
   }
@@ -137,7 +138,7 @@ Workspace& Runner::workspace() { return state_->site.workspace(); }
 RunReport Runner::drive(const Run& run) { return state_->work(run, false); }
 RunReport Runner::join(const Run& run) { return state_->work(run, true); }
 
-std::string defaultScratch(Session& session, const std::string& /*name*/) {
+std::string defaultScratch(Session& session) {
   const char* cache = std::getenv("XDG_CACHE_HOME");
   const char* home = std::getenv("HOME");
   const char* base = cache != nullptr && *cache == '/' ? cache : home;
@@ -149,28 +150,6 @@ std::string defaultScratch(Session& session, const std::string& /*name*/) {
     return "/var/cache/sheaf/" + session.access().id;
   }
   return fmt::format("{}{}/sheaf/{}", base, base == cache ? "" : "/.cache", session.access().id);
-}
-
-std::vector<Run> liveRuns(Workspace& workspace, const std::string& name) {
-  std::vector<Run> runs = listRuns(workspace);
-  std::erase_if(runs, [&](const Run& run) {
-    return !run.live() || (!name.empty() && run.name != name && run.name != "backup-" + name && run.id != name);
-  });
-  return runs;
-}
-
-std::optional<Run> onlyLiveRun(Workspace& workspace, const std::string& name) {
-  const std::vector<Run> runs = liveRuns(workspace, name);
-  if (runs.empty()) return std::nullopt;
-  if (runs.size() == 1) return runs.front();
-  std::string names;
-  for (const Run& run : runs) names += " " + run.name;
-  fail(Fault::kUsage, "several runs are open; name one of:{}", names);
-}
-
-void addRunChoice(CLI::App& app, std::string& name, RunnerOptions& options) {
-  app.add_option("run", name, "The run or its source, where several are open");
-  app.add_option("--scratch", options.scratch, "Where the run keeps its checkpoints, if it is a restore or a check");
 }
 
 }  // namespace sheaf

@@ -14,8 +14,8 @@ struct ProgramKind {
   static Make find(const std::string& kind);
 };
 
-// A directory under the user's cache for the run called `name`, the same each time.
-std::string defaultScratch(Session& session, const std::string& name);
+// A directory under the user's cache for this repository's runs, the same each time.
+std::string defaultScratch(Session& session);
 
 struct RunReport {
   Run run;            // closed if it finished; then `run.result` is the last stage's state
@@ -24,13 +24,6 @@ struct RunReport {
   std::string failure;          // why it did not finish
   Exit exit = Exit::kComplete;  // kIncomplete or kFailed if it did not
 };
-
-// The live runs in a workspace: all, or the one that `name` names, with or without "backup-".
-std::vector<Run> liveRuns(Workspace& workspace, const std::string& name);
-// The only one, or nothing. Throws Error(kUsage) if there are several.
-std::optional<Run> onlyLiveRun(Workspace& workspace, const std::string& name);
-// The positional RUN, and --scratch.
-void addRunChoice(CLI::App& app, std::string& name, RunnerOptions& options);
 
 // Holds a workspace, and drives runs in it.
 class Runner {

@@ -17,7 +17,7 @@ ScratchRun::ScratchRun(Session& session, RunnerOptions options, const std::strin
   if (small && options.jobs == 0 && options.walkers == 0 && options.scratch.empty()) {
     memory_.emplace(Workspace{*store_, *ledger_, session.repository().sealer()});
   } else {
-    if (options.scratch.empty()) options.scratch = defaultScratch(session, name);
+    if (options.scratch.empty()) options.scratch = defaultScratch(session);
     runner_.emplace(session, std::move(options));
   }
   cache_.emplace(workspace().store, workspace().sealer);

@@ -23,6 +23,8 @@ class ScratchRun {
   std::optional<Run> unfinished();
   // Takes up that one, or else opens a run with these arguments. Returns the parameters that it has.
   const Bytes& open(const std::string& kind, const Bytes& parameters, const Stage& start);
+  // Takes up this one, even if other machines have finished it meanwhile.
+  void resume(const Run& run) { run_ = run; }
   RunReport drive();
   RunReport drive(const std::string& kind, const Bytes& parameters, const Stage& start) {
     open(kind, parameters, start);

@@ -1,14 +1,9 @@
 #include "cli/output.h"
-#include "cli/runner.h"
+#include "cli/run_choice.h"
 #include "engine/survey.h"
 
 namespace sheaf {
 namespace {
-
-struct Options {
-  RunnerOptions runner;
-  std::string name;
-};
 
 void printAsJson(const Run& run, const RunSurvey& survey) {
   printJson({{"type", "status"},
@@ -48,20 +43,16 @@ void printAsText(const Run& run, const RunSurvey& survey) {
   }
 }
 
-Exit status(Session& session, const Options& options) {
-  Runner runner(session, options.runner);
-  const std::vector<Run> runs = liveRuns(runner.workspace(), options.name);
+Exit status(Session& session, Runner& runner, const RunChoice& choice) {
+  const std::vector<Run> runs = choice.all(runner.workspace());
   for (const Run& run : runs) (session.json ? printAsJson : printAsText)(run, surveyRun(runner.workspace(), run));
   if (runs.empty() && session.json) printJson({{"type", "status"}, {"verdict", nullptr}, {"run", nullptr}});
   if (runs.empty() && !session.json) fmt::print("no run is open\n");
   return Exit::kComplete;
 }
 
-const Command kCommand("status", "Show the open runs, by phase, job and shard", [](CLI::App& app) -> Action {
-  auto options = std::make_shared<Options>();
-  addRunChoice(app, options->name, options->runner);
-  return [options](Session& session) { return status(session, *options); };
-});
+const Command kCommand("status", "Show the open runs, by phase, job and shard",
+                       [](CLI::App& app) -> Action { return onChosenRun(app, status); });
 
 }  // namespace
 }  // namespace sheaf

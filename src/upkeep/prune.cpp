@@ -6,6 +6,7 @@
 #include "engine/merge.h"
 #include "engine/run.h"
 #include "repository/listing.h"
+#include "repository/run_folders.h"
 #include "upkeep/prune_state.h"
 #include "upkeep/scratch.h"
 #include "upkeep/versions.h"
@@ -29,7 +30,7 @@ class Prune final : public Program {
     switch (state.phase) {
       case Phase::kStart:
         stage.name = "list";
-        for (const std::string folder : {"packs/", "moved/", "segments/", "manifests/", "runs/", "logs/", "history/"}) {
+        for (const std::string folder : kRunFolders) {
           stage.tasks.push_back(makeTask(kListFolder, ListTask{folder}, kPackWeight));
         }
         break;

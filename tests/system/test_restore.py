@@ -203,6 +203,21 @@ def test_another_machine_helps_through_a_shared_scratch(repo, simfs_up, tmp_path
     simfs("diff", source, target)
 
 
+def test_a_machine_that_waits_goes_on_to_a_restore_that_starts_anew(repo, tmp_path):
+    source, out = make_many(tmp_path / "source", 40, 200), tmp_path / "out"
+    scratch = ("--scratch", tmp_path / "scratch")
+    repo.backup(source)
+    start_and_freeze(repo, out, *scratch)[0].kill()
+    helper = repo.start("join", "--wait", *scratch, "--jobs", 1, "--walkers", 1)
+    helper.wait_for("joined")
+    helper.signal_all(signal.SIGSTOP)
+    shutil.rmtree(out)
+    start_and_freeze(repo, out, *scratch)[0].kill()
+    helper.signal_all(signal.SIGCONT)
+    assert len({line["run"] for line in helper.wait().lines("joined")}) == 2
+    assert_same(source, out)
+
+
 def test_a_target_without_layouts_is_no_success_unless_they_are_waived(repo, simfs_up, tmp_path):
     repo.backup(simfs_up("--files", 300, "--sizes", "tiny"))
     file = next(line for line in repo.json("ls", "latest", "-R") if line["kind"] == "file")["path"]

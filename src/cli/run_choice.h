@@ -1,0 +1,25 @@
+#pragma once
+
+// Which run a command is about, for the commands that act on one that is open.
+
+#include "cli/runner.h"
+
+namespace sheaf {
+
+struct RunChoice {
+  RunnerOptions runner;
+  std::string name;  // with or without "backup-", or an id; empty for any
+
+  // The live runs that it names.
+  std::vector<Run> all(Workspace& workspace) const;
+  // The only one, or nothing. Throws Error(kUsage) if there are several.
+  std::optional<Run> find(Workspace& workspace) const;
+  // Likewise, but none throws Error(kNotFound), whose message ends with `advice`.
+  Run require(Workspace& workspace, std::string_view advice = {}) const;
+};
+
+// Adds the positional RUN, and --scratch. The action calls `act` with the workspace open.
+Action onChosenRun(CLI::App& app, const std::function<Exit(Session&, Runner&, const RunChoice&)>& act,
+                   void (*add_options)(CLI::App&, RunnerOptions&) = nullptr);
+
+}  // namespace sheaf
