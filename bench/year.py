@@ -1,13 +1,14 @@
 #!/usr/bin/python3
 """Plays a year of uneven nights on simfs, with upkeep killed at random, and judges what is kept.
 
-For its last nights a young repository backs up the same source, turn about with the old one. So the two are compared
-on the same changes, and under the same load of the machine.
+Turn about with its last nights, a twin of the site plays its own first nights after the full backup, with as many
+changes. So the two are compared under the same load of the machine.
 """
 
 import argparse
 import datetime
 import json
+import os
 import random
 import shutil
 import statistics
@@ -27,9 +28,10 @@ Figures = dict[str, Any]
 
 
 def timed(action: Callable[[], object]) -> Figures:
-    started = time.monotonic()
+    started, before = time.monotonic(), os.times()
     action()
-    return {"seconds": round(time.monotonic() - started, 3)}
+    cpu = sum(os.times()[2:4]) - sum(before[2:4])  # of the children
+    return {"seconds": round(time.monotonic() - started, 3), "cpu_seconds": round(cpu, 3)}
 
 
 def show(kind: str, figures: Figures) -> None:
@@ -44,21 +46,23 @@ class Year:
         self.young = Sheaf(folder / "young-sheaf", folder / "young-repo")
         self.width = ("--jobs", options.jobs, "--walkers", options.walkers)
         self.source = Simfs(folder / "source", "--files", options.files, "--sizes", options.sizes)
+        self.twin = Simfs(folder / "twin", "--files", options.files, "--sizes", options.sizes)
         self.kills = 0
 
     def back_up(self, repo: Sheaf, night: int, mode: str = "log") -> Figures:
         day = datetime.date.today() - datetime.timedelta(days=self.options.nights - night + 1)
         summary: Figures = {}
-        cost = timed(lambda: summary.update(repo.backup(self.source, "--time", day, *self.width)))
+        source = self.source if repo is self.repo else self.twin
+        cost = timed(lambda: summary.update(repo.backup(source, "--time", day, *self.width)))
         assert summary["mode"] == mode, summary
         counts = {name: summary[name] for name in ("files_read", "bytes_read", "bytes_stored", "source_operations")}
         return {"night": night, **cost, **counts}
 
-    def change(self, night: int, compared: bool) -> None:
+    def change(self, source: Simfs, night: int, compared: bool) -> None:
         share = 0.01 if compared else min(0.1, self.random.lognormvariate(-5, 1))
-        simfs("churn", self.source, "--files", max(1, int(share * self.options.files)), "--seed", night)
+        simfs("churn", source, "--files", max(1, int(share * self.options.files)), "--seed", night)
         if not compared and night % 10 == 0:
-            simfs("churn", self.source, "--seconds", 0.1, "--rate", 2000, "--seed", night)
+            simfs("churn", source, "--seconds", 0.1, "--rate", 2000, "--seed", night)
 
     def keep_up(self, *command: object) -> None:
         """Half of the time it is killed, at any point of its usual length."""
@@ -91,22 +95,21 @@ class Year:
         last_alone = self.options.nights - COMPARED_NIGHTS
         pairs = []
         for night in range(2, self.options.nights + 1):
-            self.change(night, compared=night > last_alone)
-            # The first backup after a change waits for the files to stand still, so the order alternates.
-            order = [self.repo] if night <= last_alone else [self.repo, self.young][::1 if night % 2 else -1]
-            costs = {repo: self.back_up(repo, night) for repo in order}
-            show("night", costs[self.repo])
+            self.change(self.source, night, compared=night > last_alone)
+            cost = self.back_up(self.repo, night)
+            show("night", cost)
             if night == last_alone:
                 self.young("init")
                 self.back_up(self.young, night, "full")
             if night > last_alone:
-                show("young_night", costs[self.young])
-                pairs.append((costs[self.repo], costs[self.young]))
+                self.change(self.twin, night, compared=True)
+                pairs.append((cost, self.back_up(self.young, night)))
+                show("young_night", pairs[-1][1])
             self.keep_up("forget", *POLICY, "--prune")
             if night % 7 == 0:
                 self.keep_up("check", "--instalments", 4)
         return {f"night_growth_in_{cost}": sum(old[cost] for old, _ in pairs) / sum(young[cost] for _, young in pairs)
-                for cost in ("seconds", "bytes_stored", "source_operations")}
+                for cost in ("seconds", "cpu_seconds", "bytes_stored", "source_operations")}
 
     def live_bytes(self, snapshots: list[str]) -> int:
         """The plain size of every version of every file that some snapshot holds."""
@@ -168,6 +171,7 @@ def main() -> int:
     finally:
         year.repo.stop()
         year.source.stop()
+        year.twin.stop()
     shutil.rmtree(folder)
     show("summary", {**figures, "misses": misses(figures)})
     return 1 if misses(figures) else 0

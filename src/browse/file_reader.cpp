@@ -72,6 +72,15 @@ Contents readPiece(ContentReader& reader, const FilePiece& piece) {
 
 Contents readWhole(ContentReader& reader, const ObjectRecord& record) { return readPiece(reader, wholePiece(record)); }
 
+void DenseWriter::operator()(uint64_t offset, ByteView bytes) {
+  const Bytes zeros(std::min<uint64_t>(offset - std::min(offset, written_), kMiB), '\0');
+  for (; written_ < offset; written_ += std::min<uint64_t>(zeros.size(), offset - written_)) {
+    write_(ByteView(zeros).substr(0, offset - written_));
+  }
+  if (!bytes.empty()) write_(bytes);
+  written_ += bytes.size();
+}
+
 void forEachSpan(const Contents& contents, const std::function<void(uint64_t, ByteView)>& visit) {
   ByteView rest = contents.bytes;
   for (const Span& span : contents.spans) {

@@ -33,6 +33,17 @@ Bytes readRange(SnapshotReader& snapshot, ContentReader& reader, ObjectId id, co
 void streamFile(SnapshotReader& snapshot, ContentReader& reader, ObjectId id, const ObjectRecord& record,
                 const std::function<void(uint64_t offset, ByteView bytes)>& visit);
 
+// Takes a file's data in order, and writes it with zeros for the holes. End with nothing at the file's size.
+class DenseWriter {
+ public:
+  explicit DenseWriter(std::function<void(ByteView)> write) : write_(std::move(write)) {}
+  void operator()(uint64_t offset, ByteView bytes);
+
+ private:
+  std::function<void(ByteView)> write_;
+  uint64_t written_ = 0;
+};
+
 void forEachSpan(const Contents& contents, const std::function<void(uint64_t offset, ByteView bytes)>& visit);
 
 }  // namespace sheaf

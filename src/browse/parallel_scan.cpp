@@ -1,9 +1,11 @@
 #include "browse/parallel_scan.h"
 
+#include <malloc.h>
+
 #include <mutex>
-#include <span>
 #include <thread>
 
+#include "base/codec.h"
 #include "base/fiber.h"
 #include "base/process.h"
 #include "browse/tree_walk.h"
@@ -14,7 +16,8 @@ namespace {
 constexpr unsigned kMostThreads = 32;
 constexpr size_t kRangesPerThread = 16;
 constexpr uint64_t kLeastRangeRows = 8192;
-constexpr size_t kThreadCacheBytes = 16 * kMiB;
+constexpr size_t kThreadCacheBytes = 4 * kMiB;
+constexpr int kKeptFreeBytes = 4 * kMiB;
 constexpr size_t kBatchBytes = 2 * kMiB;
 // A walk of this many entries takes no time to speak of.
 constexpr uint64_t kAlwaysWalked = 20'000;
@@ -39,53 +42,64 @@ class RangeScan {
 
   void scan(const KeyRange& range) {
     SnapshotEntry entry;
-    size_t record_bytes = 0;
+    Bytes record;
     for (Cursor cursor = snapshot_.objects().scan(range); cursor.row() != nullptr; cursor.next()) {
       const ObjectKey key = parseObjectKey(cursor.row()->key);
       if (key.part == ObjectPart::kRecord) {
         entry.id = key.id;
-        entry.record = decodeRecord(cursor.row()->value);
-        record_bytes = cursor.row()->value.size();
+        entry.record = decodeRecord(record = cursor.row()->value);
       }
       if (key.part != ObjectPart::kBacklink || key.id != entry.id || entry.record.data == ObjectRecord::kMissing)
         continue;
       entry.place.parent = key.parent;
       entry.place.name = key.name;
       if (!visitor_.wants(entry)) continue;
-      // Assigning to an old slot reuses its memory.
-      if (held_ == batch_.size()) batch_.emplace_back();
-      batch_[held_++] = entry;
-      held_bytes_ += sizeof entry + record_bytes;
-      if (held_bytes_ >= kBatchBytes) visitBatch();
+      if (parents_.empty() || parents_.back() != key.parent) parents_.push_back(key.parent);
+      Encoder out(batch_);
+      out.sized(cursor.row()->key);
+      out.sized(record);
+      if (batch_.size() >= kBatchBytes) visitBatch();
     }
     visitBatch();
   }
 
  private:
   void visitBatch() {
-    const std::span<const SnapshotEntry> batch(batch_.data(), std::exchange(held_, 0));
-    held_bytes_ = 0;
-    std::vector<ObjectId> parents;
-    for (const SnapshotEntry& entry : batch) {
-      if (parents.empty() || parents.back() != entry.place.parent) parents.push_back(entry.place.parent);
-    }
-    snapshot_.learnPaths(std::move(parents));
-    ObjectId directory;
+    snapshot_.learnPaths(std::exchange(parents_, {}));
+    SnapshotEntry entry;
     Bytes path;
-    for (const SnapshotEntry& entry : batch) {
-      if (std::exchange(directory, entry.place.parent) != entry.place.parent) path = snapshot_.pathOf(directory);
-      if (pathWithin(path, top_)) visitor_.visit(snapshot_, path, entry);
+    for (Decoder in(batch_); !in.done();) {
+      const ObjectKey key = parseObjectKey(in.sized());
+      const ByteView record = in.sized();
+      if (std::exchange(entry.place.parent, key.parent) != key.parent) path = snapshot_.pathOf(key.parent);
+      if (!pathWithin(path, top_)) continue;
+      entry.id = key.id;
+      entry.place.name = key.name;
+      entry.record = decodeRecord(record);
+      // An object's names follow each other.
+      visitor_.visit(path, entry, std::exchange(last_visited_, key.id) != key.id);
     }
-    batch_.resize(batch.size());
+    batch_.clear();
   }
 
   SnapshotReader& snapshot_;
   ByteView top_;
   EntryVisitor& visitor_;
-  std::vector<SnapshotEntry> batch_;
-  size_t held_ = 0;
-  size_t held_bytes_ = 0;
+  Bytes batch_;  // of backlink keys and records
+  std::vector<ObjectId> parents_;
+  ObjectId last_visited_;
 };
+
+bool isFirstName(SnapshotReader& snapshot, const SnapshotEntry& entry, ByteView top) {
+  bool first = true;
+  if (entry.isDirectory() || entry.record.attributes.links <= 1) return first;
+  snapshot.forEachPlace(entry.id, [&](const Place& place) {
+    if (!pathWithin(snapshot.pathOf(place), top)) return true;
+    first = place == entry.place;
+    return false;
+  });
+  return first;
+}
 
 }  // namespace
 
@@ -97,12 +111,14 @@ const KeyRange* RangeQueue::take() {
   return index < ranges_.size() ? &ranges_[index] : nullptr;
 }
 
-void RangeQueue::drain(const RepositoryAccess& access, const ThreadBody& body) {
-  readOnThreads(access, ranges_.size(), kThreadCacheBytes, body, [&] { next_ = ranges_.size(); });
+void RangeQueue::drain(const RepositoryAccess& access, size_t cache_bytes, const ThreadBody& body) {
+  readOnThreads(access, ranges_.size(), cache_bytes, body, [&] { next_ = ranges_.size(); });
 }
 
 void readOnThreads(const RepositoryAccess& access, size_t most, size_t cache_bytes, const ThreadBody& body,
                    const std::function<void()>& stop) {
+  // Each thread has a heap of its own, and would keep all that it has ever freed.
+  mallopt(M_TRIM_THRESHOLD, kKeptFreeBytes);
   std::vector<std::exception_ptr> failures(std::min<size_t>(threadCount(), most));
   const auto work = [&](std::exception_ptr& failure) {
     try {
@@ -133,7 +149,7 @@ void scanEntries(const RepositoryAccess& access, SnapshotReader& snapshot, const
     const std::unique_ptr<EntryVisitor> visitor = make_visitor();
     const auto visit = [&](ByteView below, const SnapshotEntry& entry) {
       below.remove_suffix(std::min(below.size(), entry.place.name.size() + 1));
-      if (visitor->wants(entry)) visitor->visit(snapshot, below, entry);
+      if (visitor->wants(entry)) visitor->visit(below, entry, isFirstName(snapshot, entry, path));
       return true;
     };
     if (top.isDirectory()) {
@@ -145,7 +161,7 @@ void scanEntries(const RepositoryAccess& access, SnapshotReader& snapshot, const
   }
   RangeQueue ranges(snapshot.objects());
   std::mutex finishing;
-  ranges.drain(access, [&](SegmentCache& cache, Repository& /*repository*/) {
+  ranges.drain(access, kThreadCacheBytes, [&](SegmentCache& cache, Repository& /*repository*/) {
     SnapshotReader own(cache, snapshot.snapshot());
     const std::unique_ptr<EntryVisitor> visitor = make_visitor();
     RangeScan scan(own, path, *visitor);

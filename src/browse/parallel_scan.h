@@ -25,7 +25,7 @@ class RangeQueue {
   // Null at the end.
   const KeyRange* take();
   // readOnThreads(), for a body that takes ranges until there are none.
-  void drain(const RepositoryAccess& access, const ThreadBody& body);
+  void drain(const RepositoryAccess& access, size_t cache_bytes, const ThreadBody& body);
 
  private:
   std::vector<KeyRange> ranges_;
@@ -38,8 +38,8 @@ class EntryVisitor {
   virtual ~EntryVisitor() = default;
   // Asked before the entry's path is worked out, which costs more.
   virtual bool wants(const SnapshotEntry& /*entry*/) { return true; }
-  // `directory` is the path of the entry's parent.
-  virtual void visit(SnapshotReader& snapshot, ByteView directory, const SnapshotEntry& entry) = 0;
+  // `directory` is the path of the entry's parent. If all of an object's names are wanted, exactly one is `first`.
+  virtual void visit(ByteView directory, const SnapshotEntry& entry, bool first) = 0;
   // After its last visit. No two visitors finish at once.
   virtual void finish() = 0;
 };

@@ -9,7 +9,7 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kPlacesKept = 32768;
+constexpr size_t kPlacesKept = 16384;
 // Only the cycle of a damaged catalog is deeper.
 constexpr size_t kMostDepth = size_t{1} << 20;
 

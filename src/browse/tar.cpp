@@ -12,18 +12,19 @@
 
 #include "base/error.h"
 #include "browse/file_reader.h"
-#include "browse/tree_walk.h"
+#include "browse/ordered_listing.h"
 #include "table/loading_cache.h"
 
 namespace sheaf {
 namespace {
 
 // Members go out in name order, but a batch of them is read in the order of the store.
-constexpr size_t kBatchBytes = 128 * kMiB;
-constexpr size_t kReadsInFlight = 8;
-constexpr size_t kLinkCacheBytes = 16 * kMiB;
-constexpr size_t kZeroBytes = kMiB;
-constexpr int kBlockBytes = 120 * kKiB;
+constexpr size_t kBatchBytes = 2 * kMiB;
+constexpr size_t kHeaderBytes = 2 * kKiB;  // with a pax header and padding, about
+constexpr size_t kReadsInFlight = 4;
+constexpr size_t kLinkCacheBytes = kMiB;
+constexpr size_t kEndMarkBytes = kKiB;
+constexpr size_t kRecordBytes = 10 * kKiB;
 
 struct Member {
   Bytes path;
@@ -88,36 +89,36 @@ void describe(archive_entry* header, const Member& member) {
   }
 }
 
-class TarWriter {
+// Writes some members, without an end mark.
+class MemberWriter {
  public:
-  TarWriter(SnapshotReader& snapshot, ContentReader& contents, Bytes top, std::function<void(ByteView)> write)
-      : snapshot_(snapshot), contents_(contents), top_(std::move(top)), write_(std::move(write)) {
+  MemberWriter(Readers& readers, const Bytes& top)
+      : snapshot_(readers.snapshot), contents_(readers.contents), top_(top) {
     check(archive_write_set_format_pax(archive_.get()));
     check(archive_write_set_options(archive_.get(), "xattrheader=SCHILY"));
-    check(archive_write_set_bytes_per_block(archive_.get(), kBlockBytes));
-    check(archive_write_set_bytes_in_last_block(archive_.get(), 10 * kKiB));
-    check(archive_write_open(archive_.get(), this, nullptr, &TarWriter::takeOutput, nullptr));
+    check(archive_write_set_bytes_per_block(archive_.get(), 0));
+    check(archive_write_open(archive_.get(), this, nullptr, &MemberWriter::takeOutput, nullptr));
   }
 
-  void add(const Bytes& path, const SnapshotEntry& entry) {
-    Member member{path, entry.id, entry.record};
-    if (!entry.isDirectory() && entry.record.attributes.links > 1) member.first_name = firstName(entry.id);
-    if (member.first_name == path) member.first_name.clear();
-    batch_bytes_ += sizeof member + path.size() + entry.record.content.size;
-    for (const Xattr& xattr : entry.record.attributes.xattrs) batch_bytes_ += xattr.name.size() + xattr.value.size();
-    batch_.push_back(std::move(member));
-    if (batch_bytes_ >= kBatchBytes) writeBatch();
+  Bytes render(const std::vector<ListedEntry>& entries, size_t expected_bytes) {
+    std::vector<Member> members;
+    members.reserve(entries.size());
+    for (const ListedEntry& entry : entries) members.push_back(memberOf(entry));
+    readSmallFiles(members);
+    output_.reserve(expected_bytes);
+    for (const Member& member : members) writeMember(member, {});
+    return std::move(output_);
   }
 
-  void finish() {
-    writeBatch();
-    check(archive_write_close(archive_.get()));
+  void stream(const ListedEntry& entry, const Write& write) {
+    writeMember(memberOf(entry), write);
+    write(output_);
   }
 
  private:
   // No exception may pass through libarchive, so the output is written once it has returned.
   static la_ssize_t takeOutput(archive* /*archive*/, void* self, const void* bytes, size_t size) {
-    static_cast<TarWriter*>(self)->output_.append(static_cast<const char*>(bytes), size);
+    static_cast<MemberWriter*>(self)->output_.append(static_cast<const char*>(bytes), size);
     return static_cast<la_ssize_t>(size);
   }
 
@@ -125,8 +126,14 @@ class TarWriter {
   void check(la_ssize_t status) {
     if (status < ARCHIVE_WARN)
       fail(Fault::kFailed, "cannot write the archive: {}", archive_error_string(archive_.get()));
-    if (!output_.empty()) write_(output_);
-    output_.clear();
+  }
+
+  Member memberOf(const ListedEntry& entry) {
+    Member member{entry.path, entry.listed.row.id, decodeRecord(entry.listed.record)};
+    const Attributes& attributes = member.record.attributes;
+    if (attributes.type != FileType::kDirectory && attributes.links > 1) member.first_name = firstName(member.id);
+    if (member.first_name == member.path) member.first_name.clear();
+    return member;
   }
 
   Bytes firstName(ObjectId id) {
@@ -142,9 +149,9 @@ class TarWriter {
     return first_names_.get(idKey(id), find)->path;
   }
 
-  void writeBatch() {
+  void readSmallFiles(std::vector<Member>& members) {
     std::vector<Member*> small;
-    for (Member& member : batch_) {
+    for (Member& member : members) {
       if (member.record.data == ObjectRecord::kWhole && member.first_name.empty()) small.push_back(&member);
     }
     std::ranges::sort(small, {}, [](const Member* member) { return member->record.content; });
@@ -153,13 +160,11 @@ class TarWriter {
         small[i]->contents = readWhole(contents_, small[i]->record);
       }
     });
-    for (const Member& member : batch_) writeMember(member);
-    batch_.clear();
-    batch_bytes_ = 0;
   }
 
   void describeHoles(archive_entry* header, const Member& member) {
     const uint64_t size = member.record.attributes.size;
+    if (member.record.data == ObjectRecord::kWhole && member.record.content.size == size) return;
     uint64_t data = 0;
     // libarchive joins spans that touch.
     forEachPiece(snapshot_, member.id, member.record, {0, size}, [&](FilePiece piece) {
@@ -174,28 +179,32 @@ class TarWriter {
     if (data == 0 && size > 0) archive_entry_sparse_add_entry(header, static_cast<int64_t>(size), 0);
   }
 
-  void writeMember(const Member& member) {
+  // The output goes to `drain` as it grows, if there is one.
+  void writeMember(const Member& member, const Write& drain) {
     const std::unique_ptr<archive_entry, void (*)(archive_entry*)> header(archive_entry_new(), archive_entry_free);
     const bool has_data = member.record.attributes.size > 0 && member.first_name.empty();
     describe(header.get(), member);
     if (has_data) describeHoles(header.get(), member);
+    // libarchive takes a name that is not UTF-8 for a lack of memory, if errno still says so.
+    errno = 0;
     check(archive_write_header(archive_.get(), header.get()));
-    if (!has_data) return;
+    if (has_data) writeData(member, drain);
+    check(archive_write_finish_entry(archive_.get()));
+  }
 
-    uint64_t written = 0;
-    const auto put = [&](uint64_t offset, ByteView bytes) {
-      for (; written < offset; written += std::min<uint64_t>(offset - written, kZeroBytes)) {
-        check(archive_write_data(archive_.get(), zeros_.data(), std::min<uint64_t>(offset - written, kZeroBytes)));
-      }
-      if (!bytes.empty()) check(archive_write_data(archive_.get(), bytes.data(), bytes.size()));
-      written += bytes.size();
-    };
-    if (member.record.data == ObjectRecord::kWhole) {
-      forEachSpan(member.contents, put);
+  void writeData(const Member& member, const Write& drain) {
+    DenseWriter dense([&](ByteView bytes) {
+      check(archive_write_data(archive_.get(), bytes.data(), bytes.size()));
+      if (!drain) return;
+      drain(output_);
+      output_.clear();
+    });
+    if (member.contents.spans.empty()) {
+      streamFile(snapshot_, contents_, member.id, member.record, std::ref(dense));
     } else {
-      streamFile(snapshot_, contents_, member.id, member.record, put);
+      forEachSpan(member.contents, std::ref(dense));
     }
-    put(member.record.attributes.size, {});
+    dense(member.record.attributes.size, {});
   }
 
   // Failing it first keeps libarchive from padding a member that was cut short.
@@ -206,15 +215,41 @@ class TarWriter {
 
   SnapshotReader& snapshot_;
   ContentReader& contents_;
-  Bytes top_;
-  std::function<void(ByteView)> write_;
+  const Bytes& top_;
   Bytes output_;
-  const Bytes zeros_ = Bytes(kZeroBytes, '\0');
   std::unique_ptr<archive, void (*)(archive*)> archive_{archive_write_new(), abandon};
   LoadingCache<FirstName> first_names_{kLinkCacheBytes};
-  std::vector<Member> batch_;
-  size_t batch_bytes_ = 0;
 };
+
+// Cuts entries into batches, each of which one thread reads and renders. A file too large for that is streamed.
+void planMembers(const Bytes& top, std::vector<ListedEntry> entries, std::vector<Part>& out) {
+  std::vector<ListedEntry> batch;
+  size_t bytes = 0;
+  const auto endBatch = [&] {
+    if (batch.empty()) return;
+    auto work = [&top, bytes, batch = std::exchange(batch, {})](Readers& readers) {
+      std::vector<Part> parts(1);
+      parts[0].text = MemberWriter(readers, top).render(batch, bytes);
+      return parts;
+    };
+    out.push_back({.work = std::move(work), .held_bytes = std::exchange(bytes, 0)});
+  };
+  for (ListedEntry& entry : entries) {
+    const uint64_t size = decodeRecord(entry.listed.record).attributes.size;
+    const size_t header_bytes = kHeaderBytes + entry.path.size() + entry.listed.record.size();
+    if (size > kBatchBytes || bytes + size > kBatchBytes) endBatch();
+    if (size > kBatchBytes) {
+      auto stream = [&top, entry = std::move(entry)](Readers& readers, const Write& write) {
+        MemberWriter(readers, top).stream(entry, write);
+      };
+      out.push_back({.stream = std::move(stream), .held_bytes = header_bytes});
+    } else {
+      bytes += header_bytes + size;
+      batch.push_back(std::move(entry));
+    }
+  }
+  endBatch();
+}
 
 }  // namespace
 
@@ -223,21 +258,25 @@ uint32_t typeBits(FileType type) {
   return kBits.at(static_cast<size_t>(type));
 }
 
-void writeTar(SnapshotReader& snapshot, ContentReader& contents, const Bytes& path,
-              const std::function<void(ByteView)>& write, const std::function<void(const Bytes&)>& left_out) {
-  const SnapshotEntry top = snapshot.resolve(path);
-  TarWriter writer(snapshot, contents, path, write);
-  const auto add = [&](const Bytes& below, const SnapshotEntry& entry) {
-    if (entry.record.attributes.type == FileType::kSocket) {
-      left_out(below);
-    } else {
-      writer.add(below, entry);
-    }
-    return true;
+void writeTar(const RepositoryAccess& access, Readers& readers, const Bytes& path, const Write& write,
+              const std::function<void(const Bytes&)>& left_out) {
+  const Render render = [&](std::vector<ListedEntry> entries, std::vector<Part>& out) {
+    std::erase_if(entries, [&](const ListedEntry& entry) {
+      if (entry.listed.row.type == FileType::kSocket) left_out(entry.path);
+      return entry.listed.row.type == FileType::kSocket;
+    });
+    planMembers(path, std::move(entries), out);
   };
-  add(path, top);
-  if (top.isDirectory()) walkTree(snapshot, top.id, path, {}, add);
-  writer.finish();
+  const SnapshotEntry top = readers.snapshot.resolve(path);
+  std::vector<Part> parts;
+  render({{path, top.place.parent, {{}, {top.id, top.record.attributes.type}, encodeRecord(top.record)}}}, parts);
+  if (top.isDirectory()) parts.push_back(listingWork(top.id, path, {}, render));
+  uint64_t size = kEndMarkBytes;
+  writeInOrder(access, readers, std::move(parts), [&](ByteView bytes) {
+    size += bytes.size();
+    write(bytes);
+  });
+  write(Bytes(kEndMarkBytes + (kRecordBytes - size % kRecordBytes) % kRecordBytes, '\0'));
 }
 
 }  // namespace sheaf

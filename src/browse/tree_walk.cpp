@@ -14,34 +14,24 @@ constexpr size_t kPageGrowth = 16;
 constexpr size_t kNamesHeld = size_t{1} << 20;  // by the pages of all open directories together
 constexpr size_t kPageBytes = 64 * kMiB;
 
-// Fills in records in id order. Without `all`, it fetches only those of files that a note mentions,
-// since no other can be missing. False means that they take too much memory.
-bool joinRecords(SnapshotReader& snapshot, bool all, std::vector<ListedName>& page) {
-  if (page.empty() || (!all && snapshot.snapshot().tables.at(kNotesTable).empty())) return true;
-  std::vector<ListedName*> by_id;
-  by_id.reserve(page.size());
-  for (ListedName& listed : page) by_id.push_back(&listed);
-  std::ranges::sort(by_id, {}, [](const ListedName* listed) { return listed->row.id; });
+KeyRange sortById(std::vector<ListedName*>& names) {
+  std::ranges::sort(names, {}, [](const ListedName* listed) { return listed->row.id; });
+  return {idKey(names.front()->row.id), prefixRange(idKey(names.back()->row.id)).to};
+}
 
-  const KeyRange range{idKey(by_id.front()->row.id), prefixRange(idKey(by_id.back()->row.id)).to};
-  if (!all) {
-    Cursor notes = snapshot.notes().scan(range);
-    std::erase_if(by_id, [&](const ListedName* listed) {
-      notes.seek(idKey(listed->row.id));
-      return notes.row() == nullptr || keyId(notes.row()->key) != listed->row.id;
-    });
-    if (by_id.empty()) return true;
-  }
-  size_t bytes = 0;
-  Cursor objects = snapshot.objects().scan(range);
-  for (ListedName* listed : by_id) {
-    const std::optional<ByteView> record = seekEncodedRecord(objects, listed->row.id);
-    if (!record) fail(Fault::kDamaged, "the catalog has no record of object {}", formatId(listed->row.id));
-    listed->record = *record;
-    bytes += record->size();
-    if (bytes > kPageBytes && page.size() > 1) return false;
-  }
-  return true;
+// Without `all`, only the names of files that a note mentions, since no other can be missing.
+std::vector<ListedName*> needingRecords(SnapshotReader& snapshot, bool all, std::vector<ListedName>& page) {
+  if (page.empty() || (!all && snapshot.snapshot().tables.at(kNotesTable).empty())) return {};
+  std::vector<ListedName*> names;
+  names.reserve(page.size());
+  for (ListedName& listed : page) names.push_back(&listed);
+  if (all) return names;
+  Cursor notes = snapshot.notes().scan(sortById(names));
+  std::erase_if(names, [&](const ListedName* listed) {
+    notes.seek(idKey(listed->row.id));
+    return notes.row() == nullptr || keyId(notes.row()->key) != listed->row.id;
+  });
+  return names;
 }
 
 struct OpenDirectory {
@@ -54,6 +44,20 @@ struct OpenDirectory {
 };
 
 }  // namespace
+
+bool joinRecords(SnapshotReader& snapshot, std::vector<ListedName*> names, size_t most_bytes) {
+  if (names.empty()) return true;
+  size_t bytes = 0;
+  Cursor objects = snapshot.objects().scan(sortById(names));
+  for (ListedName* listed : names) {
+    const std::optional<ByteView> record = seekEncodedRecord(objects, listed->row.id);
+    if (!record) fail(Fault::kDamaged, "the catalog has no record of object {}", formatId(listed->row.id));
+    listed->record = *record;
+    bytes += record->size();
+    if (bytes > most_bytes && names.size() > 1) return false;
+  }
+  return true;
+}
 
 std::optional<KeyRange> listPage(SnapshotReader& snapshot, const KeyRange& range, size_t most, bool records,
                                  std::vector<ListedName>& page) {
@@ -71,7 +75,7 @@ std::optional<KeyRange> listPage(SnapshotReader& snapshot, const KeyRange& range
     if (!row.excluded) page.push_back({Bytes(name), row});
     bytes += name.size();
   }
-  while (!joinRecords(snapshot, records, page)) {
+  while (!joinRecords(snapshot, needingRecords(snapshot, records, page), kPageBytes)) {
     resume = {nameKey(keyId(range.from), page[page.size() / 2].name), range.to};
     page.resize(page.size() / 2);
     for (ListedName& listed : page) Bytes().swap(listed.record);

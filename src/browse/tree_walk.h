@@ -12,6 +12,9 @@ struct ListedName {
   Bytes record;  // encoded; empty unless records were asked for
 };
 
+// Fills in their records, in id order. False if there are several, and those take over `most_bytes`.
+bool joinRecords(SnapshotReader& snapshot, std::vector<ListedName*> names, size_t most_bytes);
+
 // One page of a directory: the first `most` names at most in a range of its keys, less those of files
 // that were never read. Returns the rest of the range, if there is any.
 std::optional<KeyRange> listPage(SnapshotReader& snapshot, const KeyRange& range, size_t most, bool records,

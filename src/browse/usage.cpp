@@ -23,7 +23,7 @@ class Adder final : public EntryVisitor {
   Adder(const UsageQuery& query, SharedTotals& shared)
       : top_(query.path), names_(splitPath(top_).size() + query.depth), owner_(query.owner), shared_(shared) {}
 
-  void visit(SnapshotReader& snapshot, ByteView directory, const SnapshotEntry& entry) override {
+  void visit(ByteView directory, const SnapshotEntry& entry, bool first) override {
     const Attributes& attributes = entry.record.attributes;
     const uint32_t owner = owner_ != nullptr ? attributes.*owner_ : 0;
     const ByteView line = pathWithin(directory, top_) ? cut(directory) : ByteView(top_);
@@ -31,7 +31,7 @@ class Adder final : public EntryVisitor {
       if (totals_.size() >= kLinesPerThread) finish();
       last_ = totals_.try_emplace({Bytes(line), owner}).first;
     }
-    if (!entry.isDirectory()) return last_->second.add({counts(snapshot, entry) ? attributes.size : 0, 1, 0});
+    if (!entry.isDirectory()) return last_->second.add({first ? attributes.size : 0, 1, 0});
     ++last_->second.directories;
     const Bytes own = joinPath(directory, entry.place.name);
     if (owner_ == nullptr && cut(own) == own) totals_.try_emplace({own, 0});
@@ -59,18 +59,6 @@ class Adder final : public EntryVisitor {
     size_t end = 0;
     for (size_t i = 0; i < names_ && end != ByteView::npos; ++i) end = path.find('/', end + 1);
     return path.substr(0, end);
-  }
-
-  // The bytes of a file with several names count once, at the first of them below the top.
-  bool counts(SnapshotReader& snapshot, const SnapshotEntry& entry) const {
-    bool first = true;
-    if (entry.record.attributes.links <= 1) return first;
-    snapshot.forEachPlace(entry.id, [&](const Place& place) {
-      if (!pathWithin(snapshot.pathOf(place), top_)) return true;
-      first = place == entry.place;
-      return false;
-    });
-    return first;
   }
 
   Bytes top_;

@@ -14,6 +14,8 @@
 namespace sheaf {
 namespace {
 
+// A thread looks things up in two snapshots.
+constexpr size_t kThreadCacheBytes = 12 * kMiB;
 // So few lines are held back and sorted. More come in no order.
 constexpr size_t kLinesSorted = 100'000;
 
@@ -109,7 +111,7 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
   TableReader divided(before.cache, unshared);
   RangeQueue ranges(divided);
   DifferencePrinter printer(session);
-  ranges.drain(session.access(), [&](SegmentCache& cache, Repository& repository) {
+  ranges.drain(session.access(), kThreadCacheBytes, [&](SegmentCache& cache, Repository& repository) {
     SnapshotReader old_snapshot(cache, first);
     SnapshotReader new_snapshot(cache, second);
     TableReader candidates(cache, unshared);

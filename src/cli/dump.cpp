@@ -19,20 +19,10 @@ struct DumpOptions {
   bool tar = false;
 };
 
-using Write = std::function<void(ByteView)>;
-
 void dumpFile(SnapshotReader& snapshot, ContentReader& contents, const SnapshotEntry& file, const Write& write) {
-  const Bytes zeros(kMiB, '\0');
-  uint64_t written = 0;
-  const auto put = [&](uint64_t offset, ByteView bytes) {
-    for (; written < offset; written += std::min<uint64_t>(zeros.size(), offset - written)) {
-      write(ByteView(zeros).substr(0, offset - written));
-    }
-    write(bytes);
-    written += bytes.size();
-  };
-  streamFile(snapshot, contents, file.id, file.record, put);
-  put(file.record.attributes.size, {});
+  DenseWriter dense(write);
+  streamFile(snapshot, contents, file.id, file.record, std::ref(dense));
+  dense(file.record.attributes.size, {});
 }
 
 void dumpTo(Session& session, SnapshotReader& snapshot, const SnapshotEntry& top, const DumpOptions& options,
@@ -42,7 +32,8 @@ void dumpTo(Session& session, SnapshotReader& snapshot, const SnapshotEntry& top
   if (!options.tar) return dumpFile(snapshot, contents, top, write);
   // libarchive takes names to be in the locale's encoding, and the format wants UTF-8.
   std::setlocale(LC_CTYPE, "C.UTF-8");
-  writeTar(snapshot, contents, normalPath(options.path), write,
+  Readers readers{snapshot, contents};
+  writeTar(session.access(), readers, normalPath(options.path), write,
            [](const Bytes& path) { warn(shownPath(path) + " is left out: an archive cannot hold a socket"); });
 }
 
@@ -81,6 +72,8 @@ Exit dump(Session& session, DumpOptions options) {
   if (options.target.empty()) {
     if (options.tar && ::isatty(STDOUT_FILENO) != 0)
       fail(Fault::kUsage, "an archive is not for a terminal: redirect it");
+    // If it is a pipe, a wider one saves most of the switches between its two ends.
+    ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kMiB);
     dump_with(writeOutput);
     return Exit::kComplete;
   }

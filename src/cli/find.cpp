@@ -42,7 +42,7 @@ class Finder final : public EntryVisitor {
            });
   }
 
-  void visit(SnapshotReader& /*snapshot*/, ByteView directory, const SnapshotEntry& entry) override {
+  void visit(ByteView directory, const SnapshotEntry& entry, bool /*first*/) override {
     out_.print(options_.style, joinPath(directory, entry.place.name), entry);
   }
 

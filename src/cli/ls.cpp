@@ -66,7 +66,9 @@ void listPath(Session& session, SnapshotReader& snapshot, const LsOptions& optio
   const EntryFormat format = std::bind_front(formatEntry, options.style);
   if (top.isDirectory()) {
     const WalkOptions walk{options.recursive, options.style.needsRecords()};
-    return listInOrder(session.access(), snapshot, top.id, path, walk, format, writeOutput);
+    ContentReader contents(session.repository().store(), session.repository().sealer());
+    Readers readers{snapshot, contents};
+    return listInOrder(session.access(), readers, top.id, path, walk, format, writeOutput);
   }
   Bytes line;
   format(path, top, line);

@@ -1,5 +1,6 @@
 #include "cli/output.h"
 
+#include <fmt/compile.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -96,15 +97,17 @@ std::string formatBytes(uint64_t bytes) {
 }
 
 std::string formatTime(Time time, bool exact) {
-  // The calendar repeats every 400 years, which brings any time within the reach of gmtime_r().
+  // The calendar repeats every 400 years, which brings any time within the reach of <chrono>.
   constexpr int64_t kCycleSeconds = int64_t{146097} * 86400;
-  const time_t near = time.seconds % kCycleSeconds;
-  tm parts{};
-  gmtime_r(&near, &parts);
-  const int64_t year = parts.tm_year + 1900 + time.seconds / kCycleSeconds * 400;
+  const std::chrono::sys_seconds near{std::chrono::seconds(time.seconds % kCycleSeconds)};
+  const auto midnight = std::chrono::floor<std::chrono::days>(near);
+  const std::chrono::year_month_day date(midnight);
+  const std::chrono::hh_mm_ss clock(near - midnight);
+  const int64_t year = static_cast<int>(date.year()) + time.seconds / kCycleSeconds * 400;
   const char* sign = year < 0 ? "-" : (year > 9999 ? "+" : "");
-  return fmt::format("{}{:04}-{:02}-{:02}T{:02}:{:02}:{:02}{}Z", sign, std::abs(year), parts.tm_mon + 1, parts.tm_mday,
-                     parts.tm_hour, parts.tm_min, parts.tm_sec,
+  return fmt::format(FMT_COMPILE("{}{:04}-{:02}-{:02}T{:02}:{:02}:{:02}{}Z"), sign, std::abs(year),
+                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()), clock.hours().count(),
+                     clock.minutes().count(), clock.seconds().count(),
                      exact && time.nanoseconds != 0 ? fmt::format(".{:09}", time.nanoseconds) : "");
 }
 

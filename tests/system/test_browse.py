@@ -75,6 +75,13 @@ def test_scans_by_id_agree_with_the_walk(repo, simfs_up):
         below = [entry for entry in entries if entry["path"].startswith(line["path"] + "/")]
         assert line["files"] + line["directories"] == len(below)
 
+    # Many threads make the archive.
+    archive = repo("dump", "latest").out
+    members = [os.fsencode(entry["path"]) + b"/" * (entry["kind"] == "directory") for entry in entries
+               if entry["kind"] != "socket"]
+    assert run("tar", "--quoting-style=literal", "-t", input=archive).out == b"\n".join([b"./", *members, b""])
+    assert len(run("tar", "-xO", input=archive).out) == total["bytes"]
+
 
 def test_versions_follow_a_file_past_its_deletion(repo, tmp_path):
     (tmp_path / "source").mkdir()
