@@ -14,7 +14,11 @@ constexpr int64_t kClockSlackSeconds = 3;
 // Each round gets at least one level deeper. After so many, the rest is walked at the risk of repeats.
 constexpr uint32_t kMostRounds = 48;
 constexpr uint32_t kMostSpreadingRounds = 10;
-constexpr uint64_t kSpreadEnough = 200'000;  // directories
+// What a walk misses grows with its length and with the size of the subtrees that wait. A short one
+// would lose more by another round.
+constexpr uint64_t kSpreadEnough = 5000;  // directories
+constexpr uint64_t kSpreadEnoughForLong = 50'000;
+constexpr int64_t kShortWalkSeconds = 30;
 constexpr uint64_t kTellingLevel = 1000;
 constexpr uint64_t kRowsPerTask = 64;
 
@@ -32,19 +36,22 @@ size_t subdirectories(const DirectoryPage& page) {
 
 bool shouldWait(const Walk& walk, const ListTask& task, const DirectoryPage& first) {
   const BackupState& state = walk.state;
+  if (state.shallow && task.changed && wallClock().seconds > state.stage_began.seconds + kShortWalkSeconds) return true;
   if (!state.spreading) return changedSince(task, state.stage_began) && state.rounds < kMostRounds;
   // A large directory of files would hold up the next level.
   return task.changed || (state.rounds > 0 && first.resume && 2 * subdirectories(first) < first.entries.size());
 }
 
-bool goesOnSpreading(BackupContext& context, const Stage& stage, BackupState& state) {
-  uint64_t rows = 0;
-  for (const Segment& segment : tableOf(stage.tables, kPutOffTable)) rows += segment.rows;
+void planSpreading(BackupContext& context, const Stage& stage, BackupState& state) {
+  const uint64_t rows = rowCount(tableOf(stage.tables, kPutOffTable));
   const uint64_t directories = counter(stage.counters, "directories");
   const uint64_t met = directories - std::exchange(state.directories_met, directories);
   // Where many of a level are leaves, the subtrees that are left are small.
   const bool near_leaves = met == 0 || (met >= kTellingLevel && 4 * rows < 3 * met);
-  return rows < kSpreadEnough && !near_leaves && state.rounds < kMostSpreadingRounds && logsHaveGrown(context, state);
+  const bool worth_it = state.spreading && !near_leaves && rows < kSpreadEnoughForLong &&
+                        state.rounds < kMostSpreadingRounds && logsHaveGrown(context, state);
+  state.spreading = worth_it && rows < kSpreadEnough;
+  state.shallow = worth_it && !state.spreading;
 }
 
 }  // namespace
@@ -76,11 +83,11 @@ bool planRound(BackupContext& context, Stage& stage, BackupState& state) {
     // From here on directories can be dropped, and the catalog tells which are listed.
     stage.tables.erase(kEnteredTable);
     state.rounds = 0;
-    state.spreading = false;
+    state.spreading = state.shallow = false;
     return false;
   }
   if (planMerges(stage, {kPutOffTable, kEnteredTable}, inputDepth(context.services.cache))) return true;
-  state.spreading = state.spreading && goesOnSpreading(context, stage, state);
+  planSpreading(context, stage, state);
   ++state.rounds;
   moveTable(stage.tables, kPutOffTable, kPutOffInput);
   planPartitions(context.services.cache, stage.tables[kPutOffInput], partitioning(context.source.info().width),

@@ -7,7 +7,8 @@
 //
 // One that is renamed behind the walk is missed, and left to the catch-up, which is slower. Nothing that
 // a task holds by its id can be missed. So while the source is changing, the first rounds *spread*: they
-// take the tree level by level, until no large subtree is left without a task.
+// take the tree level by level, until no large subtree is left without a task. If the walk then
+// proves long, it takes one level more.
 
 #include "backup/walk.h"
 

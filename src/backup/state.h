@@ -56,6 +56,7 @@ struct BackupState {
   bool mend_before_drops = false;  // a rescan has yet to have its backlinks checked
   Counters counted;                // the stage's counters when the last pass or audit began
   SnapshotInfo result;             // with kDone
+  bool shallow = false;            // spreading has just stopped early, in the hope of a short walk
   uint64_t directories_met = 0;    // before the last round
 };
 

@@ -147,6 +147,34 @@ TEST(Walk, ASubtreeThatKeepsMovingIsReadOnceByTheCatchUp) {
   for (uint64_t seed = 0; seed < 40; ++seed) expectMoverReadOnce(seed, BackupMode::kLog);
 }
 
+TEST(Walk, OnlyALongWalkOfABusySourceSpreadsFurther) {
+  const auto rounds = [](Duration listing) {
+    uint32_t most = 0;
+    onSite(1, {.page_entries = 128, .width = 16}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId busy = filesystem.make({kRoot, "busy"}, FileType::kRegular);
+      for (int i = 0; i < 72; ++i) {
+        const ObjectId upper = filesystem.make({kRoot, std::to_string(i)}, FileType::kDirectory);
+        for (int j = 0; j < 72; ++j) {
+          ObjectId id = filesystem.make({upper, std::to_string(j)}, FileType::kDirectory);
+          for (int depth = 0; depth < 2; ++depth) id = filesystem.make({id, "below"}, FileType::kDirectory);
+        }
+      }
+      sleepFor(1min);
+      filesystem.before_call = [&](std::string_view call) {
+        if (call == "list") sleepFor(listing);
+      };
+      site.before_stage = [&](const Stage& stage) {
+        if (most == 0) filesystem.write(busy);
+        most = std::max(most, decode<BackupState>(stage.state).rounds);
+      };
+      EXPECT_EQ(backUp(site).info.directories, 72 + 3 * 72 * 72);
+    });
+    return most;
+  };
+  EXPECT_EQ(rounds(1ms), 2);
+  EXPECT_EQ(rounds(1s), 3);
+}
+
 // A subtree three levels down moves into the root once the walk has read some other files.
 TEST(Walk, ABusySourceHasItsUpperLevelsTakenFirst) {
   for (int victim = 0; victim < 6; ++victim) {
