@@ -1,5 +1,7 @@
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
+#include <iterator>
 
 #include "base/process.h"
 #include "simfs/cli/command.h"
@@ -112,6 +114,15 @@ const Command kSample(
       addSnapshotOptions(app, *options);
       app.add_option("--files", wanted->files, "About this many of all files")->capture_default_str();
       app.add_option("--changed", wanted->changed, "And of those that ever changed (default: all)");
+      app.add_option_function<std::string>(
+             "--ids",
+             [wanted](const std::string& path) {
+               std::ifstream file(path);
+               wanted->ids.assign(std::istream_iterator<Id>(file), {});
+               if (!file.eof()) throw CLI::ValidationError("--ids", "the file must hold only numbers");
+             },
+             "And the files whose ids are in this file")
+          ->check(CLI::ExistingFile);
       app.add_option("--seed", wanted->seed, "Chooses them")->capture_default_str();
       return [options, wanted] {
         const Url url = parseUrl(options->url);
@@ -126,6 +137,25 @@ const Command kSample(
         return 0;
       };
     });
+
+const Command kLastOpens("last-opens", "Print the ids of the files that silent clients opened last, for 'sample --ids'",
+                         [](CLI::App& app) -> Action {
+                           auto url = std::make_shared<std::string>();
+                           auto seconds = std::make_shared<uint32_t>(10);
+                           app.add_option("url", *url, "simfs://host:port")->required();
+                           app.add_option("--silent", *seconds,
+                                          "Seconds without a request, as from a machine that was lost")
+                               ->capture_default_str();
+                           return [url, seconds] {
+                             Client client(parseUrl(*url).address);
+                             for (size_t server = 0; server < client.serverCount(); ++server) {
+                               for (const Id id :
+                                    client.channel(server).ask<std::vector<Id>>(Plain<Op::kGetLastOpens>{*seconds}))
+                                 fmt::print("{}\n", id);
+                             }
+                             return 0;
+                           };
+                         });
 
 const Command kMark("mark", "Print the filesystem's true time, for the judge", [](CLI::App& app) -> Action {
   auto url = std::make_shared<std::string>();

@@ -14,7 +14,7 @@ namespace sheaf::simfs {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr uint32_t kProtocolVersion = 1;
+constexpr uint32_t kProtocolVersion = 2;
 constexpr size_t kMaxTransferBytes = 1 * kMiB;  // of one read, one write or one page
 constexpr size_t kMaxMessageBytes = 16 * kMiB;
 
@@ -33,6 +33,7 @@ enum class Op : uint8_t {
   kGetShape,
   kAdvanceClock,
   kGetHistory,
+  kGetLastOpens,  // of the connections that have been silent for so many seconds
   // A metadata server's.
   kLookUp,
   kGetAttributes,

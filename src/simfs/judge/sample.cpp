@@ -41,6 +41,13 @@ class Paths {
   absl::flat_hash_map<Id, Bytes> directories_;
 };
 
+// A moved directory may have no mtimes, but it has a directory's number.
+bool isDirectory(const History& history, Id id) {
+  const Trail* trail = history.trail(id);
+  return (trail != nullptr && !trail->mtimes.empty()) ||
+         (!wasCreated(id) && serialOf(id) < history.generator().directories());
+}
+
 // Calls `visit` with about `wanted` of the numbers in [0, count), each as likely as any other.
 void drawNumbers(std::mt19937_64& dice, uint64_t count, uint64_t wanted, const std::function<void(uint64_t)>& visit) {
   if (wanted == 0) return;
@@ -57,14 +64,13 @@ uint64_t drawSample(const History& history, Id root, Window window, const Sample
   const Generator& generator = history.generator();
   std::mt19937_64 dice(options.seed);
   std::vector<Id> drawn;
+  std::ranges::copy_if(options.ids, std::back_inserter(drawn),
+                       [&](Id id) { return history.numberOf(id) && !isDirectory(history, id); });
   drawNumbers(dice, generator.shape().files, options.files,
               [&](uint64_t file) { drawn.push_back(generator.entry(generator.directories() + file).id); });
   drawNumbers(dice, history.numbers() - generator.names(), options.changed, [&](uint64_t index) {
-    const Trail& trail = history.trailNumbered(generator.names() + index);
-    // A moved directory may have no mtimes, but it has a directory's number.
-    const bool directory =
-        !trail.mtimes.empty() || (!wasCreated(trail.id) && serialOf(trail.id) < generator.directories());
-    if (!directory) drawn.push_back(trail.id);
+    const Id id = history.trailNumbered(generator.names() + index).id;
+    if (!isDirectory(history, id)) drawn.push_back(id);
   });
   std::ranges::sort(drawn);
   drawn.erase(std::unique(drawn.begin(), drawn.end()), drawn.end());

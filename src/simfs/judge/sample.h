@@ -8,6 +8,7 @@ struct SampleOptions {
   uint64_t files = 1000;          // drawn from all
   uint64_t changed = UINT64_MAX;  // drawn from those that ever changed
   uint64_t seed = 1;
+  std::vector<Id> ids;  // taken as well
 };
 
 // Draws files of a snapshot from ground truth, and calls `visit` with their paths below `root`. Returns

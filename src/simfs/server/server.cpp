@@ -50,25 +50,32 @@ void Server::recoverNote(Note note, ByteView body, uint64_t end) {
 
 void Server::serve(Stream& stream) {
   const auto outbox = std::make_shared<Outbox>();
+  const auto connection = std::make_shared<Connection>();
+  connections_.remove_if([](const auto& each) { return each.expired(); });
+  connections_.push_back(connection);
   try {
-    race({[&] { receive(stream, outbox); }, [&] { outbox->drain(stream, [this] { journal_.flush(); }); }});
+    race({[&] { receive(stream, outbox, *connection); }, [&] { outbox->drain(stream, [this] { journal_.flush(); }); }});
   } catch (const Error& error) {
     // A client that has gone, or that sends nonsense, loses its connection and no more.
     if (error.fault() != Fault::kUnavailable && error.fault() != Fault::kDamaged) throw;
   }
 }
 
-void Server::receive(Stream& stream, const std::shared_ptr<Outbox>& outbox) {
+void Server::receive(Stream& stream, const std::shared_ptr<Outbox>& outbox, Connection& connection) {
   MessageReader reader(stream);
   Request request{.outbox = outbox};
   while (true) {
     reader.fill();
     ++stats_.receives;
-    request.arrival = now();
+    connection.heard = request.arrival = now();
     for (Header header; reader.next(header, request.body);) {
       request.op = static_cast<Op>(header.code);
       request.tag = header.tag;
       request.due = request.arrival;
+      if (request.op == Op::kOpen) {
+        if (connection.opened.size() == Connection::kOpensKept) connection.opened.pop_front();
+        connection.opened.push_back(valueOf(request.body));
+      }
       Bytes& out = outbox->open();
       const size_t start = beginMessage(out);
       const Errno error = dispatch(request, out);
@@ -168,6 +175,9 @@ Errno Server::control(Request& request, Bytes& out) {
       sync_wanted_.notifyOne();
       reply.put(SyncState{journal_.flushed(), durable_});
       return 0;
+    case Op::kGetLastOpens:
+      reply.put(lastOpens(std::chrono::seconds(static_cast<uint32_t>(valueOf(request.body)))));
+      return 0;
     case Op::kGetShape:
       reply.put(config_.shape);
       return 0;
@@ -192,6 +202,18 @@ Errno Server::sendHistory(const GetHistory& request, Bytes& out) {
   reply.varint(journal_.flushed());
   reply.raw(history);
   return 0;
+}
+
+std::vector<Id> Server::lastOpens(Duration silence) const {
+  // An id takes at most ten bytes of the reply.
+  constexpr size_t kMostIds = kMaxMessageBytes / 10 - Connection::kOpensKept - 1;
+  std::vector<Id> ids;
+  for (const auto& each : connections_) {
+    const auto connection = each.lock();
+    if (!connection || now() - connection->heard < silence || ids.size() > kMostIds) continue;
+    ids.insert(ids.end(), connection->opened.begin(), connection->opened.end());
+  }
+  return ids;
 }
 
 Stats Server::currentStats() const {

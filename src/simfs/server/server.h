@@ -5,6 +5,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <list>
+
 #include "simfs/server/config.h"
 #include "simfs/server/journal.h"
 #include "simfs/server/outbox.h"
@@ -75,13 +77,21 @@ class Server {
     Changes changes;  // by number; nearly all come in order
   };
 
+  struct Connection {
+    static constexpr size_t kOpensKept = 8192;
+
+    Instant heard;
+    std::deque<Id> opened;
+  };
+
   void recoverNote(Note note, ByteView body, uint64_t end);
   void serve(Stream& stream);
-  void receive(Stream& stream, const std::shared_ptr<Outbox>& outbox);
+  void receive(Stream& stream, const std::shared_ptr<Outbox>& outbox, Connection& connection);
   Errno dispatch(Request& request, Bytes& out);
   Errno change(Request& request, Bytes& out);
   Errno control(Request& request, Bytes& out);
   Errno sendHistory(const GetHistory& request, Bytes& out);
+  std::vector<Id> lastOpens(Duration silence) const;
   Stats currentStats() const;
   void adopt(Settings settings);
   void remember(uint64_t client, Once once, Id id);
@@ -93,6 +103,7 @@ class Server {
   size_t next_slot_ = 0;
   Stamp clock_ = 0;
   absl::flat_hash_map<uint64_t, Answers> answers_;
+  std::list<std::weak_ptr<Connection>> connections_;
   uint64_t durable_ = 0;
   uint64_t wanted_durable_ = 0;
   Signal sync_wanted_;
