@@ -6,6 +6,7 @@
 #include "base/process.h"
 #include "simfs/cli/command.h"
 #include "simfs/cli/part_option.h"
+#include "simfs/client/channel.h"
 #include "simfs/judge/sample.h"
 #include "simfs/judge/trial.h"
 #include "simfs/survey/crew.h"
