@@ -89,19 +89,50 @@ void Crew::feed() {
       lane.give(takeEvery(floor_.pool, shares--));
     }
   }
-  if (hungry && floor_.pool.empty()) {
-    for (Lane& lane : lanes_) lane.askToShare();
-  }
+  if (hungry && floor_.pool.empty()) askAllToShare();
   changed_.notifyAll();
 }
 
 void Crew::setDemand(bool demand) {
-  if (std::exchange(demand_, demand) != demand) feed();
+  if (std::exchange(demand_, demand) == demand) return;
+  // What is left in the pool may be a crumb, and a steal costs the same whatever its size.
+  pool_before_demand_ = floor_.pool.size();
+  if (demand) askAllToShare();
+  feed();
 }
 
-std::vector<Task> Crew::takeLoot() {
+void Crew::askAllToShare() {
+  for (Lane& lane : lanes_) lane.askToShare();
+}
+
+void Crew::gatherShares() {
   changed_.awaitFor(kGatherLoot, [this] { return std::ranges::none_of(lanes_, &Lane::asked); });
-  return std::exchange(floor_.pool, {});
+  changed_.awaitFor(kGatherSureLoot, [this] {
+    return std::ranges::none_of(lanes_, [](const Lane& lane) { return lane.asked() && lane.queued() > 0; });
+  });
+}
+
+std::vector<Task> Crew::takeLoot(size_t thieves) {
+  gatherShares();
+  if (thieves > 2) {
+    askAllToShare();
+    gatherShares();
+  }
+  // The walkers have kept their part of their queues. This is the job's part of what lay in the pool.
+  const size_t shared = floor_.trouble.recent() ? 0 : pool_before_demand_;
+  std::vector<Task> loot;
+  size_t index = 0;
+  for (Task& task : std::exchange(floor_.pool, {})) {
+    const bool stays = index < shared && index % (thieves + 1) == thieves;
+    (stays ? floor_.pool : loot).push_back(std::move(task));
+    ++index;
+  }
+  return loot;
+}
+
+void Crew::putBack(std::vector<Task> tasks) {
+  std::ranges::move(tasks, std::back_inserter(floor_.pool));
+  feed();
 }
 
 void Crew::mergeTiers(Tables durable, Litter& litter) {

@@ -35,11 +35,12 @@ class Crew {
   const Results& results() const { return floor_.results; }
   const std::optional<Failure>& damage() const { return floor_.damage; }
 
-  // While set, walkers hand in half of their work whenever the pool is empty.
+  // Once it is set, and then whenever the pool is empty, walkers hand in half of their work.
   void setDemand(bool demand);
   bool hasLoot() const { return !floor_.pool.empty(); }
-  // Waits a moment for more, then removes the tasks that no walker holds.
-  std::vector<Task> takeLoot();
+  // Waits a moment for more, then removes about the share of the work that is due to so many thieves.
+  std::vector<Task> takeLoot(size_t thieves);
+  void putBack(std::vector<Task> tasks);
   // Hands small segments to a walker to merge, so that checkpoints stay small. `durable` is the tables
   // as the last checkpoint has them: what has been added since may not be in the store yet.
   void mergeTiers(Tables durable, Litter& litter);
@@ -48,11 +49,14 @@ class Crew {
 
  private:
   void feed();
+  void askAllToShare();
+  void gatherShares();
 
   Uploader uploader_;
   Floor floor_;
   std::list<Lane> lanes_;
   bool demand_ = false;
+  size_t pool_before_demand_ = 0;
   Signal changed_;
 };
 

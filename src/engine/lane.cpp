@@ -132,7 +132,10 @@ Lane::End Lane::receiveMessages(FrameStream& frames) {
       if (!std::exchange(floor_.credit_asked, true)) floor_.changed();
     }
     if (message.report) apply(std::move(*message.report));
-    if (std::exchange(ready_, message.ready) != message.ready || message.report) floor_.changed();
+    takeBack(message.returned);
+    if (std::exchange(ready_, message.ready) != message.ready || message.report || !message.returned.empty()) {
+      floor_.changed();
+    }
     if (!message.object.empty()) floor_.uploader.add({std::move(message.object), std::move(frame.payload)});
     yieldIfBusy();
   }
@@ -147,9 +150,7 @@ void Lane::apply(Report report) {
   }
   for (HeldTask& held : report.created) tasks_.emplace(held.number, std::move(held.task));
   for (const uint64_t number : report.finished) tasks_.erase(number);
-  for (const uint64_t number : report.returned) {
-    if (auto node = tasks_.extract(number)) floor_.pool.push_back(std::move(node.mapped()));
-  }
+  takeBack(report.returned);
   floor_.results.add(report.results);
   running_alone_ = report.starting;
   reporting_ = false;
@@ -157,7 +158,15 @@ void Lane::apply(Report report) {
     productive_ = true;
     kill_blame_ = 0;
   }
-  if (!report.returned.empty() || !busy()) order_.share = false;
+  if (!busy()) order_.share = false;
+}
+
+void Lane::takeBack(const std::vector<uint64_t>& numbers) {
+  for (const uint64_t number : numbers) {
+    if (auto node = tasks_.extract(number)) floor_.pool.push_back(std::move(node.mapped()));
+    order_.share = false;
+  }
+  if (!busy()) reporting_ = false;
 }
 
 void Lane::bury(End end, bool crashed) {

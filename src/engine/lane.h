@@ -59,6 +59,7 @@ class Lane {
   void sendOrders(FrameStream& frames);
   End receiveMessages(FrameStream& frames);
   void apply(Report report);
+  void takeBack(const std::vector<uint64_t>& numbers);
   void bury(End end, bool crashed);
 
   Floor& floor_;

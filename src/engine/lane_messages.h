@@ -56,6 +56,8 @@ struct WalkerMessage {
   std::optional<Report> report;
   std::optional<Failure> failure;  // kUnavailable passes; any other stops the job
   std::optional<CreditRequest> credit;
+  // Waiting tasks that the daemon knows. Handing these back needs no report, and so seals nothing.
+  std::vector<uint64_t> returned;
 };
 
 // Removes every `stride`-th task, starting with the oldest. Old tasks are the large ones, so this

@@ -27,7 +27,9 @@ Shard::End Shard::run(const Assignment& assignment) {
     const bool stopping = wishes_.stop;
     if (stopping) crew_.collectReports();
     const std::optional<Failure> damage = crew_.damage();
-    if (!commit(std::move(loot))) return End::kLost;
+    const bool may_hurry = !stopping && !damage && !wishes_.raced && now() < commit_at_;
+    std::optional<Checkpoint> rest = may_hurry ? cutFromCommitted(loot) : std::nullopt;
+    if (!(rest ? swapTo(std::move(*rest), std::move(loot), 0) : commit(std::move(loot)))) return End::kLost;
     if (damage) throw Error(damage->fault, damage->message);
     if (state_.done()) return End::kDone;
     if (stopping) return End::kStopped;
@@ -50,10 +52,10 @@ void Shard::begin(const Assignment& assignment) {
   history_ = std::move(checkpoint.history);
   history_.push_back({options_.job, stage_.name, assignment.origin, wallClock()});
   inherited_ = checkpoint.results.counters;
-  committed_tasks_ = digestOf(checkpoint.tasks);
   // A successor shows that it has the shard before any upload can hold its checkpoint up.
   commit_at_ = now() + (assignment.origin == Stint::kTakenOver ? 0s : options_.checkpoint_interval);
   keep_until_ = now() + kJobKeepsWork;
+  committed_ = {checkpoint.tasks, checkpoint.results, history_};
   crew_.begin(stage_, std::move(checkpoint.tasks), std::move(checkpoint.results));
 }
 
@@ -62,14 +64,14 @@ std::vector<Task> Shard::awaitCheckpoint() {
     const bool robbed = wishes_.thieves > 0 && now() >= keep_until_;
     crew_.setDemand(robbed);
     if (robbed && crew_.hasLoot()) {
-      std::vector<Task> loot = crew_.takeLoot();
+      std::vector<Task> loot = crew_.takeLoot(wishes_.thieves);
       crew_.setDemand(false);
       if (!loot.empty()) return loot;
       continue;
     }
     if (now() < commit_at_) {
       crew_.changed().waitFor((now() < keep_until_ ? std::min(keep_until_, commit_at_) : commit_at_) - now());
-    } else if (wishes_.raced && digestOf(crew_.tasks()) == committed_tasks_) {
+    } else if (wishes_.raced && digestOf(crew_.tasks()) == digestOf(committed_.tasks)) {
       crew_.changed().wait();
     } else {
       break;
@@ -85,13 +87,42 @@ Stint::Sample Shard::sample() const {
   return {wallClock(), gained("files_read"), gained("bytes_read")};
 }
 
+std::optional<Checkpoint> Shard::cutFromCommitted(std::vector<Task>& loot) {
+  if (loot.empty()) return std::nullopt;
+  std::multimap<std::tuple<ByteView, uint8_t, uint32_t>, size_t> places;
+  const auto key = [](const Task& task) { return std::tuple(ByteView(task.state), task.kind, task.weight); };
+  for (size_t i = 0; i < loot.size(); ++i) places.emplace(key(loot[i]), i);
+  Checkpoint rest{{}, committed_.results, committed_.history};
+  for (const Task& task : committed_.tasks) {
+    if (!places.extract(key(task))) rest.tasks.push_back(task);
+  }
+  // Without tasks the shard would pass for done.
+  if (2 * places.size() > loot.size() || rest.tasks.empty()) return std::nullopt;
+
+  std::vector<bool> newer(loot.size());
+  for (const auto& [unused, i] : places) newer[i] = true;
+  std::vector<Task> staying;
+  size_t index = 0;
+  for (Task& task : std::exchange(loot, {})) (newer[index++] ? staying : loot).push_back(std::move(task));
+  crew_.putBack(std::move(staying));
+  return rest;
+}
+
 bool Shard::commit(std::vector<Task> loot) {
   const Instant started = now();
-  const bool robbed = !loot.empty();
   // Nothing waits until the puts are spawned, so the checkpoint shows one instant.
   addSample(history_.back(), sample());
-  Checkpoint checkpoint{crew_.tasks(), crew_.results(), history_};
-  const uint64_t mark = crew_.uploader().mark();
+  if (!swapTo({crew_.tasks(), crew_.results(), history_}, std::move(loot), crew_.uploader().mark())) return false;
+  commit_time_ = now() - started;
+  litter_.remove(litter_.takeUnused(committed_.tasks, {&committed_.results.tables, &stage_.tables}));
+  crew_.mergeTiers(committed_.results.tables, litter_);
+  commit_at_ = started + options_.checkpoint_interval;
+  return true;
+}
+
+bool Shard::swapTo(Checkpoint checkpoint, std::vector<Task> loot, uint64_t mark) {
+  const Instant started = now();
+  const bool robbed = !loot.empty();
   ShardRecord record{.writer = options_.job,
                      .generation = state_.record.generation + 1,
                      .checkpoint = randomName(),
@@ -120,16 +151,12 @@ bool Shard::commit(std::vector<Task> loot) {
     removals_.spawn(
         [this, name = state_.record.checkpoint] { tolerate(Fault::kUnavailable, [&] { records_.remove(name); }); });
   }
-  committed_tasks_ = digestOf(checkpoint.tasks);
-  commit_time_ = now() - started;
+  committed_ = std::move(checkpoint);
   state_.version = *version;
   state_.record = std::move(record);
   options_.committed(state_);
-  litter_.remove(litter_.takeUnused(checkpoint.tasks, {&checkpoint.results.tables, &stage_.tables}));
-  crew_.mergeTiers(std::move(checkpoint.results.tables), litter_);
-  commit_at_ = started + options_.checkpoint_interval;
   // A steal costs the thief about two checkpoints, so steals at a faster pace cannot pay.
-  if (robbed) keep_until_ = now() + std::clamp<Duration>(commit_time_, kJobKeepsWork, 10 * kJobKeepsWork);
+  if (robbed) keep_until_ = now() + std::clamp<Duration>(now() - started, kJobKeepsWork, 10 * kJobKeepsWork);
   return true;
 }
 

@@ -36,8 +36,13 @@ class Shard {
   void begin(const Assignment& assignment);
   // Waits until a checkpoint is due, and returns the tasks that it is to give away.
   std::vector<Task> awaitCheckpoint();
-  // False if the shard now belongs to another job.
+  // If the last checkpoint holds most of the loot, returns it without those tasks, and leaves only them
+  // in `loot`. Such a steal waits for no upload.
+  std::optional<Checkpoint> cutFromCommitted(std::vector<Task>& loot);
+  // Each is false if the shard now belongs to another job.
   bool commit(std::vector<Task> loot);
+  // The checkpoint needs the uploads before `mark`.
+  bool swapTo(Checkpoint checkpoint, std::vector<Task> loot, uint64_t mark);
   Stint::Sample sample() const;
 
   RunRecords& records_;
@@ -51,7 +56,7 @@ class Shard {
   ShardState state_;
   History history_;
   Counters inherited_;
-  size_t committed_tasks_ = 0;  // their digest
+  Checkpoint committed_;
   Duration commit_time_{};
   Instant commit_at_;
   Instant keep_until_;

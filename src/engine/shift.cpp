@@ -1,5 +1,7 @@
 #include "engine/shift.h"
 
+#include <algorithm>
+
 #include "engine/timing.h"
 
 namespace sheaf {
@@ -11,6 +13,7 @@ constexpr size_t kMaxRowBytes = 24 * kMiB;
 // No task starts while this much waits for the daemon: a slow store slows the walker down.
 constexpr size_t kMaxUnsentBytes = 32 * kMiB;
 constexpr uint64_t kCarefulTasks = 1000;
+constexpr ptrdiff_t kLeastKnownTasks = 4;
 
 }  // namespace
 
@@ -46,7 +49,7 @@ void Shift::obey(WalkerOrder order) {
 }
 
 void Shift::run() {
-  race({[this] { dispatch(); }, [this] { deliver(); }, [this] { askForCredit(); }});
+  race({[this] { dispatch(); }, [this] { deliver(); }, [this] { handBack(); }, [this] { askForCredit(); }});
 }
 
 void Shift::askForCredit() {
@@ -82,10 +85,36 @@ void Shift::shareIfAsked() {
   const size_t before = leaving_.size();
   // What cannot be done here may be possible elsewhere.
   std::ranges::move(std::exchange(deferred_, {}), std::back_inserter(leaving_));
-  if (queue_.size() + running_.size() > 1) std::ranges::move(takeEvery(queue_, 2), std::back_inserter(leaving_));
-  if (leaving_.size() == before) return;
+  if (leaving_.size() > before || !shareKnown()) {
+    if (queue_.size() + running_.size() > 1) std::ranges::move(takeEvery(queue_, 2), std::back_inserter(leaving_));
+    if (leaving_.size() == before) return;
+  }
   share_ = false;
   keep_until_ = now() + kWalkerKeepsWork;
+}
+
+// The tasks that the daemon knows are the oldest, and so hold most of the work.
+bool Shift::shareKnown() {
+  const auto known = [this](const Entry& entry) {
+    return entry.held.number % 2 == 1 || entry.held.number < known_below_;
+  };
+  if (std::ranges::count_if(queue_, known) < kLeastKnownTasks) return false;
+  size_t index = 0;
+  std::erase_if(queue_, [&](const Entry& entry) {
+    if (!known(entry) || index++ % 2 != 0) return false;
+    returned_.push_back(entry.held.number);
+    return true;
+  });
+  returning_.notifyAll();
+  return true;
+}
+
+// Apart from deliver(), so that it passes the objects that wait there.
+void Shift::handBack() {
+  while (true) {
+    returning_.await([this] { return !returned_.empty(); });
+    uplink_.send({.returned = std::exchange(returned_, {})});
+  }
 }
 
 bool Shift::canStart() const {
@@ -159,12 +188,14 @@ void Shift::report(uint64_t starting) {
   introduce(queue_);
   introduce(running_);
   for (const Entry& entry : std::exchange(leaving_, {})) report.returned.push_back(entry.held.number);
+  const uint64_t introduced = next_number_;
   unreported_ = report_now_ = false;
   report_at_ = now() + uplink_.setup.report_interval_ms * 1ms;
 
   sendObjects(output_.takeObjects());
   output_.worker().sync();
   uplink_.send({.report = std::move(report)});
+  known_below_ = introduced;
 }
 
 void Shift::sendObjects(std::vector<Object> objects) {

@@ -37,6 +37,8 @@ class Shift {
 
   void dispatch();
   void shareIfAsked();
+  bool shareKnown();
+  void handBack();
   bool canStart() const;
   void startNewest(Group& steps);
   void runTask(Running::iterator entry);
@@ -53,10 +55,12 @@ class Shift {
 
   std::vector<Entry> queue_;  // oldest first
   Running running_;
-  std::vector<Entry> deferred_;  // could not reach a server
-  std::vector<Entry> leaving_;   // to be handed back in the next report
+  std::vector<Entry> deferred_;     // could not reach a server
+  std::vector<Entry> leaving_;      // to be handed back in the next report
+  std::vector<uint64_t> returned_;  // to be handed back at once
   std::vector<uint64_t> finished_;
   uint64_t next_number_ = 2;
+  uint64_t known_below_ = 0;  // of its own numbers; a report that is still on its way does not count
   size_t busy_weight_ = 0;
   size_t sending_bytes_ = 0;
 
@@ -69,6 +73,7 @@ class Shift {
   std::optional<Failure> trouble_;
   std::exception_ptr failure_;
   Signal changed_;
+  Signal returning_;
   Budget delivery_{1};
 };
 

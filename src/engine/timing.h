@@ -32,6 +32,8 @@ constexpr Duration kWalkerKeepsWork = 5ms;
 constexpr Duration kJobKeepsWork = 30ms;
 // How long a robbed job waits for its slower walkers to hand in their halves.
 constexpr Duration kGatherLoot = 50ms;
+// And how much longer for those that are known to have tasks to spare.
+constexpr Duration kGatherSureLoot = 250ms;
 
 // A job that is asked for work, and gives none for this long, gets a rival.
 constexpr Duration kRivalPatience = 1s;
