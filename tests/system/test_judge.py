@@ -57,6 +57,20 @@ def test_a_sample_is_restored_and_judged(repo, simfs_up):
     assert "lost" in findings(judge(repo, filesystem, "--restored", target, code=1))
 
 
+def test_a_sample_takes_what_a_silent_client_opened_last(repo, simfs_up, tmp_path):
+    filesystem = simfs_up("--preset", "empty")
+    with mounted(filesystem, tmp_path / "mount") as root:
+        for name in ("read", "unread"):
+            (root / name).write_bytes(b"contents")
+        repo.backup(filesystem, "--jobs", 1, "--walkers", 1)
+    with mounted(filesystem, tmp_path / "again") as root:
+        (root / "read").read_bytes()
+        assert simfs("last-opens", filesystem, "--silent", 3600).out == b""
+        (tmp_path / "ids").write_bytes(simfs("last-opens", filesystem, "--silent", 0).out)
+    paths = simfs("sample", filesystem, "--files", 0, "--changed", 0, "--ids", tmp_path / "ids", env=repo.env).out
+    assert paths == b"read\0"
+
+
 @pytest.mark.parametrize("kind, change", [
     ("stale", lambda tree: (tree / "file").write_bytes(b"newer")),
     ("stale", lambda tree: os.chmod(tree / "file", 0o600)),
