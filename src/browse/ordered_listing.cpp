@@ -115,8 +115,8 @@ Part listingWork(ObjectId directory, const Bytes& path, WalkOptions options, con
   return stretchWork({path, prefixRange(idKey(directory))}, kFirstStretchEntries, options, render);
 }
 
-void listInOrder(const RepositoryAccess& access, Readers& readers, ObjectId directory, const Bytes& path,
-                 WalkOptions options, const EntryFormat& format, const Write& write) {
+void listInOrder(const Origin& origin, Readers& readers, ObjectId directory, const Bytes& path, WalkOptions options,
+                 const EntryFormat& format, const Write& write) {
   const Render render = [&](const std::vector<ListedEntry>& entries, std::vector<Part>& out) {
     Bytes& text = out.emplace_back().text;
     SnapshotEntry entry;
@@ -126,7 +126,7 @@ void listInOrder(const RepositoryAccess& access, Readers& readers, ObjectId dire
       format(each.path, entry, text);
     }
   };
-  writeInOrder(access, readers, {listingWork(directory, path, options, render)}, write);
+  writeInOrder(origin, readers, {listingWork(directory, path, options, render)}, write);
 }
 
 }  // namespace sheaf

@@ -21,7 +21,7 @@ Part listingWork(ObjectId directory, const Bytes& path, WalkOptions options, con
 using EntryFormat = std::function<void(const Bytes& path, const SnapshotEntry& entry, Bytes& out)>;
 
 // Writes a line for each entry, in the order of walkTree(). A large tree is read and formatted on many cores.
-void listInOrder(const RepositoryAccess& access, Readers& readers, ObjectId directory, const Bytes& path,
-                 WalkOptions options, const EntryFormat& format, const Write& write);
+void listInOrder(const Origin& origin, Readers& readers, ObjectId directory, const Bytes& path, WalkOptions options,
+                 const EntryFormat& format, const Write& write);
 
 }  // namespace sheaf

@@ -111,11 +111,11 @@ const KeyRange* RangeQueue::take() {
   return index < ranges_.size() ? &ranges_[index] : nullptr;
 }
 
-void RangeQueue::drain(const RepositoryAccess& access, size_t cache_bytes, const ThreadBody& body) {
-  readOnThreads(access, ranges_.size(), cache_bytes, body, [&] { next_ = ranges_.size(); });
+void RangeQueue::drain(const Origin& origin, ThreadCaches caches, const ThreadBody& body) {
+  readOnThreads(origin, ranges_.size(), caches, body, [&] { next_ = ranges_.size(); });
 }
 
-void readOnThreads(const RepositoryAccess& access, size_t most, size_t cache_bytes, const ThreadBody& body,
+void readOnThreads(const Origin& origin, size_t most, ThreadCaches caches, const ThreadBody& body,
                    const std::function<void()>& stop) {
   // Each thread has a heap of its own, and would keep all that it has ever freed.
   mallopt(M_TRIM_THRESHOLD, kKeptFreeBytes);
@@ -123,9 +123,11 @@ void readOnThreads(const RepositoryAccess& access, size_t most, size_t cache_byt
   const auto work = [&](std::exception_ptr& failure) {
     try {
       runFibers([&] {
-        Repository repository(access);
-        SegmentCache cache(repository.store(), repository.sealer(), cache_bytes);
-        body(cache, repository);
+        Repository repository(origin.access);
+        const std::unique_ptr<Store> store = origin.copy.over(repository.store());
+        SegmentCache cache(*store, repository.sealer(), caches.catalog_bytes);
+        ContentReader contents(*store, repository.sealer(), caches.content_bytes);
+        body(cache, contents);
       });
     } catch (const std::exception&) {
       failure = std::current_exception();
@@ -142,7 +144,7 @@ void readOnThreads(const RepositoryAccess& access, size_t most, size_t cache_byt
   }
 }
 
-void scanEntries(const RepositoryAccess& access, SnapshotReader& snapshot, const Bytes& path,
+void scanEntries(const Origin& origin, SnapshotReader& snapshot, const Bytes& path,
                  const std::function<std::unique_ptr<EntryVisitor>()>& make_visitor) {
   const SnapshotEntry top = snapshot.resolve(path);
   if (!top.isDirectory() || cheaperToWalk(snapshot, top.id)) {
@@ -161,7 +163,7 @@ void scanEntries(const RepositoryAccess& access, SnapshotReader& snapshot, const
   }
   RangeQueue ranges(snapshot.objects());
   std::mutex finishing;
-  ranges.drain(access, kThreadCacheBytes, [&](SegmentCache& cache, Repository& /*repository*/) {
+  ranges.drain(origin, {kThreadCacheBytes}, [&](SegmentCache& cache, ContentReader& /*contents*/) {
     SnapshotReader own(cache, snapshot.snapshot());
     const std::unique_ptr<EntryVisitor> visitor = make_visitor();
     RangeScan scan(own, path, *visitor);

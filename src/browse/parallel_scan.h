@@ -4,16 +4,28 @@
 
 #include <atomic>
 
+#include "browse/local_copy.h"
 #include "browse/snapshot_reader.h"
 #include "repository/repository.h"
 
 namespace sheaf {
 
-using ThreadBody = std::function<void(SegmentCache&, Repository&)>;
+// Where the threads read from.
+struct Origin {
+  const RepositoryAccess& access;
+  LocalCopy& copy;
+};
+
+using ThreadBody = std::function<void(SegmentCache&, ContentReader&)>;
+
+struct ThreadCaches {
+  size_t catalog_bytes = 0;
+  size_t content_bytes = 0;
+};
 
 // Runs `body` as a fiber on each core, up to `most`. If one throws, `stop` must make the others return,
 // and the exception is rethrown.
-void readOnThreads(const RepositoryAccess& access, size_t most, size_t cache_bytes, const ThreadBody& body,
+void readOnThreads(const Origin& origin, size_t most, ThreadCaches caches, const ThreadBody& body,
                    const std::function<void()>& stop);
 
 // Ranges of ids, each of which goes to one thread.
@@ -25,7 +37,7 @@ class RangeQueue {
   // Null at the end.
   const KeyRange* take();
   // readOnThreads(), for a body that takes ranges until there are none.
-  void drain(const RepositoryAccess& access, size_t cache_bytes, const ThreadBody& body);
+  void drain(const Origin& origin, ThreadCaches caches, const ThreadBody& body);
 
  private:
   std::vector<KeyRange> ranges_;
@@ -47,7 +59,7 @@ class EntryVisitor {
 // Every entry below the directory at the normal `path`, or the one that is there if it is no
 // directory. A small tree is walked, in name order. A large one comes in no order, from a scan by id,
 // whose cost does not depend on the size of directories.
-void scanEntries(const RepositoryAccess& access, SnapshotReader& snapshot, const Bytes& path,
+void scanEntries(const Origin& origin, SnapshotReader& snapshot, const Bytes& path,
                  const std::function<std::unique_ptr<EntryVisitor>()>& make_visitor);
 
 }  // namespace sheaf

@@ -5,14 +5,12 @@
 #include <set>
 
 #include "base/codec.h"
-#include "browse/parallel_scan.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kMostThreads = 12;
-constexpr size_t kThreadCacheBytes = 16 * kMiB;
-constexpr size_t kContentCacheBytes = 6 * kMiB;
+constexpr ThreadCaches kCaches{16 * kMiB, 6 * kMiB};
 constexpr size_t kStepsAlone = 3;
 // Of the parts that wait for their turn. With one limit on them all, work from far ahead would use it up,
 // and leave the front to one thread.
@@ -125,18 +123,17 @@ class Sequencer {
 
 }  // namespace
 
-void writeInOrder(const RepositoryAccess& access, Readers& readers, std::vector<Part> parts, const Write& write) {
+void writeInOrder(const Origin& origin, Readers& readers, std::vector<Part> parts, const Write& write) {
   Sequencer sequencer(std::move(parts), write);
   for (size_t step = 0; step < 2 * kStepsAlone; ++step) {
     if (!sequencer.step(readers)) return;
   }
-  const auto work = [&](SegmentCache& cache, Repository& repository) {
+  const auto work = [&](SegmentCache& cache, ContentReader& contents) {
     SnapshotReader snapshot(cache, readers.snapshot.snapshot());
-    ContentReader contents(repository.store(), repository.sealer(), kContentCacheBytes);
     for (Readers own{snapshot, contents}; sequencer.step(own);) {
     }
   };
-  readOnThreads(access, kMostThreads, kThreadCacheBytes, work, [&] { sequencer.stop(); });
+  readOnThreads(origin, kMostThreads, kCaches, work, [&] { sequencer.stop(); });
 }
 
 }  // namespace sheaf

@@ -2,8 +2,7 @@
 
 // Output that is made on many threads and written in order, in bounded memory.
 
-#include "browse/snapshot_reader.h"
-#include "repository/repository.h"
+#include "browse/parallel_scan.h"
 
 namespace sheaf {
 
@@ -26,6 +25,6 @@ struct Part {
 
 // The calling fiber does the first work, so small output starts no thread. `write` is called on any
 // thread, but on one at a time.
-void writeInOrder(const RepositoryAccess& access, Readers& readers, std::vector<Part> parts, const Write& write);
+void writeInOrder(const Origin& origin, Readers& readers, std::vector<Part> parts, const Write& write);
 
 }  // namespace sheaf

@@ -258,7 +258,7 @@ uint32_t typeBits(FileType type) {
   return kBits.at(static_cast<size_t>(type));
 }
 
-void writeTar(const RepositoryAccess& access, Readers& readers, const Bytes& path, const Write& write,
+void writeTar(const Origin& origin, Readers& readers, const Bytes& path, const Write& write,
               const std::function<void(const Bytes&)>& left_out) {
   const Render render = [&](std::vector<ListedEntry> entries, std::vector<Part>& out) {
     std::erase_if(entries, [&](const ListedEntry& entry) {
@@ -272,7 +272,7 @@ void writeTar(const RepositoryAccess& access, Readers& readers, const Bytes& pat
   render({{path, top.place.parent, {{}, {top.id, top.record.attributes.type}, encodeRecord(top.record)}}}, parts);
   if (top.isDirectory()) parts.push_back(listingWork(top.id, path, {}, render));
   uint64_t size = kEndMarkBytes;
-  writeInOrder(access, readers, std::move(parts), [&](ByteView bytes) {
+  writeInOrder(origin, readers, std::move(parts), [&](ByteView bytes) {
     size += bytes.size();
     write(bytes);
   });

@@ -3,7 +3,6 @@
 #include <mutex>
 
 #include "base/error.h"
-#include "browse/parallel_scan.h"
 
 namespace sheaf {
 namespace {
@@ -71,10 +70,10 @@ class Adder final : public EntryVisitor {
 
 }  // namespace
 
-UsageTotals sumUsage(const RepositoryAccess& access, SnapshotReader& snapshot, const UsageQuery& query) {
+UsageTotals sumUsage(const Origin& origin, SnapshotReader& snapshot, const UsageQuery& query) {
   SharedTotals shared;
   if (query.owner == nullptr) shared.totals[{query.path, 0}];
-  scanEntries(access, snapshot, query.path, [&] { return std::make_unique<Adder>(query, shared); });
+  scanEntries(origin, snapshot, query.path, [&] { return std::make_unique<Adder>(query, shared); });
   return std::move(shared.totals);
 }
 

@@ -2,8 +2,7 @@
 
 #include <map>
 
-#include "browse/snapshot_reader.h"
-#include "repository/repository.h"
+#include "browse/parallel_scan.h"
 
 namespace sheaf {
 
@@ -30,6 +29,6 @@ struct Usage {
 using UsageTotals = std::map<std::pair<Bytes, uint32_t>, Usage>;
 
 // On all cores. Throws Error(kUsage) if there would be millions of totals.
-UsageTotals sumUsage(const RepositoryAccess& access, SnapshotReader& snapshot, const UsageQuery& query);
+UsageTotals sumUsage(const Origin& origin, SnapshotReader& snapshot, const UsageQuery& query);
 
 }  // namespace sheaf

@@ -2,7 +2,7 @@
 
 // What the commands that read a snapshot share.
 
-#include "browse/snapshot_reader.h"
+#include "browse/parallel_scan.h"
 #include "cli/command.h"
 #include "cli/output.h"
 
@@ -22,8 +22,14 @@ void addSnapshotChoice(CLI::App& app, SnapshotChoice& choice);
 
 struct OpenSnapshot {
   OpenSnapshot(Repository& repository, const SnapshotInfo& info)
-      : cache(repository.store(), repository.sealer()), reader(cache, repository.load(info)) {}
+      : store(copy.over(repository.store())), cache(*store, repository.sealer()), reader(cache, repository.load(info)) {
+    copy.add(reader.snapshot());
+  }
 
+  Origin origin(Session& session) { return {session.access(), copy}; }
+
+  LocalCopy copy;
+  std::unique_ptr<Store> store;
   SegmentCache cache;
   SnapshotReader reader;
 };

@@ -15,7 +15,7 @@ namespace sheaf {
 namespace {
 
 // A thread looks things up in two snapshots.
-constexpr size_t kThreadCacheBytes = 12 * kMiB;
+constexpr ThreadCaches kCaches{12 * kMiB, 4 * kChunkBytes};
 // So few lines are held back and sorted. More come in no order.
 constexpr size_t kLinesSorted = 100'000;
 
@@ -111,11 +111,11 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
   TableReader divided(before.cache, unshared);
   RangeQueue ranges(divided);
   DifferencePrinter printer(session);
-  ranges.drain(session.access(), kThreadCacheBytes, [&](SegmentCache& cache, Repository& repository) {
+  before.copy.add(second);
+  ranges.drain(before.origin(session), kCaches, [&](SegmentCache& cache, ContentReader& contents) {
     SnapshotReader old_snapshot(cache, first);
     SnapshotReader new_snapshot(cache, second);
     TableReader candidates(cache, unshared);
-    ContentReader contents(repository.store(), repository.sealer(), 4 * kChunkBytes);
     while (const KeyRange* range = ranges.take()) {
       diffSnapshots(old_snapshot, new_snapshot, contents, candidates, *range,
                     [&](const Difference& difference) { printer.print(difference); });

@@ -44,7 +44,7 @@ Exit showUsage(Session& session, const DuOptions& options) {
   UsageQuery query{normalPath(options.path), options.depth.value_or(options.by == "directory" ? 1 : 0)};
   if (options.by != "directory") query.owner = options.by == "owner" ? &Attributes::uid : &Attributes::gid;
   OpenSnapshot open(session.repository(), options.snapshot.find(session));
-  printUsage(session, options, sumUsage(session.access(), open.reader, query));
+  printUsage(session, options, sumUsage(open.origin(session), open.reader, query));
   return Exit::kComplete;
 }
 

@@ -25,15 +25,15 @@ void dumpFile(SnapshotReader& snapshot, ContentReader& contents, const SnapshotE
   dense(file.record.attributes.size, {});
 }
 
-void dumpTo(Session& session, SnapshotReader& snapshot, const SnapshotEntry& top, const DumpOptions& options,
+void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, const DumpOptions& options,
             const Write& write) {
   ContentReader contents(session.repository().store(), session.repository().sealer());
   if (top.record.old) warn("this is an earlier version: the snapshot's run could not read the file");
-  if (!options.tar) return dumpFile(snapshot, contents, top, write);
+  if (!options.tar) return dumpFile(open.reader, contents, top, write);
   // libarchive takes names to be in the locale's encoding, and the format wants UTF-8.
   std::setlocale(LC_CTYPE, "C.UTF-8");
-  Readers readers{snapshot, contents};
-  writeTar(session.access(), readers, normalPath(options.path), write,
+  Readers readers{open.reader, contents};
+  writeTar(open.origin(session), readers, normalPath(options.path), write,
            [](const Bytes& path) { warn(shownPath(path) + " is left out: an archive cannot hold a socket"); });
 }
 
@@ -68,7 +68,7 @@ Exit dump(Session& session, DumpOptions options) {
     fail(Fault::kUsage, "{} is a {}, which has no contents; --tar archives it", shownPath(options.path),
          kindName(type));
   }
-  const auto dump_with = [&](const Write& write) { dumpTo(session, open.reader, top, options, write); };
+  const auto dump_with = [&](const Write& write) { dumpTo(session, open, top, options, write); };
   if (options.target.empty()) {
     if (options.tar && ::isatty(STDOUT_FILENO) != 0)
       fail(Fault::kUsage, "an archive is not for a terminal: redirect it");

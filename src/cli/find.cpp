@@ -64,7 +64,7 @@ Exit find(Session& session, FindOptions options) {
   }
   options.style.json = session.json;
   OpenSnapshot open(session.repository(), options.snapshot.find(session));
-  scanEntries(session.access(), open.reader, normalPath(options.path),
+  scanEntries(open.origin(session), open.reader, normalPath(options.path),
               [&] { return std::make_unique<Finder>(options); });
   return Exit::kComplete;
 }

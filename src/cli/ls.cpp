@@ -60,15 +60,15 @@ void printObjectsAsJson(SnapshotReader& snapshot, const KeyRange& part) {
   out.flush();
 }
 
-void listPath(Session& session, SnapshotReader& snapshot, const LsOptions& options) {
+void listPath(Session& session, OpenSnapshot& open, const LsOptions& options) {
   const Bytes path = normalPath(options.path);
-  const SnapshotEntry top = snapshot.resolve(path);
+  const SnapshotEntry top = open.reader.resolve(path);
   const EntryFormat format = std::bind_front(formatEntry, options.style);
   if (top.isDirectory()) {
     const WalkOptions walk{options.recursive, options.style.needsRecords()};
     ContentReader contents(session.repository().store(), session.repository().sealer());
-    Readers readers{snapshot, contents};
-    return listInOrder(session.access(), readers, top.id, path, walk, format, writeOutput);
+    Readers readers{open.reader, contents};
+    return listInOrder(open.origin(session), readers, top.id, path, walk, format, writeOutput);
   }
   Bytes line;
   format(path, top, line);
@@ -80,7 +80,7 @@ Exit list(Session& session, LsOptions options) {
   const auto [index, count] = parsePart(options.part);
   OpenSnapshot open(session.repository(), options.snapshot.find(session));
   if (!options.by_id) {
-    listPath(session, open.reader, options);
+    listPath(session, open, options);
     return Exit::kComplete;
   }
   const std::optional<KeyRange> part = idPart(open.reader, index, count);

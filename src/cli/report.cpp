@@ -82,9 +82,9 @@ std::string charts(const History& history) {
       count(Stint::kTakenOver), timelineChart(history));
 }
 
-std::string largestDirectories(Session& session, SnapshotReader& snapshot) {
+std::string largestDirectories(const Origin& origin, SnapshotReader& snapshot) {
   UsageTotals totals;
-  if (!tolerate(Fault::kUsage, [&] { totals = sumUsage(session.access(), snapshot, {}); })) {
+  if (!tolerate(Fault::kUsage, [&] { totals = sumUsage(origin, snapshot, {}); })) {
     return "<h2>Largest directories</h2><p>The root holds too many to rank.</p>\n";
   }
   std::vector<std::pair<Bytes, Usage>> directories;
@@ -128,8 +128,8 @@ Exit writeReport(Session& session, const Options& options) {
   if (!tolerate(Fault::kDamaged, [&] { history = loadHistory(repository.store(), repository.sealer(), info.id); })) {
     warn("the run's timeline is damaged, so the report has no charts");
   }
-  const std::string page = kHead + overview(info) + charts(history) + largestDirectories(session, open.reader) +
-                           skipped(open.reader) + "</html>\n";
+  const std::string page = kHead + overview(info) + charts(history) +
+                           largestDirectories(open.origin(session), open.reader) + skipped(open.reader) + "</html>\n";
   const std::string path = options.output.empty() ? fmt::format("sheaf-{}.html", info.id) : options.output;
   if (path == "-") {
     writeOutput(page);

@@ -1,0 +1,134 @@
+#include "browse/local_copy.h"
+
+#include <fcntl.h>
+#include <sys/statvfs.h>
+
+#include "base/error.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kPageBytes = 512 * kKiB;
+// What a read fetches at once that is long, or follows a page that is here.
+constexpr uint64_t kPagesAhead = 4;
+// A larger block of a pack holds one chunk, which is read once.
+constexpr uint64_t kMostSharedBytes = kMiB + kKiB;
+constexpr size_t kLocalRequestBytes = 64 * kKiB;
+
+}  // namespace
+
+class LocalCopy::View final : public Store {
+ public:
+  View(LocalCopy& copy, Store& store) : copy_(copy), store_(store) {}
+
+  Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
+    if (store_.requestCostBytes() <= kLocalRequestBytes) return store_.getRange(key, offset, size);
+    const auto known = copy_.sizes_.find(key);
+    if (known != copy_.sizes_.end() && size <= known->second && offset <= known->second - size) {
+      return readPaged({key, key, 0, known->second}, offset, size);
+    }
+    if (size > kMostSharedBytes) return store_.getRange(key, offset, size);
+    return readPaged({fmt::format("{} {} {}", key, offset, size), key, offset, size}, 0, size);
+  }
+
+  void put(const std::string& key, ByteView bytes) override { store_.put(key, bytes); }
+  Bytes get(const std::string& key) override { return store_.get(key); }
+  void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
+    store_.list(folder, visit);
+  }
+  void remove(const std::vector<std::string>& keys) override { store_.remove(keys); }
+  size_t requestCostBytes() const override { return std::min(store_.requestCostBytes(), kLocalRequestBytes); }
+
+ private:
+  // What is cut into pages: a segment, or a block of a pack.
+  struct Whole {
+    std::string name;
+    std::string key;
+    uint64_t offset = 0;
+    uint64_t size = 0;
+  };
+
+  Bytes readPaged(const Whole& whole, uint64_t offset, uint64_t size) {
+    Bytes out;
+    while (out.size() < size) {
+      const uint64_t number = (offset + out.size()) / kPageBytes;
+      const uint64_t skipped = (offset + out.size()) % kPageBytes;
+      const uint64_t left = size - out.size();
+      if (copy_.read({whole.name, number}, skipped, std::min(left, kPageBytes - skipped), out)) continue;
+      const bool follows = number > 0 && copy_.holds({whole.name, number - 1});
+      out.append(fetch(whole, number, follows || skipped + left > kPageBytes ? kPagesAhead : 1), skipped, left);
+    }
+    return out;
+  }
+
+  // Pages from `first` on, up to one that is here.
+  Bytes fetch(const Whole& whole, uint64_t first, uint64_t most) {
+    uint64_t count = 1;
+    while (count < most && !copy_.holds({whole.name, first + count})) ++count;
+    const uint64_t start = first * kPageBytes;
+    Bytes bytes = store_.getRange(whole.key, whole.offset + start, std::min(count * kPageBytes, whole.size - start));
+    for (uint64_t i = 0; i * kPageBytes < bytes.size(); ++i) {
+      copy_.keep({whole.name, first + i}, ByteView(bytes).substr(i * kPageBytes, kPageBytes));
+    }
+    return bytes;
+  }
+
+  LocalCopy& copy_;
+  Store& store_;
+};
+
+void LocalCopy::add(const Snapshot& snapshot) {
+  for (const auto& [id, table] : snapshot.tables) {
+    for (const Segment& segment : table) sizes_.emplace(segment.object, segment.size);
+  }
+}
+
+std::unique_ptr<Store> LocalCopy::over(Store& store) { return std::make_unique<View>(*this, store); }
+
+bool LocalCopy::holds(const Page& page) {
+  const std::scoped_lock lock(mutex_);
+  return places_.contains(page);
+}
+
+bool LocalCopy::read(const Page& page, uint64_t offset, uint64_t size, Bytes& out) {
+  std::unique_lock lock(mutex_);
+  const auto found = places_.find(page);
+  if (found == places_.end()) return false;
+  const uint64_t place = found->second;
+  const auto start = static_cast<off_t>(place % slots_.value_or(1) * kPageBytes + offset);
+  lock.unlock();
+  const size_t before = out.size();
+  out.resize(before + size);
+  const bool whole = std::cmp_equal(pread(file_.get(), out.data() + before, size, start), size);
+  lock.lock();
+  // Its slot may have gone to another page meanwhile.
+  if (whole && kept_ - place <= held_.size()) return true;
+  out.resize(before);
+  return false;
+}
+
+// Without room for the copy, reading is only slower.
+void LocalCopy::open() {
+  const char* folder = std::getenv("TMPDIR");
+  file_ = Descriptor(::open(folder != nullptr ? folder : "/var/tmp", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  struct statvfs space{};
+  const uint64_t room = file_ && fstatvfs(file_.get(), &space) == 0 ? space.f_bavail * space.f_frsize / 4 : 0;
+  slots_ = std::min(room, most_bytes_) / kPageBytes;
+}
+
+void LocalCopy::keep(const Page& page, ByteView bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (!slots_) open();
+  const uint64_t slots = slots_.value_or(0);
+  if (slots == 0 || places_.contains(page)) return;
+  if (held_.size() == slots) {
+    places_.erase(held_.front());
+    held_.pop_front();
+  }
+  const auto start = static_cast<off_t>(kept_ % slots * kPageBytes);
+  if (std::cmp_not_equal(pwrite(file_.get(), bytes.data(), bytes.size(), start), bytes.size())) return;
+  places_.emplace(page, kept_++);
+  held_.push_back(page);
+}
+
+}  // namespace sheaf
