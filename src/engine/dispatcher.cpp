@@ -29,7 +29,7 @@ size_t Dispatcher::hands() const {
 }
 
 bool Dispatcher::available(const Member& member) const {
-  return !member.status.stopping && !(member.status.troubled && any_healthy_) &&
+  return !member.status.stand_in && !member.status.stopping && !(member.status.troubled && any_healthy_) &&
          !(now() < member.rest_until && any_rested_);
 }
 
@@ -88,6 +88,7 @@ const ShardBoard& Dispatcher::runStage(const StagePlan& plan, const std::string&
       });
     }
     assign(holders);
+    placeOrphans(holders);
     races_.watch(holders);
     arrangeRaces();
     arrangeSteals(holders);
@@ -102,7 +103,7 @@ const ShardBoard& Dispatcher::runStage(const StagePlan& plan, const std::string&
 Holders Dispatcher::findHolders() {
   any_healthy_ = any_rested_ = false;
   for (const Member* member : roster_.members()) {
-    const bool healthy = !member->status.troubled && !member->status.stopping;
+    const bool healthy = !member->status.troubled && !member->status.stopping && !member->status.stand_in;
     any_healthy_ |= healthy;
     any_rested_ |= healthy && now() >= member->rest_until;
   }
@@ -180,6 +181,34 @@ void Dispatcher::assign(Holders& holders) {
     return member->standing == Member::kBeaten && !member->shard().empty();
   };
   if (next != board_.open().end() && std::ranges::none_of(roster_.members(), leaving)) races_.callOneOff();
+}
+
+// With every job busy, a lost job's shard could wait for hours, and it may hold the run's longest chain of tasks.
+void Dispatcher::placeOrphans(Holders& holders) {
+  std::vector<std::pair<const std::string, ShardBoard::Entry>*> orphans;
+  for (auto& shard : board_.open()) {
+    if (shard.second.free && shard.second.origin == Stint::kTakenOver) orphans.push_back(&shard);
+  }
+  for (Member* member : roster_.members()) {
+    const JobStatus& status = member->status;
+    if (orphans.empty() || !status.stand_in || !member->shard().empty() || status.stopping || status.troubled) continue;
+    auto& [id, entry] = *orphans.back();
+    orphans.pop_back();
+    entry.free = false;
+    send(*member, entry.state, entry.origin, Member::kHolder);
+    holders.emplace(id, member);
+  }
+  if (orphans.empty()) return orphaned_at_.reset();
+  if (!orphaned_at_) orphaned_at_ = now();
+  if (now() - *orphaned_at_ < kOrphanPatience) return;
+  orphaned_at_.reset();
+  size_t wanted = orphans.size();
+  for (Member* member : roster_.members()) {
+    if (wanted == 0 || !available(*member) || member->status.has_stand_in) continue;
+    --wanted;
+    member->order.start_stand_in = true;
+    member->post();
+  }
 }
 
 void Dispatcher::arrangeRaces() {

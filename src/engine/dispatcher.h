@@ -29,6 +29,7 @@ class Dispatcher {
   // The quickest first.
   std::vector<Member*> idleMembers() const;
   void assign(Holders& holders);
+  void placeOrphans(Holders& holders);
   void arrangeRaces();
   void send(Member& member, const ShardState& shard, Stint::Origin origin, Member::Standing standing);
   void arrangeSteals(const Holders& holders);
@@ -49,6 +50,7 @@ class Dispatcher {
   ShardBoard board_;
   Races races_{roster_, board_};
   std::set<std::string> fencing_;
+  std::optional<Instant> orphaned_at_;
   bool any_healthy_ = false;
   bool any_rested_ = false;
   bool dirty_ = false;

@@ -40,7 +40,7 @@ std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
 
 bool Election::vacant(const Versioned<LeadRecord>& lead, Instant searching_since) {
   if (std::exchange(seen_version_, lead.version) != lead.version) seen_at_ = now();
-  if (listener_ || now() < abstain_until_) return false;
+  if (listener_ || options_.stand_in || now() < abstain_until_) return false;
   if (lead.version == Ledger::kAbsent || lead.record.job == options_.name || now() - seen_at_ > kLeadLapse) return true;
   // A former lead does not strike back, or two jobs that cannot reach each other would take turns.
   return lead.record.alone && may_oust_ && now() - searching_since > kLonelyLead;

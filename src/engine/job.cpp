@@ -1,5 +1,7 @@
 #include "engine/job.h"
 
+#include <cmath>
+
 #include "engine/election.h"
 #include "engine/shard.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 // How long a job that has stopped waits for its last words to reach the lead.
 constexpr Duration kFarewell = 300ms;
+// A shard's last checkpoint is often empty and quick, so a slow one is remembered for a while.
+constexpr Duration kCommitHalfLife = 5s;
 
 }  // namespace
 
@@ -17,6 +21,7 @@ class Job::State {
       : run_(run),
         options_(std::move(options)),
         host_(host),
+        factory_(factory),
         records_(workspace, run.id),
         trouble_(host),
         crew_(host, workspace.store, trouble_, {run.id, run.kind, run.parameters, options_.checkpoint_interval_ms},
@@ -27,13 +32,15 @@ class Job::State {
         election_(workspace, run_, options_, host, trouble_, factory) {}
 
   std::optional<Run> run() {
-    race({[this] { crew_.run(); }, [this] { election_.serve(); }, [this] { follow(); }, [this] { work(); }});
+    race({[this] { crew_.run(); }, [this] { election_.serve(); }, [this] { follow(); }, [this] { work(); },
+          [this] { keepStandIn(); }});
     return ended_;
   }
 
-  void stop(bool all) {
+  void stop(bool all) {  // NOLINT(misc-no-recursion): a stand-in has none of its own
     wishes_.stop = true;
     status_.stop_all |= all;
+    if (stand_in_) stand_in_->stop(false);
     touch();
   }
 
@@ -51,6 +58,7 @@ class Job::State {
   void speak(Link& link) {
     status_.job = options_.name;
     status_.watches = options_.watches;
+    status_.stand_in = options_.stand_in;
     status_.walkers = options_.walkers;
     while (true) {
       status_.busy_walkers = crew_.busyWalkers();
@@ -58,7 +66,6 @@ class Job::State {
       status_.troubled = trouble_.recent();
       status_.stalled = trouble_.stalled();
       status_.stopping = wishes_.stop;
-      status_.commit_ms = shard_.commitTime() / 1ms;
       status_.credit = crew_.takeCreditRequest();
       const Bytes message = encode(status_);
       status_.committed.clear();
@@ -77,6 +84,7 @@ class Job::State {
       crew_.grant(order.credit);
       wishes_.thieves = order.thieves;
       wishes_.raced = order.raced;
+      status_.has_stand_in |= order.start_stand_in;
       if (!order.drop.empty() && order.drop == status_.shard) dropped_ = true;
       if (order.assignment) accept(std::move(*order.assignment));
       if (order.stop && !wishes_.stop) stop(false);
@@ -97,7 +105,12 @@ class Job::State {
 
   void work() {
     while (true) {
-      crew_.changed().await([this] { return !status_.shard.empty() || wishes_.stop; });
+      const auto called = [this] { return !status_.shard.empty() || wishes_.stop; };
+      if (options_.stand_in) {
+        crew_.changed().awaitFor(kLinkSilence, called);
+      } else {
+        crew_.changed().await(called);
+      }
       if (status_.shard.empty()) break;
       Shard::End end = Shard::End::kLost;
       race({[&] { end = runShard(); }, [this] { crew_.changed().await([this] { return dropped_; }); }});
@@ -106,19 +119,39 @@ class Job::State {
       status_.shard.clear();
       touch();
     }
+    wishes_.stop = true;
     sleepFor(kFarewell);
+  }
+
+  void keepStandIn() {
+    while (true) {
+      crew_.changed().await([this] { return status_.has_stand_in && !wishes_.stop; });
+      JobOptions options = options_;
+      options.name += "-stand-in";
+      options.walkers = 1;
+      options.watches = false;
+      options.stand_in = true;
+      State state(records_.workspace(), run_, std::move(options), host_, factory_);
+      const std::shared_ptr<void> leave(nullptr, [this](void*) { stand_in_ = nullptr; });
+      stand_in_ = &state;
+      state.run();
+      status_.has_stand_in = false;
+    }
   }
 
   Shard::End runShard() {
     try {
       return shard_.run(assignment_);
     } catch (const Error& error) {
-      if (error.fault() != Fault::kNotFound) throw;
-      // The assignment was stale, unless the ledger still points at the missing object.
+      if (error.fault() != Fault::kNotFound && error.fault() != Fault::kDamaged) throw;
       const ShardState& shard = assignment_.shard;
       const auto version = trouble_.insist([&] { return records_.readShard(shard.stamp, shard.id).version; });
       const auto run = trouble_.insist([&] { return findRun(records_.workspace(), run_.name); });
-      if (version == shard.version && run && run->live() && run->stage_object == assignment_.stage_object) {
+      // A stage's keys and inputs go when it ends, and a late first commit then succeeds and proves nothing.
+      if (!run || !run->live() || run->stage_object != assignment_.stage_object) return Shard::End::kLost;
+      if (error.fault() == Fault::kDamaged) throw;
+      // The assignment was stale, unless the ledger still points at the missing object.
+      if (version == shard.version) {
         fail(Fault::kDamaged, "{}; the run cannot go on, so give it up with 'sheaf abort'", error.what());
       }
       return Shard::End::kLost;
@@ -129,6 +162,9 @@ class Job::State {
     constexpr size_t kMaxUntold = 16;
     if (status_.committed.size() >= kMaxUntold) status_.committed.erase(status_.committed.begin());
     status_.committed.push_back(state);
+    const double faded =
+        std::exp2(-toSeconds(now() - std::exchange(committed_at_, now())) / toSeconds(kCommitHalfLife));
+    status_.commit_ms = std::max<uint32_t>(shard_.commitTime() / 1ms, static_cast<uint32_t>(status_.commit_ms * faded));
     // The lead renews the request if it still has idle jobs.
     if (state.record.spawned.size() != std::exchange(spawned_, state.record.spawned.size())) wishes_.thieves = 0;
     touch();
@@ -142,6 +178,7 @@ class Job::State {
   Run run_;
   JobOptions options_;
   Host& host_;
+  const ProgramFactory& factory_;
   RunRecords records_;
   Trouble trouble_;
   Crew crew_;
@@ -153,8 +190,10 @@ class Job::State {
   bool status_due_ = false;
   bool dropped_ = false;
   size_t spawned_ = 0;
+  Instant committed_at_;
   Assignment assignment_;
   std::optional<Run> ended_;
+  State* stand_in_ = nullptr;
 };
 
 Job::Job(Workspace& workspace, const Run& run, JobOptions options, Host& host, const ProgramFactory& factory)

@@ -13,6 +13,9 @@ struct JobOptions {
   std::string advertised_host;  // how other jobs reach that
   bool watches = false;         // whether the host gets the run's notices
   uint64_t checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
+  // A job of one walker inside another, for a lost job's shard while all are busy. It takes no other work, and never
+  // leads.
+  bool stand_in = false;
 };
 
 // A job daemon: works on whatever shard the lead assigns, and becomes the lead when there is none.

@@ -1,5 +1,7 @@
 #include "engine/lead.h"
 
+#include <algorithm>
+
 #include "base/retry.h"
 #include "engine/dispatcher.h"
 #include "engine/lane_messages.h"
@@ -38,7 +40,8 @@ class Lead {
     while (true) {
       sleepFor(kLeadRenewal);
       record.nonce = randomNumber();
-      record.alone = dispatcher_.roster().members().size() <= 1;
+      record.alone = std::ranges::count_if(dispatcher_.roster().members(),
+                                           [](const Member* member) { return !member->status.stand_in; }) <= 1;
       const auto renewed = prepareSwap(workspace_, leadKey(term_.run.id), version, record)();
       if (overtaken() || !renewed) return;
       version = *renewed;

@@ -23,7 +23,9 @@ struct JobStatus {
   bool stop_all = false;
   std::vector<ShardState> committed;  // since the last message
   CreditRequest credit;
-  uint32_t commit_ms = 0;  // how long its last checkpoint took
+  uint32_t commit_ms = 0;  // how long its slower checkpoints have lately taken
+  bool stand_in = false;
+  bool has_stand_in = false;
 };
 
 struct Assignment {
@@ -44,6 +46,7 @@ struct LeadOrder {
   std::string drop;  // a shard that is no longer this job's
   std::vector<Notice> notices;
   Credit credit;
+  bool start_stand_in = false;
 };
 
 // Encrypts and authenticates each message, bound to this connection, its direction and its place in

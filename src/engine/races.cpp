@@ -65,7 +65,7 @@ void Races::watch(const Holders& holders) {
 const ShardBoard::Entry* Races::enter(Member& idle) {
   if (now() < idle.slow_until) return nullptr;
   // On a store that is slow for all, so is every answer.
-  const Duration patience = kRivalPatience + 2 * idle.status.commit_ms * 1ms;
+  const Duration patience = kRivalPatience + 3 * idle.status.commit_ms * 1ms;
   for (auto& [shard, watch] : watches_) {
     if (!watch.rival.empty() || now() - watch.asked_at < patience) continue;
     Member* holder = find(watch.holder, shard);

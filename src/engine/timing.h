@@ -35,8 +35,12 @@ constexpr Duration kGatherLoot = 50ms;
 // And how much longer for those that are known to have tasks to spare.
 constexpr Duration kGatherSureLoot = 250ms;
 
+// A lost job's shard waits this long for an idle job. Then a busy one starts a stand-in, which ends once it
+// has been idle for kLinkSilence.
+constexpr Duration kOrphanPatience = 1s;
+
 // A job that is asked for work, and gives none for this long, gets a rival.
-constexpr Duration kRivalPatience = 1s;
+constexpr Duration kRivalPatience = 1500ms;
 // One that its rival beats counts as slow for a while. It sits out the next seconds, and the first of each stage.
 constexpr Duration kSlowMemory = 30s;
 constexpr Duration kSlowRest = 5s;

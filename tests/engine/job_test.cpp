@@ -130,6 +130,7 @@ class JobTest : public testing::Test, public Host {
       }
       Signal crash;
       const Probe probe = [&](uint64_t number) {
+        notified_.await([this] { return !gate_closed_; });
         if (number == 0) sleepFor(std::exchange(first_task_, {}));
         if (number != poison_) return;
         crash.notifyAll();
@@ -178,7 +179,8 @@ class JobTest : public testing::Test, public Host {
   Sealer sealer_{{Bytes(32, 'k')}};
   Workspace workspace_{*store_, *ledger_, sealer_};
   std::optional<uint64_t> poison_;
-  Duration first_task_{};  // the first time that it runs
+  bool gate_closed_ = false;  // no task ends
+  Duration first_task_{};     // the first time that it runs
   ProgramFactory factory_ = factory({});
   Bytes garbage_;
   std::vector<Notice> notices_;
@@ -246,6 +248,33 @@ TEST_F(JobTest, NobodyWaitsForASlowTask) {
   runFibers([&] {
     expectEachOnce(finish(3));
     EXPECT_EQ(noticed(Notice::kWarning), 0U) << "it ended only because the walker was replaced as stuck";
+  });
+}
+
+TEST_F(JobTest, LostJobsShardIsTakenUpWhileAllOthersAreBusy) {
+  runFibers([&] {
+    const auto shards = [&](Notice::Kind kind, size_t from) {
+      std::set<std::string> ids;
+      for (size_t i = from; i < notices_.size(); ++i) {
+        if (notices_[i].kind == kind) ids.insert(notices_[i].shard);
+      }
+      return ids;
+    };
+    const std::unique_ptr<Job> survivor = makeJob(true);
+    Group running;
+    running.spawn([&] { survivor->run(); });
+    notified_.await([&] { return noticed(Notice::kCheckpoint) > 0; });
+    gate_closed_ = true;
+    race({[&] { makeJob(false)->run(); },
+          [&] { notified_.await([&] { return shards(Notice::kCheckpoint, 0).size() > 1; }); }});
+    notified_.await([&] { return noticed(Notice::kTakeover) > 0; });
+    const std::string lost = *shards(Notice::kTakeover, 0).begin();
+    notified_.await([&, from = notices_.size()] { return shards(Notice::kCheckpoint, from).contains(lost); });
+    EXPECT_EQ(noticed(Notice::kWarning), 0U) << "the survivor's walkers were replaced as stuck first";
+    gate_closed_ = false;
+    notified_.notifyAll();
+    running.wait();
+    expectEachOnce(findRun(workspace_, "count")->counters);
   });
 }
 

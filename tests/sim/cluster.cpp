@@ -63,6 +63,7 @@ class Cluster::JobHost final : public Host {
     if (notice.kind == Notice::kWarning) world.trace("warns: {}", notice.message);
     if (notice.kind == Notice::kSteal) ++world.seen["steal"];
     if (notice.kind == Notice::kTakeover) ++world.seen["takeover"];
+    if (notice.kind == Notice::kCheckpoint && notice.job.ends_with("-stand-in")) ++world.seen["stand-in"];
     drive_.files_acknowledged = std::max(drive_.files_acknowledged, counter(notice.counters, "files_read"));
   }
 

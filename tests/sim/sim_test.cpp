@@ -20,7 +20,8 @@ std::map<std::string, uint64_t> sweep(Workload workload, const char* name, uint6
 
 TEST(Simulator, TheEngineKeepsEveryAcknowledgedEntry) {
   const auto seen = sweep(tallyWorkload, "tally", 300);
-  for (const char* event : {"steal", "takeover", "refused commit", "late request", "lost write", "fill the disk"}) {
+  for (const char* event :
+       {"steal", "takeover", "stand-in", "refused commit", "late request", "lost write", "fill the disk"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }
