@@ -89,6 +89,15 @@ void Crew::feed() {
       lane.give(takeEvery(floor_.pool, shares--));
     }
   }
+  // A walker that went idle would seal its rows, and its requests in flight would ebb away.
+  for (Lane& lane : lanes_) {
+    if (!lane.dry() || demand_) continue;
+    if (floor_.pool.empty()) {
+      hungry = true;
+    } else {
+      lane.give(takeEvery(floor_.pool, std::max<size_t>(shares--, 1)));
+    }
+  }
   if (hungry && floor_.pool.empty()) askAllToShare();
   changed_.notifyAll();
 }

@@ -17,6 +17,7 @@ void Lane::copyTasks(std::vector<Task>& out) const {
 }
 
 void Lane::give(std::vector<Task> tasks) {
+  dry_ = false;
   if (std::exchange(stamp_, floor_.stamp) != floor_.stamp) order_.stage = floor_.stage;
   for (Task& task : tasks) {
     const auto blamed = floor_.blame.empty() ? floor_.blame.end() : floor_.blame.find(encode(task));
@@ -133,9 +134,9 @@ Lane::End Lane::receiveMessages(FrameStream& frames) {
     }
     if (message.report) apply(std::move(*message.report));
     takeBack(message.returned);
-    if (std::exchange(ready_, message.ready) != message.ready || message.report || !message.returned.empty()) {
-      floor_.changed();
-    }
+    dry_ = message.running_dry || (dry_ && queued_ == 0);
+    const bool moved = message.report || !message.returned.empty() || message.running_dry;
+    if (std::exchange(ready_, message.ready) != message.ready || moved) floor_.changed();
     if (!message.object.empty()) floor_.uploader.add({std::move(message.object), std::move(frame.payload)});
     yieldIfBusy();
   }

@@ -37,6 +37,8 @@ class Lane {
 
   bool ready() const { return ready_; }
   bool busy() const { return !tasks_.empty(); }
+  // Whether it will soon be idle.
+  bool dry() const { return dry_ && busy(); }
   // Whether an answer to askToShare() or askToReport() is due.
   bool asked() const { return order_.share; }
   bool reporting() const { return reporting_; }
@@ -72,6 +74,7 @@ class Lane {
   // Of the present walker.
   bool ready_ = false;
   bool abandoned_ = false;
+  bool dry_ = false;
   bool reporting_ = false;
   bool unreachable_ = false;
   bool productive_ = false;

@@ -58,6 +58,7 @@ struct WalkerMessage {
   std::optional<CreditRequest> credit;
   // Waiting tasks that the daemon knows. Handing these back needs no report, and so seals nothing.
   std::vector<uint64_t> returned;
+  bool running_dry = false;  // its queue is empty, and it has room for more
 };
 
 // Removes every `stride`-th task, starting with the oldest. Old tasks are the large ones, so this

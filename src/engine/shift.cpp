@@ -69,6 +69,11 @@ void Shift::dispatch() {
     }
     while (canStart()) startNewest(steps);
     uplink_.queued = queue_.size() + deferred_.size();
+    if (queue_.empty() && !running_.empty() && 4 * busy_weight_ < 3 * output_.width() && std::exchange(fed_, false)) {
+      running_dry_ = true;
+      returning_.notifyAll();
+    }
+    fed_ |= queue_.size() >= kLeastKnownTasks;
     if (reportDue()) output_.filled().notifyAll();
     if (share_ && now() < keep_until_) {
       changed_.waitFor(kWalkerKeepsWork);
@@ -112,8 +117,8 @@ bool Shift::shareKnown() {
 // Apart from deliver(), so that it passes the objects that wait there.
 void Shift::handBack() {
   while (true) {
-    returning_.await([this] { return !returned_.empty(); });
-    uplink_.send({.returned = std::exchange(returned_, {})});
+    returning_.await([this] { return !returned_.empty() || running_dry_; });
+    uplink_.send({.returned = std::exchange(returned_, {}), .running_dry = std::exchange(running_dry_, false)});
   }
 }
 

@@ -65,6 +65,8 @@ class Shift {
   size_t sending_bytes_ = 0;
 
   bool share_ = false;
+  bool fed_ = false;  // it has had a queue since it last ran dry
+  bool running_dry_ = false;
   bool report_now_ = false;
   bool unreported_ = false;
   Instant keep_until_;
