@@ -6,6 +6,8 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMostRemembered = 250'000;
+// A peel scans, but a climb looks single rows up, each in every layer.
+constexpr size_t kClimbedDepth = 4;
 constexpr uint64_t kRowsPerTask = 65536;
 
 // The keys of kParentsTable. A row of the second kind holds the id's own parent.
@@ -39,14 +41,15 @@ void noteParent(Step& step, ObjectId directory, ObjectId parent) {
 }
 
 bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_climbed) {
-  if (hasRows(stage.tables, kParentsTable) && planMerges(stage, {kParentsTable}, inputDepth(cache))) return true;
   const uint64_t before = rowCount(tableOf(stage.tables, kParentsInput));
+  const uint64_t rows = rowCount(tableOf(stage.tables, kParentsTable));
+  // Long chains hardly shrink.
+  const bool peel = rows > most_climbed && (before == 0 || 2 * rows < before);
+  if (planMerges(stage, {kParentsTable}, peel ? inputDepth(cache) : kClimbedDepth)) return true;
   stage.tables.erase(kParentsInput);
   if (!hasRows(stage.tables, kParentsTable)) return false;
   moveTable(stage.tables, kParentsTable, kParentsInput);
   const Table& input = stage.tables[kParentsInput];
-  // Long chains hardly shrink.
-  const bool peel = rowCount(input) > most_climbed && (before == 0 || 2 * rowCount(input) < before);
   planPartitions(cache, input, partitioning(peel ? BackupTask::kPeel : BackupTask::kClimb), stage.tasks);
   return true;
 }
