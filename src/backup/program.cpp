@@ -174,6 +174,7 @@ class Planner {
 
   void seal() {
     stage_.name = "seal";
+    stage_.tables.erase(kOutlinesTable);
     bool merging = mergeCatalog(stage_, state_, kSnapshotDepth);
     for (TableId id = kNotesTable; id < kFirstScratchTable; ++id) merging |= planMerges(stage_, {id}, kWorkingDepth);
     if (merging) return;

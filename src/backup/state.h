@@ -90,6 +90,8 @@ constexpr TableId kEnteredTable = 28;
 // The parents of directories, for the audit (backup/reach.h).
 constexpr TableId kParentsTable = 29;
 constexpr TableId kParentsInput = 30;
+// id -> encode(Outline) (backup/outlines.h).
+constexpr TableId kOutlinesTable = 32;
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
 
 enum class BackupTask : uint8_t {

@@ -33,6 +33,19 @@ Partitioning tidying(SegmentCache& cache, const Tables& tables, size_t width) {
 
 Partitioning mending(size_t width) { return {BackupTask::kMendBacklinks, 4096, 0, shareOf(width, 2)}; }
 
+// The seal would have to look the object up to find this out of date.
+void dropNote(ObjectId id, Step& step) { step.erase(kNotesTable, noteKey({.reason = Note::kVanished, .id = id})); }
+
+// False if it takes more than the outline.
+bool tidyByOutline(ObjectId id, const std::optional<Outline>& outline, Step& step) {
+  if (!outline || outline->type == FileType::kDirectory) return false;
+  if (!outline->places.empty()) return true;
+  if (!outline->bare) return false;
+  step.erase(kObjectsTable, recordKey(id));
+  if (outline->old) dropNote(id, step);
+  return true;
+}
+
 }  // namespace
 
 void dropIfNameless(Step& step, ObjectId id) { step.put(kLooseTable, idKey(id), {}); }
@@ -41,7 +54,7 @@ void keepOneName(Step& step, ObjectId id) { step.put(kLooseTable, idKey(id).appe
 
 bool planTidy(SegmentCache& cache, Stage& stage, size_t width) {
   if (!hasRows(stage.tables, kLooseTable)) return false;
-  if (planMerges(stage, {kLooseTable}, inputDepth(cache))) return true;
+  if (planMerges(stage, {kLooseTable, kOutlinesTable}, inputDepth(cache))) return true;
   moveTable(stage.tables, kLooseTable, kLooseInput);
   planPartitions(cache, stage.tables[kLooseInput], tidying(cache, stage.tables, width), stage.tasks);
   return true;
@@ -56,14 +69,18 @@ Tidier::Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state
       catalog_(catalog),
       loose_(cache, tableOf(stage.tables, kLooseInput)),
       changed_(cache, newerThan(tableOf(stage.tables, kObjectsTable), state.base_stamp)),
+      outlines_(cache, stage.tables),
       tidying_(tidying(cache, stage.tables, width)),
       width_(width) {}
 
 void Tidier::tidy(const KeyRange& range, Step& step) {
   if (spawnPartitions(loose_, range, tidying_, step)) return;
   std::vector<Bytes> keys;
+  Outlines::Scan outlines(outlines_, range);
   for (Cursor rows = loose_.scan(range); rows.row(); rows.next()) {
-    if (rows.row()->value.empty()) keys.emplace_back(rows.row()->key);  // else it has a name again
+    if (!rows.row()->value.empty()) continue;  // it has a name again
+    const ByteView key = rows.row()->key;
+    if (key.size() > kIdBytes || !tidyByOutline(keyId(key), outlines.seek(keyId(key)), step)) keys.emplace_back(key);
   }
   parallelFor(keys.size(), kLanes, [&](size_t i) {
     const ObjectId id = keyId(keys[i]);
@@ -86,8 +103,7 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
   const std::vector<Place> places = catalog_.places(id, file ? 1 : kMostPlaces);
   if (places.empty()) {
     dropRows(id, prefixRange(idKey(id)), std::nullopt, step);
-    // The seal would have to look it up to find this out of date.
-    if (record && record->old) step.erase(kNotesTable, noteKey({.reason = Note::kVanished, .id = id}));
+    if (record && record->old) dropNote(id, step);
     if (!file) step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
     return;
   }

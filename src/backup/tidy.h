@@ -3,7 +3,7 @@
 // Removing rows that have become useless. A stage names the objects in kLooseTable, and a later one,
 // with no walk under way, looks at each. dropIfNameless() is in catalog_view.h.
 
-#include "backup/catalog_view.h"
+#include "backup/outlines.h"
 #include "backup/partition.h"
 
 namespace sheaf {
@@ -39,6 +39,7 @@ class Tidier {
   CatalogView& catalog_;
   TableReader loose_;
   TableReader changed_;
+  Outlines outlines_;
   Partitioning tidying_;
   size_t width_;
 };

@@ -153,6 +153,45 @@ TEST(CatchUp, KeepsManyLinksThatAreAllRenamedLateAndNoMore) {
   });
 }
 
+TEST(CatchUp, LeavesLateMoversWhereTheyWereWithoutWeighingPlaces) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId a = scene.mkdir(kRoot, "a");
+    const ObjectId b = scene.mkdir(a, "b");
+    const ObjectId file = scene.create(b, "file");
+    scene.night(BackupMode::kFull);
+    scene.create(kRoot, "trigger");
+    scene.during("refreshing", [&] {
+      fs.rename({a, "b"}, {kRoot, "b"});
+      fs.rename({kRoot, "a"}, {b, "a"});
+      fs.rename({b, "file"}, {a, "file"});
+    });
+    const auto night = scene.night(BackupMode::kLog);
+    EXPECT_EQ(SnapshotRows(scene.repository, night.info).at({"a", "b", "file"}), file);
+    EXPECT_EQ(std::ranges::count(night.stages, "settling"), 1);
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"b", "a", "file"}), file);
+  });
+}
+
+TEST(CatchUp, ReadsNothingKnownAgainInAnOldSubtreeThatCameIn) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId known = scene.mkdir(kRoot, "known");
+    scene.fill(known, 50);
+    const ObjectId inner = scene.mkdir(scene.mkdir(kTop, "outside"), "inner");
+    scene.fill(inner, 10);
+    sleepFor(1h);
+    scene.night(BackupMode::kFull);
+    fs.rename({kTop, "outside"}, {kRoot, "outside"});
+    // After the directory's own times have been read.
+    int lists = 0;
+    fs.before_call = [&](std::string_view call) {
+      if (call == "list" && ++lists == 2) fs.rename({kRoot, "known"}, {inner, "known"});
+    };
+    const auto night = scene.night(BackupMode::kLog);
+    EXPECT_EQ(night.info.files, 60);
+    EXPECT_EQ(counter(night.counters, "files_read"), 10);
+  });
+}
+
 TEST(CatchUp, AQuietNightAsksNothingOfTheSource) {
   play([](Scene& scene, MemoryFilesystem&) {
     scene.fill(kRoot, 100);

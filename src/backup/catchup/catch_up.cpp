@@ -193,7 +193,7 @@ class Planner {
   void planSettling() {
     stage_.name = "settling";
     if (state_.next == CatchUpState::kUnpin) {
-      join("settling", CatchUpTask::kUnpin, kLateMarks, CatchUpState::kWeighDirectories);
+      join("settling", CatchUpTask::kUnpin, kLateMarks, CatchUpState::kWeighDirectories, {kOutlinesTable});
     } else if (state_.next == CatchUpState::kWeighDirectories) {
       join("settling", CatchUpTask::kWeighDirectories, kUnsettledDirectories, CatchUpState::kSettleDirectories);
     } else if (state_.next == CatchUpState::kSettleDirectories) {

@@ -92,9 +92,12 @@ std::vector<Leaver> joinLeavers(CatchUpTools& tools, Rows rows, Step& step) {
       if (!objects) objects = tools.catalog.objects.scan({idKey(leaver.id), idSpan(rows).to});
       const std::optional<ObjectRecord> record = seekRecord(*objects, leaver.id);
       known = record.has_value();
-      if (known) markLate(step, leaver.id, {LateMark::kKnown});
-      // Its row may no longer lie below the moved ancestor that it will be settled under.
-      if (known) tools.notePathChanged(leaver.id, record->attributes.type, step);
+      if (known) {
+        markLate(step, leaver.id, {LateMark::kKnown});
+        noteOutline(step, leaver.id, readOutline(*objects, *record));
+        // Its row may no longer lie below the moved ancestor that it will be settled under.
+        tools.notePathChanged(leaver.id, record->attributes.type, step);
+      }
     }
     if (known) {
       for (const Place& place : leaver.places) parents.insert(place.parent);

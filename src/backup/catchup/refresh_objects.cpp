@@ -23,10 +23,11 @@ bool seekListed(Cursor& objects, ObjectId id) {
 
 // Only a record that moves an object can make one of its names wrong.
 void markMoved(const CatchUpTools& tools, const DirtyObject& object, Cursor& objects, Step& step) {
+  const Outline outline = readOutline(objects, *object.record);
   if (tools.obeys(ChurnRule::kRecheckOldRows)) {
-    forEachBacklink(objects, object.id,
-                    [&](const Place& place) { step.put(kDirtyPlaces, placeKey(place) + idKey(object.id), {}); });
+    for (const Place& place : outline.places) step.put(kDirtyPlaces, placeKey(place) + idKey(object.id), {});
   }
+  if (object.dirt.flags & Dirt::kLostName) noteOutline(step, object.id, outline);
   tools.notePathChanged(object.id, object.record->attributes.type, step);
 }
 

@@ -47,15 +47,13 @@ struct Moves {
   std::set<Place> unlinked;
 };
 
-struct LateObject {
+struct LateObject : Outline {
   ObjectId id;
-  ObjectRecord record;
-  std::vector<Place> places;  // by its backlinks
   Moves moves;
 
-  bool directory() const { return record.attributes.type == FileType::kDirectory; }
-  bool linked() const { return !directory() && record.attributes.links > 1; }
-  bool empty() const { return record.old || record.data == ObjectRecord::kMissing; }
+  bool directory() const { return type == FileType::kDirectory; }
+  bool linked() const { return !directory() && links > 1; }
+  bool empty() const { return old || missing; }
 };
 
 // Where a lookup failed, a listing may have given the name to its present holder, which need not be late.
@@ -88,7 +86,7 @@ void keepPlace(const LateObject& object, const Place& kept, Step& step) {
     carryPlace(step, place);
   }
   // A listing may have given the row to whatever arrived there later.
-  putName(step, kept, {object.id, object.record.attributes.type});
+  putName(step, kept, {object.id, object.type});
   markNamed(step, object.id);
 }
 
@@ -113,7 +111,7 @@ std::vector<Place> rankChoices(const LateObject& object, std::vector<Place> unpi
 
 void unsettle(const CatchUpTools& tools, const LateObject& object, Step& step) {
   const Moves& moves = object.moves;
-  Mover mover{object.record.attributes.type, moves.newborn, object.empty(), !moves.doubted.empty()};
+  Mover mover{object.type, moves.newborn, object.empty(), !moves.doubted.empty()};
   const bool unpin_all = object.directory() && tools.obeys(ChurnRule::kUnpinMovedDirectories);
   std::vector<Place> unpinned;
   for (const Place& place : object.places) {
@@ -128,7 +126,7 @@ void unsettle(const CatchUpTools& tools, const LateObject& object, Step& step) {
   mover.choices = rankChoices(object, std::move(unpinned));
   if (object.linked()) {
     // Without an order of the records, one link that moved twice looks like two that moved once.
-    mover.links = object.record.attributes.links;
+    mover.links = object.links;
     mover.wanted = std::max({size_t{1}, moves.departed.size(), moves.arrived.size()});
   }
   for (const Place& place : mover.choices) carryPlace(step, place);
@@ -141,13 +139,17 @@ void unsettle(const CatchUpTools& tools, const LateObject& object, Step& step) {
 }  // namespace
 
 void unpin(CatchUpTools& tools, Rows rows, Step& step) {
-  Cursor objects = tools.catalog.objects.scan(idSpan(rows));
+  Outlines::Scan outlines(tools.outlines, idSpan(rows));
+  std::optional<Cursor> objects;
   for (const Rows group : groupById(rows)) {
     const ObjectId id = keyId(group[0].key);
-    std::optional<ObjectRecord> record = seekRecord(objects, id);
-    if (!record || id == tools.catalog.root) continue;
-    LateObject object{id, std::move(*record), {}, Moves(group)};
-    forEachBacklink(objects, id, [&](const Place& place) { object.places.push_back(place); });
+    std::optional<Outline> outline = outlines.seek(id);
+    if (!outline) {
+      if (!objects) objects = tools.catalog.objects.scan({idKey(id), idSpan(rows).to});
+      if (const std::optional<ObjectRecord> record = seekRecord(*objects, id)) outline = readOutline(*objects, *record);
+    }
+    if (!outline || id == tools.catalog.root) continue;
+    LateObject object{std::move(*outline), id, Moves(group)};
     dropLostNames(tools.catalog, object, step);
     if (object.linked()) object.moves.doubted.clear();
     if (const Place* place = standingPlace(object)) {

@@ -19,6 +19,7 @@ constexpr std::array<size_t, 2> kMostJoins{64, 16};
 constexpr size_t kLeastPieceRows = 512;
 // Following also captures, though seldom.
 constexpr size_t kFollowRows = 8192;
+constexpr size_t kUnpinRows = 2048;
 constexpr size_t kSettleRows = 256;
 constexpr size_t kMostPieces = 256;
 // A task's join waits for the store, so a walker runs several. But it also takes the CPU, so a walker
@@ -47,7 +48,7 @@ SliceKind sliceKind(CatchUpTask kind) {
     case CatchUpTask::kApplyRules:
       return {kNamesTable, 0, applyRules};
     case CatchUpTask::kUnpin:
-      return {kLateMarks, kIdBytes, unpin, unpin, &CatalogView::objects, kJoinRows};
+      return {kLateMarks, kIdBytes, unpin, unpin, nullptr, kUnpinRows};
     case CatchUpTask::kSettleFiles:
       return {kClaimants, 0, settleFiles, settleFiles, &CatalogView::names, kSettleRows};
     case CatchUpTask::kWeighDirectories:
@@ -148,6 +149,7 @@ CatchUpTools::CatchUpTools(BackupContext& context, const Stage& stage, const Bac
       state(decode<CatchUpState>(state.catch_up)),
       visitor(visitor),
       catalog(visitor.catalog()),
+      outlines(context.services.cache, stage.tables),
       rules_depend_on_path(ExcludeRules(context.parameters.excludes).dependsOnPath()),
       tables_(stage.tables),
       ancestry(catalog, this->state.next <= CatchUpState::kUnpin ? &table(kLateMarks) : nullptr) {}
@@ -245,14 +247,6 @@ std::optional<ObjectRecord> seekRecord(Cursor& objects, ObjectId id) {
   objects.seek(key);
   if (objects.row() == nullptr || objects.row()->key != key) return std::nullopt;
   return decodeRecord(objects.row()->value);
-}
-
-void forEachBacklink(Cursor& objects, ObjectId id, const std::function<void(const Place&)>& visit) {
-  for (objects.seek(recordKey(id)); objects.row() != nullptr; objects.next()) {
-    const ObjectKey key = parseObjectKey(objects.row()->key);
-    if (key.id != id || key.part > ObjectPart::kBacklink) return;
-    if (key.part == ObjectPart::kBacklink) visit({key.parent, Bytes(key.name)});
-  }
 }
 
 std::unique_ptr<Worker> makeCatchUpWorker(BackupContext& context, const Stage& stage, const BackupState& state,

@@ -9,6 +9,7 @@
 #include "backup/catchup/marks.h"
 #include "backup/catchup/progress.h"
 #include "backup/catchup/rule.h"
+#include "backup/outlines.h"
 #include "base/fiber.h"
 
 namespace sheaf {
@@ -53,6 +54,7 @@ class CatchUpTools {
   const CatchUpState state;
   Visitor& visitor;
   CatalogView& catalog;
+  Outlines outlines;
   const bool rules_depend_on_path;
 
  private:
@@ -77,8 +79,6 @@ void spawnBatch(const CatchUpTools& tools, CatchUpTask kind, std::vector<Item>& 
 std::vector<Rows> groupById(Rows rows);
 // Moves an objects cursor forward to the id's record.
 std::optional<ObjectRecord> seekRecord(Cursor& objects, ObjectId id);
-// Moves it on through the id's backlinks.
-void forEachBacklink(Cursor& objects, ObjectId id, const std::function<void(const Place&)>& visit);
 // The keys of all ids from the first row's to the last's.
 KeyRange idSpan(Rows rows);
 
