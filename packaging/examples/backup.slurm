@@ -13,7 +13,7 @@
 set -u
 if ((SLURM_JOB_NUM_NODES > 1)); then
   others=$((SLURM_JOB_NUM_NODES - 1))
-  srun --nodes=$others --ntasks=$others --exclude="$SLURMD_NODENAME" --cpu-bind=none --no-kill \
+  srun --quiet --nodes=$others --ntasks=$others --exclude="$SLURMD_NODENAME" --cpu-bind=none --no-kill \
     --kill-on-bad-exit=0 sheaf join --wait &
 fi
 exec sheaf backup

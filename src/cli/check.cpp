@@ -123,7 +123,6 @@ const Command kCommand("check", "Audit the repository, and name what is damaged"
   app.add_flag("--read-data", options->read_data, "Also read and authenticate all contents");
   app.add_option("--instalments", options->instalments,
                  "Read only the next Nth of the contents; N checks in a row read all")
-      ->type_name("N")
       ->check(CLI::Range(uint64_t{1}, kMostInstalments));
   addScratchOptions(app, options->runner);
   return [options](Session& session) { return check(session, *options); };

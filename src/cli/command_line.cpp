@@ -26,6 +26,14 @@ void addGlobalOptions(CLI::App& app, Session& session) {
   app.add_flag("-q,--quiet", session.quiet, "Show no progress");
 }
 
+// CLI11 would take 010 for eight, and -1 for the largest number.
+std::string asDecimal(const std::string& text) {
+  if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos) {
+    throw CLI::ValidationError(fmt::format("'{}' is not a whole number from 0 up", text));
+  }
+  return text.substr(std::min(text.find_first_not_of('0'), text.size() - 1));
+}
+
 // The file may supply a required argument, so it is read before the rest is parsed.
 std::vector<Setting> readSettings(int argc, char** argv) {
   std::string path;
@@ -45,7 +53,8 @@ std::vector<Setting> readSettings(int argc, char** argv) {
 
 }  // namespace
 
-CommandLine::CommandLine(Session& session) : app_("Sheaf backs up parallel filesystems of a billion files.", "sheaf") {
+CommandLine::CommandLine(Session& session)
+    : session_(session), app_("Sheaf backs up parallel filesystems of a billion files.", "sheaf") {
   app_.set_version_flag("--version", "sheaf " SHEAF_VERSION);
   app_.require_subcommand(1);
   app_.fallthrough();
@@ -58,6 +67,9 @@ CommandLine::CommandLine(Session& session) : app_("Sheaf backs up parallel files
     subcommand->group(*command->description == '\0' ? "" : "Commands");
     subcommand->footer("See 'sheaf --help' for the options that every command takes.");
     actions_[subcommand] = command->define(*subcommand);
+    for (CLI::Option* option : subcommand->get_options()) {
+      if (option->get_type_name().starts_with("UINT")) option->transform(asDecimal);
+    }
   }
 }
 
@@ -69,6 +81,10 @@ const Action& CommandLine::parse(int argc, char** argv) {
   app_.parse(argc, argv);
   const CLI::App* chosen = app_.get_subcommands().front();
   for (const Setting& setting : settings) {
+    if (setting.command == "backup" && !setting.values.empty()) {
+      if (setting.key == "source") session_.configured_source = setting.values.front();
+      if (setting.key == "name") session_.configured_name = setting.values.front();
+    }
     CLI::Option& option = setting.findOption(app_);
     const bool overruled =
         option.count() > 0 ||

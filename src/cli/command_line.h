@@ -15,6 +15,7 @@ class CommandLine {
   const Action& parse(int argc, char** argv);
 
  private:
+  Session& session_;
   CLI::App app_;
   std::map<const CLI::App*, Action> actions_;
 };

@@ -29,6 +29,7 @@ toml::table parseFile(const std::string& path) {
 std::string asText(const toml::node& node, const Setting& setting) {
   if (!node.is_value()) fail(Fault::kUsage, "{}: '{}' takes a value, or a list of values", setting.where, setting.key);
   if (node.is_string()) return node.as_string()->get();
+  if (node.is_integer()) return std::to_string(node.as_integer()->get());
   std::ostringstream text;
   node.visit([&](const auto& value) { text << value; });
   return text.str();

@@ -21,7 +21,7 @@ uint64_t parseCount(const std::string& text) {
   uint64_t count = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
   if (error != std::errc() || end != text.data() + text.size()) {
-    fail(Fault::kUsage, "{} is no count: give a number, or \"unlimited\"", sheaf::quoted(text));
+    fail(Fault::kUsage, "{:?} is no count: give a number, or \"unlimited\"", text);
   }
   return count;
 }

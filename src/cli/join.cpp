@@ -1,6 +1,7 @@
 #include "base/retry.h"
 #include "cli/output.h"
 #include "cli/run_choice.h"
+#include "cli/source_name.h"
 
 namespace sheaf {
 namespace {
@@ -8,6 +9,11 @@ namespace {
 constexpr Duration kWaitPoll = 250ms;
 // Between giving a run up and opening the one that replaces it.
 constexpr Duration kReplacementGap = 5s;
+
+std::string configuredSourceName(const Session& session) {
+  if (!session.configured_name.empty() || session.configured_source.empty()) return session.configured_name;
+  return defaultName(normalLocation(session.configured_source));
+}
 
 Run awaitRun(Workspace& workspace, const RunChoice& choice) {
   while (true) {
@@ -40,7 +46,9 @@ RunReport lend(Session& session, Runner& runner, const Run& run) {
   return report;
 }
 
-Exit join(Session& session, Runner& runner, const RunChoice& choice, bool wait) {
+Exit join(Session& session, Runner& runner, RunChoice choice, bool wait) {
+  // One configuration serves every machine of a run, and other sources' runs may be open too.
+  if (choice.name.empty() && choice.runner.scratch.empty()) choice.name = configuredSourceName(session);
   Workspace& workspace = runner.workspace();
   RunReport report = lend(session, runner,
                           wait ? awaitRun(workspace, choice)

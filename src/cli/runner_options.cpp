@@ -11,6 +11,7 @@
 
 #include "base/fiber.h"
 #include "base/process.h"
+#include "cli/criteria.h"
 
 namespace sheaf {
 namespace {
@@ -121,7 +122,8 @@ void addLimitOptions(CLI::App& app, LimitOptions& options) {
   app.add_option("--max-ops", options.operations,
                  "Most requests a second to each metadata server, over all jobs; 0 is no cap");
   app.add_option("--max-rate", options.bytes, "Most bytes read a second, over all jobs, such as 500M; 0 is no cap")
-      ->transform(CLI::AsSizeValue(false));
+      ->type_name("SIZE")
+      ->transform([](const std::string& text) { return std::to_string(parseSize(text)); });
 }
 
 }  // namespace sheaf

@@ -20,6 +20,9 @@ class Session {
   std::string config_file;
   bool json = false;
   bool quiet = false;
+  // From the configuration's [backup], whatever the command.
+  std::string configured_source;
+  std::string configured_name;
 
   // From --password-file or SHEAF_PASSWORD; empty without either.
   Bytes givenPassword() const;

@@ -31,6 +31,8 @@ def test_file_supplies_options_and_the_command_line_overrules_it(repo, tmp_path,
 @pytest.mark.parametrize("text, line, cause", [
     ("\n[backup]\njbos = 4\n", 3, "'jbos' is not an option"),
     ("[backup]\n\njobs = 'many'\n", 3, "--jobs"),
+    ("[backup]\nmax-ops = -1\n", 2, "whole number"),
+    ("[backup]\nmax-rate = '-5M'\n", 2, "-5M"),
     ("[backup]\njobs = 0\n", 2, "--jobs"),
     ("[backup]\nfull = 'perhaps'\n", 2, "true or false"),
     ("[backup]\nstop-at = 'dawn'\n", 2, "--stop-at"),

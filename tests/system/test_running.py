@@ -39,6 +39,17 @@ def test_another_command_joins_and_finishes_the_run_alone(repo, source):
     assert repo.json("status")[0]["verdict"] is None
 
 
+def test_join_takes_the_configured_source_among_several(repo, source, tmp_path):
+    for name in (["--name", "other"], []):
+        repo.backup(source, *SMALL, *name, "--max-ops", 10, "--stop-at", "0.2s", code=4)
+    assert "several runs" in repo("join", code=2).stderr
+    [limits] = repo.json("limit", "other", "--max-ops", "010", "--max-rate", "1.5M")
+    assert (limits["max_ops"], limits["max_rate"]) == (10, 3 << 19)
+    (tmp_path / "sheaf.toml").write_text(f'[backup]\nsource = "{source}/"\n')
+    helper = repo.start("join", *SMALL, "--config", tmp_path / "sheaf.toml")
+    assert helper.wait_for("joined")["name"].startswith("backup-127")
+
+
 def test_join_without_a_run_says_so(repo):
     assert "no run is open" in repo("join", code=1).stderr
 

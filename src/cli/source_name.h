@@ -1,0 +1,17 @@
+#pragma once
+
+// How a source is known in a repository.
+
+#include <string>
+
+namespace sheaf {
+
+bool isUrl(const std::string& location);
+// Without links, dots or a slash at the end. Throws if a path leads nowhere.
+std::string normalLocation(std::string location);
+// The last part of a normal location, for people, and a hash of all of it, to tell sources apart.
+std::string defaultName(const std::string& location);
+// Throws Error(kUsage) unless --name may be that.
+void checkName(const std::string& name);
+
+}  // namespace sheaf
