@@ -30,3 +30,48 @@ one line. A file saved by renaming a new one over it is shown as modified, since
 
 **`ls --by-id`** first printed with fmt, whose padded and octal fields were a fifth of its time. `std::to_chars` took it from
 17.7 s of CPU to 14.5 s.
+
+## Why queries are not on the engine
+
+The engine gives work other machines, checkpoints and a resume, and returns a result at its end. `find`, `ls` and `dump` stream their
+answer into a pipe. When one is killed, so is the reader, and no checkpoint can know how much of the output that has used: a resumed
+run would repeat or drop lines, or continue an archive that `tar` has given up. Spooling the answer into tables first would hold back
+the first line until the last. `du` has no stream, but takes seconds for 20 million files, so minutes for a billion, and starting it again is
+cheap. So they run on threads, with a fixed memory for each. A large tree that must survive a crash is `restore`'s work, which
+is on the engine, as is `diff` against a live tree.
+
+## One archive from many threads
+
+`dump` of a tree ran on one core, and 20 million files had not ended after 100 s. Members in the order of the store would be cheapest, but
+`tar` sets a directory's mode and time when it leaves it, so the order stays that of the walk. The sequencer of `ls` now takes any work: a
+stretch yields batches of 2 MiB, each of which a thread reads and renders with its own libarchive writer. A larger file is streamed when its
+turn comes. The bytes are the same as before.
+
+One run each on the 20 million files, at a load of 75 to 115, before and after:
+
+| | Seconds | CPU | MiB |
+|---|---|---|---|
+| `du` | 2.6, 1.9 | 53, 41 | 960, 525 |
+| `ls -R -0` | 5.7, 3.5 | 32, 36 | 680, 270 |
+| `ls -lR` | 24, 24 | 167, 191 | 777, 439 |
+| `dump` of 1.2 million entries | 15.6, 4.5 to 9.4 | 13, 28 | 342, 594 |
+
+- Joining a whole stretch's records with one cursor was to make `ls -lR` several times cheaper. It only paid for caches of 16 MiB in place
+  of 96: 44% of the time is still loading blocks, which neighbouring stretches load again on other threads.
+- With one stretch for each subdirectory that was left, a walk fell into crumbs, and `ls -R` took 45 s, much of it in looking through them
+  under the lock. Siblings are now grouped by the size of those that were walked, and short texts are joined.
+- Small batches double `dump`'s CPU, as each opens content blocks that its neighbours open too. That is worst in one huge directory,
+  whose names say nothing of where the contents lie.
+- One dump in four failed with "Can't allocate memory for Pathname" under `MALLOC_ARENA_MAX=4`. libarchive reads `errno` after a name
+  that is not UTF-8, without having set it.
+
+## On S3
+
+All of this was tuned on a directory, where a miss costs 32 KiB. On S3 it costs 512 KiB, and `report` of 100 million files fetched 1 TB
+for a catalog of 3.5 GB. Larger caches only move that cliff. A table of all directories, built in a first pass, would help paths but not
+walks or contents. A local copy of what has been fetched, shared by the threads, helps all three. With MinIO on loopback and 20 million files:
+
+| | Without | With |
+|---|---|---|
+| `du` | 168 GB in 301,000 requests, 37 s | 0.8 GB in 1,028, 3.9 s |
+| `dump` of 1.2 million entries (without: only the catalog copied) | 6.1 GB in 18,900 requests, 17 s | 1.4 GB in 3,900, 5.3 s |
