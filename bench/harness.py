@@ -16,9 +16,10 @@ from pathlib import Path
 from typing import Callable, Iterator
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "system"))
-from programs import Background, Line, Sheaf, Simfs, run, simfs  # noqa: E402
+from programs import Background, Line, Sheaf, Simfs, run, simfs, wait_until  # noqa: E402
 
-__all__ = ["Bench", "Figures", "Measured", "Sheaf", "Simfs", "Site", "peak_memory", "run", "simfs", "timed"]
+__all__ = ["Bench", "Figures", "Measured", "Sheaf", "Simfs", "Site", "peak_memory", "process_cpu_seconds", "run",
+           "simfs", "timed", "wait_until"]
 
 Figures = dict[str, float]
 MOST_SECONDS = float(os.environ.get("SHEAF_BENCH_SECONDS", 1800))  # for any one command
@@ -33,6 +34,11 @@ def timed(action: Callable[[], object]) -> float:
 def busy_cpu_seconds() -> float:
     user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
     return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+
+
+def process_cpu_seconds(pid: int) -> float:
+    """Of its main thread, which runs all of its fibers."""
+    return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
 
 
 def peak_memory(command: Background, peaks: Figures) -> None:
@@ -158,7 +164,7 @@ class Bench:
         with self.site(files, *options, sizes=sizes, mds=mds) as site:
             return site.backup()
 
-    def disk_rate(self, size: int) -> float:
+    def disk_rate(self, size: int = 4 << 30) -> float:
         """The bytes a second at which the repository's disk takes about `size` random bytes, in its best manner:
         eight long files, written directly from huge pages and synced once."""
         writers, block = 8, 4 << 20

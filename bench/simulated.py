@@ -3,8 +3,9 @@
 import signal
 import statistics
 import time
+from contextlib import ExitStack
 
-from harness import Bench, Figures, Sheaf, peak_memory, simfs, timed
+from harness import Bench, Figures, Sheaf, peak_memory, process_cpu_seconds, simfs, timed, wait_until
 from servers import Etcd, Minio
 
 MILLION = 1_000_000
@@ -30,6 +31,12 @@ def full(bench: Bench) -> Figures:
             **first.phases()}
 
 
+def first(bench: Bench) -> Figures:
+    """The first run of `full` alone."""
+    run = bench.full(20 * MILLION)
+    return {"files/s": run.rate, "s": run.seconds, "floor_s": run.floor, "cpu": run.cpu_share, **run.phases()}
+
+
 def tenth(bench: Bench) -> Figures:
     """The night of `full`, in a namespace a tenth as large."""
     with bench.site(2 * MILLION) as site:
@@ -47,12 +54,12 @@ def four(bench: Bench) -> Figures:
 def sizes(bench: Bench) -> Figures:
     """Small files, real sizes, and one huge file. The floor counts the repository's disk too."""
     runs, rates = {}, []
-    for name, files, options in (("small", 3 * MILLION // 2, ()), ("real", 16000, ()),
-                                 ("huge", 1, ("--huge-file", bench.scaled(24 << 30)))):
+    for name, files, options in (("small", 4 * MILLION, ()), ("real", 40000, ()),
+                                 ("huge", 1, ("--huge-file", bench.scaled(64 << 30)))):
         with bench.site(files, *options, sizes=name.replace("huge", "tiny")) as site:
             runs[name] = site.backup()
             site.check_contents()
-        rates.append(bench.disk_rate(runs[name].summary["bytes_stored"] // 2))
+        rates.append(bench.disk_rate(runs[name].summary["bytes_stored"] // 4))
     disk = statistics.median(rates)
     figures = {"disk_GB/s": disk / 1e9, "disk_best/worst": max(rates) / min(rates)}
     for name, run in runs.items():
@@ -85,14 +92,20 @@ def shapes(bench: Bench) -> Figures:
 
 
 def jobs(bench: Bench) -> Figures:
-    """1 and 16 jobs of one walker, with enough metadata servers not to be the limit."""
-    figures = {}
+    """1 and 16 jobs of one walker, with enough metadata servers not to be the limit. Then, to show what the cores
+    allow, 16 backups at once that share nothing but the source."""
+    figures: Figures = {}
     for count in (1, 16):
         with bench.site(count * MILLION, mds=32) as site:
             run = site.backup("--jobs", count, "--walkers", 1)
         found = {"files/s": run.rate, "cpu": run.cpu_share, **run.phases()}
         figures |= {f"{count}_{what}": value for what, value in found.items()}
-    return figures | {"16/1": figures["16_files/s"] / figures["1_files/s"]}
+    with bench.cluster("--files", bench.scaled(MILLION), "--sizes", "tiny", mds=32) as source, ExitStack() as stack:
+        repos = [stack.enter_context(bench.repository()) for _ in range(16)]
+        started = time.monotonic()
+        backups = [repo.start("backup", source, "--jobs", 1, "--walkers", 1) for repo in repos]
+        apart = sum(backup.wait().summary["files"] for backup in backups) / (time.monotonic() - started)
+    return figures | {"16/1": figures["16_files/s"] / figures["1_files/s"], "apart/1": apart / figures["1_files/s"]}
 
 
 def vary(bench: Bench, variants: dict[str, tuple[object, ...]]) -> Figures:
@@ -121,6 +134,28 @@ def crowd(bench: Bench) -> Figures:
     for count in (32, 250, 1000):
         with bench.site(4 * MILLION, mds=8) as site:
             figures[f"{count}_s"] = site.backup("--jobs", bench.scaled(count), "--walkers", 1).seconds
+    return figures
+
+
+def commits(bench: Bench) -> Figures:
+    """1,000 busy jobs that commit ever more often, until the lead or the ledger cannot follow. No run is finished."""
+    figures: Figures = {}
+    count, window = bench.scaled(1000), 6
+    for seconds in (2, 0.5, 0.1):
+        with bench.site(1000 * MILLION, mds=8) as site:
+            backup = site.repo.start("backup", site.source, "--jobs", count, "--walkers", 1,
+                                     "--checkpoint-interval", seconds)
+            wait_until(lambda: len(backup.lines("steal")) >= count - 1, "every job to have a shard", 90)
+            # Walkers that wait for the source leave the cores to the commits.
+            simfs("set", site.source, "--latency-us", 3_000_000, "--slots", 1_000_000)
+            time.sleep(4)
+            pids = backup.pids("job")
+            cpu, began = [process_cpu_seconds(pid) for pid in pids], backup.lines("checkpoint")[-1]["seconds"]
+            time.sleep(window)
+            busiest = max(process_cpu_seconds(pid) - before for pid, before in zip(pids, cpu))
+            times = [line["seconds"] - began for line in backup.lines("checkpoint") if line["seconds"] > began]
+            figures |= {f"{seconds}_commits/s": len(times) / max(times), f"{seconds}_lead_cpu": busiest / window,
+                        f"{seconds}_takeovers": len(backup.lines("takeover"))}
     return figures
 
 
@@ -189,4 +224,5 @@ def stalled_store(bench: Bench) -> Figures:
     return peaks
 
 
-BENCHMARKS = (full, tenth, four, sizes, shapes, jobs, restore, memory, large, interval, division, crowd)
+BENCHMARKS = (full, first, tenth, four, sizes, shapes, jobs, restore, memory, large, interval, division, crowd,
+              commits)

@@ -9,7 +9,7 @@ namespace sheaf {
 namespace {
 
 // What one task may expect its entries to cost. It stops at twice its expectation, plus the slack.
-constexpr size_t kTaskBytes = 2 * kMiB;
+constexpr size_t kTaskBytes = 1 * kMiB;
 constexpr size_t kTaskSlack = 128 * kKiB;
 
 // Sorts the entries by id, and fetches their records with a few cursors, as far as memory allows.

@@ -75,10 +75,11 @@ class Walk {
   ContentWriter contents;
 
   Budget requests;
-  // For the rows and contents of the entries that tasks have under way, by `entry_bytes`.
-  Budget entry_memory{16 * kMiB};
+  // For the rows and contents of the entries that tasks have under way, by `entry_bytes`. They may
+  // spend twice this, and each byte is copied into growing buffers, so the walker's peak is many times as much.
+  Budget entry_memory{8 * kMiB};
   // What an entry has lately cost. It starts high, since a first burst cannot be taken back.
-  size_t entry_bytes = 32 * kKiB;
+  size_t entry_bytes = kInlineFileBytes;
   // How many entries small directories have lately held.
   double directory_entries = 10;
   // For listings that are held in memory, by their size.
