@@ -53,7 +53,7 @@ std::pair<std::string, unsigned> splitAddress(const std::string& address) {
 }  // namespace
 
 void addRunnerOptions(CLI::App& app, RunnerOptions& options) {
-  app.add_option("--jobs", options.jobs, "Jobs on this machine (default: one for every 8 cores)")
+  app.add_option("--jobs", options.jobs, "Jobs on this machine (default: enough to fill its cores; 8 walkers each)")
       ->check(CLI::Range(1U, kMaxJobs));
   app.add_option("--walkers", options.walkers, "Walkers in each job (default: one for each core, over all jobs)")
       ->check(CLI::Range(1U, kMaxWalkers));

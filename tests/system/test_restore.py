@@ -203,6 +203,15 @@ def test_another_machine_helps_through_a_shared_scratch(repo, simfs_up, tmp_path
     simfs("diff", source, target)
 
 
+def test_a_scratch_on_s3_shows_only_its_own_runs(repo, simfs_up, minio):
+    repo.backup(simfs_up("--files", 10000, "--sizes", "tiny"))
+    repo.env.update(minio.env)
+    target = simfs_up("--preset", "empty", "--slots", 1)  # slow enough to be caught at work
+    start_and_freeze(repo, target, "--scratch", minio.location("a"))[0].kill()
+    for place, verdict in (("a", "incomplete"), ("a/", "incomplete"), ("b", None)):
+        assert repo.json("status", "--scratch", minio.location(place))[0]["verdict"] == verdict
+
+
 def test_a_machine_that_waits_goes_on_to_a_restore_that_starts_anew(repo, tmp_path):
     source, out = make_many(tmp_path / "source", 40, 200), tmp_path / "out"
     scratch = ("--scratch", tmp_path / "scratch")
