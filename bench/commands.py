@@ -16,11 +16,12 @@ from programs import BIN, environment, wait_until, words
 
 def measure(site: Site, *arguments: object) -> str:
     """Seconds from start to end, seconds of CPU, and the MiB of the largest process. The output is thrown away."""
-    started = time.monotonic()
-    process = subprocess.Popen(words([BIN / "sheaf", *arguments]), env=environment(site.repo.env),
-                               stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    started, log = time.monotonic(), site.repo.folder / "errors"
+    with log.open("wb") as errors:
+        process = subprocess.Popen(words([BIN / "sheaf", *arguments]), env=environment(site.repo.env),
+                                   stdout=subprocess.DEVNULL, stderr=errors)
     _, status, usage = os.wait4(process.pid, 0)
-    assert status == 0, arguments
+    assert status == 0, (arguments, log.read_bytes()[-1000:])
     return f"{time.monotonic() - started:.1f} | {usage.ru_utime + usage.ru_stime:.1f} | {usage.ru_maxrss // 1024}"
 
 
