@@ -8,8 +8,7 @@
 namespace sheaf {
 namespace {
 
-// What one task may expect its entries to cost. It stops at twice its expectation, plus the slack.
-constexpr size_t kTaskBytes = 1 * kMiB;
+// A task stops once its entries have cost twice what it expected, plus this.
 constexpr size_t kTaskSlack = 128 * kKiB;
 
 // Sorts the entries by id, and fetches their records with a few cursors, as far as memory allows.
@@ -124,7 +123,8 @@ void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outco
 }
 
 void spawnBatch(Walk& walk, const BatchTask& batch, Step& step) {
-  step.spawn(makeTask(BackupTask::kBatch, batch, walk.weighRequests(std::min(batch.entries.size(), kBatchLanes))));
+  const size_t entries = batch.entries.size();
+  step.spawn(makeTask(BackupTask::kBatch, batch, walk.weighEntries(std::min(entries, kBatchLanes), entries)));
 }
 
 void spawnBatches(Walk& walk, const Node& directory, std::vector<Entry> entries, uint64_t* numbered, Step& step) {

@@ -239,7 +239,8 @@ void spawnListing(Walk& walk, const ListTask& task, Step& step) {
   // A directory's task spends about half of its time listing, with one request in flight.
   const auto usual = static_cast<size_t>(1 + walk.directory_entries / 2);
   const bool large = task.part == ListTask::kRange || task.part == ListTask::kRemainder;
-  step.spawn(makeTask(BackupTask::kList, task, walk.weighRequests(large ? kBatchLanes : usual)));
+  const uint32_t weight = large ? walk.weighEntries(kBatchLanes, kBatchEntries) : walk.weighEntries(usual, 2 * usual);
+  step.spawn(makeTask(BackupTask::kList, task, weight));
 }
 
 void salvageListing(Walk& walk, ListTask task, Step& step) {

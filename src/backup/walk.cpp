@@ -71,6 +71,11 @@ uint32_t Walk::weighRequests(size_t count) const {
   return std::max<size_t>(1, std::min(count, source.info().width / 2));
 }
 
+uint32_t Walk::weighEntries(size_t requests, size_t entries) const {
+  const size_t bytes = std::min(entries * entry_bytes, kTaskBytes);
+  return std::max<size_t>(weighRequests(requests), source.info().width * bytes / kEntryMemory);
+}
+
 uint32_t Walk::weighBytes(uint64_t bytes) const {
   return 1 + (source.info().width - 1) * std::min(bytes, kChunkBytes) / kReadMemory;
 }

@@ -15,6 +15,9 @@ constexpr uint64_t kInlineFileBytes = 64 * kKiB;
 constexpr size_t kBatchEntries = 512;
 // The captures that one task has in flight.
 constexpr size_t kBatchLanes = 64;
+// What the entries of one task, and of all that run in a walker, may be expected to cost.
+constexpr size_t kTaskBytes = 2 * kMiB;
+constexpr size_t kEntryMemory = 16 * kMiB;
 
 // What a pass counts: objects that the walk should have found, and directories that it listed again.
 constexpr std::string_view kMissedCounter = "relist_missed";
@@ -58,6 +61,9 @@ class Walk {
   // The weight of a task with that many requests in flight, or that many bytes in memory.
   uint32_t weighRequests(size_t requests) const;
   uint32_t weighBytes(uint64_t bytes) const;
+  // The greater of both, for a task of that many entries. A task that has started cannot be held back
+  // for a slow store, so those that would only wait for `entry_memory` must not start.
+  uint32_t weighEntries(size_t requests, size_t entries) const;
 
   Source& source;
   Sealer& sealer;
@@ -75,11 +81,10 @@ class Walk {
   ContentWriter contents;
 
   Budget requests;
-  // For the rows and contents of the entries that tasks have under way, by `entry_bytes`. They may
-  // spend twice this, and each byte is copied into growing buffers, so the walker's peak is many times as much.
-  Budget entry_memory{8 * kMiB};
+  // For the rows and contents of the entries that tasks have under way, by `entry_bytes`.
+  Budget entry_memory{kEntryMemory};
   // What an entry has lately cost. It starts high, since a first burst cannot be taken back.
-  size_t entry_bytes = kInlineFileBytes;
+  size_t entry_bytes = 32 * kKiB;
   // How many entries small directories have lately held.
   double directory_entries = 10;
   // For listings that are held in memory, by their size.
