@@ -83,7 +83,7 @@ ExcludeRules::ExcludeRules(const std::vector<std::string>& patterns) {
     } else {
       reach(first, at_root);
     }
-    depends_on_path_ |= !floating || !segments_[first + 1].last;
+    if (!floating || !segments_[first + 1].last) path_ends_.push_back(segments_.size() - 1);
   }
   root_state_ = encodeState(at_root);
 }
@@ -133,8 +133,12 @@ void ExcludeRules::forEachActive(ByteView state, Visit visit) const {
   }
 }
 
+bool ExcludeRules::dependsOnPath(ByteView name) const {
+  return std::ranges::any_of(path_ends_, [&](uint32_t index) { return segments_[index].matches(name); });
+}
+
 Bytes ExcludeRules::descend(ByteView state, ByteView name) const {
-  if (!depends_on_path_) return {};
+  if (!dependsOnPath()) return {};
   std::vector<uint32_t> reached;
   forEachActive(state, [&](uint32_t index) {
     const Segment& segment = segments_[index];

@@ -34,7 +34,9 @@ class ExcludeRules {
 
   bool empty() const { return segments_.empty(); }
   // If not, every state is empty, and moving a directory changes nothing below it.
-  bool dependsOnPath() const { return depends_on_path_; }
+  bool dependsOnPath() const { return !path_ends_.empty(); }
+  // If not, an entry of this name is judged alike in every directory.
+  bool dependsOnPath(ByteView name) const;
 
   const Bytes& rootState() const { return root_state_; }
   // The state of the subdirectory `name`.
@@ -65,8 +67,8 @@ class ExcludeRules {
 
   std::vector<Segment> segments_;
   std::vector<uint32_t> everywhere_;  // the first segments of rules that match at any depth
+  std::vector<uint32_t> path_ends_;   // the last segments of rules that depend on the path
   Bytes root_state_;
-  bool depends_on_path_ = false;
 };
 
 }  // namespace sheaf

@@ -19,6 +19,13 @@ int ruleFor(const std::vector<std::string>& patterns, ByteView path) {
   return -1;
 }
 
+TEST(Exclude, KnowsTheNamesThatNeedAPath) {
+  const ExcludeRules rules({"*.o", "/scratch", "home/*/.cache", "!**/keep/*.tmp"});
+  for (const char* name : {"scratch", ".cache", "a.tmp"}) EXPECT_TRUE(rules.dependsOnPath(name)) << name;
+  for (const char* name : {"a.o", "home", "keep"}) EXPECT_FALSE(rules.dependsOnPath(name)) << name;
+  EXPECT_TRUE(ExcludeRules({"/tmp/**"}).dependsOnPath("anything"));
+}
+
 TEST(Exclude, FollowsGitignore) {
   const struct {
     const char *pattern, *path;

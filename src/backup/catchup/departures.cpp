@@ -63,7 +63,9 @@ void follow(CatchUpTools& tools, Leaver& leaver, Step& step) {
   const Place& place = leaver.places[0];
   if (tools.state.follow_rounds >= kMostFollowRounds) return reportUnread(tools, leaver, EAGAIN, step);
   step.count(kFollowedCounter);
-  if (tools.visitor.visit({leaver.id, type, nullptr, tools.rulePath(place)}, step)) return;
+  if (tools.visitor.visit({leaver.id, type, nullptr, type == FileType::kRegular ? Bytes() : tools.rulePath(place)},
+                          step))
+    return;
   step.put(kDeadObjects, idKey(leaver.id), {});
   // Its last place is where a successor would be, and any place may be its last.
   for (const Place& left : leaver.places) {

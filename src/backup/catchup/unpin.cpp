@@ -35,6 +35,7 @@ struct Moves {
     }
     std::ranges::sort(ranked);
     std::vector<Place> places;
+    places.reserve(ranked.size());
     for (auto& each : ranked) places.push_back(std::move(std::get<Place>(each)));
     return places;
   }

@@ -3,7 +3,6 @@
 #include <array>
 
 #include "backup/partition.h"
-#include "source/exclude.h"
 
 namespace sheaf {
 namespace {
@@ -150,7 +149,7 @@ CatchUpTools::CatchUpTools(BackupContext& context, const Stage& stage, const Bac
       visitor(visitor),
       catalog(visitor.catalog()),
       outlines(context.services.cache, stage.tables),
-      rules_depend_on_path(ExcludeRules(context.parameters.excludes).dependsOnPath()),
+      rules(context.parameters.excludes),
       tables_(stage.tables),
       ancestry(catalog, this->state.next <= CatchUpState::kUnpin ? &table(kLateMarks) : nullptr) {}
 
@@ -171,7 +170,9 @@ Bytes CatchUpTools::rulePath(const Place& place) {
 }
 
 bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type) {
-  return excludes() && visitor.excluded(rulePath(place), place, {id}, type);
+  // A path costs a lookup for each ancestor.
+  return excludes() &&
+         visitor.excluded(rules.dependsOnPath(place.name) ? rulePath(place) : place.name, place, {id}, type);
 }
 
 bool CatchUpTools::steady(ObjectId directory) {
@@ -184,7 +185,7 @@ bool CatchUpTools::steady(ObjectId directory) {
 
 bool CatchUpTools::surelyExcluded(const Place& place, ObjectId id, FileType type) {
   if (!excluded(place, id, type)) return false;
-  return !rules_depend_on_path || steady(place.parent) ||
+  return !rules.dependsOnPath(place.name) || steady(place.parent) ||
          visitor.excluded(pathFromNowhere(place.name), place, {id}, type);
 }
 

@@ -11,6 +11,7 @@
 #include "backup/catchup/rule.h"
 #include "backup/outlines.h"
 #include "base/fiber.h"
+#include "source/exclude.h"
 
 namespace sheaf {
 
@@ -55,7 +56,8 @@ class CatchUpTools {
   Visitor& visitor;
   CatalogView& catalog;
   Outlines outlines;
-  const bool rules_depend_on_path;
+  const ExcludeRules rules;
+  const bool rules_depend_on_path = rules.dependsOnPath();
 
  private:
   const Tables& tables_;
