@@ -25,3 +25,9 @@ What it took:
 
 The same reasoning chose a record encoding of our own (`base/codec.h`, over Boost.PFR) to Protobuf. Rows need varints
 and big-endian keys anyway; walking an aggregate's fields added 60 lines, and no generated types beside the real ones.
+
+## What a fiber costs when there are a thousand
+
+A walker's profile was led by cache misses on waking fibers: each capture in flight had a stack, on a page of its own.
+Prefetching the next fiber's stack while the present one runs took a full run of 4 million files from 66.9 to 57.7 CPU
+seconds, on a machine under load. The larger cure was fewer fibers: see the waves in [speed-limits.md](speed-limits.md).

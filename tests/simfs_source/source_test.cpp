@@ -98,6 +98,39 @@ TEST(SimfsSource, AKnownVersionCostsOneOperation) {
   });
 }
 
+TEST(SimfsSource, EachEntryOfAWaveHasItsOwnOutcome) {
+  VirtualCluster::run(kEmpty, [](VirtualCluster& cluster) {
+    const std::map<Bytes, Striping> files{{"empty", {3, 0}},        {"small", {1, 100}},
+                                          {"gone", {1, 100}},       {"long", {1, 3 * kUnit}},
+                                          {"wide", {3, 3 * kUnit}}, {"large", {1, 5 * kUnit}}};
+    for (const auto& [name, shape] : files) {
+      ASSERT_EQ(cluster.client->write(makeFile(*cluster.client, name, shape.stripes), 0, Bytes(shape.size, name[0])),
+                0);
+    }
+    const auto source = sourceOn(cluster);
+    std::unique_ptr<Directory> directory;
+    DirectoryPage page;
+    ASSERT_TRUE(source->openDirectory(source->info().root, directory).ok() && directory->list(0, 100, page).ok());
+    ASSERT_EQ(page.entries.size(), files.size());
+    ASSERT_EQ(cluster.client->unlink(cluster.client->cluster().root, "gone"), 0);
+    std::vector<EntryCapture> wave(files.size());
+    for (size_t i = 0; i < wave.size(); ++i) wave[i].entry = &page.entries[i];
+    cluster.jitter = 3ms;
+
+    const Instant started = now();
+    directory->captureAll({4 * kUnit}, wave);
+    EXPECT_LT(now() - started, 100ms) << "new files must stand still together, and not one after another";
+    for (const auto& [entry, outcome, capture] : wave) {
+      SCOPED_TRACE(entry->name);
+      ASSERT_EQ(outcome.code, entry->name == "gone" ? Outcome::kGone : Outcome::kOk);
+      if (!outcome.ok()) continue;
+      EXPECT_EQ(capture.attributes.size, files.at(entry->name).size);
+      ASSERT_EQ(capture.contents.has_value(), entry->name != "large");
+      if (capture.contents) EXPECT_TRUE(capture.contents->bytes == Bytes(capture.attributes.size, entry->name[0]));
+    }
+  });
+}
+
 TEST(SimfsChangeLog, ARenameOverIsTwoChanges) {
   VirtualCluster::run({}, [](VirtualCluster& cluster) {
     const Id root = cluster.client->cluster().root;
