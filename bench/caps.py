@@ -46,7 +46,8 @@ def measure(bench: Bench, name: str, options: argparse.Namespace) -> bool:
         for cap in caps:
             first = cap == caps[0]
             if first:
-                site.repo.start("backup", site.source, option, cap, "--jobs", options.jobs, "--walkers", options.walkers)
+                width = ("--jobs", options.jobs, "--walkers", options.walkers)
+                site.repo.start("backup", site.source, option, cap, *width)
             else:
                 site.repo("limit", option, cap)
             samples, until = [], time.monotonic() + HELD_SECONDS

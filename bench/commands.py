@@ -15,13 +15,15 @@ from programs import BIN, environment, wait_until, words
 
 
 def measure(site: Site, *arguments: object) -> str:
-    """Seconds from start to end, seconds of CPU, and the MiB of the largest process. The output is thrown away."""
+    """Seconds from start to end, seconds of CPU, and MiB. The output is thrown away."""
     started, log = time.monotonic(), site.repo.folder / "errors"
     with log.open("wb") as errors:
         process = subprocess.Popen(words([BIN / "sheaf", *arguments]), env=environment(site.repo.env),
                                    stdout=subprocess.DEVNULL, stderr=errors)
     _, status, usage = os.wait4(process.pid, 0)
     assert status == 0, (arguments, log.read_bytes()[-1000:])
+    if arguments[0] in ("check", "prune"):  # Their walkers are not counted.
+        return f"{time.monotonic() - started:.1f} | |"
     return f"{time.monotonic() - started:.1f} | {usage.ru_utime + usage.ru_stime:.1f} | {usage.ru_maxrss // 1024}"
 
 
@@ -49,8 +51,9 @@ def measure_all(site: Site, files: int) -> dict[str, str]:
     names = {"FIRST": first, "FILE": file, "DIRECTORY": os.path.dirname(file), "OUT": str(site.repo.folder / "out")}
     commands = (
         "snapshots", "key list", "metrics", "skipped latest", "versions FILE", "dump latest FILE",
-        "restore latest OUT --path FILE --no-layouts", "ls latest DIRECTORY -l", "ls latest big -l", "find latest --name '*7.json'",
-        "find latest -l", "du latest", "du latest --by owner", "report latest --output -", "diff FIRST latest",
+        "restore latest OUT --path FILE --no-layouts", "ls latest DIRECTORY -l", "ls latest big -l",
+        "find latest --name '*7.json'", "find latest -l", "du latest", "du latest --by owner",
+        "report latest --output -", "diff FIRST latest",
         "ls latest -R -0", "ls latest -lR", "ls latest --by-id", "dump latest", "check", "check --read-data",
         "forget --keep-last 1", "prune", "prune --max-unused 0")
     rows = {"`mount`, then `ls -l` and `cat` in it": measure_mount(site, file)}

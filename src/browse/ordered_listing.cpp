@@ -100,7 +100,7 @@ Part stretchWork(Stretch stretch, size_t first_share, WalkOptions options, const
       if (options.records && !walk.addRecords()) continue;
       std::vector<Part> parts;
       for (StretchWalk::Run& run : walk.runs) {
-        if (!run.entries.empty()) render(std::move(run.entries), parts);
+        if (!run.entries.empty()) render(readers, std::move(run.entries), parts);
         if (run.rest) parts.push_back(stretchWork(std::move(*run.rest), kStretchEntries, options, render));
       }
       return parts;
@@ -117,7 +117,7 @@ Part listingWork(ObjectId directory, const Bytes& path, WalkOptions options, con
 
 void listInOrder(const Origin& origin, Readers& readers, ObjectId directory, const Bytes& path, WalkOptions options,
                  const EntryFormat& format, const Write& write) {
-  const Render render = [&](const std::vector<ListedEntry>& entries, std::vector<Part>& out) {
+  const Render render = [&](Readers& /*readers*/, const std::vector<ListedEntry>& entries, std::vector<Part>& out) {
     Bytes& text = out.emplace_back().text;
     SnapshotEntry entry;
     for (const ListedEntry& each : entries) {

@@ -12,7 +12,7 @@ struct ListedEntry {
 };
 
 // Appends the output for some entries that follow each other. Called on any thread.
-using Render = std::function<void(std::vector<ListedEntry> entries, std::vector<Part>& out)>;
+using Render = std::function<void(Readers& readers, std::vector<ListedEntry> entries, std::vector<Part>& out)>;
 
 // The work of rendering all below `directory`, in the order of walkTree(). `render` must outlive it.
 Part listingWork(ObjectId directory, const Bytes& path, WalkOptions options, const Render& render);

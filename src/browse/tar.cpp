@@ -20,6 +20,10 @@ namespace {
 
 // Members go out in name order, but a batch of them is read in the order of the store.
 constexpr size_t kBatchBytes = 2 * kMiB;
+// Smaller files are read for many batches at once, since those would all open the same blocks.
+constexpr uint64_t kMostEarlyBytes = kKiB;
+// A larger file is not held, but streamed when its turn comes.
+constexpr uint64_t kMostHeldBytes = 12 * kMiB;
 constexpr size_t kHeaderBytes = 2 * kKiB;  // with a pax header and padding, about
 constexpr size_t kReadsInFlight = 4;
 constexpr size_t kLinkCacheBytes = kMiB;
@@ -27,11 +31,14 @@ constexpr size_t kEndMarkBytes = kKiB;
 constexpr size_t kRecordBytes = 10 * kKiB;
 
 struct Member {
+  uint64_t dataBytes() const { return first_name.empty() ? record.attributes.size : 0; }
+
   Bytes path;
   ObjectId id;
   ObjectRecord record;
   Bytes first_name;  // if it is a later name of a file
   Contents contents;
+  size_t header_bytes = 0;
 };
 
 struct FirstName {
@@ -75,7 +82,7 @@ void describe(archive_entry* header, const Member& member) {
   archive_entry_set_gid(header, attributes.gid);
   archive_entry_set_mtime(header, attributes.mtime.seconds, attributes.mtime.nanoseconds);
   archive_entry_set_rdev(header, attributes.device);
-  archive_entry_set_size(header, member.first_name.empty() ? static_cast<int64_t>(attributes.size) : 0);
+  archive_entry_set_size(header, static_cast<int64_t>(member.dataBytes()));
   if (!member.first_name.empty()) return archive_entry_copy_hardlink(header, member.first_name.c_str());
   if (attributes.type == FileType::kSymlink) archive_entry_copy_symlink(header, attributes.link_target.c_str());
   for (const auto& [name, value] : attributes.xattrs) {
@@ -89,29 +96,65 @@ void describe(archive_entry* header, const Member& member) {
   }
 }
 
+std::shared_ptr<FirstName> findFirstName(SnapshotReader& snapshot, const Bytes& top, ObjectId id) {
+  auto first = std::make_shared<FirstName>();
+  snapshot.forEachPlace(id, [&](const Place& place) {
+    Bytes path = snapshot.pathOf(place);
+    if (pathWithin(path, top) && (first->path.empty() || walkedBefore(path, first->path))) first->path = path;
+    return true;
+  });
+  return first;
+}
+
+std::vector<Member> makeMembers(SnapshotReader& snapshot, const Bytes& top, std::vector<ListedEntry> entries) {
+  LoadingCache<FirstName> first_names(kLinkCacheBytes);
+  std::vector<Member> members;
+  members.reserve(entries.size());
+  for (ListedEntry& entry : entries) {
+    Member& member =
+        members.emplace_back(Member{std::move(entry.path), entry.listed.row.id, decodeRecord(entry.listed.record)});
+    member.header_bytes = kHeaderBytes + member.path.size() + entry.listed.record.size();
+    if (entry.listed.row.type == FileType::kDirectory || member.record.attributes.links <= 1) continue;
+    const auto first = first_names.get(idKey(member.id), [&] { return findFirstName(snapshot, top, member.id); });
+    if (first->path != member.path) member.first_name = first->path;
+  }
+  return members;
+}
+
+// Of the files up to that size that have yet to be read.
+void readContents(ContentReader& reader, std::vector<Member>& members, uint64_t most_bytes) {
+  std::vector<Member*> unread;
+  for (Member& member : members) {
+    if (member.record.data != ObjectRecord::kWhole || member.dataBytes() == 0) continue;
+    if (member.dataBytes() <= most_bytes && member.contents.spans.empty()) unread.push_back(&member);
+  }
+  std::ranges::sort(unread, {}, [](const Member* member) { return member->record.content; });
+  parallelFor(kReadsInFlight, kReadsInFlight, [&](size_t lane) {
+    for (size_t i = unread.size() * lane / kReadsInFlight; i < unread.size() * (lane + 1) / kReadsInFlight; ++i) {
+      unread[i]->contents = readWhole(reader, unread[i]->record);
+    }
+  });
+}
+
 // Writes some members, without an end mark.
 class MemberWriter {
  public:
-  MemberWriter(Readers& readers, const Bytes& top)
-      : snapshot_(readers.snapshot), contents_(readers.contents), top_(top) {
+  explicit MemberWriter(Readers& readers) : snapshot_(readers.snapshot), contents_(readers.contents) {
     check(archive_write_set_format_pax(archive_.get()));
     check(archive_write_set_options(archive_.get(), "xattrheader=SCHILY"));
     check(archive_write_set_bytes_per_block(archive_.get(), 0));
     check(archive_write_open(archive_.get(), this, nullptr, &MemberWriter::takeOutput, nullptr));
   }
 
-  Bytes render(const std::vector<ListedEntry>& entries, size_t expected_bytes) {
-    std::vector<Member> members;
-    members.reserve(entries.size());
-    for (const ListedEntry& entry : entries) members.push_back(memberOf(entry));
-    readSmallFiles(members);
+  Bytes render(std::vector<Member> members, size_t expected_bytes) {
+    readContents(contents_, members, kChunkBytes);
     output_.reserve(expected_bytes);
     for (const Member& member : members) writeMember(member, {});
     return std::move(output_);
   }
 
-  void stream(const ListedEntry& entry, const Write& write) {
-    writeMember(memberOf(entry), write);
+  void stream(const Member& member, const Write& write) {
+    writeMember(member, write);
     write(output_);
   }
 
@@ -126,40 +169,6 @@ class MemberWriter {
   void check(la_ssize_t status) {
     if (status < ARCHIVE_WARN)
       fail(Fault::kFailed, "cannot write the archive: {}", archive_error_string(archive_.get()));
-  }
-
-  Member memberOf(const ListedEntry& entry) {
-    Member member{entry.path, entry.listed.row.id, decodeRecord(entry.listed.record)};
-    const Attributes& attributes = member.record.attributes;
-    if (attributes.type != FileType::kDirectory && attributes.links > 1) member.first_name = firstName(member.id);
-    if (member.first_name == member.path) member.first_name.clear();
-    return member;
-  }
-
-  Bytes firstName(ObjectId id) {
-    const auto find = [&] {
-      auto first = std::make_shared<FirstName>();
-      snapshot_.forEachPlace(id, [&](const Place& place) {
-        Bytes path = snapshot_.pathOf(place);
-        if (pathWithin(path, top_) && (first->path.empty() || walkedBefore(path, first->path))) first->path = path;
-        return true;
-      });
-      return first;
-    };
-    return first_names_.get(idKey(id), find)->path;
-  }
-
-  void readSmallFiles(std::vector<Member>& members) {
-    std::vector<Member*> small;
-    for (Member& member : members) {
-      if (member.record.data == ObjectRecord::kWhole && member.first_name.empty()) small.push_back(&member);
-    }
-    std::ranges::sort(small, {}, [](const Member* member) { return member->record.content; });
-    parallelFor(kReadsInFlight, kReadsInFlight, [&](size_t lane) {
-      for (size_t i = small.size() * lane / kReadsInFlight; i < small.size() * (lane + 1) / kReadsInFlight; ++i) {
-        small[i]->contents = readWhole(contents_, small[i]->record);
-      }
-    });
   }
 
   void describeHoles(archive_entry* header, const Member& member) {
@@ -182,7 +191,7 @@ class MemberWriter {
   // The output goes to `drain` as it grows, if there is one.
   void writeMember(const Member& member, const Write& drain) {
     const std::unique_ptr<archive_entry, void (*)(archive_entry*)> header(archive_entry_new(), archive_entry_free);
-    const bool has_data = member.record.attributes.size > 0 && member.first_name.empty();
+    const bool has_data = member.dataBytes() > 0;
     describe(header.get(), member);
     if (has_data) describeHoles(header.get(), member);
     // libarchive takes a name that is not UTF-8 for a lack of memory, if errno still says so.
@@ -215,37 +224,31 @@ class MemberWriter {
 
   SnapshotReader& snapshot_;
   ContentReader& contents_;
-  const Bytes& top_;
   Bytes output_;
   std::unique_ptr<archive, void (*)(archive*)> archive_{archive_write_new(), abandon};
-  LoadingCache<FirstName> first_names_{kLinkCacheBytes};
 };
 
-// Cuts entries into batches, each of which one thread reads and renders. A file too large for that is streamed.
-void planMembers(const Bytes& top, std::vector<ListedEntry> entries, std::vector<Part>& out) {
-  std::vector<ListedEntry> batch;
+// Cuts members into batches, each of which one thread reads and renders.
+void planMembers(std::vector<Member> members, std::vector<Part>& out) {
+  std::vector<Member> batch;
   size_t bytes = 0;
   const auto endBatch = [&] {
     if (batch.empty()) return;
-    auto work = [&top, bytes, batch = std::exchange(batch, {})](Readers& readers) {
+    auto work = [bytes, batch = std::exchange(batch, {})](Readers& readers) mutable {
       std::vector<Part> parts(1);
-      parts[0].text = MemberWriter(readers, top).render(batch, bytes);
+      parts[0].text = MemberWriter(readers).render(std::move(batch), bytes);
       return parts;
     };
     out.push_back({.work = std::move(work), .held_bytes = std::exchange(bytes, 0)});
   };
-  for (ListedEntry& entry : entries) {
-    const uint64_t size = decodeRecord(entry.listed.record).attributes.size;
-    const size_t header_bytes = kHeaderBytes + entry.path.size() + entry.listed.record.size();
-    if (size > kBatchBytes || bytes + size > kBatchBytes) endBatch();
-    if (size > kBatchBytes) {
-      auto stream = [&top, entry = std::move(entry)](Readers& readers, const Write& write) {
-        MemberWriter(readers, top).stream(entry, write);
-      };
-      out.push_back({.stream = std::move(stream), .held_bytes = header_bytes});
+  for (Member& member : members) {
+    if (bytes + member.dataBytes() > kBatchBytes) endBatch();
+    if (member.dataBytes() > kMostHeldBytes) {
+      auto stream = [member](Readers& readers, const Write& write) { MemberWriter(readers).stream(member, write); };
+      out.push_back({.stream = std::move(stream), .held_bytes = member.header_bytes});
     } else {
-      bytes += header_bytes + size;
-      batch.push_back(std::move(entry));
+      bytes += member.header_bytes + member.dataBytes();
+      batch.push_back(std::move(member));
     }
   }
   endBatch();
@@ -260,16 +263,19 @@ uint32_t typeBits(FileType type) {
 
 void writeTar(const Origin& origin, Readers& readers, const Bytes& path, const Write& write,
               const std::function<void(const Bytes&)>& left_out) {
-  const Render render = [&](std::vector<ListedEntry> entries, std::vector<Part>& out) {
+  const Render render = [&](Readers& own, std::vector<ListedEntry> entries, std::vector<Part>& out) {
     std::erase_if(entries, [&](const ListedEntry& entry) {
       if (entry.listed.row.type == FileType::kSocket) left_out(entry.path);
       return entry.listed.row.type == FileType::kSocket;
     });
-    planMembers(path, std::move(entries), out);
+    std::vector<Member> members = makeMembers(own.snapshot, path, std::move(entries));
+    readContents(own.contents, members, kMostEarlyBytes);
+    planMembers(std::move(members), out);
   };
   const SnapshotEntry top = readers.snapshot.resolve(path);
   std::vector<Part> parts;
-  render({{path, top.place.parent, {{}, {top.id, top.record.attributes.type}, encodeRecord(top.record)}}}, parts);
+  render(readers, {{path, top.place.parent, {{}, {top.id, top.record.attributes.type}, encodeRecord(top.record)}}},
+         parts);
   if (top.isDirectory()) parts.push_back(listingWork(top.id, path, {}, render));
   uint64_t size = kEndMarkBytes;
   writeInOrder(origin, readers, std::move(parts), [&](ByteView bytes) {

@@ -39,6 +39,7 @@ class AllowanceTest : public testing::Test {
   // What each meter spends a second, over the next 10.
   std::map<Meter, double> play(const Limits& limits) {
     std::vector<Account*> accounts;
+    accounts.reserve(accounts_.size());
     for (Account& account : accounts_) accounts.push_back(&account);
     spent_.clear();
     for (const Instant end = now() + 10s; now() < end; sleepFor(kDelay)) {
