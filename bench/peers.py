@@ -11,15 +11,16 @@ import multiprocessing
 import os
 import random
 import stat
+import sys
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Callable, Iterator
+from typing import Callable, ContextManager, Iterator
 
 from harness import MOST_SECONDS, Bench, Figures, Sheaf, run, simfs, timed
 
 CORES = len(os.sched_getaffinity(0))
 TOP_DIRECTORIES = 64
-ROOM_FOR_A_FILE = 26_000
+ROOM_FOR_A_FILE = 22_000
 
 
 def make_part(root: Path, files: int, part: int) -> None:
@@ -34,35 +35,41 @@ def make_part(root: Path, files: int, part: int) -> None:
 
 
 @contextlib.contextmanager
-def fresh_ext4(bench: Bench, files: int) -> Iterator[Path]:
-    """An empty filesystem with room for that many files, on the same disk. It needs root.
-
-    Deleting files one by one can take ten times as long as making them, and slows whoever makes files next.
-    """
-    with bench.scratch() as folder:
-        image, root = folder / "image", folder / "root"
-        root.mkdir()
-        run("fallocate", "--length", 2**30 + files * ROOM_FOR_A_FILE, image)
-        run("mkfs.ext4", "-q", "-N", 2 * files + 10_000, "-E", "nodiscard,assume_storage_prezeroed=1", image)
+def mounted_image(bench: Bench, image: Path) -> Iterator[Path]:
+    with bench.scratch() as root:
         device = run("losetup", "--find", "--show", "--direct-io=on", image).stdout.strip()
         try:
             run("mount", device, root)
         finally:
             run("losetup", "--detach", device)  # takes effect once it is unmounted
         try:
-            (root / "files").mkdir()
+            (root / "files").mkdir(exist_ok=True)
             yield root / "files"
         finally:
             run("umount", root, timeout=MOST_SECONDS)
 
 
-@contextlib.contextmanager
-def local_tree(bench: Bench) -> Iterator[Path]:
+def fresh_ext4(bench: Bench, name: str, files: int) -> ContextManager[Path]:
+    """An empty filesystem with room for that many files, on the same disk, in place of the last of that name.
+
+    Deleting files one by one can take seven times as long as making them. The image is written out once, so that
+    no tool pays for allocating it.
+    """
+    image = bench.folder / f"{name}-{files}.image"
+    if not image.exists():
+        blocks = (2**30 + files * ROOM_FOR_A_FILE) // 2**26
+        run("dd", "if=/dev/zero", f"of={image}", "bs=64M", f"count={blocks}", "oflag=direct", timeout=MOST_SECONDS)
+    run("mkfs.ext4", "-qF", "-N", 2 * files + 10_000, "-E", "nodiscard,lazy_itable_init=0,lazy_journal_init=1", image)
+    return mounted_image(bench, image)
+
+
+def local_tree(bench: Bench) -> ContextManager[Path]:
     files = bench.scaled(480_000)
-    with fresh_ext4(bench, files) as root:
-        with multiprocessing.Pool(CORES) as pool:
+    image = bench.folder / f"source-{files}.image"
+    if not image.exists():
+        with fresh_ext4(bench, "source", files) as root, multiprocessing.Pool(CORES) as pool:
             pool.starmap(make_part, [(root, files, part) for part in range(TOP_DIRECTORIES)])
-        yield root
+    return mounted_image(bench, image)
 
 
 def entries(root: Path, depth: int = 2) -> list[str]:
@@ -248,16 +255,17 @@ class Tuning:
 
 def measure(bench: Bench, source: Path, expected: tuple[int, int], tuning: Tuning) -> Figures:
     files = expected[0]
-    with fresh_ext4(bench, files) if tuning.kind.mirrors else bench.scratch() as folder:
+    with fresh_ext4(bench, "mirror", files) if tuning.kind.mirrors else bench.scratch() as folder:
         tool = tuning.kind(folder, source, tuning.width, tuning.depth)
         figures = {"full": files / with_sync(tool.backup)}
         if not tool.mirrors:
             figures["mib"] = int(run("du", "-sb", tool.store).stdout.split()[0]) / 2**20
         figures["same"] = files / with_sync(tool.backup)
         evict(folder)
-        with fresh_ext4(bench, files) as target:
+        with fresh_ext4(bench, "target", files) as target:
             figures["restore"] = files / with_sync(tool.restore, target)
             assert digest(target) == expected, f"{tuning.name} did not restore the source"
+    print(tuning.name, *(f"{name}={value:.0f}" for name, value in figures.items()), file=sys.stderr, flush=True)
     return figures
 
 
