@@ -47,6 +47,19 @@ load average of 50 to 160 on 32 cores). Accepted copies of 100,000 captures each
 | `mmap`, with rests of up to 600 ms | 24 | 5 | 1,447 | 0 |
 | `mmap`, with no rest to speak of | 287 | 284 | 298 | 309 |
 
+## A writer that stalls for longer
+
+Half an update that stands for 2 s is stored. Three ways out were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Never accept a file that is mapped and dirty | A file that a service keeps mapped would never be saved. And the stall can outlast the dirty pages. |
+| Wait longer | It moves the limit, and holds one of a walker's calls for each such file. |
+| Ask whether the writer is stopped or in a fault | It needs the scan of `/proc` that was turned down above, and a writer that sleeps looks idle. |
+
+What can be held is that the half does not stay. While its pages are dirty the file is not settled; once they are clean the next store
+faults and moves the ctime. A test plays the second case. Pages under writeback now count as dirty too, which narrows the gap.
+
 ## Mistakes
 
 The wait was first 250 ms, thought to be far longer than a writer stays off its core. It passed 1.2 million captures, and saved

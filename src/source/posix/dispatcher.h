@@ -48,11 +48,17 @@ class Dispatcher {
   static constexpr uint64_t kCallsPerLook = 64;
   static constexpr long kColdSectors = 4 * kCallsPerLook;
 
-  // Sectors read are a surer sign than time taken, which also grows on a crowded machine.
+  // Sectors read are a surer sign than time taken, which also grows on a crowded machine. While calls run in
+  // place only this thread's count: the others read the repository.
   void look() {
+    pooled_ = sectorsRead() - sectors_ >= kColdSectors;
+    sectors_ = sectorsRead();
+  }
+
+  long sectorsRead() const {
     rusage usage{};
-    ::getrusage(RUSAGE_SELF, &usage);
-    pooled_ = usage.ru_inblock - std::exchange(sectors_, usage.ru_inblock) >= kColdSectors;
+    ::getrusage(pooled_ ? RUSAGE_SELF : RUSAGE_THREAD, &usage);
+    return usage.ru_inblock;
   }
 
   bool local_;
