@@ -32,7 +32,7 @@ nothing else running; cold is after `drop_caches`. Seconds with the final sync, 
 | Always io_uring | 4.8, 5.5 (47, 49) | 1.7, 1.9 (23, 23) | 0.81, 1.07 (13, 14) | 0.60, 0.65 (9, 10) | not built |
 | **In place, and threads when cold** | 6.6, 6.1 (60, 61) | 1.9, 1.9 (20, 22) | 0.74, 0.80 (9, 9) | 0.56, 0.52 (6, 6) | 8.4, 7.3 (47, 44) |
 
-io_uring beats plain threads nearly everywhere, and the choice below by 10 to 27% in a cold full run. It loses a tenth or more with no change,
+io_uring beats plain threads nearly everywhere, and the choice below by 10 to 27% in a cold full run. It loses 7 to 34% with no change,
 which is what every night after the first mostly is. It also opens each file twice, which a server would charge for, and would be a third way
 beside the other two. So it was removed (1a3470d). It is the first thing to try for first runs on local flash.
 
