@@ -7,7 +7,7 @@ a round of consensus, and a night has a dozen stages, so every write that is not
 |---|---|---|
 | How does a job claim a shard? | A swap before it starts | **No claim.** Its first checkpoint is the claim. Two jobs may start on one shard, and one loses its 2 s of work. That saves a write in every stage and every steal. |
 | In which order is a checkpoint written? | Packs, then segments, then the checkpoint object | **All at once, then the swap.** Nothing refers to any of them before the swap. |
-| Who takes over when all jobs are busy? | A job holds several shards; or absorbs one into its own | **The lead fences it at once, and the next idle job gets it.** No capacity is idle meanwhile. Several shards in one job would mix their rows in one segment; absorbing needs two keys to change together. |
+| Who takes over when all jobs are busy? | A job holds several shards; or absorbs one into its own | **The lead fences it at once, and the next idle job gets it.** No capacity is idle meanwhile. Several shards in one job would mix their rows in one segment; absorbing needs two keys to change together. A [stand-in](slow-and-lost-jobs.md#a-lost-job) was added later. |
 | How does the lead learn of progress? | Polling the ledger | **Jobs tell it.** A lost message is healed when a shard that nobody holds is read again, just before it is fenced. |
 | When is the lead replaced? | When a job cannot reach it | **When its key stands still,** or when it has nobody and the job has tried for 5 s. With the first rule, one job behind a firewall would depose every lead. A former lead does not strike back, or two jobs that cannot see each other would take turns. |
 

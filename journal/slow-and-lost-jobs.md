@@ -1,0 +1,59 @@
+# Slow jobs and lost jobs
+
+All figures are from the one-machine cluster: 8 job hosts of 2 walkers, 2 million `tiny` files, MinIO and etcd, with `tc`'s token
+bucket on both directions of a host's link. The 32 cores were shared, at a load of 70 to 140, and a run without faults took 13 to 30 s.
+So only large differences mean anything. These runs said `complete` with the right count, and were not judged.
+
+## A slow job
+
+**The problem.** Only waiting tasks can be stolen. On separate machines, one job of 8 at 20 Mbit/s made a walk of 30 s take 42 s.
+At 5 Mbit/s it is plainer: 51 and 139 s here, against 13 and 14 s.
+
+| Option | Verdict |
+|---|---|
+| Fence a job whose rate is far below the others' | Not built. A job in a long merge, or on large files, has no rate to compare. A false alarm destroys its work, and then its successor's. |
+| Fence a job whose checkpoints take far longer | Not built. A job on large files has slow checkpoints too, and one that reads slowly has quick ones. |
+| **A rival on the same shard** (0390016, "Let an idle job race a slow one for its shard") | 20 and 21 s at 5 Mbit/s. It needs no judgement of speed, and a false alarm costs only an idle job's time and some garbage. |
+
+The ledger already allowed two jobs on one shard: the first checkpoint is the claim. One rule was missing. A holder whose tasks
+crawl still commits every 2 s, and would win each race with an empty checkpoint. So during a race neither side commits without progress.
+A healthy holder wins by its head start, as the rival begins from the holder's last checkpoint.
+
+The loser sits out 5 s, and for 30 s the start of each stage, or every short stage would be dealt to it and wait for a race.
+Under caps there are no races: all jobs are slow, and the rival would spend the same allowance.
+
+| Case, with 20 Mbit/s | Seconds, in the order of the runs |
+|---|---|
+| No fault | 14.9, 20.2, 27.7, 30.1, 13.4 |
+| One job limited | 14.8, 49.9, 20.1, 16.1 |
+| The lead's job limited | 21.0, 29.2, 19.0, 35.8, 15.5 |
+| The store limited to 100 Mbit/s, with races and without | 52.2, 55.5 |
+
+The 49.9 s came at a load of 140, with gaps of up to 5 s in which no job committed. About 9 s of it were the slow job's.
+
+**A wrong guess.** The patience was first 1 s plus twice the idle job's last checkpoint. That one is usually empty and quick, so
+on a saturated disk 2 healthy runs of 5 got rivals. It is now 1.5 s plus three times its slowest recent checkpoint.
+
+**What is left.** A slow job that keeps handing out a few tasks is never raced, since each steal starts its patience anew. That is
+the lead's case above: its job held the top of the tree to the end. A lead that is cut off from the store between two stages still
+holds the run until the store's client gives up, after 8 s or more.
+
+**What the simulator found.** Seed 136 of `tally`: the loser of a race read a segment that the next stage had removed. It asked the
+ledger whether it still had the shard, and the swap succeeded, because the shard's key had gone with the stage and a first commit
+expects no key. Damage now counts only while the stage is still the run's.
+
+## A lost job
+
+**The problem.** The aim is a successor within 10 s, and a saturated store had given 10.3 and 12.6 s. There were two causes. The
+successor's first checkpoint queued behind its first 2 s of uploads. And a fenced shard waited for an idle job: in one trial here
+it was fenced after 0.2 s, and taken up after 12 s. In a run of hours it could wait for hours, with the longest chain of tasks in it.
+
+- A successor commits at once. That checkpoint holds no new work: it shows that the job has read the shard and can commit.
+- After 1 s without an idle job, a busy one starts a **stand-in**: a second job of one walker, in the same process. Absorbing the
+  shard into another needs two keys to change together, and swapping it for a running shard leaves that one waiting. The price is one
+  more walker, and a second queue of uploads in that daemon, for as long as the shard lasts.
+
+One host was frozen after 4 s. The successor's first checkpoint came 3.6 to 4.2 s later in three runs, and 4.1 to 4.7 s later in
+three with the store at 100 Mbit/s; 3 s of that is the silence that counts as loss. The first took 16 to 24 s in all. The second took
+66 to 70 s, against 52 and 54 s without the loss: about the 15 s that a loss may cost beyond its share, which is nothing where the
+store is the limit. Four of the six ran while the machine's load was above 250.
