@@ -17,6 +17,7 @@ from pathlib import Path
 import check
 from cluster import Cluster
 from programs import BIN, Background, Line, Simfs, run, wait_until
+from record import scratch_of
 
 RECORD = Path(__file__).with_name("record.py")
 ETCD = ["etcd0", "etcd1", "etcd2"]
@@ -24,17 +25,19 @@ JOB = ["--jobs", "1", "--walkers", "2"]
 OUTAGE_SECONDS = 11  # longer than a takeover may take
 MOST_RUNS = 60
 CUTS = [f"cut-{far}-{way}" for way in ("both", "out", "in") for far in ("source", "store", "ledger", "peers")]
-FAULTS = ["walkers+leads", "kill-host", "pause-host", "servers", "etcd-member", "everything", *CUTS]
+# These take a run to themselves: the recorder's faults, and the hosts that get them.
+OWN_RUN = {"walkers+leads": (["kill-walkers", "kill-lead"], "job"), "late-host": (["oversleep"], "job3")}
+FAULTS = [*OWN_RUN, "kill-host", "pause-host", "slow-host", "servers", "etcd-member", "everything", *CUTS]
 
 
 class Run:
     """One backup or restore on every job host, recorded, and watched from the store's host."""
 
-    def __init__(self, cluster: Cluster, folder: Path, command: list[str], source: Simfs, strikes: list[str]) -> None:
+    def __init__(self, cluster: Cluster, folder: Path, command: list[str], source: Simfs, own: str) -> None:
         folder.mkdir()
-        self.cluster, self.folder, self.command, self.source, self.strikes = cluster, folder, command, source, strikes
+        self.cluster, self.folder, self.command, self.source, self.own = cluster, folder, command, source, own
         self.hosts = cluster.hosts
-        self.scratch = command[command.index("--scratch"):][:2] if "--scratch" in command else []
+        self.scratch = scratch_of(command)
         self.started: list[Background] = []
         self.watcher = self.record("store", "watch", *self.scratch)
         self.jobs = {host: self.start(host) for host in self.hosts.jobs}
@@ -48,7 +51,9 @@ class Run:
 
     def start(self, host: str) -> Background:
         command = self.command if host == "job0" else ["join", "--wait", *self.scratch]
-        return self.record(host, "run", *self.strikes, *command, *JOB)
+        faults, victims = OWN_RUN[self.own] if self.own else (list[str](), "")
+        strikes = [f"--fault={fault}" for fault in faults if host.startswith(victims)]
+        return self.record(host, "run", *strikes, *command, *JOB)
 
     def status(self) -> Line:
         return next(reversed(self.watcher.lines("status")), {})
@@ -93,6 +98,12 @@ class Run:
         if for_good and self.open():
             self.jobs[host] = self.start(host)
 
+    def slow_host(self) -> None:
+        shaper = [*self.hosts.prefix(self.busy_host(self.hosts.jobs[1:])), "tc", "qdisc"]
+        run(*shaper, *"add dev eth0 root tbf rate 2mbit burst 64k latency 400ms".split())
+        time.sleep(OUTAGE_SECONDS)
+        run(*shaper, *"delete dev eth0 root".split())
+
     def kill_everything(self) -> None:
         servers = [self.cluster.minio, *self.cluster.etcd.members]
         for job in self.jobs.values():
@@ -114,6 +125,8 @@ class Run:
             self.cut(*fault.split("-")[1:])
         elif fault in ("kill-host", "pause-host"):
             self.lose_host(for_good=fault == "kill-host")
+        elif fault == "slow-host":
+            self.slow_host()
         elif fault == "servers":
             run(*self.source.prefix, BIN / "simfs", "down", self.source.folder, "mds1", "oss2")
             time.sleep(7)  # longer than simfs's client hides an outage
@@ -131,7 +144,7 @@ class Run:
         """Takes faults off the list for as long as the run is open."""
         began = time.monotonic()
         try:
-            while faults and faults[0] != "walkers+leads" and not self.strikes and self.all_busy(phase):
+            while faults and faults[0] not in OWN_RUN and self.all_busy(phase):
                 self.strike(faults.pop(0))
             self.jobs["job0"].wait(None)
             for command in [self.watcher, *self.jobs.values()]:
@@ -162,12 +175,13 @@ class Campaign:
 
     def struck(self, command: list[str], filesystem: Simfs, faults: list[str]) -> tuple[str, Line]:
         self.runs += 1
-        name, strikes = f"{self.options.kind}-{self.runs}", []
-        if faults[:1] == ["walkers+leads"]:
+        name = f"{self.options.kind}-{self.runs}"
+        own = faults[0] if faults and faults[0] in OWN_RUN else ""
+        started = Run(self.cluster, self.options.folder / name, command + self.options.option, filesystem, own)
+        result = started.finish(faults, self.options.phase)
+        if own and result["faults"]:
             faults.pop(0)
-            strikes = ["--fault", "kill-walkers", "--fault", "kill-lead"]
-        started = Run(self.cluster, self.options.folder / name, command, filesystem, strikes)
-        return name, started.finish(faults, self.options.phase)
+        return name, result
 
     def backup(self, faults: list[str]) -> None:
         seed = self.options.seed + self.runs
@@ -231,6 +245,8 @@ class Campaign:
         while faults:
             assert self.runs < MOST_RUNS, f"no run kept all hosts busy for {faults}"
             self.restore(faults) if self.options.kind == "restore" else self.backup(faults)
+        if self.options.kind != "restore":
+            self.console("check", "--read-data", *JOB)
 
 
 def main() -> int:
@@ -239,6 +255,7 @@ def main() -> int:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, metavar="FAULT", help=" ".join(FAULTS))
     parser.add_argument("--phase", default="", help="strike only in this one")
+    parser.add_argument("--option", action="append", default=[], help="for backup or restore: --option=--max-ops=9000")
     parser.add_argument("--files", type=int, default=500000)
     parser.add_argument("--seed", type=int, default=1, help="of the churn")
     options = parser.parse_args()

@@ -6,6 +6,7 @@ a change of the clock; if the clock is wrong already, --clock-ahead says by how 
 """
 
 import argparse
+import contextlib
 import json
 import os
 import random
@@ -13,12 +14,17 @@ import signal
 import subprocess
 import threading
 import time
+from collections import Counter
+from collections.abc import Iterator
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
 Line = dict[str, Any]
 POLL_SECONDS = 0.2
 QUERY_SECONDS = 20
+KILLS_PER_PHASE = 2  # some phases come twice, and some without end
 
 
 class Recorder:
@@ -47,6 +53,14 @@ def query(*command: str) -> list[Line] | None:
     return [parse(text) for text in done.stdout.splitlines()] if done.returncode == 0 else None
 
 
+def ask_status(scratch: list[str]) -> Line | None:
+    """The status line, with the owner of each shard."""
+    if not (lines := query("status", *scratch)):
+        return None
+    shards = {line["shard"]: line["job"] for line in lines if line["type"] == "shard"}
+    return {**next(line for line in lines if line["type"] == "status"), "shards": shards}
+
+
 def children(pid: int, role: str) -> dict[int, str]:
     """The jobs or walkers that a process has started, each with its job's name."""
     listed = subprocess.run(["ps", "-o", "pid=,args=", "--ppid", str(pid)], capture_output=True, text=True)
@@ -66,6 +80,12 @@ def strike(recorder: Recorder, pid: int, how: signal.Signals, fault: str, **more
     recorder.write({"type": "fault", "fault": fault, **more})
 
 
+def signal_all(pids: list[int], how: signal.Signals) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, how)
+
+
 def kill_walkers(recorder: Recorder, pid: int, _: list[str]) -> None:
     draw = random.Random(os.uname().nodename + str(pid))
     while True:
@@ -83,21 +103,44 @@ def stop_walker(recorder: Recorder, pid: int, _: list[str]) -> None:
     recorder.write({"type": "replaced"})
 
 
-def kill_lead(recorder: Recorder, pid: int, command: list[str]) -> None:
-    """Kills this machine's job if it leads when a phase is first seen."""
-    scratch = command[command.index("--scratch"):][:2] if "--scratch" in command else []
-    seen = set()
+def scratch_of(command: list[str]) -> list[str]:
+    return command[command.index("--scratch"):][:2] if "--scratch" in command else []
+
+
+def statuses(command: list[str]) -> Iterator[Line]:
     while True:
-        for line in query("status", *scratch) or []:
-            if line["type"] == "status" and line.get("lead") and line["phase"] not in seen:
-                seen.add(line["phase"])
-                for job, name in children(pid, "job").items():
-                    if name == line["lead"]:
-                        strike(recorder, job, signal.SIGKILL, "kill-lead", phase=line["phase"], job=name)
+        if status := ask_status(scratch_of(command)):
+            yield status
         time.sleep(POLL_SECONDS)
 
 
-FAULTS = {"kill-walkers": kill_walkers, "stop-walker": stop_walker, "kill-lead": kill_lead}
+def kill_lead(recorder: Recorder, pid: int, command: list[str]) -> None:
+    """Kills this machine's job if it leads when a phase is seen to begin."""
+    seen: Counter[str] = Counter()
+    for phase, lines in groupby((line for line in statuses(command) if line.get("lead")), itemgetter("phase")):
+        seen[phase] += 1
+        lead = next(lines)["lead"]
+        for job, name in children(pid, "job").items():
+            if name == lead and seen[phase] <= KILLS_PER_PHASE:
+                strike(recorder, job, signal.SIGKILL, "kill-lead", phase=phase, job=name)
+
+
+def oversleep(recorder: Recorder, pid: int, command: list[str]) -> None:
+    """Pauses this machine's part, in the midst of its files, until the run has ended. The walkers wake first."""
+    for status in statuses(command):
+        jobs, late = children(pid, "job"), walkers(pid)
+        if status.get("saved") and set(jobs.values()) & set(status["shards"].values()):
+            break
+    signal_all([*late, *jobs, pid], signal.SIGSTOP)
+    for name in jobs.values():
+        recorder.write({"type": "fault", "fault": "lose-machine", "job": name})
+    next(line for line in statuses(command) if not line["run"])
+    signal_all(late, signal.SIGCONT)
+    time.sleep(1)
+    signal_all([*jobs, pid], signal.SIGCONT)
+
+
+FAULTS = {"kill-walkers": kill_walkers, "stop-walker": stop_walker, "kill-lead": kill_lead, "oversleep": oversleep}
 
 
 def run(recorder: Recorder, options: argparse.Namespace) -> None:
@@ -119,12 +162,9 @@ def watch(recorder: Recorder, options: argparse.Namespace) -> None:
     while True:
         snapshots = None if scratch else query("snapshots")
         asked = recorder.now()
-        lines = query("status", *scratch)
-        if lines:
-            shards = {line["shard"]: line["job"] for line in lines if line["type"] == "shard"}
+        if status := ask_status(scratch):
             listed = None if snapshots is None else [line["id"] for line in snapshots if line["type"] == "snapshot"]
-            status = next(line for line in lines if line["type"] == "status")
-            recorder.write({**status, "asked": asked, "shards": shards, "snapshots": listed})
+            recorder.write({**status, "asked": asked, "snapshots": listed})
             if opened and not status["run"]:
                 break
             opened = opened or bool(status["run"])

@@ -1,0 +1,130 @@
+#!/bin/bash
+# This machine's part of round N on separate machines: a backup under churn and a restore, side by side, recorded
+# and then judged. Run it on every machine, beside the MinIO and etcd of bench/site.sh. Rounds may overlap: each has
+# its own source, target and repository. Faults come from outside, or from the recorder.
+#
+#   round.sh COMMAND N
+#
+#   serve    starts the round's simfs servers, or starts them again: FILES tiny files of some SHAPE, and an empty target
+#   start    starts or resumes the backup, and the restore of round 0's snapshot. FAULTS are the recorder's;
+#            ONLY is backup or restore; RATE is the churn's; JOB, RESTORE and JUDGE are further options.
+#   judge    judges again
+#   lose     notes in both records that the machines LOST are about to be lost
+#   stop     kills what the round runs on this machine
+#
+# It needs site.sh's variables; TARGET_HOSTS, BACKUP_HOSTS, RESTORE_HOSTS and WATCH_HOSTS, which take no faults and one
+# round each in turn; HOST, this machine's name; and the folders WORK, and RECORDS for check.py.
+set -euo pipefail
+here=$(dirname "$(readlink -f "$0")")
+site=$here/../../bench/site.sh
+n=${2:?the number of the round, 0 to 19}
+: "${HOST:?}" "${WORK:?}"
+work=$WORK/round$n
+source_port=$((7000 + 400 * n)) target_port=$((7200 + 400 * n))
+read -ra watchers <<<"$WATCH_HOSTS"
+watcher=${watchers[n % ${#watchers[@]}]}
+read -ra job <<<"${JOB:-}"
+read -ra restore_options <<<"${RESTORE:-}"
+read -ra judge_options <<<"${JUDGE:-}"
+read -ra shape <<<"${SHAPE:-}"
+
+eval "$("$site" env round0)"
+base_repository=$SHEAF_REPOSITORY base_source=$SOURCE
+eval "$(PORT=$source_port "$site" env "round$n")"
+target=simfs://${TARGET_HOSTS%% *}:$target_port
+scratch=(--scratch "$SHEAF_REPOSITORY-scratch")
+
+among() { [[ " $1 " == *" $HOST "* ]]; }
+wanted() { [[ ${ONLY:-$1} == "$1" ]]; }
+
+# record KIND ARGUMENT...
+record() { python3 -B "$here/record.py" --clock-ahead "${AHEAD:-0}" "${@:2}" >>"$RECORDS/$1$n.$HOST.json"; }
+
+# take_part KIND HOSTS PORT FIRST_COMMAND... -- SHARED_OPTION...
+take_part() {
+  local kind=$1 hosts=$2 port=$3 command=() strikes=() fault
+  shift 3
+  while [[ $1 != -- ]]; do command+=("$1") && shift; done
+  [[ $HOST == "${hosts%% *}" ]] || command=(join --wait)
+  for fault in ${FAULTS:-}; do strikes+=("--fault=$fault"); done
+  record "$kind" run "${strikes[@]}" "${command[@]}" "${@:2}" "${job[@]}" --listen "$HOST:$port"
+}
+
+judge_backup() {
+  simfs judge "$SOURCE" --from "$(cat "$work/from")" --to "$(cat "$work/to")" && sheaf check --read-data --json
+}
+
+judge_restore() {
+  SHEAF_REPOSITORY=$base_repository simfs judge "$base_source" --restored "$target" --restored-only "${judge_options[@]}"
+}
+
+judge() {
+  local code=0
+  "judge_$1" >>"$RECORDS/$1$n.judge" 2>&1 || code=$?
+  echo "exit code $code" >>"$RECORDS/$1$n.judge"
+}
+
+watch_backup() {
+  [[ -s $work/from ]] || simfs mark "$SOURCE" >"$work/from"
+  record backup watch &
+  local watching=$! churn=
+  while kill -0 $watching; do # churn ends when a server is down for long
+    if [[ ${RATE:-} != 0 ]] && ! kill -0 "$churn"; then
+      simfs churn "$SOURCE" --seconds 900 --rate "${RATE:-5000}" --seed "$n$SECONDS" >>"$RECORDS/churn$n.log" 2>&1 &
+      churn=$!
+    fi
+    sleep 0.2
+  done 2>/dev/null
+  simfs mark "$SOURCE" >"$work/to"
+  kill "$churn" || true
+  judge backup
+}
+
+watch_restore() {
+  SHEAF_REPOSITORY=$base_repository record restore watch "${scratch[@]}"
+  sleep 15 # for machines that wake late
+  judge restore
+}
+
+serve() {
+  if among "$SIMFS_HOSTS"; then
+    PORT=$source_port "$site" simfs "$HOST" "$work/source" --files "$FILES" --sizes tiny --seed $((n + 1)) "${shape[@]}"
+  fi
+  if among "$TARGET_HOSTS"; then
+    SIMFS_HOSTS=$TARGET_HOSTS PORT=$target_port "$site" simfs "$HOST" "$work/target" --preset empty
+  fi
+  if among "$watcher" && [[ ! -e $work/made ]]; then sheaf init && touch "$work/made"; fi
+}
+
+start() {
+  if wanted backup; then
+    among "$watcher" && watch_backup &
+    among "$BACKUP_HOSTS" && take_part backup "$BACKUP_HOSTS" $((6000 + 10 * n)) backup "$SOURCE" -- &
+  fi
+  if wanted restore; then
+    among "$watcher" && watch_restore &
+    among "$RESTORE_HOSTS" && SHEAF_REPOSITORY=$base_repository take_part restore "$RESTORE_HOSTS" $((6500 + 10 * n)) \
+      restore latest "$target" "${restore_options[@]}" -- "${scratch[@]}" &
+  fi
+}
+
+mkdir -p "$work"
+case $1 in
+  serve | start) setsid "$0" "in-session" "$n" "$1" >>"$RECORDS/round$n.$HOST.log" 2>&1 </dev/null ;;
+  in-session) echo $$ >>"$work/sessions" && "$3" ;;
+  judge) for kind in backup restore; do if among "$watcher" && wanted $kind; then judge $kind; fi; done ;;
+  lose)
+    among "$watcher" || exit 0
+    for host in $LOST; do
+      kind=backup && HOST=$host among "$RESTORE_HOSTS" && kind=restore
+      echo "{\"at\": $(date +%s.%N), \"type\": \"fault\", \"fault\": \"lose-machine\", \"job\": \"$host-\"}" \
+        >>"$RECORDS/$kind$n.notes.json"
+    done
+    ;;
+  stop)
+    touch "$work/sessions"
+    ps -o pid= --sid "$(paste -sd, "$work/sessions")" 2>/dev/null | xargs -r kill -KILL || true
+    rm "$work/sessions"
+    ;;
+  *) sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2 ;;
+esac
