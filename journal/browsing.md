@@ -60,8 +60,8 @@ One run each on the 20 million files, at a load of 75 to 115, before and after:
   of 96: 44% of the time is still loading blocks, which neighbouring stretches load again on other threads.
 - With one stretch for each subdirectory that was left, a walk fell into crumbs, and `ls -R` took 45 s, much of it in looking through them
   under the lock. Siblings are now grouped by the size of those that were walked, and short texts are joined.
-- Small batches double `dump`'s CPU, as each opens content blocks that its neighbours open too. That is worst in one huge directory,
-  whose names say nothing of where the contents lie.
+- Small batches double `dump`'s CPU, as each opens blocks that its neighbours open too. That is worst in one huge directory,
+  whose names say nothing of where the contents lie. Reading tiny files once for a whole stretch took 667,000 of them from 111 s of CPU to 29 s.
 - One dump in four failed with "Can't allocate memory for Pathname" under `MALLOC_ARENA_MAX=4`. libarchive reads `errno` after a name
   that is not UTF-8, without having set it.
 

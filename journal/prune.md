@@ -66,3 +66,9 @@ comparison leans the other way: the young one's full backup has just met all the
 times the calls. At this size a night is also mostly fixed cost, about 0.6 s. The stored bytes, which depend on neither,
 were 1.14 times the young one's, with one merge among the seven nights. Both runs were made when "lately" meant 30 s
 ([it is now two days](reading-from-simfs.md#what-rests-on-a-clock)). A year at millions of files has not been played.
+
+## A comparison that flattered
+
+`bench/year.py` first compared the last nights with a young repository on the same source, and the old one came out at 0.67 of the
+time. The young one made 19 times the requests: its log registration was new, so it looked again at every file changed in the last two
+days, and the whole played year lies within those. Now a twin site plays its own first nights, turn about with the last ones.

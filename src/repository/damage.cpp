@@ -8,6 +8,7 @@
 #include "repository/catalog.h"
 #include "repository/sealed_object.h"
 #include "table/buffered_sink.h"
+#include "table/reader.h"
 #include "table/writer.h"
 
 namespace sheaf {
@@ -26,7 +27,7 @@ void forEachReport(Repository& repository, const std::string& source,
   for (const std::string& key : listKeys(repository.store(), fmt::format("damage/{}/", source))) {
     Table rows;
     try {
-      rows = getSealed<Table>(repository.store(), repository.sealer(), key);
+      rows = loadDamageReport(repository, key);
     } catch (const Error& error) {
       // A lost report must not stop backups. The next check writes it again.
       if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
@@ -36,6 +37,12 @@ void forEachReport(Repository& repository, const std::string& source,
 }
 
 }  // namespace
+
+Table loadDamageReport(Repository& repository, const std::string& key) {
+  auto rows = getSealed<Table>(repository.store(), repository.sealer(), key);
+  for (const Segment& segment : rows) verifySegment(repository.store(), repository.sealer(), segment);
+  return rows;
+}
 
 void reportDamage(Repository& repository, const std::string& source,
                   const std::function<std::optional<ObjectId>()>& next) {

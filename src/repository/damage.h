@@ -8,4 +8,7 @@ namespace sheaf {
 void reportDamage(Repository& repository, const std::string& source,
                   const std::function<std::optional<ObjectId>()>& next);
 
+// One object under "damage/". Throws Error(kDamaged) if it, or any of its rows, is unsound.
+Table loadDamageReport(Repository& repository, const std::string& key);
+
 }  // namespace sheaf

@@ -4,7 +4,9 @@
 
 #include "base/retry.h"
 #include "engine/run.h"
+#include "repository/damage.h"
 #include "repository/keys.h"
+#include "repository/sealed_object.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -42,9 +44,10 @@ class RecordCheck {
     forEachDamaged("checks/", [&](const std::string& damage, const std::string&) {
       warning(damage, "the instalments start again");
     });
-    forEachDamaged("damage/", [&](const std::string& damage, const std::string&) {
-      warning(damage, "it listed files to store again, which `check --read-data` lists anew");
-    });
+    for (const std::string& key : listKeys(store_, "damage/")) {
+      const auto damage = damageIn([&] { tolerate(Fault::kNotFound, [&] { loadDamageReport(repository_, key); }); });
+      if (damage) warning(*damage, "it listed files to store again, which `check --read-data` lists anew");
+    }
   }
 
  private:

@@ -1,4 +1,6 @@
+#include "repository/damage.h"
 #include "repository/sealed_object.h"
+#include "upkeep/records.h"
 #include "upkeep/site.h"
 
 namespace sheaf {
@@ -29,6 +31,23 @@ TEST(Check, FindsRowsThatAreAuthenticButWrong) {
   ObjectRecord record{{.type = FileType::kRegular, .size = 100}, ObjectRecord::kWhole};
   record.content = {{1, 2, 3}, 0, 0, 100};
   expectFound([&](Site& site) { site.put(kObjectsTable, recordKey({2, 7}), encodeRecord(record)); }, "is missing");
+}
+
+TEST(Check, ADamagedListOfDamagedFilesIsNamedAndStopsNoBackup) {
+  simulate(1, [] {
+    Site site;
+    uint64_t next = 0;
+    reportDamage(site.repository, "home",
+                 [&] { return ++next < 20'000 ? std::optional(ObjectId{next, randomNumber()}) : std::nullopt; });
+    ASSERT_FALSE(site.repository.damagedFiles("home").empty());
+    const std::string rows = listKeys(site.store, "damage-rows/").at(0);
+    site.store.flip(rows, 100);
+    EXPECT_TRUE(site.repository.damagedFiles("home").empty());
+    std::vector<Problem> found;
+    checkRecords(site.repository, [&](const Problem& problem) { found.push_back(problem); });
+    ASSERT_EQ(found.size(), 1);
+    EXPECT_THAT(found[0].message, HasSubstr(rows));
+  });
 }
 
 TEST(Check, FindsADirectoryThatTheRootDoesNotReach) {
