@@ -99,7 +99,7 @@ bool EntryVisit::capture() {
   if (type_ != FileType::kRegular || entry_.listed.type != type_) {
     if (leaveOut(type_, id_)) return true;
   }
-  if (parent_.way == Way::kNew ? !outcome_.ok() || walk_.mayBeKnown(capture_.attributes)
+  if (parent_.way == Way::kNew ? !outcome_.ok() || walk_.mayBeKnown(id_, capture_.attributes)
                                : parent_.way != Way::kFresh && id_ != guess)
     previous_ = walk_.previous(id_);
   return false;

@@ -54,6 +54,7 @@ class Planner {
     if (finishDeferredWork()) return;
     if (state_.phase == BackupState::kWalk) {
       state_.phase = state_.logged ? BackupState::kCatchUp : BackupState::kRelist;
+      state_.catch_up_began = wallClock();
     } else if (state_.phase == BackupState::kCatchUp) {
       catchUp();
     } else if (state_.phase == BackupState::kRelist) {

@@ -58,6 +58,7 @@ struct BackupState {
   SnapshotInfo result;             // with kDone
   bool shallow = false;            // spreading has just stopped early, in the hope of a short walk
   uint64_t directories_met = 0;    // before the last round
+  Time catch_up_began;
 };
 
 // Ids 3 to 15 go into the manifest, and the next run finds them in its base alone: they start empty.

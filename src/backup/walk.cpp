@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "backup/catchup/marks.h"
+
 namespace sheaf {
 namespace {
 
@@ -29,6 +31,7 @@ Walk::Walk(BackupContext& context, const Stage& stage, const BackupState& state,
       requests(source.info().width),
       has_spare_(hasRows(stage.tables, kSpareTable)),
       has_damage_(hasRows(stage.tables, kDamagedTable)),
+      arrivals_(context.services.cache, tableOf(stage.tables, kArrivals)),
       known_until_((state.base ? state.base->started : state.walk_began).seconds - kClockSlackSeconds) {}
 
 std::optional<Previous> Walk::previous(ObjectId id) {
@@ -37,14 +40,20 @@ std::optional<Previous> Walk::previous(ObjectId id) {
 }
 
 Way Walk::wayForNew(const Attributes& attributes) const {
-  const bool gained_entries = attributes.type == FileType::kDirectory && attributes.mtime.seconds >= known_until_;
-  return has_spare_ || gained_entries ? Way::kUnknown : Way::kNew;
+  // On a night it may be full of known files, which a join finds before they are opened.
+  const bool filled = state.base && attributes.type == FileType::kDirectory && attributes.mtime.seconds >= known_until_;
+  return has_spare_ || filled ? Way::kUnknown : Way::kNew;
 }
 
-bool Walk::mayBeKnown(const Attributes& attributes) const {
-  if (attributes.ctime.seconds >= known_until_) return true;
-  // Beside reading a large file, a lookup costs little.
-  return attributes.type != FileType::kDirectory && (attributes.links > 1 || attributes.size > kChunkBytes);
+bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {
+  const bool directory = attributes.type == FileType::kDirectory;
+  if (!directory && attributes.size > kChunkBytes) return true;
+  // A first run has too many of these, and a small file costs less to read again than to look up.
+  if (!directory && !state.base) return false;
+  // The records of a late move have not been read yet.
+  const bool late = attributes.ctime.seconds >= state.catch_up_began.seconds - kClockSlackSeconds;
+  if (late || (!directory && attributes.links > 1)) return true;
+  return attributes.ctime.seconds >= known_until_ && arrivedKnown(arrivals_, id);
 }
 
 Previous Walk::asPrevious(ObjectId id, ObjectRecord record, bool is_spare) {

@@ -53,7 +53,7 @@ class Walk {
   Way wayForNew(const Attributes& attributes) const;
   // Whether an object in a directory that the catalog lacks is worth a lookup. To be known it must have
   // another link, or have been moved there. If a clock hides that, the object is only read once more.
-  bool mayBeKnown(const Attributes& attributes) const;
+  bool mayBeKnown(ObjectId id, const Attributes& attributes);
   Previous asPrevious(ObjectId id, ObjectRecord record, bool is_spare = false);
   std::optional<Previous> spareOf(ObjectId id);
   // Updates `entry_bytes`.
@@ -94,6 +94,7 @@ class Walk {
  private:
   bool has_spare_;
   bool has_damage_;
+  TableReader arrivals_;
   int64_t known_until_;  // what the catalog holds was true at this second, or later
 };
 

@@ -107,7 +107,7 @@ class Planner {
   // renames them on another would give every round something to follow.
   bool readLate() {
     stage_.tables.erase(kDirtyPlaces);
-    stage_.tables.erase(kArrivals);
+    state_.arrivals_stale = true;
     const std::optional<Cut> departures = logs_.cut();
     const std::optional<Cut> births = logs_.cut();
     if (!departures || !births) return false;
@@ -165,7 +165,7 @@ class Planner {
       case CatchUpState::kRefreshNames:
         stage_.tables.erase(kDirtyObjects);
         // Listing a known directory again may have added or dropped some of them.
-        if (counter(stage_.counters, "directories") != state_.counted) stage_.tables.erase(kArrivals);
+        if (counter(stage_.counters, "directories") != state_.counted) state_.arrivals_stale = true;
         join("refreshing", CatchUpTask::kJoinNames, kDirtyPlaces, CatchUpState::kReadLate, {kArrivals});
         break;
       case CatchUpState::kFollow:

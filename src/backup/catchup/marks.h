@@ -4,6 +4,7 @@
 
 #include "backup/state.h"
 #include "engine/step.h"
+#include "table/reader.h"
 
 namespace sheaf {
 
@@ -72,6 +73,9 @@ void markObject(Step& step, ObjectId id, uint8_t flags);
 // For the records of one log from `index` on.
 void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Writers& writers);
 void carryWriters(Step& step, ObjectId id, int64_t count);
+
+// By kArrivals: it took a name before the second cut, and the catalog had it.
+bool arrivedKnown(TableReader& arrivals, ObjectId id);
 
 // The latest of these counts, and within a stage the second.
 inline void markUnnamed(Step& step, ObjectId id) { step.put(kUnnamed, idKey(id), {}); }

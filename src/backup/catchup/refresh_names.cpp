@@ -41,8 +41,8 @@ void reportFailure(const DirtyPlace& dirty, int error, Step& step) {
 }
 
 std::optional<FileType> knownType(CatchUpTools& tools, ObjectId id) {
-  if (const std::optional<Bytes> type = tools.table(kArrivals).get(idKey(id)))
-    return decode<std::optional<FileType>>(*type);
+  const std::optional<Bytes> type = tools.state.arrivals_stale ? std::nullopt : tools.table(kArrivals).get(idKey(id));
+  if (type) return decode<std::optional<FileType>>(*type);
   const std::optional<ObjectRecord> record = tools.catalog.record(id);
   return record ? std::optional(record->attributes.type) : std::nullopt;
 }
