@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from mounts import Local, needs_root
 from programs import simfs
 from sample_tree import MIB, ODD_NAME, assert_same, make_many, make_tree, paths_below
 
@@ -127,6 +128,28 @@ def test_directories_that_nobody_may_enter_are_closed_last(repo, tmp_path):
     without_privilege = ("setpriv", "--bounding-set=-dac_override,-dac_read_search")
     repo.start("restore", "latest", tmp_path / "out", prefix=without_privilege).wait()
     assert_same(tmp_path / "source", tmp_path / "out")
+
+
+@needs_root
+def test_a_path_below_a_root_that_is_not_writable(repo, source, tmp_path):
+    out = tmp_path / "out"
+    (out / "docs").mkdir(parents=True)
+    out.chmod(0o555)
+    without_privilege = ("setpriv", "--bounding-set=-dac_override")
+    repo.start("restore", "latest", out, "--path", "docs", "--overwrite", "always", prefix=without_privilege).wait()
+    assert os.listdir(out) == ["docs"]
+    assert_same(source / "docs", out / "docs")
+
+
+@needs_root
+def test_another_filesystem_may_be_mounted_inside_the_target(repo, owned, tmp_path):
+    mount = owned(Local, "tmpfs").path
+    source = tmp_path / "source"
+    source.mkdir()
+    make_tree(source / mount.name)
+    repo.backup(source)
+    repo("restore", "latest", mount.parent, "--path", mount.name, "--overwrite", "always")
+    assert_same(source / mount.name, mount)
 
 
 def start_and_freeze(repo, out, *options):
