@@ -69,8 +69,7 @@ would leave more late records to the next than it had itself. An object that is 
 Settling climbs from each choice of place to the root. It took the late objects in the order of their ids, so those climbs were
 scattered, and one task made them for all directories. On separate machines with 24 million files that took 24 s. Now the objects
 are sorted by place, and parallel tasks do the directories' lookups first. With 6 million files, 20 ms added to each GET and 5,000
-changes a second, settling went from 3,106 GETs and 4.1 s to 1,808 and 3.0 s (one run each). Marking detached directories from the top
-down would avoid the climbs altogether, and was not tried.
+changes a second, settling went from 3,106 GETs and 4.1 s to 1,808 and 3.0 s (one run each). [catch-up-requests.md](catch-up-requests.md) goes on from there.
 
 ## Nights
 
@@ -105,6 +104,13 @@ The plain seeds passed as soon as the audit did. Everything else came from the s
 | hazards, 1 seed in 25,000 | A moved directory's only row lay in a detached one, so the exclude rules were not applied again below it | any of an ancestor's places may lead to the root |
 | 2 of 12,000 seeds that all had rules on paths | Settling pieced together a path that never existed, and a rule matched it | such a path removes nothing that has been read |
 | the judge | A directory that died before it was read again kept stale attributes, unlisted | it is marked old and listed; the oracle now checks directories' times |
+| the oracle, once it counted links: 36 of 1,000 seeds | A link that was renamed late was absent if its file had another name | see below |
+| hazards, 1 seed in 4,000 | A directory moved while its lookups failed. When they succeeded the records were gone, and what its old path excluded stayed out | a lookup that changes a directory's name has the rules applied again |
+| hazards, 1 seed in 15,000 | After a gap, what had left an unreadable directory had two names, and the audit refused every run | one name is kept, and the other carried over |
+
+**Links.** Without an order of the records, `b` to `a` and then `a` to `x` looks like `a` to `x` and then `b` to `a`: one link, or two. So tracing each link
+cannot work. A file claims as many places as it has links, first those that it never arrived at, and may get a name too many if some links lie outside.
+The first version trusted the record's count, and gave two names to files that had lost a link and then died (30 of 4,000 seeds).
 
 With evenly spread churn, leaving out the second cut failed none of 15,000 seeds: the real cuts read all logs at once,
 so little falls between their reads. Two thirds of the seeds now make bursts of changes there.

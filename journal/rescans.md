@@ -35,6 +35,9 @@ Two remedies made it worse. On MinIO, with 3 million files, 16 walkers and a cat
 We had guessed that larger ranges would keep a page on one walker. With few ranges, most walkers seem to live on stolen pieces of all of
 them. Stealing runs of neighbouring tasks is the next thing to try.
 
+The excess is mostly a fixed amount, and not a factor. With 16 walkers, a rescan read 1.04 GB for a catalog of 0.15 GB, and on MinIO 2.06 GB for one of 0.75 GB.
+With pages, segments and caches cut to a 32nd, so that the small catalog stands for one of 130 million files, it read 0.19 GB. So we left it.
+
 It needs listings that give ids, and rules that do not depend on paths. Other sources go down the tree, with the cursors.
 
 **Finding deletions** needs a directory's whole listing in name order, and listings come in hash order. Up to 12 MiB one

@@ -27,8 +27,7 @@ more than the times.
 | Rounds | 2,008,138 | 1,613,843 | 47 | 94 |
 | **Rounds, upper levels first** | 2,002,224 | 1,986,408 | 14 | 46 |
 
-**What churn costs now.** 10 million files, 12 walkers, load about 40, one run each. The aim of 10% is missed here; about half of the
-extra time is the catch-up.
+**What churn cost then.** 10 million files, 12 walkers, load about 40, one run each. [churn-cost.md](churn-cost.md) has what came after.
 
 | | Files read | Requests | Sheaf's CPU, s | Walk, s | Run, s |
 |---|---|---|---|---|---|

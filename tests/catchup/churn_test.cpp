@@ -73,12 +73,12 @@ TEST_P(WithoutRule, AKnownSeedFails) {
 TEST_P(WithoutRule, DISABLED_FailsInSomeSeeds) { EXPECT_GT(sweep(Hazards::kNone, GetParam().rule), 0); }
 
 INSTANTIATE_TEST_SUITE_P(Churn, WithoutRule,
-                         testing::Values(Omission{"TwoCuts", ChurnRule::kTwoCuts, 57},
-                                         Omission{"RecheckOldRows", ChurnRule::kRecheckOldRows, 35},
-                                         Omission{"CarryOver", ChurnRule::kCarryOver, 1294},
+                         testing::Values(Omission{"TwoCuts", ChurnRule::kTwoCuts, 114},
+                                         Omission{"RecheckOldRows", ChurnRule::kRecheckOldRows, 14},
+                                         Omission{"CarryOver", ChurnRule::kCarryOver, 1061},
                                          Omission{"FollowDepartures", ChurnRule::kFollowDepartures, 3},
-                                         Omission{"KeepDeadParents", ChurnRule::kKeepDeadParents, 73},
-                                         Omission{"UnpinMovedDirectories", ChurnRule::kUnpinMovedDirectories, 70}),
+                                         Omission{"KeepDeadParents", ChurnRule::kKeepDeadParents, 435},
+                                         Omission{"UnpinMovedDirectories", ChurnRule::kUnpinMovedDirectories, 96}),
                          [](const auto& test) { return test.param.name; });
 
 }  // namespace
