@@ -36,7 +36,7 @@ def main() -> int:
     parser.add_argument("names", nargs="*", metavar="NAME", help="by default all")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the number of files")
     parser.add_argument("--repeat", type=int, default=1)
-    parser.add_argument("--dir", type=Path, default=Path("/var/tmp"), help="on a disk with 70 GB free")
+    parser.add_argument("--dir", type=Path, default=Path("/var/tmp"), help="on a disk with 30 GB free")
     parser.add_argument("--no-judge", action="store_true", help="trust a backup's own verdict, to tune faster")
     options = parser.parse_args()
     if unknown := set(options.names) - set(BENCHMARKS):

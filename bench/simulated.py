@@ -1,7 +1,6 @@
 """The benchmarks on simfs. Each snapshot is checked by the judge, outside the timing."""
 
 import signal
-import statistics
 import time
 from contextlib import ExitStack
 
@@ -51,22 +50,30 @@ def four(bench: Bench) -> Figures:
     return {"s": run.seconds, "/floor": run.seconds / run.floor, "ops": run.metadata_operations / run.summary["files"]}
 
 
-def sizes(bench: Bench) -> Figures:
-    """Small files, real sizes, and one huge file. The floor counts the repository's disk too."""
-    runs, rates = {}, []
-    for name, files, options in (("small", 4 * MILLION, ()), ("real", 40000, ()),
-                                 ("huge", 1, ("--huge-file", bench.scaled(64 << 30)))):
-        with bench.site(files, *options, sizes=name.replace("huge", "tiny")) as site:
-            runs[name] = site.backup()
-            site.check_contents()
-        rates.append(bench.disk_rate(runs[name].summary["bytes_stored"] // 4))
-    disk = statistics.median(rates)
-    figures = {"disk_GB/s": disk / 1e9, "disk_best/worst": max(rates) / min(rates)}
-    for name, run in runs.items():
-        figures |= {f"{name}_s": run.seconds, f"{name}_GB/s": run.summary["bytes_read"] / run.seconds / 1e9,
-                    f"{name}_cpu": run.cpu_share,
-                    f"{name}/floor": run.seconds / max(run.floor, run.summary["bytes_stored"] / disk)}
-    return figures
+def contents(bench: Bench, sizes: str, files: int, *options: object) -> Figures:
+    """The floor counts the repository's disk too, which is timed afterwards on as many bytes."""
+    with bench.site(files, *options, sizes=sizes) as site:
+        run = site.backup()
+        site.check_contents()
+    stored = run.summary["bytes_stored"]
+    disk = bench.disk_rate(stored)
+    return {"s": run.seconds, "GB/s": run.summary["bytes_read"] / run.seconds / 1e9, "cpu": run.cpu_share,
+            "disk_GB/s": disk / 1e9, "/floor": run.seconds / max(run.floor, stored / disk)}
+
+
+def small(bench: Bench) -> Figures:
+    """1.5 million files of `small` sizes."""
+    return contents(bench, "small", 3 * MILLION // 2)
+
+
+def real(bench: Bench) -> Figures:
+    """16,000 files of `real` sizes."""
+    return contents(bench, "real", 16000)
+
+
+def huge(bench: Bench) -> Figures:
+    """One file of 24 GiB."""
+    return contents(bench, "tiny", 1, "--huge-file", bench.scaled(24 << 30))
 
 
 def shapes(bench: Bench) -> Figures:
@@ -138,14 +145,14 @@ def crowd(bench: Bench) -> Figures:
 
 
 def commits(bench: Bench) -> Figures:
-    """1,000 busy jobs that commit ever more often, until the lead or the ledger cannot follow. No run is finished."""
+    """100 busy jobs that commit ever more often, until the lead or the ledger cannot follow. No run is finished."""
     figures: Figures = {}
-    count, window = bench.scaled(1000), 6
-    for seconds in (2, 0.5, 0.1):
+    count, window = bench.scaled(100), 4
+    for seconds in (0.2, 0.05, 0.01):
         with bench.site(1000 * MILLION, mds=8) as site:
             backup = site.repo.start("backup", site.source, "--jobs", count, "--walkers", 1,
                                      "--checkpoint-interval", seconds)
-            wait_until(lambda: len(backup.lines("steal")) >= count - 1, "every job to have a shard", 90)
+            wait_until(lambda: len(backup.lines("steal")) >= count - 1, "every job to have a shard")
             # Walkers that wait for the source leave the cores to the commits.
             simfs("set", site.source, "--latency-us", 3_000_000, "--slots", 1_000_000)
             time.sleep(4)
@@ -224,5 +231,5 @@ def stalled_store(bench: Bench) -> Figures:
     return peaks
 
 
-BENCHMARKS = (full, first, tenth, four, sizes, shapes, jobs, restore, memory, large, interval, division, crowd,
-              commits)
+BENCHMARKS = (full, first, tenth, four, small, real, huge, shapes, jobs, restore, memory, large, interval, division,
+              crowd, commits)
