@@ -16,9 +16,6 @@ constexpr size_t kFanOut = 64;
 constexpr uint64_t kLeastStayingWork = 256 * kKiB;
 // A shard's layers of one tier differ in size by less than 2^kTierBits.
 constexpr int kTierBits = 4;
-// Small layers are merged sooner, while the source sets the pace, so that one pass is left at the end.
-constexpr size_t kSmallFanIn = 16;
-constexpr uint64_t kMostSmallLayer = 16 * kMiB;
 constexpr uint64_t kMostTieredLayer = 256 * kMiB;
 
 struct Merge {
@@ -146,7 +143,7 @@ bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole, ui
 std::vector<Task> takeTierMerges(Tables& tables) {
   std::vector<Task> tasks;
   for (auto& [id, table] : tables) {
-    if (table.size() < kSmallFanIn) continue;
+    if (table.size() < kFanIn) continue;
     std::map<int, std::vector<Layer>> tiers;
     for (Layer& layer : layersOf(table)) {
       tiers[static_cast<int>(std::bit_width(layer.work)) / kTierBits].push_back(std::move(layer));
@@ -154,9 +151,7 @@ std::vector<Task> takeTierMerges(Tables& tables) {
     table.clear();
     for (const auto& [tier, layers] : tiers) {
       const uint64_t work = layers.front().work;
-      size_t count = work > kMostTieredLayer ? 0 : layers.size() / kFanIn * kFanIn;
-      if (count == 0 && work >= kLeastStayingWork && work < kMostSmallLayer && layers.size() >= kSmallFanIn)
-        count = layers.size();
+      const size_t count = work > kMostTieredLayer ? 0 : layers.size() / kFanIn * kFanIn;
       append(table, segmentsOf(std::span(layers).subspan(count)));
       for (Task& task : mergeTasks(id, segmentsOf(std::span(layers).first(count)), Deletions::kShow)) {
         tasks.push_back(std::move(task));
