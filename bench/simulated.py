@@ -1,7 +1,10 @@
 """The benchmarks on simfs. Each snapshot is checked by the judge, outside the timing."""
 
+import os
 import signal
 import time
+import zlib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 from harness import Bench, Figures, Sheaf, peak_memory, process_cpu_seconds, simfs, timed, wait_until
@@ -89,18 +92,42 @@ def shapes(bench: Bench) -> Figures:
         "skew/floor": skewed.seconds / skewed.floor,
         "2ms_rate": bench.full(EVEN, "--latency-us", 2000, "--slots", 427).rate / even.rate,
     }
-    with bench.site(EVEN) as site:
-        churn = site.source.start_churn("--seconds", 3600, "--rate", 5000)
+    return figures | {"churn/even": churned(bench, EVEN) / even.seconds}
+
+
+def churned(bench: Bench, files: int) -> float:
+    with bench.site(files) as site:
+        changes = site.source.start_churn("--seconds", 3600, "--rate", 5000)
         time.sleep(1)
-        figures["churn/even"] = site.backup(judge=False).seconds / even.seconds
-        churn.kill()
+        seconds = site.backup(judge=False).seconds
+        changes.kill()
         site.judge()
-    return figures
+    return seconds
+
+
+def churn(bench: Bench) -> Figures:
+    """The run of `first` under 5,000 changes a second."""
+    return {"s": churned(bench, 20 * MILLION)}
+
+
+def cores(bench: Bench) -> Figures:
+    """What the cores are worth: compression alone on half of them, and on all, over that on one."""
+    text = os.urandom(2 << 20).hex().encode()
+
+    def compress(_: int) -> None:
+        for _ in range(bench.scaled(20)):
+            zlib.compress(text, 1)
+
+    def rate(threads: int) -> float:
+        with ThreadPoolExecutor(threads) as pool:
+            return threads / timed(lambda: list(pool.map(compress, range(threads))))
+
+    one, count = rate(1), len(os.sched_getaffinity(0))
+    return {f"{threads}/1": rate(threads) / one for threads in (max(1, count // 2), count)}
 
 
 def jobs(bench: Bench) -> Figures:
-    """1 and 16 jobs of one walker, with enough metadata servers not to be the limit. Then, to show what the cores
-    allow, 16 backups at once that share nothing but the source."""
+    """1 and 16 jobs of one walker, with enough metadata servers; and 16 backups that share only the source."""
     figures: Figures = {}
     for count in (1, 16):
         with bench.site(count * MILLION, mds=32) as site:
@@ -231,5 +258,5 @@ def stalled_store(bench: Bench) -> Figures:
     return peaks
 
 
-BENCHMARKS = (full, first, tenth, four, small, real, huge, shapes, jobs, restore, memory, large, interval, division,
-              crowd, commits)
+BENCHMARKS = (full, first, tenth, four, small, real, huge, shapes, churn, jobs, cores, restore, memory, large, interval,
+              division, crowd, commits)
