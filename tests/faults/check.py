@@ -79,7 +79,9 @@ def released(record: list[Line], fault: Line) -> float:
         owned = {shard for shard, job in status["shards"].items() if job.startswith(fault["job"])}
         held |= owned
         waiting = owned or any(status["shards"].get(shard) == "" for shard in held)
-        if status["asked"] > fault["at"] and not waiting and not (status.get("lead") or "").startswith(fault["job"]):
+        # An answer that the run is closed holds for later too, whenever it was asked for.
+        current = status["asked" if status["run"] else "at"] > fault["at"]
+        if current and not waiting and not (status.get("lead") or "").startswith(fault["job"]):
             return float(status["at"])
     return math.inf
 

@@ -52,6 +52,13 @@ def test_a_fault_is_blamed_only_for_shards_that_existed(tmp_path, shards, second
     assert check(record, tmp_path)[1]["recoveries"] == [["lose-machine", seconds]]
 
 
+def test_a_lead_that_is_lost_as_the_run_closes_needs_no_successor(tmp_path):
+    record = true_record()
+    record["after"].update(asked=2.9, at=3.1, run=None, lead=None, shards={})
+    del record["takeover"]
+    assert check(record, tmp_path)[0] == 0
+
+
 @pytest.mark.parametrize("line, change, finding", [
     ("checkpoint", {"saved": 6}, "6 files were acknowledged"),
     ("after", {"run": "other"}, "started over"),
@@ -62,6 +69,7 @@ def test_a_fault_is_blamed_only_for_shards_that_existed(tmp_path, shards, second
     ("snapshot", {"files": 8}, "differ"),
     ("snapshot", {"verdict": "partial"}, "did not end complete"),
     ("after", {"at": 14, "asked": 14}, "no successor"),
+    ("after", {"asked": 2.9}, "no successor"),
     ("successor", {"at": 14}, "no successor"),
     ("after", {"shards": {"s": ""}}, "no successor"),
 ])
