@@ -48,6 +48,26 @@ class Changes {
   uint64_t base_stamp_;
 };
 
+// Checks that each wait for the store. Directories that moved have neighbouring ids, so one task may
+// meet thousands.
+class Lookups {
+ public:
+  void add(std::function<void()> check) {
+    waiting_.push_back(std::move(check));
+    if (waiting_.size() == kMostWaiting) finish();
+  }
+  void finish() {
+    parallelFor(waiting_.size(), kAtOnce, [this](size_t i) { waiting_[i](); });
+    waiting_.clear();
+  }
+
+ private:
+  static constexpr size_t kMostWaiting = 1024;
+  static constexpr size_t kAtOnce = 8;
+
+  std::vector<std::function<void()>> waiting_;
+};
+
 // Cuts the range into slices with equal shares of the changes, and no more of the catalog than they span.
 std::vector<KeyRange> sliceChanges(Changes changes, size_t group_bytes) {
   std::vector<Bytes> keys;
@@ -244,6 +264,7 @@ void Auditor::run(const Task& task, Step& step, const AuditHooks& hooks) {
 void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& hooks) {
   uint64_t sum = 0;
   std::optional<ObjectId> checked;
+  Lookups lookups;
   Cursor before = base_.names.scan(range);
   // A row of this run beats every row of the base, so the winner among them is the catalog's.
   for (Changes changes(changed_names_, range, base_stamp_); changes.row(); changes.next()) {
@@ -256,11 +277,14 @@ void Auditor::auditNames(const KeyRange& range, Step& step, const AuditHooks& ho
     const ObjectId parent = keyId(row.key);
     // A directory of the base that is gone is checked for entries where its object is.
     if (std::exchange(checked, parent) == parent || (before.row() && keyId(before.row()->key) == parent)) continue;
-    const std::optional<ObjectRecord> record = catalog_.record(parent);
-    if (!record || record->attributes.type != FileType::kDirectory) {
-      hooks.defect({parent, "has entries but is no directory of the snapshot"});
-    }
+    lookups.add([&, parent] {
+      const std::optional<ObjectRecord> record = catalog_.record(parent);
+      if (!record || record->attributes.type != FileType::kDirectory) {
+        hooks.defect({parent, "has entries but is no directory of the snapshot"});
+      }
+    });
   }
+  lookups.finish();
   step.count(kNameSum, sum);
 }
 
@@ -275,6 +299,7 @@ std::optional<ObjectId> Auditor::newParent(ObjectId directory) {
 void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& hooks) {
   Sums now;
   Sums then;
+  Lookups lookups;
   Cursor base = base_.objects.scan(range);
   for (Changes changes(changed_objects_, range, base_stamp_); changes.row();) {
     const auto [old, object] = readChanged(changes, base, hooks);
@@ -287,13 +312,18 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
       if (base_stamp_ == 0) {
         noteParent(step, object.id, object.parent);
       } else {
-        (old.record ? from_moved_ : among_new_).climb(object.parent, step);
+        lookups.add([&step, climber = old.record ? &from_moved_ : &among_new_, parent = object.parent] {
+          climber->climb(parent, step);
+        });
       }
     }
     const bool was_directory = old.type() == FileType::kDirectory && object.type() != FileType::kDirectory;
-    if (was_directory && catalog_.names.scan(prefixRange(idKey(object.id))).row())
-      hooks.defect({object.id, "is gone but has entries"});
+    if (!was_directory) continue;
+    lookups.add([&, id = object.id] {
+      if (catalog_.names.scan(prefixRange(idKey(id))).row()) hooks.defect({id, "is gone but has entries"});
+    });
   }
+  lookups.finish();
   step.count(kFiles, now.files - then.files);
   step.count(kDirectories, now.directories - then.directories);
   step.count(kBytes, now.bytes - then.bytes);

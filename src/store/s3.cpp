@@ -171,7 +171,7 @@ class S3Store final : public Store {
   }
 
   Bytes get(const std::string& key) override {
-    HttpResponse response = send(request("GET", target(key)));
+    HttpResponse response = fetch(request("GET", target(key)));
     if (response.status != 200) failRead(response, key);
     return std::move(response.body);
   }
@@ -182,7 +182,7 @@ class S3Store final : public Store {
     if (size == 0) return (offset == 0 ? get(key) : getRange(key, offset - 1, 1)).substr(0, 0);
     HttpRequest read = request("GET", target(key));
     read.headers.push_back(fmt::format("Range: bytes={}-{}", offset, offset + size - 1));
-    HttpResponse response = send(read);
+    HttpResponse response = fetch(read);
     if (response.status == 200) {  // A server may ignore the range.
       response.body = response.body.substr(std::min(offset, response.body.size()), size);
     } else if (response.status != 206) {
@@ -262,6 +262,13 @@ class S3Store final : public Store {
     HttpResponse response = service_.send(request);
     bucket_seen_ |= response.status < 300;
     return response;
+  }
+
+  // A member of MinIO that has just started, and sees too few of the others, denies objects that they hold.
+  HttpResponse fetch(const HttpRequest& read) {
+    HttpResponse response = send(read);
+    if (response.status != 404) return response;
+    return service_.findSuccess(read).value_or(std::move(response));
   }
 
   [[noreturn]] void failRead(const HttpResponse& response, const std::string& key) const {

@@ -64,6 +64,12 @@ def test_store_gives_up_on_a_right_to_write_that_was_withdrawn(owned, minio):
     assert "AccessDenied" in contract("store", f"s3:http://{proxy.address}/sheaf", minio.env, "BearsARepeatedPut*", 1)
 
 
+def test_store_asks_the_other_endpoints_before_it_calls_an_object_missing(owned, minio):
+    unaware = owned(FaultyProxy, minio.address, lambda _, method: (404, "NoSuchKey") if method == "GET" else None)
+    contract("store", f"s3:http://{unaware.address},{minio.address}/sheaf", minio.env, "WritesIntoAFolder*")
+    assert next(unaware.numbers) > 100
+
+
 def test_store_names_a_wrong_secret(minio):
     env = {**minio.env, "AWS_SECRET_ACCESS_KEY": "wrong"}
     assert "SignatureDoesNotMatch" in contract("store", minio.location(), env, "BearsARepeatedPut*", 1)

@@ -64,6 +64,19 @@ HttpResponse HttpService::send(const HttpRequest& request) {
   }
 }
 
+std::optional<HttpResponse> HttpService::findSuccess(const HttpRequest& request) {
+  std::optional<HttpResponse> success;
+  if (endpoints_.size() == 1) return success;
+  parallelFor(endpoints_.size(), kMaxRequests, [&](size_t i) {
+    const Budget::Lease lease = requests_.take();
+    if (success || endpoints_[i].down) return;
+    HttpResponse response = attempt(endpoints_[i], request, 0);
+    if (response.status == 0) endpoints_[i].down = true;
+    if (response.status >= 200 && response.status < 300) success = std::move(response);
+  });
+  return success;
+}
+
 // The least busy of those that are well, taking turns among equals.
 HttpService::Endpoint& HttpService::choose() {
   Endpoint* best = nullptr;

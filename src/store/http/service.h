@@ -34,6 +34,9 @@ class HttpService {
   // Waits as a fiber, and can be cancelled. Throws Error(kUnavailable) once no endpoint has answered
   // any request for some seconds, or this one has been refused for a minute.
   HttpResponse send(const HttpRequest& request);
+  // For an answer that one endpoint may give wrongly: asks each that is well, once, and returns a
+  // success if there is one. With a single endpoint there is nobody else to ask.
+  std::optional<HttpResponse> findSuccess(const HttpRequest& request);
 
  private:
   struct Endpoint {
