@@ -2,7 +2,7 @@
 """Plays a year of uneven nights on simfs, with upkeep killed at random, and judges what is kept.
 
 Turn about with its last nights, a twin of the site plays its own first nights after the full backup, with as many
-changes. So the two are compared under the same load of the machine.
+changes. So the two are compared under the same load of the machine. It needs Debian's faketime.
 """
 
 import argparse
@@ -24,6 +24,9 @@ from programs import Sheaf, Simfs, run, simfs  # noqa: E402
 POLICY = ("--keep-daily", 30, "--keep-monthly", 12)
 COMPARED_NIGHTS = 7
 RESTORES = 3
+# A few changed files are looked at each night until they are two days old, which none gets to be in a year that takes
+# minutes. So they are let go by one backup with a later clock, before the nights that are compared.
+DAYS_LATER = ("env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "faketime", "-f", "+3d")
 Figures = dict[str, Any]
 
 
@@ -96,7 +99,9 @@ class Year:
         pairs = []
         for night in range(2, self.options.nights + 1):
             self.change(self.source, night, compared=night > last_alone)
+            self.repo.prefix = DAYS_LATER if night == last_alone else ()
             cost = self.back_up(self.repo, night)
+            self.repo.prefix = ()
             show("night", cost)
             if night == last_alone:
                 self.young("init")
@@ -148,6 +153,7 @@ class Year:
 def misses(year: Figures) -> list[str]:
     targets = {
         "a late night costs at most 1.5 times an early one": year["night_growth_in_seconds"] <= 1.5,
+        "and makes at most 1.5 times the requests": year["night_growth_in_source_operations"] <= 1.5,
         "the repository is at most 1.3 times its live data": year["stored_over_live"] <= 1.3,
         "the last restore has half the first one's rate": year["restore_rate"] >= 0.5,
         "versions answers within 2 s": year["versions"]["seconds"] <= 2,
