@@ -27,7 +27,8 @@ three can: under its real name, with no name, or in a directory that has been re
 | **A link from the workshop** (2a97c2a) | 1.48, 1.48 s | 8.2, 8.4 s |
 | A link, from no name (8cd94e9, "Try making small files without a name") | 1.30, 1.39 s | 7.9, 7.6 s |
 
-Linux takes one lock for the whole filesystem in a rename between directories, and none in a link. Each process has
+Linux takes one lock for the whole filesystem in a rename between directories, and none in a link. On CephFS through FUSE,
+2,000 files took 6.4 and 6.9 s before, and 4.4 and 5.4 s with links. Each process has
 subdirectories of its own in the workshop, since making a file locks its directory.
 
 On simfs the workshop is striped over all metadata servers, and a temporary name picks the server of the real one, so the

@@ -50,14 +50,18 @@ subtrees, or walkers reading the same block, was not found out.
   is the mode 1700, on the directory itself.
 - **Batches** went from 4,096 names to 1,024 on a wrong diagnosis: a test saw no steal, and the cause was that stages start
   already split. They stayed small, since a running task cannot be stolen; the two sizes were not compared.
-- **The name of a run** comes from the command as typed, so that it resumes after `latest` has moved. The names of temporary
-  files also hold the snapshot's id, or the holes of one snapshot's file could keep another's bytes.
+- **The name of a run** comes from the command as typed, so that it resumes after `latest` has moved. Temporary files have
+  [names that are used once](late-walkers.md).
 
 ## The rate
 
 The aim was 500,000 `tiny` files a second into simfs on 32 cores. Three restores of 4 million, into 16 metadata servers, took 15.8,
 17.8 and 24 s at a load of about 70: 253,000 a second at best. Sheaf used 117 to 123 s of CPU and simfs 81 to 86 s, which 32 idle
 cores would have to spend 6.3 s on; the busiest server's floor was 3.9 s, for 3.3 operations a file. No run on a quiet machine was made.
+
+Fewer calls in flight were expected to save cache misses, and cost system calls instead. The same restore, at a load of 45 to 85,
+took 11.6 to 13.0 s with 256 calls for each walker, 9.5 and 10.8 s with 512, 8.4 to 10.5 s with 1,024, 9.0 to 10.5 s with 2,048 and 8.1 to
+10.6 s with 4,096. The last three are within the noise; the servers' CPU time was lower with 2,048 than with 1,024 in three pairs of three, so it has that.
 
 On ext4, 476,216 files of 2.3 GiB took 15 s at a load of 85, and 51 s of CPU. Of that, 78% was in system calls: 25% creating,
 21% writing, and 18% renaming the temporary to its real name. Renaming takes the directory's lock a second time.

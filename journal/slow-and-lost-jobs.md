@@ -31,6 +31,9 @@ Under caps there are no races: all jobs are slow, and the rival would spend the 
 
 The 49.9 s came at a load of 140, with gaps of up to 5 s in which no job committed. About 9 s of it were the slow job's.
 
+A later, steadier round had 4 million files and a load of 40 to 110: 25.5 and 24.0 s without a fault, 25.7 and 25.8 s with one job
+limited, 32.2 and 31.3 s with the lead's job limited, and 23.8 and 29.1 s with one host frozen for good.
+
 **A wrong guess.** The patience was first 1 s plus twice the idle job's last checkpoint. That one is usually empty and quick, so
 on a saturated disk 2 healthy runs of 5 got rivals. It is now 1.5 s plus three times its slowest recent checkpoint.
 

@@ -14,7 +14,8 @@ using simfs::Batch;
 using simfs::Errno;
 using simfs::Id;
 
-constexpr size_t kCallsInFlight = 1024;
+// Far more than the servers have slots for: requests that wait together share a system call.
+constexpr size_t kCallsInFlight = 2048;
 // The hint of a directory that may have been there before. Its names are likely to be taken, so they
 // are looked up before anything is made for them.
 constexpr const char* kMayBeInUse = "in use";
