@@ -103,8 +103,8 @@ bool isFirstName(SnapshotReader& snapshot, const SnapshotEntry& entry, ByteView 
 
 }  // namespace
 
-RangeQueue::RangeQueue(TableReader& table)
-    : ranges_(table.divide({}, kLeastRangeRows, threadCount() * kRangesPerThread, kIdBytes)) {}
+RangeQueue::RangeQueue(TableReader& table, uint64_t least_rows)
+    : ranges_(table.divide({}, least_rows, threadCount() * kRangesPerThread, kIdBytes)) {}
 
 const KeyRange* RangeQueue::take() {
   const size_t index = next_++;
@@ -161,7 +161,7 @@ void scanEntries(const Origin& origin, SnapshotReader& snapshot, const Bytes& pa
     }
     return visitor->finish();
   }
-  RangeQueue ranges(snapshot.objects());
+  RangeQueue ranges(snapshot.objects(), kLeastRangeRows);
   std::mutex finishing;
   ranges.drain(origin, {kThreadCacheBytes}, [&](SegmentCache& cache, ContentReader& /*contents*/) {
     SnapshotReader own(cache, snapshot.snapshot());

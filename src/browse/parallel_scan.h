@@ -32,7 +32,7 @@ void readOnThreads(const Origin& origin, size_t most, ThreadCaches caches, const
 class RangeQueue {
  public:
   // Cuts `table` into enough ranges to keep all cores busy.
-  explicit RangeQueue(TableReader& table);
+  RangeQueue(TableReader& table, uint64_t least_rows);
 
   // Null at the end.
   const KeyRange* take();

@@ -1,11 +1,17 @@
 #include "browse/skipped.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/codec.h"
+#include "base/fiber.h"
 
 namespace sheaf {
 namespace {
+
+// Each takes several lookups in turn, and in a large catalog each of those is a request to the store.
+constexpr size_t kNotesAtOnce = 64;
+constexpr size_t kNotesInBatch = 256;
 
 struct ReasonText {
   const char* name;
@@ -29,25 +35,35 @@ std::string_view keptName(const std::optional<ObjectRecord>& record) {
   return record->old ? "old" : "current";
 }
 
+// One for each name that the note is about.
+std::vector<SkippedName> namesOf(SnapshotReader& snapshot, const Note& note) {
+  const ReasonText text = note.reason < kReasons.size() ? kReasons[note.reason] : ReasonText{"unknown", "was skipped"};
+  const std::string_view kept = keptName(note.id ? snapshot.record(note.id) : std::nullopt);
+  std::vector<SkippedName> names;
+  const auto add = [&](const Place& place) {
+    Bytes path = place.parent ? snapshot.pathOf(place) : snapshot.pathOf(note.id);
+    if (path.starts_with('<') && !note.path.empty()) path = note.path;
+    names.push_back({note, place, std::move(path), text.name, text.meaning, kept});
+    return true;
+  };
+  if (!note.place.parent && note.id) snapshot.forEachPlace(note.id, add);
+  if (names.empty()) add(note.place);
+  return names;
+}
+
 }  // namespace
 
 void forEachSkipped(SnapshotReader& snapshot, const std::function<bool(const SkippedName&)>& visit) {
-  bool going = true;
-  for (Cursor cursor = snapshot.notes().scan({}); going && cursor.row() != nullptr; cursor.next()) {
-    const auto note = decode<Note>(cursor.row()->value);
-    const ReasonText text =
-        note.reason < kReasons.size() ? kReasons[note.reason] : ReasonText{"unknown", "was skipped"};
-    const std::string_view kept = keptName(note.id ? snapshot.record(note.id) : std::nullopt);
-    bool named = false;
-    const auto visit_at = [&](const Place& place) {
-      named = true;
-      Bytes path = place.parent ? snapshot.pathOf(place) : snapshot.pathOf(note.id);
-      if (path.starts_with('<') && !note.path.empty()) path = note.path;
-      going = visit({note, place, std::move(path), text.name, text.meaning, kept});
-      return going;
-    };
-    if (!note.place.parent && note.id) snapshot.forEachPlace(note.id, visit_at);
-    if (!named) visit_at(note.place);
+  for (Cursor cursor = snapshot.notes().scan({}); cursor.row() != nullptr;) {
+    std::vector<Note> notes;
+    for (; cursor.row() != nullptr && notes.size() < kNotesInBatch; cursor.next()) {
+      notes.push_back(decode<Note>(cursor.row()->value));
+    }
+    std::vector<std::vector<SkippedName>> names(notes.size());
+    parallelFor(notes.size(), kNotesAtOnce, [&](size_t i) { names[i] = namesOf(snapshot, notes[i]); });
+    for (const std::vector<SkippedName>& each : names) {
+      if (!std::ranges::all_of(each, visit)) return;
+    }
   }
 }
 

@@ -14,6 +14,8 @@
 namespace sheaf {
 namespace {
 
+// Each change takes several lookups, so even a few are worth a thread.
+constexpr uint64_t kLeastRangeRows = 64;
 // A thread looks things up in two snapshots.
 constexpr ThreadCaches kCaches{12 * kMiB, 4 * kChunkBytes};
 // So few lines are held back and sorted. More come in no order.
@@ -109,7 +111,7 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
   }
   const Table unshared = unsharedObjects(first, second);
   TableReader divided(before.cache, unshared);
-  RangeQueue ranges(divided);
+  RangeQueue ranges(divided, kLeastRangeRows);
   DifferencePrinter printer(session);
   before.copy.add(second);
   ranges.drain(before.origin(session), kCaches, [&](SegmentCache& cache, ContentReader& contents) {
