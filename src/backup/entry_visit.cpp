@@ -34,7 +34,7 @@ size_t EntryVisit::run(EntryCapture* ahead) {
   if (type_ != FileType::kUnknown && leaveOut(type_, id_)) return 0;
   // What may be left out, or passed over, is not read before that is known.
   const bool unsure_of_rules = type_ == FileType::kUnknown && (parent_.cache || !walk_.filter.rules().empty());
-  if ((unsure_of_rules || (parent_.way == Way::kUnknown && !id_)) && identify()) return 0;
+  if ((unsure_of_rules || ((parent_.way == Way::kUnknown || parent_.filled) && !id_)) && identify()) return 0;
   return parent_.way == Way::kRelist ? takeForPass() : takeForWalk();
 }
 
@@ -137,6 +137,12 @@ size_t EntryVisit::takeCaptured() {
 }
 
 size_t EntryVisit::takeForWalk() {
+  if (parent_.way == Way::kNew && parent_.filled && id_) {
+    if (const std::optional<FileType> type = walk_.surelyKnown(id_)) {
+      name({id_, *type});
+      return 0;
+    }
+  }
   const ObjectId guess = id_ ? id_ : entry_.guess();
   if (!startsEmpty(parent_.way) && guess) recall(guess);
   const auto known = [&] {

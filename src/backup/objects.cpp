@@ -171,7 +171,10 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   }
   if (attributes.type != FileType::kUnknown) file.type = attributes.type;
   file.size = attributes.size;
-  if (isCatchUp(file.node.way)) file.node.way = previous || !outcome.ok() ? Way::kUnknown : walk.wayForNew(attributes);
+  if (isCatchUp(file.node.way)) {
+    file.node.way = Way::kUnknown;
+    if (!previous && outcome.ok()) walk.takeForNew(file.node, attributes);
+  }
   const bool usable = outcome.ok() || (outcome.code == Outcome::kOffline && isUnchanged(capture, previous));
   if (usable && file.type == FileType::kRegular) return takeRegular(walk, file, capture, previous, step);
 

@@ -55,6 +55,7 @@ class Planner {
     if (state_.phase == BackupState::kWalk) {
       state_.phase = state_.logged ? BackupState::kCatchUp : BackupState::kRelist;
       state_.catch_up_began = wallClock();
+      state_.dropped_before = counter(stage_.counters, kDroppedCounter);
     } else if (state_.phase == BackupState::kCatchUp) {
       catchUp();
     } else if (state_.phase == BackupState::kRelist) {

@@ -16,7 +16,7 @@ enum class Way : uint8_t {
   kSweep,    // the same, but catalogued objects only get their names: sweep.cpp visits them
   kUnknown,  // the catch-up: give names, but pass over known objects
   kRelist,   // a pass of listing again: add what the walk missed, and take nothing away
-  kNew,      // as kUnknown, where the catalog has nothing: only what has changed lately is looked up
+  kNew,      // as kUnknown, where the catalog has nothing: only what may have moved there is looked up
 };
 
 // Whether it is taken for granted that the catalog has no rows for a directory, or for a file's task.
@@ -33,6 +33,7 @@ struct Node {
   Bytes rules;          // of a directory: its state in the exclude rules
   bool cache = false;   // of a directory that is being listed: it holds a cache tag
   bool walked = false;  // of a directory in a pass: an earlier listing was taken in whole
+  bool filled = false;  // of a kNew directory: it has gained entries lately
 };
 
 struct RootTask {

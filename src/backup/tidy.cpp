@@ -41,6 +41,7 @@ bool tidyByOutline(ObjectId id, const std::optional<Outline>& outline, Step& ste
   if (!outline || outline->type == FileType::kDirectory) return false;
   if (!outline->places.empty()) return true;
   if (!outline->bare) return false;
+  step.count(kDroppedCounter);
   step.erase(kObjectsTable, recordKey(id));
   if (outline->old) dropNote(id, step);
   return true;
@@ -102,6 +103,7 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
   const bool file = record && record->attributes.type != FileType::kDirectory;
   const std::vector<Place> places = catalog_.places(id, file ? 1 : kMostPlaces);
   if (places.empty()) {
+    step.count(kDroppedCounter);
     dropRows(id, prefixRange(idKey(id)), std::nullopt, step);
     if (record && record->old) dropNote(id, step);
     if (!file) step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));

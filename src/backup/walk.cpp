@@ -31,6 +31,7 @@ Walk::Walk(BackupContext& context, const Stage& stage, const BackupState& state,
       requests(source.info().width),
       has_spare_(hasRows(stage.tables, kSpareTable)),
       has_damage_(hasRows(stage.tables, kDamagedTable)),
+      has_dropped_(counter(stage.counters, kDroppedCounter) != state.dropped_before),
       arrivals_(context.services.cache, tableOf(stage.tables, kArrivals)),
       known_until_((state.base ? state.base->started : state.walk_began).seconds - kClockSlackSeconds) {}
 
@@ -39,10 +40,13 @@ std::optional<Previous> Walk::previous(ObjectId id) {
   return record ? asPrevious(id, std::move(*record)) : spareOf(id);
 }
 
-Way Walk::wayForNew(const Attributes& attributes) const {
-  // On a night it may be full of known files, which a join finds before they are opened.
-  const bool filled = state.base && attributes.type == FileType::kDirectory && attributes.mtime.seconds >= known_until_;
-  return has_spare_ || filled ? Way::kUnknown : Way::kNew;
+void Walk::takeForNew(Node& node, const Attributes& attributes) const {
+  node.way = has_spare_ ? Way::kUnknown : Way::kNew;
+  node.filled = attributes.mtime.seconds >= known_until_;
+}
+
+std::optional<FileType> Walk::surelyKnown(ObjectId id) {
+  return has_dropped_ ? std::nullopt : arrivedKnown(arrivals_, id);
 }
 
 bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {
@@ -53,7 +57,7 @@ bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {
   // The records of a late move have not been read yet.
   const bool late = attributes.ctime.seconds >= state.catch_up_began.seconds - kClockSlackSeconds;
   if (late || (!directory && attributes.links > 1)) return true;
-  return attributes.ctime.seconds >= known_until_ && arrivedKnown(arrivals_, id);
+  return attributes.ctime.seconds >= known_until_ && arrivedKnown(arrivals_, id).has_value();
 }
 
 Previous Walk::asPrevious(ObjectId id, ObjectRecord record, bool is_spare) {

@@ -49,8 +49,10 @@ class Walk {
   std::optional<Previous> previous(const Node& node) {
     return startsEmpty(node.way) ? std::nullopt : previous(node.handle.id);
   }
-  // The way for an object that the catch-up has met and the catalog lacks.
-  Way wayForNew(const Attributes& attributes) const;
+  // Sets the way of an object that the catch-up has met and the catalog lacks.
+  void takeForNew(Node& node, const Attributes& attributes) const;
+  // Its type, if the catalog is sure to have it though nobody has looked.
+  std::optional<FileType> surelyKnown(ObjectId id);
   // Whether an object in a directory that the catalog lacks is worth a lookup. To be known it must have
   // another link, or have been moved there. If a clock hides that, the object is only read once more.
   bool mayBeKnown(ObjectId id, const Attributes& attributes);
@@ -94,6 +96,7 @@ class Walk {
  private:
   bool has_spare_;
   bool has_damage_;
+  bool has_dropped_;  // since the catch-up began
   TableReader arrivals_;
   int64_t known_until_;  // what the catalog holds was true at this second, or later
 };

@@ -213,6 +213,19 @@ TEST(CatchUp, RenamingADirectoryWritesAFewRowsAndReadsNoFile) {
   });
 }
 
+TEST(CatchUp, FilesThatMoveIntoANewDirectoryAreOpenedOnce) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const std::vector<ObjectId> files = scene.fill(kRoot, 500);
+    scene.night(BackupMode::kFull);
+    const ObjectId fresh = scene.mkdir(kRoot, "new");
+    for (size_t i = 0; i < files.size(); ++i) fs.rename({kRoot, std::to_string(i)}, {fresh, std::to_string(i)});
+    const auto night = scene.night(BackupMode::kLog);
+    EXPECT_EQ(counter(night.counters, "files_read"), 0);
+    // A capture, and a lookup of the old name.
+    EXPECT_LE(night.operations, 2 * files.size() + 10);
+  });
+}
+
 TEST(CatchUp, ChgrpReadsNoContents) {
   play([](Scene& scene, MemoryFilesystem& fs) {
     const std::vector<ObjectId> files = scene.fill(kRoot, 2000);

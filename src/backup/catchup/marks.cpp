@@ -52,9 +52,9 @@ void carryWriters(Step& step, ObjectId id, int64_t count) {
   step.put(kCarriedWriters, dirtKey(id, kWritersBefore), encode(Writers{count, 0}));
 }
 
-bool arrivedKnown(TableReader& arrivals, ObjectId id) {
+std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id) {
   const std::optional<Bytes> type = arrivals.get(idKey(id));
-  return type && decode<std::optional<FileType>>(*type);
+  return type ? decode<std::optional<FileType>>(*type) : std::nullopt;
 }
 
 Bytes latePrefix(ObjectId id, LateMark::Kind kind) { return idKey(id) + static_cast<char>(kind); }

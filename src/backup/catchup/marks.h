@@ -74,8 +74,8 @@ void markObject(Step& step, ObjectId id, uint8_t flags);
 void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Writers& writers);
 void carryWriters(Step& step, ObjectId id, int64_t count);
 
-// By kArrivals: it took a name before the second cut, and the catalog had it.
-bool arrivedKnown(TableReader& arrivals, ObjectId id);
+// By kArrivals: its type, if it took a name before the second cut and the catalog had it.
+std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id);
 
 // The latest of these counts, and within a stage the second.
 inline void markUnnamed(Step& step, ObjectId id) { step.put(kUnnamed, idKey(id), {}); }
