@@ -64,6 +64,8 @@ One run each on the 20 million files, at a load of 75 to 115, before and after:
   whose names say nothing of where the contents lie. Reading tiny files once for a whole stretch took 667,000 of them from 111 s of CPU to 29 s.
 - One dump in four failed with "Can't allocate memory for Pathname" under `MALLOC_ARENA_MAX=4`. libarchive reads `errno` after a name
   that is not UTF-8, without having set it.
+- An archive of all 20 million takes about 800 MiB from its first seconds on, and creeps to 960. Mapping large buffers singly saved a fifth
+  of that for a quarter more CPU, and was dropped.
 
 ## On S3
 
