@@ -86,6 +86,15 @@ watch_restore() {
   judge restore
 }
 
+note_loss() { # KIND HOSTS
+  local host
+  for host in $LOST; do
+    if ! wanted "$1" || ! HOST=$host among "$2"; then continue; fi
+    echo "{\"at\": $(date +%s.%N), \"type\": \"fault\", \"fault\": \"lose-machine\", \"job\": \"$host-\"}" \
+      >>"$RECORDS/$1$n.notes.json"
+  done
+}
+
 serve() {
   if among "$SIMFS_HOSTS"; then
     PORT=$source_port "$site" simfs "$HOST" "$work/source" --files "$FILES" --sizes tiny --seed $((n + 1)) "${shape[@]}"
@@ -113,14 +122,7 @@ case $1 in
   serve | start) setsid "$0" "in-session" "$n" "$1" >>"$RECORDS/round$n.$HOST.log" 2>&1 </dev/null ;;
   in-session) echo $$ >>"$work/sessions" && "$3" ;;
   judge) for kind in backup restore; do if among "$watcher" && wanted $kind; then judge $kind; fi; done ;;
-  lose)
-    among "$watcher" || exit 0
-    for host in $LOST; do
-      kind=backup && HOST=$host among "$RESTORE_HOSTS" && kind=restore
-      echo "{\"at\": $(date +%s.%N), \"type\": \"fault\", \"fault\": \"lose-machine\", \"job\": \"$host-\"}" \
-        >>"$RECORDS/$kind$n.notes.json"
-    done
-    ;;
+  lose) if among "$watcher"; then note_loss backup "$BACKUP_HOSTS" && note_loss restore "$RESTORE_HOSTS"; fi ;;
   stop)
     touch "$work/sessions"
     ps -o pid= --sid "$(paste -sd, "$work/sessions")" 2>/dev/null | xargs -r kill -KILL || true
