@@ -140,21 +140,24 @@ class Job::State {
   }
 
   Shard::End runShard() {
-    try {
-      return shard_.run(assignment_);
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kNotFound && error.fault() != Fault::kDamaged) throw;
-      const ShardState& shard = assignment_.shard;
-      const auto version = trouble_.insist([&] { return records_.readShard(shard.stamp, shard.id).version; });
-      const auto run = trouble_.insist([&] { return findRun(records_.workspace(), run_.name); });
-      // A stage's keys and inputs go when it ends, and a late first commit then succeeds and proves nothing.
-      if (!run || !run->live() || run->stage_object != assignment_.stage_object) return Shard::End::kLost;
-      if (error.fault() == Fault::kDamaged) throw;
-      // The assignment was stale, unless the ledger still points at the missing object.
-      if (version == shard.version) {
-        fail(Fault::kDamaged, "{}; the run cannot go on, so give it up with 'sheaf abort'", error.what());
+    for (const Instant given_up = now() + kMissingPatience;; sleepFor(kRetryPause)) {
+      try {
+        return shard_.run(assignment_);
+      } catch (const Error& error) {
+        if (error.fault() != Fault::kNotFound && error.fault() != Fault::kDamaged) throw;
+        const ShardState& shard = assignment_.shard;
+        const auto version = trouble_.insist([&] { return records_.readShard(shard.stamp, shard.id).version; });
+        const auto run = trouble_.insist([&] { return findRun(records_.workspace(), run_.name); });
+        // A stage's keys and inputs go when it ends, and a late first commit then succeeds and proves nothing.
+        if (!run || !run->live() || run->stage_object != assignment_.stage_object) return Shard::End::kLost;
+        if (error.fault() == Fault::kDamaged) throw;
+        // The assignment was stale, unless the ledger still points at the missing object.
+        if (version != shard.version) return Shard::End::kLost;
+        if (now() >= given_up) {
+          fail(Fault::kDamaged, "{}; the run cannot go on, so give it up with 'sheaf abort'", error.what());
+        }
+        trouble_.note(error.what());
       }
-      return Shard::End::kLost;
     }
   }
 

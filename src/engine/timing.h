@@ -48,5 +48,7 @@ constexpr Duration kSlowRest = 5s;
 // After failing to reach a server: the pause before the next try, and how long the job counts as troubled.
 constexpr Duration kRetryPause = 1s;
 constexpr Duration kTroubleMemory = 15s;
+// A store that has just restarted may deny having a checkpoint for a while.
+constexpr Duration kMissingPatience = 30s;
 
 }  // namespace sheaf

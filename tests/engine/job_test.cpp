@@ -81,7 +81,10 @@ class SlowStore : public Store {
     if (key.starts_with("segments/")) sleepFor(std::exchange(next_delay, 30ms));
     store_->put(key, bytes);
   }
-  Bytes get(const std::string& key) override { return store_->get(key); }
+  Bytes get(const std::string& key) override {
+    if (key.starts_with("runs/") && std::exchange(denies_a_checkpoint, false)) fail(Fault::kNotFound, "no {}", key);
+    return store_->get(key);
+  }
   Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
     return store_->getRange(key, offset, size);
   }
@@ -92,6 +95,7 @@ class SlowStore : public Store {
   size_t requestCostBytes() const override { return store_->requestCostBytes(); }
 
   Duration next_delay = 30ms;
+  bool denies_a_checkpoint = false;
 
  private:
   std::unique_ptr<Store> store_ = makeMemoryStore();
@@ -235,6 +239,14 @@ TEST_F(JobTest, KilledJobLeavesWhatWasAcknowledged) {
     EXPECT_GE(counter(surveyRun(workspace_, open()).counters, "files"), saved());
     expectEachOnce(finish(2));
     EXPECT_EQ(noticed(Notice::kTakeover), 1U);
+  });
+}
+
+TEST_F(JobTest, CheckpointThatIsMissingForAMomentIsLookedForAgain) {
+  store_->denies_a_checkpoint = true;
+  runFibers([&] {
+    expectEachOnce(finish(1));
+    EXPECT_EQ(noticed(Notice::kWarning), 1U);
   });
 }
 

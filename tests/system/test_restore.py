@@ -186,10 +186,11 @@ def test_a_restore_starts_anew_if_its_target_was_deleted(repo, tmp_path, doomed)
     assert_same(source, tmp_path / "out")
 
 
-def overtake(repo, out, *options):
+def overtake(repo, out, *options, meanwhile=lambda: None):
     """Another command finishes the restore while the first is frozen. Then its walker wakes, and does what it can."""
     late, _ = start_and_freeze(repo, out, *options)
     repo("restore", "latest", out, *options)
+    meanwhile()
     [walker] = late.pids("walker")
     os.kill(walker, signal.SIGCONT)
     time.sleep(1)
@@ -204,14 +205,20 @@ def test_a_walker_that_wakes_after_the_end_changes_nothing_in_simfs(repo, simfs_
     simfs("diff", source, target)
 
 
-@pytest.mark.parametrize("existing", [False, True], ids=["new directories", "existing directories"])
-def test_a_walker_that_wakes_after_the_end_changes_nothing_in_a_path(repo, tmp_path, existing):
+def test_a_walker_that_wakes_after_the_end_changes_nothing_in_a_path(repo, tmp_path):
     source = make_many(tmp_path / "source", 40, 200)
     repo.backup(source)
-    for directory in source.iterdir() if existing else ():
-        (tmp_path / "out" / directory.name).mkdir(parents=True)
-    overtake(repo, tmp_path / "out", *["--overwrite", "always"] * existing)
+    overtake(repo, tmp_path / "out")
     assert_same(source, tmp_path / "out")
+
+
+def test_a_walker_that_wakes_after_the_end_changes_nothing_in_directories_that_were_there(repo, tmp_path):
+    source, out = make_many(tmp_path / "source", 40, 200), tmp_path / "out"
+    repo.backup(source)
+    for directory in source.iterdir():
+        (out / directory.name).mkdir(parents=True)
+    overtake(repo, out, "--overwrite", "always", meanwhile=lambda: [path.unlink() for path in files_in(out)])
+    assert paths_below(out) == sorted(os.listdir(os.fsencode(source)))
 
 
 def test_another_machine_helps_through_a_shared_scratch(repo, simfs_up, tmp_path):
