@@ -10,6 +10,36 @@ tree took 109 s, with 8 processes on an ext4 mounted with `discard`, and the ben
 nothing before its end, so a time limit lost everything, which then happened once more. Now trees live on images that are
 formatted again, and each tool's figures are printed as they come.
 
+## Local, full: level with tar, not twice as fast
+
+**The profile**, of 120,000 files: the kernel 49%, zstd 27%, libc 8% (mostly copying and clearing), AES 6%. No kernel function has more than
+5%; the first is the copy out of the page cache.
+
+| Attempt, 192,000 warm files, two runs on a quiet machine | Seconds | CPU seconds |
+|---|---|---|
+| Calls in place, as it is | 1.9, 1.9 | 20, 22 |
+| Every call on the thread pool | 2.2, 2.3 | 31, 30 |
+| [Opens and reads through io_uring](calls-in-flight.md) | 1.7, 1.9 | 23, 23 |
+
+**What limits it.** Twice tar is 1.6 s for the whole tree. At 110 µs a file, Sheaf's CPU time alone is 1.6 s of all 32 cores, and it takes 2.9 s
+with its start, its stages and its seal. Tar reads the same bytes, runs the same zstd and writes as much, on as many cores. The target came from a
+trial in which tar had the large directory in one shard; dealt out evenly, it is nearly twice as fast as it was there.
+
+## Local, restore: level with tar
+
+**The profile**, of 120,000 files: system calls 73%. Creating is 21% of all, linking 15%, writing 14% and unlinking 5%. Reading, decrypting
+and decompressing are 8%.
+
+| Attempt | Result |
+|---|---|
+| Every call on the pool, 192,000 files, quiet machine | 9.2 and 8.4 s, against 8.4 and 7.3 s. It showed that a cold repository sent restores there, which is mended (d774ec8). |
+| Starting each file's writeback at once, by `sync_file_range`; 120,000 files, a disk shared with other work | 10.0 s against 6.5 s. Only from 32 KiB up: 6.0 s, which is within the noise (6.9 and 7.4 s for two equal runs). |
+| [Files without a name, and one link](late-walkers.md) | 7% faster; it weakens the fence against late walkers. |
+
+**What limits it** is not the CPU: a restore keeps about 6 of 32 cores busy. Sheaf and tar end at the same 29,000 files a second, which points to ext4
+on one loop device, with its one journal, one flusher and one lock for the large directory. Which of those it is was not found out. The bare disk,
+without a journal, gave the same in one run: 32,000. The median is 11% below the baseline's, which made files in their own directories and had no fence.
+
 ## Through the simfs mount
 
 100,000 files. The mount is the limit for every tool that is wide enough, so the ratio between two tools tends to that of their requests.
