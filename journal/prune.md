@@ -72,3 +72,7 @@ were 1.14 times the young one's, with one merge among the seven nights. Both run
 `bench/year.py` first compared the last nights with a young repository on the same source, and the old one came out at 0.67 of the
 time. The young one made 19 times the requests: its log registration was new, so it looked again at every file changed in the last two
 days, and the whole played year lies within those. Now a twin site plays its own first nights, turn about with the last ones.
+
+That showed 1.29 times the time, and 1.89 times the requests. The surplus had grown for 200 nights and then stood at 3,000. It was
+the same two days again: in a trial each night of 2,000 changes left 60 more requests for all later ones, and one backup with its clock
+three days on took them to 0. The benchmark now lets those days pass before the nights that it compares, and shows 0.99.
