@@ -38,7 +38,8 @@ and decompressing are 8%.
 
 **What limits it** is not the CPU: a restore keeps about 6 of 32 cores busy. Sheaf and tar end at the same 29,000 files a second, which points to ext4
 on one loop device, with its one journal, one flusher and one lock for the large directory. Which of those it is was not found out. The bare disk,
-without a journal, gave the same in one run: 32,000. The median is 11% below the baseline's, which made files in their own directories and had no fence.
+without a journal, gave the same in one run: 32,000. The median is 11% below the baseline's, which made files in their own directories and had no fence;
+that is the likely cause, but it was not measured apart from the other changes.
 
 ## Through the simfs mount
 
