@@ -15,7 +15,8 @@ from trees import flip
 def newest_files(folder):
     """A key of the ledger is a folder, of whose files the highest counts."""
     files = [path for path in folder.rglob("*") if path.is_file() and path.stat().st_size > 0 and "~" not in str(path)]
-    return [path for path in files if "@" not in path.parent.name or path == max(path.parent.glob("*[0-9]"))]
+    newest = {path.parent: path for path in sorted(files)}
+    return [path for path in files if "@" not in path.parent.name or path == newest[path.parent]]
 
 
 def test_check_names_a_flipped_bit_in_every_kind_of_record(repo, simfs_up):
