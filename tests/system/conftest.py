@@ -4,6 +4,7 @@ import ctypes
 import itertools
 import os
 import shutil
+import signal
 
 import pytest
 
@@ -11,6 +12,9 @@ from programs import Sheaf, Simfs, run
 from servers import Etcd, Minio
 
 CLONE_NEWNS = 0x20000
+
+# A script's background job ignores SIGINT, and so would every program that the tests start and interrupt.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def require(program, how):
