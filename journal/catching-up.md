@@ -107,6 +107,7 @@ The plain seeds passed as soon as the audit did. Everything else came from the s
 | the oracle, once it counted links: 36 of 1,000 seeds | A link that was renamed late was absent if its file had another name | see below |
 | hazards, 1 seed in 4,000 | A directory moved while its lookups failed. When they succeeded the records were gone, and what its old path excluded stayed out | a lookup that changes a directory's name has the rules applied again |
 | hazards, 1 seed in 15,000 | After a gap, what had left an unreadable directory had two names, and the audit refused every run | one name is kept, and the other carried over |
+| hazards, 1 seed in 100,000 | The rules were applied on the shortest way up from a late mover, which had never existed, and kept a stub that the settled path did not exclude | places are tried in about the order of settling. That is no proof: the rules would have to be applied again after settling |
 
 **Links.** Without an order of the records, `b` to `a` and then `a` to `x` looks like `a` to `x` and then `b` to `a`: one link, or two. So tracing each link
 cannot work. A file claims as many places as it has links, first those that it never arrived at, and may get a name too many if some links lie outside.

@@ -1,7 +1,8 @@
 #include "backup/catchup/ancestry.h"
 
+#include <algorithm>
 #include <bit>
-#include <deque>
+#include <set>
 
 #include "backup/catchup/marks.h"
 
@@ -38,11 +39,15 @@ ObjectId Ancestry::climb(ObjectId directory, std::vector<Bytes>* names) {
   return directory;
 }
 
+// In about the order in which settling will try them: its rows, then the places that it left, from the earliest on.
 std::vector<Place> Ancestry::candidates(ObjectId directory) {
   std::vector<Place> places = catalog_.places(directory, SIZE_MAX);
+  std::set<std::pair<Time, Place>> left;
   for (Cursor rows = late_->scan(prefixRange(latePrefix(directory, LateMark::kDeparted))); rows.row(); rows.next()) {
-    places.push_back(parseLateMark(rows.row()->key, rows.row()->value).place);
+    LateMark mark = parseLateMark(rows.row()->key, rows.row()->value);
+    if (std::ranges::count(places, mark.place) == 0) left.emplace(mark.time, std::move(mark.place));
   }
+  for (const auto& [time, place] : left) places.push_back(place);
   return places;
 }
 
@@ -51,16 +56,19 @@ bool Ancestry::connect(ObjectId directory) {
   if (late_ == nullptr) return false;
   // For each ancestor that the search has met, the child that it came from.
   std::map<ObjectId, std::pair<ObjectId, Place>> below{{directory, {}}};
-  for (std::deque<ObjectId> open{directory}; !open.empty(); open.pop_front()) {
-    for (const Place& place : candidates(open.front())) {
-      if (!below.try_emplace(place.parent, open.front(), place).second) continue;
-      if (!reached(place.parent)) {
-        open.push_back(place.parent);
-        continue;
-      }
+  // By the sum of the ranks on the way. The shortest way would often be one that never existed.
+  std::set<std::tuple<size_t, ObjectId, Place>> open;
+  const auto offer = [&](ObjectId id, size_t cost) {
+    for (Place& place : candidates(id)) open.emplace(cost++, id, std::move(place));
+  };
+  for (offer(directory, 0); !open.empty();) {
+    const auto [cost, child, place] = open.extract(open.begin()).value();
+    if (!below.try_emplace(place.parent, child, place).second) continue;
+    if (reached(place.parent)) {
       for (ObjectId id = place.parent; id != directory; id = below[id].first) pinned_.insert(below[id]);
       return true;
     }
+    offer(place.parent, cost);
   }
   return false;
 }
