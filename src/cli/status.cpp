@@ -44,10 +44,15 @@ void printAsText(const Run& run, const RunSurvey& survey) {
 }
 
 Exit status(Session& session, Runner& runner, const RunChoice& choice) {
-  const std::vector<Run> runs = choice.all(runner.workspace());
-  for (const Run& run : runs) (session.json ? printAsJson : printAsText)(run, surveyRun(runner.workspace(), run));
-  if (runs.empty() && session.json) printJson({{"type", "status"}, {"verdict", nullptr}, {"run", nullptr}});
-  if (runs.empty() && !session.json) fmt::print("no run is open\n");
+  bool any = false;
+  for (const Run& run : choice.all(runner.workspace())) {
+    const RunSurvey survey = surveyRun(runner.workspace(), run);
+    if (survey.phase == RunSurvey::kEnded) continue;
+    (session.json ? printAsJson : printAsText)(run, survey);
+    any = true;
+  }
+  if (!any && session.json) printJson({{"type", "status"}, {"verdict", nullptr}, {"run", nullptr}});
+  if (!any && !session.json) fmt::print("no run is open\n");
   return Exit::kComplete;
 }
 

@@ -27,8 +27,8 @@ RunSurvey surveyRun(Workspace& workspace, const Run& run) {
     std::optional<RunSurvey> survey;
     tolerate(Fault::kNotFound, [&] { survey = surveyStage(workspace, seen); });
     const std::optional<Run> latest = findRun(workspace, run.name);
-    if (!latest || latest->id != run.id) return {.phase = "ended", .counters = seen.counters};
-    if (!latest->live()) return {.phase = "ended", .counters = latest->counters};
+    if (!latest || latest->id != run.id) return {.phase = std::string(RunSurvey::kEnded), .counters = seen.counters};
+    if (!latest->live()) return {.phase = std::string(RunSurvey::kEnded), .counters = latest->counters};
     if (latest->stage_object == seen.stage_object) return survey.value_or(RunSurvey{"damaged", {}, seen.counters});
     seen = *latest;
   }

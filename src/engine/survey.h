@@ -6,6 +6,8 @@ namespace sheaf {
 
 // Where a run stands, by the ledger alone: it needs no job to be alive.
 struct RunSurvey {
+  static constexpr std::string_view kEnded = "ended";  // the phase of a run that is no longer live
+
   std::string phase;
   std::string lead;   // the job that had the role last
   Counters counters;  // all that is acknowledged
