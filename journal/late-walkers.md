@@ -43,8 +43,8 @@ Going through every call with "what if this lands last?" found more than the str
   over the good one under `--overwrite always`. Every name is now used once, and travels in the task. A crash wastes what was
   written since the last checkpoint, until the workshop goes.
 - **A file that is replaced by its equal loses its hard links.** So the files' workshop goes before the links begin, and those have
-  a second. If the replacement came in time, the link stage finds the file again by name. Still open: two walkers in the link stage
-  that both overwrite for a file whose first name was kept.
+  a second. If the replacement came in time, the link stage finds the file again by name. At first the link stage also made the files
+  whose first name had been kept, so two walkers there could replace each other's. Those files now have a stage before the clearing.
 - **On simfs an unlink also removes an empty directory,** such as the one that has just replaced the file. A rename onto a file cannot.
 - **A subdirectory that was there before** may be another mount, or under a project quota, and then a link to it fails. For a
   large file that would show only after all its bytes were written. So these get their own workshops, with a look at the main

@@ -1,4 +1,5 @@
-// The two passes over names in id order: choosing the first name of each file, and linking the others to it.
+// The passes over names in id order: choosing the first name of each file, choosing another where that one
+// could not be restored, and linking the others to it.
 
 #include <span>
 
@@ -39,12 +40,31 @@ bool findAgain(Context& context, const MadeFile& first, const Attributes& attrib
   return true;
 }
 
-// Some names of one file. If its first name was not restored, the next one that can be takes the contents.
+// If a file's first name was not restored, the next one that can be takes the contents. That must not wait for
+// the links: a walker that came late could replace the file once it had further names.
+void substituteName(Context& context, std::span<const Batch::Entry> names, std::optional<Handle>& file, Step& step) {
+  const ObjectId id = keyId(names.front().key);
+  if (file || context.table(kMade).get(idKey(id))) return;
+  JoinCursor objects(context.snapshot.objects(), id);
+  OpenDirectory opener(context.target, Workshop::kFiles);
+  for (const auto& [key, value] : names) {
+    step.erase(kLinks, key);
+    const Place place = placeOf(key);
+    const auto parent = decode<Handle>(value);
+    ByteView encoded;
+    const std::optional<ObjectRecord> record = joinRecord(context, objects, id, place, encoded, step);
+    TargetDirectory* directory = record ? opener.open(parent, step, place) : nullptr;
+    if (directory != nullptr) file = makeFileNow(context, *directory, id, place, *record, step);
+    if (file) return step.put(kMade, idKey(id), encode(MadeFile{*file, parent, place.name}));
+  }
+}
+
 void linkNames(Context& context, std::span<const Batch::Entry> names, std::optional<Handle>& file, Step& step) {
   const ObjectId id = keyId(names.front().key);
-  std::optional<MadeFile> first;
-  if (const std::optional<Bytes> made = context.table(kMade).get(idKey(id))) first = decode<MadeFile>(*made);
-  if (!file && first) file = first->file;
+  const std::optional<Bytes> made = context.table(kMade).get(idKey(id));
+  SHEAF_ASSERT(made.has_value());
+  const auto first = decode<MadeFile>(*made);
+  if (!file) file = first.file;
   JoinCursor objects(context.snapshot.objects(), id);
   OpenDirectory opener(context.target, Workshop::kLinks);
   for (const auto& [key, value] : names) {
@@ -53,12 +73,8 @@ void linkNames(Context& context, std::span<const Batch::Entry> names, std::optio
     const std::optional<ObjectRecord> record = joinRecord(context, objects, id, place, encoded, step);
     TargetDirectory* directory = record ? opener.open(decode<Handle>(value), step, place) : nullptr;
     if (directory == nullptr) continue;
-    if (!file) {
-      file = makeFileNow(context, *directory, id, place, *record, step);
-      continue;
-    }
     Outcome outcome = directory->link(place.name, *file, record->attributes);
-    if (outcome.code == Outcome::kGone && first && findAgain(context, *first, record->attributes, *file)) {
+    if (outcome.code == Outcome::kGone && findAgain(context, first, record->attributes, *file)) {
       outcome = directory->link(place.name, *file, record->attributes);
     }
     if (settle(step, outcome, place)) countFile(step, place, *record);
@@ -92,8 +108,8 @@ void planFiles(Context& context, const RangeTask& task, Step& step) {
   spawnRest(TaskKind::kPlan, *batch.rest, restContinues(batch) ? std::optional(Handle{}) : std::nullopt, step);
 }
 
-void linkFiles(Context& context, const RangeTask& task, Step& step) {
-  if (divideTask(context.table(kLinks), TaskKind::kLink, task, step, kIdBytes)) return;
+void linkFiles(Context& context, TaskKind kind, const RangeTask& task, Step& step) {
+  if (divideTask(context.table(kLinks), kind, task, step, kIdBytes)) return;
   const Batch batch = readBatch(context.table(kLinks), task.range);
   if (batch.rows.empty()) return;
   std::vector<size_t> starts;
@@ -103,10 +119,11 @@ void linkFiles(Context& context, const RangeTask& task, Step& step) {
   std::vector<std::optional<Handle>> files(starts.size());
   files.front() = task.continued;
   starts.push_back(batch.rows.size());
+  const auto take = kind == TaskKind::kSubstitute ? substituteName : linkNames;
   parallelFor(files.size(), context.lanes(), [&](size_t i) {
-    linkNames(context, std::span(batch.rows).subspan(starts[i], starts[i + 1] - starts[i]), files[i], step);
+    take(context, std::span(batch.rows).subspan(starts[i], starts[i + 1] - starts[i]), files[i], step);
   });
-  if (batch.rest) spawnRest(TaskKind::kLink, *batch.rest, restContinues(batch) ? files.back() : std::nullopt, step);
+  if (batch.rest) spawnRest(kind, *batch.rest, restContinues(batch) ? files.back() : std::nullopt, step);
 }
 
 }  // namespace sheaf::restoring

@@ -9,6 +9,7 @@
 //   planning      kWanted     id, parent, name        -> Handle of the target's directory
 //   files         kWork       block, parent, id       -> FileWork
 //   publishing    kStaged     id                      -> StagedFile, with kSpoiled: id -> RestoreRemark
+//   substituting  kLinks      as for the links; it takes out the names that it tries, and adds to kMade
 //   clearing                                             one task, for the workshop of the stages so far
 //   links         kLinks      id, parent, name        -> as kWanted, with kMade: id -> MadeFile
 //   clearing                                             and for that of the links
@@ -50,6 +51,7 @@ enum class TaskKind : uint8_t {
   kFinish,           // RangeTask
   kClose,            // RangeTask
   kClear,            // Workshop
+  kSubstitute,       // RangeTask
 };
 
 // A weight is a share of kWidth. A batch runs the same share of the target's calls at once.

@@ -28,14 +28,16 @@ struct Phase {
   std::optional<TableId> deeper;  // the input of the phase's next stage
   size_t group_bytes = 0;
   std::optional<Workshop> clears;
+  bool keeps_tables = false;  // for a later phase
 };
 
-constexpr std::array<Phase, 10> kPhases{{
+constexpr std::array<Phase, 11> kPhases{{
     {"selecting", TaskKind::kSelect, kPaths, {}, kDeeperPaths},
     {"directories", TaskKind::kMakeLevel, kLevel, kChosen, kDeeperLevel},
     {"planning", TaskKind::kPlan, kWanted, {}, {}, kIdBytes},
     {"files", TaskKind::kMakeFiles, kWork},
     {"publishing", TaskKind::kPublish, kStaged, kSpoiled},
+    {"substituting", TaskKind::kSubstitute, kLinks, kMade, {}, kIdBytes, {}, true},
     {.name = "clearing", .kind = TaskKind::kClear, .clears = Workshop::kFiles},
     {"links", TaskKind::kLink, kLinks, kMade, {}, kIdBytes},
     {.name = "clearing", .kind = TaskKind::kClear, .clears = Workshop::kLinks},
@@ -53,13 +55,13 @@ struct Progress {
 void leaveStage(Progress& progress, Tables& tables) {
   const Phase& phase = kPhases.at(progress.phase);
   progress.begun = false;
-  tables.erase(phase.input);
+  if (!phase.keeps_tables) tables.erase(phase.input);
   if (phase.deeper && !tables[*phase.deeper].empty()) {
     tables[phase.input] = std::exchange(tables[*phase.deeper], {});
     ++progress.level;
     return;
   }
-  if (phase.looked_up) tables.erase(*phase.looked_up);
+  if (phase.looked_up && !phase.keeps_tables) tables.erase(*phase.looked_up);
   ++progress.phase;
   progress.level = 0;
 }

@@ -40,8 +40,9 @@ class RestoreWorker final : public Worker {
         return fillFile(context_, decode<FillTask>(task.state), step);
       case TaskKind::kPublish:
         return publishFiles(context_, range(), step);
+      case TaskKind::kSubstitute:
       case TaskKind::kLink:
-        return linkFiles(context_, range(), step);
+        return linkFiles(context_, static_cast<TaskKind>(task.kind), range(), step);
       case TaskKind::kFinish:
         return finishDirectories(context_, range(), step);
       case TaskKind::kClose:

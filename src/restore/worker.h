@@ -104,7 +104,7 @@ std::optional<Handle> makeFileNow(Context& context, TargetDirectory& directory, 
                                   const ObjectRecord& record, Step& step);
 void countFile(Step& step, const Place& place, const ObjectRecord& record);
 
-void linkFiles(Context& context, const RangeTask& task, Step& step);
+void linkFiles(Context& context, TaskKind kind, const RangeTask& task, Step& step);
 
 std::unique_ptr<Worker> makeWorker(Repository& repository, const Snapshot& snapshot, Target& target,
                                    const RestoreParameters& parameters, SegmentCache& scratch, const Tables& tables);

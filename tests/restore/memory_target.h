@@ -55,6 +55,7 @@ class MemoryTarget final : public Target {
   ObjectId add(Object object) {
     const ObjectId id{0, objects.size() + 1};
     objects[id] = std::move(object);
+    made_among_links |= cleared(Workshop::kFiles);
     return id;
   }
 
@@ -62,6 +63,7 @@ class MemoryTarget final : public Target {
   std::set<Workshop> cleared_workshops;
   int write_error = 0;
   bool made_in_finished = false;
+  bool made_among_links = false;
 
  private:
   static void pause() { sleepFor(Duration(randomNumber() % 1000)); }

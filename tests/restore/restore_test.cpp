@@ -196,6 +196,8 @@ TEST(Restore, OtherNamesGetTheContentsWhereTheFirstIsTaken) {
       scene.restore();
       EXPECT_THAT(scene.remarks, ElementsAre(Pair(RestoreRemark::kKept, "a")));
       EXPECT_EQ(names.at("a"), other);
+      EXPECT_FALSE(scene.target->made_among_links);
+      EXPECT_EQ(counter(scene.counters, "files"), 2);
       scene.expectEqual(file, names.at("b"));
       scene.expectEqual(file, names.at("c"));
     });
