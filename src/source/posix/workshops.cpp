@@ -116,7 +116,9 @@ void Workshops::refuseIfCleared(Workshop workshop) const {
 
 std::shared_ptr<const Workshops::Bench> Workshops::bench(Workshop workshop) {
   std::unique_lock lock(mutex_);
-  const Bytes name = fmt::format("{}-{}", process_, turn_++ % width_);
+  // Local calls mostly run on one thread. Files from one bench lie together, and so take fewer writes.
+  const uint64_t user = traits_.local ? static_cast<uint64_t>(::gettid()) : turn_++;
+  const Bytes name = fmt::format("{}-{}", process_, user % width_);
   const Bytes path = joinPath(pathOf(workshop), name);
   if (const auto known = benches_.find(path); known != benches_.end()) return known->second;
   lock.unlock();
