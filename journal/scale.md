@@ -58,7 +58,51 @@ go before a walk of ten minutes. [rounds.md](rounds.md) has the remedy.
 
 ## 1.2 billion files
 
-Not run. No cluster of 20 machines or more could be had when the code was ready, and one machine lacks the disk: the run
-stores about 260 GB. The plan was 32 metadata servers on 8 machines, 20 for MinIO in sets of 4, and 13 for jobs. What is
-most likely to break there is the catch-up, where every lookup misses the cache, and the space that merged-away segments
-hold until the run ends.
+The site and the figures that stand are in [scale.md](../docs/scale.md). Two full runs were made, an hour apart.
+
+**Scratch would not have fitted.** A run kept every segment that a merge had replaced until its end: 2.3 times the catalog at 20
+million files, and, as it turned out, 5 times at 1.2 billion, where 384 GB were written for a repository of 140. They were also most of its objects, and
+removing them took 11 s of the rehearsal. They now go once a checkpoint or a stage does without them (48f96ae). Listing the run's segments
+between stages was the other way. It was not built, as it frees nothing during the walk, which is the longest stage. The price is that
+a job that has lost its shard can find a segment gone, so damage counts only after a swap has shown that the shard is still its own.
+
+**The simulated filesystem's machines gave out first.** With 32 metadata servers on 8 machines of 4 cores, the servers used 1.25 cores
+of each, and the tunnel the rest: 1.45 million files/s. Spread over 16 machines, half of them the store's, a trial of 20 s reached 1.85 million.
+The real runs held 1.5, with no machine full; the slowest had lost 15% of its CPU to its host. We had expected the walk to be near its floor, and it was twice that.
+
+| Seconds | First run (d1e210e) | Second (af8ad78) |
+|---|---|---|
+| Machines for jobs, before and after one was destroyed | 10, 9 | 9, 8 |
+| Walk | 831 | 891 |
+| Merges, and files with several links | 109 | 115 |
+| Refreshing | 296 | 96 |
+| Following | 40 | 40 |
+| Settling | 60 | 46 |
+| Dropping | 53 | 70 |
+| Seal | 43 | 46 |
+| **All** | 1,432 | 1,304 |
+
+Both miss the 20 minutes. What is left is mostly the walk, which loses about 35 s in its first rounds and then goes at the pace of the site's
+network. The second had one machine fewer, since no new ones could be had.
+
+**The first walk missed 2% of the files**, where a rehearsal had missed hardly any: subtrees near the root had moved behind it. The catch-up read those
+25 million with lookups in a catalog that no cache holds, for 200 s, with MinIO saturated. All that changed meanwhile was late, so the stages after it
+grew as well. [catch-up-requests.md](catch-up-requests.md) has the remedies. The second walk missed 0.07%, so it did not show how
+much they would have saved on the first.
+
+**The first night took 196 s** (7a96954). Reading 120 million log records took 2 s, and 12 million changed files 30 s. The names took 90 s, for the
+same kind of lookups. The last 28 s had one or two walkers busy: directories that moved have neighbouring ids, so one task of the audit climbed from
+thousands, one request after another. Those now go side by side (2a8946f). The second night's names took 17 s, and all of it 83.
+
+**Everything that climbs one path at a time broke.** On a small catalog a lookup is in the cache, and nobody counts them.
+
+| Command | At | Took | Cause |
+|---|---|---|---|
+| `report` | 100 million files | 9 minutes; 1.76 million GETs; 1 TB for a catalog of 3.5 GB | Each thread fetched half a megabyte for each parent. See [browsing.md](browsing.md). |
+| `skipped` | 1.2 billion | About 3 minutes for 3,465 notes | One path after another |
+
+**A deep tree is slow to restore from.** A quarter of an hour of churn moves directories into each other, and left most files 16 to 39 levels down. A restore of
+chosen paths takes a stage for each level, at 3 to 7 s, and does what is below level 24 by lookups. Of its 384 s, the files took 65. That is left as it is.
+
+**What a fault touched** is known to nobody in Sheaf once the machine is gone: its work since the last checkpoint is simply done again. So simfs remembers
+what each connection opened last, and the connections that fall silent are the lost machine's. That gave 2.1 million files, its last 11 s or so.
