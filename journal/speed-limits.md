@@ -1,50 +1,118 @@
 # What limits the speed, and what was tried
 
-The figures and their conditions are in [performance.md](../docs/performance.md). Nothing tried here made Sheaf measurably faster
-than the baseline. One row's memory got better.
+The current figures are in [performance.md](../docs/performance.md). Here, "idle" is a machine of 32 cores that ran nothing else.
+Other figures are from a shared one, where only CPU seconds and counts can be compared.
 
 ## A million files a second
 
-The full run used 70% of the CPU, and we took that for a slow start or poor stealing. It is the servers. Of 6.4 s for 6 million
-files on a quiet host, the walk ends at 4.9 s, against a floor of 4.3 s on the busiest of 16 metadata servers. Then the merges take
-0.9 s, and the audit and publishing 0.7 s, while the servers idle. The same tail is most of what the row with 4 servers is over its
-floor. On a busy host the walk alone took 1.5 to 2 times its floor.
+The first full runs used 70% of the CPU, and we took that for a slow start or poor stealing. Then we blamed the servers, since the
+walk of 20 million files took 16 s against a floor of 14.3 s. Summing the CPU seconds showed that the walk was also short of
+CPU: the 32 cores are worth far fewer ([below](#sixteen-jobs)). After the walk, merges take 2.4 s and the audit and publishing
+1.5 s, while the servers idle.
 
-The profile is flat (`perf record`, 4 million files, shared machine): Sheaf's code 48%, the kernel 26%, libc 13%, zstd 10%.
-The largest items are cache misses on waking a fiber (about 12%), malloc (8%) and varints (3.4%).
+The profile looked flat: Sheaf's code 48%, the kernel 26%, libc 13%, zstd 10%. But its first five items were all the first touch of a
+fiber's stack after a reply. With a fiber for each file, a walker had a thousand stacks, each on a page of its own.
 
-| Attempt | Result |
+**Waves** (1c8655a). A capture is now a series of steps that each send requests, and one fiber leads up to 64 of them, whose state lies
+in one array. Sheaf's CPU for 6 million files fell from 150.5 and 156.8 s to 125.2 and 130.5 s. On an idle machine that is worth little: 1,044,000 files a second against the baseline's 1,006,000, inside its range.
+The walk is 6 to 11% over its floor there, so what is left is the 4 s after it.
+Only a first walk does this, since the others look each entry up in the catalog before they know what to ask.
+
+| Other attempts | Result |
 |---|---|
 | mimalloc, preloaded | 20.0, 18.4 and 16.5 CPU s for a million files, against 19.8, 18.0 and 17.6. Not kept. |
 | Inlining one-byte varints (7cbbc1f) | 17.5, 18.9 and 16.2, against 17.1, 17.6 and 19.4: within the noise. |
-| Merging a shard's layers 16 at a time during the walk (9e541ea) | Merges took 0.89 s against 0.92 (medians of nine), and the whole run was no faster. Still in, unproven. |
+| The heap on huge pages | A quarter of the page faults, and 148 and 158 CPU s against 148 and 148. Not kept. |
+| A larger thread cache in malloc | 145 and 148 against the same. Not kept. |
 | A first merge pass that spares the larger layers | 856 reads in `Merge.IsCheapInRequests` in place of 512, which S3 would pay for. Not kept. |
-| One or two jobs in place of four | 5 to 8% slower. |
+| One or two jobs in place of four | 5 to 8% slower (idle). |
+| Fewer metadata operations | Not built. Of the 2.22 a file, 2 are the open and the close that a read needs, and 0.2 the directories'. |
 
-Early merging fails because shards are short. A run of 10 million files had 34 steals between jobs, and ended with 1,500 layers
-in each table, about half of them under 4 KiB: a robbed walker reports, and each shard's end is a burst of small robberies. So the rows
-are merged twice. Not tried: handing tasks over without sealing rows, a wider merge on a directory store, and auditing inside the last merge.
+### Merging early, or at the end
+
+9e541ea merged a shard's small layers 16 at a time during the walk, so that less would be left for the end. ee08fcc removed that.
+
+| | Early | Not early |
+|---|---|---|
+| 20 million files, idle, in turn: the whole run, s | 19.3, 18.4, 18.2 | 19.6, 18.8, 18.6 |
+| The merges at its end | 2.44, 2.01, 1.88 | 2.48, 2.52, 2.37 |
+| 4 million files into MinIO, with checkpoints every 2 s and 0.5 s: reads | 1,165 and 1,174 | 1,065 and 1,005 |
+| MiB written | 647 and 674 | 582 and 586 |
+
+It won each pair by 2%, which is less than the spread, and cost S3 a tenth more. Shards are too short for it to do more.
+
+### Fewer layers
+
+A walk of 6 million files left 600 to 750 layers in each table, half of them tiny. A walker sealed its rows whenever it was robbed or
+went idle, and the end of each shard is a burst of both.
+
+| Attempt | Layers of names, three runs in turn with the row above | Those of the row above |
+|---|---|---|
+| Tasks that the daemon knows are handed back without a report (a2f527d) | 930, 561, 568 | 625, 744, 630 |
+| A walker is fed when its queue runs dry, before it is idle (b8edbbc) | 468, 373, 459 | 705, 651, 475 |
+| A queue of a few light tasks is not shared | 493, 558, 563 | 411, 370, 315 |
+
+The first alone did nothing for the count: going idle had caused most of the reports. The third caused more steals between jobs, 15 to
+18 against 10 to 12, and was dropped before it was committed. Handing over tasks that the daemon does *not* know was not built. The
+thief's results could then be committed without the victim's, and a crash would walk that subtree twice.
+
+## Contents: `small`, `real` and one huge file
+
+**The floor was wrong.** One short `dd` of zeros from small pages gave 0.9 to 1.1 GB/s, which put these runs at 1.3 to 1.6 times their
+floor. Random bytes from huge pages, as many as the run stored, go to the same kind of disk at about 3 GB/s. So the miss is larger than we
+had written. Sheaf's pattern is not the cause: 48 writers of 16 MiB files, each synced with its folder, reached 2.84 GB/s, against 2.6 to 3.1 for
+eight long files.
+
+**The profile** of the huge file: zstd 39%, the kernel 27%, SHA-256 and AES 23%, copies in libc 7%, frame checksums 3%. The chart of CPU over
+time showed whole jobs idle for 0.5 to 1.5 s. A steal waited behind the victim's packs twice, in its walkers and in its checkpoint. And
+the thief often got a crumb: whatever lay in the pool, or the half of the one walker that had answered within 50 ms.
+
+| Attempt | Result |
+|---|---|
+| A steal is cut out of the last checkpoint, so it waits for no upload, and the thief gets its full share (a2f527d) | Idle, 3.19 and 3.10 GB/s of `real` against 3.08 to 3.16, and 2.82 and 3.31 of the huge file against 3.04 to 3.29. No gain. Kept, since feeding a dry walker builds on its cheap hand-back. |
+| The heap on huge pages, against 1.4 million page faults | 60,000 to 70,000 faults, and 70 and 74 CPU s against 56. Not kept. |
+| Waves, for `small` | 2.58 to 2.85 GB/s against 2.65 to 2.70 (idle). No gain: files are not what costs here. |
+
+**What limits it** is the CPU, and then the idle jobs. With the repository in memory, on a "disk" of 14.5 GB/s, the huge file took 8.1 s, against 8.4 to
+9.4 s on the disk. A run keeps 16 to 22 cores busy, and all 32 are worth 19. The last runs of `real` were a tenth slower than the earlier ones and the
+baseline's, on another machine. Whether that is the machine or a later commit is not known. Runs 2.7 times as long passed their time limit,
+so the disk's rate over minutes is not known either.
+
+Not tried: a job that asks for its next shard before its last one is durable, and packs in shared memory in place of the socket.
+
+## Sixteen jobs
+
+One job of one walker does 125,000 files a second, so twelve times that is 1.5 million: more than all 32 cores do. Waves made one job and
+sixteen faster alike, by some 5 to 10%, and fairer steals left the ratio at 7.2. Every phase slows down by the same half when sixteen run, even
+the audit, which talks to nobody. So we ran sixteen separate backups, with a repository each. They reach no more than sixteen jobs of one run
+do. The limit is the machine, and not the lead, the ledger or the store. Even compression alone is only 10 times as fast on 16 cores, with no servers beside it.
+
+An earlier 9.8 came from a busy host, where the single job was slow.
 
 ## The checkpoint interval
 
-0.5, 2 and 8 s took the same time, and stored the same bytes to within 2%: steals already force more reports than the timer does.
-A crash loses about twice the interval, and on S3 each checkpoint costs requests, which this run did not measure. It stays at 2 s.
+The option builds both sides. For 6 million files, 0.5, 2 and 8 s took 6.47, 6.47 and 6.55 s (idle, medians of three, b34169e), and stored the
+same bytes to within 2%. For 4 million files into MinIO with four walkers they made 598, 593 and 643 writes, and 1,174, 1,165 and 974 reads. Steals and full
+row buffers already force more reports than the timer does. What the interval does decide is what a crash loses, about twice its length, and how
+many jobs the ledger can carry. It stays at 2 s.
 
-## Memory with large xattrs
+## Where the lead and the ledger give out
 
-A daemon reached 695 and 755 MiB, growing during the merges, although its queue holds 192 MiB. Each direct write took a buffer
-aligned to 2 MiB from the heap, among objects of 4 to 8 MiB. With a mapping for each (b2af582) it is 340 MiB.
+A thousand jobs on one machine found no limit: they ran out of cores first. A load test with as many filled the machine, and passed its time limit. What works is
+100 jobs whose source is slowed once each has a shard, so that they do little but commit (`./dev bench commits`). The directory ledger follows up
+to about 2,000 commits a second, with the lead at a third of a core. Beyond that commits just take longer, and nobody is taken over. At the default
+interval that is 3,400 to 3,900 jobs. etcd's limit was not measured.
 
-A walker reached 313 and 321 MiB. Stopping tasks at 24 MiB of rows in place of 40 gave 244 MiB, and reserving the row buffer in one
-step 209 (0572442). Two later runs gave 269 and 196, so the limit of 256 does not always hold.
+## The trade-offs, and where each is
 
-## Misses with no attempt yet
+| Choice | Entry | The loser's commit |
+|---|---|---|
+| Attributes in the name row, or by id | [attributes-by-id.md](attributes-by-id.md) | d168c3d: the tables, without a second backup program |
+| Hash or range partitions; RocksDB's table files or ours | [table-format.md](table-format.md) | 664c2e8 |
+| The content hash | [content-hash.md](content-hash.md) | 664c2e8 |
+| io_uring or threads | [calls-in-flight.md](calls-in-flight.md) | 56bc251 |
+| Direct or buffered writes | [directory-store.md](directory-store.md) | 2475a65 |
+| A fiber for each file, or waves | Above | Any before 1c8655a |
+| Merging early | Above | 9e541ea |
 
-| Row | What is known |
-|---|---|
-| Churn | It adds 2 to 4 s to the baseline's run of 6 s, and added 12 s in the one newer run. Whether that is a fixed cost of catching up, a share, or a regression is not known. |
-| `small`, `real`, one huge file | 37 to 58% of the CPU is used. The runs last a few seconds, so starting and sealing count, and the floor is itself uncertain by a quarter. |
-| 16 jobs | One run, on a busy host. 8 jobs were already only 5.4 times as fast as one. |
-| Other tools | Measured only in part, at a quarter of the size on a crowded machine. [calls-in-flight.md](calls-in-flight.md) has the profile of local files, and the limit of the mount. |
-
-Two of the three runs of the newer commit on the busy host passed their time limit, and their output was lost.
+Memory is in [walker-memory.md](walker-memory.md), churn in [churn-cost.md](churn-cost.md), and other tools in [peers.md](peers.md).
