@@ -100,8 +100,9 @@ many jobs the ledger can carry. It stays at 2 s.
 
 A thousand jobs on one machine found no limit: they ran out of cores first. A load test with as many filled the machine, and passed its time limit. What works is
 100 jobs whose source is slowed once each has a shard, so that they do little but commit (`./dev bench commits`). The directory ledger follows up
-to about 2,000 commits a second, with the lead at a third of a core. Beyond that commits just take longer, and nobody is taken over. At the default
-interval that is 3,400 to 3,900 jobs. etcd's limit was not measured.
+to about 2,000 commits a second, with the lead at a third of a core. Asked for five times that, it kept its pace in one run. In another it fell to 75 a second, with a
+takeover; whether other work on the disk caused that is not known. At the default
+interval 2,000 a second is about 3,800 jobs. etcd's limit was not measured.
 
 ## The trade-offs, and where each is
 
