@@ -136,6 +136,11 @@ class Tool:
         for shard in range(self.width):
             Path(f"{self.store}/{shard}.list").write_bytes(os.fsencode("\0".join([*found[shard::self.width], ""])))
 
+    def make_shared_directories(self, target: Path) -> None:
+        """Shards that make the same directory at once trip over each other."""
+        for directory in {os.path.dirname(entry) for entry in entries(self.source, self.depth)}:
+            (target / directory).mkdir(parents=True, exist_ok=True)
+
     def prepare(self) -> None:
         """What is not timed."""
 
@@ -198,9 +203,7 @@ class Tar(Tool):
                        '--listed-incremental="$0.times" --no-check-device --null --files-from="$0.list" --file="$out"')
 
     def restore(self, target: Path) -> None:
-        # Shards that make the same directory at once trip over each other.
-        for directory in {os.path.dirname(entry) for entry in entries(self.source, self.depth)}:
-            (target / directory).mkdir(parents=True, exist_ok=True)
+        self.make_shared_directories(target)
         self.in_shards('tar --extract --zstd --file="$0.full"', target)
 
 
@@ -215,6 +218,7 @@ class Borg(Tool):
                        '--noxattrs --paths-from-stdin --paths-delimiter="\\0" "$0::{now:%s.%f}"')
 
     def restore(self, target: Path) -> None:
+        self.make_shared_directories(target)
         self.in_shards('borg extract "$0::$(borg list --short --last 1 "$0")"', target)
 
 
