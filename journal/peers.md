@@ -25,21 +25,63 @@ formatted again, and each tool's figures are printed as they come.
 with its start, its stages and its seal. Tar reads the same bytes, runs the same zstd and writes as much, on as many cores. The target came from a
 trial in which tar had the large directory in one shard; dealt out evenly, it is nearly twice as fast as it was there.
 
-## Local, restore: level with tar
+## Local, restore: ext4's writeback is the limit
 
-**The profile**, of 120,000 files: system calls 73%. Creating is 21% of all, linking 15%, writing 14% and unlinking 5%. Reading, decrypting
-and decompressing are 8%.
+Twice tar is 8.2 s for the 480,000 files. **A bare C++ program that only makes and syncs them takes 13 to 16 s.** It has 32 threads, and the same
+names and sizes; it reads and decodes nothing. These runs are at full size on the benchmark's image, at top priority, with up to 8 cores of other work.
 
-| Attempt | Result |
+| | Seconds, with the sync |
 |---|---|
-| Every call on the pool, 192,000 files, quiet machine | 9.2 and 8.4 s, against 8.4 and 7.3 s. It showed that a cold repository sent restores there, which is mended (d774ec8). |
-| Starting each file's writeback at once, by `sync_file_range`; 120,000 files, a disk shared with other work | 10.0 s against 6.5 s. Only from 32 KiB up: 6.0 s, which is within the noise (6.9 and 7.4 s for two equal runs). |
-| [Files without a name, and one link](late-walkers.md) | 7% faster; it weakens the fence against late walkers. |
+| Sheaf, before the change below | 18.6, 19.1, 19.3 |
+| tar | 18.4 |
+| Sheaf onto tmpfs | 2.7 |
+| Sheaf without the directory of 100,000 files | 15.2, which is the same 25,000 files a second |
+| The bare program, making files in place | 14.8 |
+| The same with Sheaf's workshop, link and unlink | 15.3 |
+| That with empty files | 4.6 |
+| As many bytes in 8 files, by `dd` | 5.4 |
 
-**What limits it** is not the CPU: a restore keeps about 6 of 32 cores busy. Sheaf and tar end at the same 29,000 files a second, which points to ext4
-on one loop device, with its one journal, one flusher and one lock for the large directory. Which of those it is was not found out. The bare disk,
-without a journal, gave the same in one run: 32,000. The median is 11% below the baseline's, which made files in their own directories and had no fence;
-that is the likely cause, but it was not measured apart from the other changes.
+So it is not Sheaf's own work, the large directory, the fence's calls or the disk's bandwidth. It is the cost of writing back each small file.
+
+**The profile.** Sheaf had made all the files after 8.2 s, and 7 GB were dirty. The next 9 s were `syncfs`, at about 850 MB/s, and the last stages took 1.3 s.
+Samples of `/proc/PID/stack`, five a second, show where its threads were on average:
+
+| Threads | |
+|---|---|
+| 24.5 | In `syncfs`, waiting for the flusher. Each walker calls it before it reports, and works on meanwhile. |
+| 5.3 | Waiting for room in the journal, which has 64 MiB |
+| 4.2 | Running |
+| 2.3 | Reading a block of the inode table, to make a file |
+| 1.1 | Reading the repository |
+
+The kernel has one flusher thread for the device. It used 6.8 s of CPU, or 14 µs a file, a third of it to allocate blocks. That alone is most of the 8.2 s.
+For another quarter of the run it slept on a semaphore in `ext4_do_writepages`; what that guards in this kernel (7.3) was not looked up.
+A writer can go round the flusher with `sync_file_range`. But then each file is a request of its own, 515,000 in place of about 160,000, and 21 of 32
+threads wait in the block layer's throttle, at 40,000 requests a second. Other devices may do better; none was at hand.
+
+| Attempt in the bare program, with the workshop | Seconds |
+|---|---|
+| `syncfs` in a loop from the start | 14.5 |
+| `sync_file_range` on each file | 13.2 |
+| The same, with benches spread over block groups by `FS_TOPDIR_FL` | 13.6 |
+| `sync_file_range` from 64 KiB up | 14.3 |
+| From 64 KiB and from 16 KiB up, with the loop and the spreading | 13.9 and 16.0 |
+
+| Attempt in Sheaf | Seconds | Write requests | |
+|---|---|---|---|
+| None | 19.1, 19.3 | 179k, 179k | |
+| Benches spread over block groups | 17.2 | 144k | Less gain than the next, and for ext4 only. |
+| That, and `sync_file_range` on each file | 16.2 | 548k | No clear gain over the next, for four times the requests. Alone, on 120,000 files and a busy disk, it took 10.0 s against 6.5. |
+| **One bench for each thread, in place of 16 for each walker** (8f63b1e) | 16.5, 17.6 | 128k, 131k | Kept. |
+| Every call on the pool, 192,000 files, quiet machine | 9.2, 8.4, against 8.4, 7.3 | | It showed that a cold repository sent restores there, which is mended (d774ec8). |
+| [Files without a name, and one link](late-walkers.md), 200,000 tiny files | 7% less | | It weakens the fence against late walkers. |
+
+A bench is a walker's own directory in the workshop, and ext4 places a file near the directory in which it was made. Dealing files over 512 benches
+wrote 0.9 GiB more than over 32. At a load of 70, alternately, the change took 22.3 and 22.8 s against 25.5 and 25.6. One more pair went the other
+way, 29.1 against 22.9 s, but 30 cores were busy in the first run and 18 in the second.
+
+**A wrong guess** was that the link and the unlink had cost the 11% against the baseline. They are 20% of the CPU time, but 3% of the bare program's
+seconds. The gain from fewer benches is about those 11%; the baseline was not run again to confirm it.
 
 ## Through the simfs mount
 
