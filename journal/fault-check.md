@@ -75,3 +75,39 @@ Three mistakes were the check's own:
 
 A last round ran on f5e5d6a, "Strike runs on the one-machine cluster with a list of faults": 9 full runs, 9 incrementals and 8
 restores, with every fault but the late walkers and eight of the twelve cuts, and then the stale ledger and the restores without it. All passed.
+
+## A third time, with backups and restores side by side
+
+Since then restores make their files in a workshop, slow jobs get rivals, and merged segments are removed during a run.
+The check ran on 20 machines of 2 cores, on af8ad78, after a rehearsal of the same fault plans in 42 network namespaces.
+One long run had made failures hard to attribute, so `tests/faults/round.sh` gives every two or three faults a source, a
+target and a repository of their own. The judge passed all 16 backups and 14 restores. The rehearsal found more than the machines did, because it came first:
+
+- **MinIO denied objects that it had acknowledged.** Started 9 s after all six members had restarted, `backup` and `restore`
+  both failed in 0.1 s and advised `sheaf abort`, while other jobs finished the same run. `curl` alone showed why, in three
+  restarts of three: for about 16 s, a member that sees too few others answers 404 for new objects, and 503 for old ones. The single MinIO of the
+  one-machine cluster cannot show this. Since 2a8946f, "Ask every endpoint before an object counts as missing", the case passed twice in
+  namespaces, where it had failed twice, and once on the machines. A listing also lacked a new object, in 1 probe of 29. That is not guarded against.
+- **Two scratch places on S3 shared their runs**, so `join --scratch B` joined a restore whose checkpoints were in A. Only
+  overlapping rounds showed it. Fixed by d984853.
+- **`status` called a closed run `incomplete`** if it closed between two of its reads, once in 30 incrementals. Fixed by 9059dec.
+- The late walker of the last check now changes nothing: 3 runs of 3 into simfs, 6 of 6 into a directory, and one on the machines.
+  Of the four tests that came with that fix, one also passed on the build before it, and was replaced.
+
+Not fixed: a slow job still lengthened a run from 27.8 to 39.0 s, though destroying a job cost nothing that could be
+measured. And with a store machine destroyed, all work stood still for 40 s or more without a warning, until MinIO gave the member up.
+Out of process ids, `join` aborts or exits with a bare "Resource temporarily unavailable".
+
+The check's own mistakes:
+
+- `--walkers 1` without `--jobs` means a job for each core. The first rehearsal started 896 jobs and used up the machine's process ids.
+- The fault that sleeps through the end waited for a `checkpoint` line, which `join` does not print, so five runs passed with no
+  fault in them. It now reads `status`, and the campaign repeats a run that its fault missed.
+- The checker wanted a successor for a lead that was killed after its run had closed. An answer that the run is closed now
+  counts even if it was asked for just before the kill; the limit is unchanged.
+- One pause came a second after its restore had ended. Its repeat lasted 9 s, less than the checker's window, so the woken machine's
+  next takeover was blamed on the pause: 10.7 s, against 6.9 s for its own shard. The checker was left as it is, and flags both records.
+- The last restore was first judged without `--from` and `--to`, and 3 million files were called lost. Its snapshot had been dated by a
+  machine 5 minutes behind. With the recorder's own times, the same restore passed.
+- Short phases escape a recorder that polls. A target with 100 ms of latency showed `publishing`, both `clearing`s, `links` and
+  `closing`, and a store of 40 disk operations a second showed a backup's `publish`.
