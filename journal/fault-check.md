@@ -13,7 +13,7 @@ is a real contradiction, and no race. The checker requires that `saved` is never
 question was asked.
 
 Its limits: it compares counts, not entries, and only as often as `status` answers: 121 times in the longest run, of 705 s.
-Restores were recorded without `status`, so for them it checks only the ending. `test_fault_record.py` plants eleven
+Restores were recorded without `status`, so for them it checks only the ending. `test_fault_record.py` plants twelve
 lies in a record, and each is found.
 
 ## What it found
@@ -95,7 +95,7 @@ target and a repository of their own. The judge passed all 16 backups and 14 res
   Of the four tests that came with that fix, one also passed on the build before it, and was replaced.
 
 Not fixed: a slow job still lengthened a run from 27.8 to 39.0 s, though destroying a job cost nothing that could be
-measured. And with a store machine destroyed, all work stood still for 40 s or more without a warning, until MinIO gave the member up.
+measured. And with a store machine destroyed, all work stood still for 40 s without a warning, until MinIO gave the member up.
 Out of process ids, `join` aborts or exits with a bare "Resource temporarily unavailable".
 
 The check's own mistakes:
