@@ -41,7 +41,7 @@ names and sizes; it reads and decodes nothing. These runs are at full size on th
 | That with empty files | 4.6 |
 | As many bytes in 8 files, by `dd` | 5.4 |
 
-So it is not Sheaf's own work, the large directory, the fence's calls or the disk's bandwidth. It is the cost of writing back each small file.
+So it is not mainly Sheaf's own work, the large directory, the fence's calls or the disk's bandwidth. It is the cost of writing back each small file.
 
 **The profile.** Sheaf had made all the files after 8.2 s, and 7 GB were dirty. The next 9 s were `syncfs`, at about 850 MB/s, and the last stages took 1.3 s.
 Samples of `/proc/PID/stack`, five a second, show where its threads were on average:
@@ -80,7 +80,7 @@ A bench is a walker's own directory in the workshop, and ext4 places a file near
 wrote 0.9 GiB more than over 32. At a load of 70, alternately, the change took 22.3 and 22.8 s against 25.5 and 25.6. One more pair went the other
 way, 29.1 against 22.9 s, but 30 cores were busy in the first run and 18 in the second.
 
-**A wrong guess** was that the link and the unlink had cost the 11% against the baseline. They are 20% of the CPU time, but 3% of the bare program's
+**A wrong guess** was that the link and the unlink had cost the 11% against the baseline. They were 20% of the CPU time on 120,000 files, but 3% of the bare program's
 seconds. The gain from fewer benches is about those 11%; the baseline was not run again to confirm it.
 
 ## Through the simfs mount
