@@ -37,8 +37,16 @@ limited, 32.2 and 31.3 s with the lead's job limited, and 23.8 and 29.1 s with o
 **A wrong guess.** The patience was first 1 s plus twice the idle job's last checkpoint. That one is usually empty and quick, so
 on a saturated disk 2 healthy runs of 5 got rivals. It is now 1.5 s plus three times its slowest recent checkpoint.
 
-**What is left.** A slow job that keeps handing out a few tasks is never raced, since each steal starts its patience anew. That is
-the lead's case above: its job held the top of the tree to the end. A lead that is cut off from the store between two stages still
+**Crumbs.** A slow job that kept handing out a few tasks was never raced, since each steal started its patience anew. That is
+the lead's case above, and on separate machines it made a run of 28 s take 39. Now the patience starts anew only once the job has been left
+alone for 750 ms. On 8 virtual machines of one walker, with 4 million files, in turn:
+
+| Seconds | Before | After |
+|---|---|---|
+| No fault | 12.7, 13.3 | 12.5, 12.9 |
+| One machine at 5 Mbit/s; losing its share alone would give 14.5 | 17.5, 20.4, 29.9 | 14.6, 15.0, 15.0 |
+
+**What is left.** A slow lead was not measured again. A lead that is cut off from the store between two stages still
 holds the run until the store's client gives up, after 8 s or more.
 
 **What the simulator found.** Seed 136 of `tally`: the loser of a race read a segment that the next stage had removed. It asked the

@@ -51,14 +51,12 @@ void Races::watch(const Holders& holders) {
     if (!watch.rival.empty()) return false;
     const auto holder = holders.find(shard);
     if (holder == holders.end() || holder->second->status.job != watch.holder) return true;
-    const ShardRecord& record = recordOf(shard);
-    const bool committed = watch.generation != record.generation;
-    return record.spawned.size() != watch.spawned || (committed && holder->second->order.thieves == 0);
+    return watch.generation != recordOf(shard).generation && now() - watch.last_asked > kWorthwhileLoot;
   });
   for (const auto& [id, holder] : holders) {
     if (holder->order.thieves == 0) continue;
-    const ShardRecord& record = recordOf(holder->shard());
-    watches_.try_emplace(holder->shard(), Watch{holder->status.job, record.generation, record.spawned.size(), now()});
+    const Watch fresh{holder->status.job, recordOf(holder->shard()).generation, now()};
+    watches_.try_emplace(holder->shard(), fresh).first->second.last_asked = now();
   }
 }
 

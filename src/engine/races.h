@@ -17,7 +17,7 @@ class Races {
 
   // Ends the races whose shard has had a commit, and calls the losers off.
   void settle();
-  // Notes which holders have been asked for work, and have given none.
+  // Notes which holders have been asked for work, and have given none, or too little to keep a thief busy.
   void watch(const Holders& holders);
   // The shard that this idle member should race for, if any. It then counts as the rival.
   const ShardBoard::Entry* enter(Member& idle);
@@ -29,8 +29,8 @@ class Races {
   struct Watch {
     std::string holder;
     uint64_t generation = 0;
-    size_t spawned = 0;
     Instant asked_at;
+    Instant last_asked;
     std::string rival;
   };
 

@@ -41,6 +41,8 @@ constexpr Duration kOrphanPatience = 1s;
 
 // A job that is asked for work, and gives none for this long, gets a rival.
 constexpr Duration kRivalPatience = 1500ms;
+// What it gives counts only if it is then left alone for this long.
+constexpr Duration kWorthwhileLoot = 750ms;
 // One that its rival beats counts as slow for a while. It sits out the next seconds, and the first of each stage.
 constexpr Duration kSlowMemory = 30s;
 constexpr Duration kSlowRest = 5s;
