@@ -123,8 +123,7 @@ class RestoreProgram final : public Program {
     }
     const Table& input = tables[phase.input];
     if (input.empty()) return {};
-    uint64_t rows = 0;
-    for (const Segment& segment : input) rows += segment.rows;
+    const uint64_t rows = rowCount(input);
     const bool to_the_end = phase.kind == TaskKind::kSelect && (rows <= kFewRows || progress.level >= kSortedLevels);
     const size_t most = phase.kind == TaskKind::kClose ? 1 : kFirstTasks;
     std::vector<Task> tasks;
