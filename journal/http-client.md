@@ -29,6 +29,17 @@ seen, and doubles with each move; a request gives up early only if no request at
 has 32 in flight, not 64. With six endpoints that each take 2 s, a test allows one repeated upload in all. The new rule
 has not been measured on that cluster.
 
+## Two answers of MinIO that are not true
+
+We had taken every 403 and 404 for final.
+
+- **`AccessDenied` to a sound write.** The contract test of writes beside removals failed once in CI. MinIO keeps prefixes as folders, a removal takes
+  the empty ones along, and a known race then fails a write that had just made its folder. That this was the cause is inferred from its source; it was not
+  reproduced. Such a write is now repeated eight times (a97cc35), but only by a process that the store has served, so wrong credentials still fail at once.
+- **`NoSuchKey` for an acknowledged object,** for 10 to 15 s after all members restart, from those that see too few peers. A resumed run advised giving itself
+  up, in two trials of two. A read now asks every endpoint that is well before it believes a 404 (2a8946f), and both trials pass. A load balancer hides
+  the members, so a job also waits 30 s for a missing checkpoint. A listing can lack a new object in the same window, and nothing guards against that.
+
 ## libcurl 7.88
 
 - It signs query parameters in the order given, so they are written sorted, and `delete` as `delete=`.
