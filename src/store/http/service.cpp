@@ -1,7 +1,6 @@
 #include "store/http/service.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/error.h"
 
@@ -33,7 +32,7 @@ constexpr Duration kMaxBackoff = 1s;
 }  // namespace
 
 HttpService::HttpService(Options options)
-    : options_(std::move(options)), turn_(randomNumber()), requests_(kMaxRequests) {
+    : options_(std::move(options)), turn_(randomNumber()), usual_delay_(kDelayHalfLife), requests_(kMaxRequests) {
   for (const std::string& url : options_.endpoints) endpoints_.push_back({.url = url});
 }
 
@@ -110,7 +109,7 @@ HttpResponse HttpService::attempt(Endpoint& endpoint, const HttpRequest& request
     for (Endpoint& other : endpoints_) {
       if (other.down || (&other == &endpoint && now() - other.heard >= kProbeAfterQuiet)) advanceProbe(other);
     }
-    const Duration tolerated = kSilenceInUsualDelays * usualDelay();
+    const Duration tolerated = kSilenceInUsualDelays * usual_delay_.value();
     const Duration silence = std::max(tolerated, anyWell() ? kLeastSilence * (1 << stalls) : kLastResortSilence);
     if (quiet >= std::max(tolerated, options_.stall_limit * (1 << stalls)) ||
         (endpoint.down && std::min(quiet, now() - endpoint.heard) >= silence)) {
@@ -118,10 +117,7 @@ HttpResponse HttpService::attempt(Endpoint& endpoint, const HttpRequest& request
     }
   }
   HttpResponse response = connection->takeResponse();
-  if (response.status != 0 && response.status < 500 && longest_quiet > usualDelay()) {
-    delay_ = std::min(longest_quiet, kLastResortSilence);
-    delayed_ = now();
-  }
+  if (response.status != 0 && response.status < 500) usual_delay_.note(std::min(longest_quiet, kLastResortSilence));
   if (endpoint.idle.size() < std::max(kMinIdleConnections, kMaxRequests / endpoints_.size())) {
     endpoint.idle.push_back(std::move(connection));
   }
@@ -143,11 +139,6 @@ void HttpService::advanceProbe(Endpoint& endpoint) {
   const long status = std::exchange(endpoint.probe, nullptr)->takeResponse().status;
   endpoint.down = status == 0 || status >= 500;
   if (!endpoint.down) endpoint.heard = now();
-}
-
-Duration HttpService::usualDelay() const {
-  return std::chrono::duration_cast<Duration>(delay_ *
-                                              std::exp2(-toSeconds(now() - delayed_) / toSeconds(kDelayHalfLife)));
 }
 
 bool HttpService::anyWell() const {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/budget.h"
+#include "base/fading_peak.h"
 #include "store/http/connection.h"
 
 namespace sheaf {
@@ -53,15 +54,12 @@ class HttpService {
   HttpResponse attempt(Endpoint& endpoint, const HttpRequest& request, unsigned stalls);
   void advanceProbe(Endpoint& endpoint);
   bool anyWell() const;
-  // The longest that a request was lately quiet and then answered. It fades.
-  Duration usualDelay() const;
 
   Options options_;
   std::vector<Endpoint> endpoints_;
   size_t turn_;
-  Instant served_;  // when a request was last answered
-  Duration delay_{};
-  Instant delayed_;
+  Instant served_;          // when a request was last answered
+  FadingPeak usual_delay_;  // of the requests that were quiet and then answered
   Budget requests_;
 };
 
