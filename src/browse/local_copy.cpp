@@ -36,6 +36,10 @@ class LocalCopy::View final : public Store {
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
     store_.list(folder, visit);
   }
+  void listThoroughly(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
+    store_.listThoroughly(folder, visit);
+  }
+  Duration listingLag() const override { return store_.listingLag(); }
   void remove(const std::vector<std::string>& keys) override { store_.remove(keys); }
   size_t requestCostBytes() const override { return std::min(store_.requestCostBytes(), kLocalRequestBytes); }
 

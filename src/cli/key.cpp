@@ -16,11 +16,11 @@ struct Options {
 class Keyring {
  public:
   explicit Keyring(Session& session) : session_(session) {
-    Bytes password;
-    access_ = unlockRepository(session.requireLocation(), [&] { return password = session.password(); });
+    access_ = unlockRepository(session.requireLocation(), [&] { return password_ = session.password(); });
     if (!access_.key.encrypt) fail(Fault::kFailed, "the repository is not encrypted, so it has no passwords");
     store_ = openStore(access_.location);
-    own_ = keysOpenedBy(*store_, access_.id, password);
+    store_->onWarning(warn);
+    own_ = keysOpenedBy(*store_, access_.id, password_);
   }
 
   void list() {
@@ -38,20 +38,29 @@ class Keyring {
     }
   }
 
-  void add(const std::string& password_file) {
+  std::string add(const std::string& password_file) {
     const Bytes password = password_file.empty() ? promptNewPassword() : readPasswordFile(password_file);
-    report("added", addKey(*store_, access_, password));
+    std::string id = addKey(*store_, access_, password);
+    report("added", id);
+    return id;
   }
 
-  // The new key is durable before the old ones go.
+  // The new key is durable and listed before the old ones go, and none of those is overlooked.
   void change(const std::string& password_file) {
-    add(password_file);
-    for (const std::string& id : own_) drop(id);
+    const std::string added = add(password_file);
+    store_->outwaitListingLag("before the old password's keys are removed");
+    for (const std::string& id : keysOpenedBy(*store_, access_.id, password_)) {
+      if (id != added) drop(id);
+    }
   }
 
   void remove(const std::string& prefix) {
-    std::vector<KeyInfo> keys = listPasswordKeys(*store_);
-    std::erase_if(keys, [&](const KeyInfo& key) { return prefix.empty() || !key.id.starts_with(prefix); });
+    std::vector<KeyInfo> keys;
+    store_->awaitListed("such a key", [&] {
+      keys = listPasswordKeys(*store_);
+      std::erase_if(keys, [&](const KeyInfo& key) { return prefix.empty() || !key.id.starts_with(prefix); });
+      return !keys.empty();
+    });
     if (keys.empty()) fail(Fault::kNotFound, "there is no key {}", sheaf::quoted(prefix));
     if (keys.size() > 1) fail(Fault::kUsage, "{} could be key {} or {}", prefix, keys[0].id, keys[1].id);
     if (own_ == std::vector{keys[0].id}) {
@@ -74,6 +83,7 @@ class Keyring {
   }
 
   Session& session_;
+  Bytes password_;
   RepositoryAccess access_;
   std::unique_ptr<Store> store_;
   std::vector<std::string> own_;

@@ -1,3 +1,4 @@
+#include "base/retry.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "engine/run.h"
@@ -24,8 +25,12 @@ Exit rebuildLedger(Session& session) {
   RepositoryAccess access = session.access();
   access.ledger = resolveLedger(access.location, access.ledger);
   Repository repository(access);
+  repository.store().onWarning(warn);
+  repository.store().outwaitListingLag("since the ledger is made from them");
   const size_t aborted = abortRunsIfStale(repository);
   const size_t sources = repository.rebuildHeads().size();
+  // A head of which the store holds nothing stays, for `backup --full` to go on from.
+  tolerate(Fault::kFailed, [&] { repository.relist(repository.listingUpTo(repository.heads())); });
   recordLedger(repository.store(), access);
   if (session.json) {
     Json line = {{"type", "summary"}, {"sources_updated", sources}, {"runs_aborted", aborted}};

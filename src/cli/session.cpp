@@ -7,7 +7,7 @@
 #include <fstream>
 
 #include "base/error.h"
-#include "repository/listing.h"
+#include "cli/output.h"
 
 namespace sheaf {
 namespace {
@@ -84,13 +84,16 @@ const RepositoryAccess& Session::access() {
 }
 
 Repository& Session::repository() {
-  if (!repository_) repository_ = std::make_unique<Repository>(access());
+  if (!repository_) {
+    repository_ = std::make_unique<Repository>(access());
+    repository_->store().onWarning(warn);
+  }
   return *repository_;
 }
 
 std::set<std::string> Session::sourceNames() {
   std::set<std::string> names;
-  for (const Listed& listed : readListing(repository().store())) names.insert(listed.source);
+  for (const Listed& listed : repository().listing()) names.insert(listed.source);
   return names;
 }
 

@@ -66,7 +66,7 @@ void parseConfig(ByteView text, RepositoryAccess& access) {
 
 // Reading needs no ledger, so a lost note only leaves it unknown.
 std::string notedLedger(Store& store, const RepositoryAccess& access) {
-  const std::vector<std::string> notes = listKeys(store, kLedgerNotes);
+  const std::vector<std::string> notes = awaitKeys(store, kLedgerNotes);
   if (notes.empty()) return {};
   try {
     Sealer sealer(access.key);

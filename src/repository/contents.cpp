@@ -69,7 +69,7 @@ struct ContentReader::State {
   std::shared_ptr<const ContentBlock> loadBlock(const PackId& pack, uint32_t number) {
     const std::string name = packKey(pack);
     std::shared_ptr<const ContentBlock> block;
-    readingPack(pack, [&](bool again) {
+    readingPack(store, pack, [&](bool again) {
       if (again) copies.erase(name);
       const auto copy =
           copies.get(name, [&] { return std::make_shared<const PackCopy>(findCopy(store, sealer, pack)); });

@@ -102,7 +102,7 @@ std::vector<KeyInfo> listPasswordKeys(Store& store) {
 void removeKey(Store& store, const std::string& id) { store.remove({kKeys + id}); }
 
 MasterKey openKey(Store& store, const std::string& repository_id, ByteView password) {
-  const std::vector<std::string> keys = listKeys(store, kKeys);
+  const std::vector<std::string> keys = awaitKeys(store, kKeys);
   if (keys.empty()) fail(Fault::kDamaged, "the repository has lost its keys: nothing is under {}", kKeys);
   for (const std::string& key : keys) {
     if (const auto secret = tryKey(store, key, repository_id, password)) return {*secret, true};

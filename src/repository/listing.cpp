@@ -32,29 +32,41 @@ std::optional<Listed> parseKey(std::string_view key) {
   return listed;
 }
 
-std::vector<Listed> listOnce(Store& store, const std::string& source) {
-  std::vector<Listed> listing;
+// Appends it to its source's snapshots, unless it is the last already.
+Listed& append(std::vector<Listed>& series, Listed listed) {
+  const uint64_t last = series.empty() ? 0 : series.back().sequence;
+  // One stands for a whole gap. Once it is forgotten, the next takes its place.
+  if (listed.sequence > last + 1)
+    series.push_back({listed.source, last + 1, fmt::format("lost.{}.{}", listed.source, last + 1)});
+  if (series.empty() || series.back().id != listed.id) series.push_back(std::move(listed));
+  return series.back();
+}
+
+std::vector<Listed> listOnce(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads) {
+  std::map<std::string, std::vector<Listed>> by_source;
   for (std::string& key : listKeys(store, fmt::format("{}{}{}", kSnapshots, source, source.empty() ? "" : "/"))) {
-    std::optional<Listed> listed = parseKey(key);
-    if (!listed) continue;
-    const uint64_t last = !listing.empty() && listing.back().source == listed->source ? listing.back().sequence : 0;
-    // One stands for a whole gap. Once it is forgotten, the next takes its place.
-    if (listed->sequence > last + 1)
-      listing.push_back({listed->source, last + 1, fmt::format("lost.{}.{}", listed->source, last + 1)});
-    if (listing.empty() || listing.back().id != listed->id || listing.back().source != listed->source) {
-      listing.push_back(std::move(*listed));
-    }
-    (key.ends_with(kForgotten) ? listing.back().tombstones : listing.back().entries).push_back(std::move(key));
+    const std::optional<Listed> parsed = parseKey(key);
+    if (!parsed) continue;
+    Listed& listed = append(by_source[parsed->source], *parsed);
+    (key.ends_with(kForgotten) ? listed.tombstones : listed.entries).push_back(std::move(key));
   }
+  for (const SnapshotInfo& head : heads) {
+    if (!source.empty() && head.source != source) continue;
+    std::vector<Listed>& series = by_source[head.source];
+    if (series.empty() || series.back().sequence < head.sequence)
+      append(series, {.source = head.source, .sequence = head.sequence, .id = head.id, .unlisted = head});
+  }
+  std::vector<Listed> listing;
+  for (auto& [name, series] : by_source) std::ranges::move(series, std::back_inserter(listing));
   return listing;
 }
 
 }  // namespace
 
-std::vector<Listed> readListing(Store& store, const std::string& source) {
+std::vector<Listed> readListing(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads) {
   // A listing may miss what is published or forgotten while it runs, and so show a gap.
   for (int attempt = 1;; ++attempt) {
-    std::vector<Listed> listing = listOnce(store, source);
+    std::vector<Listed> listing = listOnce(store, source, heads);
     if (attempt == kMostListings || std::ranges::none_of(listing, &Listed::lost)) return listing;
   }
 }
@@ -65,6 +77,11 @@ std::set<std::string> forgottenIds(Store& store) {
     if (listed.forgotten()) ids.insert(listed.id);
   }
   return ids;
+}
+
+bool isForgotten(Store& store, const std::string& id) {
+  return store.awaitListed("the tombstone of a snapshot that is gone",
+                           [&] { return forgottenIds(store).contains(id); });
 }
 
 const Listed& findListed(const std::vector<Listed>& listing, const std::string& name) {
@@ -87,6 +104,7 @@ const Listed& findListed(const std::vector<Listed>& listing, const std::string& 
 }
 
 std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Listed& listed) {
+  if (listed.unlisted) return listed.unlisted;
   if (listed.lost()) {
     fail(Fault::kDamaged,
          "snapshot number {} of {} is missing from the store's list; if it cannot be put back, run `sheaf forget {}`",
@@ -103,7 +121,7 @@ std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Liste
   }
   if (damage) fail(Fault::kDamaged, "snapshot {}: {}", listed.id, damage->what());
   // Prune deletes by this answer, so a store that lists an entry and then lacks it is not believed.
-  if (forgottenIds(store).contains(listed.id)) return std::nullopt;
+  if (isForgotten(store, listed.id)) return std::nullopt;
   fail(Fault::kDamaged, "snapshot {}: {} is listed, but cannot be read", listed.id, listed.entries.at(0));
 }
 

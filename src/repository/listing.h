@@ -19,15 +19,20 @@ struct Listed {
   std::string id;
   std::vector<std::string> entries;
   std::vector<std::string> tombstones;
+  std::optional<SnapshotInfo> unlisted;  // a head, if only the ledger tells of it
 
   bool forgotten() const { return !tombstones.empty(); }
   // Only a gap in the sequence shows it, and its id is made up.
-  bool lost() const { return entries.empty() && tombstones.empty(); }
+  bool lost() const { return entries.empty() && tombstones.empty() && !unlisted; }
 };
 
-// By source and sequence. An empty `source` means all.
-std::vector<Listed> readListing(Store& store, const std::string& source = {});
+// By source and sequence. An empty `source` means all. A listing cannot show that it lacks a source's newest
+// snapshots: for that, give the `heads` that the ledger held before the call.
+std::vector<Listed> readListing(Store& store, const std::string& source = {},
+                                const std::vector<SnapshotInfo>& heads = {});
 std::set<std::string> forgottenIds(Store& store);
+// For a snapshot that has lost an object: whether a tombstone explains it.
+bool isForgotten(Store& store, const std::string& id);
 // The one that an id or a prefix names, of those that are not forgotten.
 const Listed& findListed(const std::vector<Listed>& listing, const std::string& name);
 // Nothing if it has been forgotten since. Throws Error(kDamaged).

@@ -113,14 +113,19 @@ PackCopy findCopy(Store& store, Sealer& sealer, const PackId& pack) {
   return {key, PackHeader(sealer, pack, header)};
 }
 
-void readingPack(const PackId& pack, const std::function<void(bool again)>& read) {
-  for (int lookups = 0; lookups < kMostLookups; ++lookups) {
-    try {
-      return read(lookups > 0);
-    } catch (const Error& error) {
-      if (error.fault() == Fault::kDamaged) fail(Fault::kDamaged, "{}: {}", packKey(pack), error.what());
-      if (error.fault() != Fault::kNotFound) throw;
+void readingPack(Store& store, const PackId& pack, const std::function<void(bool again)>& read) {
+  bool again = false;
+  const auto look = [&] {
+    for (int lookups = 0; lookups < kMostLookups; ++lookups) {
+      if (tolerate(Fault::kNotFound, [&] { read(std::exchange(again, true)); })) return true;
     }
+    return false;
+  };
+  try {
+    if (store.awaitListed("a pack that is in use", look)) return;
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kDamaged) fail(Fault::kDamaged, "{}: {}", packKey(pack), error.what());
+    throw;
   }
   fail(Fault::kDamaged, "{} is missing", packKey(pack));
 }

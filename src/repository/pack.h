@@ -60,7 +60,7 @@ struct PackCopy {
 PackCopy findCopy(Store& store, Sealer& sealer, const PackId& pack);
 // Runs `read` again if its copy vanishes. Whatever is missing in the end, or unsound, is thrown as an
 // Error(kDamaged) that names the pack.
-void readingPack(const PackId& pack, const std::function<void(bool again)>& read);
+void readingPack(Store& store, const PackId& pack, const std::function<void(bool again)>& read);
 
 // An opened block.
 class ContentBlock {

@@ -15,6 +15,9 @@ const std::string kHeads = "heads/";
 const std::string kOwner = "repository";
 constexpr size_t kReadsAtOnce = 32;
 constexpr size_t kRemovalsAtOnce = 1000;
+// How long a reader waits for the ledger, and how long it then does without.
+constexpr Duration kReaderPatience = 3s;
+constexpr Duration kReaderRest = 60s;
 
 bool isOlder(const SnapshotInfo& a, const SnapshotInfo& b) {
   return std::tie(a.finished, a.source, a.sequence) < std::tie(b.finished, b.source, b.sequence);
@@ -81,6 +84,29 @@ void requireFresh(const std::optional<SnapshotInfo>& head, const Listed& newest)
        newest.id);
 }
 
+// A listing, joined with the heads that the ledger held before it.
+struct Joined {
+  Joined(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads, bool await_gaps) {
+    store.awaitListed("every snapshot", [&] {
+      listing = readListing(store, source, heads);
+      absent.clear();
+      for (const Listed& listed : listing) {
+        // A manifest is stored before the ledger names it, and needs no listing to be found.
+        if (listed.unlisted && !tolerate(Fault::kNotFound, [&] { store.getRange(listed.unlisted->manifest, 0, 1); }))
+          absent.insert(listed.id);
+      }
+      return absent.empty() && !(await_gaps && std::ranges::any_of(listing, &Listed::lost));
+    });
+  }
+
+  std::string complaint() const {
+    return fmt::format("the store is older than the ledger: it lacks snapshot {}", *absent.begin());
+  }
+
+  std::vector<Listed> listing;
+  std::set<std::string> absent;  // the heads of which the store holds nothing, as an earlier copy of it would
+};
+
 }  // namespace
 
 Repository::Repository(const RepositoryAccess& access)
@@ -110,12 +136,62 @@ void Repository::requireOwnLedger() {
        ledger_location_);
 }
 
+std::vector<SnapshotInfo> Repository::readHeads() {
+  std::vector<SnapshotInfo> heads;
+  for (const auto& [key, value] : ledger().list(kHeads)) heads.push_back(openHead(sealer_, key, value).value());
+  return heads;
+}
+
+std::vector<SnapshotInfo> Repository::headsIfAnswered() {
+  std::vector<SnapshotInfo> heads;
+  if (now() < ledger_left_alone_until_) return heads;
+  std::string cause = fmt::format("no answer for {} s", kReaderPatience / 1s);
+  try {
+    if (within(kReaderPatience, [&] { heads = readHeads(); })) return heads;
+  } catch (const Error& error) {
+    cause = error.what();
+  }
+  ledger_left_alone_until_ = now() + kReaderRest;
+  if (store_.listingLag() > 0s) {
+    store_.warn(fmt::format("without the ledger, a snapshot of the last {} s may be overlooked: {}",
+                            store_.listingLag() / 1s, cause));
+  }
+  return heads;
+}
+
+std::vector<Listed> Repository::readerListing(const std::string& source, bool await_gaps) {
+  std::vector<SnapshotInfo> heads = headsIfAnswered();
+  Joined joined(store_, source, heads, await_gaps);
+  if (joined.absent.empty()) return std::move(joined.listing);
+  store_.warn(joined.complaint());
+  std::erase_if(heads, [&](const SnapshotInfo& head) { return joined.absent.contains(head.id); });
+  return readListing(store_, source, heads);
+}
+
+std::vector<Listed> Repository::listing() { return readerListing({}, true); }
+
+std::vector<Listed> Repository::listingUpTo(const std::vector<SnapshotInfo>& heads) {
+  Joined joined(store_, {}, heads, true);
+  if (joined.absent.empty()) return std::move(joined.listing);
+  fail(Fault::kFailed, "{}. If it was put back from a copy, run `sheaf rebuild-ledger` with a new --ledger",
+       joined.complaint());
+}
+
+std::vector<SnapshotInfo> Repository::describe(const std::vector<Listed>& listing,
+                                               const std::function<void(const Error&)>& damaged) {
+  return readAll(store_, sealer_, listing, damaged);
+}
+
 std::vector<SnapshotInfo> Repository::snapshots(const std::function<void(const Error&)>& damaged) {
-  return readAll(store_, sealer_, readListing(store_), damaged);
+  return describe(listing(), damaged);
 }
 
 SnapshotInfo Repository::findSnapshot(const std::string& name, const std::string& source) {
-  const std::vector<Listed> listing = readListing(store_, source);
+  std::vector<Listed> listing;
+  if (name != "latest") listing = readListing(store_, source);
+  // Only a whole id that is listed leaves no doubt. The latest is known whatever gaps there are before it.
+  const auto isNamed = [&](const Listed& listed) { return listed.id == name && !listed.lost(); };
+  if (std::ranges::none_of(listing, isNamed)) listing = readerListing(source, name != "latest");
   const std::vector<Listed> candidates =
       name == "latest" ? newestOf(listing, false) : std::vector{findListed(listing, name)};
   const std::vector<SnapshotInfo> found = readAll(store_, sealer_, candidates, {});
@@ -132,7 +208,7 @@ Snapshot Repository::load(const SnapshotInfo& info) {
   } catch (const Error& error) {
     if (error.fault() != Fault::kNotFound) throw;
   }
-  if (forgottenIds(store_).contains(info.id)) fail(Fault::kNotFound, "snapshot {} has been forgotten", info.id);
+  if (isForgotten(store_, info.id)) fail(Fault::kNotFound, "snapshot {} has been forgotten", info.id);
   fail(Fault::kDamaged, "{} is missing", info.manifest);
 }
 
@@ -147,11 +223,8 @@ std::optional<SnapshotInfo> Repository::head(const std::string& source) {
 std::vector<SnapshotInfo> Repository::heads() {
   const std::vector<Listed> listing = readListing(store_);
   std::map<std::string, std::optional<SnapshotInfo>> by_source;
-  std::vector<SnapshotInfo> heads;
-  for (const auto& [key, value] : ledger().list(kHeads)) {
-    heads.push_back(openHead(sealer_, key, value).value());
-    by_source[heads.back().source] = heads.back();
-  }
+  std::vector<SnapshotInfo> heads = readHeads();
+  for (const SnapshotInfo& head : heads) by_source[head.source] = head;
   for (const Listed& newest : newestOf(listing, true)) requireFresh(by_source[newest.source], newest);
   requireOwnLedger();
   return heads;
@@ -195,7 +268,10 @@ void Repository::publish(const SnapshotInfo& info) {
     if (std::ranges::count(listing, info.id, &Listed::id) > 0) return;
     if (head && head->id == info.id) break;
     if (head && head->sequence >= info.sequence) {
-      if (std::ranges::count(readListing(store_, info.source), info.id, &Listed::id) > 0) return;
+      const auto isListed = [&] {
+        return std::ranges::count(readListing(store_, info.source), info.id, &Listed::id) > 0;
+      };
+      if (store_.awaitListed("snapshot " + info.id, isListed)) return;
       fail(Fault::kFailed, "snapshot {} cannot be published: {} has taken its place", info.id, head->id);
     }
     if (ledger().swap(key, old.version, sealer_.seal(key, encode(info)))) break;
@@ -203,11 +279,20 @@ void Repository::publish(const SnapshotInfo& info) {
   addListed(store_, sealer_, info);
 }
 
+void Repository::relist(const std::vector<Listed>& listing) {
+  for (const Listed& listed : listing) {
+    if (listed.unlisted) addListed(store_, sealer_, *listed.unlisted);
+  }
+}
+
 void Repository::removeUnusedSegments(const Snapshot& snapshot) {
   // A run that an old copy of the ledger revived has a manifest of its own. The listed one counts.
+  const std::vector<Listed> listing = readListing(store_, snapshot.info.source);
+  const auto listed = std::ranges::find(listing, snapshot.info.id, &Listed::id);
+  if (listed == listing.end()) return;
+  const std::vector<SnapshotInfo> infos = describe({*listed});
   Snapshot published;
-  if (!tolerate(Fault::kNotFound, [&] { published = load(findSnapshot(snapshot.info.id, snapshot.info.source)); }))
-    return;
+  if (infos.empty() || !tolerate(Fault::kNotFound, [&] { published = load(infos.front()); })) return;
   std::set<std::string> used;
   for (const auto& [id, table] : published.tables) {
     for (const Segment& segment : table) used.insert(segment.object);

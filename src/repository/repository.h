@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "crypto/sealer.h"
 #include "ledger/ledger.h"
-#include "repository/snapshot.h"
+#include "repository/listing.h"
 #include "store/store.h"
 
 namespace sheaf {
@@ -37,7 +37,8 @@ std::string resolveLedger(const std::string& location, const std::string& ledger
 // Makes `access.ledger` the one that the repository names from now on.
 void recordLedger(Store& store, const RepositoryAccess& access);
 
-// An open repository, for the fibers of one thread. Reading snapshots never touches the ledger.
+// An open repository, for the fibers of one thread. Reading snapshots needs no ledger, but a listing of the
+// store may be short, so the ledger is asked for the newest if it answers.
 class Repository {
  public:
   explicit Repository(const RepositoryAccess& access);
@@ -51,6 +52,13 @@ class Repository {
   // Those that are published and not forgotten, oldest first. A damaged entry goes to `damaged` if
   // there is one, and is thrown otherwise.
   std::vector<SnapshotInfo> snapshots(const std::function<void(const Error&)>& damaged = {});
+  // Likewise, of a listing.
+  std::vector<SnapshotInfo> describe(const std::vector<Listed>& listing,
+                                     const std::function<void(const Error&)>& damaged = {});
+  // Every number up to each source's head, for readers. Gaps are waited for, and what remains of them is lost().
+  std::vector<Listed> listing();
+  // The same for those who delete by it, from heads(). Throws if the store is older than the ledger.
+  std::vector<Listed> listingUpTo(const std::vector<SnapshotInfo>& heads);
   // An id, a prefix of one, or "latest"; `source` narrows the choice unless it is empty.
   SnapshotInfo findSnapshot(const std::string& name, const std::string& source = {});
   Snapshot load(const SnapshotInfo& info);
@@ -61,12 +69,14 @@ class Repository {
   SnapshotInfo stageManifest(const Snapshot& snapshot);
   // Makes it the source's head in the ledger, then lists it in the store. Bears repeating.
   void publish(const SnapshotInfo& info);
+  // Gives the heads that only the ledger tells of an entry in the store. A second entry does no harm.
+  void relist(const std::vector<Listed>& listing);
   // Removes the segments that a published snapshot's own run wrote and that its manifest does not name.
   void removeUnusedSegments(const Snapshot& snapshot);
 
   // The head of every source. Throws if the ledger is older than the store.
   std::vector<SnapshotInfo> heads();
-  // Makes the ledger agree with the store, and returns the heads that it had to set.
+  // Makes the ledger agree with the store, and returns the heads that it had to set. It trusts the listing.
   std::vector<SnapshotInfo> rebuildHeads();
 
   // The files whose stored contents a check found damaged, as rows idKey(id) with empty values. The
@@ -76,6 +86,9 @@ class Repository {
 
  private:
   void requireOwnLedger();
+  std::vector<SnapshotInfo> readHeads();
+  std::vector<SnapshotInfo> headsIfAnswered();
+  std::vector<Listed> readerListing(const std::string& source, bool await_gaps);
 
   std::unique_ptr<Store> own_store_;
   std::unique_ptr<Ledger> own_ledger_;
@@ -84,6 +97,7 @@ class Repository {
   std::string ledger_location_;
   std::string id_;  // empty over the caller's ledger
   Sealer sealer_;
+  Instant ledger_left_alone_until_;
 };
 
 }  // namespace sheaf

@@ -6,8 +6,14 @@ namespace sheaf {
 
 std::vector<std::string> listKeys(Store& store, const std::string& folder) {
   std::vector<std::string> keys;
-  store.list(folder, [&](const Store::Entry& entry) { keys.push_back(entry.key); });
+  store.listThoroughly(folder, [&](const Store::Entry& entry) { keys.push_back(entry.key); });
   std::ranges::sort(keys);
+  return keys;
+}
+
+std::vector<std::string> awaitKeys(Store& store, const std::string& folder) {
+  std::vector<std::string> keys;
+  store.awaitListed("anything under " + folder, [&] { return !(keys = listKeys(store, folder)).empty(); });
   return keys;
 }
 

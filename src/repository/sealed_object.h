@@ -25,5 +25,7 @@ T getSealed(Store& store, Sealer& sealer, const std::string& key) {
 
 // In order. Only for folders that hold few objects.
 std::vector<std::string> listKeys(Store& store, const std::string& folder);
+// Likewise, for a folder that should never be empty.
+std::vector<std::string> awaitKeys(Store& store, const std::string& folder);
 
 }  // namespace sheaf

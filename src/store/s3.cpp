@@ -1,14 +1,16 @@
 // Plain S3 with path-style addresses: no conditional writes, and no multipart uploads.
 
+#include <fmt/format.h>
 #include <openssl/evp.h>
 
 #include <algorithm>
+#include <charconv>
+#include <map>
 #include <pugixml.hpp>
 #include <span>
 #include <sstream>
 
-#include "base/error.h"
-#include "base/fiber.h"
+#include "base/retry.h"
 #include "store/backends.h"
 #include "store/http/service.h"
 #include "store/key.h"
@@ -27,6 +29,9 @@ constexpr size_t kOffloadHashFromBytes = 64 * kKiB;
 constexpr Duration kStallLimit = 30s;
 constexpr int kRepeatsOfDeniedWrite = 8;
 constexpr Duration kPauseAfterDeniedWrite = 10ms;
+// MinIO's listings were seen to be short for up to 16 s after its members restarted.
+constexpr Duration kListingLag = 30s;
+constexpr unsigned kMostLagSeconds = 600;
 
 struct S3Location {
   std::vector<std::string> endpoints;
@@ -60,6 +65,17 @@ std::string region() {
     if (std::string value = environmentVariable(name); !value.empty()) return value;
   }
   return "us-east-1";
+}
+
+Duration configuredListingLag() {
+  const std::string text = environmentVariable("SHEAF_S3_LISTING_LAG");
+  if (text.empty()) return kListingLag;
+  unsigned seconds = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), seconds);
+  if (error != std::errc() || *end != '\0' || seconds > kMostLagSeconds) {
+    fail(Fault::kUsage, "SHEAF_S3_LISTING_LAG is {:?}: give whole seconds, from 0 to {}", text, kMostLagSeconds);
+  }
+  return seconds * 1s;
 }
 
 // From the environment alone: nothing is ever asked of a metadata service.
@@ -198,6 +214,39 @@ class S3Store final : public Store {
 
   std::optional<std::string> listSome(const std::string& folder, const std::string& after, size_t most,
                                       const std::function<void(const Entry&)>& visit) override {
+    return listThrough([&](const HttpRequest& page) { return service_.send(page); }, folder, after, most, visit);
+  }
+
+  // A member of MinIO lists what half of the members that it sees hold. The one that took a write saw enough.
+  void listThoroughly(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
+    std::map<std::string, uint64_t> sizes;
+    bool answered = false;
+    service_.askEach([&](const HttpService::Ask& ask) {
+      const bool listed = tolerate(Fault::kFailed, [&] {
+        listThrough(ask, folder, {}, SIZE_MAX, [&](const Entry& entry) { sizes[entry.key] = entry.size; });
+      });
+      answered |= listed;
+    });
+    if (!answered) return list(folder, visit);
+    for (const auto& [key, size] : sizes) visit({key, size});
+  }
+
+  Duration listingLag() const override { return listing_lag_; }
+
+  void remove(const std::vector<std::string>& keys) override {
+    for (const std::string& key : keys) checkKey(key);
+    parallelFor((keys.size() + kMaxDeletedKeys - 1) / kMaxDeletedKeys, kDeletesAtOnce, [&](size_t batch) {
+      const std::span rest = std::span(keys).subspan(batch * kMaxDeletedKeys);
+      removeBatch(rest.first(std::min(rest.size(), kMaxDeletedKeys)));
+    });
+  }
+
+  size_t requestCostBytes() const override { return kMiB; }
+
+ private:
+  std::optional<std::string> listThrough(const HttpService::Ask& ask, const std::string& folder,
+                                         const std::string& after, size_t most,
+                                         const std::function<void(const Entry&)>& visit) {
     checkFolder(folder);
     const std::string prefix = location_.prefix + folder;
     const std::string start = after.empty() ? "" : "&start-after=" + escapeUrlPart(location_.prefix + after);
@@ -205,8 +254,9 @@ class S3Store final : public Store {
     size_t listed = 0;
     // libcurl signs the parameters in the order given, and S3 in sorted order.
     for (std::string resume;;) {
-      const HttpResponse response = send(
+      const HttpResponse response = ask(
           request("GET", fmt::format("{}?{}list-type=2&prefix={}{}", bucket_, resume, escapeUrlPart(prefix), start)));
+      bucket_seen_ |= response.status < 300;
       if (!bucket_seen_ && Complaint(response).code == "NoSuchBucket") return std::nullopt;
       pugi::xml_document document;
       const pugi::xml_node page = parse(document, response, "ListBucketResult", "list " + folder);
@@ -225,17 +275,6 @@ class S3Store final : public Store {
     }
   }
 
-  void remove(const std::vector<std::string>& keys) override {
-    for (const std::string& key : keys) checkKey(key);
-    parallelFor((keys.size() + kMaxDeletedKeys - 1) / kMaxDeletedKeys, kDeletesAtOnce, [&](size_t batch) {
-      const std::span rest = std::span(keys).subspan(batch * kMaxDeletedKeys);
-      removeBatch(rest.first(std::min(rest.size(), kMaxDeletedKeys)));
-    });
-  }
-
-  size_t requestCostBytes() const override { return kMiB; }
-
- private:
   std::string target(const std::string& key) const {
     checkKey(key);
     std::string path = bucket_ + '/';
@@ -268,7 +307,10 @@ class S3Store final : public Store {
   HttpResponse fetch(const HttpRequest& read) {
     HttpResponse response = send(read);
     if (response.status != 404) return response;
-    return service_.findSuccess(read).value_or(std::move(response));
+    service_.askEach([&](const HttpService::Ask& ask) {
+      if (HttpResponse other = ask(read); other.status < 300) response = std::move(other);
+    });
+    return response;
   }
 
   [[noreturn]] void failRead(const HttpResponse& response, const std::string& key) const {
@@ -313,6 +355,7 @@ class S3Store final : public Store {
   S3Location location_;
   std::string bucket_;  // as the start of a target
   std::string session_token_ = environmentVariable("AWS_SESSION_TOKEN");
+  Duration listing_lag_ = configuredListingLag();
   bool tls_;
   bool bucket_seen_ = false;
   HttpService service_;

@@ -1,7 +1,38 @@
 #include "base/error.h"
+#include "base/fiber.h"
 #include "store/backends.h"
 
 namespace sheaf {
+namespace {
+
+constexpr Duration kLookAgain = 500ms;
+// So a repository that has lost many objects spends at most a twentieth of its time waiting for them.
+constexpr int kLagsOfBelief = 20;
+
+}  // namespace
+
+bool Store::awaitListed(std::string_view what, const std::function<bool()>& look) {
+  if (look()) return true;
+  if (listingLag() == 0s || now() < believed_until_) return false;
+  warn(fmt::format("the store does not list {}; waiting up to {} s for it", what, listingLag() / 1s));
+  for (const Instant end = now() + listingLag(); now() < end;) {
+    sleepFor(kLookAgain);
+    if (look()) return true;
+  }
+  believed_until_ = now() + kLagsOfBelief * listingLag();
+  return false;
+}
+
+void Store::outwaitListingLag(std::string_view why) {
+  if (listingLag() == 0s) return;
+  warn(fmt::format("waiting {} s for the store's listings to be complete, {}", listingLag() / 1s, why));
+  sleepFor(listingLag());
+}
+
+void Store::warn(const std::string& message) {
+  if (std::exchange(last_warning_, message) == message) return;
+  listener_ ? listener_(message) : fmt::print(stderr, "sheaf: {}\n", message);
+}
 
 std::unique_ptr<Store> openStore(const std::string& location) {
   if (location.starts_with("s3://")) fail(Fault::kUsage, "an S3 location names its server: write s3:URL/BUCKET/PREFIX");

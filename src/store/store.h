@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace sheaf {
 
@@ -31,6 +32,7 @@ class Store {
   virtual Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) = 0;
   // Every object below `folder` (which ends in '/'), at any depth, in no order and in bounded memory.
   // What it shows is durable, even if its writer died inside put(). That get() succeeds proves less.
+  // It may lack an object for listingLag(), so never conclude from it alone that there is none.
   virtual void list(const std::string& folder, const std::function<void(const Entry&)>& visit) = 0;
   // Likewise, for the keys above `after`. A store that lists in key order stops after about `most` of
   // them, and returns the `after` to go on with; the others list all.
@@ -41,10 +43,31 @@ class Store {
     });
     return std::nullopt;
   }
+  // Like list(), for a folder of few objects: a store of several servers joins what each of them shows.
+  virtual void listThoroughly(const std::string& folder, const std::function<void(const Entry&)>& visit) {
+    list(folder, visit);
+  }
+  // For how long after its put() has returned an object may be missing from listings.
+  virtual Duration listingLag() const { return {}; }
   // Missing keys are no error.
   virtual void remove(const std::vector<std::string>& keys) = 0;
   // The bytes that are as cheap to read along as a second request would be.
   virtual size_t requestCostBytes() const = 0;
+
+  // For `what` should be there: repeats `look` until it finds it, or the lag is over. Once a wait was in vain the
+  // store has really lost something, and for a while nobody waits again.
+  bool awaitListed(std::string_view what, const std::function<bool()>& look);
+  // For what nothing else can vouch for. Listings after it show all that was written before it.
+  void outwaitListingLag(std::string_view why);
+
+  // Tells the user, unless it has just said the same. That goes to standard error until onWarning() is called.
+  void warn(const std::string& message);
+  void onWarning(std::function<void(const std::string&)> listener) { listener_ = std::move(listener); }
+
+ private:
+  std::function<void(const std::string&)> listener_;
+  std::string last_warning_;
+  Instant believed_until_;
 };
 
 // A directory, or "s3:URL/bucket/prefix". It touches nothing until it is used.

@@ -122,7 +122,7 @@ class CheckWorker final : public Worker {
   // Only reading it tells which blocks of a suspect pack are lost.
   void checkPack(const PackUse& use, Step& step) {
     step.count(kPacksChecked);
-    if (isToBeRead(use.pack) || damageIn([&] { readingPack(use.pack, [&](bool) { checkHeader(use); }); })) {
+    if (isToBeRead(use.pack) || damageIn([&] { readingPack(store_, use.pack, [&](bool) { checkHeader(use); }); })) {
       step.spawn(makeTask(kReadPack, use.pack, kPackWeight));
     }
   }
@@ -131,7 +131,7 @@ class CheckWorker final : public Worker {
     std::optional<PackCopy> copy;
     Bytes bytes;
     const auto whole_damage = damageIn([&] {
-      readingPack(use.pack, [&](bool) {
+      readingPack(store_, use.pack, [&](bool) {
         copy = findCopy(store_, sealer_, use.pack);
         bytes = store_.get(copy->key);
       });

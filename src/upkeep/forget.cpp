@@ -96,12 +96,13 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
     fail(Fault::kUsage, "give either the snapshots to forget, or --keep-* rules that keep some");
   }
   Store& store = repository.store();
-  repository.heads();
+  std::vector<Listed> listing = repository.listingUpTo(repository.heads());
   ForgetReport report;
-  const std::vector<SnapshotInfo> snapshots = repository.snapshots([&](const Error& damage) {
+  const std::vector<SnapshotInfo> snapshots = repository.describe(listing, [&](const Error& damage) {
     if (options.names.empty()) report.problems.emplace_back(damage.what());
   });
-  const std::vector<Listed> listing = readListing(store, options.source);
+  std::erase_if(listing,
+                [&](const Listed& listed) { return !options.source.empty() && listed.source != options.source; });
   if (options.names.empty()) decideByPolicy(store, snapshots, options, report);
   for (const std::string& name : options.names) {
     Decision decision =
@@ -111,6 +112,8 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
   }
   if (options.dry_run) return report;
 
+  // What stays must be restorable from the store alone.
+  repository.relist(listing);
   parallelFor(listing.size(), kForgottenAtOnce, [&](size_t i) {
     const Listed& listed = listing[i];
     const auto drops = [&](const Decision& decision) {

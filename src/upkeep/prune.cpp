@@ -23,7 +23,7 @@ class Prune final : public Program {
 
   void advance(Stage& stage) override {
     auto state = stage.state.empty() ? State() : decode<State>(stage.state);
-    for (const TableId table : {kPacks, kDead, kRewrites, kProblems}) planMerge(stage, table, kMostScratchDepth);
+    for (const TableId table : {kPacks, kDead, kRewrites, kProblems, kRuns}) planMerge(stage, table, kMostScratchDepth);
     if (!stage.tasks.empty()) return;
 
     std::optional<std::string> refusal;
@@ -78,15 +78,37 @@ class Prune final : public Program {
     return cursor.row() != nullptr ? std::optional(std::string(cursor.row()->key)) : std::nullopt;
   }
 
-  // The order of these readings is rule 1.
-  std::vector<SnapshotInfo> readRoots(State& state) {
+  // The order of these readings is rule 1. Returns the heads, and fills in the listing that they vouch for.
+  std::vector<SnapshotInfo> readHeads(State& state, std::vector<Listed>& listing) {
     Workspace workspace{repository_.store(), repository_.ledger(), repository_.sealer()};
     for (const Run& run : listRuns(workspace)) {
       if (run.live()) state.live_runs.insert(run.id);
     }
-    std::vector<SnapshotInfo> roots = repository_.heads();
+    std::vector<SnapshotInfo> heads = repository_.heads();
+    listing = repository_.listingUpTo(heads);
+    return heads;
+  }
+
+  // Such a run was given up. Or it is a snapshot that neither the listing nor a stale ledger shows.
+  bool hasUnknownRun(const Stage& stage, const State& state, const std::vector<Listed>& listing) {
+    std::set<std::string, std::less<>> known(state.live_runs.begin(), state.live_runs.end());
+    for (const Listed& listed : listing) known.insert(listed.id);
+    TableReader runs(services_.cache, tableOf(stage.tables, kRuns));
+    for (Cursor cursor = runs.scan({}); cursor.row() != nullptr; cursor.next()) {
+      if (!known.contains(cursor.row()->key)) return true;
+    }
+    return false;
+  }
+
+  std::vector<SnapshotInfo> readRoots(const Stage& stage, State& state) {
+    std::vector<Listed> listing;
+    std::vector<SnapshotInfo> roots = readHeads(state, listing);
+    if (repository_.store().listingLag() > 0s && !parameters_.dry_run && hasUnknownRun(stage, state, listing)) {
+      repository_.store().outwaitListingLag("before deleting what an unfinished run has left");
+      roots = readHeads(state, listing);
+    }
     for (const SnapshotInfo& head : roots) state.heads[head.source] = {head.sequence, head.id};
-    for (SnapshotInfo& info : repository_.snapshots()) {
+    for (SnapshotInfo& info : repository_.describe(listing)) {
       if (std::ranges::count(roots, info.manifest, &SnapshotInfo::manifest) == 0) roots.push_back(std::move(info));
     }
     return roots;
@@ -95,7 +117,7 @@ class Prune final : public Program {
   void planMarking(Stage& stage, State& state) {
     VersionPlanner versions;
     size_t place = 0;
-    for (const SnapshotInfo& root : readRoots(state)) {
+    for (const SnapshotInfo& root : readRoots(stage, state)) {
       // It may have been a head when the ledger was read, so the run can't do without it.
       if (!tolerate(Fault::kNotFound, [&] { versions.add(place++, repository_.load(root)); })) {
         fail(Fault::kUnavailable, "another prune has just removed snapshot {}", root.id);

@@ -1,13 +1,15 @@
 #pragma once
 
 // Prune gives back the space of what no snapshot uses. It takes no lock, and is safe beside backups,
-// restores and other prunes, however long it is paused, because of three rules:
+// restores and other prunes, however long it is paused, because of four rules:
 //
 // 1. It lists the store first, then reads the live runs, then the heads, then the snapshots. It only
 //    touches what it listed, and nothing of a run that was live.
 // 2. A run refers only to its own objects and to what its source's head refers to, and a head is never
 //    forgotten. So what no snapshot used at that reading, none will ever use.
 // 3. A copy of a pack that is in use goes only once a later copy is known to be in the store.
+// 4. No listing is trusted to be complete. Each number up to a head must be a snapshot or a tombstone, and
+//    the objects of a run that nothing tells of go only after the store's listing lag.
 //
 // It needs no room in the repository until it has deleted all that is wholly dead.
 

@@ -14,6 +14,7 @@ enum : TableId {
   kDead,                        // key -> size: every other object, until marking erases it; then dead copies too
   kRewrites,                    // key -> the PackId
   kProblems,                    // message -> (empty)
+  kRuns,                        // id -> (empty): those that have objects
 };
 
 enum TaskKind : uint8_t { kListFolder, kMarkManifest, kMarkUses, kPlanPacks, kRemoveDead, kSpawnRewrites, kRewrite };

@@ -101,10 +101,12 @@ class PruneWorker final : public Worker {
     const auto isPast = [&](const std::string& key) { return !task.until.empty() && key > task.until; };
     // A directory is listed in one step, however large it is.
     RowBuffer rows;
+    std::string run;
     const auto drain = [&] { step.attach(packs ? kPacks : kDead, rows.drain(services_.sealer, sink_)); };
     const auto reached = store_.listSome(task.folder, task.after, kListedInTask, [&](const Store::Entry& entry) {
       const std::optional<PackId> pack = parsePackKey(entry.key);
       if (isPast(entry.key) || (packs ? !pack : runOf(entry.key).empty())) return;
+      if (std::string own = runOf(entry.key); own != run) step.put(kRuns, run = std::move(own), {});
       rows.add({packs ? copyKey(*pack, entry.key) : entry.key, encode(entry.size), step.stamp()});
       if (rows.memoryBytes() >= kListingBufferBytes) drain();
     });

@@ -73,12 +73,27 @@ class RecordCheck {
       for (const char* folder : {"leads/", "shards/"}) checkLedgerFolder(folder, "`sheaf abort` gives the run up");
       if (!sound) return;
       Workspace workspace{store_, repository_.ledger(), repository_.sealer()};
+      const std::vector<SnapshotInfo> heads = repository_.heads();
       for (const Run& run : listRuns(workspace)) {
         if (run.live()) live_.insert(run.id);
       }
-      repository_.heads();
+      checkListed(heads);
     } catch (const Error& error) {
       warning(error.what(), "until then no backup can run");
+    }
+  }
+
+  // A run ends only after it has listed its snapshot.
+  void checkListed(const std::vector<SnapshotInfo>& heads) {
+    std::vector<Listed> unlisted;
+    store_.awaitListed("every snapshot", [&] {
+      unlisted = repository_.listingUpTo(heads);
+      std::erase_if(unlisted, [&](const Listed& listed) { return !listed.unlisted || live_.contains(listed.id); });
+      return unlisted.empty();
+    });
+    for (const Listed& listed : unlisted) {
+      problem(fmt::format("snapshot {} is missing from the store's list, and only the ledger knows it", listed.id),
+              "`sheaf rebuild-ledger` lists it again");
     }
   }
 

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import itertools
+import re
 import socket
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -22,6 +23,8 @@ class FaultyProxy(ThreadingHTTPServer):
         self.address = f"127.0.0.1:{self.server_port}"
         self.upstream = upstream
         self.spoil = spoil
+        # Listings lack the keys that hold any of these.
+        self.hidden: list[str] = []
         self.numbers = itertools.count()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -50,6 +53,8 @@ class Handler(BaseHTTPRequestHandler):
             response = upstream.getresponse()
             status, answer = response.status, response.read()
             upstream.close()
+            for part in self.server.hidden if "list-type=2" in self.path else []:
+                answer = re.sub(f"<Contents><Key>[^<]*{re.escape(part)}.*?</Contents>".encode(), b"", answer)
         if fault != "lose":
             self.send_response(status)
             self.send_header("Content-Length", str(len(answer)))

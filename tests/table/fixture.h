@@ -48,7 +48,9 @@ class WatchedStore : public Store {
   }
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
     before("list", folder);
-    inner_->list(folder, visit);
+    inner_->list(folder, [&](const Entry& entry) {
+      if (!hides(entry.key)) visit(entry);
+    });
   }
   std::optional<std::string> listSome(const std::string& folder, const std::string& after, size_t most,
                                       const std::function<void(const Entry&)>& visit) override {
@@ -56,6 +58,7 @@ class WatchedStore : public Store {
     std::optional<std::string> reached;
     size_t listed = 0;
     inner_->listSome(folder, after, most, [&](const Entry& entry) {
+      if (hides(entry.key)) return;
       if (++listed <= page_keys) visit(entry);
       if (listed == page_keys) reached = entry.key;
     });
@@ -67,6 +70,7 @@ class WatchedStore : public Store {
       inner_->remove({key});
     }
   }
+  Duration listingLag() const override { return listing_lag; }
   size_t requestCostBytes() const override { return request_cost; }
 
   void replace(const std::string& key, ByteView bytes) {
@@ -85,6 +89,9 @@ class WatchedStore : public Store {
   }
 
   std::function<void(std::string_view call, const std::string& key)> before = [](auto, auto&) { yield(); };
+  // From listings only.
+  std::function<bool(const std::string& key)> hides = [](auto&) { return false; };
+  Duration listing_lag{};
   size_t request_cost = 64 * kKiB;
   size_t page_keys = 1000;
   uint64_t reads = 0;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/error.h"
+#include "base/retry.h"
 
 namespace sheaf {
 namespace {
@@ -63,17 +63,21 @@ HttpResponse HttpService::send(const HttpRequest& request) {
   }
 }
 
-std::optional<HttpResponse> HttpService::findSuccess(const HttpRequest& request) {
-  std::optional<HttpResponse> success;
-  if (endpoints_.size() == 1) return success;
+void HttpService::askEach(const std::function<void(const Ask&)>& body) {
+  if (endpoints_.size() == 1) return;
   parallelFor(endpoints_.size(), kMaxRequests, [&](size_t i) {
-    const Budget::Lease lease = requests_.take();
-    if (success || endpoints_[i].down) return;
-    HttpResponse response = attempt(endpoints_[i], request, 0);
-    if (response.status == 0) endpoints_[i].down = true;
-    if (response.status >= 200 && response.status < 300) success = std::move(response);
+    Endpoint& endpoint = endpoints_[i];
+    const Ask ask = [&](const HttpRequest& request) {
+      const Budget::Lease lease = requests_.take();
+      HttpResponse response = attempt(endpoint, request, 0);
+      endpoint.down = response.status == 0;
+      if (endpoint.down || options_.refusal(response)) fail(Fault::kUnavailable, "{} does not answer", endpoint.url);
+      endpoint.heard = now();
+      return response;
+    };
+    if (endpoint.down) advanceProbe(endpoint);
+    if (!endpoint.down) tolerate(Fault::kUnavailable, [&] { body(ask); });
   });
-  return success;
 }
 
 // The least busy of those that are well, taking turns among equals.

@@ -35,9 +35,11 @@ class HttpService {
   // Waits as a fiber, and can be cancelled. Throws Error(kUnavailable) once no endpoint has answered
   // any request for some seconds, or this one has been refused for a minute.
   HttpResponse send(const HttpRequest& request);
-  // For an answer that one endpoint may give wrongly: asks each that is well, once, and returns a
-  // success if there is one. With a single endpoint there is nobody else to ask.
-  std::optional<HttpResponse> findSuccess(const HttpRequest& request);
+  // For an answer that one endpoint may give wrongly: runs `body` for each that is well, side by side. Its `ask`
+  // tries that endpoint once, and throws Error(kUnavailable) if it fails, which ends that call of `body`.
+  // With a single endpoint there is nobody else to ask, and `body` is not called.
+  using Ask = std::function<HttpResponse(const HttpRequest&)>;
+  void askEach(const std::function<void(const Ask& ask)>& body);
 
  private:
   struct Endpoint {
