@@ -119,6 +119,7 @@ struct Object {
   Coverage listed;
   uint64_t chunks_end = 0;
   bool chunks_fit = true;
+  bool unused_chunks = false;
 
   FileType type() const { return record ? record->attributes.type : FileType::kUnknown; }
   void add(const Row& row, const AuditHooks& hooks);
@@ -141,6 +142,8 @@ void Object::add(const Row& row, const AuditHooks& hooks) {
     chunks_fit &= key.second == chunks_end && fits(chunk.content, chunk.spans, {key.second, chunk.size});
     chunks_end = key.second + chunk.size;
     if (hooks.content && chunk.content.size != 0) hooks.content(id, chunk.content);
+  } else {
+    unused_chunks = true;
   }
 }
 
@@ -308,6 +311,7 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
     if (const auto defect = judge(object, catalog_.root, notes_)) hooks.defect(*defect);
     if (hooks.doubtful && object.names > 1 && object.record && object.record->attributes.links == 1)
       hooks.doubtful(object.id);
+    if (hooks.unused_chunks && object.unused_chunks) hooks.unused_chunks(object.id);
     if (object.type() == FileType::kDirectory && object.names == 1 && object.parent != old.parent) {
       if (base_stamp_ == 0) {
         noteParent(step, object.id, object.parent);

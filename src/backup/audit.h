@@ -23,6 +23,8 @@ struct AuditHooks {
   // Optional: for a skipped file with several names, which had one link when it was last seen. Only a
   // change log can tell whether it has been linked since, or has moved.
   std::function<void(ObjectId)> doubtful;
+  // Optional: for a file with chunks that its record does not refer to. A walk that takes a file for new cannot know.
+  std::function<void(ObjectId)> unused_chunks;
 };
 
 // What the tasks of an audit add up to, modulo 2^64. With a base, the difference from it.

@@ -132,7 +132,8 @@ void Sealing::run(const Task& task, Step& step) {
   const auto doubtful = [&](ObjectId id) {
     if (!state_.logged) keepOneName(step, id);
   };
-  auditor_.run(task, step, {.defect = defect, .doubtful = doubtful});
+  const auto unused_chunks = [&](ObjectId id) { dropUnusedChunks(step, id); };
+  auditor_.run(task, step, {.defect = defect, .doubtful = doubtful, .unused_chunks = unused_chunks});
 }
 
 // Whether a note that some stage wrote is still true of the catalog.
@@ -148,7 +149,7 @@ bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<Object
     return note.reason == Note::kMountPoint;
   }
   if (note.reason == Note::kUnlisted) return record && !catalog_.fullyListed(note.id);
-  if (stamp <= (note.reason == Note::kStillChanging ? state_.pass_stamp : state_.base_stamp)) return false;
+  if (stamp <= std::max(state_.base_stamp, note.reason == Note::kStillChanging ? state_.pass_stamp : 0)) return false;
   if (record || !note.path.empty()) return true;
   if (!note.place.parent || !catalog_.record(note.place.parent)) return false;
   return note.reason != Note::kVanished || !catalog_.name(note.place);

@@ -23,8 +23,7 @@ class Visitor {
     // only if their version changed, and a directory is listed only if its ranges have a gap.
     // A stage visits each known object once.
     const ObjectRecord* known = nullptr;
-    // Where it is or was, for the exclude rules below a directory. Needed only if hasRules().
-    Bytes path;
+    Bytes rules;  // of a directory: its state in the exclude rules
     // The log shows its writers, so it need not be revisited for having changed lately.
     bool watched = false;
     bool listed = false;  // a known directory, whose ranges the caller has seen to leave no gap
@@ -37,10 +36,8 @@ class Visitor {
   // nothing is written.
   virtual std::optional<FileType> visit(const Visit& visit, Step& step) = 0;
 
-  // Whether what is left out depends on paths.
-  virtual bool hasRules() const = 0;
-  // Whether the entry gets a stub. `path` ends with its name, and is needed only if hasRules().
-  virtual bool excluded(ByteView path, const Place& place, const Handle& handle, FileType type) = 0;
+  // Whether the entry gets a stub, if its directory has that state in the exclude rules.
+  virtual bool excluded(const Bytes& rules, const Place& place, ObjectId id, FileType type) = 0;
 };
 
 }  // namespace sheaf

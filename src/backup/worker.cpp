@@ -15,7 +15,6 @@ class WalkVisitor final : public Visitor {
   explicit WalkVisitor(Walk& walk) : walk_(walk) {}
 
   CatalogView& catalog() override { return walk_.catalog; }
-  bool hasRules() const override { return !walk_.filter.rules().empty(); }
 
   std::optional<FileType> visit(const Visit& visit, Step& step) override {
     const Budget::Lease memory = walk_.entry_memory.take(walk_.entry_bytes);
@@ -31,7 +30,7 @@ class WalkVisitor final : public Visitor {
     const FileType type = capture.attributes.type != FileType::kUnknown ? capture.attributes.type : file.type;
     if (visit.watched && walk_.source.info().exact_versions && type == FileType::kRegular) capture.settled = true;
     if (type == FileType::kDirectory) {
-      file.node.rules = walk_.filter.stateAt(visit.path);
+      file.node.rules = visit.rules;
       if (visit.known && changedAsCache(file.node.handle)) file.node.way = Way::kCompare;
     } else {
       step.count("files");
@@ -40,12 +39,10 @@ class WalkVisitor final : public Visitor {
     return type;
   }
 
-  bool excluded(ByteView path, const Place& place, const Handle& handle, FileType type) override {
-    const size_t slash = path.rfind('/');
-    Node parent{{place.parent}};
-    parent.rules = walk_.filter.stateAt(path.substr(0, slash == ByteView::npos ? 0 : slash));
+  bool excluded(const Bytes& rules, const Place& place, ObjectId id, FileType type) override {
+    Node parent{.handle = {place.parent}, .rules = rules};
     parent.cache = holdsCacheTag(place.parent) && walk_.filter.isCache(parent.handle);
-    return walk_.filter.match(parent, place.name, type, handle.id).has_value();
+    return walk_.filter.match(parent, place.name, type, id).has_value();
   }
 
  private:

@@ -30,7 +30,8 @@ struct LogPosition {
 };
 
 // One log for each metadata server, in no order with one another. A record can be read before its
-// change can be seen. `reader` names a registration, which any process may use.
+// change can be seen. Where there are several logs, each change of a name is recorded exactly once; a single
+// one may leave out repeats. `reader` names a registration, which any process may use.
 class ChangeLog {
  public:
   virtual ~ChangeLog() = default;

@@ -56,6 +56,12 @@ struct Scene : MemorySite {
   }
 };
 
+std::set<Place> named(std::initializer_list<Bytes> names) {
+  std::set<Place> places;
+  for (const Bytes& name : names) places.insert({kRoot, name});
+  return places;
+}
+
 void play(const std::function<void(Scene&, MemoryFilesystem&)>& test) {
   runFibers(*makeVirtualDriver(1), [&] {
     Scene scene;
@@ -124,14 +130,49 @@ TEST(CatchUp, KeepsEachLinkThatIsRenamedLate) {
       fs.rename({kTop, "outside"}, {kTop, "outside1"});
       fs.rename({kRoot, "last"}, {kRoot, "last1"});
     });
-    const auto named = [](std::initializer_list<Bytes> names) {
-      std::set<Place> places;
-      for (const Bytes& name : names) places.insert({kRoot, name});
-      return places;
-    };
-    EXPECT_TRUE(std::ranges::includes(scene.rows(BackupMode::kLog).backlinks.at(file),
-                                      named({"still", "once", "twice", "last"})));
+    const SnapshotRows rows = scene.rows(BackupMode::kLog);
+    EXPECT_EQ(rows.backlinks.at(file), named({"still", "once", "twice", "last"}));
+    EXPECT_TRUE(rows.notes.empty());
     EXPECT_EQ(scene.rows(BackupMode::kLog).backlinks.at(file), named({"still", "once1", "twice2", "last1"}));
+  });
+}
+
+// The records are the same, but for their order: a to b, and b to c.
+TEST(CatchUp, TellsOneLinkThatMovedTwiceFromTwoThatMovedOnce) {
+  for (const bool two : {false, true}) {
+    play([two](Scene& scene, MemoryFilesystem& fs) {
+      const ObjectId file = scene.create(kRoot, "a");
+      fs.link(file, {two ? kRoot : kTop, "b"});
+      scene.night(BackupMode::kFull);
+      scene.create(kRoot, "trigger");
+      scene.during("refreshing", [&] {
+        if (two) fs.rename({kRoot, "b"}, {kRoot, "c"});
+        fs.rename({kRoot, "a"}, {kRoot, "b"});
+        if (!two) fs.rename({kRoot, "b"}, {kRoot, "c"});
+      });
+      const SnapshotRows rows = scene.rows(BackupMode::kLog);
+      EXPECT_EQ(rows.backlinks.at(file), two ? named({"a", "b"}) : named({"a"}));
+      EXPECT_TRUE(rows.notes.empty());
+    });
+  }
+}
+
+TEST(CatchUp, ListsALinkedFileThatIsRenamedWheneverItIsLookedAt) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId file = scene.create(kRoot, "0");
+    fs.link(file, {kTop, "outside"});
+    scene.night(BackupMode::kFull);
+    int name = 0;
+    fs.before_call = [&](std::string_view) {
+      fs.rename({kRoot, std::to_string(name)}, {kRoot, std::to_string(name + 1)});
+      ++name;
+    };
+    const SnapshotRows rows = scene.rows(BackupMode::kLog);
+    EXPECT_EQ(rows.backlinks.at(file).size(), 2);
+    ASSERT_EQ(rows.notes.size(), 1);
+    EXPECT_EQ(rows.notes[0].reason, Note::kStillChanging);
+    fs.before_call = [](std::string_view) {};
+    EXPECT_TRUE(scene.rows(BackupMode::kLog).notes.empty());
   });
 }
 
@@ -189,6 +230,23 @@ TEST(CatchUp, ReadsNothingKnownAgainInAnOldSubtreeThatCameIn) {
     const auto night = scene.night(BackupMode::kLog);
     EXPECT_EQ(night.info.files, 60);
     EXPECT_EQ(counter(night.counters, "files_read"), 10);
+  });
+}
+
+TEST(CatchUp, KeepsNoChunksOfALargeFileThatShrankAndMovedIntoANewDirectory) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId file = fs.make({kRoot, "large"}, FileType::kRegular, true);
+    ObjectId fresh;
+    fs.before_call = [&](std::string_view call) {
+      if (call == "read" && !fresh) fresh = scene.mkdir(kRoot, "new");
+    };
+    scene.during("refreshing", [&] {
+      fs.write(file, true);
+      fs.rename({kRoot, "large"}, {fresh, "small"});
+    });
+    const SnapshotRows rows = scene.rows(BackupMode::kFull);
+    EXPECT_EQ(rows.records.at(file).data, ObjectRecord::kWhole);
+    EXPECT_TRUE(rows.with_unused_chunks.empty());
   });
 }
 
@@ -341,6 +399,57 @@ TEST(CatchUp, AppliesThemBelowADirectoryThatIsSeenToMoveANightLater) {
     scene.night(BackupMode::kLog, Verdict::kPartial);
     scene.deadly = [](const Task&) { return false; };
     EXPECT_EQ(scene.rows(BackupMode::kLog).at({"sick", "new", "out"}), result);
+  });
+}
+
+TEST(CatchUp, ExcludesNothingByAPathThatNeverExisted) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    scene.parameters.excludes = {"/b/job/out", "/*/job/tmp"};
+    scene.create(kRoot, "b");
+    scene.night(BackupMode::kFull);
+    fs.remove({kRoot, "b"});
+    const ObjectId parent = scene.mkdir(kRoot, "a");
+    const ObjectId job = scene.mkdir(parent, "job");
+    const ObjectId result = scene.create(job, "out");
+    scene.create(job, "tmp");
+    scene.during("refreshing", [&] {
+      fs.rename({parent, "job"}, {scene.mkdir(kRoot, "c"), "job"});
+      fs.rename({kRoot, "a"}, {kRoot, "b"});
+    });
+    const SnapshotRows rows = scene.rows(BackupMode::kLog);
+    EXPECT_EQ(rows.at({"a", "job", "out"}), result);
+    EXPECT_FALSE(rows.at({"a", "job", "tmp"}));
+  });
+}
+
+TEST(CatchUp, IsPartialIfTheRoundsOfApplyingRulesRunOut) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    scene.parameters.excludes = {"**/tmp/out"};
+    std::vector<std::pair<ObjectId, ObjectId>> homes_and_outs;
+    for (uint32_t i = 0; i <= kMostRuleRounds; ++i) {
+      const ObjectId home = scene.mkdir(kRoot, std::to_string(i));
+      homes_and_outs.emplace_back(home, scene.mkdir(scene.mkdir(home, "tmp"), "out"));
+    }
+    scene.night(BackupMode::kFull);
+    // Each is found only once the one before is no longer excluded.
+    ObjectId last = kRoot;
+    for (const auto& [home, out] : homes_and_outs) fs.rename({home, "tmp"}, {std::exchange(last, out), "kept"});
+    EXPECT_EQ(scene.night(BackupMode::kLog, Verdict::kPartial).info.errors, 1);
+    EXPECT_TRUE(scene.rows(BackupMode::kLog).records.contains(last));
+  });
+}
+
+TEST(CatchUp, TakesNoDeadDirectoryForAFileThatTheRulesExclude) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    scene.parameters.excludes = {"core", "!core/"};
+    scene.night(BackupMode::kFull);
+    const ObjectId doomed = scene.mkdir(kRoot, "core");
+    const ObjectId child = scene.create(doomed, "child");
+    scene.during("refreshing", [&] {
+      fs.rename({doomed, "child"}, {kRoot, "child"});
+      fs.remove({kRoot, "core"});
+    });
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"core", "child"}), child);
   });
 }
 

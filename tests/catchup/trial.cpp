@@ -19,7 +19,11 @@ class Trial {
     if (hazard(0.3)) {
       site_.parameters.excludes =
           oneOf<std::vector<Bytes>>({{"d"}, {"c/"}, {"/a/b"}, {"/a/*/c", "b/d"}, {"d", "!/a/d"}});
+    } else if (hazard(0.3)) {
+      site_.parameters.excludes = oneOf<std::vector<Bytes>>(
+          {{"c", "!c/"}, {"**/a/b"}, {"/*/a", "/b/**/c"}, {"a", "!/*/a", "!**/b/a"}, {"/a/*", "/*/b/*"}});
     }
+    if (hazard(0.1)) mix_.link = mix_.rename;
     if (hazard(0.3)) site_.repeat_share = 0.3;
     if (hazard(0.2)) longest_call_ = 3s;
     if (hazard(0.1)) gap_share_ = 0.01;
@@ -65,7 +69,8 @@ class Trial {
   }
 
   MemoryFilesystem::Options drawOptions() {
-    return {.skew = oneOf<double>({0, 0, 5, 1000}),
+    return {.servers = hazard(0.15) ? size_t{1} : 3,
+            .skew = oneOf<double>({0, 0, 5, 1000}),
             .large_share = hazard(0.1) ? 0.2 : 0,
             .cookies = hazard(0.3) ? oneOf({Cookies::kSaved, Cookies::kStream}) : Cookies::kComputed,
             .page_entries = oneOf<size_t>({1, 1, 3}),

@@ -50,7 +50,7 @@ void MemoryFilesystem::change(const ChurnMix& mix) {
   if (kind == kChgrp) chgrp(id);
   if (kind == kRename || kind == kRemove || isDirectory(object)) return;
   if (kind == kLink && !at(target)) link(id, target);
-  if (kind == kWrite) write(id);
+  if (kind == kWrite) write(id, options.large_share > 0 && random() % 2 == 0);
   if (kind == kHold) object.writers > 0 && random() % 3 != 0 ? close(id) : openForWriting(id);
 }
 
@@ -88,10 +88,12 @@ void MemoryFilesystem::remove(const Place& place) {
   watch(change);
 }
 
-void MemoryFilesystem::write(ObjectId id) {
+void MemoryFilesystem::write(ObjectId id, bool resize) {
   const bool held = find(id)->writers > 0;
   if (!held) openForWriting(id);
   ++objects_.at(id).version;
+  uint64_t& size = objects_.at(id).attributes.size;
+  if (resize) size = size == kLargeBytes ? kSpanBytes : kLargeBytes;
   touch(id, true);
   watch({Change::kOther, id});
   if (!held) close(id);

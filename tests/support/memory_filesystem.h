@@ -73,7 +73,8 @@ class MemoryFilesystem {
   bool rename(const Place& from, const Place& to);
   void link(ObjectId id, const Place& to);
   void remove(const Place& place);
-  void write(ObjectId id);
+  // With `resize`, a large file becomes small and a small one large.
+  void write(ObjectId id, bool resize = false);
   void chgrp(ObjectId id);
   void openForWriting(ObjectId id);
   void close(ObjectId id);

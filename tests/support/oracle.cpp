@@ -25,9 +25,11 @@ bool hasNote(const SnapshotRows& rows, ObjectId id) {
   return std::ranges::any_of(rows.notes, [&](const Note& note) { return note.id == id; });
 }
 
-bool wasBusy(const SnapshotRows& rows, ObjectId id) {
-  return std::ranges::any_of(rows.notes, [&](const Note& note) { return note.id == id && note.reason == Note::kBusy; });
+bool hasNote(const SnapshotRows& rows, ObjectId id, Note::Reason why) {
+  return std::ranges::any_of(rows.notes, [&](const Note& note) { return note.id == id && note.reason == why; });
 }
+
+Place withoutSuffix(const Place& place) { return {place.parent, place.name.substr(0, place.name.find('~'))}; }
 
 // Whether the rows are one tree, whatever the filesystem held.
 std::string checkShape(const SnapshotRows& rows, const SnapshotInfo& info) {
@@ -53,6 +55,7 @@ std::string checkShape(const SnapshotRows& rows, const SnapshotInfo& info) {
   for (const ObjectId id : rows.with_rows) {
     if (!reached.contains(id)) return about(id, "has rows that the root does not reach");
   }
+  if (!rows.with_unused_chunks.empty()) return about(*rows.with_unused_chunks.begin(), "has unused chunks");
   if (mirror != rows.backlinks) return "the backlinks do not mirror the names";
   if (files == info.files && directories == info.directories) return {};
   return fmt::format("{} files and {} directories are counted as {} and {}", files, directories, info.files,
@@ -87,6 +90,8 @@ SnapshotRows::SnapshotRows(Repository& repository, const SnapshotInfo& info) {
         key.first == record->second.attempt) {
       const auto chunk = decode<Chunk>(row.value);
       append(contents[key.id], reader, chunk.content, chunk.spans, key.second);
+    } else if (key.part == ObjectPart::kChunk) {
+      with_unused_chunks.insert(key.id);
     }
   });
   scan(kNotesTable, [&](const Row& row) { notes.push_back(decode<Note>(row.value)); });
@@ -103,7 +108,7 @@ Oracle::Oracle(MemoryFilesystem& filesystem, const std::vector<std::string>& exc
   for (const auto& [id, object] : filesystem.objects()) {
     if (std::set<Place> places = placesInside(id); !places.empty()) always_[id] = std::move(places);
     for (const Place& place : object.places) had_.insert({place, id});
-    if (object.places.size() > 1) linked_.insert(id);
+    if (object.places.size() > 1) together_[id].insert(object.places);
     oldest_[id] = newest_[id] = {object.version, object.attributes.gid, object.attributes.mtime};
   }
   lasting_ = always_;
@@ -120,7 +125,7 @@ void Oracle::observe(const Change& change) {
   if (change.to) had_.insert({*change.to, change.id});
   if (const MemoryFilesystem::Object* object = filesystem_.find(change.id)) {
     newest_[change.id] = {object->version, object->attributes.gid};
-    if (object->places.size() > 1) linked_.insert(change.id);
+    if (object->places.size() > 1) together_[change.id].insert(object->places);
   }
   if (change.from && lasting_[change.id].erase(*change.from) > 0 && change.to) lasting_[change.id].insert(*change.to);
   if (change.from) forgetLeavers(change.id);
@@ -174,12 +179,23 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
   return broken.empty() && complete && changes_ == 0 ? checkEqual(rows) : broken;
 }
 
+std::string Oracle::checkLinks(const SnapshotRows& rows, ObjectId id) const {
+  if (rows.backlinks.at(id).size() == 1) return {};
+  if (!together_.contains(id)) return about(id, "appears twice");
+  // Only a log can show which names it had at one moment.
+  if (!filesystem_.options.logged || hasNote(rows, id, Note::kStillChanging)) return {};
+  std::multiset<Place> names;
+  for (const Place& place : rows.backlinks.at(id)) names.insert(withoutSuffix(place));
+  const auto holds = [&](const std::set<Place>& places) { return std::ranges::includes(places, names); };
+  return std::ranges::any_of(together_.at(id), holds) ? "" : about(id, "has names that it never had together");
+}
+
 std::string Oracle::checkNames(const SnapshotRows& rows) const {
   for (const auto& [place, row] : rows.names) {
-    const Place plain{place.parent, place.name.substr(0, place.name.find('~'))};
+    const Place plain = withoutSuffix(place);
     if (!had_.contains({plain, row.id})) return about(row.id, "has a name that it never had during the run");
     if (plain != place && !hasNote(rows, row.id)) return about(row.id, "is renamed and not listed");
-    if (rows.backlinks.at(row.id).size() > 1 && !linked_.contains(row.id)) return about(row.id, "appears twice");
+    if (std::string broken = checkLinks(rows, row.id); !broken.empty()) return broken;
   }
   for (const auto& [id, places] : always_) {
     if (!rows.backlinks.contains(id)) return about(id, "is missing");
@@ -197,7 +213,8 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   const ObjectRecord& record = rows.records.at(id);
   const bool skipped = record.old || record.data == ObjectRecord::kMissing;
   if (skipped && !hasNote(rows, id)) return about(id, "is skipped and not listed");
-  if (skipped && complete && filesystem_.find(id) != nullptr && !(touched_.contains(id) && wasBusy(rows, id))) {
+  if (skipped && complete && filesystem_.find(id) != nullptr &&
+      !(touched_.contains(id) && hasNote(rows, id, Note::kBusy))) {
     return about(id, "is skipped though it can be read");
   }
   uint64_t version = 0;

@@ -20,6 +20,7 @@ struct SnapshotRows {
   std::map<ObjectId, Contents> contents;
   std::vector<Note> notes;
   std::set<ObjectId> with_rows;  // every id that a key of the names or objects starts with
+  std::set<ObjectId> with_unused_chunks;
 };
 
 // Watches a filesystem through one run, and then checks the snapshot against the promises. Make it
@@ -50,6 +51,7 @@ class Oracle {
   // The exclude rules' state in a directory, if the root reaches it and the rules let it in.
   std::optional<Bytes> stateOf(ObjectId directory) const;
   std::set<Place> placesInside(ObjectId id) const;
+  std::string checkLinks(const SnapshotRows& rows, ObjectId id) const;
   std::string checkNames(const SnapshotRows& rows) const;
   std::string checkObject(const SnapshotRows& rows, ObjectId id, bool complete) const;
   std::string checkEqual(const SnapshotRows& rows) const;
@@ -63,7 +65,7 @@ class Oracle {
   std::map<ObjectId, std::set<Place>> lasting_;
   std::set<std::pair<Place, ObjectId>> had_;  // names at any moment, anywhere
   std::set<ObjectId> touched_;
-  std::set<ObjectId> linked_;  // with several names at some moment
+  std::map<ObjectId, std::set<std::set<Place>>> together_;  // the names of each moment at which it had several
   std::map<ObjectId, Revisions> oldest_;
   std::map<ObjectId, Revisions> newest_;
 };

@@ -1,8 +1,6 @@
 #include "backup/catchup/ancestry.h"
 
-#include <algorithm>
 #include <bit>
-#include <set>
 
 #include "backup/catchup/marks.h"
 
@@ -14,72 +12,81 @@ constexpr size_t kMostRemembered = 65536;
 }  // namespace
 
 std::optional<Place> Ancestry::placeOf(ObjectId directory) {
-  if (const auto found = pinned_.find(directory); found != pinned_.end()) return found->second;
-  if (const auto found = remembered_.find(directory); found != remembered_.end()) return found->second;
+  if (const auto found = places_.find(directory); found != places_.end()) return found->second;
   std::optional<Place> place;
   if (std::vector<Place> places = catalog_.places(directory, 1); !places.empty()) {
     place = std::move(places[0]);
   }
-  if (remembered_.size() >= kMostRemembered) remembered_.clear();
-  remembered_[directory] = place;
+  if (places_.size() >= kMostRemembered) places_.clear();
+  places_[directory] = place;
   return place;
 }
 
-ObjectId Ancestry::climb(ObjectId directory, std::vector<Bytes>* names) {
+ObjectId Ancestry::top(ObjectId directory) {
   // Rows seen at different times can form a cycle. A landmark that moves ever more rarely meets it.
   ObjectId landmark;
   for (uint64_t steps = 1; directory != catalog_.root; ++steps) {
     if (directory == landmark) return {};
     if (std::has_single_bit(steps)) landmark = directory;
-    std::optional<Place> place = placeOf(directory);
+    const std::optional<Place> place = placeOf(directory);
     if (!place) break;
-    if (names != nullptr) names->push_back(std::move(place->name));
     directory = place->parent;
   }
   return directory;
 }
 
-// In about the order in which settling will try them: its rows, then the places that it left, from the earliest on.
+// A row at a place where it did not arrive late was true at the instant. Otherwise it was at one of its rows, or has
+// left its place since.
 std::vector<Place> Ancestry::candidates(ObjectId directory) {
-  std::vector<Place> places = catalog_.places(directory, SIZE_MAX);
-  std::set<std::pair<Time, Place>> left;
-  for (Cursor rows = late_->scan(prefixRange(latePrefix(directory, LateMark::kDeparted))); rows.row(); rows.next()) {
-    LateMark mark = parseLateMark(rows.row()->key, rows.row()->value);
-    if (std::ranges::count(places, mark.place) == 0) left.emplace(mark.time, std::move(mark.place));
+  const std::vector<Place> rows = catalog_.places(directory, SIZE_MAX);
+  std::vector<Place> sure = rows;
+  std::set<Place> possible(rows.begin(), rows.end());
+  for (Cursor marks = late_.scan(prefixRange(idKey(directory))); marks.row(); marks.next()) {
+    const LateMark mark = parseLateMark(marks.row()->key, marks.row()->value);
+    if (mark.kind == LateMark::kArrived || mark.kind == LateMark::kDoubted) std::erase(sure, mark.place);
+    if (mark.kind == LateMark::kDeparted) possible.insert(mark.place);
   }
-  for (const auto& [time, place] : left) places.push_back(place);
-  return places;
+  return sure.empty() ? std::vector(possible.begin(), possible.end()) : sure;
 }
 
-bool Ancestry::connect(ObjectId directory) {
-  if (reached(directory)) return true;
-  if (late_ == nullptr) return false;
-  // For each ancestor that the search has met, the child that it came from.
-  std::map<ObjectId, std::pair<ObjectId, Place>> below{{directory, {}}};
-  // By the sum of the ranks on the way. The shortest way would often be one that never existed.
-  std::set<std::tuple<size_t, ObjectId, Place>> open;
-  const auto offer = [&](ObjectId id, size_t cost) {
-    for (Place& place : candidates(id)) open.emplace(cost++, id, std::move(place));
-  };
-  for (offer(directory, 0); !open.empty();) {
-    const auto [cost, child, place] = open.extract(open.begin()).value();
-    if (!below.try_emplace(place.parent, child, place).second) continue;
-    if (reached(place.parent)) {
-      for (ObjectId id = place.parent; id != directory; id = below[id].first) pinned_.insert(below[id]);
-      return true;
+std::set<Bytes> Ancestry::statesBelow(const std::set<Bytes>& above, const Place& place) const {
+  std::set<Bytes> below;
+  for (const Bytes& state : above) {
+    if (!rules_.match(state, place.name, true)) below.insert(rules_.descend(state, place.name));
+  }
+  return below;
+}
+
+// The places may form cycles. So it goes up to the directories whose states it knows, and passes those down until
+// they add nothing.
+std::set<Bytes> Ancestry::states(ObjectId directory) {
+  std::map<ObjectId, std::set<Bytes>> found{{directory, {}}};
+  std::map<ObjectId, std::vector<std::pair<ObjectId, Place>>> children;
+  std::set<ObjectId> grown;
+  for (std::vector<ObjectId> open{directory}; !open.empty();) {
+    const ObjectId id = open.back();
+    open.pop_back();
+    if (id == catalog_.root || states_.contains(id)) {
+      found[id] = id == catalog_.root ? std::set{rules_.rootState()} : states_[id];
+      grown.insert(id);
+      continue;
     }
-    offer(place.parent, cost);
+    for (const Place& place : candidates(id)) {
+      if (found.try_emplace(place.parent).second) open.push_back(place.parent);
+      children[place.parent].emplace_back(id, place);
+    }
   }
-  return false;
-}
-
-Bytes Ancestry::path(const Place& place) {
-  connect(place.parent);
-  std::vector<Bytes> names;
-  Bytes path;
-  if (climb(place.parent, &names) != catalog_.root) path = pathFromNowhere({});
-  for (auto name = names.rbegin(); name != names.rend(); ++name) path += *name + '/';
-  return path + place.name;
+  while (!grown.empty()) {
+    const ObjectId parent = grown.extract(grown.begin()).value();
+    for (const auto& [id, place] : children[parent]) {
+      for (const Bytes& state : statesBelow(found[parent], place)) {
+        if (found[id].insert(state).second) grown.insert(id);
+      }
+    }
+  }
+  if (states_.size() >= kMostRemembered) states_.clear();
+  states_.insert(found.begin(), found.end());
+  return found[directory];
 }
 
 }  // namespace sheaf

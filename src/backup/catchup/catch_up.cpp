@@ -47,6 +47,10 @@ class Planner {
         return checkReading(CatchUpState::kRefreshObjects) ? CatchUp::kWorking : CatchUp::kGap;
       case CatchUpState::kCheckLate:
         return checkReading(CatchUpState::kFollow) ? CatchUp::kWorking : CatchUp::kGap;
+      case CatchUpState::kReadAgain:
+        return readAgain() ? CatchUp::kWorking : CatchUp::kGap;
+      case CatchUpState::kCheckAgain:
+        return checkReading(CatchUpState::kWeighDirectories) ? CatchUp::kWorking : CatchUp::kGap;
       case CatchUpState::kFinish:
         finish();
         return CatchUp::kDone;
@@ -120,6 +124,18 @@ class Planner {
     return true;
   }
 
+  // What unpinning has looked up holds only for files that have not moved since the last cut.
+  bool readAgain() {
+    stage_.tables.erase(kLateMarks);
+    state_.next = CatchUpState::kWeighDirectories;
+    if (counter(stage_.counters, kLinksCounter) == state_.counted) return true;
+    const std::optional<Cut> end = logs_.cut();
+    if (!end) return false;
+    beginReading({state_.read, *end}, CatchUpState::kCheckAgain);
+    read(state_.read, *end, Digest::kMoves);
+    return true;
+  }
+
   bool checkReading(CatchUpState::Next next) {
     if (counter(stage_.counters, kGapsCounter) != state_.counted) return false;
     state_.to_check.erase(std::unique(state_.to_check.begin(), state_.to_check.end()), state_.to_check.end());
@@ -182,8 +198,8 @@ class Planner {
         join("excluding", CatchUpTask::kFindMoved, kMovedDirectories, CatchUpState::kEndRules);
         break;
       case CatchUpState::kEndRules:
-        state_.next = has(kDirtyPlaces) && ++state_.rule_rounds <= kMostRuleRounds ? CatchUpState::kRefreshNames
-                                                                                   : CatchUpState::kUnpin;
+        state_.rule_rounds += has(kDirtyPlaces);
+        state_.next = has(kDirtyPlaces) ? CatchUpState::kRefreshNames : CatchUpState::kUnpin;
         break;
       default:
         planSettling();
@@ -193,7 +209,8 @@ class Planner {
   void planSettling() {
     stage_.name = "settling";
     if (state_.next == CatchUpState::kUnpin) {
-      join("settling", CatchUpTask::kUnpin, kLateMarks, CatchUpState::kWeighDirectories, {kOutlinesTable});
+      state_.counted = counter(stage_.counters, kLinksCounter);
+      join("settling", CatchUpTask::kUnpin, kLateMarks, CatchUpState::kReadAgain, {kOutlinesTable});
     } else if (state_.next == CatchUpState::kWeighDirectories) {
       join("settling", CatchUpTask::kWeighDirectories, kUnsettledDirectories, CatchUpState::kSettleDirectories);
     } else if (state_.next == CatchUpState::kSettleDirectories) {
@@ -202,7 +219,7 @@ class Planner {
       state_.next = CatchUpState::kSettleFiles;
     } else if (!has(kUnsettledFiles)) {
       state_.next = CatchUpState::kFinish;
-    } else if (!mergeCatalog(stage_, backup_) && !merge({kUnsettledFiles, kClaims})) {
+    } else if (!mergeCatalog(stage_, backup_) && !merge({kUnsettledFiles, kClaims, kLateMarks})) {
       moveTable(stage_.tables, kUnsettledFiles, kClaimants);
       state_.claim_rounds += join("settling", CatchUpTask::kSettleFiles, kClaimants, CatchUpState::kSettleFiles);
     }

@@ -29,14 +29,11 @@ void keepDeadParent(ObjectId id, Step& step) {
 
 // Editors write a new file and rename it over the old. The path must survive that.
 bool takeHeir(CatchUpTools& tools, const Place& place, Step& step) {
-  std::unique_ptr<Directory> directory;
-  Handle heir;
-  FileType type = FileType::kUnknown;
-  if (!tools.context.source.openDirectory({place.parent}, directory).ok()) return false;
-  if (!directory->lookUp(place.name, heir, type).ok()) return false;
-  if (type == FileType::kUnknown) type = tools.probeType(heir.id, FileType::kDirectory);
-  if (type == FileType::kDirectory || tools.excluded(place, heir.id, type)) return false;
-  if (!tools.catalog.record(heir.id) && !tools.visitor.visit({heir.id, type}, step)) return false;
+  NameRow heir;
+  if (!tools.lookUp(place, heir).ok()) return false;
+  if (heir.type == FileType::kUnknown) heir.type = tools.probeType(heir.id, FileType::kDirectory);
+  if (heir.type == FileType::kDirectory || tools.excluded(place, heir.id, heir.type)) return false;
+  if (!tools.catalog.record(heir.id) && !tools.visitor.visit({heir.id, heir.type}, step)) return false;
   markLate(step, heir.id, {LateMark::kHeir, place});
   return true;
 }
@@ -58,14 +55,12 @@ void reportUnread(const CatchUpTools& tools, const Leaver& leaver, int error, St
 void follow(CatchUpTools& tools, Leaver& leaver, Step& step) {
   if (!leftListed(tools, leaver)) return;
   const FileType type = tools.excludes() ? tools.probeType(leaver.id, FileType::kUnknown) : FileType::kUnknown;
-  std::erase_if(leaver.places, [&](const Place& place) { return tools.surelyExcluded(place, leaver.id, type); });
+  std::erase_if(leaver.places, [&](const Place& place) { return tools.excluded(place, leaver.id, type); });
   if (leaver.places.empty()) return;
-  const Place& place = leaver.places[0];
   if (tools.state.follow_rounds >= kMostFollowRounds) return reportUnread(tools, leaver, EAGAIN, step);
   step.count(kFollowedCounter);
-  if (tools.visitor.visit({leaver.id, type, nullptr, type == FileType::kRegular ? Bytes() : tools.rulePath(place)},
-                          step))
-    return;
+  const Bytes rules = type == FileType::kRegular ? Bytes() : tools.ruleState(leaver.places[0]);
+  if (tools.visitor.visit({leaver.id, type, nullptr, rules}, step)) return;
   step.put(kDeadObjects, idKey(leaver.id), {});
   // Its last place is where a successor would be, and any place may be its last.
   for (const Place& left : leaver.places) {
@@ -86,7 +81,8 @@ std::vector<Leaver> joinLeavers(CatchUpTools& tools, Rows rows, Step& step) {
       LateMark mark = parseLateMark(row.key, row.value);
       newborn = newborn || mark.kind == LateMark::kNewborn;
       known = known || mark.kind == LateMark::kKnown;
-      if (mark.kind == LateMark::kDeparted) leaver.places.push_back(std::move(mark.place));
+      if (mark.kind != LateMark::kDeparted) continue;
+      if (leaver.places.empty() || leaver.places.back() != mark.place) leaver.places.push_back(std::move(mark.place));
     }
     if (newborn || leaver.places.empty()) continue;
     // If every round read the catalog for all late objects, each would leave more of them to the next.

@@ -32,9 +32,15 @@ void noteDirt(const Change& change, bool count_writers, DirtById& dirt, Step& st
   if (count_writers && change.kind == Change::kClosedAfterWriting) own.writers.then({-1, 0});
 }
 
-void noteMoves(const Change& change, Step& step) {
-  if (change.from) markLate(step, change.id, {LateMark::kDeparted, *change.from, change.time});
-  if (change.to) markLate(step, change.id, {LateMark::kArrived, *change.to, change.time});
+// The departures and arrivals of one task, so that a name which comes and goes is two rows.
+using MovesById = std::map<std::tuple<ObjectId, LateMark::Kind, Place>, LateMark>;
+
+void noteMoves(const Change& change, Time time, bool counted, MovesById& moves, Step& step) {
+  const auto note = [&](LateMark::Kind kind, const Place& place) {
+    moves.try_emplace({change.id, kind, place}, LateMark{kind, place, time}).first->second.records += counted;
+  };
+  if (change.from) note(LateMark::kDeparted, *change.from);
+  if (change.to) note(LateMark::kArrived, *change.to);
   if (change.from && !change.to) markLate(step, change.id, {LateMark::kUnlinked, *change.from});
 }
 
@@ -60,10 +66,14 @@ void runDigest(CatchUpTools& tools, const Digest& digest, Step& step) {
     return;
   }
   DirtById dirt;
+  MovesById moves;
+  Time order{static_cast<int64_t>(stretch.from)};
   const bool whole = Logs(tools.context, tools.state.logs).read(stretch, [&](const std::vector<Change>& changes) {
     for (const Change& change : changes) {
       if (digest.uses & Digest::kDirt) noteDirt(change, digest.uses & Digest::kWriters, dirt, step);
-      if (digest.uses & Digest::kMoves) noteMoves(change, step);
+      ++order.nanoseconds;
+      const Time time = tools.state.logs.size() == 1 ? order : change.time;
+      if (digest.uses & Digest::kMoves) noteMoves(change, time, digest.uses & Digest::kBirths, moves, step);
       if ((digest.uses & Digest::kBirths) && change.kind == Change::kBorn) markLate(step, change.id, {});
     }
   });
@@ -71,6 +81,8 @@ void runDigest(CatchUpTools& tools, const Digest& digest, Step& step) {
     markObject(step, id, sum.flags);
     if (sum.writers.delta != 0 || sum.writers.floor != 0) markWriters(step, id, stretch.log, stretch.from, sum.writers);
   }
+  const Bytes origin = encode(stretch.log) + encode(stretch.from);
+  for (const auto& [key, mark] : moves) markLate(step, std::get<ObjectId>(key), mark, origin);
   step.count(whole ? kRecordsCounter : kGapsCounter, whole ? stretch.to - stretch.from : 1);
 }
 

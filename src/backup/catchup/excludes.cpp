@@ -15,24 +15,26 @@ void descend(const CatchUpTools& tools, ObjectId directory, Step& step) {
   step.spawn(makeTask(CatchUpTask::kApplyRules, Slice{prefixRange(idKey(directory))}, weight));
 }
 
+void lookAgain(const CatchUpTools& tools, const Place& place, const NameRow& row, Step& step) {
+  if (tools.state.rule_rounds < kMostRuleRounds) return step.put(kDirtyPlaces, placeKey(place), {});
+  carryPlace(step, place);
+  if (row.excluded) putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = EAGAIN});
+}
+
 }  // namespace
 
 void findMoved(CatchUpTools& tools, Rows rows, Step& step) {
   tools.fanOut(rows.size(), [&](size_t i) {
-    if (tools.ancestry.connect(keyId(rows[i].key))) descend(tools, keyId(rows[i].key), step);
+    if (!tools.ancestry.states(keyId(rows[i].key)).empty()) descend(tools, keyId(rows[i].key), step);
   });
 }
 
 void applyRules(CatchUpTools& tools, Rows rows, Step& step) {
-  const Bytes prefix = tools.rulePath({keyId(rows[0].key), {}});
-  // Leaving out what has been read can wait for the next run, which will know the path.
-  const bool steady = tools.steady(keyId(rows[0].key));
   for (const BatchRow& entry : rows) {
     const Place place = parseNameKey(entry.key);
     const NameRow row = decodeName(entry.value);
-    const bool excluded = tools.visitor.excluded(prefix + place.name, place, {row.id}, row.type);
-    if (excluded != row.excluded && (steady || !excluded)) {
-      step.put(kDirtyPlaces, placeKey(place), {});
+    if (tools.excluded(place, row.id, row.type) != row.excluded) {
+      lookAgain(tools, place, row, step);
     } else if (!row.excluded && row.type == FileType::kDirectory && tools.ancestry.placeOf(row.id) == place &&
                !tools.table(kMovedDirectories).get(idKey(row.id))) {
       // Until all is settled a directory may have two names, even one below itself. One of them counts.

@@ -57,19 +57,21 @@ std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id) {
   return type ? decode<std::optional<FileType>>(*type) : std::nullopt;
 }
 
-Bytes latePrefix(ObjectId id, LateMark::Kind kind) { return idKey(id) + static_cast<char>(kind); }
-
-void markLate(Step& step, ObjectId id, const LateMark& mark) {
+void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin) {
   Bytes value;
   Encoder(value).fixed64(static_cast<uint64_t>(mark.time.seconds) ^ kSecondsMask);
   Encoder(value).fixed32(~mark.time.nanoseconds);
-  step.put(kLateMarks, latePrefix(id, mark.kind) + nameKey(mark.place.parent, mark.place.name), value);
+  Encoder(value).varint(mark.records);
+  step.put(kLateMarks, idKey(id) + static_cast<char>(mark.kind) + placeKey(mark.place).append(origin), value);
 }
 
 LateMark parseLateMark(ByteView key, ByteView value) {
   Decoder in(value);
   const auto seconds = static_cast<int64_t>(in.fixed64() ^ kSecondsMask);
-  return {static_cast<LateMark::Kind>(key[kIdBytes]), parseNameKey(key.substr(kIdBytes + 1)), {seconds, ~in.fixed32()}};
+  const Time time{seconds, ~in.fixed32()};
+  const ByteView place = key.substr(kIdBytes + 1);
+  return {static_cast<LateMark::Kind>(key[kIdBytes]), parseNameKey(place.substr(0, place.find('\0', kIdBytes))), time,
+          in.done() ? 0 : in.varint()};
 }
 
 }  // namespace sheaf

@@ -17,7 +17,8 @@ enum : TableId {
   kDirtyObjects = kFirstCatchUpTable,
   // placeKey(), and then perhaps an id whose backlink claims the place: names to look up again.
   kDirtyPlaces,
-  // What the records after the first cut say of each object. See LateMark.
+  // What the records after the first cut say of each object. See LateMark. Once objects are unpinned, it holds only
+  // what has been logged since.
   kLateMarks,
   // idKey(): objects that left a listed directory, and were gone before they could be opened.
   kDeadObjects,
@@ -93,13 +94,13 @@ struct LateMark {
   };
   Kind kind = kNewborn;
   Place place;
-  Time time;  // of the earliest such record
+  Time time;             // of the earliest such record; where there is one log, its place in that
+  uint64_t records = 0;  // zero unless they lie after the second cut
 };
 
-void markLate(Step& step, ObjectId id, const LateMark& mark);
+// Marks of the same kind and place fall together, unless they differ in `origin`.
+void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin = {});
 LateMark parseLateMark(ByteView key, ByteView value);
-// The prefix of an object's marks of one kind.
-Bytes latePrefix(ObjectId id, LateMark::Kind kind);
 
 // What the catalog says of a place while no directory that moved has one.
 struct Prospect {
@@ -117,10 +118,12 @@ struct Mover {
   // The rest is for files.
   std::vector<ObjectId> homes;    // the directories of names that no late record touched
   uint64_t links = 1;             // it gets no more names than its record counts
-  uint64_t wanted = 1;            // nor more new ones than this
+  uint64_t held = 1;              // of several links: the first so many choices are its names between the cuts
   uint64_t names = 0;             // that it has
   std::vector<uint64_t> claimed;  // the choices that the round before asked for
   uint64_t next = 0;              // the first that is untried
+  bool looked_up = false;         // `held` is right only if it has not moved since
+  bool unsure = false;            // two of its names may be one link
 };
 
 }  // namespace sheaf

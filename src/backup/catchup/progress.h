@@ -25,6 +25,8 @@ struct CatchUpState {
     kSettleDirectories,
     kSettleFiles,
     kFinish,
+    kReadAgain,
+    kCheckAgain,
   };
   Next next = kReadEarly;
   std::vector<Bytes> logs;
@@ -98,12 +100,13 @@ struct DirtyPlace {
 constexpr std::string_view kRecordsCounter = "log_records";
 constexpr std::string_view kGapsCounter = "log_gaps";
 constexpr std::string_view kFollowedCounter = "departures_followed";
+constexpr std::string_view kLinksCounter = "links_looked_up";
 
 // After so many rounds, what is still unread is reported as an error.
 constexpr uint32_t kMostFollowRounds = 100;
 // After so many, a file that has lost every claim gets name~id.
 constexpr uint32_t kMostClaimRounds = 8;
-// Only directories that keep moving need more, and the next run applies the rules below those.
+// After so many, a name that is still wrongly excluded is reported as an error.
 constexpr uint32_t kMostRuleRounds = 8;
 
 }  // namespace sheaf

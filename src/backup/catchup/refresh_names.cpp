@@ -59,8 +59,8 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
     tools.notePathChanged(row.id, *type, step);
     return NameRow{row.id, *type};
   }
-  const Bytes path = row.type == FileType::kDirectory ? tools.rulePath(dirty.place) : Bytes();
-  const std::optional<FileType> type = tools.visitor.visit({row.id, row.type, nullptr, path, true}, step);
+  const Bytes rules = row.type == FileType::kRegular ? Bytes() : tools.ruleState(dirty.place);
+  const std::optional<FileType> type = tools.visitor.visit({row.id, row.type, nullptr, rules, true}, step);
   return type ? std::optional(NameRow{row.id, *type}) : std::nullopt;
 }
 

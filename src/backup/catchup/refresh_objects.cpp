@@ -49,8 +49,8 @@ void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
   const FileType type = record.attributes.type;
   Visitor::Visit visit{object.id, type, &record, {}, !(object.dirt.flags & Dirt::kRevisited), object.listed};
   const bool may_list = !object.listed || record.old || tools.context.parameters.exclude_caches;
-  if (type == FileType::kDirectory && may_list && tools.rules_depend_on_path && object.id != tools.catalog.root) {
-    visit.path = tools.rulePath(tools.ancestry.placeOf(object.id).value_or(Place{}));
+  if (type == FileType::kDirectory && may_list && tools.rules_depend_on_path) {
+    if (const std::set<Bytes> states = tools.ancestry.states(object.id); !states.empty()) visit.rules = *states.begin();
   }
   if (tools.visitor.visit(visit, step)) {
     if (object.dirt.writers.open() > 0) carryWriters(step, object.id, object.dirt.writers.open());

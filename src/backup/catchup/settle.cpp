@@ -24,7 +24,7 @@ void giveName(Step& step, const Place& place, const NameRow& row) {
 }
 
 // Stores the object as name~id, shortened to what filesystems take, and lists it.
-Place putRenamed(CatalogView& catalog, ObjectId id, const Mover& mover, const Place& wanted, Step& step) {
+void putRenamed(CatalogView& catalog, ObjectId id, const Mover& mover, const Place& wanted, Step& step) {
   Place place;
   for (Bytes suffix = "~" + formatId(id); place.name.empty() || taken(catalog, place); suffix.insert(0, "~")) {
     place = {wanted.parent, wanted.name.substr(0, kLongestName - suffix.size()) + suffix};
@@ -33,7 +33,6 @@ Place putRenamed(CatalogView& catalog, ObjectId id, const Mover& mover, const Pl
   putNote(step, {.reason = Note::kRenamed, .id = id, .place = place});
   // The next run corrects the others when it reads their records again.
   if (mover.doubted) carryPlace(step, place);
-  return place;
 }
 
 // One choice of one directory. The least is tried first.
@@ -59,19 +58,12 @@ void claim(ObjectId id, const Mover& mover, uint64_t choice, Step& step) {
   step.put(kClaims, key + idKey(id), {});
 }
 
-bool usable(CatchUpTools& tools, ObjectId id, const Mover& mover, const Place& place) {
-  return place.parent && tools.ancestry.reached(place.parent) && !tools.surelyExcluded(place, id, mover.type);
-}
-
-bool wantsMore(const Mover& mover, uint64_t beyond = 0) {
-  return beyond < mover.wanted && mover.names + beyond < mover.links;
-}
+bool usable(CatchUpTools& tools, const Place& place) { return place.parent && tools.ancestry.reached(place.parent); }
 
 // A place that it has got is no choice any more.
 void useChoice(Mover& mover, Place& place) {
   place = {};
   ++mover.names;
-  --mover.wanted;
 }
 
 uint64_t liveLinks(CatchUpTools& tools, ObjectId id) {
@@ -83,7 +75,7 @@ uint64_t liveLinks(CatchUpTools& tools, ObjectId id) {
 void renameRest(CatchUpTools& tools, ObjectId id, Mover& mover, Step& step) {
   std::optional<uint64_t> live;
   for (Place& place : mover.choices) {
-    if (!wantsMore(mover) || !usable(tools, id, mover, place)) continue;
+    if (mover.names >= mover.links || !usable(tools, place)) continue;
     if (!live) live = liveLinks(tools, id);
     if (mover.names >= *live) return;
     putRenamed(tools.catalog, id, mover, place, step);
@@ -92,8 +84,13 @@ void renameRest(CatchUpTools& tools, ObjectId id, Mover& mover, Step& step) {
 }
 
 void settleFile(CatchUpTools& tools, ObjectId id, Mover mover, Step& step) {
-  // The record's count may be from before the run, if the file could not be read again.
-  if (mover.next == 0 && mover.links > 1) mover.links = std::clamp<uint64_t>(liveLinks(tools, id), 1, mover.links);
+  if (mover.next == 0 && mover.links > 1) {
+    const bool moved = mover.looked_up && tools.table(kLateMarks).scan(prefixRange(idKey(id))).row() != nullptr;
+    mover.unsure |= moved;
+    if (!moved && mover.held < mover.choices.size()) mover.choices.resize(mover.held);
+    // The record's count may be from before the run, if the file could not be read again.
+    if (mover.unsure) mover.links = std::clamp<uint64_t>(liveLinks(tools, id), 1, mover.links);
+  }
   for (const ObjectId home : std::exchange(mover.homes, {})) mover.names += tools.ancestry.reached(home);
   for (const uint64_t choice : std::exchange(mover.claimed, {})) {
     Place& place = mover.choices[choice];
@@ -102,17 +99,18 @@ void settleFile(CatchUpTools& tools, ObjectId id, Mover mover, Step& step) {
     useChoice(mover, place);
   }
   const size_t end = tools.state.claim_rounds < kMostClaimRounds ? mover.choices.size() : 0;
-  for (; mover.next < end && wantsMore(mover, mover.claimed.size()); ++mover.next) {
+  for (; mover.next < end && mover.names + mover.claimed.size() < mover.links; ++mover.next) {
     const Place& place = mover.choices[mover.next];
-    if (!usable(tools, id, mover, place) || taken(tools.catalog, place) || winnerOf(tools, place)) continue;
+    if (!usable(tools, place) || taken(tools.catalog, place) || winnerOf(tools, place)) continue;
     claim(id, mover, mover.next, step);
     mover.claimed.push_back(mover.next);
   }
   if (!mover.claimed.empty()) {
     step.put(kUnsettledFiles, placeKey(mover.choices[mover.claimed[0]]) + idKey(id), encode(mover));
-  } else if (!mover.newborn) {
-    renameRest(tools, id, mover, step);
+    return;
   }
+  if (!mover.newborn) renameRest(tools, id, mover, step);
+  if (mover.unsure && mover.names > 1) putNote(step, {.reason = Note::kStillChanging, .id = id});
 }
 
 }  // namespace
@@ -130,7 +128,6 @@ void weighDirectories(CatchUpTools& tools, Rows rows, Step& step) {
 }
 
 void settleDirectories(CatchUpTools& tools, Step& step) {
-  tools.ancestry.forgetPins();  // of an attempt that failed
   std::map<ObjectId, Mover> movers;
   // An option opens once the nameless directory that it hangs from has been placed.
   std::map<ObjectId, std::vector<Option>> waiting;
@@ -141,7 +138,6 @@ void settleDirectories(CatchUpTools& tools, Step& step) {
       waiting[mover.prospects[rank].top].push_back({mover.prospects[rank].taken, rank, id});
     }
   }
-  const auto placeOf = [&](const Option& option) -> const Place& { return movers.at(option.id).choices[option.rank]; };
 
   std::priority_queue<Option, std::vector<Option>, std::greater<>> open;
   std::set<ObjectId> placed;
@@ -153,17 +149,16 @@ void settleDirectories(CatchUpTools& tools, Step& step) {
   for (reach(tools.catalog.root); !open.empty(); yieldIfBusy()) {
     const Option option = open.top();
     open.pop();
-    Place place = placeOf(option);
-    if (placed.contains(option.id) || tools.surelyExcluded(place, option.id, FileType::kDirectory)) continue;
+    const Place& place = movers.at(option.id).choices[option.rank];
+    if (placed.contains(option.id)) continue;
     if (option.taken) {
-      place = putRenamed(tools.catalog, option.id, movers.at(option.id), place, step);
+      putRenamed(tools.catalog, option.id, movers.at(option.id), place, step);
     } else if (given.insert(place).second) {
       giveName(step, place, {option.id, FileType::kDirectory});
     } else {
       open.push({true, option.rank, option.id});
       continue;
     }
-    tools.ancestry.pin(option.id, place);
     reach(option.id);
   }
 }

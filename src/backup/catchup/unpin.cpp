@@ -11,6 +11,19 @@ namespace {
 // Counting too few of a file's other names can only give it one more.
 constexpr size_t kMostHomes = 64;
 
+// An object's departures from one place, or its arrivals there.
+struct Tally {
+  Time first;
+  int64_t records = 0;
+  bool between_cuts = false;  // some are, and those are not counted
+
+  void add(const LateMark& mark) {
+    first = std::min(first, mark.time);
+    records += static_cast<int64_t>(mark.records);
+    between_cuts |= mark.records == 0;
+  }
+};
+
 // The late marks of one object.
 struct Moves {
   explicit Moves(Rows group) {
@@ -18,8 +31,8 @@ struct Moves {
       LateMark mark = parseLateMark(row.key, row.value);
       if (mark.kind == LateMark::kNewborn) newborn = true;
       if (mark.kind == LateMark::kHeir) inherited.push_back(mark.place);
-      if (mark.kind == LateMark::kDeparted) departed[mark.place] = mark.time;
-      if (mark.kind == LateMark::kArrived) arrived[mark.place] = mark.time;
+      if (mark.kind == LateMark::kDeparted) departed.try_emplace(mark.place, mark.time).first->second.add(mark);
+      if (mark.kind == LateMark::kArrived) arrived.try_emplace(mark.place, mark.time).first->second.add(mark);
       if (mark.kind == LateMark::kDoubted) doubted.insert(mark.place);
       if (mark.kind == LateMark::kUnlinked) unlinked.insert(mark.place);
     }
@@ -28,10 +41,10 @@ struct Moves {
   // Clocks only rank them. First come those that it had at the cut, one for each link.
   std::vector<Place> left() const {
     std::vector<std::tuple<int, bool, Time, Place>> ranked;
-    for (const auto& [place, time] : departed) {
+    for (const auto& [place, tally] : departed) {
       const auto arrival = arrived.find(place);
-      const int doubt = arrival == arrived.end() ? 0 : time <= arrival->second ? 1 : 2;
-      ranked.emplace_back(doubt, unlinked.contains(place), time, place);
+      const int doubt = arrival == arrived.end() ? 0 : tally.first <= arrival->second.first ? 1 : 2;
+      ranked.emplace_back(doubt, unlinked.contains(place), tally.first, place);
     }
     std::ranges::sort(ranked);
     std::vector<Place> places;
@@ -42,8 +55,8 @@ struct Moves {
 
   bool newborn = false;
   std::vector<Place> inherited;
-  std::map<Place, Time> departed;
-  std::map<Place, Time> arrived;
+  std::map<Place, Tally> departed;
+  std::map<Place, Tally> arrived;
   std::set<Place> doubted;
   std::set<Place> unlinked;
 };
@@ -103,14 +116,47 @@ std::vector<Place> rankChoices(const LateObject& object, std::vector<Place> unpi
   std::ranges::for_each(moves.left(), add);
   std::ranges::partition(unpinned, [&](const Place& place) { return !moves.doubted.contains(place); });
   std::ranges::for_each(unpinned, add);
-  // Two links can leave the same place.
-  if (object.linked()) {
-    for (const auto& [place, time] : moves.arrived) add(place);
-  }
   return choices;
 }
 
-void unsettle(const CatchUpTools& tools, const LateObject& object, Step& step) {
+// Whether the file had that name at the instant between the cuts. Nothing if there is no telling.
+std::optional<bool> heldAtCut(CatchUpTools& tools, const LateObject& file, const Place& place, Mover& mover) {
+  const Moves& moves = file.moves;
+  if (std::ranges::count(moves.inherited, place) > 0) return std::nullopt;
+  if (std::ranges::count(file.places, place) > 0 && !moves.arrived.contains(place)) return true;
+  const auto at = [&](const std::map<Place, Tally>& tallies) {
+    return tallies.contains(place) ? tallies.at(place) : Tally{{INT64_MAX}};
+  };
+  const Tally left = at(moves.departed);
+  const Tally came = at(moves.arrived);
+  if (tools.state.logs.size() == 1) return left.first < came.first;
+  // Without an order, one link that moved twice looks like two that moved once. So count back from what is there now.
+  NameRow now;
+  if (left.between_cuts || came.between_cuts) return std::nullopt;
+  const Outcome outcome = tools.lookUp(place, now);
+  if (!outcome.ok() && outcome.code != Outcome::kGone) return std::nullopt;
+  mover.looked_up = true;
+  return (outcome.ok() && now.id == file.id) + left.records - came.records > 0;
+}
+
+// A file with several links gets the names that it had at one instant. Only then is none of them another's past.
+void chooseLinks(CatchUpTools& tools, const LateObject& file, Mover& mover, Step& step) {
+  mover.links = file.links;
+  std::erase_if(mover.choices, [&](const Place& place) { return !tools.catalog.record(place.parent); });
+  mover.held = mover.choices.size();
+  if (mover.choices.size() + mover.homes.size() < 2) return;
+  std::vector<Place> not_held;
+  for (Place& place : std::exchange(mover.choices, {})) {
+    const std::optional<bool> held = heldAtCut(tools, file, place, mover);
+    mover.unsure |= !held;
+    (held == false ? not_held : mover.choices).push_back(std::move(place));
+  }
+  mover.held = mover.choices.size();
+  mover.choices.insert(mover.choices.end(), not_held.begin(), not_held.end());
+  if (mover.looked_up) step.count(kLinksCounter);
+}
+
+void unsettle(CatchUpTools& tools, const LateObject& object, Step& step) {
   const Moves& moves = object.moves;
   Mover mover{object.type, moves.newborn, object.empty(), !moves.doubted.empty()};
   const bool unpin_all = object.directory() && tools.obeys(ChurnRule::kUnpinMovedDirectories);
@@ -125,12 +171,10 @@ void unsettle(const CatchUpTools& tools, const LateObject& object, Step& step) {
     }
   }
   mover.choices = rankChoices(object, std::move(unpinned));
-  if (object.linked()) {
-    // Without an order of the records, one link that moved twice looks like two that moved once.
-    mover.links = object.links;
-    mover.wanted = std::max({size_t{1}, moves.departed.size(), moves.arrived.size()});
-  }
   for (const Place& place : mover.choices) carryPlace(step, place);
+  // Settling may piece together a path that never existed, so the rules have their say before.
+  std::erase_if(mover.choices, [&](const Place& place) { return tools.excluded(place, object.id, object.type); });
+  if (object.linked()) chooseLinks(tools, object, mover, step);
   markUnnamed(step, object.id);
   if (mover.choices.empty() || (object.directory() && mover.newborn)) return;
   step.put(object.directory() ? kUnsettledDirectories : kUnsettledFiles, placeKey(mover.choices[0]) + idKey(object.id),
@@ -142,6 +186,7 @@ void unsettle(const CatchUpTools& tools, const LateObject& object, Step& step) {
 void unpin(CatchUpTools& tools, Rows rows, Step& step) {
   Outlines::Scan outlines(tools.outlines, idSpan(rows));
   std::optional<Cursor> objects;
+  std::vector<LateObject> unsettled;
   for (const Rows group : groupById(rows)) {
     const ObjectId id = keyId(group[0].key);
     std::optional<Outline> outline = outlines.seek(id);
@@ -156,9 +201,10 @@ void unpin(CatchUpTools& tools, Rows rows, Step& step) {
     if (const Place* place = standingPlace(object)) {
       keepPlace(object, *place, step);
     } else {
-      unsettle(tools, object, step);
+      unsettled.push_back(std::move(object));
     }
   }
+  tools.fanOut(unsettled.size(), [&](size_t i) { unsettle(tools, unsettled[i], step); });
 }
 
 }  // namespace sheaf

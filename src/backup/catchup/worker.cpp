@@ -1,5 +1,6 @@
 #include "backup/catchup/worker.h"
 
+#include <algorithm>
 #include <array>
 
 #include "backup/partition.h"
@@ -151,7 +152,7 @@ CatchUpTools::CatchUpTools(BackupContext& context, const Stage& stage, const Bac
       outlines(context.services.cache, stage.tables),
       rules(context.parameters.excludes),
       tables_(stage.tables),
-      ancestry(catalog, this->state.next <= CatchUpState::kUnpin ? &table(kLateMarks) : nullptr) {}
+      ancestry(catalog, table(kLateMarks), rules) {}
 
 TableReader& CatchUpTools::table(TableId id) {
   if (id == kNamesTable) return catalog.names;
@@ -164,29 +165,21 @@ void CatchUpTools::fanOut(size_t count, const std::function<void(size_t)>& body)
   parallelFor(count, taskWeight(context), body);
 }
 
-Bytes CatchUpTools::rulePath(const Place& place) {
-  if (rules_depend_on_path) return ancestry.path(place);
-  return visitor.hasRules() ? place.name : Bytes();
+Bytes CatchUpTools::ruleState(const Place& place) {
+  if (!rules_depend_on_path) return {};
+  const std::set<Bytes> states = ancestry.statesBelow(ancestry.states(place.parent), place);
+  return states.empty() ? rules.descend({}, place.name) : *states.begin();
 }
 
 bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type) {
-  // A path costs a lookup for each ancestor.
-  return excludes() &&
-         visitor.excluded(rules.dependsOnPath(place.name) ? rulePath(place) : place.name, place, {id}, type);
-}
-
-bool CatchUpTools::steady(ObjectId directory) {
-  if (!ancestry.reached(directory)) return false;
-  for (; directory != catalog.root; directory = ancestry.placeOf(directory)->parent) {
-    if (table(kLateMarks).scan(prefixRange(idKey(directory))).row() != nullptr) return false;
-  }
-  return true;
-}
-
-bool CatchUpTools::surelyExcluded(const Place& place, ObjectId id, FileType type) {
-  if (!excluded(place, id, type)) return false;
-  return !rules.dependsOnPath(place.name) || steady(place.parent) ||
-         visitor.excluded(pathFromNowhere(place.name), place, {id}, type);
+  if (!excludes()) return false;
+  // They cost a lookup for each ancestor. Without any, only the rules for all depths are left.
+  std::set<Bytes> states = rules.dependsOnPath(place.name) ? ancestry.states(place.parent) : std::set<Bytes>{};
+  if (states.empty()) states.emplace();
+  return std::ranges::all_of(states, [&](const Bytes& above) {
+    return visitor.excluded(above, place, id, type) &&
+           (type != FileType::kUnknown || visitor.excluded(above, place, id, FileType::kDirectory));
+  });
 }
 
 void CatchUpTools::notePathChanged(ObjectId id, FileType type, Step& step) const {
@@ -202,6 +195,15 @@ std::optional<Attributes> CatchUpTools::probe(ObjectId id) {
   Capture capture;
   if (context.source.capture({id}, FileType::kUnknown, {}, capture).code == Outcome::kGone) return std::nullopt;
   return std::move(capture.attributes);
+}
+
+Outcome CatchUpTools::lookUp(const Place& place, NameRow& row) {
+  std::unique_ptr<Directory> directory;
+  Handle handle;
+  Outcome outcome = context.source.openDirectory({place.parent}, directory);
+  if (outcome.ok()) outcome = directory->lookUp(place.name, handle, row.type);
+  row.id = handle.id;
+  return outcome;
 }
 
 FileType CatchUpTools::probeType(ObjectId id, FileType if_gone) {

@@ -35,20 +35,19 @@ class CatchUpTools {
   // Calls body(0) to body(count - 1), as many at a time as a task's weight stands for.
   void fanOut(size_t count, const std::function<void(size_t)>& body) const;
 
-  // For the visitor: empty unless exclude rules need it.
-  Bytes rulePath(const Place& place);
+  // For the walk of a directory at that place: one of its Ancestry::states(). Its stubs are checked against the others
+  // later, since it has several only below a directory that moved.
+  Bytes ruleState(const Place& place);
+  // Whether it is left out on every path that its directory may have had, and as any type if that is unknown.
   bool excluded(const Place& place, ObjectId id, FileType type);
-  // Whether the root reaches the directory by places that no late record touches. Any other path is
-  // pieced together from different moments, and may never have existed.
-  bool steady(ObjectId directory);
-  // Excluded, and not only by such a path.
-  bool surelyExcluded(const Place& place, ObjectId id, FileType type);
   // Has the rules applied again below the object, if it is a directory and they depend on paths.
   void notePathChanged(ObjectId id, FileType type, Step& step) const;
   // Whether anything can be excluded at all.
   bool excludes() const;
   // Nothing if the object is gone. It reads no contents.
   std::optional<Attributes> probe(ObjectId id);
+  // One name, and its object's type if the source tells.
+  Outcome lookUp(const Place& place, NameRow& row);
   FileType probeType(ObjectId id, FileType if_gone);
 
   BackupContext& context;
