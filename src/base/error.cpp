@@ -9,6 +9,7 @@ namespace sheaf {
 void failSystem(const std::string& what, int code) {
   Fault fault = Fault::kFailed;
   if (code == ENOSPC || code == EDQUOT) fault = Fault::kNoSpace;
+  if (lacksDescriptors(code)) fault = Fault::kUnavailable;
   if (code == ENOENT) fault = Fault::kNotFound;
   fail(fault, "{}: {}", what, std::generic_category().message(code));
 }

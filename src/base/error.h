@@ -15,7 +15,7 @@ enum class Fault : uint8_t {
   kUsage,        // the user asked for something that makes no sense
   kNotFound,     // no such object, snapshot or path
   kDamaged,      // bytes that fail authentication or do not parse
-  kUnavailable,  // a server cannot be reached for now; trying again later is right
+  kUnavailable,  // a server cannot be reached, or the machine has run short; trying again later is right
   kNoSpace,      // the disk or the quota is full
 };
 
@@ -33,6 +33,9 @@ template <typename... Args>
 [[noreturn]] void fail(Fault fault, fmt::format_string<Args...> format, Args&&... args) {
   throw Error(fault, fmt::format(format, std::forward<Args>(args)...));
 }
+
+// It says nothing about the file, and passes when others are closed.
+inline bool lacksDescriptors(int code) { return code == EMFILE || code == ENFILE; }
 
 // Throws "<what>: <strerror>", with the fault that fits `code`.
 [[noreturn]] void failSystem(const std::string& what, int code = errno);

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <spawn.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -11,6 +12,7 @@
 #include <array>
 #include <climits>
 #include <csignal>
+#include <system_error>
 #include <thread>
 
 #include "base/error.h"
@@ -22,6 +24,22 @@ namespace {
 constexpr int kParentSocket = 3;
 constexpr Duration kDeathWait = 200ms;
 constexpr int kSocketBufferBytes = 4 * kMiB;
+constexpr rlim_t kSpareDescriptors = 32;
+
+// Killed children that no thread could be started to wait for. Each holds a process id until it is reaped.
+std::vector<pid_t>& unreaped() {
+  static std::vector<pid_t> pids;
+  return pids;
+}
+
+// A new descriptor gets the lowest free number, which so tells how many are in use.
+void requireSpareDescriptors(const Descriptor& newest) {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  if (newest.get() + kSpareDescriptors <= files.rlim_cur) return;
+  fail(Fault::kUnavailable, "cannot start a process: {} file descriptors are too few (see `ulimit -Hn`)",
+       files.rlim_cur);
+}
 
 class ChildProcess : public Process {
  public:
@@ -30,7 +48,11 @@ class ChildProcess : public Process {
     if (pid_ == 0) return;
     kill(pid_, SIGKILL);
     // A process that hangs in the kernel dies only when its call returns, so nobody waits for it.
-    std::thread([pid = pid_] { waitpid(pid, nullptr, 0); }).detach();
+    try {
+      std::thread([pid = pid_] { waitpid(pid, nullptr, 0); }).detach();
+    } catch (const std::system_error&) {
+      unreaped().push_back(pid_);
+    }
   }
 
   Stream& stream() override { return *stream_; }
@@ -54,10 +76,12 @@ class ChildProcess : public Process {
 }  // namespace
 
 std::unique_ptr<Process> spawnSelf(const std::vector<std::string>& arguments) {
+  std::erase_if(unreaped(), [](pid_t pid) { return waitpid(pid, nullptr, WNOHANG) != 0; });
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) failSystem("cannot make a socket");
   Descriptor ours(ends[0]);
   const Descriptor theirs(ends[1]);
+  requireSpareDescriptors(ours);
   setsockopt(theirs.get(), SOL_SOCKET, SO_SNDBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes);
 
   std::vector<char*> argv{program_invocation_short_name};
@@ -70,6 +94,7 @@ std::unique_ptr<Process> spawnSelf(const std::vector<std::string>& arguments) {
   pid_t pid = 0;
   const int code = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, argv.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
+  if (code == EAGAIN) fail(Fault::kUnavailable, "cannot start a process: {}", kNoProcessIds);
   if (code != 0) failSystem("cannot start a process", code);
   return std::make_unique<ChildProcess>(pid, std::move(ours));
 }

@@ -17,8 +17,12 @@ class Process {
   virtual bool stop() = 0;
 };
 
-// Runs this program again with `arguments`. The child dies with its parent.
+// Runs this program again with `arguments`. The child dies with its parent. Throws Error(kUnavailable) if
+// there is no process id to be had, or this process would be left with too few descriptors for its own work.
 std::unique_ptr<Process> spawnSelf(const std::vector<std::string>& arguments);
+
+// Names the limits that a process or a thread can run into.
+constexpr const char* kNoProcessIds = "out of process ids (see `ulimit -u`, and the cgroup's pids.max)";
 
 // In a child of spawnSelf(): the socket to the parent. Elsewhere it throws Error(kUsage).
 std::unique_ptr<Stream> parentStream();

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <system_error>
 #include <thread>
 #include <unordered_map>
 
@@ -17,11 +18,13 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMaxThreads = 128;
+constexpr Duration kPauseAfterNoThread = 1s;
 constexpr Duration kTimeSlice = 5ms;
 // While fibers are ready, looking for events more often than this only burns system calls.
 constexpr Duration kLookInterval = 50us;
 
-// Runs blocking calls, on as many threads as there are calls.
+// Runs blocking calls, on as many threads as there are calls, or as the machine gives. With none, the caller
+// runs them.
 class ThreadPool {
  public:
   ThreadPool() : finished_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
@@ -40,11 +43,12 @@ class ThreadPool {
   int finishedEvent() const { return finished_event_.get(); }
 
   void run(const std::function<void()>& body) {
-    if (calls_ >= threads_.size() && threads_.size() < kMaxThreads) threads_.emplace_back([this] { serve(); });
+    if (calls_ >= threads_.size() && threads_.size() < kMaxThreads) addThread();
     ++calls_;
     Call call{body};
-    {
-      const std::lock_guard lock(mutex_);
+    if (std::unique_lock lock(mutex_); threads_.empty()) {
+      perform(call, lock);
+    } else {
       queue_.push_back(&call);
     }
     queued_.notify_one();
@@ -68,6 +72,15 @@ class ThreadPool {
     Signal done;
   };
 
+  void addThread() {
+    if (now() < no_thread_until_) return;
+    try {
+      threads_.emplace_back([this] { serve(); });
+    } catch (const std::system_error&) {
+      no_thread_until_ = now() + kPauseAfterNoThread;
+    }
+  }
+
   void serve() {
     std::unique_lock lock(mutex_);
     while (true) {
@@ -75,21 +88,26 @@ class ThreadPool {
       if (stopping_) return;
       Call* call = queue_.front();
       queue_.pop_front();
-      lock.unlock();
-      try {
-        call->body();
-      } catch (...) {
-        call->failure = std::current_exception();
-      }
-      lock.lock();
-      finished_.push_back(call);
-      if (finished_.size() == 1) eventfd_write(finished_event_.get(), 1);
+      perform(*call, lock);
     }
+  }
+
+  void perform(Call& call, std::unique_lock<std::mutex>& lock) {
+    lock.unlock();
+    try {
+      call.body();
+    } catch (...) {
+      call.failure = std::current_exception();
+    }
+    lock.lock();
+    finished_.push_back(&call);
+    if (finished_.size() == 1) eventfd_write(finished_event_.get(), 1);
   }
 
   Descriptor finished_event_;
   size_t calls_ = 0;
   std::vector<std::thread> threads_;
+  Instant no_thread_until_;
   std::mutex mutex_;  // guards all that follows
   std::condition_variable queued_;
   std::deque<Call*> queue_;

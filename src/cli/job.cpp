@@ -11,13 +11,38 @@ namespace {
 
 // A command that does not read its output holds up no job.
 constexpr size_t kMaxUnsentNotices = 10'000;
+// A job that has no walker tries for this long, then leaves. One that has some tries now and then for the others.
+constexpr Duration kPatienceWithoutWalkers = 500ms;
+constexpr Duration kPauseWithoutWalkers = 50ms;
+constexpr Duration kPauseWithSomeWalkers = 2s;
+
+// Counts itself among the living.
+class CountedProcess : public Process {
+ public:
+  CountedProcess(std::unique_ptr<Process> process, size_t& count) : process_(std::move(process)), count_(count) {
+    ++count_;
+  }
+  ~CountedProcess() override { --count_; }
+
+  Stream& stream() override { return process_->stream(); }
+  bool stop() override { return process_->stop(); }
+
+ private:
+  std::unique_ptr<Process> process_;
+  size_t& count_;
+};
 
 class ProcessHost : public Host {
  public:
   ProcessHost(FrameStream& parent, const JobLaunch& launch) : parent_(parent), launch_(launch) {}
 
+  // Before the job joins the run: without a walker it would only hold up the work that it is given.
+  void startFirstWalker() { first_ = startWalker(); }
+  bool starved() const { return starved_; }
+
   std::unique_ptr<Process> startWalker() override {
-    std::unique_ptr<Process> walker = spawnSelf({"walker", launch_.options.name});
+    if (first_) return std::move(first_);
+    std::unique_ptr<Process> walker = std::make_unique<CountedProcess>(awaitProcess(), walkers_);
     tolerate(Fault::kUnavailable, [&] { FrameStream(walker->stream()).send(encode(launch_.site)); });
     return walker;
   }
@@ -27,6 +52,8 @@ class ProcessHost : public Host {
   void notify(const Notice& notice) override {
     if (outbox_.size() < kMaxUnsentNotices) post({notice});
   }
+
+  void warn(const std::string& message) { notify({.kind = Notice::kWarning, .message = message}); }
 
   void post(JobMessage message) {
     outbox_.push_back(std::move(message));
@@ -43,16 +70,39 @@ class ProcessHost : public Host {
   }
 
  private:
+  std::unique_ptr<Process> awaitProcess() {
+    for (Duration waited{};;) {
+      try {
+        return spawnSelf({"walker", launch_.options.name});
+      } catch (const Error& error) {
+        if (error.fault() != Fault::kUnavailable) throw;
+        starved_ = walkers_ == 0 && waited >= kPatienceWithoutWalkers;
+        if (starved_) throw;
+        if (walkers_ > 0 && !std::exchange(warned_, true)) warn(error.what() + std::string(kCarryingOn));
+      }
+      // Jobs that began together do not all give up together: the first to leave makes room for the others.
+      const Duration pause = walkers_ > 0 ? kPauseWithSomeWalkers : kPauseWithoutWalkers;
+      waited = walkers_ > 0 ? Duration() : waited + pause;
+      sleepFor(pause / 2 + Duration(randomNumber() % pause.count()));
+    }
+  }
+
   FrameStream& parent_;
   const JobLaunch& launch_;
   std::deque<JobMessage> outbox_;
   Signal posted_;
+  size_t walkers_ = 0;
+  std::unique_ptr<Process> first_;
+  bool warned_ = false;
+  bool starved_ = false;
 };
 
-JobMessage runJob(FrameStream& parent, const JobLaunch& launch, Host& host) {
+JobMessage runJob(FrameStream& parent, const JobLaunch& launch, ProcessHost& host) {
   JobMessage last;
   try {
     Site site(launch.site);
+    site.onWarning([&](const std::string& message) { host.warn(message); });
+    host.startFirstWalker();
     const ProgramFactory factory = site.factory();
     Job job(site.workspace(), launch.run, launch.options, host, factory);
     race({[&] { last.ended = job.run(); },
@@ -64,6 +114,7 @@ JobMessage runJob(FrameStream& parent, const JobLaunch& launch, Host& host) {
   } catch (const std::exception& error) {
     last.failure = {Fault::kFailed, error.what()};
   }
+  last.starved = host.starved();
   return last;
 }
 

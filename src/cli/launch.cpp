@@ -43,6 +43,11 @@ Site::Site(const SiteAddress& address)
       workspace_{scratch_store_ ? *scratch_store_ : repository_.store(),
                  scratch_ledger_ ? *scratch_ledger_ : repository_.ledger(), repository_.sealer()} {}
 
+void Site::onWarning(const std::function<void(const std::string&)>& listener) {
+  repository_.store().onWarning(listener);
+  workspace_.store.onWarning(listener);
+}
+
 ProgramFactory Site::factory() {
   return [this](const std::string& kind, ByteView parameters, Services& services) {
     return ProgramKind::find(kind)(repository_, parameters, services);

@@ -19,6 +19,9 @@ class Site {
  public:
   explicit Site(const SiteAddress& address);
 
+  // Takes the warnings of both stores.
+  void onWarning(const std::function<void(const std::string&)>& listener);
+
   Workspace& workspace() { return workspace_; }
   // Makes the programs that ProgramKind knows.
   ProgramFactory factory();
@@ -36,6 +39,9 @@ struct JobLaunch {
   JobOptions options;
 };
 
+// Follows the reason why a job or a walker could not be started.
+constexpr const char* kCarryingOn = "; carrying on with fewer";
+
 struct JobStop {
   bool all = false;
 };
@@ -45,6 +51,7 @@ struct JobMessage {
   std::optional<Notice> notice;
   std::optional<Run> ended;
   std::optional<Failure> failure;
+  bool starved = false;  // the failure is that it could start no walker
 };
 
 }  // namespace sheaf

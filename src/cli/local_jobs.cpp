@@ -9,6 +9,9 @@ constexpr Duration kMostTimeToStop = 10s;
 // A job that keeps dying this soon after its start is not replaced for ever.
 constexpr Duration kShortLife = 2s;
 constexpr int kMaxShortLives = 10;
+constexpr Duration kRest = 60s;
+// The last job that is not resting tries this often.
+constexpr int kMostLastTries = 3;
 
 }  // namespace
 
@@ -44,12 +47,18 @@ JobMessage LocalJobs::run() {
 
 void LocalJobs::keepRunning(JobLaunch launch) {
   const std::string host = launch.options.name;
-  for (int short_lives = 0; !stop_; sleepFor(kRetryPause)) {
+  int last_tries = 0;
+  for (int short_lives = 0; !stop_; changed_.awaitFor(kRetryPause, [this] { return stop_.has_value(); })) {
     const Instant started = now();
     launch.options.name = fmt::format("{}-{}", host, randomName().substr(0, 6));
-    const std::unique_ptr<Process> job = spawnSelf({"job", launch.options.name});
-    JobMessage last;
-    if (tolerate(Fault::kUnavailable, [&] { last = converse(job->stream(), launch); })) {
+    if (const std::optional<JobMessage> message = runOnce(launch)) {
+      const JobMessage& last = *message;
+      if (last.starved) {
+        if (now() - started > kRest) last_tries = 0;
+        rest(last.failure.value(), last_tries);
+        launch.options.watches |= last_tries > 0 && launches_.front().options.watches;
+        continue;
+      }
       if (last.ended || (last.failure && !outcome_.ended && !outcome_.failure)) outcome_ = last;
       watched_to_the_end_ |= launch.options.watches;
       return;
@@ -58,6 +67,34 @@ void LocalJobs::keepRunning(JobLaunch launch) {
     short_lives = now() - started < kShortLife ? short_lives + 1 : 0;
     if (short_lives > kMaxShortLives) fail(Fault::kUnavailable, "jobs keep dying as they start");
   }
+}
+
+// Nothing if the job dies.
+std::optional<JobMessage> LocalJobs::runOnce(const JobLaunch& launch) {
+  std::unique_ptr<Process> job;
+  try {
+    job = spawnSelf({"job", launch.options.name});
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnavailable) throw;
+    return JobMessage{.failure = Failure{error.fault(), error.what()}, .starved = true};
+  }
+  std::optional<JobMessage> last;
+  tolerate(Fault::kUnavailable, [&] { last = converse(job->stream(), launch); });
+  // Its process id is wanted at once.
+  if (last && last->starved) job->stop();
+  return last;
+}
+
+void LocalJobs::rest(const Failure& shortage, int& last_tries) {
+  if (resting_ + 1 == running_) {
+    if (++last_tries == kMostLastTries) throw Error(shortage.fault, shortage.message);
+    return;
+  }
+  last_tries = 0;
+  show_({.kind = Notice::kWarning, .message = shortage.message + kCarryingOn});
+  ++resting_;
+  changed_.awaitFor(kRest, [this] { return stop_.has_value(); });
+  --resting_;
 }
 
 JobMessage LocalJobs::converse(Stream& stream, const JobLaunch& launch) {

@@ -5,7 +5,8 @@
 
 namespace sheaf {
 
-// The job processes that one command runs on this machine. One that dies is replaced.
+// The job processes that one command runs on this machine. One that dies is replaced. One that the machine has no
+// room for rests while the others work, and only the last one fails.
 class LocalJobs {
  public:
   LocalJobs(std::vector<JobLaunch> launches, std::function<void(const Notice&)> show);
@@ -16,6 +17,8 @@ class LocalJobs {
 
  private:
   void keepRunning(JobLaunch launch);
+  std::optional<JobMessage> runOnce(const JobLaunch& launch);
+  void rest(const Failure& shortage, int& last_tries);
   JobMessage converse(Stream& stream, const JobLaunch& launch);
 
   std::vector<JobLaunch> launches_;
@@ -23,6 +26,7 @@ class LocalJobs {
   std::optional<JobStop> stop_;
   JobMessage outcome_;
   size_t running_ = 0;
+  size_t resting_ = 0;  // among those
   bool watched_to_the_end_ = false;
   Signal changed_;
 };

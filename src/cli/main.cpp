@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/fiber.h"
+#include "base/process.h"
 #include "cli/command_line.h"
 #include "cli/output.h"
 
@@ -52,6 +53,10 @@ Exit runCommand(int argc, char** argv) {
     return report(session, (cause + "; see 'sheaf --help'").c_str(), Exit::kUsage);
   } catch (const Error& error) {
     return report(session, error.what(), error.fault() == Fault::kUsage ? Exit::kUsage : Exit::kFailed);
+  } catch (const std::system_error& error) {
+    // The standard library says no more than EAGAIN of a thread that it cannot start.
+    const bool no_thread = error.code() == std::errc::resource_unavailable_try_again;
+    return report(session, no_thread ? kNoProcessIds : error.what(), Exit::kFailed);
   } catch (const std::exception& error) {
     return report(session, error.what(), Exit::kFailed);
   }

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "base/descriptor.h"
+#include "base/error.h"
 #include "source/attributes.h"
 
 namespace sheaf::posix {
@@ -19,7 +20,11 @@ struct Refusal {
 };
 
 [[noreturn]] inline void refuse(Outcome::Code code, int error = 0) { throw Refusal{{code, error}}; }
-[[noreturn]] inline void refuseErrno(int error = errno) { refuse(Outcome::kFailed, error); }
+// A lack of descriptors is never the object's fault: that throws Error(kUnavailable), and the task is run again.
+[[noreturn]] inline void refuseErrno(int error = errno) {
+  if (lacksDescriptors(error)) failSystem("cannot open a file", error);
+  refuse(Outcome::kFailed, error);
+}
 
 // Passes a system call's result on, unless it is a failure.
 template <typename Result>
@@ -37,8 +42,11 @@ void copyStatus(const Status& status, Attributes& attributes);
 class Node {
  public:
   Node() = default;
-  // `flags` are those that `fd` was opened with.
-  Node(int fd, int flags) : fd_(fd), path_only_((flags & O_PATH) != 0) {}
+  // `flags` are those that `fd` was opened with. If that failed for lack of descriptors this throws, so that no
+  // caller takes it for an answer about the object.
+  Node(int fd, int flags) : fd_(fd), path_only_((flags & O_PATH) != 0) {
+    if (fd < 0 && lacksDescriptors(errno)) refuseErrno();
+  }
 
   // Each of these gives an empty node and sets errno if it fails. None follows a symlink or hangs on a pipe.
   Node open(const char* name, int flags, mode_t mode = 0, uint64_t resolve = 0) const;

@@ -68,6 +68,7 @@ Bytes uuidBy(const Node& node, unsigned long request, size_t offset) {
 
 std::vector<Mount> listMounts() {
   std::ifstream table("/proc/self/mountinfo");
+  if (!table && lacksDescriptors(errno)) refuseErrno();
   std::vector<Mount> mounts;
   for (std::string line; std::getline(table, line);) {
     std::istringstream fields(line);

@@ -1,0 +1,76 @@
+"""Machines that run out of process ids or file descriptors."""
+
+import os
+import random
+import resource
+import time
+
+import pytest
+
+from format_fixture import inventory
+from trees import write
+
+FILES = 600
+MANY = ["--jobs", 4, "--walkers", 3]
+
+
+@pytest.fixture
+def tree(tmp_path):
+    for number in range(FILES):
+        write(tmp_path / "tree" / str(number % 30) / str(number), b"%d" % number * 200)
+    return tmp_path / "tree"
+
+
+def with_process_ids(count):
+    """The limit counts all processes of the real user, and spares root. So this is a user that nobody else is, who may
+    read and write as root does."""
+    user = random.SystemRandom().randrange(1 << 20, 1 << 30)
+    return ["setpriv", f"--reuid={user}", "--inh-caps=+dac_override", "--ambient-caps=+dac_override",
+            "prlimit", f"--nproc={count}"]
+
+
+def leave_open(repo, tree):
+    repo("backup", tree, "--jobs", 1, "--walkers", 1, "--max-ops", 10, "--stop-at", "0s", code=4)
+    repo("limit", "--max-ops", 0)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can become a user without other processes")
+def test_join_carries_on_with_the_process_ids_that_it_gets(repo, tree):
+    repo.prefix = with_process_ids(1000)
+    leave_open(repo, tree)
+    repo.prefix = with_process_ids(2)
+    assert "out of process ids" in repo("join", *MANY, code=4).stderr
+    repo.prefix = with_process_ids(8)
+    assert "out of process ids" in repo("join", *MANY).stderr
+    repo.prefix = []
+    assert [(line["verdict"], line["files"]) for line in repo.json("snapshots")] == [("complete", FILES)]
+    repo("check", "--read-data")
+
+
+def test_join_carries_on_with_the_descriptors_that_it_gets(repo, tree):
+    leave_open(repo, tree)
+    repo.prefix = ["prlimit", "--nofile=24"]
+    assert "24 file descriptors are too few" in repo("join", *MANY, code=4).stderr
+    repo.prefix = ["prlimit", "--nofile=48"]
+    assert "carrying on with fewer" in repo("join", "--jobs", 1, "--walkers", 16).stderr
+    assert [(line["verdict"], line["files"]) for line in repo.json("snapshots")] == [("complete", FILES)]
+
+
+def starve_walker(command):
+    """For a moment it can open nothing more."""
+    command.wait_for("checkpoint", lambda line: line["saved"] > 0)
+    [walker] = command.pids("walker")
+    limits = resource.prlimit(walker, resource.RLIMIT_NOFILE)
+    resource.prlimit(walker, resource.RLIMIT_NOFILE, (3, limits[1]))
+    time.sleep(0.7)
+    resource.prlimit(walker, resource.RLIMIT_NOFILE, limits)
+
+
+def test_a_lack_of_descriptors_is_never_a_files_fault(repo, tree, tmp_path):
+    backup = repo.start("backup", tree, "--jobs", 1, "--walkers", 1, "--max-ops", 300, "--checkpoint-interval", 0.1)
+    starve_walker(backup)
+    result = backup.wait()
+    assert "Too many open files" in result.stderr
+    assert (result.summary["files"], result.summary["errors"]) == (FILES, 0)
+    repo("restore", "latest", tmp_path / "out")
+    assert inventory(tmp_path / "out") == inventory(tree)
