@@ -3,6 +3,7 @@
 
 All runs on this machine, in network namespaces. Beside the backup, curl starts a small write to a surviving member
 twice a second. The first of those to succeed shows how long MinIO itself stood still.
+MINIO_CONN_USER_TIMEOUT=10m gives MinIO's default in place of the setting of site.sh.
 """
 
 import argparse

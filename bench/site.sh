@@ -51,7 +51,9 @@ start_simfs() {
 start_minio() {
   local host drives=()
   for host in "${minio_hosts[@]}"; do drives+=("http://$host:9000$2/minio"); done
-  MINIO_ROOT_USER=$user MINIO_ROOT_PASSWORD=$secret MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CI_CD=on \
+  # Its own default, 10m, lets a member that is lost silently hold up the others (docs/storage.md).
+  MINIO_CONN_USER_TIMEOUT=${MINIO_CONN_USER_TIMEOUT:-5s} \
+    MINIO_ROOT_USER=$user MINIO_ROOT_PASSWORD=$secret MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CI_CD=on \
     MINIO_SCANNER_SPEED=slowest MINIO_STORAGE_CLASS_STANDARD=EC:${PARITY:-2} start "$2/minio" minio server --quiet --address :9000 "${drives[@]}"
 }
 

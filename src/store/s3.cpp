@@ -167,11 +167,13 @@ class S3Store final : public Store {
                   .credentials = credentials(),
                   .probe = request("GET", target("probe")),
                   .stall_limit = kStallLimit,
-                  .refusal = refusal}) {}
+                  .refusal = refusal,
+                  .warn = [this](const std::string& message) { warn(message); }}) {}
 
   void put(const std::string& key, ByteView bytes) override {
     if (bytes.size() > kMaxObjectBytes) fail(Fault::kFailed, "object {} is larger than S3's limit of 5 GiB", key);
-    const HttpRequest upload = request("PUT", target(key), bytes);
+    HttpRequest upload = request("PUT", target(key), bytes);
+    upload.weight = bytes.size() + 1;
     HttpResponse response = send(upload);
     // A new repository gets its bucket, as it would its directory. One that was lost must be noticed.
     if (!bucket_seen_ && Complaint(response).code == "NoSuchBucket") {
@@ -197,6 +199,7 @@ class S3Store final : public Store {
     // HTTP has no empty range.
     if (size == 0) return (offset == 0 ? get(key) : getRange(key, offset - 1, 1)).substr(0, 0);
     HttpRequest read = request("GET", target(key));
+    read.weight = size;
     read.headers.push_back(fmt::format("Range: bytes={}-{}", offset, offset + size - 1));
     HttpResponse response = fetch(read);
     if (response.status == 200) {  // A server may ignore the range.

@@ -30,7 +30,7 @@ void Store::outwaitListingLag(std::string_view why) {
 }
 
 void Store::warn(const std::string& message) {
-  if (std::exchange(last_warning_, message) == message) return;
+  if (!warnings_.passes(message)) return;
   listener_ ? listener_(message) : fmt::print(stderr, "sheaf: {}\n", message);
 }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/time.h"
+#include "base/repeat_filter.h"
 
 namespace sheaf {
 
@@ -60,13 +60,14 @@ class Store {
   // For what nothing else can vouch for. Listings after it show all that was written before it.
   void outwaitListingLag(std::string_view why);
 
-  // Tells the user, unless it has just said the same. That goes to standard error until onWarning() is called.
+  // Tells the user, unless it has said the same in the last minute. That goes to standard error until onWarning() is
+  // called.
   void warn(const std::string& message);
   void onWarning(std::function<void(const std::string&)> listener) { listener_ = std::move(listener); }
 
  private:
   std::function<void(const std::string&)> listener_;
-  std::string last_warning_;
+  RepeatFilter warnings_;
   Instant believed_until_;
 };
 

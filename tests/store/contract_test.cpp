@@ -110,6 +110,19 @@ TEST_P(StoreContract, WritesIntoAFolderThatIsBeingEmptied) {
   });
 }
 
+TEST_P(StoreContract, EndsEveryWriteWhileOthersGoOn) {
+  runFibers([&] {
+    constexpr size_t kSlow = 4;
+    Group writes;
+    for (size_t i = 0; i < kSlow; ++i) writes.spawn([this, i] { store_->put(fmt::format("slow/{}", i), "x"); });
+    for (int i = 0; writes.size() > 0 && i < 400; ++i) {
+      sleepFor(50ms);
+      store_->put(fmt::format("quick/{}", i), "x");
+    }
+    EXPECT_EQ(listed("slow/").size(), kSlow);
+  });
+}
+
 TEST_P(StoreContract, RefusesKeysThatCouldLeaveIt) {
   runFibers([&] {
     for (const char* key : {"", "../a", "a/../b", "/a", "a//b", "a/", "A", "a?b", "a b"}) {

@@ -6,6 +6,7 @@ import itertools
 import re
 import socket
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Callable
@@ -25,10 +26,13 @@ class FaultyProxy(ThreadingHTTPServer):
         self.spoil = spoil
         # Listings lack the keys that hold any of these.
         self.hidden: list[str] = []
+        # Requests wait for as long as their paths hold any of these.
+        self.held: list[str] = []
         self.numbers = itertools.count()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def stop(self) -> None:
+        self.held.clear()
         self.shutdown()
         self.server_close()
 
@@ -44,6 +48,8 @@ class Handler(BaseHTTPRequestHandler):
 
     def relay(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        while any(part in self.path for part in self.server.held):
+            time.sleep(0.05)
         fault = self.server.spoil(next(self.server.numbers), self.command)
         if isinstance(fault, tuple):
             status, answer = fault[0], f"<Error><Code>{fault[1]}</Code><Message>planted</Message></Error>".encode()

@@ -14,6 +14,8 @@ struct HttpRequest {
   std::string target;  // the path and the query, already escaped
   std::vector<std::string> headers;
   ByteView body;
+  // The bytes that it moves, if those decide how long it should take. Otherwise 0.
+  uint64_t weight = 0;
 };
 
 struct HttpResponse {

@@ -1,6 +1,7 @@
 #include "store/http/service.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/retry.h"
 
@@ -22,6 +23,10 @@ constexpr Duration kLeastSilence = 1200ms;
 constexpr Duration kLastResortSilence = 8s;
 constexpr int kSilenceInUsualDelays = 4;
 constexpr Duration kDelayHalfLife = 10s;
+// A request that is quiet for this long follows one that was answered promptly. It doubles with each such move.
+constexpr Duration kOvertakenSilence = 3s;
+constexpr Duration kPromptSilence = 1500ms;
+constexpr Duration kWarnAfter = 10s;
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kPatienceWhileOthersAreServed = 60s;
@@ -39,19 +44,20 @@ HttpService::HttpService(Options options)
 HttpResponse HttpService::send(const HttpRequest& request) {
   const Budget::Lease lease = requests_.take();
   const Instant began = now();
-  unsigned stalls = 0;
+  Errand errand{request};
   Duration backoff = kFirstBackoff;
   for (size_t attempts = 1;; ++attempts) {
-    Endpoint& endpoint = choose();
+    Endpoint& endpoint = errand.better != nullptr ? *std::exchange(errand.better, nullptr) : choose();
     const Instant sent = now();
-    HttpResponse response = attempt(endpoint, request, stalls);
+    HttpResponse response = attempt(endpoint, errand);
+    if (errand.better != nullptr) continue;
     const std::optional<std::string> failure = response.status == 0 ? response.failure : options_.refusal(response);
     endpoint.down = failure.has_value();
     if (!failure) {
       endpoint.heard = served_ = now();
       return response;
     }
-    if (now() - sent >= kLeastSilence) stalls = std::min(stalls + 1, kMaxDoublings);
+    if (now() - sent >= kLeastSilence) errand.stalls = std::min(errand.stalls + 1, kMaxDoublings);
     if (attempts < endpoints_.size() && anyWell()) continue;
     if (response.lasting || now() - std::max(began, served_) > kPatience ||
         now() - began > kPatienceWhileOthersAreServed) {
@@ -69,9 +75,11 @@ void HttpService::askEach(const std::function<void(const Ask&)>& body) {
     Endpoint& endpoint = endpoints_[i];
     const Ask ask = [&](const HttpRequest& request) {
       const Budget::Lease lease = requests_.take();
-      HttpResponse response = attempt(endpoint, request, 0);
-      endpoint.down = response.status == 0;
-      if (endpoint.down || options_.refusal(response)) fail(Fault::kUnavailable, "{} does not answer", endpoint.url);
+      Errand errand{request};
+      HttpResponse response = attempt(endpoint, errand);
+      endpoint.down = response.status == 0 && errand.better == nullptr;
+      if (response.status == 0 || options_.refusal(response))
+        fail(Fault::kUnavailable, "{} does not answer", endpoint.url);
       endpoint.heard = now();
       return response;
     };
@@ -93,39 +101,78 @@ HttpService::Endpoint& HttpService::choose() {
   return *best;
 }
 
-HttpResponse HttpService::attempt(Endpoint& endpoint, const HttpRequest& request, unsigned stalls) {
+HttpResponse HttpService::attempt(Endpoint& endpoint, Errand& errand) {
+  const HttpRequest& request = errand.request;
   if (endpoint.idle.empty()) endpoint.idle.push_back(std::make_unique<HttpConnection>(options_.credentials));
   std::unique_ptr<HttpConnection> connection = std::move(endpoint.idle.back());
   endpoint.idle.pop_back();
   const std::unique_ptr<size_t, decltype([](size_t* count) { --*count; })> counted(&++endpoint.busy);
 
   connection->start(endpoint.url, request);
+  const Instant sent = now();
   uint64_t moved = 0;
   Duration longest_quiet{};
-  for (Instant moved_at = now();;) {
+  for (Instant moved_at = sent;;) {
     bool ended = false;
     offload([&] { ended = connection->pump(kSlice); });
     if (ended) break;
     if (std::exchange(moved, connection->bytesMoved()) != connection->bytesMoved()) moved_at = now();
-    const Duration quiet = now() - moved_at;
-    longest_quiet = std::max(longest_quiet, quiet);
-    if (quiet < kProbeAfterQuiet) continue;
-    for (Endpoint& other : endpoints_) {
-      if (other.down || (&other == &endpoint && now() - other.heard >= kProbeAfterQuiet)) advanceProbe(other);
+    if (moved > std::exchange(errand.furthest, std::max(errand.furthest, moved))) errand.advanced = now();
+    if (now() - errand.advanced >= kWarnAfter && options_.warn) {
+      options_.warn(
+          fmt::format("{} has left a request unanswered for over {} s; still waiting", options_.name, kWarnAfter / 1s));
     }
-    const Duration tolerated = kSilenceInUsualDelays * usual_delay_.value();
-    const Duration silence = std::max(tolerated, anyWell() ? kLeastSilence * (1 << stalls) : kLastResortSilence);
-    if (quiet >= std::max(tolerated, options_.stall_limit * (1 << stalls)) ||
-        (endpoint.down && std::min(quiet, now() - endpoint.heard) >= silence)) {
-      return {.failure = fmt::format("no answer for {:.1f} s", toSeconds(quiet))};
+    longest_quiet = std::max(longest_quiet, now() - moved_at);
+    if (shouldLeave(endpoint, errand, moved_at)) {
+      return {.failure = fmt::format("no answer for {:.1f} s", toSeconds(now() - moved_at))};
     }
   }
   HttpResponse response = connection->takeResponse();
-  if (response.status != 0 && response.status < 500) usual_delay_.note(std::min(longest_quiet, kLastResortSilence));
+  // One that has failed would only hold on to descriptors, which may be what it lacked.
+  if (response.status == 0) return response;
+  if (response.status < 500) usual_delay_.note(std::min(longest_quiet, kLastResortSilence));
+  if (response.status < 300 && request.weight > 0 && longest_quiet < kPromptSilence) {
+    prompts_[{request.method, std::bit_width(request.weight)}] = {&endpoint, sent, longest_quiet};
+  }
   if (endpoint.idle.size() < std::max(kMinIdleConnections, kMaxRequests / endpoints_.size())) {
     endpoint.idle.push_back(std::move(connection));
   }
   return response;
+}
+
+bool HttpService::shouldLeave(Endpoint& endpoint, Errand& errand, Instant quiet_since) {
+  const Duration quiet = now() - quiet_since;
+  if (quiet < kProbeAfterQuiet) return false;
+  for (Endpoint& other : endpoints_) {
+    if (other.down || (&other == &endpoint && now() - other.heard >= kProbeAfterQuiet)) advanceProbe(other);
+  }
+  if (errand.moves < kMaxDoublings && quiet >= kOvertakenSilence * (1 << errand.moves)) {
+    errand.better = overtaker(errand.request, quiet_since);
+    if (errand.better != nullptr) {
+      ++errand.moves;
+      return true;
+    }
+  }
+  const int doubling = 1 << errand.stalls;
+  const Duration tolerated = kSilenceInUsualDelays * usual_delay_.value();
+  const Duration silence = std::max(tolerated, anyWell() ? kLeastSilence * doubling : kLastResortSilence);
+  return quiet >= std::max(tolerated, options_.stall_limit * doubling) ||
+         (endpoint.down && std::min(quiet, now() - endpoint.heard) >= silence);
+}
+
+// Where a request of at least about that weight went after this one fell quiet, and waited far less. In an
+// overload there is none.
+HttpService::Endpoint* HttpService::overtaker(const HttpRequest& request, Instant quiet_since) const {
+  if (request.weight == 0) return nullptr;
+  for (auto next = prompts_.lower_bound({request.method, std::bit_width(request.weight / 2)});
+       next != prompts_.end() && next->first.first == request.method; ++next) {
+    const Prompt& prompt = next->second;
+    if (prompt.sent > quiet_since && !prompt.endpoint->down &&
+        kSilenceInUsualDelays * prompt.quiet < now() - quiet_since) {
+      return prompt.endpoint;
+    }
+  }
+  return nullptr;
 }
 
 void HttpService::advanceProbe(Endpoint& endpoint) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "base/budget.h"
@@ -16,6 +17,9 @@ namespace sheaf {
 // same endpoint: if that goes unanswered too, the endpoint is left out until a later probe gets through.
 // Nobody waits for a probe; it is advanced in passing. What counts as too quiet grows with the delays
 // that the service has lately shown, since repeating requests only adds to an overload.
+//
+// An endpoint may also answer its probe and yet sit on a request, as MinIO does while it waits for a lost
+// member. Such a request is sent again once a later one like it has been answered much sooner, to where that was.
 class HttpService {
  public:
   struct Options {
@@ -28,6 +32,8 @@ class HttpService {
     Duration stall_limit;
     // The server's reason, if a response means "try again".
     std::function<std::optional<std::string>(const HttpResponse&)> refusal;
+    // Hears of requests that have stood still for long. Optional.
+    std::function<void(const std::string&)> warn;
   };
 
   explicit HttpService(Options options);
@@ -52,8 +58,28 @@ class HttpService {
     Instant probed;  // when the last probe began
   };
 
+  // One request, over all of its attempts.
+  struct Errand {
+    const HttpRequest& request;
+    unsigned stalls = 0;
+    unsigned moves = 0;        // after being overtaken
+    Instant advanced = now();  // when it last got further than it had before
+    uint64_t furthest = 0;
+    Endpoint* better = nullptr;  // where it should go next
+  };
+
+  // The last request of a kind that was answered at once.
+  struct Prompt {
+    Endpoint* endpoint = nullptr;
+    Instant sent;
+    Duration quiet;
+  };
+  using Kind = std::pair<std::string, int>;  // the method, and the bits of the weight
+
   Endpoint& choose();
-  HttpResponse attempt(Endpoint& endpoint, const HttpRequest& request, unsigned stalls);
+  HttpResponse attempt(Endpoint& endpoint, Errand& errand);
+  bool shouldLeave(Endpoint& endpoint, Errand& errand, Instant quiet_since);
+  Endpoint* overtaker(const HttpRequest& request, Instant quiet_since) const;
   void advanceProbe(Endpoint& endpoint);
   bool anyWell() const;
 
@@ -62,6 +88,7 @@ class HttpService {
   size_t turn_;
   Instant served_;          // when a request was last answered
   FadingPeak usual_delay_;  // of the requests that were quiet and then answered
+  std::map<Kind, Prompt> prompts_;
   Budget requests_;
 };
 
