@@ -3,6 +3,7 @@
 // How the catch-up has objects captured and directories walked, from inside its own tasks.
 
 #include "backup/catalog_view.h"
+#include "backup/filter.h"
 
 namespace sheaf {
 
@@ -31,13 +32,11 @@ class Visitor {
 
   virtual ~Visitor() = default;
   virtual CatalogView& catalog() = 0;
+  virtual const Filter& filter() const = 0;
 
   // Writes no name for the object itself. Returns its type, or nothing if it is gone, in which case
   // nothing is written.
   virtual std::optional<FileType> visit(const Visit& visit, Step& step) = 0;
-
-  // Whether the entry gets a stub, if its directory has that state in the exclude rules.
-  virtual bool excluded(const Bytes& rules, const Place& place, ObjectId id, FileType type) = 0;
 };
 
 }  // namespace sheaf

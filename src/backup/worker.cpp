@@ -31,7 +31,6 @@ class WalkVisitor final : public Visitor {
     if (visit.watched && walk_.source.info().exact_versions && type == FileType::kRegular) capture.settled = true;
     if (type == FileType::kDirectory) {
       file.node.rules = visit.rules;
-      if (visit.known && changedAsCache(file.node.handle)) file.node.way = Way::kCompare;
     } else {
       step.count("files");
     }
@@ -39,21 +38,9 @@ class WalkVisitor final : public Visitor {
     return type;
   }
 
-  bool excluded(const Bytes& rules, const Place& place, ObjectId id, FileType type) override {
-    Node parent{.handle = {place.parent}, .rules = rules};
-    parent.cache = holdsCacheTag(place.parent) && walk_.filter.isCache(parent.handle);
-    return walk_.filter.match(parent, place.name, type, id).has_value();
-  }
+  const Filter& filter() const override { return walk_.filter; }
 
  private:
-  bool holdsCacheTag(ObjectId directory) {
-    return walk_.filter.excludesCaches() && walk_.catalog.name({directory, Bytes(kCacheTagName)});
-  }
-
-  bool changedAsCache(const Handle& directory) {
-    return holdsCacheTag(directory.id) != walk_.filter.isCache(directory);
-  }
-
   Walk& walk_;
 };
 

@@ -15,7 +15,7 @@ constexpr ObjectId kRoot = MemoryFilesystem::kRoot;
 constexpr ObjectId kTop = MemoryFilesystem::kTop;
 
 struct Scene : MemorySite {
-  Scene() : MemorySite(1, {.page_entries = 1000, .width = 16}) {}
+  explicit Scene(double tag_share) : MemorySite(1, {.page_entries = 1000, .width = 16, .tag_share = tag_share}) {}
 
   ObjectId mkdir(ObjectId parent, const Bytes& name) { return filesystem.make({parent, name}, FileType::kDirectory); }
   ObjectId create(ObjectId parent, const Bytes& name) { return filesystem.make({parent, name}, FileType::kRegular); }
@@ -62,9 +62,9 @@ std::set<Place> named(std::initializer_list<Bytes> names) {
   return places;
 }
 
-void play(const std::function<void(Scene&, MemoryFilesystem&)>& test) {
+void play(const std::function<void(Scene&, MemoryFilesystem&)>& test, double tag_share = 0) {
   runFibers(*makeVirtualDriver(1), [&] {
-    Scene scene;
+    Scene scene(tag_share);
     test(scene, scene.filesystem);
   });
 }
@@ -451,6 +451,40 @@ TEST(CatchUp, TakesNoDeadDirectoryForAFileThatTheRulesExclude) {
     });
     EXPECT_EQ(scene.rows(BackupMode::kLog).at({"core", "child"}), child);
   });
+}
+
+TEST(CatchUp, FollowsACacheTagThatIsRewrittenOrRemovedDuringTheWalk) {
+  const auto test = [](Scene& scene, MemoryFilesystem& fs) {
+    const Place place{scene.mkdir(kRoot, "cache"), Bytes(kCacheTagName)};
+    const ObjectId tag = scene.create(place.parent, place.name);
+    const ObjectId file = scene.create(place.parent, "file");
+    EXPECT_FALSE(scene.rows(BackupMode::kFull).at({"cache", "file"}));
+    fs.write(tag, true);
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"cache", "file"}), file);
+    fs.write(tag, true);
+    EXPECT_FALSE(scene.rows(BackupMode::kLog).at({"cache", "file"}));
+    int lists = 0;
+    fs.before_call = [&](std::string_view call) {
+      if (call == "list" && ++lists == 2) fs.remove(place);
+    };
+    scene.parameters.full = true;
+    EXPECT_EQ(scene.rows(BackupMode::kFull).at({"cache", "file"}), file);
+  };
+  play(test, 1);
+}
+
+TEST(CatchUp, KeepsWhatLeftADirectoryBeforeThatBecameACache) {
+  const auto test = [](Scene& scene, MemoryFilesystem& fs) {
+    scene.night(BackupMode::kFull);
+    const ObjectId build = scene.mkdir(kRoot, "build");
+    const ObjectId file = scene.create(build, "file");
+    scene.during("refreshing", [&] {
+      fs.rename({build, "file"}, {kRoot, "file"});
+      scene.create(build, Bytes(kCacheTagName));
+    });
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"build", "file"}), file);
+  };
+  play(test, 1);
 }
 
 TEST(CatchUp, AFailedLookupDeletesNothingAndIsTriedUntilItSucceeds) {

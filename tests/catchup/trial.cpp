@@ -16,13 +16,8 @@ class Trial {
   Trial(uint64_t seed, Hazards hazards) : random_(seed), hazards_(hazards), site_(random_(), drawOptions()) {
     mix_ = oneOf<ChurnMix>({{2, 1, 6, 1, 2, 1}, {0, 0, 1}, {3, 2, 4, 1, 5, 2}, {0.5, 2, 6, 0, 1}});
     if (hazard(0.3)) mix_ = kEvenMix;
-    if (hazard(0.3)) {
-      site_.parameters.excludes =
-          oneOf<std::vector<Bytes>>({{"d"}, {"c/"}, {"/a/b"}, {"/a/*/c", "b/d"}, {"d", "!/a/d"}});
-    } else if (hazard(0.3)) {
-      site_.parameters.excludes = oneOf<std::vector<Bytes>>(
-          {{"c", "!c/"}, {"**/a/b"}, {"/*/a", "/b/**/c"}, {"a", "!/*/a", "!**/b/a"}, {"/a/*", "/*/b/*"}});
-    }
+    if (hazard(0.5)) drawRules();
+    if (hazard(0.2)) mix_.exchange = mix_.rename;
     if (hazard(0.1)) mix_.link = mix_.rename;
     if (hazard(0.3)) site_.repeat_share = 0.3;
     if (hazard(0.2)) longest_call_ = 3s;
@@ -49,12 +44,20 @@ class Trial {
       mix_.hold = night > 0 && gap_share_ == 0 ? hold : 0;
       site_.parameters.rescan = hazard(0.05);
       site_.parameters.full = hazard(0.03);
+      new_rules_ = hazard(0.03);
+      if (new_rules_) drawRules();
       if (const std::string broken = backUp(night, tally); !broken.empty()) {
-        return fmt::format("night {}: {}", night, broken);
+        const auto& o = filesystem.options;
+        return fmt::format("night {}: {} DBG mounted={} types={} tags={} err={} gap={} exch={} rules={}", night, broken,
+                           o.hides_ids, o.hides_types, o.tag_share, error_share_, gap_share_, mix_.exchange,
+                           site_.parameters.excludes.size());
       }
       // Timestamps decide what is worth a lookup.
       if (chance(0.5)) sleepFor(1h);
-      for (uint64_t left = random_() % 15; left > 0; --left) filesystem.change(mix_);
+      // During a run, no record would tell when the directory became a cache.
+      ChurnMix by_day = mix_;
+      by_day.tags_in_place = true;
+      for (uint64_t left = random_() % 15; left > 0; --left) filesystem.change(by_day);
     }
     return {};
   }
@@ -68,14 +71,34 @@ class Trial {
     return choices.begin()[random_() % choices.size()];
   }
 
+  void drawRules() {
+    site_.parameters.excludes = oneOf<std::vector<Bytes>>({{"d"},
+                                                           {"c/"},
+                                                           {"/a/b"},
+                                                           {"/a/*/c", "b/d"},
+                                                           {"d", "!/a/d"},
+                                                           {"c", "!c/"},
+                                                           {"**/a/b"},
+                                                           {"/*/a", "/b/**/c"},
+                                                           {"a", "!/*/a", "!**/b/a"},
+                                                           {"/a/*", "/*/b/*"}});
+  }
+
   MemoryFilesystem::Options drawOptions() {
-    return {.servers = hazard(0.15) ? size_t{1} : 3,
+    // As a mounted filesystem with fanotify has it.
+    const bool mounted = hazard(0.2);
+    return {.servers = mounted ? size_t{1} : 3,
             .skew = oneOf<double>({0, 0, 5, 1000}),
             .large_share = hazard(0.1) ? 0.2 : 0,
+            .persistent = !mounted,
             .cookies = hazard(0.3) ? oneOf({Cookies::kSaved, Cookies::kStream}) : Cookies::kComputed,
             .page_entries = oneOf<size_t>({1, 1, 3}),
             .width = oneOf<size_t>({1, 4, 16}),
-            .clock_lag = hazard(0.3) ? 1'000'000 : 0};
+            .lists_ids = !mounted,
+            .clock_lag = hazard(0.3) ? 1'000'000 : 0,
+            .hides_ids = mounted,
+            .hides_types = hazard(0.1),
+            .tag_share = hazard(0.15) ? 0.5 : 0};
   }
 
   // Calls that are in flight together reach the filesystem in any order.
@@ -99,7 +122,8 @@ class Trial {
                         {"partial", night.info.verdict == Verdict::kPartial},
                         {"rescans", night.info.mode == BackupMode::kRescan}});
     if (night.info.verdict == Verdict::kPartial && errors_ == 0) return "partial without an error";
-    const bool asked = site_.parameters.rescan || site_.parameters.full;
+    const bool asked =
+        site_.parameters.rescan || site_.parameters.full || new_rules_ || !site_.filesystem.options.persistent;
     if (number > 0 && gap_share_ == 0 && !asked && night.info.mode != BackupMode::kLog) {
       return "walked without a gap";
     }
@@ -115,6 +139,7 @@ class Trial {
   double error_share_ = 0;
   double rate_ = 0;
   double cut_rate_ = oneOf<double>({0, 0.8, 0.9});
+  bool new_rules_ = false;
   int changes_ = 0;
   int errors_ = 0;
   int gaps_ = 0;

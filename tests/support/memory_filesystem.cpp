@@ -1,14 +1,19 @@
 #include "support/memory_filesystem.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/fiber.h"
 #include "repository/contents.h"
+#include "source/exclude.h"
 
 namespace sheaf {
 namespace {
 
 constexpr uint64_t kSpanBytes = 16;
 constexpr uint64_t kLargeBytes = 2 * kChunkBytes + kSpanBytes;
+constexpr ByteView kSignature = "Signature: 8a477f597d28d172789f06886806bc55";
+constexpr uint64_t kTagBytes = kSignature.size() + kSpanBytes;
 
 bool isDirectory(const MemoryFilesystem::Object& object) { return object.attributes.type == FileType::kDirectory; }
 
@@ -27,15 +32,17 @@ MemoryFilesystem::MemoryFilesystem(uint64_t seed, const Options& options)
 }
 
 void MemoryFilesystem::change(const ChurnMix& mix) {
-  enum Kind { kCreate, kMkdir, kRename, kLink, kRemove, kWrite, kChgrp, kHold };
+  enum Kind { kCreate, kMkdir, kRename, kLink, kRemove, kWrite, kChgrp, kHold, kExchange };
   const int kind = std::discrete_distribution(
-      {mix.create, mix.mkdir, mix.rename, mix.link, mix.remove, mix.write, mix.chgrp, mix.hold})(random);
+      {mix.create, mix.mkdir, mix.rename, mix.link, mix.remove, mix.write, mix.chgrp, mix.hold, mix.exchange})(random);
   std::vector<ObjectId> directories;
   for (const auto& [id, object] : objects_) {
     if (isDirectory(object)) directories.push_back(id);
   }
   const uint64_t letter = random() % options.names;
-  const Place target{pick(random, directories), Bytes(1 + letter / 26, static_cast<char>('a' + letter % 26))};
+  Place target{pick(random, directories), Bytes(1 + letter / 26, static_cast<char>('a' + letter % 26))};
+  const bool tags = options.tag_share > 0;
+  if (tags && letter + 1 == options.names) target.name = kCacheTagName;
   if (kind == kCreate || kind == kMkdir) {
     const bool large = kind == kCreate && std::bernoulli_distribution(options.large_share)(random);
     if (!at(target)) make(target, kind == kMkdir ? FileType::kDirectory : FileType::kRegular, large);
@@ -46,11 +53,17 @@ void MemoryFilesystem::change(const ChurnMix& mix) {
   const Object& object = objects_.at(id);
   const Place source = pick(random, object.places);
   if (kind == kRename) rename(source, target);
+  if (kind == kExchange && at(target) > kRoot) exchange(source, target);
   if (kind == kRemove && object.children.empty()) remove(source);
   if (kind == kChgrp) chgrp(id);
   if (kind == kRename || kind == kRemove || isDirectory(object)) return;
   if (kind == kLink && !at(target)) link(id, target);
-  if (kind == kWrite) write(id, options.large_share > 0 && random() % 2 == 0);
+  if (kind == kWrite) {
+    const bool named_tag = std::ranges::count(object.places, kCacheTagName, &Place::name) > 0;
+    const bool may_resize =
+        tags ? !named_tag || mix.tags_in_place || object.attributes.size != kSpanBytes : options.large_share > 0;
+    write(id, may_resize && random() % 2 == 0);
+  }
   if (kind == kHold) object.writers > 0 && random() % 3 != 0 ? close(id) : openForWriting(id);
 }
 
@@ -58,6 +71,9 @@ ObjectId MemoryFilesystem::make(const Place& place, FileType type, bool large) {
   const ObjectId id{kRoot.high, ++last_id_};
   objects_[id].attributes = {.type = type, .mode = 0755};
   if (type == FileType::kRegular) objects_[id].attributes.size = large ? kLargeBytes : kSpanBytes;
+  if (type == FileType::kRegular && options.tag_share > 0 && std::bernoulli_distribution(options.tag_share)(random)) {
+    objects_[id].attributes.size = kTagBytes;
+  }
   move(serverOf(place.parent), {Change::kBorn, id, std::nullopt, place});
   touch(id, true);
   watch({Change::kBorn, id, std::nullopt, place});
@@ -77,6 +93,18 @@ bool MemoryFilesystem::rename(const Place& from, const Place& to) {
   return true;
 }
 
+bool MemoryFilesystem::exchange(const Place& one, const Place& other) {
+  const Change there{Change::kOther, at(one), one, other};
+  const Change back{Change::kOther, at(other), other, one};
+  if (there.id == back.id || holds(there.id, other.parent) || holds(back.id, one.parent)) return false;
+  move(serverOf(other.parent), there);
+  move(serverOf(one.parent), back);
+  objects_.at(other.parent).children[other.name] = there.id;
+  watch(there);
+  watch(back);
+  return true;
+}
+
 void MemoryFilesystem::link(ObjectId id, const Place& to) {
   move(serverOf(to.parent), {Change::kOther, id, std::nullopt, to});
   watch({Change::kOther, id, std::nullopt, to});
@@ -93,7 +121,7 @@ void MemoryFilesystem::write(ObjectId id, bool resize) {
   if (!held) openForWriting(id);
   ++objects_.at(id).version;
   uint64_t& size = objects_.at(id).attributes.size;
-  if (resize) size = size == kLargeBytes ? kSpanBytes : kLargeBytes;
+  if (resize) size = size != kSpanBytes ? kSpanBytes : options.tag_share > 0 ? kTagBytes : kLargeBytes;
   touch(id, true);
   watch({Change::kOther, id});
   if (!held) close(id);
@@ -148,7 +176,13 @@ ObjectId MemoryFilesystem::at(const Place& place) const {
   return parent != nullptr && parent->children.contains(place.name) ? parent->children.at(place.name) : ObjectId{};
 }
 
+bool MemoryFilesystem::isCache(ObjectId directory) const {
+  const Object* tag = find(at({directory, Bytes(kCacheTagName)}));
+  return tag != nullptr && tag->attributes.size == kTagBytes;
+}
+
 Contents MemoryFilesystem::contents(ObjectId id, uint64_t version, uint64_t size) {
+  if (size == kTagBytes) return {{{0, size}}, fmt::format("{}{:08}{:08}", kSignature, id.low, version)};
   Contents contents;
   for (uint64_t offset = 0; offset < size; offset += kChunkBytes) {
     contents.spans.push_back({offset, kSpanBytes});

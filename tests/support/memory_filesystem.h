@@ -23,6 +23,8 @@ struct ChurnMix {
   double write = 0;  // through a handle that is open already, or one that it opens and closes
   double chgrp = 0;
   double hold = 0;  // opens a file for writing and leaves it open, or closes one
+  double exchange = 0;
+  bool tags_in_place = false;  // whether a write may turn what has a cache tag's name into one
 };
 
 constexpr ChurnMix kGrowingMix{5, 4, 2, 1};
@@ -44,8 +46,11 @@ class MemoryFilesystem {
     Cookies::Kind cookies = Cookies::kComputed;
     size_t page_entries = 1;
     size_t width = 4;
-    bool lists_ids = true;  // whether a source says so
-    int64_t clock_lag = 0;  // of its timestamps, in seconds
+    bool lists_ids = true;   // whether a source says so
+    int64_t clock_lag = 0;   // of its timestamps, in seconds
+    bool hides_ids = false;  // in listings
+    bool hides_types = false;
+    double tag_share = 0;  // of new files, which hold a cache tag. The last of `names` is then that of a tag.
   };
 
   struct Object {
@@ -71,9 +76,11 @@ class MemoryFilesystem {
   ObjectId make(const Place& place, FileType type, bool large = false);
   // Replaces what has the name. False if a filesystem would refuse.
   bool rename(const Place& from, const Place& to);
+  // Swaps two names in one step. False if a filesystem would refuse.
+  bool exchange(const Place& one, const Place& other);
   void link(ObjectId id, const Place& to);
   void remove(const Place& place);
-  // With `resize`, a large file becomes small and a small one large.
+  // With `resize`, a small file becomes a cache tag if there are such, or else large; any other becomes small.
   void write(ObjectId id, bool resize = false);
   void chgrp(ObjectId id);
   void openForWriting(ObjectId id);
@@ -86,6 +93,7 @@ class MemoryFilesystem {
   const Object* find(ObjectId id) const;
   ObjectId at(const Place& place) const;
   const std::map<ObjectId, Object>& objects() const { return objects_; }
+  bool isCache(ObjectId directory) const;
   size_t serverOf(ObjectId id) const { return id.low % logs.size(); }
   // What a file of this size holds in a version. Every span names the file and the version.
   static Contents contents(ObjectId id, uint64_t version, uint64_t size);

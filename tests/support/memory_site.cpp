@@ -65,7 +65,11 @@ class WatchedProgram : public Program {
 MemorySite::MemorySite(uint64_t seed, const MemoryFilesystem::Options& options)
     : filesystem(seed, options),
       repository(*store, *ledger, {Bytes(32, 'k')}),
-      parameters{.name = "memory", .location = "/memory", .identity = "memory", .reader = "sheaf"} {}
+      parameters{.name = "memory",
+                 .location = "/memory",
+                 .identity = "memory",
+                 .exclude_caches = options.tag_share > 0,
+                 .reader = "sheaf"} {}
 
 MemorySite::Night MemorySite::backUp() {
   const Oracle oracle(filesystem, parameters.excludes);

@@ -161,6 +161,8 @@ class MemoryDirectory : public Directory {
         page.resume = own;
         break;
       }
+      if (source_.filesystem.options.hides_ids) entry.id = {};
+      if (source_.filesystem.options.hides_types) entry.type = FileType::kUnknown;
       page.entries.push_back(std::move(entry));
     }
     return {};

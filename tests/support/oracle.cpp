@@ -123,12 +123,17 @@ void Oracle::observe(const Change& change) {
   ++changes_;
   touched_.insert(change.id);
   if (change.to) had_.insert({*change.to, change.id});
+  std::vector<ObjectId> caches;
   if (const MemoryFilesystem::Object* object = filesystem_.find(change.id)) {
     newest_[change.id] = {object->version, object->attributes.gid};
     if (object->places.size() > 1) together_[change.id].insert(object->places);
+    for (const Place& place : object->places) {
+      if (place.name == kCacheTagName) caches.push_back(place.parent);
+    }
   }
   if (change.from && lasting_[change.id].erase(*change.from) > 0 && change.to) lasting_[change.id].insert(*change.to);
   if (change.from) forgetLeavers(change.id);
+  for (const ObjectId directory : caches) forgetLeavers(directory);
 }
 
 void Oracle::forgetLeavers(ObjectId moved) {
@@ -148,12 +153,17 @@ void Oracle::forgetLeavers(ObjectId moved) {
   }
 }
 
+bool Oracle::excluded(const Bytes& state, const Place& place, bool directory) const {
+  return rules_.match(state, place.name, directory) ||
+         (place.name != kCacheTagName && filesystem_.isCache(place.parent));
+}
+
 std::optional<Bytes> Oracle::stateOf(ObjectId directory) const {
   if (directory == MemoryFilesystem::kRoot) return rules_.rootState();
   if (directory == MemoryFilesystem::kTop) return std::nullopt;
   const Place& place = *filesystem_.find(directory)->places.begin();
   const std::optional<Bytes> above = stateOf(place.parent);
-  if (!above || rules_.match(*above, place.name, true)) return std::nullopt;
+  if (!above || excluded(*above, place, true)) return std::nullopt;
   return rules_.descend(*above, place.name);
 }
 
@@ -162,7 +172,7 @@ std::set<Place> Oracle::placesInside(ObjectId id) const {
   std::set<Place> places = object != nullptr ? object->places : std::set<Place>{};
   std::erase_if(places, [&](const Place& place) {
     const std::optional<Bytes> state = stateOf(place.parent);
-    return !state || rules_.match(*state, place.name, object->attributes.type == FileType::kDirectory);
+    return !state || excluded(*state, place, object->attributes.type == FileType::kDirectory);
   });
   return places;
 }
@@ -220,7 +230,8 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   uint64_t version = 0;
   if (record.data == ObjectRecord::kWhole || record.data == ObjectRecord::kChunked) {
     if (!rows.contents.contains(id) || rows.contents.at(id).bytes.size() < 16) return about(id, "has no contents");
-    version = std::stoull(rows.contents.at(id).bytes.substr(8, 8));
+    const Bytes& bytes = rows.contents.at(id).bytes;
+    version = std::stoull(bytes.substr(bytes.size() - 8));
     if (rows.contents.at(id) != MemoryFilesystem::contents(id, version, record.attributes.size)) {
       return about(id, "is torn");
     }

@@ -48,6 +48,8 @@ class Oracle {
 
   void observe(const Change& change);
   void forgetLeavers(ObjectId moved);
+  // By the rules, or by a cache tag.
+  bool excluded(const Bytes& state, const Place& place, bool directory) const;
   // The exclude rules' state in a directory, if the root reaches it and the rules let it in.
   std::optional<Bytes> stateOf(ObjectId directory) const;
   std::set<Place> placesInside(ObjectId id) const;

@@ -74,6 +74,9 @@ void runDigest(CatchUpTools& tools, const Digest& digest, Step& step) {
       ++order.nanoseconds;
       const Time time = tools.state.logs.size() == 1 ? order : change.time;
       if (digest.uses & Digest::kMoves) noteMoves(change, time, digest.uses & Digest::kBirths, moves, step);
+      if ((digest.uses & Digest::kMoves) && change.to && tools.isCacheTag(*change.to)) {
+        for (const TableId table : {kLateTags, kMovedDirectories}) step.put(table, idKey(change.to->parent), {});
+      }
       if ((digest.uses & Digest::kBirths) && change.kind == Change::kBorn) markLate(step, change.id, {});
     }
   });

@@ -1,4 +1,4 @@
-// Applies exclude rules that depend on paths again below directories that moved. It reads only the
+// Applies the exclude rules again below directories that moved, or whose cache tag has changed. It scans the
 // catalog, and marks the names that the rules now judge otherwise, to be looked up again.
 
 #include "backup/catchup/worker.h"

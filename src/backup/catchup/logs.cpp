@@ -1,6 +1,7 @@
 #include "backup/catchup/logs.h"
 
 #include "base/retry.h"
+#include "repository/sealed_object.h"
 
 namespace sheaf {
 namespace {
@@ -81,9 +82,7 @@ LogCopies::LogCopies(BackupContext& context, Logs& logs, const std::string& epoc
     : context_(context), logs_(logs), folder_(runFolder(context) + epoch + "/"), opened_(std::move(opened)) {}
 
 std::vector<std::string> LogCopies::keysIn(const std::string& folder) {
-  std::vector<std::string> keys;
-  context_.repository.store().list(folder_ + folder, [&](const Store::Entry& entry) { keys.push_back(entry.key); });
-  return keys;
+  return listKeys(context_.repository.store(), folder_ + folder);
 }
 
 std::string LogCopies::put(const std::string& folder, ByteView bytes) {

@@ -22,7 +22,7 @@ enum : TableId {
   kLateMarks,
   // idKey(): objects that left a listed directory, and were gone before they could be opened.
   kDeadObjects,
-  // idKey(): directories below which the exclude rules must be applied again.
+  // idKey(): directories below which the exclude rules must be applied again, or whose cache tag has changed.
   kMovedDirectories,
   // placeKey() of a choice, id -> Mover: objects that need a place. In this order their lookups and
   // their ancestors share pages. The files that a round leaves are the next one's claimants.
@@ -37,6 +37,8 @@ enum : TableId {
   kArrivals,
   // Rows for kLooseTable, kept back because nothing is dropped before all is settled.
   kUnnamed,
+  // idKey(): directories that got a cache tag after the first cut.
+  kLateTags,
   kEndOfCatchUpTables,
 };
 

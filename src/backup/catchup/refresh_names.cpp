@@ -82,6 +82,7 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   for (const ObjectId claimant : dirty.claimants) {
     if (!holds(dirty.old, claimant) && !holds(row, claimant)) dropClaim(dirty.place, claimant, step);
   }
+  if (tools.isCacheTag(dirty.place)) step.put(kMovedDirectories, idKey(dirty.place.parent), {});
   if (row == dirty.old) return;
   if (dirty.old) eraseName(step, dirty.place, *dirty.old);
   if (dirty.old && !dirty.old->excluded) {

@@ -31,6 +31,13 @@ void markMoved(const CatchUpTools& tools, const DirtyObject& object, Cursor& obj
   tools.notePathChanged(object.id, object.record->attributes.type, step);
 }
 
+// Whether its directory is a cache is decided again along with the name.
+void markIfCacheTag(const CatchUpTools& tools, const DirtyObject& object, Cursor& objects, Step& step) {
+  for (const Place& place : readOutline(objects, *object.record).places) {
+    if (tools.isCacheTag(place)) step.put(kDirtyPlaces, placeKey(place), {});
+  }
+}
+
 // An object that only lost its last name is not worth a call.
 bool needsCapture(const ObjectRecord& record, uint8_t flags) {
   return flags != Dirt::kLostName || (record.attributes.links > 1 && record.attributes.type != FileType::kDirectory);
@@ -48,7 +55,7 @@ void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
   const ObjectRecord& record = *object.record;
   const FileType type = record.attributes.type;
   Visitor::Visit visit{object.id, type, &record, {}, !(object.dirt.flags & Dirt::kRevisited), object.listed};
-  const bool may_list = !object.listed || record.old || tools.context.parameters.exclude_caches;
+  const bool may_list = !object.listed || record.old;
   if (type == FileType::kDirectory && may_list && tools.rules_depend_on_path) {
     if (const std::set<Bytes> states = tools.ancestry.states(object.id); !states.empty()) visit.rules = *states.begin();
   }
@@ -81,6 +88,8 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
     if (object.dirt.flags & Dirt::kTookName) step.put(kArrivals, idKey(object.id), encode(type));
     if (object.record && (object.dirt.flags & (Dirt::kLostName | Dirt::kTookName))) {
       markMoved(tools, object, objects, step);
+    } else if (type == FileType::kRegular && tools.context.parameters.exclude_caches) {
+      markIfCacheTag(tools, object, objects, step);
     }
     if (object.record ? !needsCapture(*object.record, object.dirt.flags) : object.dirt.writers.open() == 0) continue;
     object.listed = type == FileType::kDirectory && seekListed(objects, object.id);

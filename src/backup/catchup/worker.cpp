@@ -25,6 +25,7 @@ constexpr size_t kMostPieces = 256;
 // A task's join waits for the store, so a walker runs several. But it also takes the CPU, so a walker
 // must leave most of a small stage for others to steal.
 constexpr size_t kTasksAtOnce = 8;
+constexpr size_t kMostCachesRemembered = 4096;
 
 struct SliceKind {
   TableId table;
@@ -150,7 +151,6 @@ CatchUpTools::CatchUpTools(BackupContext& context, const Stage& stage, const Bac
       visitor(visitor),
       catalog(visitor.catalog()),
       outlines(context.services.cache, stage.tables),
-      rules(context.parameters.excludes),
       tables_(stage.tables),
       ancestry(catalog, table(kLateMarks), rules) {}
 
@@ -176,10 +176,22 @@ bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type) {
   // They cost a lookup for each ancestor. Without any, only the rules for all depths are left.
   std::set<Bytes> states = rules.dependsOnPath(place.name) ? ancestry.states(place.parent) : std::set<Bytes>{};
   if (states.empty()) states.emplace();
+  const bool cache = context.parameters.exclude_caches && wasCache(place.parent);
   return std::ranges::all_of(states, [&](const Bytes& above) {
-    return visitor.excluded(above, place, id, type) &&
-           (type != FileType::kUnknown || visitor.excluded(above, place, id, FileType::kDirectory));
+    const auto matches = [&](FileType as) {
+      return visitor.filter().match({.rules = above, .cache = cache}, place.name, as, id).has_value();
+    };
+    return matches(type) && (type != FileType::kUnknown || matches(FileType::kDirectory));
   });
+}
+
+// A tag that came late says nothing of what the directory held before.
+bool CatchUpTools::wasCache(ObjectId directory) {
+  if (const auto found = caches_.find(directory); found != caches_.end()) return found->second;
+  const bool cache = !table(kLateTags).get(idKey(directory)) && catalog.name({directory, Bytes(kCacheTagName)}) &&
+                     visitor.filter().isCache(Handle{directory});
+  if (caches_.size() >= kMostCachesRemembered) caches_.clear();
+  return caches_[directory] = cache;
 }
 
 void CatchUpTools::notePathChanged(ObjectId id, FileType type, Step& step) const {

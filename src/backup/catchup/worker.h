@@ -11,7 +11,6 @@
 #include "backup/catchup/rule.h"
 #include "backup/outlines.h"
 #include "base/fiber.h"
-#include "source/exclude.h"
 
 namespace sheaf {
 
@@ -42,6 +41,7 @@ class CatchUpTools {
   bool excluded(const Place& place, ObjectId id, FileType type);
   // Has the rules applied again below the object, if it is a directory and they depend on paths.
   void notePathChanged(ObjectId id, FileType type, Step& step) const;
+  bool isCacheTag(const Place& place) const { return context.parameters.exclude_caches && place.name == kCacheTagName; }
   // Whether anything can be excluded at all.
   bool excludes() const;
   // Nothing if the object is gone. It reads no contents.
@@ -55,11 +55,14 @@ class CatchUpTools {
   Visitor& visitor;
   CatalogView& catalog;
   Outlines outlines;
-  const ExcludeRules rules;
+  const ExcludeRules& rules = visitor.filter().rules();
   const bool rules_depend_on_path = rules.dependsOnPath();
 
  private:
+  bool wasCache(ObjectId directory);
+
   const Tables& tables_;
+  std::map<ObjectId, bool> caches_;
   std::map<TableId, TableReader> readers_;
 
  public:
