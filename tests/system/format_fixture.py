@@ -1,6 +1,7 @@
 """Makes a small repository that every later version must be able to use: `format_fixture.py NEW_FOLDER`.
 
-Run it once for each new format, as root. A fixture that has been committed is never made again.
+Run it once for each release that stores anything new, as root, with SHEAF_BIN naming that release's programs.
+A fixture that has been committed is never made again.
 """
 
 import hashlib
@@ -14,10 +15,11 @@ import tempfile
 import time
 from pathlib import Path
 
-from programs import Line, Sheaf
+from programs import Line, Sheaf, Simfs, simfs
 from trees import MIB, allocated, write
 
 SOURCE = "tree"
+SECOND_PASSWORD = "battery staple"
 
 
 def inventory(root: Path) -> dict[str, Line]:
@@ -73,9 +75,29 @@ def change(root: Path) -> None:
         file.write(b"changed")
 
 
+def back_up_simfs(repo: Sheaf, scratch: Path) -> dict[str, dict[str, Line]]:
+    """Layouts, an incremental from the change logs, and a run that stays open."""
+    expected = {}
+    source = Simfs(scratch / "simfs", "--files", 60, "--sizes", "tiny")
+    try:
+        for mode in ("full", "log"):
+            summary = repo.backup(source, "--name", "striped")
+            assert summary["mode"] == mode
+            repo("restore", summary["snapshot"], scratch / mode, "--no-layouts")
+            expected[summary["snapshot"]] = inventory(scratch / mode)
+            simfs("churn", source, "--seconds", 1, "--rate", 10)
+        stopped = repo.backup(source, "--name", "open", "--max-ops", 20, "--stop-at", "3s", code=4)
+        assert stopped["files"] > 0
+    finally:
+        source.stop()
+    return expected
+
+
 def make(folder: Path, scratch: Path) -> None:
     repo, root = Sheaf(scratch, scratch / "repository"), scratch / SOURCE
     repo("init")
+    repo("key", "add", "--new-password-file", write(scratch / "password", SECOND_PASSWORD.encode()))
+    striped = back_up_simfs(repo, scratch)
     expected = {}
     for night in (plant, thin, change):
         night(root)
@@ -85,6 +107,8 @@ def make(folder: Path, scratch: Path) -> None:
     expected[repo.backup(root, "--name", SOURCE, "--full")["snapshot"]] = inventory(root)
     del expected[oldest]
     repo("forget", oldest, "--prune", "--max-unused", 0)
+    repo("check", "--instalments", 3)
+    expected = {**striped, **expected}
     shutil.copytree(repo.path, folder / "repository")
     (folder / "contents.json").write_text(json.dumps(expected, indent=0) + "\n")
 

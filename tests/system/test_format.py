@@ -7,12 +7,12 @@ from pathlib import Path
 
 import pytest
 
-from format_fixture import SOURCE, inventory
+from format_fixture import SECOND_PASSWORD, SOURCE, inventory
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 
 
-@pytest.fixture(params=["format-1"])
+@pytest.fixture(params=["format-1", "release-0.1.0"])
 def expected(request, sheaf):
     """Puts a copy of the repository in place, and gives what each of its snapshots holds."""
     shutil.copytree(FIXTURES / request.param / "repository", sheaf.path)
@@ -21,7 +21,7 @@ def expected(request, sheaf):
 
 def restored(sheaf, snapshot, target):
     # The files are root's, and anyone else is told that they come back with another owner.
-    sheaf("restore", snapshot, target, code=0 if os.geteuid() == 0 else 3)
+    sheaf("restore", snapshot, target, "--no-layouts", code=0 if os.geteuid() == 0 else 3)
     return inventory(target)
 
 
@@ -51,3 +51,24 @@ def test_it_takes_a_new_backup_and_a_prune(ledger_lost, sheaf, expected, tmp_pat
         assert restored(sheaf, snapshot, tmp_path / snapshot) == contents
     sheaf("restore", new, tmp_path / "new")
     assert inventory(tmp_path / "new") == inventory(tree)
+
+
+@pytest.mark.parametrize("expected", ["release-0.1.0"], indirect=True)
+def test_its_keys_notes_and_open_run_are_understood(sheaf, expected):
+    keys = sheaf.json("key", "list", env={"SHEAF_PASSWORD": SECOND_PASSWORD})
+    assert [(key["current"], key["damaged"]) for key in keys] == [(False, False), (True, False)]
+    assert "checksum" not in sheaf("snapshots", env={"SHEAF_PASSWORD": "wrong"}, code=1).stderr
+    assert not sheaf("check", "--instalments", 3, "--json").lines("warning")
+    for snapshot in expected:
+        sheaf("report", snapshot, "--output", sheaf.folder / f"{snapshot}.html")
+
+    [run] = sheaf("status", "--json", code=None).lines("status")
+    assert run["verdict"] == "incomplete" and run["saved"] > 0
+    own = f"*/{run['run']}/*"
+    stored = sorted(sheaf.path.glob(own))
+    sheaf("prune")
+    assert stored and sorted(sheaf.path.glob(own)) == stored
+    sheaf("abort")
+    sheaf("prune")
+    assert not list(sheaf.path.glob(own))
+    sheaf("check", "--read-data")
