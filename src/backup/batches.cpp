@@ -109,13 +109,15 @@ void removeName(const Place& place, const NameRow& held, Step& step) {
 
 void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outcome, Step& step) {
   const std::optional<NameRow>& held = entry.held;
-  if (!held || held->excluded) {
-    const Place place{parent.handle.id, entry.listed.name};
+  const Place place{parent.handle.id, entry.listed.name};
+  const bool unheld = !held || held->excluded;
+  if (walk.state.logged && (unheld || held->id != entry.listed.id)) {
+    failLookup(step, place, held, outcome.error);
+  } else if (unheld) {
     putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = outcome.error});
-    if (walk.state.logged) carryPlace(step, place);
-  } else if (parent.way == Way::kRelist) {
-    return;
-  } else if (held->type == FileType::kDirectory) {
+  }
+  if (unheld || parent.way == Way::kRelist) return;
+  if (held->type == FileType::kDirectory) {
     putUnlisted(step, held->id, outcome.error);
   } else {
     skipObject(walk, {{{held->id}, parent.way}, held->type}, outcome, {}, step);

@@ -51,7 +51,7 @@ class DryWalk {
   void list(Folder& folder) {
     std::unique_ptr<Directory> directory;
     if (!succeeded(source_.openDirectory(folder.node.handle, directory))) return;
-    folder.node.cache = filter_.isCache(*directory);
+    folder.node.cache = filter_.isCache(*directory).value_or(false);
     std::set<Bytes> last_page;
     for (std::optional<uint64_t> cookie = 0; cookie;) {
       DirectoryPage page;

@@ -22,20 +22,23 @@ Bytes Filter::stateAt(ByteView path) const {
   return state;
 }
 
-bool Filter::isCache(Directory& directory) const {
+std::optional<bool> Filter::isCache(Directory& directory) const {
   if (!parameters_.exclude_caches) return false;
   DirectoryEntry tag{Bytes(kCacheTagName)};
   Handle handle;
-  if (!directory.lookUp(tag.name, handle, tag.type).ok() || tag.type != FileType::kRegular) return false;
-  tag.id = handle.id;
   Capture capture;
-  return directory.capture(tag, {.read_limit = kLargestCacheTag}, capture).ok() && capture.contents &&
-         isCacheTag(capture.contents->bytes);
+  Outcome outcome = directory.lookUp(tag.name, handle, tag.type);
+  tag.id = handle.id;
+  if (outcome.ok() && tag.type == FileType::kRegular) {
+    outcome = directory.capture(tag, {.read_limit = kLargestCacheTag}, capture);
+  }
+  if (!outcome.ok() && outcome.code != Outcome::kGone) return std::nullopt;
+  return capture.contents && isCacheTag(capture.contents->bytes);
 }
 
-bool Filter::isCache(const Handle& handle) const {
+std::optional<bool> Filter::isCache(const Handle& handle) const {
   std::unique_ptr<Directory> directory;
-  return parameters_.exclude_caches && source_.openDirectory(handle, directory).ok() && isCache(*directory);
+  return source_.openDirectory(handle, directory).ok() ? isCache(*directory) : std::nullopt;
 }
 
 std::optional<size_t> Filter::match(const Node& parent, ByteView name, FileType type, ObjectId id) const {

@@ -14,9 +14,9 @@ class Filter {
   bool excludesCaches() const { return parameters_.exclude_caches; }
   // The state of the directory at `path`.
   Bytes stateAt(ByteView path) const;
-  // Whether the directory's entries are left out, but for its tag.
-  bool isCache(Directory& directory) const;
-  bool isCache(const Handle& handle) const;
+  // Whether the directory's entries are left out, but for its tag. Nothing if that cannot be read.
+  std::optional<bool> isCache(Directory& directory) const;
+  std::optional<bool> isCache(const Handle& handle) const;
   // The index in ruleNames() of the rule that leaves the entry out. `id` may be zero.
   std::optional<size_t> match(const Node& parent, ByteView name, FileType type, ObjectId id) const;
   std::vector<Bytes> ruleNames() const;

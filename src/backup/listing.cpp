@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "backup/catchup/catch_up.h"
 #include "backup/pending.h"
 #include "backup/rounds.h"
 
@@ -68,7 +69,11 @@ class Listing {
   bool wantsWhole() const { return isRescan(way()) && !task_.spill; }
 
   Outcome read() {
-    if (isWhole()) task_.directory.cache = walk_.filter.isCache(*directory_);
+    if (isWhole()) {
+      const std::optional<bool> cache = walk_.filter.isCache(*directory_);
+      if (!cache && walk_.state.logged) carryPlace(step_, {id_, Bytes(kCacheTagName)});
+      task_.directory.cache = cache.value_or(false);
+    }
     size_t most = task_.part == ListTask::kRange ? pageFor(task_.expected) : isWhole() ? kFirstPage : kPage;
     for (int restarts = 0;; most = kPage) {
       DirectoryPage page;

@@ -14,7 +14,7 @@ namespace {
 
 constexpr uint64_t kQuickSeeds = 1000;
 constexpr uint64_t kMostSeedsSought = 10000;
-constexpr size_t kFailuresShown = 60;
+constexpr size_t kFailuresShown = 8;
 
 uint64_t setting(const char* name, uint64_t otherwise) {
   const char* value = std::getenv(name);

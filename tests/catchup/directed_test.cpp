@@ -15,7 +15,7 @@ constexpr ObjectId kRoot = MemoryFilesystem::kRoot;
 constexpr ObjectId kTop = MemoryFilesystem::kTop;
 
 struct Scene : MemorySite {
-  explicit Scene(double tag_share) : MemorySite(1, {.page_entries = 1000, .width = 16, .tag_share = tag_share}) {}
+  explicit Scene(const MemoryFilesystem::Options& options) : MemorySite(1, options) {}
 
   ObjectId mkdir(ObjectId parent, const Bytes& name) { return filesystem.make({parent, name}, FileType::kDirectory); }
   ObjectId create(ObjectId parent, const Bytes& name) { return filesystem.make({parent, name}, FileType::kRegular); }
@@ -62,9 +62,11 @@ std::set<Place> named(std::initializer_list<Bytes> names) {
   return places;
 }
 
-void play(const std::function<void(Scene&, MemoryFilesystem&)>& test, double tag_share = 0) {
+void play(const std::function<void(Scene&, MemoryFilesystem&)>& test, MemoryFilesystem::Options options = {}) {
+  options.page_entries = 1000;
+  options.width = 16;
   runFibers(*makeVirtualDriver(1), [&] {
-    Scene scene(tag_share);
+    Scene scene(options);
     test(scene, scene.filesystem);
   });
 }
@@ -470,7 +472,7 @@ TEST(CatchUp, FollowsACacheTagThatIsRewrittenOrRemovedDuringTheWalk) {
     scene.parameters.full = true;
     EXPECT_EQ(scene.rows(BackupMode::kFull).at({"cache", "file"}), file);
   };
-  play(test, 1);
+  play(test, {.tag_share = 1});
 }
 
 TEST(CatchUp, KeepsWhatLeftADirectoryBeforeThatBecameACache) {
@@ -484,7 +486,36 @@ TEST(CatchUp, KeepsWhatLeftADirectoryBeforeThatBecameACache) {
     });
     EXPECT_EQ(scene.rows(BackupMode::kLog).at({"build", "file"}), file);
   };
-  play(test, 1);
+  play(test, {.tag_share = 1});
+}
+
+TEST(CatchUp, LooksAgainAtACacheTagThatCouldNotBeRead) {
+  const auto test = [](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId cache = scene.mkdir(kRoot, "cache");
+    const ObjectId tag = scene.create(cache, Bytes(kCacheTagName));
+    scene.create(cache, "file");
+    int calls = 0;
+    fs.failing = [&](ObjectId id) { return id == tag && ++calls == 1; };
+    EXPECT_EQ(scene.backUp().info.files, 2);
+    EXPECT_EQ(scene.night(BackupMode::kLog).info.files, 1);
+  };
+  play(test, {.tag_share = 1});
+}
+
+TEST(CatchUp, ARescanThatCannotTellWhoHoldsANameLeavesTheOldHolderOne) {
+  const auto test = [](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId sick = scene.mkdir(kRoot, "sick");
+    const ObjectId moved = scene.mkdir(sick, "name");
+    scene.night(BackupMode::kFull);
+    fs.rename({sick, "name"}, {kRoot, "moved"});
+    scene.create(sick, "name");
+    std::string_view last_call;
+    fs.before_call = [&](std::string_view call) { last_call = call; };
+    fs.failing = [&](ObjectId id) { return id == sick && last_call == "lookUp"; };
+    const SnapshotRows rows(scene.repository, scene.night(BackupMode::kRescan, Verdict::kPartial).info);
+    EXPECT_EQ(rows.backlinks.at(moved), named({"moved"}));
+  };
+  play(test, {.persistent = false, .lists_ids = false, .hides_ids = true});
 }
 
 TEST(CatchUp, AFailedLookupDeletesNothingAndIsTriedUntilItSucceeds) {

@@ -47,10 +47,7 @@ class Trial {
       new_rules_ = hazard(0.03);
       if (new_rules_) drawRules();
       if (const std::string broken = backUp(night, tally); !broken.empty()) {
-        const auto& o = filesystem.options;
-        return fmt::format("night {}: {} DBG mounted={} types={} tags={} err={} gap={} exch={} rules={}", night, broken,
-                           o.hides_ids, o.hides_types, o.tag_share, error_share_, gap_share_, mix_.exchange,
-                           site_.parameters.excludes.size());
+        return fmt::format("night {}: {}", night, broken);
       }
       // Timestamps decide what is worth a lookup.
       if (chance(0.5)) sleepFor(1h);

@@ -32,7 +32,7 @@ bool takeHeir(CatchUpTools& tools, const Place& place, Step& step) {
   NameRow heir;
   if (!tools.lookUp(place, heir).ok()) return false;
   if (heir.type == FileType::kUnknown) heir.type = tools.probeType(heir.id, FileType::kDirectory);
-  if (heir.type == FileType::kDirectory || tools.excluded(place, heir.id, heir.type)) return false;
+  if (heir.type == FileType::kDirectory || tools.excluded(place, heir.id, heir.type, step)) return false;
   if (!tools.catalog.record(heir.id) && !tools.visitor.visit({heir.id, heir.type}, step)) return false;
   markLate(step, heir.id, {LateMark::kHeir, place});
   return true;
@@ -55,7 +55,7 @@ void reportUnread(const CatchUpTools& tools, const Leaver& leaver, int error, St
 void follow(CatchUpTools& tools, Leaver& leaver, Step& step) {
   if (!leftListed(tools, leaver)) return;
   const FileType type = tools.excludes() ? tools.probeType(leaver.id, FileType::kUnknown) : FileType::kUnknown;
-  std::erase_if(leaver.places, [&](const Place& place) { return tools.excluded(place, leaver.id, type); });
+  std::erase_if(leaver.places, [&](const Place& place) { return tools.excluded(place, leaver.id, type, step); });
   if (leaver.places.empty()) return;
   if (tools.state.follow_rounds >= kMostFollowRounds) return reportUnread(tools, leaver, EAGAIN, step);
   step.count(kFollowedCounter);

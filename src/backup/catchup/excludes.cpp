@@ -33,7 +33,7 @@ void applyRules(CatchUpTools& tools, Rows rows, Step& step) {
   for (const BatchRow& entry : rows) {
     const Place place = parseNameKey(entry.key);
     const NameRow row = decodeName(entry.value);
-    if (tools.excluded(place, row.id, row.type) != row.excluded) {
+    if (tools.excluded(place, row.id, row.type, step) != row.excluded) {
       lookAgain(tools, place, row, step);
     } else if (!row.excluded && row.type == FileType::kDirectory && tools.ancestry.placeOf(row.id) == place &&
                !tools.table(kMovedDirectories).get(idKey(row.id))) {

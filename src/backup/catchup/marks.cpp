@@ -26,6 +26,12 @@ std::pair<Place, ObjectId> parsePlaceKey(ByteView key) {
 
 void carryPlace(Step& step, const Place& place) { step.put(kCarriedPlaces, placeKey(place), {}); }
 
+void failLookup(Step& step, const Place& place, const std::optional<NameRow>& old, int error) {
+  putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = error});
+  carryPlace(step, place);
+  if (old && !old->excluded) markLate(step, old->id, {LateMark::kDoubted, place});
+}
+
 void Dirt::add(ByteView key, ByteView value) {
   if (key.size() == kIdBytes) {
     flags |= kChanged | kRevisited;

@@ -33,13 +33,6 @@ std::vector<DirtyPlace> seekPlaces(Cursor& names, Rows group) {
   return places;
 }
 
-// The old row stays, since an error is no deletion. But its object may have turned up elsewhere too.
-void reportFailure(const DirtyPlace& dirty, int error, Step& step) {
-  putNote(step, {.reason = Note::kLookupFailed, .place = dirty.place, .error = error});
-  carryPlace(step, dirty.place);
-  if (dirty.old && !dirty.old->excluded) markLate(step, dirty.old->id, {LateMark::kDoubted, dirty.place});
-}
-
 std::optional<FileType> knownType(CatchUpTools& tools, ObjectId id) {
   const std::optional<Bytes> type = tools.state.arrivals_stale ? std::nullopt : tools.table(kArrivals).get(idKey(id));
   if (type) return decode<std::optional<FileType>>(*type);
@@ -51,7 +44,7 @@ std::optional<FileType> knownType(CatchUpTools& tools, ObjectId id) {
 std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameRow row, Step& step) {
   const bool same = dirty.old && !dirty.old->excluded && dirty.old->id == row.id;
   if (row.type == FileType::kUnknown) row.type = tools.probeType(row.id, FileType::kUnknown);
-  row.excluded = tools.excluded(dirty.place, row.id, row.type);
+  row.excluded = tools.excluded(dirty.place, row.id, row.type, step);
   if (row.excluded) return row;
   if (same) return dirty.old;
   if (const std::optional<FileType> type = knownType(tools, row.id)) {
@@ -73,7 +66,7 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   if (outcome.ok() || (outcome.code == Outcome::kMountPoint && handle.id)) {
     row = admit(tools, dirty, {handle.id, type}, step);
   } else if (outcome.code != Outcome::kGone) {
-    reportFailure(dirty, outcome.error, step);
+    failLookup(step, dirty.place, dirty.old, outcome.error);
     row = dirty.old;
   }
   const auto holds = [](const std::optional<NameRow>& name, ObjectId id) {

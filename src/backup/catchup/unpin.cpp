@@ -173,7 +173,7 @@ void unsettle(CatchUpTools& tools, const LateObject& object, Step& step) {
   mover.choices = rankChoices(object, std::move(unpinned));
   for (const Place& place : mover.choices) carryPlace(step, place);
   // Settling may piece together a path that never existed, so the rules have their say before.
-  std::erase_if(mover.choices, [&](const Place& place) { return tools.excluded(place, object.id, object.type); });
+  std::erase_if(mover.choices, [&](const Place& place) { return tools.excluded(place, object.id, object.type, step); });
   if (object.linked()) chooseLinks(tools, object, mover, step);
   markUnnamed(step, object.id);
   if (mover.choices.empty() || (object.directory() && mover.newborn)) return;

@@ -171,12 +171,12 @@ Bytes CatchUpTools::ruleState(const Place& place) {
   return states.empty() ? rules.descend({}, place.name) : *states.begin();
 }
 
-bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type) {
+bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type, Step& step) {
   if (!excludes()) return false;
   // They cost a lookup for each ancestor. Without any, only the rules for all depths are left.
   std::set<Bytes> states = rules.dependsOnPath(place.name) ? ancestry.states(place.parent) : std::set<Bytes>{};
   if (states.empty()) states.emplace();
-  const bool cache = context.parameters.exclude_caches && wasCache(place.parent);
+  const bool cache = context.parameters.exclude_caches && wasCache(place.parent, step);
   return std::ranges::all_of(states, [&](const Bytes& above) {
     const auto matches = [&](FileType as) {
       return visitor.filter().match({.rules = above, .cache = cache}, place.name, as, id).has_value();
@@ -186,12 +186,15 @@ bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type) {
 }
 
 // A tag that came late says nothing of what the directory held before.
-bool CatchUpTools::wasCache(ObjectId directory) {
+bool CatchUpTools::wasCache(ObjectId directory, Step& step) {
   if (const auto found = caches_.find(directory); found != caches_.end()) return found->second;
-  const bool cache = !table(kLateTags).get(idKey(directory)) && catalog.name({directory, Bytes(kCacheTagName)}) &&
-                     visitor.filter().isCache(Handle{directory});
+  const Place tag{directory, Bytes(kCacheTagName)};
+  const bool tagged = !table(kLateTags).get(idKey(directory)) && catalog.name(tag);
+  const std::optional<bool> cache = tagged ? visitor.filter().isCache(Handle{directory}) : false;
   if (caches_.size() >= kMostCachesRemembered) caches_.clear();
-  return caches_[directory] = cache;
+  if (cache) return caches_[directory] = *cache;
+  carryPlace(step, tag);
+  return false;
 }
 
 void CatchUpTools::notePathChanged(ObjectId id, FileType type, Step& step) const {

@@ -38,7 +38,7 @@ class CatchUpTools {
   // later, since it has several only below a directory that moved.
   Bytes ruleState(const Place& place);
   // Whether it is left out on every path that its directory may have had, and as any type if that is unknown.
-  bool excluded(const Place& place, ObjectId id, FileType type);
+  bool excluded(const Place& place, ObjectId id, FileType type, Step& step);
   // Has the rules applied again below the object, if it is a directory and they depend on paths.
   void notePathChanged(ObjectId id, FileType type, Step& step) const;
   bool isCacheTag(const Place& place) const { return context.parameters.exclude_caches && place.name == kCacheTagName; }
@@ -59,7 +59,7 @@ class CatchUpTools {
   const bool rules_depend_on_path = rules.dependsOnPath();
 
  private:
-  bool wasCache(ObjectId directory);
+  bool wasCache(ObjectId directory, Step& step);
 
   const Tables& tables_;
   std::map<ObjectId, bool> caches_;
