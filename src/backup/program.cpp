@@ -207,29 +207,38 @@ class Backup final : public Program {
 
   void advance(Stage& stage) override {
     BackupState state = stage.state.empty() ? BackupState{} : decode<BackupState>(stage.state);
-    Planner(context(), stage, state).advance();
+    Planner(context(state), stage, state).advance();
     stage.state = encode(state);
   }
 
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
-    return makeBackupWorker(context(), stage, sink);
+    return makeBackupWorker(context(decode<BackupState>(stage.state)), stage, sink);
   }
 
   void accompany(const Stage& stage) override {
     const auto state = decode<BackupState>(stage.state);
-    if (state.logged) accompanyLogs(context(), stage, state);
+    if (state.logged) accompanyLogs(context(state), stage, state);
   }
 
   void conclude(const Stage& last) override {
     const auto state = decode<BackupState>(last.state);
     repository_.publish(state.result);
-    if (state.logged) concludeLogs(context(), state);
+    if (state.logged) concludeLogs(context(state), state);
     repository_.removeUnusedSegments(repository_.load(state.result));
     if (hasRows(last.tables, kDamagedTable)) repository_.clearDamage(parameters_.name, last.tables.at(kDamagedTable));
   }
 
  private:
-  BackupContext& context() {
+  BackupContext& context(const BackupState& state) {
+    BackupContext& opened = open();
+    if (!state.logged || opened.source.changeLog() != nullptr) return opened;
+    fail(Fault::kFailed,
+         "the run follows the change log of {}, which this process cannot read: go on as the user who began it, or "
+         "give it up with `sheaf abort`",
+         parameters_.location);
+  }
+
+  BackupContext& open() {
     const Budget::Lease turn = opening_.take();
     if (context_) return *context_;
     source_ = openSource({parameters_.location, parameters_.cross_mounts});

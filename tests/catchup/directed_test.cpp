@@ -537,6 +537,23 @@ TEST(CatchUp, AFailedLookupDeletesNothingAndIsTriedUntilItSucceeds) {
   });
 }
 
+TEST(CatchUp, RefusesToGoOnInAProcessThatHasNoLog) {
+  play([](Scene& scene, MemoryFilesystem&) {
+    Stage walk;
+    scene.before_stage = [&](const Stage& stage) {
+      if (stage.name == "walk") walk = stage;
+    };
+    scene.night(BackupMode::kFull);
+    MemoryFilesystem unlogged(1, {.logged = false});
+    const std::unique_ptr<Source> source = makeMemorySource(unlogged);
+    SegmentCache cache(*scene.store, scene.repository.sealer());
+    Services services{randomName(), scene.repository.sealer(), cache};
+    const std::unique_ptr<Program> backup = makeBackup(scene.repository, *source, scene.parameters, services);
+    EXPECT_THROW(backup->accompany(walk), Error);
+    EXPECT_THROW(backup->advance(walk), Error);
+  });
+}
+
 TEST(CatchUp, AGapMeansARescan) {
   play([](Scene& scene, MemoryFilesystem& fs) {
     scene.night(BackupMode::kFull);

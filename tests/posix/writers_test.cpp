@@ -123,6 +123,21 @@ POSIX_TEST(Writers, MappingThatStallsHalfwayTearsNoCopy) {
   ::munmap(bytes, kFileBytes);
 }
 
+POSIX_TEST(Writers, MappingThatStallsThroughTheWaitIsSavedAsEveryReaderSeesIt) {
+  char* bytes = map();
+  open();
+  std::memset(bytes, 'b', kFileBytes / 2);
+  Capture found;
+  ASSERT_EQ(capture("file", found), Outcome::kOk);
+  Bytes seen(kFileBytes, '\0');
+  const Descriptor file(::open(path_.c_str(), O_RDONLY));
+  ASSERT_EQ(::pread(file.get(), seen.data(), seen.size(), 0), kFileBytes);
+  EXPECT_EQ(seen, Bytes(kFileBytes / 2, 'b') + Bytes(kFileBytes / 2, 'a'));
+  EXPECT_EQ(found.contents->bytes, seen);
+  EXPECT_FALSE(found.settled);
+  ::munmap(bytes, kFileBytes);
+}
+
 // No reader can tell a stalled writer from an idle one. What matters is that the half does not stay.
 POSIX_TEST(Writers, MappingThatStallsPastWritebackIsReadAgainByTheNextRun) {
   char* bytes = map();
