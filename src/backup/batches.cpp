@@ -33,9 +33,9 @@ void joinRecords(Walk& walk, std::vector<Entry>& entries, std::vector<std::optio
 }
 
 // What one task may have in flight, and may spend.
-class Allowance {
+class TaskRation {
  public:
-  Allowance(Walk& walk, size_t count)
+  TaskRation(Walk& walk, size_t count)
       : walk_(walk),
         expected_(std::min(count * walk.entry_bytes, kTaskBytes)),
         lanes_(std::clamp<size_t>(expected_ / walk.entry_bytes, 1, walk.weighRequests(kBatchLanes))),
@@ -62,12 +62,12 @@ class Allowance {
 size_t takeInWaves(Walk& walk, Directory& directory, const BatchTask& batch, Step& step) {
   const std::span entries(batch.entries);
   const std::optional<Bytes> nothing_stored;
-  Allowance allowance(walk, entries.size());
+  TaskRation ration(walk, entries.size());
   std::vector<EntryCapture> captures;
-  captures.reserve(allowance.lanes());
+  captures.reserve(ration.lanes());
   size_t next = 0;
-  while (next < entries.size() && !allowance.usedUp()) {
-    const auto wave = entries.subspan(next, std::min(allowance.lanes(), entries.size() - next));
+  while (next < entries.size() && !ration.usedUp()) {
+    const auto wave = entries.subspan(next, std::min(ration.lanes(), entries.size() - next));
     captures.clear();
     for (const auto& [listed, held] : wave) {
       const bool known = listed.id && listed.type != FileType::kUnknown;
@@ -80,7 +80,7 @@ size_t takeInWaves(Walk& walk, Directory& directory, const BatchTask& batch, Ste
     for (const Entry& entry : wave) {
       const bool captured = ahead != captures.end() && ahead->entry == &entry.listed;
       EntryVisit visit(walk, directory, batch.directory, entry, nothing_stored, step);
-      allowance.spend(visit.run(captured ? &*ahead++ : nullptr));
+      ration.spend(visit.run(captured ? &*ahead++ : nullptr));
     }
     next += wave.size();
   }
@@ -145,10 +145,10 @@ void spawnBatches(Walk& walk, const Node& directory, std::vector<Entry> entries,
 }
 
 size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& take) {
-  Allowance allowance(walk, count);
+  TaskRation ration(walk, count);
   size_t next = 0;
-  parallelFor(allowance.lanes(), allowance.lanes(), [&](size_t) {
-    while (next < count && !allowance.usedUp()) allowance.spend(take(next++));
+  parallelFor(ration.lanes(), ration.lanes(), [&](size_t) {
+    while (next < count && !ration.usedUp()) ration.spend(take(next++));
   });
   return next;
 }

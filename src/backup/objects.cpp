@@ -115,7 +115,6 @@ CaptureRequest requestFor(const std::optional<Previous>& previous, uint64_t read
     request.known_id = previous->id;
   }
   return request;
-  return request;
 }
 
 std::vector<Span> storedSpans(std::vector<Span> spans, Span whole) {
