@@ -72,10 +72,11 @@ class DirectoryStore final : public Store {
   void put(const std::string& key, ByteView bytes) override {
     checkKey(key);
     const std::string token = randomName();
+    if (drafts_.empty()) drafts_ = fmt::format("{}/{}", FileTree::kDrafts, token);
     offload([&] {
       tree_.sweepDrafts(token);
       for (int attempt = 0; attempt < kMaxPutAttempts; ++attempt) {
-        if (tryPut(key, bytes, fmt::format("{}/{}", FileTree::kDrafts, token), attempt > 0)) return;
+        if (tryPut(key, bytes, fmt::format("{}/{}", drafts_, token), attempt > 0)) return;
       }
       fail(Fault::kUnavailable, "cannot write {}: its folder keeps vanishing", tree_.absolute(key));
     });
@@ -128,7 +129,7 @@ class DirectoryStore final : public Store {
  private:
   bool tryPut(const std::string& key, ByteView bytes, const std::string& draft, bool again) {
     const std::string folder = parentOf(key);
-    tree_.makeFolder(FileTree::kDrafts, again);
+    tree_.makeFolder(drafts_, again);
     if (!tree_.writeFile(draft, bytes)) return false;
     bool placed = false;
     try {
@@ -161,6 +162,8 @@ class DirectoryStore final : public Store {
   }
 
   FileTree tree_;
+  // A folder of its own, named at the first put. In a common one all jobs would queue for its lock.
+  std::string drafts_;
 };
 
 }  // namespace

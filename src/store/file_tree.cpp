@@ -188,7 +188,7 @@ void FileTree::makeFolder(const std::string& path, bool may_be_gone) {
       failSystem("cannot make " + name);
     }
     // Also if it was there: whoever made it may not have synced it yet.
-    if (path != kDrafts) syncFolder(parentOf(path));
+    if (!path.starts_with(kDrafts)) syncFolder(parentOf(path));
   }
   const std::lock_guard lock(mutex_);
   if (durable_folders_.size() >= kMaxRememberedFolders) durable_folders_.clear();

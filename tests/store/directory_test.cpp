@@ -33,6 +33,16 @@ bool wasSynced(const std::string& path) {
   return stat(path.c_str(), &status) == 0 && synced.contains(status.st_ino);
 }
 
+// Returns how many names there are.
+size_t ageDrafts(const ScratchPath& scratch) {
+  size_t count = 0;
+  for (const fs::path& draft : fs::directory_iterator(scratch.path + "/~drafts")) {
+    fs::last_write_time(draft, fs::file_time_type::clock::now() - 1h);
+    ++count;
+  }
+  return count;
+}
+
 // The virtual driver runs blocking calls on this thread.
 TEST(DirectoryStore, SyncsAnObjectAndEveryFolderThatLeadsToIt) {
   const ScratchPath scratch;
@@ -90,13 +100,28 @@ TEST(DirectoryStore, SweepsOldDraftsAndEmptyFolders) {
     const fs::path old = scratch.path + "/~drafts/old";
     const fs::path fresh = scratch.path + "/~drafts/fresh";
     std::ofstream(old) << "x";
+    ageDrafts(scratch);
     std::ofstream(fresh) << "x";
-    fs::last_write_time(old, fs::file_time_type::clock::now() - 1h);
     const auto store = openStore(scratch.path);
     store->list("", [](const Store::Entry& entry) { EXPECT_EQ(entry.key, "a/b/c"); });
     store->remove({"a/b/c"});
     EXPECT_TRUE(fs::exists(fresh));
     EXPECT_EQ(scratch.names(), 2);
+  });
+}
+
+// A hundred jobs that shared one folder spent nearly all their time waiting for its lock.
+TEST(DirectoryStore, EachWriterHasAFolderOfDraftsAndOutlivesItsSweeping) {
+  const ScratchPath scratch;
+  runFibers([&] {
+    const auto first = openStore(scratch.path);
+    for (const char* key : {"a", "b"}) first->put(key, "x");
+    openStore(scratch.path)->put("c", "x");
+    EXPECT_EQ(ageDrafts(scratch), 2);
+    openStore(scratch.path)->remove({"c"});
+    EXPECT_TRUE(fs::is_empty(scratch.path + "/~drafts"));
+    first->put("d", "y");
+    EXPECT_EQ(first->get("d"), "y");
   });
 }
 
