@@ -49,6 +49,11 @@ Going through every call with "what if this lands last?" found more than the str
 - **A subdirectory that was there before** may be another mount, or under a project quota, and then a link to it fails. For a
   large file that would show only after all its bytes were written. So these get their own workshops, with a look at the main
   one before and after, which leaves a window.
+- **That window let a copy replace a file that had links,** since such a directory's workshop stood until the `attributes` stage. Its links now have a
+  second one, and each link first removes the files' workshop beside its file, at the cost of one lookup.
+- **A hard link was made under its real name,** so a late one could bring back a name that a user had removed. It now goes through the workshop as a file
+  does: two more calls for each further name on a path, and one on simfs. Directories stay as they were. One that is made elsewhere and moved takes the
+  filesystem's rename lock and inherits from the wrong parent, and a look at the workshop before each would only narrow the window.
 - **An open file cannot be revoked.** Copying a large file to a new inode after any crash would close that, at the price of
   terabytes in one task. The late writer puts the time back instead.
 

@@ -125,6 +125,44 @@ POSIX_TEST(Restoring, WhatComesLateChangesNothing) {
   EXPECT_EQ(entries("out"), 2);
 }
 
+POSIX_TEST(Restoring, ALinkThatComesLateIsNotMade) {
+  const Attributes folder = attributesOf(FileType::kDirectory);
+  const Attributes file = attributesOf(FileType::kRegular, 3);
+  fs::create_directories(root_ / "out/theirs");
+  for (const std::string name : {"ours", "theirs"}) {
+    openTarget();
+    Handle directory;
+    ASSERT_TRUE(out_->makeDirectory(name, folder, directory).ok());
+    ASSERT_TRUE(enter(directory)->makeFile("a", file, {{{0, 3}}, "one"}, made_).ok());
+    const auto late = enter(directory, Workshop::kLinks);
+    for (int repeat = 0; repeat < 2; ++repeat) ASSERT_TRUE(late->link("b", made_, file).ok());
+    clearWorkshops();
+    ASSERT_TRUE(enter(directory)->finish(folder, false).ok());
+    EXPECT_EQ(fs::hard_link_count(root_ / "out" / name / "b"), 2);
+    fs::remove(root_ / "out" / name / "b");
+    EXPECT_FALSE(late->link("b", made_, file).ok());
+    EXPECT_FALSE(enter(directory, Workshop::kLinks)->link("b", made_, file).ok());
+    EXPECT_EQ(entries("out/" + name), 1);
+  }
+}
+
+POSIX_TEST(Restoring, NoCopyWaitsToReplaceAFileOnceItHasLinks) {
+  const Attributes file = attributesOf(FileType::kRegular, 3);
+  fs::create_directories(root_ / "out/theirs");
+  openTarget(Overwrite::kAlways);
+  Handle directory;
+  Handle staged;
+  ASSERT_TRUE(out_->makeDirectory("theirs", attributesOf(FileType::kDirectory), directory).ok());
+  ASSERT_TRUE(enter(directory)->makeFile("a", file, {{{0, 3}}, "one"}, made_).ok());
+  ASSERT_TRUE(enter(directory)->stage("a", file, staged).ok());
+  target_->clear(Workshop::kFiles);
+  ASSERT_TRUE(enter(target_->root(), Workshop::kLinks)->link("b", made_, file).ok());
+  // All that a late walker may have left to do is this rename.
+  std::error_code refused;
+  fs::rename(root_ / "out" / staged.hint, root_ / "out/theirs/a", refused);
+  EXPECT_TRUE(fs::equivalent(root_ / "out/theirs/a", root_ / "out/b"));
+}
+
 POSIX_TEST(Restoring, ARootThatIsNotRestoredKeepsItsTime) {
   fs::create_directories(root_ / "out/theirs");
   const auto before = fs::last_write_time(root_ / "out") - 1h;

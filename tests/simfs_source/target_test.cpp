@@ -99,6 +99,7 @@ TEST(SimfsTarget, EachStepOfALargeFileMayBeRepeated) {
     ASSERT_TRUE(restore.root->stage("large", attributes, again).ok());
     EXPECT_FALSE(again.id);
     restore.clearWorkshops();
+    EXPECT_FALSE(restore.root->link("late", restore.made, attributes).ok());
     EXPECT_EQ(restore.files(), (std::map<Bytes, Bytes>{{"large", "data"}, {"link", "data"}}));
   });
 }

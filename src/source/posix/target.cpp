@@ -20,7 +20,7 @@ void makeStriped(const std::filesystem::path& path, const TargetOptions& options
   std::ignore =
       PosixTargetDirectory(above, {above.identify(above.node, above.node.status())}, Workshop::kFiles)
           .makeDirectory(path.filename().native(), {.type = FileType::kDirectory, .layout = options.root_layout}, made);
-  above.workshops.removeAnnex(above.node);
+  above.workshops.removeAnnexes(above.node);
 }
 
 Node openRoot(const TargetOptions& options, const Traits* traits) {

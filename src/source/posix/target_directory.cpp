@@ -133,8 +133,8 @@ bool PosixTargetDirectory::moveIn(const Node& from, const Bytes& temporary, cons
   int result = replace ? ::renameat(from.fd(), temporary.c_str(), node_.fd(), name.c_str())
                        : ::linkat(from.fd(), temporary.c_str(), node_.fd(), name.c_str(), 0);
   if (result == 0 && !replace) ::unlinkat(from.fd(), temporary.c_str(), 0);
-  // Some filesystems have no links, and others take no flags for a rename.
-  if (result != 0 && !replace && (errno == EPERM || errno == ENOTSUP || errno == ENOSYS)) {
+  // Some filesystems have no links, or no more for this file, and others take no flags for a rename.
+  if (result != 0 && !replace && (errno == EPERM || errno == EMLINK || errno == ENOTSUP || errno == ENOSYS)) {
     result = ::renameat2(from.fd(), temporary.c_str(), node_.fd(), name.c_str(), RENAME_NOREPLACE);
   }
   if (result != 0 && errno != EEXIST && errno != ENOENT) refuseErrno();
@@ -226,21 +226,33 @@ Outcome PosixTargetDirectory::publish(ByteView name, const Attributes& attribute
 Outcome PosixTargetDirectory::link(ByteView name, const Handle& existing, const Attributes& attributes) {
   return root_.dispatcher.run([&] {
     const Bytes real = plainName(name);
+    // From there a late walker could replace the file by a copy, which would lack this name.
+    if (workshop_ == Workshop::kLinks) root_.workshops.removeAnnexBeside(Workshop::kFiles, pathOf(existing));
     Status status;
     const Node file = root_.open(existing, O_PATH, status);
-    const auto link_as = [&](const Node& in, const Bytes& as) {
-      return ::linkat(AT_FDCWD, file.procPath().c_str(), in.fd(), as.c_str(), AT_SYMLINK_FOLLOW);
+    const auto look = [&] {
+      const Node holder = node_.open(real.c_str(), O_PATH);
+      if (!holder && errno == ENOENT) return kNobody;
+      if (!holder) refuseErrno();
+      const Status held = holder.status();
+      if (root_.identify(holder, held) == existing.id) return kSameFile;
+      if (!mayReplace(held, attributes)) refuse(Outcome::kExists);
+      return kReplaceable;
     };
-    if (link_as(node_, real) == 0) return;
-    if (errno != EEXIST) refuseErrno();
-    const Node holder = checked(node_.open(real.c_str(), O_PATH));
-    const Status held = holder.status();
-    if (root_.identify(holder, held) == existing.id) return;
-    if (!mayReplace(held, attributes)) refuse(Outcome::kExists);
+    // As in makeFile().
+    const Holder holder = unfinished() && !annexed_ ? kNobody : look();
+    if (holder == kSameFile) return;
+
     const Node& from = bench().node;
-    const Temporary temporary(from, root_.workshops.freshName());
-    checked(link_as(from, temporary.name()));
-    if (!moveIn(from, temporary.name(), real, true)) refuseErrno();
+    Temporary temporary(from, root_.workshops.freshName());
+    if (::linkat(AT_FDCWD, file.procPath().c_str(), from.fd(), temporary.name().c_str(), AT_SYMLINK_FOLLOW) != 0) {
+      if (const int error = errno; look() != kSameFile) refuseErrno(error);
+    } else if (moveIn(from, temporary.name(), real, holder == kReplaceable)) {
+      // A rename onto another name of the same file does nothing.
+      if (holder != kReplaceable) temporary.keep();
+    } else if (look() != kSameFile && !moveIn(from, temporary.name(), real, true)) {
+      refuseErrno();
+    }
   });
 }
 
@@ -295,7 +307,7 @@ Outcome PosixTargetDirectory::makeDirectory(ByteView name, const Attributes& att
 
 Outcome PosixTargetDirectory::finish(const Attributes& attributes, bool only_if_made) {
   return root_.dispatcher.run([&] {
-    if (annexed_) root_.workshops.removeAnnex(node_);
+    if (annexed_) root_.workshops.removeAnnexes(node_);
     const Status status = node_.status();
     const uint32_t mode = status.stx_mode & ALLPERMS & ~S_ISGID;
     // An earlier call may have got as far as the ACL, which sets the mode but for the mark.

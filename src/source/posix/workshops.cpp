@@ -54,7 +54,6 @@ Workshops::Workshops(const TargetOptions& options, const Node& root, const Trait
       traits_(traits),
       width_(width),
       yard_(yardName(options)),
-      annex_(yard_ + "-here"),
       process_(randomName()) {}
 
 // Whoever can write to the parent could have put a directory of their own there, to swap files in it.
@@ -133,18 +132,31 @@ std::shared_ptr<const Workshops::Bench> Workshops::bench(Workshop workshop) {
 std::shared_ptr<const Workshops::Bench> Workshops::annex(Workshop workshop, const Node& directory,
                                                          ByteView path) const {
   refuseIfCleared(workshop);
+  const Bytes name = annexName(workshop);
   const Time mtime = timeOf(directory.status().stx_mtime);
-  const bool made = makePrivate(directory, annex_);
-  auto bench = std::make_shared<const Bench>(Bench{openOwn(directory, annex_), joinPath(path, annex_)});
-  if (made && cleared(Workshop::kLinks) && ::unlinkat(directory.fd(), annex_.c_str(), AT_REMOVEDIR) == 0) {
+  const bool made = makePrivate(directory, name);
+  auto bench = std::make_shared<const Bench>(Bench{openOwn(directory, name), joinPath(path, name)});
+  if (made && cleared(Workshop::kLinks) && ::unlinkat(directory.fd(), name.c_str(), AT_REMOVEDIR) == 0) {
     setTime(directory, mtime);
   }
   refuseIfCleared(workshop);
   return bench;
 }
 
-void Workshops::removeAnnex(const Node& directory) const {
-  if (directory.open(annex_.c_str(), O_PATH)) removeTree(directory, annex_, 3);
+void Workshops::removeAnnex(Workshop workshop, const Node& directory) const {
+  const Bytes name = annexName(workshop);
+  if (directory.open(name.c_str(), O_PATH)) removeTree(directory, name, 3);
+}
+
+void Workshops::removeAnnexes(const Node& directory) const {
+  for (const Workshop each : {Workshop::kFiles, Workshop::kLinks}) removeAnnex(each, directory);
+}
+
+void Workshops::removeAnnexBeside(Workshop workshop, ByteView path) const {
+  const size_t slash = path.rfind('/');
+  const ByteView parent = path.substr(0, slash == ByteView::npos ? 0 : slash);
+  if (!root_.openBeneath(joinPath(parent, annexName(workshop)), O_PATH)) return;
+  removeAnnex(workshop, checked(root_.openBeneath(parent, O_PATH | O_DIRECTORY)));
 }
 
 }  // namespace sheaf::posix

@@ -34,13 +34,17 @@ class Workshops {
   // A bench inside `directory`. One that was there before the restore may be on another mount, or under
   // another quota or key than the root, and then no file can be moved to it from a workshop.
   std::shared_ptr<const Bench> annex(Workshop workshop, const Node& directory, ByteView path) const;
-  void removeAnnex(const Node& directory) const;
+  void removeAnnex(Workshop workshop, const Node& directory) const;
+  void removeAnnexes(const Node& directory) const;
+  // Likewise, of the directory that holds `path`.
+  void removeAnnexBeside(Workshop workshop, ByteView path) const;
 
   // One that nobody else will use.
   Bytes freshName() { return fmt::format("{}-{}", process_, next_name_++); }
 
  private:
   Bytes pathOf(Workshop workshop) const { return joinPath(yard_, workshopName(options_, workshop)); }
+  Bytes annexName(Workshop workshop) const { return yard_ + (workshop == Workshop::kFiles ? "-here" : "-links"); }
   Node openOwn(const Node& parent, ByteView path) const;
   void removeEmptyYard() const;
   template <typename Change>
@@ -51,7 +55,6 @@ class Workshops {
   const Traits& traits_;
   size_t width_;
   Bytes yard_;
-  Bytes annex_;
   std::string process_;
   std::atomic<uint64_t> next_name_ = 0;
   std::mutex mutex_;

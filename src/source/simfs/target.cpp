@@ -189,17 +189,13 @@ class SimfsTargetDirectory final : public TargetDirectory {
 
   Outcome link(ByteView name, const Handle& existing, const Attributes& attributes) override {
     const Id file = connection_.localId(existing.id);
-    Errno error = connection_.link(file, id_, name);
-    if (error != EEXIST) return outcomeOf(error);
-    const Occupant occupant = inspect(name, attributes);
-    if (occupant.error != 0 || occupant.entry.id == file) return outcomeOf(occupant.error);
-    // A separate copy is not what was saved, however alike it looks.
-    if (occupant.entry.type == FileType::kDirectory || !mayReplace(attributes, occupant.mtime, false)) {
-      return {Outcome::kExists};
-    }
     const Bytes temporary = temporaryName(name);
-    error = connection_.link(file, workshop_, temporary);
-    return outcomeOf(error != 0 ? error : connection_.rename(workshop_, temporary, id_, name));
+    if (const Errno error = connection_.link(file, workshop_, temporary)) return outcomeOf(error);
+    const Errno error = connection_.rename(workshop_, temporary, id_, name, false);
+    if (error == 0) return {};
+    const Outcome outcome = error == EEXIST ? linkOver(temporary, name, file, attributes) : outcomeOf(error);
+    connection_.unlink(workshop_, temporary);
+    return outcome;
   }
 
   Outcome finish(const Attributes& attributes, bool only_if_made) override {
@@ -247,6 +243,16 @@ class SimfsTargetDirectory final : public TargetDirectory {
     occupant.mtime = found.mtime;
     occupant.replace = mayReplace(saved, found.mtime, occupant.restored);
     return occupant;
+  }
+
+  Outcome linkOver(ByteView temporary, ByteView name, Id file, const Attributes& saved) {
+    const Occupant occupant = inspect(name, saved);
+    if (occupant.error != 0 || occupant.entry.id == file) return outcomeOf(occupant.error);
+    // A separate copy is not what was saved, however alike it looks.
+    if (occupant.entry.type == FileType::kDirectory || !mayReplace(saved, occupant.mtime, false)) {
+      return {Outcome::kExists};
+    }
+    return outcomeOf(connection_.rename(workshop_, temporary, id_, name));
   }
 
   bool mayReplace(const Attributes& saved, Time found, bool alike) const {
