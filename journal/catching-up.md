@@ -102,16 +102,36 @@ The plain seeds passed as soon as the audit did. Everything else came from the s
 | the same | A directory moved and was listed under two exclude states; the stub won, and the backlink stayed | a row beats a stub at equal stamps |
 | hazards; the judge | `--rescan` and `--full` started from the logs' ends, and lost count of open writers | every run goes on from the last cut if it can |
 | hazards, 1 seed in 25,000 | A moved directory's only row lay in a detached one, so the exclude rules were not applied again below it | any of an ancestor's places may lead to the root |
-| 2 of 12,000 seeds that all had rules on paths | Settling pieced together a path that never existed, and a rule matched it | such a path removes nothing that has been read |
+| 2 of 12,000 seeds that all had rules on paths | Settling pieced together a path that never existed, and a rule matched it | see below |
 | the judge | A directory that died before it was read again kept stale attributes, unlisted | it is marked old and listed; the oracle now checks directories' times |
 | the oracle, once it counted links: 36 of 1,000 seeds | A link that was renamed late was absent if its file had another name | see below |
 | hazards, 1 seed in 4,000 | A directory moved while its lookups failed. When they succeeded the records were gone, and what its old path excluded stayed out | a lookup that changes a directory's name has the rules applied again |
 | hazards, 1 seed in 15,000 | After a gap, what had left an unreadable directory had two names, and the audit refused every run | one name is kept, and the other carried over |
-| hazards, 1 seed in 100,000 | The rules were applied on the shortest way up from a late mover, which had never existed, and kept a stub that the settled path did not exclude | places are tried in about the order of settling. That is no proof: the rules would have to be applied again after settling |
+| hazards, 1 seed in 100,000 | The rules were applied on the shortest way up from a late mover, which had never existed, and kept a stub that the settled path did not exclude | no path is guessed any more: see below |
+| the oracle, once it asked that a file's names had existed together: 581 of 5,000 seeds | A link that moved twice got two names | see below |
+| hazards, once writes changed sizes | A large file shrank and moved into a new directory, whose walk looks up no small file. Its chunks stayed | the audit sees every changed object's rows, and has such chunks dropped. That costs a second audit, where a lookup of each small file would cost every run |
+| hazards, once there were cache tags: 12 of 3,000 seeds | A directory was listed again if its tag's row disagreed with the live tag. That missed a tag that was rewritten, or removed before it had a row, so the directory stayed excluded until a rescan. In 6 seeds the audit refused the run | a changed tag marks its directory for step 5, as a move does. A tag that comes late does not count, and one that cannot be read is carried over |
+| hazards, once listings had no ids: 1 seed in 20,000 | A rescan could not tell who held a name, and kept the old row. Its holder had turned up elsewhere, and the audit refused the run | the name is doubted, as after any failed lookup |
 
-**Links.** Without an order of the records, `b` to `a` and then `a` to `x` looks like `a` to `x` and then `b` to `a`: one link, or two. So tracing each link
-cannot work. A file claims as many places as it has links, first those that it never arrived at, and may get a name too many if some links lie outside.
-The first version trusted the record's count, and gave two names to files that had lost a link and then died (30 of 4,000 seeds).
+**Excludes.** The rules were first applied along one guessed path for each directory, and the guess was improved twice. A directed test then lost a
+file with two renames. Three ways to be exact were weighed:
+
+| Way | Verdict |
+|---|---|
+| Apply the rules again after settling | The settled path may never have existed either. |
+| Apply no rule on paths below a late mover | Renaming one job's directory would back up all of its excluded scratch files. |
+| **Keep the rules' states for every path that the directory may have had, and exclude only if all agree** | The true path is among them, whatever the order of the records. |
+
+Nearly every directory has one state, since a row at a place where it did not arrive late was true at the instant. The set replaced the search for a likely
+path, the pins, and the notion of a steady path; settling no longer knows of the rules. Reading that code again showed two more holes, each now a test. A dead
+directory has no type, and was judged as a file. And when the 8 rounds ran out, the snapshot was still called `complete`: nine nested moves did that in a quiet run.
+
+**Links.** Without an order of the records, `b` to `a` and then `a` to `x` looks like `a` to `x` and then `b` to `a`: one link, or two. A file first claimed as many places as
+it has links, and got a name too many if some links lay outside. The records alone cannot decide it, so the source is asked: a name was held at the
+instant if it is held now, plus its departures, less its arrivals. That holds only if no record about the file is still unread, so the logs are
+read once more, in a stage that exists only if a name was looked up. fanotify merges equal events, so its records cannot be counted. But it is one log, and there
+the first record of a name tells. What is left is a record between the two cuts, or a file that moves during the look. It keeps every possible name,
+since a lost link is worse than an extra one, and is listed. Its count of links is read anew: the record's gave two names to files that had lost a link and then died (8 of 4,000 seeds).
 
 With evenly spread churn, leaving out the second cut failed none of 15,000 seeds: the real cuts read all logs at once,
 so little falls between their reads. Two thirds of the seeds now make bursts of changes there.

@@ -49,7 +49,15 @@ load average of 50 to 160 on 32 cores). Accepted copies of 100,000 captures each
 
 ## A writer that stalls for longer
 
-Half an update that stands for 2 s is stored. Three ways out were weighed, and none was built:
+Half an update that stands for 2 s is stored. We first counted that as a torn copy. It is none: a torn copy has bytes that were never in
+the file together, and these were. mmap(2) says that stores to a shared mapping are carried through to the file, and the kernel has no
+notion of an update that spans several stores. A test stalls a writer through the whole wait, and `pread` returns the same bytes as the copy.
+
+Nor can the writer go on unnoticed during the copy. While pages are dirty, the second read would differ. Writeback protects each page against
+writing (`clear_page_dirty_for_io` calls `page_mkclean`), and the fault of the next store sets the times before the store lands
+(`filemap_page_mkwrite` calls `file_update_time`), so the two `statx` calls would differ.
+
+Three ways to avoid saving such a state were weighed all the same, and none was built:
 
 | Way | Why not |
 |---|---|

@@ -8,7 +8,7 @@ namespace sheaf {
 // What a trial has besides churn.
 enum class Hazards : uint8_t {
   kNone,
-  kByLot,  // each of these in some seeds: excludes, gaps, errors, repeats, large and open files, slow walks
+  kByLot,  // each of these in some seeds: excludes, gaps, errors, repeats, large and open files, other sources
 };
 
 // Three nights with changes between every two calls, then a quiet one, each checked by the oracle.
