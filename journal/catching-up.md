@@ -23,7 +23,8 @@ of each name wins, and losers claim again. That takes two stages unless names ar
 settled in one task, since each one's choices depend on where its ancestors went.
 
 Nothing is dropped until all is settled. An object that has lost its name in step 3 may get one in step 6, and
-dropping a directory of 40 million files in between would mean reading them again.
+dropping a directory of 40 million files in between would mean reading them again. At first, what a listing lacked was still dropped
+at once. Settling could then give a file a name in a directory that was gone, and the audit refused the run.
 
 ## Copying the logs
 
@@ -110,7 +111,7 @@ The plain seeds passed as soon as the audit did. Everything else came from the s
 | hazards, 1 seed in 100,000 | The rules were applied on the shortest way up from a late mover, which had never existed, and kept a stub that the settled path did not exclude | no path is guessed any more: see below |
 | the oracle, once it asked that a file's names had existed together: 581 of 5,000 seeds | A link that moved twice got two names | see below |
 | hazards, once writes changed sizes | A large file shrank and moved into a new directory, whose walk looks up no small file. Its chunks stayed | the audit sees every changed object's rows, and has such chunks dropped. That costs a second audit, where a lookup of each small file would cost every run |
-| hazards, once there were cache tags: 12 of 3,000 seeds | A directory was listed again if its tag's row disagreed with the live tag. That missed a tag that was rewritten, or removed before it had a row, so the directory stayed excluded until a rescan. In 6 seeds the audit refused the run | a changed tag marks its directory for step 5, as a move does. A tag that comes late does not count, and one that cannot be read is carried over |
+| hazards, once there were cache tags: 12 of 3,000 seeds | A directory was listed again if its tag's row disagreed with the live tag. That missed a tag that was rewritten, or removed before it had a row, so the directory stayed excluded until a rescan. | a changed tag marks its directory for step 5, as a move does. A tag that comes late does not count, and one that cannot be read is carried over |
 | hazards, once listings had no ids: 1 seed in 20,000 | A rescan could not tell who held a name, and kept the old row. Its holder had turned up elsewhere, and the audit refused the run | the name is doubted, as after any failed lookup |
 
 **Excludes.** The rules were first applied along one guessed path for each directory, and the guess was improved twice. A directed test then lost a

@@ -55,7 +55,6 @@ class Planner {
     if (state_.phase == BackupState::kWalk) {
       state_.phase = state_.logged ? BackupState::kCatchUp : BackupState::kRelist;
       state_.catch_up_began = wallClock();
-      state_.dropped_before = counter(stage_.counters, kDroppedCounter);
     } else if (state_.phase == BackupState::kCatchUp) {
       catchUp();
     } else if (state_.phase == BackupState::kRelist) {
@@ -123,10 +122,11 @@ class Planner {
     state_.flattening = state_.flattening && mergeCatalog(stage_, state_, kFlatEnough, 1);
     if (state_.flattening) return true;
     // The catch-up merges it along with its own tables, and only for the stages that read it.
-    const bool will_read = state_.phase != BackupState::kCatchUp || hasRows(stage_.tables, kPendingTable) ||
-                           hasRows(stage_.tables, kLooseTable);
+    const bool will_read = state_.phase != BackupState::kCatchUp || hasRows(stage_.tables, kPendingTable);
     if ((will_read && mergeCatalog(stage_, state_)) || planMerges(stage_, {kRelistTable}, kWorkingDepth)) return true;
     if (planPending(cache(), stage_, width_)) return true;
+    // Until the catch-up has settled, what has no name may yet get one, or be given entries.
+    if (state_.phase == BackupState::kCatchUp) return false;
     // Once a directory is dropped, nothing shows which backlinks into it had lost their names before.
     if (std::exchange(state_.mend_before_drops, false) && hasRows(stage_.tables, kLooseTable)) {
       planMending(cache(), stage_, state_.base_stamp, width_);

@@ -59,11 +59,8 @@ struct BackupState {
   bool shallow = false;            // spreading has just stopped early, in the hope of a short walk
   uint64_t directories_met = 0;    // before the last round
   Time catch_up_began;
-  uint64_t dropped_before = 0;  // kDroppedCounter at that time
+  uint64_t unused = 0;
 };
-
-// Grows whenever objects are dropped from the catalog.
-constexpr std::string_view kDroppedCounter = "catalog_drops";
 
 // Ids 3 to 15 go into the manifest, and the next run finds them in its base alone: they start empty.
 // id -> encode(FileType): objects that the next run must visit whatever the log says. They are files

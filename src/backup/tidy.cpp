@@ -41,7 +41,6 @@ bool tidyByOutline(ObjectId id, const std::optional<Outline>& outline, Step& ste
   if (!outline || outline->type == FileType::kDirectory) return false;
   if (!outline->places.empty()) return true;
   if (!outline->bare) return false;
-  step.count(kDroppedCounter);
   step.erase(kObjectsTable, recordKey(id));
   if (outline->old) dropNote(id, step);
   return true;
@@ -103,15 +102,13 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
   const bool file = record && record->attributes.type != FileType::kDirectory;
   const std::vector<Place> places = catalog_.places(id, file ? 1 : kMostPlaces);
   if (places.empty()) {
-    step.count(kDroppedCounter);
     dropRows(id, prefixRange(idKey(id)), std::nullopt, step);
     if (record && record->old) dropNote(id, step);
     if (!file) step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
     return;
   }
-  // Directories that were listed at different times can hold one another. Until the catch-up has
-  // settled, though, one that the root does not reach may yet get a place.
-  if (file || state_.phase == BackupState::kCatchUp || depthOf(id) != SIZE_MAX) return;
+  // Directories that were listed at different times can hold one another.
+  if (file || depthOf(id) != SIZE_MAX) return;
   for (const Place& place : places) takeName(id, place, step);
   dropIfNameless(step, id);
 }

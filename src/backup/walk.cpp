@@ -31,7 +31,6 @@ Walk::Walk(BackupContext& context, const Stage& stage, const BackupState& state,
       requests(source.info().width),
       has_spare_(hasRows(stage.tables, kSpareTable)),
       has_damage_(hasRows(stage.tables, kDamagedTable)),
-      has_dropped_(counter(stage.counters, kDroppedCounter) != state.dropped_before),
       arrivals_(context.services.cache, tableOf(stage.tables, kArrivals)),
       known_until_((state.base ? state.base->started : state.walk_began).seconds - kClockSlackSeconds) {}
 
@@ -45,9 +44,7 @@ void Walk::takeForNew(Node& node, const Attributes& attributes) const {
   node.filled = attributes.mtime.seconds >= known_until_;
 }
 
-std::optional<FileType> Walk::surelyKnown(ObjectId id) {
-  return has_dropped_ ? std::nullopt : arrivedKnown(arrivals_, id);
-}
+std::optional<FileType> Walk::surelyKnown(ObjectId id) { return arrivedKnown(arrivals_, id); }
 
 bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {
   const bool directory = attributes.type == FileType::kDirectory;

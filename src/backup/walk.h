@@ -96,7 +96,6 @@ class Walk {
  private:
   bool has_spare_;
   bool has_damage_;
-  bool has_dropped_;  // since the catch-up began
   TableReader arrivals_;
   int64_t known_until_;  // what the catalog holds was true at this second, or later
 };

@@ -537,6 +537,22 @@ TEST(CatchUp, AFailedLookupDeletesNothingAndIsTriedUntilItSucceeds) {
   });
 }
 
+TEST(CatchUp, DropsNothingThatAListingLacksBeforeAllIsSettled) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId sick = scene.mkdir(kRoot, "sick");
+    const ObjectId moved = scene.mkdir(sick, "moved");
+    scene.fill(moved, 10);
+    scene.night(BackupMode::kFull);
+    fs.failing = [&](ObjectId id) { return id == sick; };
+    scene.parameters.rescan = true;
+    scene.night(BackupMode::kRescan, Verdict::kPartial);
+    fs.failing = [](ObjectId) { return false; };
+    scene.parameters.rescan = false;
+    fs.rename({sick, "moved"}, {kRoot, "moved"});
+    EXPECT_EQ(counter(scene.night(BackupMode::kLog).counters, "files_read"), 0);
+  });
+}
+
 TEST(CatchUp, RefusesToGoOnInAProcessThatHasNoLog) {
   play([](Scene& scene, MemoryFilesystem&) {
     Stage walk;

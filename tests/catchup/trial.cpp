@@ -22,7 +22,7 @@ class Trial {
     if (hazard(0.3)) site_.repeat_share = 0.3;
     if (hazard(0.2)) longest_call_ = 3s;
     if (hazard(0.1)) gap_share_ = 0.01;
-    if (hazard(0.1)) error_share_ = 0.05;
+    if (hazard(0.1)) error_share_ = oneOf({0.05, 0.05, 0.25});
   }
 
   std::string run(ChurnRule omitted, Counters& tally) {

@@ -180,7 +180,7 @@ class Planner {
         break;
       case CatchUpState::kRefreshNames:
         stage_.tables.erase(kDirtyObjects);
-        // Listing a known directory again may have added or dropped some of them.
+        // Listing a known directory again may have added some of them.
         if (counter(stage_.counters, "directories") != state_.counted) state_.arrivals_stale = true;
         join("refreshing", CatchUpTask::kJoinNames, kDirtyPlaces, CatchUpState::kReadLate, {kArrivals});
         break;

@@ -41,7 +41,7 @@ struct CatchUpState {
   uint32_t follow_rounds = 0;
   uint32_t rule_rounds = 0;
   uint32_t claim_rounds = 0;
-  bool arrivals_stale = false;  // the catalog may have gained or lost some since kArrivals was written
+  bool arrivals_stale = false;  // the catalog may have gained some since kArrivals was written
 };
 
 // BackupResume::logs.
