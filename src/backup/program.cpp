@@ -89,14 +89,16 @@ class Planner {
     startFromBase();
     if (state_.mode != BackupMode::kLog) return walk(state_.base ? Way::kCompare : Way::kFresh);
     stage_.tables.erase(kSpareTable);
-    stage_.tables[kNotesTable] = tableOf(base.tables, kNotesTable);
     planStoreAgain(cache(), stage_, width_);
   }
 
   void startFromBase() {
     std::erase_if(stage_.tables,
                   [](const auto& table) { return table.first != kSpareTable && table.first != kDamagedTable; });
-    for (const TableId id : {kNamesTable, kObjectsTable}) stage_.tables[id] = tableOf(context_.base(state_).tables, id);
+    // Even a rescan needs the notes, for what lies below a directory that it cannot list.
+    for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable}) {
+      stage_.tables[id] = tableOf(context_.base(state_).tables, id);
+    }
     state_.walk_began = wallClock();
     state_.flattening = !state_.base;
     state_.phase = BackupState::kWalk;

@@ -553,6 +553,24 @@ TEST(CatchUp, DropsNothingThatAListingLacksBeforeAllIsSettled) {
   });
 }
 
+TEST(CatchUp, ARescanCopesWithWhatLiesFarBelowAnUnreadableDirectory) {
+  const auto test = [](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId sick = scene.mkdir(kRoot, "sick");
+    const ObjectId below = scene.mkdir(sick, "below");
+    const ObjectId moved = scene.create(below, "moved");
+    ObjectId failing = scene.create(below, "unread");
+    fs.failing = [&](ObjectId id) { return id == failing; };
+    scene.night(BackupMode::kFull, Verdict::kPartial);
+    fs.rename({below, "moved"}, {kRoot, "moved"});
+    failing = sick;
+    const SnapshotRows rows(scene.repository, scene.night(BackupMode::kRescan, Verdict::kPartial).info);
+    EXPECT_EQ(rows.backlinks.at(moved), named({"moved"}));
+    failing = {};
+    EXPECT_TRUE(scene.rows(BackupMode::kRescan).notes.empty());
+  };
+  play(test, {.persistent = false, .lists_ids = false});
+}
+
 TEST(CatchUp, RefusesToGoOnInAProcessThatHasNoLog) {
   play([](Scene& scene, MemoryFilesystem&) {
     Stage walk;

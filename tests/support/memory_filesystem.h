@@ -105,6 +105,7 @@ class MemoryFilesystem {
   std::function<void(std::string_view call)> before_call = [](std::string_view) {};
   // Whether a call on this object fails with EIO.
   std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
+  uint64_t failures = 0;
   // Runs after every change, logged or not, once the filesystem is whole again.
   std::function<void(const Change&)> watch = [](const Change&) {};
 

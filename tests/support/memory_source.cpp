@@ -128,7 +128,9 @@ class MemorySource : public Source {
     filesystem.before_call(call);
     object = filesystem.find(id);
     if (object == nullptr) return {Outcome::kGone};
-    return filesystem.failing(id) ? Outcome{Outcome::kFailed, EIO} : Outcome{};
+    if (!filesystem.failing(id)) return {};
+    ++filesystem.failures;
+    return {Outcome::kFailed, EIO};
   }
 
   MemoryFilesystem& filesystem;

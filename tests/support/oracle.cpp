@@ -186,7 +186,9 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
   for (const auto& [id, record] : rows.records) {
     if (broken.empty()) broken = checkObject(rows, id, complete);
   }
-  return broken.empty() && complete && changes_ == 0 ? checkEqual(rows) : broken;
+  // A directory whose cache tag cannot be read is rightly kept.
+  const bool quiet = changes_ == 0 && (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
+  return broken.empty() && complete && quiet ? checkEqual(rows) : broken;
 }
 
 std::string Oracle::checkLinks(const SnapshotRows& rows, ObjectId id) const {
