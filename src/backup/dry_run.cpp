@@ -14,7 +14,7 @@ constexpr size_t kDirectoriesAtOnce = 64;
 class DryWalk {
  public:
   DryWalk(Source& source, const BackupParameters& parameters, const std::function<void(ByteView, ByteView)>& left_out)
-      : source_(source), filter_(source, parameters), left_out_(left_out) {
+      : source_(source), filter_(parameters), left_out_(left_out) {
     for (Bytes& name : filter_.ruleNames()) result_.rules.push_back({std::move(name)});
   }
 

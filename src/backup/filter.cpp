@@ -9,8 +9,7 @@ constexpr uint64_t kLargestCacheTag = 64 * kKiB;
 
 }  // namespace
 
-Filter::Filter(Source& source, const BackupParameters& parameters)
-    : source_(source), parameters_(parameters), rules_(parameters.excludes) {}
+Filter::Filter(const BackupParameters& parameters) : parameters_(parameters), rules_(parameters.excludes) {}
 
 Bytes Filter::stateAt(ByteView path) const {
   Bytes state = rules_.rootState();
@@ -24,21 +23,21 @@ Bytes Filter::stateAt(ByteView path) const {
 
 std::optional<bool> Filter::isCache(Directory& directory) const {
   if (!parameters_.exclude_caches) return false;
+  Capture capture;
+  return isCache(directory, capture);
+}
+
+std::optional<bool> Filter::isCache(Directory& directory, Capture& capture) const {
   DirectoryEntry tag{Bytes(kCacheTagName)};
   Handle handle;
-  Capture capture;
   Outcome outcome = directory.lookUp(tag.name, handle, tag.type);
   tag.id = handle.id;
   if (outcome.ok() && tag.type == FileType::kRegular) {
     outcome = directory.capture(tag, {.read_limit = kLargestCacheTag}, capture);
   }
+  capture.handle = std::move(handle);
   if (!outcome.ok() && outcome.code != Outcome::kGone) return std::nullopt;
   return capture.contents && isCacheTag(capture.contents->bytes);
-}
-
-std::optional<bool> Filter::isCache(const Handle& handle) const {
-  std::unique_ptr<Directory> directory;
-  return source_.openDirectory(handle, directory).ok() ? isCache(*directory) : std::nullopt;
 }
 
 std::optional<size_t> Filter::match(const Node& parent, ByteView name, FileType type, ObjectId id) const {

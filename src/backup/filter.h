@@ -8,7 +8,7 @@ namespace sheaf {
 // Decides what a backup leaves out.
 class Filter {
  public:
-  Filter(Source& source, const BackupParameters& parameters);
+  explicit Filter(const BackupParameters& parameters);
 
   const ExcludeRules& rules() const { return rules_; }
   bool excludesCaches() const { return parameters_.exclude_caches; }
@@ -16,13 +16,13 @@ class Filter {
   Bytes stateAt(ByteView path) const;
   // Whether the directory's entries are left out, but for its tag. Nothing if that cannot be read.
   std::optional<bool> isCache(Directory& directory) const;
-  std::optional<bool> isCache(const Handle& handle) const;
+  // The same, which also gives the tag's handle and version.
+  std::optional<bool> isCache(Directory& directory, Capture& capture) const;
   // The index in ruleNames() of the rule that leaves the entry out. `id` may be zero.
   std::optional<size_t> match(const Node& parent, ByteView name, FileType type, ObjectId id) const;
   std::vector<Bytes> ruleNames() const;
 
  private:
-  Source& source_;
   const BackupParameters& parameters_;
   ExcludeRules rules_;
 };

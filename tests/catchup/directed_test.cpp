@@ -489,6 +489,22 @@ TEST(CatchUp, KeepsWhatLeftADirectoryBeforeThatBecameACache) {
   play(test, {.tag_share = 1});
 }
 
+TEST(CatchUp, HeedsNoCacheTagThatBecameValidAfterTheLastCut) {
+  const auto test = [](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId build = scene.mkdir(kRoot, "build");
+    const ObjectId tag = scene.create(build, Bytes(kCacheTagName));
+    fs.write(tag, true);
+    scene.night(BackupMode::kFull);
+    const ObjectId file = scene.create(build, "file");
+    scene.before_stage = [&](const Stage& stage) {
+      if (stage.name == "refreshing" && fs.at({build, "file"})) fs.rename({build, "file"}, {kRoot, "file"});
+      if (stage.name == "settling" && !fs.isCache(build)) fs.write(tag, true);
+    };
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"build", "file"}), file);
+  };
+  play(test, {.tag_share = 1});
+}
+
 TEST(CatchUp, LooksAgainAtACacheTagThatCouldNotBeRead) {
   const auto test = [](Scene& scene, MemoryFilesystem& fs) {
     const ObjectId cache = scene.mkdir(kRoot, "cache");

@@ -44,6 +44,13 @@ void noteMoves(const Change& change, Time time, bool counted, MovesById& moves, 
   if (change.from && !change.to) markLate(step, change.id, {LateMark::kUnlinked, *change.from});
 }
 
+void noteTags(const CatchUpTools& tools, const Change& change, Step& step) {
+  if (change.from && tools.isCacheTag(*change.from)) step.put(kLateTags, idKey(change.from->parent), {});
+  if (!change.to || !tools.isCacheTag(*change.to)) return;
+  // A walk may have heeded it.
+  for (const TableId table : {kLateTags, kMovedDirectories}) step.put(table, idKey(change.to->parent), {});
+}
+
 }  // namespace
 
 std::vector<Task> digestTasks(const BackupContext& context, const Digest& digest) {
@@ -74,9 +81,7 @@ void runDigest(CatchUpTools& tools, const Digest& digest, Step& step) {
       ++order.nanoseconds;
       const Time time = tools.state.logs.size() == 1 ? order : change.time;
       if (digest.uses & Digest::kMoves) noteMoves(change, time, digest.uses & Digest::kBirths, moves, step);
-      if ((digest.uses & Digest::kMoves) && change.to && tools.isCacheTag(*change.to)) {
-        for (const TableId table : {kLateTags, kMovedDirectories}) step.put(table, idKey(change.to->parent), {});
-      }
+      if (digest.uses & Digest::kMoves) noteTags(tools, change, step);
       if ((digest.uses & Digest::kBirths) && change.kind == Change::kBorn) markLate(step, change.id, {});
     }
   });

@@ -23,6 +23,19 @@ void lookAgain(const CatchUpTools& tools, const Place& place, const NameRow& row
 
 }  // namespace
 
+// A tag that came or changed later says nothing of what the directory held before.
+std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory) {
+  const std::optional<NameRow> row = tools.catalog.name({directory, Bytes(kCacheTagName)});
+  if (!row || tools.table(kLateTags).get(idKey(directory))) return false;
+  std::unique_ptr<Directory> opened;
+  if (!tools.context.source.openDirectory({directory}, opened).ok()) return std::nullopt;
+  Capture live;
+  const std::optional<bool> cache = tools.visitor.filter().isCache(*opened, live);
+  if (cache != true || row->excluded) return cache;
+  const std::optional<ObjectRecord> record = tools.catalog.record(row->id);
+  return live.handle.id == row->id && record && record->version == live.version;
+}
+
 void findMoved(CatchUpTools& tools, Rows rows, Step& step) {
   tools.fanOut(rows.size(), [&](size_t i) {
     if (!tools.ancestry.states(keyId(rows[i].key)).empty()) descend(tools, keyId(rows[i].key), step);

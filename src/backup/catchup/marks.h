@@ -37,7 +37,7 @@ enum : TableId {
   kArrivals,
   // Rows for kLooseTable, kept back because nothing is dropped before all is settled.
   kUnnamed,
-  // idKey(): directories that got a cache tag after the first cut.
+  // idKey(): directories that got or lost a cache tag after the first cut.
   kLateTags,
   kEndOfCatchUpTables,
 };

@@ -185,15 +185,12 @@ bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type, Step
   });
 }
 
-// A tag that came late says nothing of what the directory held before.
 bool CatchUpTools::wasCache(ObjectId directory, Step& step) {
   if (const auto found = caches_.find(directory); found != caches_.end()) return found->second;
-  const Place tag{directory, Bytes(kCacheTagName)};
-  const bool tagged = !table(kLateTags).get(idKey(directory)) && catalog.name(tag);
-  const std::optional<bool> cache = tagged ? visitor.filter().isCache(Handle{directory}) : false;
+  const std::optional<bool> cache = hadCacheTag(*this, directory);
   if (caches_.size() >= kMostCachesRemembered) caches_.clear();
   if (cache) return caches_[directory] = *cache;
-  carryPlace(step, tag);
+  carryPlace(step, {directory, Bytes(kCacheTagName)});
   return false;
 }
 

@@ -105,6 +105,8 @@ void followDepartures(CatchUpTools& tools, Rows rows, Step& step);
 void giveUpDepartures(CatchUpTools& tools, Rows rows, Step& step);
 
 // excludes.cpp
+// At the instant between the cuts. Nothing if the tag cannot be read.
+std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory);
 void findMoved(CatchUpTools& tools, Rows rows, Step& step);
 void applyRules(CatchUpTools& tools, Rows rows, Step& step);
 
