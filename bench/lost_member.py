@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Silently cuts one of six MinIO members off during a backup, and times the stall. It needs root, and minio on PATH.
 
-All runs on this machine, in network namespaces. Beside the backup, curl starts a small write to a surviving member
-twice a second. The first of those to succeed shows how long MinIO itself stood still.
+All runs on this machine, in network namespaces. Beside the backup, curl starts a write of a pack's size to a surviving
+member twice a second. The first of those to succeed shows how long MinIO itself stood still.
 MINIO_CONN_USER_TIMEOUT=10m gives MinIO's default in place of the setting of site.sh.
 """
 
@@ -34,6 +34,8 @@ class Site:
         started.callback(hosts.destroy)
         hosts.create()
         self.addresses = [hosts.address(host) for host in hosts.jobs]
+        self.payload = folder / "payload"
+        self.payload.write_bytes(bytes(4 << 20))
         self.client = hosts.prefix("source")
         env = {"MINIO_HOSTS": " ".join(self.addresses), "HOME": str(folder)}
         for host in hosts.jobs:
@@ -55,16 +57,16 @@ class Site:
 
     def write(self, address: str) -> float | None:
         """When it was acknowledged, if it was."""
-        done = run(*self.client, "curl", "-fs", "-m", MOST_SECONDS, "-X", "PUT", "-d", "x", "--aws-sigv4",
-                   "aws:amz:us-east-1:s3", "--user", f"{Minio.USER}:{Minio.SECRET}",
-                   "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+        done = run(*self.client, "curl", "-fs", "-m", MOST_SECONDS, "-X", "PUT",
+                   "--data-binary", f"@{self.payload}", "--aws-sigv4", "aws:amz:us-east-1:s3",
+                   "--user", f"{Minio.USER}:{Minio.SECRET}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
                    f"http://{address}:9000/sheaf/beside/{time.monotonic_ns()}", code=None)
         return time.monotonic() if done.code == 0 else None
 
 
 def measure(site: Site, warm_seconds: float) -> dict[str, Any]:
     backup = site.sheaf.start("backup", site.source, "--jobs", 2, "--walkers", 1, "--max-ops", 20000)
-    backup.wait_for("checkpoint", lambda line: line["seconds"] > warm_seconds and line["saved"] > 0)
+    backup.wait_for("checkpoint", lambda line: bool(line["seconds"] > warm_seconds and line["saved"] > 0))
     site.hosts.partition(site.hosts.jobs[-1:], ["source", *site.hosts.jobs[:-1]])
     cut = time.monotonic()
     figures: dict[str, Any] = {}

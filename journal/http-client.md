@@ -27,7 +27,7 @@ On 18 machines with an overloaded six-server MinIO, probes were slow too: reques
 of patience, and healthy jobs lost their shards. Now the silence that counts is four times the longest delay lately
 seen, and doubles with each move; a request gives up early only if no request at all is being answered; and a process
 has 32 in flight, not 64. With six endpoints that each take 2 s, a test allows one repeated upload in all. The new rule
-has not been measured on that cluster.
+has not been measured on that cluster. A server that answers probes and sits on requests is [another case](lost-store-member.md).
 
 ## Two answers of MinIO that are not true
 
@@ -38,7 +38,7 @@ We had taken every 403 and 404 for final.
   reproduced. Such a write is now repeated eight times (a97cc35), but only by a process that the store has served, so wrong credentials still fail at once.
 - **`NoSuchKey` for an acknowledged object,** for 10 to 15 s after all members restart, from those that see too few peers. A resumed run advised giving itself
   up, in two trials of two. A read now asks every endpoint that is well before it believes a 404 (2a8946f), and both trials pass. A load balancer hides
-  the members, so a job also waits 30 s for a missing checkpoint. A listing can lack a new object in the same window, and nothing guards against that.
+  the members, so a job also waits 30 s for a missing checkpoint. A listing can lack a new object in the same window: see [short listings](short-listings.md).
 
 ## libcurl 7.88
 

@@ -45,7 +45,8 @@ is stored, and marking rows that have lost. What they and reading found in the r
 
 - `check` blamed a whole block when a prune had removed only a forgotten snapshot's bytes from it.
 - A snapshot that the store listed, and then failed to find, was taken as just forgotten. Prune would have deleted its
-  data. Now only a tombstone means that, and a gap in the sequence stops prune too.
+  data. Now only a tombstone means that, and a gap in the sequence stops prune too. That missed a gap at the
+  sequence's end ([short listings](short-listings.md)).
 - The listing was one task, which the engine would have replaced as stuck on a large S3 store.
 
 ## Partial snapshots
