@@ -31,13 +31,15 @@ void ProgressDisplay::show(const Notice& notice) {
   if (notice.kind == Notice::kProgress) {
     if (!quiet_) showProgress(notice);
   } else if (json_) {
-    constexpr std::array kTypes{"progress", "checkpoint", "steal", "takeover"};
+    constexpr std::array kTypes{"progress", "checkpoint", "steal", "takeover", "slow"};
     printJson({{"type", kTypes.at(notice.kind)},
                {"phase", notice.phase},
                {"shard", notice.shard},
                {"job", notice.job},
                {"saved", counter(notice.counters, "files")},
                {"seconds", toSeconds(now() - started_)}});
+  } else if (notice.kind == Notice::kSlow && !quiet_) {
+    warn(fmt::format("job {} is far slower than the others; they take its work for a while", notice.job));
   }
 }
 

@@ -10,6 +10,7 @@ namespace {
 constexpr double kSavedSeconds = 0.3;
 // Far above any real rate, and far below an overflow.
 constexpr double kMostSaved = 1e15;
+constexpr Duration kScarcityMemory = 1s;
 
 void payRound(Meter meter, uint64_t& pool, const std::vector<Account*>& accounts) {
   for (Account* account : accounts) {
@@ -51,6 +52,9 @@ void Mint::deal(const Limits& limits, const std::vector<Account*>& accounts) {
     pool_[meter] = static_cast<uint64_t>(std::min(static_cast<double>(pool_[meter]) + whole, most));
   }
   dealCredit(pool_, accounts);
+  for (const Account* account : accounts) {
+    if (std::ranges::any_of(account->wanted, std::identity())) scarce_until_ = instant + kScarcityMemory;
+  }
 }
 
 }  // namespace sheaf

@@ -26,11 +26,14 @@ class Mint {
   void takeBack(const Credit& credit) { addCredit(pool_, credit); }
   // Adds what the time since the last call has earned, and deals.
   void deal(const Limits& limits, const std::vector<Account*>& accounts);
+  // Whether somebody has lately had to wait for credit.
+  bool scarce() const { return now() < scarce_until_; }
 
  private:
   Credit pool_;
   std::vector<double> fractions_;
   Instant earned_until_ = now();
+  Instant scarce_until_;
 };
 
 }  // namespace sheaf

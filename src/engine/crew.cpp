@@ -64,6 +64,12 @@ void Crew::grant(const Credit& credit) {
 
 size_t Crew::busyWalkers() const { return std::ranges::count_if(lanes_, &Lane::busy); }
 
+uint64_t Crew::tasksRun() const {
+  uint64_t run = floor_.tasks_reported;
+  for (const Lane& lane : lanes_) run += lane.unreported();
+  return run;
+}
+
 uint64_t Crew::spareTasks() const {
   uint64_t spare = floor_.pool.size();
   for (const Lane& lane : lanes_) spare += lane.queued();

@@ -29,6 +29,9 @@ class Crew {
 
   bool finished() const { return floor_.pool.empty() && busyWalkers() == 0; }
   size_t busyWalkers() const;
+  // Over all shards: how many tasks have been run and reported, and how many have been run.
+  uint64_t tasksReported() const { return floor_.tasks_reported; }
+  uint64_t tasksRun() const;
   // About how many tasks are waiting.
   uint64_t spareTasks() const;
   std::vector<Task> tasks() const;

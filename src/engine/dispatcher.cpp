@@ -28,9 +28,24 @@ size_t Dispatcher::hands() const {
   return std::ranges::count_if(roster_.members(), [this](const Member* member) { return available(*member); });
 }
 
+bool Dispatcher::shouldResign(Duration ledger_round_trip) {
+  Member* own = nullptr;
+  std::optional<Duration> others;
+  for (Member* member : roster_.members()) {
+    if (member->status.job == job_) {
+      own = member;
+    } else if (available(*member) && !member->resting()) {
+      others = std::max<Duration>(others.value_or(0s), member->status.ledger_ms * 1ms);
+    }
+  }
+  if (own == nullptr || !others) return false;
+  if (ledger_round_trip > kSlowLead + kSlowLeadFactor * *others) own->sendToRest();
+  return own->resting();
+}
+
 bool Dispatcher::available(const Member& member) const {
   return !member.status.stand_in && !member.status.stopping && !(member.status.troubled && any_healthy_) &&
-         !(now() < member.rest_until && any_rested_);
+         !(member.resting() && any_rested_);
 }
 
 void Dispatcher::hear(Member* member) {
@@ -49,6 +64,9 @@ void Dispatcher::hear(Member* member) {
     }
   }
   member->order.stop = stop_all_;
+  if (member->status.resting && std::exchange(member->order.rest, false)) {
+    announce({.kind = Notice::kSlow, .job = member->status.job});
+  }
 }
 
 void Dispatcher::learn(const ShardState& state, bool fresh) {
@@ -91,6 +109,7 @@ const ShardBoard& Dispatcher::runStage(const StagePlan& plan, const std::string&
     placeOrphans(holders);
     races_.watch(holders);
     arrangeRaces();
+    races_.referee();
     arrangeSteals(holders);
     shareLimits();
     sleepFor(kPausePerMember * roster_.members().size());
@@ -105,7 +124,7 @@ Holders Dispatcher::findHolders() {
   for (const Member* member : roster_.members()) {
     const bool healthy = !member->status.troubled && !member->status.stopping && !member->status.stand_in;
     any_healthy_ |= healthy;
-    any_rested_ |= healthy && now() >= member->rest_until;
+    any_rested_ |= healthy && !member->resting();
   }
   Holders holders;
   for (Member* member : roster_.members()) {
@@ -151,9 +170,15 @@ void Dispatcher::send(Member& member, const ShardState& shard, Stint::Origin ori
   member.standing = standing;
   member.unanswered = Assignment{randomNumber(), stage_object_, shard, origin};
   member.order.assignment = member.unanswered;
-  member.order.raced = standing == Member::kRival;
   member.order.drop.clear();
   member.post();
+}
+
+void Dispatcher::place(OpenShard& shard, Member& member, Holders& holders) {
+  auto& [id, entry] = shard;
+  entry.free = false;
+  send(member, entry.state, entry.origin, Member::kHolder);
+  holders.emplace(id, &member);
 }
 
 std::vector<Member*> Dispatcher::idleMembers() const {
@@ -161,9 +186,7 @@ std::vector<Member*> Dispatcher::idleMembers() const {
   for (Member* member : roster_.members()) {
     if (member->shard().empty() && available(*member)) idle.push_back(member);
   }
-  std::ranges::sort(idle, {}, [at = now()](const Member* member) {
-    return std::pair(at < member->slow_until, member->status.commit_ms);
-  });
+  std::ranges::sort(idle, {}, [](const Member* member) { return member->status.commit_ms; });
   return idle;
 }
 
@@ -172,9 +195,7 @@ void Dispatcher::assign(Holders& holders) {
   auto next = std::ranges::find_if(board_.open(), is_free);
   for (Member* member : idleMembers()) {
     if (next == board_.open().end()) return;
-    next->second.free = false;
-    send(*member, next->second.state, next->second.origin, Member::kHolder);
-    holders.emplace(next->first, member);
+    place(*next, *member, holders);
     next = std::find_if(next, board_.open().end(), is_free);
   }
   const auto leaving = [](const Member* member) {
@@ -185,18 +206,15 @@ void Dispatcher::assign(Holders& holders) {
 
 // With every job busy, a lost job's shard could wait for hours, and it may hold the run's longest chain of tasks.
 void Dispatcher::placeOrphans(Holders& holders) {
-  std::vector<std::pair<const std::string, ShardBoard::Entry>*> orphans;
+  std::vector<OpenShard*> orphans;
   for (auto& shard : board_.open()) {
     if (shard.second.free && shard.second.origin == Stint::kTakenOver) orphans.push_back(&shard);
   }
   for (Member* member : roster_.members()) {
     const JobStatus& status = member->status;
     if (orphans.empty() || !status.stand_in || !member->shard().empty() || status.stopping || status.troubled) continue;
-    auto& [id, entry] = *orphans.back();
+    place(*orphans.back(), *member, holders);
     orphans.pop_back();
-    entry.free = false;
-    send(*member, entry.state, entry.origin, Member::kHolder);
-    holders.emplace(id, member);
   }
   if (orphans.empty()) return orphaned_at_.reset();
   if (!orphaned_at_) orphaned_at_ = now();
@@ -212,8 +230,8 @@ void Dispatcher::placeOrphans(Holders& holders) {
 }
 
 void Dispatcher::arrangeRaces() {
-  // Under a cap every job is slow, and a rival would spend the holder's share.
-  if (limits_ != Limits{}) return;
+  // A cap that is used up makes every job slow, and a rival would spend the holder's share.
+  if (mint_.scarce()) return;
   for (Member* member : idleMembers()) {
     if (const auto* entry = races_.enter(*member)) send(*member, entry->state, Stint::kStolen, Member::kRival);
   }

@@ -16,12 +16,17 @@ class Dispatcher {
   void limit(const Limits& limits);
   // How many jobs could take a shard.
   size_t hands() const;
+  // Whether this job is slow, and another is not: all would wait for it at every steal, and between stages. Being far
+  // slower to reach the ledger than all others counts like a lost race.
+  bool shouldResign(Duration ledger_round_trip);
   void announceProgress() { announce({}); }
 
   // Returns once every shard is done. `fresh`: this lead has just committed the stage.
   const ShardBoard& runStage(const StagePlan& plan, const std::string& stage_object, bool fresh);
 
  private:
+  using OpenShard = std::pair<const std::string, ShardBoard::Entry>;
+
   void hear(Member* member);
   void learn(const ShardState& state, bool fresh);
   Holders findHolders();
@@ -32,6 +37,7 @@ class Dispatcher {
   void placeOrphans(Holders& holders);
   void arrangeRaces();
   void send(Member& member, const ShardState& shard, Stint::Origin origin, Member::Standing standing);
+  void place(OpenShard& shard, Member& member, Holders& holders);
   void arrangeSteals(const Holders& holders);
   void shareLimits();
   bool available(const Member& member) const;

@@ -18,7 +18,9 @@ std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
   const Instant searching_since = now();
   for (Duration pause = 1ms;; pause = std::min(2 * pause, kHeartbeat)) {
     try {
+      const Instant asked = now();
       const auto lead = readRecord<LeadRecord>(workspace_, leadKey(run_.id));
+      trouble_.ledgerTime().note(now() - asked);
       const std::optional<Run> run = findRun(workspace_, run_.name);
       if (!run || run->id != run_.id) fail(Fault::kFailed, "the run has ended, and another has taken its place");
       if (!run->live()) {
@@ -41,7 +43,7 @@ std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
 bool Election::vacant(const Versioned<LeadRecord>& lead, Instant searching_since) {
   if (std::exchange(seen_version_, lead.version) != lead.version) seen_at_ = now();
   if (listener_ || options_.stand_in || now() < abstain_until_) return false;
-  if (lead.version == Ledger::kAbsent || lead.record.job == options_.name || now() - seen_at_ > kLeadLapse) return true;
+  if (lead.record.address.empty() || lead.record.job == options_.name || now() - seen_at_ > kLeadLapse) return true;
   // A former lead does not strike back, or two jobs that cannot reach each other would take turns.
   return lead.record.alone && may_oust_ && now() - searching_since > kLonelyLead;
 }
@@ -76,7 +78,7 @@ void Election::serve() {
       if (error.fault() != Fault::kUnavailable) throw;
       // Let a job try that may reach what this one cannot.
       trouble_.note(error.what());
-      abstain_until_ = now() + 2 * kLeadLapse;
+      abstain();
     }
     listener_.reset();
   }

@@ -14,6 +14,8 @@ class Election {
 
   // Waits for a link to a lead, which may be this job. If the run ends first, sets `ended` instead.
   std::unique_ptr<Link> connect(std::optional<Run>& ended);
+  // Leaves the role to others, if they take it soon.
+  void abstain() { abstain_until_ = now() + 2 * kLeadLapse; }
   // Does the lead's work whenever this job has the role. Ends only by a lasting error.
   void serve();
 

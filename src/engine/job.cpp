@@ -1,7 +1,5 @@
 #include "engine/job.h"
 
-#include <cmath>
-
 #include "engine/election.h"
 #include "engine/shard.h"
 
@@ -10,8 +8,6 @@ namespace {
 
 // How long a job that has stopped waits for its last words to reach the lead.
 constexpr Duration kFarewell = 300ms;
-// A shard's last checkpoint is often empty and quick, so a slow one is remembered for a while.
-constexpr Duration kCommitHalfLife = 5s;
 
 }  // namespace
 
@@ -51,7 +47,9 @@ class Job::State {
       if (!link) return;
       tolerate(Fault::kUnavailable, [&] { race({[&] { speak(*link); }, [&] { listen(*link); }}); });
       wishes_.thieves = 0;
-      wishes_.raced = false;
+      wishes_.race = Race::kNone;
+      crew_.changed().notifyAll();
+      if (resting()) election_.abstain();
     }
   }
 
@@ -60,9 +58,12 @@ class Job::State {
     status_.watches = options_.watches;
     status_.stand_in = options_.stand_in;
     status_.walkers = options_.walkers;
+    status_.ledger_ms = trouble_.ledgerTime().value() / 1ms;
     while (true) {
       status_.busy_walkers = crew_.busyWalkers();
       status_.spare_tasks = crew_.spareTasks();
+      status_.uncommitted_tasks = shard_.uncommittedTasks();
+      status_.resting = resting();
       status_.troubled = trouble_.recent();
       status_.stalled = trouble_.stalled();
       status_.stopping = wishes_.stop;
@@ -83,7 +84,8 @@ class Job::State {
       if (order.limits) crew_.limit(*order.limits);
       crew_.grant(order.credit);
       wishes_.thieves = order.thieves;
-      wishes_.raced = order.raced;
+      wishes_.race = order.race;
+      if (order.rest && !resting()) rest();
       status_.has_stand_in |= order.start_stand_in;
       if (!order.drop.empty() && order.drop == status_.shard) dropped_ = true;
       if (order.assignment) accept(std::move(*order.assignment));
@@ -91,6 +93,14 @@ class Job::State {
       ended_ = std::move(order.ended);
       crew_.changed().notifyAll();
     }
+  }
+
+  // The job keeps this itself, since a slow one may lose its link, and a slow lead its role.
+  bool resting() const { return now() < rest_until_; }
+
+  void rest() {
+    rest_until_ = now() + std::exchange(next_rest_, std::min(2 * next_rest_, kLongestRest));
+    touch();
   }
 
   void accept(Assignment assignment) {
@@ -165,9 +175,8 @@ class Job::State {
     constexpr size_t kMaxUntold = 16;
     if (status_.committed.size() >= kMaxUntold) status_.committed.erase(status_.committed.begin());
     status_.committed.push_back(state);
-    const double faded =
-        std::exp2(-toSeconds(now() - std::exchange(committed_at_, now())) / toSeconds(kCommitHalfLife));
-    status_.commit_ms = std::max<uint32_t>(shard_.commitTime() / 1ms, static_cast<uint32_t>(status_.commit_ms * faded));
+    status_.commit_ms = shard_.commitTime() / 1ms;
+    status_.ledger_ms = trouble_.ledgerTime().value() / 1ms;
     // The lead renews the request if it still has idle jobs.
     if (state.record.spawned.size() != std::exchange(spawned_, state.record.spawned.size())) wishes_.thieves = 0;
     touch();
@@ -193,7 +202,8 @@ class Job::State {
   bool status_due_ = false;
   bool dropped_ = false;
   size_t spawned_ = 0;
-  Instant committed_at_;
+  Instant rest_until_;
+  Duration next_rest_ = kFirstRest;
   Assignment assignment_;
   std::optional<Run> ended_;
   State* stand_in_ = nullptr;

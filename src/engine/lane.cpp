@@ -43,6 +43,7 @@ void Lane::poke() {
 }
 
 void Lane::abandon() {
+  unreported_ = 0;
   tasks_.clear();
   ready_ = false;
   abandoned_ = true;
@@ -111,8 +112,9 @@ Lane::End Lane::receiveMessages(FrameStream& frames) {
     if (abandoned_) return End::kAbandoned;
     auto message = decode<WalkerMessage>(frame.record);
 
-    const bool excused = std::exchange(tasks_run, message.tasks_run) != message.tasks_run || !busy() ||
-                         !message.object.empty() || floor_.limits != Limits{};
+    const uint64_t newly_run = message.tasks_run - std::exchange(tasks_run, message.tasks_run);
+    unreported_ += newly_run;
+    const bool excused = newly_run > 0 || !busy() || !message.object.empty() || floor_.limits != Limits{};
     fruitless = excused ? Duration() : fruitless + (now() - asked_at);
     if (fruitless > kIdlePatience * patience_) return End::kStuck;
 
@@ -153,6 +155,7 @@ void Lane::apply(Report report) {
   for (const uint64_t number : report.finished) tasks_.erase(number);
   takeBack(report.returned);
   floor_.results.add(report.results);
+  floor_.tasks_reported += std::exchange(unreported_, 0);
   running_alone_ = report.starting;
   reporting_ = false;
   if (!report.finished.empty()) {
@@ -182,6 +185,7 @@ void Lane::bury(End end, bool crashed) {
       floor_.blame[encode(task->second)] += blame;
   }
   copyTasks(floor_.pool);
+  unreported_ = 0;
   tasks_.clear();
   order_.share = reporting_ = false;
   account_ = {};

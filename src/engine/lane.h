@@ -19,6 +19,7 @@ struct Floor {
   Bytes stage;
   std::vector<Task> pool;  // tasks that no walker holds, oldest first
   Results results;
+  uint64_t tasks_reported = 0;      // over all shards
   std::map<Bytes, unsigned> blame;  // by encoded task, for the deaths of careful walkers
   // What a task found missing or unsound. It counts only if the shard is still this job's.
   std::optional<Failure> damage;
@@ -43,6 +44,8 @@ class Lane {
   bool asked() const { return order_.share; }
   bool reporting() const { return reporting_; }
   uint64_t queued() const { return busy() ? queued_ : 0; }
+  // How many tasks it has run since its last report.
+  uint64_t unreported() const { return unreported_; }
   void copyTasks(std::vector<Task>& out) const;
 
   void give(std::vector<Task> tasks);
@@ -81,6 +84,7 @@ class Lane {
   Account account_;
   uint64_t stamp_ = 0;
   uint64_t queued_ = 0;
+  uint64_t unreported_ = 0;
   uint64_t running_alone_ = 0;
   std::optional<Failure> failure_;
 

@@ -37,15 +37,20 @@ class Lead {
  private:
   void keepRole() {
     auto& [record, version] = term_.record;
-    while (true) {
-      sleepFor(kLeadRenewal);
+    for (bool resigning = false;;) {
+      if (!resigning) sleepFor(kLeadRenewal);
       record.nonce = randomNumber();
       record.alone = std::ranges::count_if(dispatcher_.roster().members(),
                                            [](const Member* member) { return !member->status.stand_in; }) <= 1;
+      if (resigning) record.address.clear();
+      const Instant asked = now();
       const auto renewed = prepareSwap(workspace_, leadKey(term_.run.id), version, record)();
-      if (overtaken() || !renewed) return;
+      const Instant answered = now();
+      if (resigning || overtaken() || !renewed) return;
       version = *renewed;
+      const Duration round_trip = std::min(answered - asked, now() - answered);
       dispatcher_.limit(readLimits(workspace_, term_.run.name));
+      resigning = dispatcher_.shouldResign(round_trip);
     }
   }
 

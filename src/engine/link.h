@@ -26,6 +26,9 @@ struct JobStatus {
   uint32_t commit_ms = 0;  // how long its slower checkpoints have lately taken
   bool stand_in = false;
   bool has_stand_in = false;
+  uint64_t uncommitted_tasks = 0;  // that it has run, and its shard's checkpoint does not show
+  uint32_t ledger_ms = 0;          // like commit_ms, for one request to the ledger
+  bool resting = false;            // it has proved slow
 };
 
 struct Assignment {
@@ -35,18 +38,32 @@ struct Assignment {
   Stint::Origin origin = Stint::kDealt;
 };
 
+// How a job stands against another that works on the same shard (engine/races.h).
+enum class Race : uint8_t {
+  kNone,
+  kOpen,   // a checkpoint would decide the race, so it waits until there is progress
+  kHeld,   // only the end of the shard is committed
+  kAhead,  // commit now
+};
+
 struct LeadOrder {
   uint32_t thieves = 0;          // how many idle jobs this one should feed
   std::optional<Limits> limits;  // once the lead has read them
   bool stop = false;
   std::optional<Run> ended;
-  bool raced = false;  // another job works on its shard too
+  Race race = Race::kNone;
   // These are said once.
   std::optional<Assignment> assignment;
   std::string drop;  // a shard that is no longer this job's
   std::vector<Notice> notices;
   Credit credit;
   bool start_stand_in = false;
+  // Until the job says that it rests.
+  bool rest = false;
+
+  LeadOrder lasting() const {
+    return {.thieves = thieves, .limits = limits, .stop = stop, .ended = ended, .race = race, .rest = rest};
+  }
 };
 
 // Encrypts and authenticates each message, bound to this connection, its direction and its place in

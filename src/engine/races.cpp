@@ -21,28 +21,30 @@ void Races::end(const std::string& shard, const Watch& race, bool rival_won) {
   for (const std::string& job : {race.holder, race.rival}) {
     Member* member = find(job, shard);
     if (member == nullptr) continue;
-    member->order.raced = false;
     member->standing = (job == race.rival) == rival_won ? Member::kHolder : Member::kBeaten;
     if (member->standing == Member::kBeaten) member->order.drop = shard;
     member->post();
   }
   for (Member* member : roster_.members()) {
-    if (!rival_won || member->status.job != race.holder) continue;
-    member->slow_until = now() + kSlowMemory;
-    member->rest_until = now() + kSlowRest;
+    if (rival_won && member->status.job == race.holder) member->sendToRest();
   }
 }
 
 void Races::settle() {
-  std::erase_if(watches_, [this](const auto& pair) {
-    const auto& [shard, race] = pair;
-    if (race.rival.empty()) return false;
+  for (auto next = watches_.begin(); next != watches_.end();) {
+    const auto current = next++;
+    auto& [shard, race] = *current;
+    if (race.rival.empty()) continue;
     const ShardRecord& record = recordOf(shard);
     const bool decided = record.generation != race.generation;
-    if (!decided && find(race.rival, shard) != nullptr) return false;
-    end(shard, race, decided && !record.fenced && record.writer == race.rival);
-    return true;
-  });
+    if (!decided && find(race.rival, shard) != nullptr) continue;
+    const bool rival_won = decided && !record.fenced && record.writer == race.rival;
+    end(shard, race, rival_won);
+    race.rival.clear();
+    race.generation = record.generation;
+    // Otherwise the holder's commit was on its way already. That proves nothing, so the next rival need not wait.
+    if (!decided || rival_won || race.kept_up) watches_.erase(current);
+  }
 }
 
 void Races::watch(const Holders& holders) {
@@ -53,28 +55,62 @@ void Races::watch(const Holders& holders) {
     if (holder == holders.end() || holder->second->status.job != watch.holder) return true;
     return watch.generation != recordOf(shard).generation && now() - watch.last_asked > kWorthwhileLoot;
   });
+  const Instant instant = now();
   for (const auto& [id, holder] : holders) {
     if (holder->order.thieves == 0) continue;
-    const Watch fresh{holder->status.job, recordOf(holder->shard()).generation, now()};
-    watches_.try_emplace(holder->shard(), fresh).first->second.last_asked = now();
+    const Watch fresh{holder->status.job, recordOf(holder->shard()).generation};
+    Watch& watch = watches_.try_emplace(holder->shard(), fresh).first->second;
+    if (watch.last_asked == watched_at_) watch.waited += instant - watched_at_;
+    watch.last_asked = instant;
   }
+  watched_at_ = instant;
 }
 
 const ShardBoard::Entry* Races::enter(Member& idle) {
-  if (now() < idle.slow_until) return nullptr;
+  if (idle.resting()) return nullptr;
   // On a store that is slow for all, so is every answer.
   const Duration patience = kRivalPatience + 3 * idle.status.commit_ms * 1ms;
   for (auto& [shard, watch] : watches_) {
-    if (!watch.rival.empty() || now() - watch.asked_at < patience) continue;
-    Member* holder = find(watch.holder, shard);
+    if (!watch.rival.empty() || watch.waited < patience) continue;
+    const Member* holder = find(watch.holder, shard);
     if (holder == nullptr) continue;
+    watch.head_start = holder->status.uncommitted_tasks;
     watch.rival = idle.status.job;
     watch.generation = recordOf(shard).generation;
-    holder->order.raced = true;
-    holder->post();
+    watch.heat_ends = watch.hold_ends = now() + patience + kHeat;
     return &board_.open().at(shard);
   }
   return nullptr;
+}
+
+bool Races::compare(Watch& race, Member& holder, const Member& rival) {
+  const uint64_t rival_tasks = rival.unanswered ? 0 : rival.status.uncommitted_tasks;
+  if (rival_tasks > 0) race.heat_ends = std::min(race.heat_ends, now() + kHeat);
+  const bool heat_over = now() >= race.heat_ends;
+  const uint64_t holder_tasks = holder.status.uncommitted_tasks;
+  const bool outrun = rival_tasks > kWinningPace * (holder_tasks - std::min(race.head_start, holder_tasks));
+  const bool trusted = now() < holder.trusted_until;
+  race.kept_up = !outrun && (heat_over || trusted);
+  if (race.kept_up && !trusted) holder.trusted_until = now() + kTrust;
+  return heat_over && outrun && rival_tasks > holder_tasks;
+}
+
+void Races::referee() {
+  std::map<const Member*, Race> orders;
+  for (auto& [shard, race] : watches_) {
+    const bool holding = now() < race.hold_ends + (race.kept_up ? 0s : kLongestChase);
+    if (race.rival.empty() && !holding) continue;
+    Member* holder = find(race.holder, shard);
+    const Member* rival = find(race.rival, shard);
+    const bool ahead = holder != nullptr && rival != nullptr && compare(race, *holder, *rival);
+    // So a holder that has kept up commits first, unless its uploads are too slow.
+    orders[holder] = holding && !race.kept_up ? Race::kHeld : Race::kOpen;
+    orders[rival] = holding ? Race::kHeld : Race::kOpen;
+    if (ahead) orders[rival] = Race::kAhead;
+  }
+  for (Member* member : roster_.members()) {
+    if (std::exchange(member->order.race, orders[member]) != orders[member]) member->post();
+  }
 }
 
 void Races::callOneOff() {
@@ -87,10 +123,7 @@ void Races::callOneOff() {
 void Races::endStage() {
   settle();
   watches_.clear();
-  // Most stages are over sooner than a slow job could be raced again.
-  for (Member* member : roster_.members()) {
-    if (now() < member->slow_until) member->rest_until = now() + kSlowRest;
-  }
+  referee();
 }
 
 }  // namespace sheaf

@@ -48,7 +48,7 @@ struct ShardState {
 
 struct LeadRecord {
   std::string job;
-  std::string address;
+  std::string address;  // empty once it has resigned
   uint64_t nonce = 0;
   bool alone = false;  // no other job has reached it
 };

@@ -48,8 +48,7 @@ void Roster::converse(Link& link) {
             LeadOrder& order = member.order;
             member.order_due = false;
             order.credit = std::exchange(member.account.granted, {});
-            link.send(
-                encode(std::exchange(order, {order.thieves, order.limits, order.stop, order.ended, order.raced})));
+            link.send(encode(std::exchange(order, order.lasting())));
             member.wake.awaitFor(kHeartbeat, [&] { return member.order_due; });
           }
         }});

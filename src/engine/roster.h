@@ -18,13 +18,17 @@ struct Member {
   std::optional<Assignment> unanswered;
   std::optional<Instant> stalled_since;
   Standing standing = kHolder;
-  Instant slow_until;
-  Instant rest_until;
+  Instant trusted_until;  // it has kept up with a rival
   bool order_due = false;
   Signal wake;
 
   // The shard that it works on, or is about to; empty if it is idle.
   const std::string& shard() const { return unanswered ? unanswered->shard.id : status.shard; }
+  bool resting() const { return order.rest || status.resting; }
+  void sendToRest() {
+    order.rest = !status.resting;
+    post();
+  }
   // Sends `order` soon.
   void post() {
     order_due = true;

@@ -27,7 +27,7 @@ Shard::End Shard::run(const Assignment& assignment) {
     const bool stopping = wishes_.stop;
     if (stopping) crew_.collectReports();
     const std::optional<Failure> damage = crew_.damage();
-    const bool may_hurry = !stopping && !damage && !wishes_.raced && now() < commit_at_;
+    const bool may_hurry = !stopping && !damage && wishes_.race == Race::kNone && now() < commit_at_;
     std::optional<Checkpoint> rest = may_hurry ? cutFromCommitted(loot) : std::nullopt;
     if (!(rest ? swapTo(std::move(*rest), std::move(loot), 0) : commit(std::move(loot)))) return End::kLost;
     if (damage) throw Error(damage->fault, damage->message);
@@ -38,6 +38,7 @@ Shard::End Shard::run(const Assignment& assignment) {
 
 void Shard::begin(const Assignment& assignment) {
   state_ = assignment.shard;
+  tasks_committed_ = crew_.tasksReported();
   litter_.forget();
   Checkpoint checkpoint;
   Group reads;
@@ -61,7 +62,13 @@ void Shard::begin(const Assignment& assignment) {
 
 std::vector<Task> Shard::awaitCheckpoint() {
   while (!crew_.finished() && !wishes_.stop && !crew_.damage()) {
-    const bool robbed = wishes_.thieves > 0 && now() >= keep_until_;
+    if (wishes_.race == Race::kAhead && now() < commit_at_) {
+      crew_.collectReports();
+      commit_at_ = now();
+      continue;
+    }
+    const bool held = wishes_.race == Race::kHeld;
+    const bool robbed = wishes_.thieves > 0 && now() >= keep_until_ && !held;
     crew_.setDemand(robbed);
     if (robbed && crew_.hasLoot()) {
       std::vector<Task> loot = crew_.takeLoot(wishes_.thieves);
@@ -71,7 +78,7 @@ std::vector<Task> Shard::awaitCheckpoint() {
     }
     if (now() < commit_at_) {
       crew_.changed().waitFor((now() < keep_until_ ? std::min(keep_until_, commit_at_) : commit_at_) - now());
-    } else if (wishes_.raced && digestOf(crew_.tasks()) == digestOf(committed_.tasks)) {
+    } else if (held || (wishes_.race != Race::kNone && digestOf(crew_.tasks()) == digestOf(committed_.tasks))) {
       crew_.changed().wait();
     } else {
       break;
@@ -110,10 +117,12 @@ std::optional<Checkpoint> Shard::cutFromCommitted(std::vector<Task>& loot) {
 
 bool Shard::commit(std::vector<Task> loot) {
   const Instant started = now();
+  const uint64_t reported = crew_.tasksReported();
   // Nothing waits until the puts are spawned, so the checkpoint shows one instant.
   addSample(history_.back(), sample());
   if (!swapTo({crew_.tasks(), crew_.results(), history_}, std::move(loot), crew_.uploader().mark())) return false;
-  commit_time_ = now() - started;
+  commit_time_.note(now() - started);
+  tasks_committed_ = reported;
   litter_.remove(litter_.takeUnused(committed_.tasks, {&committed_.results.tables, &stage_.tables}));
   crew_.mergeTiers(committed_.results.tables, litter_);
   commit_at_ = started + options_.checkpoint_interval;
@@ -142,8 +151,10 @@ bool Shard::swapTo(Checkpoint checkpoint, std::vector<Task> loot, uint64_t mark)
   // Nothing refers to these objects before the swap, so they may be written in any order.
   puts.wait();
   crew_.uploader().awaitDurable(mark);
+  const Instant durable = now();
   const auto version = trouble_.insist(
       prepareSwap(records_.workspace(), records_.shardKey(state_.stamp, state_.id), state_.version, record));
+  trouble_.ledgerTime().note(now() - durable);
   if (!version) return false;
 
   // Whatever is left behind here goes with the end of the run.
@@ -154,6 +165,7 @@ bool Shard::swapTo(Checkpoint checkpoint, std::vector<Task> loot, uint64_t mark)
   committed_ = std::move(checkpoint);
   state_.version = *version;
   state_.record = std::move(record);
+  if (wishes_.race == Race::kAhead) wishes_.race = Race::kNone;
   options_.committed(state_);
   // A steal costs the thief about two checkpoints, so steals at a faster pace cannot pay.
   if (robbed) keep_until_ = now() + std::clamp<Duration>(now() - started, kJobKeepsWork, 10 * kJobKeepsWork);

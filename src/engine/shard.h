@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/fading_peak.h"
 #include "engine/crew.h"
 #include "engine/link.h"
 
@@ -8,7 +9,7 @@ namespace sheaf {
 // What the lead and the user want of a job's shard. Notify the crew's signal after a change.
 struct ShardWishes {
   uint32_t thieves = 0;
-  bool raced = false;  // a checkpoint would decide a race, so it waits until there is progress
+  Race race = Race::kNone;
   bool stop = false;
 };
 
@@ -29,8 +30,9 @@ class Shard {
   // Unless it ends with kDone, the crew must abandon its work. Throws Error(kNotFound) if the
   // assignment's objects are gone.
   End run(const Assignment& assignment);
-  // How long the last checkpoint took.
-  Duration commitTime() const { return commit_time_; }
+  // How long the slower checkpoints have lately taken.
+  Duration commitTime() const { return commit_time_.value(); }
+  uint64_t uncommittedTasks() const { return crew_.tasksRun() - tasks_committed_; }
 
  private:
   void begin(const Assignment& assignment);
@@ -57,7 +59,8 @@ class Shard {
   History history_;
   Counters inherited_;
   Checkpoint committed_;
-  Duration commit_time_{};
+  FadingPeak commit_time_{kCommitHalfLife};
+  uint64_t tasks_committed_ = 0;
   Instant commit_at_;
   Instant keep_until_;
   Group removals_;

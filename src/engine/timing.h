@@ -24,6 +24,9 @@ constexpr Duration kLeadRenewal = 500ms;
 constexpr Duration kLeadLapse = 1500ms;
 // A new lead waits this long for jobs to say which shards they hold.
 constexpr Duration kRollCall = 1500ms;
+// A lead is slow if the ledger takes this much longer to answer it than so many times what it takes for the others.
+constexpr Duration kSlowLead = 100ms;
+constexpr int kSlowLeadFactor = 4;
 // A job that cannot reach a living lead for this long replaces it, if nobody else can either.
 constexpr Duration kLonelyLead = 5s;
 
@@ -39,13 +42,22 @@ constexpr Duration kGatherSureLoot = 250ms;
 // has been idle for kLinkSilence.
 constexpr Duration kOrphanPatience = 1s;
 
-// A job that is asked for work, and gives none for this long, gets a rival.
-constexpr Duration kRivalPatience = 1500ms;
-// What it gives counts only if it is then left alone for this long.
+// A shard's last checkpoint is often empty and quick, so a slow one is remembered for a while.
+constexpr Duration kCommitHalfLife = 5s;
+// A job that has kept others waiting for work this long in all gets a rival.
+constexpr Duration kRivalPatience = 1s;
+// The count starts anew only if what it gives lets it be left alone for this long.
 constexpr Duration kWorthwhileLoot = 750ms;
-// One that its rival beats counts as slow for a while. It sits out the next seconds, and the first of each stage.
-constexpr Duration kSlowMemory = 30s;
-constexpr Duration kSlowRest = 5s;
+// The two are compared this long after the rival's first task. One that runs tasks so many times as fast as the
+// holder gets some more time to make up for the holder's head start.
+constexpr Duration kHeat = 750ms;
+constexpr uint64_t kWinningPace = 2;
+constexpr Duration kLongestChase = 3s;
+// A job that has kept up is not held in a heat for this long, as it may be feeding all the others.
+constexpr Duration kTrust = 10s;
+// A job that its rival beats takes no work for this long, and for twice as long each further time.
+constexpr Duration kFirstRest = 15s;
+constexpr Duration kLongestRest = 240s;
 
 // After failing to reach a server: the pause before the next try, and how long the job counts as troubled.
 constexpr Duration kRetryPause = 1s;

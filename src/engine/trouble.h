@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/fading_peak.h"
 #include "base/retry.h"
 #include "engine/host.h"
 #include "engine/timing.h"
@@ -15,6 +16,8 @@ class Trouble {
   bool recent() const { return now() < until_; }
   // The store or the ledger is out of reach now, so nothing can be committed.
   bool stalled() const { return stalls_ > 0; }
+  // How long the ledger's slower answers have lately taken.
+  FadingPeak& ledgerTime() { return ledger_time_; }
 
   void note(const std::string& message) {
     if (!recent()) host_.notify({.kind = Notice::kWarning, .message = message + "; trying again"});
@@ -35,6 +38,7 @@ class Trouble {
   Host& host_;
   Instant until_;
   size_t stalls_ = 0;
+  FadingPeak ledger_time_{kCommitHalfLife};
 };
 
 }  // namespace sheaf

@@ -62,6 +62,8 @@ class Cluster::JobHost final : public Host {
     World& world = cluster_.world;
     if (notice.kind == Notice::kWarning) world.trace("warns: {}", notice.message);
     if (notice.kind == Notice::kSteal) ++world.seen["steal"];
+    if (notice.kind == Notice::kSlow) ++world.seen["slow job"];
+    if (notice.kind == Notice::kSlow) world.trace("hears that {} is slow", notice.job);
     if (notice.kind == Notice::kTakeover) ++world.seen["takeover"];
     if (notice.kind == Notice::kCheckpoint && notice.job.ends_with("-stand-in")) ++world.seen["stand-in"];
     drive_.files_acknowledged = std::max(drive_.files_acknowledged, counter(notice.counters, "files_read"));
@@ -128,7 +130,7 @@ Run Cluster::drive(Group& jobs, const std::string& kind, const Bytes& parameters
 }
 
 void Cluster::keepJob(Node machine, Drive& drive) {
-  if (machine > 0 && world.chance(0.3)) sleepFor(world.spread(1ms, 3s));
+  if (machine > 0 && !walkers_each && world.chance(0.3)) sleepFor(world.spread(1ms, 3s));
   while (drive.run.live()) {
     runProcess(machine, "job", [&](Repository& repository, Workspace& workspace) {
       std::optional<Run> ended;
@@ -154,7 +156,7 @@ void Cluster::keepJob(Node machine, Drive& drive) {
 std::optional<Run> Cluster::runJob(Workspace& workspace, Repository& repository, Drive& drive) {
   const SimProcess& process = *SimProcess::current();
   const JobOptions options{.name = process.name,
-                           .walkers = static_cast<uint32_t>(world.between(1, kMaxWalkers)),
+                           .walkers = walkers_each.value_or(world.between(1, kMaxWalkers)),
                            .advertised_host = std::to_string(process.machine),
                            .watches = process.machine < 2,
                            .checkpoint_interval_ms = checkpoint_interval_ms_};

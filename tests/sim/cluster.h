@@ -35,6 +35,8 @@ class Cluster {
   // The same store and ledger without faults or waiting, for checks.
   Repository truth;
   Workspace records{truth.store(), truth.ledger(), truth.sealer()};
+  // For runs whose times are compared: all jobs start at once, with so many walkers.
+  std::optional<uint32_t> walkers_each;
 
  private:
   class JobHost;

@@ -25,7 +25,8 @@ struct Options {
   bool trace = false;
 };
 
-const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload}, {"nights", nightsWorkload}};
+const std::map<std::string, Workload> kWorkloads = {
+    {"tally", tallyWorkload}, {"straggler", stragglerWorkload}, {"nights", nightsWorkload}};
 
 // Shared by the worker processes.
 struct Progress {

@@ -26,6 +26,10 @@ TEST(Simulator, TheEngineKeepsEveryAcknowledgedEntry) {
   }
 }
 
+TEST(Simulator, ASlowJobDoesNotSetTheLengthOfARun) {
+  EXPECT_TRUE(sweep(stragglerWorkload, "straggler", 80).contains("slow job"));
+}
+
 TEST(Simulator, NightsKeepThePromises) {
   const auto seen = sweep(nightsWorkload, "nights", 60);
   for (const char* event :

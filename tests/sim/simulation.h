@@ -20,6 +20,8 @@ struct Simulation {
 using Workload = void (*)(Simulation&);
 // The engine alone, with a program whose every task leaves a mark.
 void tallyWorkload(Simulation& simulation);
+// The same twice, with no fault but that one machine turns slow in the second run. That must cost little time.
+void stragglerWorkload(Simulation& simulation);
 // Some nights of real backups, of a filesystem that changes meanwhile.
 void nightsWorkload(Simulation& simulation);
 

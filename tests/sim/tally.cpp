@@ -145,23 +145,17 @@ class Acknowledged {
   std::map<Bytes, uint64_t> attempts_;
 };
 
-}  // namespace
-
-void tallyWorkload(Simulation& simulation) {
-  World& world = simulation.world;
+// Runs the program inside `around`, and checks what it leaves.
+void tally(Simulation& simulation, const Shape& shape,
+           const std::function<void(const std::function<void()>&)>& around) {
   Cluster& cluster = simulation.cluster;
-  const Shape shape{.entries = world.between(2, 150),
-                    .fan_out = world.pick(std::array{2U, 3U, 10U, 100U}),
-                    .width = world.between(1, 4),
-                    .row_padding = world.chance(0.5) ? 0U : 600U,
-                    .task_ns = world.spread(20ms, 1s).count()};
   Acknowledged acknowledged(cluster);
   simulation.monitor.committed = [&](const Checkpoint& checkpoint) {
     acknowledged.add(tableOf(checkpoint.results.tables, kWritten));
   };
   Run run;
   Group jobs;
-  simulation.nemesis.harass([&] {
+  around([&] {
     run = cluster.drive(jobs, "tally", encode(shape),
                         [](Repository& repository, ByteView parameters, Services& services) {
                           return std::make_unique<Tally>(repository.store(), decode<Shape>(parameters), services);
@@ -175,6 +169,56 @@ void tallyWorkload(Simulation& simulation) {
     const uint64_t counted = counter(run.counters, name);
     if (counted != shape.entries) fail(Fault::kFailed, "{} is {} for {} entries", name, counted, shape.entries);
   }
+}
+
+// Delays what the machine exchanges with the source, with the store, or with everybody.
+void hobble(Cluster& cluster, Node machine, Duration lag) {
+  World& world = cluster.world;
+  const Node only = world.pick(std::array{kSource, kStore, machine});
+  world.trace("FAULT machine {} lags by {:.2f} s towards {}", machine, toSeconds(lag), only);
+  for (Node other = kSource; other < cluster.machines; ++other) {
+    if (only == machine || only == other) world.lag[{machine, other}] = world.lag[{other, machine}] = lag;
+  }
+}
+
+}  // namespace
+
+void tallyWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  const Shape shape{.entries = world.between(2, 150),
+                    .fan_out = world.pick(std::array{2U, 3U, 10U, 100U}),
+                    .width = world.between(1, 4),
+                    .row_padding = world.chance(0.5) ? 0U : 600U,
+                    .task_ns = world.spread(20ms, 1s).count()};
+  tally(simulation, shape, [&](const auto& work) { simulation.nemesis.harass(work); });
+}
+
+void stragglerWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  Cluster& cluster = simulation.cluster;
+  if (cluster.machines == 1) return;
+  cluster.walkers_each = world.between(1, 3);
+  Shape shape{.fan_out = world.pick(std::array{2U, 3U, 10U}),
+              .width = world.between(2, 16),
+              .task_ns = world.spread(50ms, 300ms).count()};
+  shape.entries = world.between(5, 40) * shape.width * *cluster.walkers_each * cluster.machines;
+  Duration took{};
+  const auto timed = [&](const auto& work) {
+    const Instant started = now();
+    work();
+    took = now() - started;
+  };
+  tally(simulation, shape, timed);
+  if (world.seen.contains("slow job")) fail(Fault::kFailed, "a healthy job was taken for slow");
+  const Duration share = took * cluster.machines / (cluster.machines - 1);
+  const Duration lag = world.spread(50ms, 2s);
+  world.later(world.spread(100ms, took),
+              [&] { hobble(cluster, static_cast<Node>(world.below(cluster.machines)), lag); });
+  tally(simulation, shape, timed);
+  world.trace("took {:.1f} s, and {:.1f} s are due to the lost share", toSeconds(took), toSeconds(share));
+  // As for a job that is lost. A lead that turns slow as it closes the run needs some ten round trips for that.
+  if (took > share + std::max<Duration>(15s, 20 * lag))
+    fail(Fault::kFailed, "a slow job cost {:.1f} s beyond its share", toSeconds(took - share));
 }
 
 }  // namespace sheaf::sim

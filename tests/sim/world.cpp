@@ -127,7 +127,7 @@ bool World::reaches(Node from, Node to) const {
 Duration World::latency(Node from, Node to) {
   if (from == to) return spread(5us, 200us);
   const bool slow = now() < std::max(slow_until[from], slow_until[to]);
-  return slow ? spread(10ms, 2s) : spread(usual_latency / 4, usual_latency * 4);
+  return lag[{from, to}] + (slow ? spread(10ms, 2s) : spread(usual_latency / 4, usual_latency * 4));
 }
 
 void World::record(const std::string& line) {

@@ -99,6 +99,7 @@ class World {
   std::vector<SimProcess*> processes;  // the living ones, oldest first
   std::map<Node, int64_t> skew_seconds;
   std::map<Node, Instant> slow_until;
+  std::map<std::pair<Node, Node>, Duration> lag;  // added to each message, by sender and receiver
   Duration usual_latency = 1ms;
   // The share of requests to the store and the ledger that time out, and may still take effect.
   double timeout_share = 0;
