@@ -113,7 +113,7 @@ The plain seeds passed as soon as the audit did. Everything else came from the s
 | hazards, once writes changed sizes | A large file shrank and moved into a new directory, whose walk looks up no small file. Its chunks stayed | the audit sees every changed object's rows, and has such chunks dropped. That costs a second audit, where a lookup of each small file would cost every run |
 | hazards, once there were cache tags: 12 of 3,000 seeds | A directory was listed again if its tag's row disagreed with the live tag. That missed a tag that was rewritten, or removed before it had a row, so the directory stayed excluded until a rescan. | a changed tag marks its directory for step 5, as a move does. A tag that comes late, or is not the version that the catalog has (1 seed in 60,000), does not count, and one that cannot be read is carried over |
 | hazards, once listings had no ids: 1 seed in 20,000 | A rescan could not tell who held a name, and kept the old row. Its holder had turned up elsewhere, and the audit refused the run | the name is doubted, as after any failed lookup |
-| the same, with a quarter of all calls failing | A rescan that goes down the tree keeps all that lies below a directory which it cannot list. Skipped files there lost their notes, and what had moved out from further down had two names. The audit refused both | a rescan starts with the last snapshot's notes, and any unlisted ancestor excuses a second name |
+| the same, with a quarter of all calls failing | A rescan that goes down the tree keeps all that lies below a directory which it cannot list. Skipped files there lost their notes, and what had moved out from further down had two names. The audit refused both. Worse, a directory that left from there later passed for current | a rescan starts with the last snapshot's notes, and where there is a log it sweeps by id what it could not reach. Only excusing the second name, tried first, left 1 seed in 60,000 |
 
 **Excludes.** The rules were first applied along one guessed path for each directory, and the guess was improved twice. A directed test then lost a
 file with two renames. Three ways to be exact were weighed:

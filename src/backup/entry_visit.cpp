@@ -123,6 +123,11 @@ void EntryVisit::name(const NameRow& row) {
   putName(step_, place_, row);
 }
 
+// If neither the listing nor a lookup gave its type, the rules have not judged it yet.
+void EntryVisit::nameKnown(FileType type) {
+  if (type_ != FileType::kUnknown || !leaveOut(type, id_)) name({id_, type});
+}
+
 Node EntryVisit::node() const {
   Node node{capture_.handle, parent_.way};
   if (type_ == FileType::kDirectory && walk_.filter.rules().dependsOnPath()) {
@@ -139,7 +144,7 @@ size_t EntryVisit::takeCaptured() {
 size_t EntryVisit::takeForWalk() {
   if (parent_.way == Way::kNew && parent_.filled && id_) {
     if (const std::optional<FileType> type = walk_.surelyKnown(id_)) {
-      name({id_, *type});
+      nameKnown(*type);
       return 0;
     }
   }
@@ -150,7 +155,7 @@ size_t EntryVisit::takeForWalk() {
   };
   if (!known() && (isUnchanged() || capture())) return 0;
   if (known()) {
-    name({id_, previous_->record.attributes.type});
+    nameKnown(previous_->record.attributes.type);
     return 0;
   }
   name({id_, type_});

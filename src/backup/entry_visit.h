@@ -27,6 +27,7 @@ class EntryVisit {
 
   void recall(ObjectId id);
   void name(const NameRow& row);
+  void nameKnown(FileType type);
   Node node() const;
   size_t takeCaptured();
 

@@ -52,7 +52,10 @@ class Planner {
     if (state_.phase == BackupState::kOpen) return open();
     if (state_.phase == BackupState::kAudit) return endAudit();
     if (finishDeferredWork()) return;
-    if (state_.phase == BackupState::kWalk) {
+    if (state_.may_leave_unseen && hasRows(stage_.tables, kUnlistedTable)) {
+      sweepBelowUnlisted();
+    } else if (state_.phase == BackupState::kWalk) {
+      state_.may_leave_unseen = false;
       state_.phase = state_.logged ? BackupState::kCatchUp : BackupState::kRelist;
       state_.catch_up_began = wallClock();
     } else if (state_.phase == BackupState::kCatchUp) {
@@ -111,7 +114,15 @@ class Planner {
     if (way == Way::kCompare && state_.base && canSweep(context_.source.info(), context_.parameters)) {
       return planSweep(cache(), stage_, width_);
     }
+    state_.may_leave_unseen = state_.logged && state_.base;
     stage_.tasks.push_back(makeTask(BackupTask::kRoot, RootTask{way}));
+  }
+
+  void sweepBelowUnlisted() {
+    if (planMerges(stage_, {kUnlistedTable}, inputDepth(cache()))) return;
+    state_.may_leave_unseen = false;
+    state_.mend_before_drops = true;
+    planSweepBelowUnlisted(cache(), stage_, width_);
   }
 
   // Whatever follows sees a catalog with nothing half done, and cheap to read.

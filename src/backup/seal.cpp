@@ -1,7 +1,6 @@
 #include "backup/seal.h"
 
 #include <algorithm>
-#include <set>
 
 #include "backup/catchup/catch_up.h"
 #include "backup/filter.h"
@@ -37,18 +36,10 @@ bool mayTrim(const BackupContext& context, const BackupState& state) {
   return !state.logged || context.parameters.cross_mounts;
 }
 
-// All below such a directory keeps its old names, and where the log has a gap nothing says which have left.
-bool belowUnlistedDirectory(CatalogView& catalog, ObjectId id) {
-  std::set<ObjectId> passed;
-  for (std::vector<ObjectId> level{id}; !level.empty();) {
-    for (const ObjectId child : std::exchange(level, {})) {
-      for (const Place& place : catalog.places(child, SIZE_MAX)) {
-        if (!catalog.fullyListed(place.parent)) return true;
-        if (passed.insert(place.parent).second) level.push_back(place.parent);
-      }
-    }
-  }
-  return false;
+// Such a directory keeps its old names, and after a gap in the log nothing says which have left it.
+bool inUnlistedDirectory(CatalogView& catalog, ObjectId id) {
+  return std::ranges::any_of(catalog.places(id, SIZE_MAX),
+                             [&](const Place& place) { return !catalog.fullyListed(place.parent); });
 }
 
 [[noreturn]] void refuse(const std::string& why) {
@@ -134,7 +125,7 @@ void Sealing::run(const Task& task, Step& step) {
   if (Reach::runs(task)) return reach_.run(task, step);
   if (!Auditor::runs(task)) return sweepNotes(decode<KeyRange>(task.state), step);
   const auto defect = [&](const Defect& found) {
-    if (found.surplus_names && (mayTrim(context_, state_) || belowUnlistedDirectory(catalog_, found.id)))
+    if (found.surplus_names && (mayTrim(context_, state_) || inUnlistedDirectory(catalog_, found.id)))
       return keepOneName(step, found.id);
     refuse(fmt::format("object {} {}", formatId(found.id), found.what));
   };

@@ -60,6 +60,7 @@ struct BackupState {
   uint64_t directories_met = 0;    // before the last round
   Time catch_up_began;
   uint64_t unused = 0;
+  bool may_leave_unseen = false;  // the walk goes down the tree, and so stops at what it cannot list
 };
 
 // Ids 3 to 15 go into the manifest, and the next run finds them in its base alone: they start empty.
@@ -94,6 +95,8 @@ constexpr TableId kParentsTable = 29;
 constexpr TableId kParentsInput = 30;
 // id -> encode(Outline) (backup/outlines.h).
 constexpr TableId kOutlinesTable = 32;
+// id -> (empty): directories whose listing failed.
+constexpr TableId kUnlistedTable = 33;
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
 
 enum class BackupTask : uint8_t {
@@ -118,6 +121,8 @@ enum class BackupTask : uint8_t {
   kRound,
   kPeel,
   kClimb,
+  kFindUnlisted,
+  kSweepBelow,
 };
 constexpr uint8_t kFirstCatchUpKind = 64;  // to 127
 

@@ -18,6 +18,13 @@ Partitioning sweeping(size_t width) {
   return {BackupTask::kSweep, kRowsPerTask, kIdBytes, static_cast<uint32_t>(std::min(kBatchLanes, (width + 1) / 2))};
 }
 
+Partitioning finding(size_t width) { return {BackupTask::kFindUnlisted, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
+
+void spawnSweepBelow(const Walk& walk, const Node& directory, Step& step) {
+  const NamesTask all{directory, prefixRange(idKey(directory.handle.id))};
+  step.spawn(makeTask(BackupTask::kSweepBelow, all, walk.weighRequests(kBatchLanes)));
+}
+
 size_t sweepObject(Walk& walk, ObjectId id, ByteView stored, Step& step) {
   const std::optional<Previous> previous = walk.asPrevious(id, decodeRecord(stored));
   FileTask file{{{id}, Way::kSweep}, previous->record.attributes.type};
@@ -72,6 +79,34 @@ void runSweep(Walk& walk, const KeyRange& range, Step& step) {
                                [&](size_t i) { return sweepObject(walk, records[i].first, records[i].second, step); });
   if (done < records.size()) rest = records[done].first;
   if (rest) step.spawn(makeTask(how.kind, KeyRange{idKey(*rest), range.to}, how.weight));
+}
+
+void planSweepBelowUnlisted(SegmentCache& cache, Stage& stage, size_t width) {
+  planPartitions(cache, stage.tables[kUnlistedTable], finding(width), stage.tasks);
+}
+
+void runFindUnlisted(Walk& walk, const KeyRange& range, Step& step) {
+  if (spawnPartitions(walk.unlisted, range, finding(walk.source.info().width), step)) return;
+  for (Cursor rows = walk.unlisted.scan(range); rows.row(); rows.next()) {
+    const ObjectId id = keyId(rows.row()->key);
+    spawnSweepBelow(walk, {{id}, Way::kSweep, walk.filter.stateAt(walk.catalog.path(id).value_or(""))}, step);
+  }
+}
+
+void runSweepBelow(Walk& walk, const NamesTask& task, Step& step) {
+  if (spawnNameRanges(walk, walk.catalog.names, BackupTask::kSweepBelow, task, kRowsPerTask, step)) return;
+  for (Cursor rows = walk.catalog.names.scan(task.range); rows.row(); rows.next()) {
+    const NameRow row = decodeName(rows.row()->value);
+    if (row.excluded) continue;
+    Node node{{row.id}, Way::kSweep};
+    if (row.type == FileType::kDirectory) {
+      // With a second name the walk has met it. So the way down has no cycle.
+      if (walk.catalog.places(row.id, 2).size() > 1) continue;
+      node.rules = walk.filter.rules().descend(task.directory.rules, parseNameKey(rows.row()->key).name);
+      if (!walk.unlisted.get(idKey(row.id))) spawnSweepBelow(walk, node, step);
+    }
+    spawnFile(walk, {std::move(node), row.type}, step);
+  }
 }
 
 }  // namespace sheaf

@@ -80,6 +80,7 @@ class Walk {
   TableReader seen;
   TableReader put_off;
   TableReader entered;
+  TableReader unlisted;
   ContentWriter contents;
 
   Budget requests;
@@ -135,6 +136,11 @@ bool canSweep(const SourceInfo& source, const BackupParameters& parameters);
 void planSweep(SegmentCache& cache, Stage& stage, size_t width);
 void salvageSweep(Walk& walk, const KeyRange& range, Step& step);
 void runSweep(Walk& walk, const KeyRange& range, Step& step);
+// The catch-up takes whatever the catalog has for current, wherever it turns up. So after a rescan that went down the
+// tree, these sweep what lies below the directories that it could not list.
+void planSweepBelowUnlisted(SegmentCache& cache, Stage& stage, size_t width);
+void runFindUnlisted(Walk& walk, const KeyRange& range, Step& step);
+void runSweepBelow(Walk& walk, const NamesTask& task, Step& step);
 
 // relist.cpp
 // The directory, or a file in it, is no longer where it was. Without a log, the passes must look for it.

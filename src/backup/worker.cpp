@@ -85,6 +85,10 @@ class BackupWorker final : public Worker {
         return runRecheck(walk_, decode<KeyRange>(state), step);
       case BackupTask::kSweep:
         return runSweep(walk_, decode<KeyRange>(state), step);
+      case BackupTask::kFindUnlisted:
+        return runFindUnlisted(walk_, decode<KeyRange>(state), step);
+      case BackupTask::kSweepBelow:
+        return runSweepBelow(walk_, decode<NamesTask>(state), step);
       case BackupTask::kRound:
         return runRound(walk_, decode<KeyRange>(state), step);
       case BackupTask::kTidy:

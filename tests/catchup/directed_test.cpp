@@ -587,6 +587,42 @@ TEST(CatchUp, ARescanCopesWithWhatLiesFarBelowAnUnreadableDirectory) {
   play(test, {.persistent = false, .lists_ids = false});
 }
 
+TEST(CatchUp, MissesNothingOfAGapInADirectoryThatLeavesAnUnreadableOne) {
+  play([](Scene& scene, MemoryFilesystem& fs) {
+    // With such a rule, a rescan goes down the tree.
+    scene.parameters.excludes = {"/sick/moved/out"};
+    const ObjectId sick = scene.mkdir(kRoot, "sick");
+    const ObjectId moved = scene.mkdir(sick, "moved");
+    const ObjectId deep = scene.mkdir(moved, "deep");
+    const ObjectId written = scene.create(deep, "written");
+    scene.night(BackupMode::kFull);
+    fs.write(written);
+    const ObjectId made = scene.create(deep, "made");
+    scene.create(moved, "out");
+    for (size_t log = 0; log < fs.logs.size(); ++log) fs.dropReaders(log);
+    fs.failing = [&](ObjectId id) { return id == sick; };
+    EXPECT_EQ(scene.night(BackupMode::kRescan, Verdict::kPartial).info.files, 2);
+    fs.rename({sick, "moved"}, {kRoot, "moved"});
+    scene.night(BackupMode::kLog, Verdict::kPartial);
+    fs.failing = [](ObjectId) { return false; };
+    EXPECT_EQ(scene.rows(BackupMode::kLog).at({"moved", "deep", "made"}), made);
+  });
+}
+
+TEST(CatchUp, AppliesTheRulesToAKnownFileWhoseTypeCannotBeLookedUp) {
+  const auto test = [](Scene& scene, MemoryFilesystem& fs) {
+    scene.parameters.excludes = {"*.o"};
+    const ObjectId file = scene.create(kRoot, "file");
+    scene.night(BackupMode::kFull);
+    fs.link(file, {scene.mkdir(kRoot, "new"), "file.o"});
+    std::string_view last_call;
+    fs.before_call = [&](std::string_view call) { last_call = call; };
+    fs.failing = [&](ObjectId id) { return id != kRoot && last_call == "lookUp"; };
+    EXPECT_EQ(scene.night(BackupMode::kLog).info.files, 1);
+  };
+  play(test, {.hides_types = true});
+}
+
 TEST(CatchUp, RefusesToGoOnInAProcessThatHasNoLog) {
   play([](Scene& scene, MemoryFilesystem&) {
     Stage walk;
