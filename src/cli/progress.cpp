@@ -22,7 +22,7 @@ ProgressDisplay::~ProgressDisplay() {
 
 void ProgressDisplay::show(const Notice& notice) {
   if (notice.kind == Notice::kWarning) {
-    if (std::exchange(last_warning_, notice.message) != notice.message) warn(notice.message);
+    if (warnings_.passes(notice.message)) warn(notice.message);
     if (json_) printJson({{"type", "warning"}, {"message", notice.message}});
     return;
   }

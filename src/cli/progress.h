@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/fiber.h"
+#include "base/repeat_filter.h"
 #include "cli/session.h"
 #include "engine/host.h"
 
@@ -34,7 +35,7 @@ class ProgressDisplay {
   Instant logged_ = now();
   std::deque<Reading> readings_;
   std::map<uint64_t, uint64_t> seen_;  // the last notice of each lead
-  std::string last_warning_;
+  RepeatFilter warnings_;
 };
 
 }  // namespace sheaf

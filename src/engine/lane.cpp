@@ -111,6 +111,7 @@ Lane::End Lane::receiveMessages(FrameStream& frames) {
     if (!within(patience_, [&] { frame = frames.receive(); })) return End::kStuck;
     if (abandoned_) return End::kAbandoned;
     auto message = decode<WalkerMessage>(frame.record);
+    if (!message.warning.empty()) floor_.host.notify({.kind = Notice::kWarning, .message = message.warning});
 
     const uint64_t newly_run = message.tasks_run - std::exchange(tasks_run, message.tasks_run);
     unreported_ += newly_run;

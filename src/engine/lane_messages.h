@@ -59,6 +59,7 @@ struct WalkerMessage {
   // Waiting tasks that the daemon knows. Handing these back needs no report, and so seals nothing.
   std::vector<uint64_t> returned;
   bool running_dry = false;  // its queue is empty, and it has room for more
+  std::string warning;       // for the user
 };
 
 // Removes every `stride`-th task, starting with the oldest. Old tasks are the large ones, so this
