@@ -6,6 +6,7 @@ import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
 from harness import Bench, Figures, Sheaf, peak_memory, process_cpu_seconds, simfs, timed, wait_until
 from servers import Etcd, Minio
@@ -171,26 +172,52 @@ def crowd(bench: Bench) -> Figures:
     return figures
 
 
-def commits(bench: Bench) -> Figures:
-    """100 busy jobs that commit ever more often, until the lead or the ledger cannot follow. No run is finished."""
+def tasks_of_machine() -> int:
+    return int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2])
+
+
+def load(bench: Bench, count: int, intervals: tuple[float, ...]) -> Figures:
+    """Busy jobs that do little but commit, at each of those intervals. No run is finished."""
     figures: Figures = {}
-    count, window = bench.scaled(100), 4
-    for seconds in (0.2, 0.05, 0.01):
+    most_tasks = int(Path("/proc/sys/kernel/pid_max").read_text()) * 3 // 4
+
+    def watch(seconds: float) -> None:
+        for _ in range(round(seconds * 10)):
+            time.sleep(0.1)
+            figures["tasks"] = max(figures.get("tasks", 0), tasks_of_machine())
+            assert figures["tasks"] < most_tasks, f"the machine is running out of process ids: {figures}"
+
+    for seconds in intervals:
         with bench.site(1000 * MILLION, mds=8) as site:
             backup = site.repo.start("backup", site.source, "--jobs", count, "--walkers", 1,
                                      "--checkpoint-interval", seconds)
-            wait_until(lambda: len(backup.lines("steal")) >= count - 1, "every job to have a shard")
+
+            def all_busy() -> bool:
+                watch(0.5)
+                return any(line["busy_walkers"] >= count for line in backup.lines("progress"))
+
+            wait_until(all_busy, "every job to have a shard")
             # Walkers that wait for the source leave the cores to the commits.
             simfs("set", site.source, "--latency-us", 3_000_000, "--slots", 1_000_000)
-            time.sleep(4)
+            watch(4)
             pids = backup.pids("job")
             cpu, began = [process_cpu_seconds(pid) for pid in pids], backup.lines("checkpoint")[-1]["seconds"]
-            time.sleep(window)
+            window = timed(lambda: watch(4))
             busiest = max(process_cpu_seconds(pid) - before for pid, before in zip(pids, cpu))
             times = [line["seconds"] - began for line in backup.lines("checkpoint") if line["seconds"] > began]
-            figures |= {f"{seconds}_commits/s": len(times) / max(times), f"{seconds}_lead_cpu": busiest / window,
-                        f"{seconds}_takeovers": len(backup.lines("takeover"))}
+            figures |= {f"{seconds}_commits/s": len(times) / max(times, default=1),
+                        f"{seconds}_lead_cpu": busiest / window, f"{seconds}_takeovers": len(backup.lines("takeover"))}
     return figures
+
+
+def commits(bench: Bench) -> Figures:
+    """100 jobs that commit ever more often, until the lead or the ledger cannot follow."""
+    return load(bench, bench.scaled(100), (0.2, 0.05, 0.01))
+
+
+def thousand(bench: Bench) -> Figures:
+    """The same with 1,000 jobs, at the default interval."""
+    return load(bench, bench.scaled(1000), (2,))
 
 
 def restore(bench: Bench) -> Figures:
@@ -259,4 +286,4 @@ def stalled_store(bench: Bench) -> Figures:
 
 
 BENCHMARKS = (full, first, tenth, four, small, real, huge, shapes, churn, jobs, cores, restore, memory, large, interval,
-              division, crowd, commits)
+              division, crowd, commits, thousand)
