@@ -16,7 +16,9 @@ const Command kCommand("walker", "", [](CLI::App& app) -> Action {
     // A short run may end before all of its walkers have started.
     if (!tolerate(Fault::kUnavailable, [&] { first = FrameStream(*daemon).receive(); })) return Exit::kComplete;
     Site site(decode<SiteAddress>(first.record));
-    runWalker(*daemon, site.workspace().store, site.workspace().sealer, site.factory());
+    std::string warning;
+    site.onWarning([&](const std::string& message) { warning = message; });
+    runWalker(*daemon, site.workspace().store, site.workspace().sealer, site.factory(), &warning);
     return Exit::kComplete;
   };
 });

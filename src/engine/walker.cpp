@@ -31,14 +31,14 @@ void work(Uplink& uplink, Store& store, Sealer& sealer, const ProgramFactory& fa
 
 }  // namespace
 
-void runWalker(Stream& daemon, Store& store, Sealer& sealer, const ProgramFactory& factory) {
+void runWalker(Stream& daemon, Store& store, Sealer& sealer, const ProgramFactory& factory, std::string* warning) {
   Uplink uplink{FrameStream(daemon)};
   tolerate(Fault::kUnavailable, [&] {
     uplink.setup = decode<WalkerSetup>(uplink.frames.receive().record);
     race({[&] {
             while (true) {
               sleepFor(kHeartbeat);
-              uplink.send({});
+              uplink.send({.warning = warning != nullptr ? std::exchange(*warning, {}) : ""});
             }
           },
           [&] {

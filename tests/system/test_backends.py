@@ -8,8 +8,9 @@ import time
 import pytest
 
 from faulty_proxy import FaultyProxy, SilentServer
-from programs import BIN, run
+from programs import BIN, Sheaf, run
 from servers import Etcd, Minio, free_port
+from trees import write
 
 pytestmark = pytest.mark.sanitized
 
@@ -92,6 +93,30 @@ def test_store_waits_for_a_cluster_that_is_only_slow(owned, minio):
     proxies = [owned(FaultyProxy, minio.address, crawl) for _ in range(6)]
     contract("store", f"s3:http://{','.join(proxy.address for proxy in proxies)}/sheaf", minio.env, "ListsOneFolder*")
     assert len(puts) <= 6  # five objects, and the one repeat that it takes to learn the pace
+
+
+def test_store_sends_a_write_again_that_later_ones_have_overtaken(owned, minio):
+    stuck = owned(FaultyProxy, minio.address, lambda *_: None)
+    stuck.held = ["/slow/"]
+    contract("store", f"s3:http://{stuck.address},{minio.address}/sheaf", minio.env, "EndsEveryWrite*")
+
+
+def test_a_store_that_stands_still_gets_a_warning_from_jobs_and_walkers(owned, minio, tmp_path):
+    proxy = owned(FaultyProxy, minio.address, lambda *_: None)
+    repo = owned(Sheaf, f"s3:http://{proxy.address}/sheaf", minio.env)
+    repo("init", "--ledger", tmp_path / "ledger")
+    for number in range(2001):  # too many to restore without jobs
+        write(tmp_path / "tree" / str(number), b"contents")
+    one = ["--jobs", 1, "--walkers", 1]
+    repo.backup(tmp_path / "tree", *one)
+    proxy.held = ["/packs/"]
+    commands = [repo.start("backup", tmp_path / "tree", "--full", *one),
+                repo.start("restore", "latest", tmp_path / "out", *one)]
+    for command in commands:
+        command.wait_for("warning", lambda line: "unanswered" in line["message"])
+    proxy.held = []
+    for command in commands:
+        assert command.wait().stderr.count("the S3 store has left a request unanswered") == 1
 
 
 def test_store_gives_up_when_nothing_answers(minio):
