@@ -5,22 +5,27 @@
 #
 #   round.sh COMMAND N
 #
-#   serve    starts the round's simfs servers, or starts them again: FILES tiny files of some SHAPE, and an empty target
-#   start    starts or resumes the backup, and the restore of round 0's snapshot. FAULTS are the recorder's;
+#   serve    starts the round's simfs servers, or starts them again: FILES of some SIZES and SHAPE, and an empty target
+#   start    starts or resumes the backup, and the restore of the snapshot of round BASE (0). FAULTS are the recorder's;
 #            ONLY is backup or restore; RATE is the churn's; JOB, RESTORE and JUDGE are further options.
 #   judge    judges again
-#   lose     notes in both records that the machines LOST are about to be lost
+#   note     notes in both records that FAULT (lose-machine) is about to strike the machines STRUCK
 #   stop     kills what the round runs on this machine
+#   env      prints the variables for sheaf, and SOURCE
+#
+# With SOURCE_OF=M the round uses round M's source. With NIGHT_OF=M it uses its repository too, and so is an incremental
+# from the change log, without a restore; `serve` then changes CHANGES files. Only these rounds may have an N over 19.
 #
 # It needs site.sh's variables; TARGET_HOSTS, BACKUP_HOSTS, RESTORE_HOSTS and WATCH_HOSTS, which take no faults and one
 # round each in turn; HOST, this machine's name; and the folders WORK, and RECORDS for check.py.
 set -euo pipefail
 here=$(dirname "$(readlink -f "$0")")
 site=$here/../../bench/site.sh
-n=${2:?the number of the round, 0 to 19}
+n=${2:?the number of the round}
 : "${HOST:?}" "${WORK:?}"
 work=$WORK/round$n
-source_port=$((7000 + 400 * n)) target_port=$((7200 + 400 * n))
+source_round=${NIGHT_OF:-${SOURCE_OF:-$n}}
+source_port=$((7000 + 400 * source_round)) target_port=$((7200 + 400 * n))
 read -ra watchers <<<"$WATCH_HOSTS"
 watcher=${watchers[n % ${#watchers[@]}]}
 read -ra job <<<"${JOB:-}"
@@ -28,9 +33,11 @@ read -ra restore_options <<<"${RESTORE:-}"
 read -ra judge_options <<<"${JUDGE:-}"
 read -ra shape <<<"${SHAPE:-}"
 
-eval "$("$site" env round0)"
+[[ -z ${NIGHT_OF:-} ]] || ONLY=backup
+eval "$(PORT=$((7000 + 400 * ${BASE:-0})) "$site" env "round${BASE:-0}")"
 base_repository=$SHEAF_REPOSITORY base_source=$SOURCE
-eval "$(PORT=$source_port "$site" env "round$n")"
+variables=$(PORT=$source_port "$site" env "round${NIGHT_OF:-$n}")
+eval "$variables"
 target=simfs://${TARGET_HOSTS%% *}:$target_port
 scratch=(--scratch "$SHEAF_REPOSITORY-scratch")
 
@@ -86,20 +93,25 @@ watch_restore() {
   judge restore
 }
 
-note_loss() { # KIND HOSTS
+note() { # KIND HOSTS
   local host
-  for host in $LOST; do
+  for host in $STRUCK; do
     if ! wanted "$1" || ! HOST=$host among "$2"; then continue; fi
-    echo "{\"at\": $(date +%s.%N), \"type\": \"fault\", \"fault\": \"lose-machine\", \"job\": \"$host-\"}" \
-      >>"$RECORDS/$1$n.notes.json"
+    echo "{\"at\": $(date +%s.%N), \"type\": \"fault\", \"fault\": \"${FAULT:-lose-machine}\"," \
+      "\"job\": \"$host-\"}" >>"$RECORDS/$1$n.notes.json"
   done
 }
 
 serve() {
-  if among "$SIMFS_HOSTS"; then
-    PORT=$source_port "$site" simfs "$HOST" "$work/source" --files "$FILES" --sizes tiny --seed $((n + 1)) "${shape[@]}"
+  if [[ -n ${NIGHT_OF:-} ]]; then
+    if among "$watcher"; then simfs churn "$SOURCE" --files "$CHANGES" --seed "$n" & fi
+    return
   fi
-  if among "$TARGET_HOSTS"; then
+  if ((source_round == n)) && among "$SIMFS_HOSTS"; then
+    PORT=$source_port "$site" simfs "$HOST" "$work/source" --files "$FILES" --sizes "${SIZES:-tiny}" --seed $((n + 1)) \
+      "${shape[@]}"
+  fi
+  if wanted restore && among "$TARGET_HOSTS"; then
     SIMFS_HOSTS=$TARGET_HOSTS PORT=$target_port "$site" simfs "$HOST" "$work/target" --preset empty
   fi
   if among "$watcher" && [[ ! -e $work/made ]]; then sheaf init && touch "$work/made"; fi
@@ -108,11 +120,11 @@ serve() {
 start() {
   if wanted backup; then
     among "$watcher" && watch_backup &
-    among "$BACKUP_HOSTS" && take_part backup "$BACKUP_HOSTS" $((6000 + 10 * n)) backup "$SOURCE" -- &
+    among "$BACKUP_HOSTS" && take_part backup "$BACKUP_HOSTS" $((3000 + 20 * n)) backup "$SOURCE" -- &
   fi
   if wanted restore; then
     among "$watcher" && watch_restore &
-    among "$RESTORE_HOSTS" && SHEAF_REPOSITORY=$base_repository take_part restore "$RESTORE_HOSTS" $((6500 + 10 * n)) \
+    among "$RESTORE_HOSTS" && SHEAF_REPOSITORY=$base_repository take_part restore "$RESTORE_HOSTS" $((3010 + 20 * n)) \
       restore latest "$target" "${restore_options[@]}" -- "${scratch[@]}" &
   fi
 }
@@ -122,7 +134,8 @@ case $1 in
   serve | start) setsid "$0" "in-session" "$n" "$1" >>"$RECORDS/round$n.$HOST.log" 2>&1 </dev/null ;;
   in-session) echo $$ >>"$work/sessions" && "$3" ;;
   judge) for kind in backup restore; do if among "$watcher" && wanted $kind; then judge $kind; fi; done ;;
-  lose) if among "$watcher"; then note_loss backup "$BACKUP_HOSTS" && note_loss restore "$RESTORE_HOSTS"; fi ;;
+  note) if among "$watcher"; then note backup "$BACKUP_HOSTS" && note restore "$RESTORE_HOSTS"; fi ;;
+  env) echo "$variables" ;;
   stop)
     touch "$work/sessions"
     ps -o pid= --sid "$(paste -sd, "$work/sessions")" 2>/dev/null | xargs -r kill -KILL || true
