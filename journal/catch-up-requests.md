@@ -40,7 +40,7 @@ suggest how: a subtree near the root moves during the very rounds that spread th
 only for late ones, and a first run looks up no small file at all (2113b44).
 
 Nights still took the exact way in a directory that had gained entries, which is every new one. In a night of 1.2 billion files the names took 90 s. Users move
-known files into new directories, and each cost a lookup. The table of arrivals now gives their types, unless anything has been dropped since it was written.
+known files into new directories, and each cost a lookup. The table of arrivals now gives their types.
 In the rig below, with 5 s of day churn before the night, that stage went from 701 GETs and 289 MB to 212 and 118 MB.
 
 ## Outlines

@@ -106,7 +106,7 @@ The plain seeds passed as soon as the audit did. Everything else came from the s
 | 2 of 12,000 seeds that all had rules on paths | Settling pieced together a path that never existed, and a rule matched it | see below |
 | the judge | A directory that died before it was read again kept stale attributes, unlisted | it is marked old and listed; the oracle now checks directories' times |
 | the oracle, once it counted links: 36 of 1,000 seeds | A link that was renamed late was absent if its file had another name | see below |
-| hazards, 1 seed in 4,000 | A directory moved while its lookups failed. When they succeeded the records were gone, and what its old path excluded stayed out | a lookup that changes a directory's name has the rules applied again |
+| hazards, 1 seed in 4,000 | A directory moved while its lookups failed. When they succeeded the records were gone, and what its old path excluded stayed out | a lookup that changes a directory's name, or fails, has the rules applied again, and so has a walk that names a known one |
 | hazards, 1 seed in 15,000 | After a gap, what had left an unreadable directory had two names, and the audit refused every run | one name is kept, and the other carried over |
 | hazards, 1 seed in 100,000 | The rules were applied on the shortest way up from a late mover, which had never existed, and kept a stub that the settled path did not exclude | no path is guessed any more: see below |
 | the oracle, once it asked that a file's names had existed together: 581 of 5,000 seeds | A link that moved twice got two names | see below |
@@ -127,6 +127,7 @@ file with two renames. Three ways to be exact were weighed:
 Nearly every directory has one state, since a row at a place where it did not arrive late was true at the instant. The set replaced the search for a likely
 path, the pins, and the notion of a steady path; settling no longer knows of the rules. Reading that code again showed two more holes, each now a test. A dead
 directory has no type, and was judged as a file. And when the 8 rounds ran out, the snapshot was still called `complete`: nine nested moves did that in a quiet run.
+That is now an error, and there are 32 rounds, since cache tags that kept changing used up 8 in 1 seed of 100,000.
 
 **Links.** Without an order of the records, `b` to `a` and then `a` to `x` looks like `a` to `x` and then `b` to `a`: one link, or two. A file first claimed as many places as
 it has links, and got a name too many if some links lay outside. The records alone cannot decide it, so the source is asked: a name was held at the

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "backup/catchup/marks.h"
+
 namespace sheaf {
 namespace {
 
@@ -123,9 +125,13 @@ void EntryVisit::name(const NameRow& row) {
   putName(step_, place_, row);
 }
 
-// If neither the listing nor a lookup gave its type, the rules have not judged it yet.
 void EntryVisit::nameKnown(FileType type) {
-  if (type_ != FileType::kUnknown || !leaveOut(type, id_)) name({id_, type});
+  // If neither the listing nor a lookup gave its type, the rules have not judged it yet.
+  if (type_ == FileType::kUnknown && leaveOut(type, id_)) return;
+  name({id_, type});
+  if (type == FileType::kDirectory && walk_.filter.rules().dependsOnPath() && entry_.held != NameRow{id_, type}) {
+    step_.put(kMovedDirectories, idKey(id_), {});
+  }
 }
 
 Node EntryVisit::node() const {

@@ -107,6 +107,6 @@ constexpr uint32_t kMostFollowRounds = 100;
 // After so many, a file that has lost every claim gets name~id.
 constexpr uint32_t kMostClaimRounds = 8;
 // After so many, a name that is still wrongly excluded is reported as an error.
-constexpr uint32_t kMostRuleRounds = 8;
+constexpr uint32_t kMostRuleRounds = 32;
 
 }  // namespace sheaf

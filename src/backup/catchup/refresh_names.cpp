@@ -68,6 +68,8 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   } else if (outcome.code != Outcome::kGone) {
     failLookup(step, dirty.place, dirty.old, outcome.error);
     row = dirty.old;
+    // Settling may take the name away.
+    if (row && !row->excluded) tools.notePathChanged(row->id, row->type, step);
   }
   const auto holds = [](const std::optional<NameRow>& name, ObjectId id) {
     return name && !name->excluded && name->id == id;
