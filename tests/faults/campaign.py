@@ -194,7 +194,9 @@ class Campaign:
             full = ["--full"] if self.options.kind == "full" else []
             outcome = self.struck(["backup", self.source.url, *full], self.source, faults)
         finally:
-            churn.kill()
+            # Killed in the midst of setting an mtime, it would leave a change that no log shows.
+            churn.signal_all(signal.SIGTERM)
+            wait_until(lambda: not churn.pids(), "the end of the churn")
         self.report(*outcome)
 
     def restore(self, faults: list[str], alone: bool = False) -> None:
