@@ -2,6 +2,8 @@
 
 // Changes to a whole filesystem. None keeps state for each file, so any size of namespace will do.
 
+#include <atomic>
+
 #include "simfs/churn/user.h"
 
 namespace sheaf::simfs {
@@ -13,7 +15,9 @@ struct Share {
 };
 
 // A working day: changes of every kind at `rate` a second (0 for no limit), most in a few busy places.
-Tally churnFor(User& user, const Generator& generator, uint64_t seed, Duration duration, double rate);
+// Once `stop` is set it finishes the changes that it has begun, and returns.
+Tally churnFor(User& user, const Generator& generator, uint64_t seed, Duration duration, double rate,
+               const std::atomic<bool>& stop = false);
 
 // What a night's backup finds: `files` different files changed, unevenly, among ten times as many log records.
 Tally changeFiles(User& user, const Generator& generator, uint64_t seed, uint64_t files, Share share);

@@ -38,13 +38,14 @@ class Day {
     for (uint64_t& place : busy_places_) place = dice();
   }
 
-  Tally run(Duration duration, double rate) {
+  Tally run(Duration duration, double rate, const std::atomic<bool>& stop) {
     end_ = now() + duration;
     Group changes;
     for (size_t writer = 0; writer < kLongWriters; ++writer) changes.spawn([this] { holdFilesOpen(); });
     // Changes start on time however long they take, as those of many users do. A second is made up for at most.
     double due = 0;
     for (Instant last = now(); now() < end_; sleepFor(kTick)) {
+      if (stop) end_ = now();
       const Duration passed = now() - last;
       last += passed;
       due = rate > 0 ? std::min(due + rate * toSeconds(passed), rate + 1) : kChangesInFlight;
@@ -339,8 +340,9 @@ const std::array<Day::Kind, 17> Day::kKinds = {{
 
 }  // namespace
 
-Tally churnFor(User& user, const Generator& generator, uint64_t seed, Duration duration, double rate) {
-  return Day(user, generator, seed).run(duration, rate);
+Tally churnFor(User& user, const Generator& generator, uint64_t seed, Duration duration, double rate,
+               const std::atomic<bool>& stop) {
+  return Day(user, generator, seed).run(duration, rate, stop);
 }
 
 }  // namespace sheaf::simfs

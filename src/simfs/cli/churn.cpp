@@ -1,5 +1,6 @@
 #include "simfs/churn/churn.h"
 
+#include <csignal>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -15,6 +16,9 @@ namespace {
 // What one thread does without strain.
 constexpr double kRateForEachThread = 10'000;
 constexpr uint64_t kFilesForEachThread = 20'000;
+
+// A change of several steps that is cut short can leave a state that no log record tells of.
+std::atomic<bool> terminated = false;
 
 struct Options {
   std::string url;
@@ -45,12 +49,13 @@ Tally change(const Options& options, const Url& url, Share share) {
   if (options.files > 0) return changeFiles(user, generator, options.seed, options.files, share);
   if (options.chgrp > 0) return changeGroups(user, generator, options.seed, options.chgrp, share);
   const auto duration = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.seconds));
-  return churnFor(user, generator, options.seed, duration, options.rate / static_cast<double>(share.count));
+  return churnFor(user, generator, options.seed, duration, options.rate / static_cast<double>(share.count), terminated);
 }
 
 int churn(const Options& options) {
   const Url url = parseUrl(options.url);
   if (!url.path.empty()) fail(Fault::kUsage, "churn changes a whole filesystem: leave out the path {}", url.path);
+  if (options.seconds > 0) std::signal(SIGTERM, [](int) { terminated = true; });
   const unsigned threads = threadsFor(options);
   const Instant start = now();
   std::mutex mutex;
@@ -75,7 +80,7 @@ const Command kCommand("churn", "Change files as users do", [](CLI::App& app) ->
   auto options = std::make_shared<Options>();
   app.add_option("url", options->url, "simfs://host:port")->required();
   CLI::App* what = app.add_option_group("What to do")->require_option(1);
-  what->add_option("--seconds", options->seconds, "Make changes of every kind for this long")
+  what->add_option("--seconds", options->seconds, "Make changes of every kind for this long, or until SIGTERM")
       ->check(CLI::Range(0.0, 1e8));
   what->add_option("--files", options->files, "Change this many files, among ten times as many log records");
   what->add_option("--chgrp", options->chgrp, "Change the group of this many files");
