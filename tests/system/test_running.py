@@ -18,9 +18,9 @@ def source(simfs_up):
     return simfs_up("--mds", 2, "--oss", 2, "--files", FILES, "--sizes", "tiny")
 
 
-def start_slow(repo, source, *options):
+def start_slow(repo, source, *options, jobs=2):
     """A run that goes on until its cap is lifted, and its first acknowledged files."""
-    backup = repo.start("backup", source, *SMALL, "--max-ops", 1000, *options)
+    backup = repo.start("backup", source, "--jobs", jobs, *SMALL[2:], "--max-ops", 1000, *options)
     return backup, backup.wait_for("checkpoint", lambda line: line["saved"] > 0)["saved"]
 
 
@@ -84,14 +84,31 @@ def test_aborted_run_ends_and_publishes_nothing(repo, source):
     repo("abort", code=1)
 
 
-def test_stuck_walker_and_paused_job_are_replaced(repo, source):
-    backup, _ = start_slow(repo, source)
+@pytest.mark.parametrize("jobs", [1, 2])
+def test_stuck_walker_is_replaced(repo, source, jobs):
+    backup, _ = start_slow(repo, source, jobs=jobs)
     stuck = backup.pids("walker")[0]
     os.kill(stuck, signal.SIGSTOP)
-    backup.wait_for("warning", lambda line: "stuck" in line["message"])
     wait_until(lambda: stuck not in backup.pids(), "the stuck walker to go")
-    os.kill(backup.pids("job")[0], signal.SIGSTOP)
-    backup.wait_for("takeover")
+    if jobs == 1:  # Otherwise a rival may be quicker, and win the shard.
+        backup.wait_for("warning", lambda line: "stuck" in line["message"])
+    repo("limit", "--max-ops", 0)
+    assert backup.wait().summary["files"] == FILES
+
+
+def changes_of_hands(backup):
+    """How often a shard has been taken over, or won by a rival."""
+    writers = {(line["shard"], line["job"]) for line in backup.lines("checkpoint")}
+    return len(backup.lines("takeover")) + len(writers) - len(dict(writers))
+
+
+@pytest.mark.parametrize("paused", [0, 1])
+def test_paused_job_is_replaced(repo, source, paused):
+    backup, _ = start_slow(repo, source)
+    backup.wait_for("progress", lambda line: line["busy_walkers"] == 4 and line["saved"] > 1000)
+    before = changes_of_hands(backup)
+    os.kill(backup.pids("job")[paused], signal.SIGSTOP)
+    wait_until(lambda: changes_of_hands(backup) > before, "its shard to go to the other job")
     repo("limit", "--max-ops", 0)
     assert backup.wait().summary["files"] == FILES
 
