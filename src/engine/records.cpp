@@ -47,6 +47,12 @@ void RunRecords::removeShardsBefore(uint64_t stamp) {
 }
 
 void RunRecords::removeAll() {
+  Group removal;
+  removal.spawn([this] {
+    std::vector<std::string> objects;
+    workspace_.store.list(objectKey(""), [&](const Store::Entry& entry) { objects.push_back(entry.key); });
+    workspace_.store.remove(objects);
+  });
   // Keys are listed before runs, so none can belong to a run that is yet to open.
   std::vector<std::string> keys;
   for (const char* folder : {"shards/", "leads/"}) {
@@ -58,10 +64,7 @@ void RunRecords::removeAll() {
         keys, [&](const std::string& key) { return key.starts_with(shardFolder(run.id)) || key == leadKey(run.id); });
   }
   removeKeys(workspace_.ledger, keys);
-
-  std::vector<std::string> objects;
-  workspace_.store.list(objectKey(""), [&](const Store::Entry& entry) { objects.push_back(entry.key); });
-  workspace_.store.remove(objects);
+  removal.wait();
 }
 
 }  // namespace sheaf
