@@ -41,29 +41,28 @@ void Races::settle() {
     const bool rival_won = decided && !record.fenced && record.writer == race.rival;
     end(shard, race, rival_won);
     race.rival.clear();
-    race.generation = record.generation;
     // Otherwise the holder's commit was on its way already. That proves nothing, so the next rival need not wait.
     if (!decided || rival_won || race.kept_up) watches_.erase(current);
   }
 }
 
 void Races::watch(const Holders& holders) {
-  std::erase_if(watches_, [&](const auto& pair) {
-    const auto& [shard, watch] = pair;
-    if (!watch.rival.empty()) return false;
+  const Duration elapsed = now() - std::exchange(watched_at_, now());
+  // Then those who have got something from a holder are half idle too.
+  const bool starved =
+      std::ranges::all_of(holders, [](const auto& pair) { return pair.second->status.spare_tasks == 0; });
+  for (auto next = watches_.begin(); next != watches_.end();) {
+    const auto current = next++;
+    auto& [shard, watch] = *current;
+    if (!watch.rival.empty()) continue;
     const auto holder = holders.find(shard);
-    if (holder == holders.end() || holder->second->status.job != watch.holder) return true;
-    return watch.generation != recordOf(shard).generation && now() - watch.last_asked > kWorthwhileLoot;
-  });
-  const Instant instant = now();
-  for (const auto& [id, holder] : holders) {
-    if (holder->order.thieves == 0) continue;
-    const Watch fresh{holder->status.job, recordOf(holder->shard()).generation};
-    Watch& watch = watches_.try_emplace(holder->shard(), fresh).first->second;
-    if (watch.last_asked == watched_at_) watch.waited += instant - watched_at_;
-    watch.last_asked = instant;
+    const bool held = holder != holders.end() && holder->second->status.job == watch.holder;
+    watch.waited += held && (starved || holder->second->order.thieves > 0) ? elapsed : -elapsed / kForgiveness;
+    if (!held || watch.waited < 0s) watches_.erase(current);
   }
-  watched_at_ = instant;
+  for (const auto& [id, holder] : holders) {
+    if (holder->order.thieves > 0) watches_.try_emplace(holder->shard(), Watch{holder->status.job});
+  }
 }
 
 const ShardBoard::Entry* Races::enter(Member& idle) {
@@ -89,6 +88,7 @@ bool Races::compare(Watch& race, Member& holder, const Member& rival) {
   const bool heat_over = now() >= race.heat_ends;
   const uint64_t holder_tasks = holder.status.uncommitted_tasks;
   const bool outrun = rival_tasks > kWinningPace * (holder_tasks - std::min(race.head_start, holder_tasks));
+  if (outrun) holder.trusted_until = {};
   const bool trusted = now() < holder.trusted_until;
   race.kept_up = !outrun && (heat_over || trusted);
   if (race.kept_up && !trusted) holder.trusted_until = now() + kTrust;

@@ -18,7 +18,7 @@ class Races {
 
   // Ends the races whose shard has had a commit, and calls the losers off.
   void settle();
-  // Notes which holders have been asked for work, and have given none, or too little to keep a thief busy.
+  // Notes how long each holder keeps idle jobs waiting.
   void watch(const Holders& holders);
   // The shard that this idle member should race for, if any. It then counts as the rival.
   const ShardBoard::Entry* enter(Member& idle);
@@ -31,10 +31,9 @@ class Races {
  private:
   struct Watch {
     std::string holder;
-    uint64_t generation = 0;
     Duration waited{};  // by idle jobs, for its work
-    Instant last_asked;
     std::string rival;
+    uint64_t generation = 0;  // that the rival started from
     uint64_t head_start = 0;  // the holder's, in tasks
     Instant heat_ends;
     Instant hold_ends;  // at the latest: the rival may never start, or never get its commit through

@@ -171,9 +171,14 @@ void tally(Simulation& simulation, const Shape& shape,
   }
 }
 
-// Delays what the machine exchanges with the source, with the store, or with everybody.
+// Delays what the machine exchanges with the source, the store or everybody; or makes its requests to the source queue.
 void hobble(Cluster& cluster, Node machine, Duration lag) {
   World& world = cluster.world;
+  if (world.chance(0.4)) {
+    world.trace("FAULT machine {} sends one request in {:.2f} s", machine, toSeconds(lag));
+    world.gap[{machine, kSource}] = lag;
+    return;
+  }
   const Node only = world.pick(std::array{kSource, kStore, machine});
   world.trace("FAULT machine {} lags by {:.2f} s towards {}", machine, toSeconds(lag), only);
   for (Node other = kSource; other < cluster.machines; ++other) {

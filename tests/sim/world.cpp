@@ -127,7 +127,9 @@ bool World::reaches(Node from, Node to) const {
 Duration World::latency(Node from, Node to) {
   if (from == to) return spread(5us, 200us);
   const bool slow = now() < std::max(slow_until[from], slow_until[to]);
-  return lag[{from, to}] + (slow ? spread(10ms, 2s) : spread(usual_latency / 4, usual_latency * 4));
+  Instant& sent = busy_until_[{from, to}];
+  sent = std::max(sent, now()) + gap[{from, to}];
+  return (sent - now()) + lag[{from, to}] + (slow ? spread(10ms, 2s) : spread(usual_latency / 4, usual_latency * 4));
 }
 
 void World::record(const std::string& line) {

@@ -100,6 +100,7 @@ class World {
   std::map<Node, int64_t> skew_seconds;
   std::map<Node, Instant> slow_until;
   std::map<std::pair<Node, Node>, Duration> lag;  // added to each message, by sender and receiver
+  std::map<std::pair<Node, Node>, Duration> gap;  // between two messages on a narrow wire
   Duration usual_latency = 1ms;
   // The share of requests to the store and the ledger that time out, and may still take effect.
   double timeout_share = 0;
@@ -120,6 +121,7 @@ class World {
   std::multimap<Instant, std::function<void()>> actions_;
   Signal scheduled_;
   std::map<std::pair<Node, Node>, Instant> cut_until_;
+  std::map<std::pair<Node, Node>, Instant> busy_until_;
 };
 
 }  // namespace sheaf::sim
