@@ -48,16 +48,13 @@ void Races::settle() {
 
 void Races::watch(const Holders& holders) {
   const Duration elapsed = now() - std::exchange(watched_at_, now());
-  // Then those who have got something from a holder are half idle too.
-  const bool starved =
-      std::ranges::all_of(holders, [](const auto& pair) { return pair.second->status.spare_tasks == 0; });
   for (auto next = watches_.begin(); next != watches_.end();) {
     const auto current = next++;
     auto& [shard, watch] = *current;
     if (!watch.rival.empty()) continue;
     const auto holder = holders.find(shard);
     const bool held = holder != holders.end() && holder->second->status.job == watch.holder;
-    watch.waited += held && (starved || holder->second->order.thieves > 0) ? elapsed : -elapsed / kForgiveness;
+    watch.waited += held && holder->second->order.thieves > 0 ? elapsed : -elapsed / kForgiveness;
     if (!held || watch.waited < 0s) watches_.erase(current);
   }
   for (const auto& [id, holder] : holders) {
