@@ -136,6 +136,14 @@ read once more, in a stage that exists only if a name was looked up. fanotify me
 the first record of a name tells. What is left is a record between the two cuts, or a file that moves during the look. It keeps every possible name,
 since a lost link is worse than an extra one, and is listed. Its count of links is read anew: the record's gave two names to files that had lost a link and then died (8 of 4,000 seeds).
 
+**What exactness cost.** Nothing that could be measured. 2 million tiny files, the builds in turn, on the shared machine at a load near 50. Medians, in seconds:
+
+| | Runs of each | Before | After |
+|---|---|---|---|
+| A night of 50,000 changed files | 10 | 0.91 | 0.88 |
+| A full run under 5,000 changes a second | 3 | 6.5 | 6.2 |
+| The same, with two rules on paths | 3 | 22.4 (7.1 to 23.5) | 13.8 (11.8 to 15.9) |
+
 With evenly spread churn, leaving out the second cut failed none of 15,000 seeds: the real cuts read all logs at once,
 so little falls between their reads. Two thirds of the seeds now make bursts of changes there.
 
