@@ -83,7 +83,7 @@ watch_backup() {
     sleep 0.2
   done 2>/dev/null
   simfs mark "$SOURCE" >"$work/to"
-  kill "$churn" || true
+  kill "$churn" 2>/dev/null || true
   judge backup
 }
 
