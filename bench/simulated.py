@@ -4,6 +4,7 @@ import os
 import signal
 import time
 import zlib
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -196,7 +197,11 @@ def load(bench: Bench, count: int, intervals: tuple[float, ...]) -> Figures:
                 watch(0.5)
                 return any(line["busy_walkers"] >= count for line in backup.lines("progress"))
 
-            wait_until(all_busy, "every job to have a shard")
+            try:
+                wait_until(all_busy, "every job to have a shard")
+            except TimeoutError as error:
+                error.add_note(f"{Counter(line['type'] for line in backup.lines())} {backup.lines('progress')[-1:]}")
+                raise
             # Walkers that wait for the source leave the cores to the commits.
             simfs("set", site.source, "--latency-us", 3_000_000, "--slots", 1_000_000)
             watch(4)

@@ -5,7 +5,7 @@
 namespace sheaf {
 
 Crew::Crew(Host& host, Store& store, Trouble& trouble, WalkerSetup setup, size_t walkers)
-    : uploader_(store, trouble), floor_{host, trouble, uploader_, std::move(setup)} {
+    : uploader_(store, trouble, walkers), floor_{host, trouble, uploader_, std::move(setup)} {
   floor_.changed = [this] { feed(); };
   while (lanes_.size() < walkers) lanes_.emplace_back(floor_);
 }

@@ -4,19 +4,24 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMaxBytesOnTheirWay = 192 * kMiB;
-// Bounds the number of puts as well.
-constexpr size_t kLeastCharge = 2 * kMiB;
+// A put may take a thread. A machine of many small jobs must not run out of them when the store is slow.
+constexpr size_t kPutsForEachWalker = 12;
+constexpr size_t kMaxPuts = 96;
 
 }  // namespace
 
-Uploader::Uploader(Store& store, Trouble& trouble) : store_(store), trouble_(trouble), bytes_(kMaxBytesOnTheirWay) {}
+Uploader::Uploader(Store& store, Trouble& trouble, size_t walkers)
+    : store_(store),
+      trouble_(trouble),
+      bytes_(kMaxBytesOnTheirWay),
+      least_charge_(kMaxBytesOnTheirWay / std::clamp(walkers * kPutsForEachWalker, kPutsForEachWalker, kMaxPuts)) {}
 
 void Uploader::add(Object object) {
   struct Put {
     Budget::Lease lease;
     Object object;
   };
-  Budget::Lease lease = bytes_.take(std::max(object.bytes.size(), kLeastCharge));
+  Budget::Lease lease = bytes_.take(std::max(object.bytes.size(), least_charge_));
   const uint64_t number = next_++;
   pending_.insert(number);
   puts_.spawn([this, number, put = std::make_shared<Put>(Put{std::move(lease), std::move(object)})] {

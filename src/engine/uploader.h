@@ -11,9 +11,9 @@ namespace sheaf {
 // Moves walkers' objects into the store, many at a time, and knows which are durable.
 class Uploader {
  public:
-  Uploader(Store& store, Trouble& trouble);
+  Uploader(Store& store, Trouble& trouble, size_t walkers);
 
-  // Waits only while too many bytes are on their way.
+  // Waits only while too many bytes, or too many objects for that many walkers, are on their way.
   void add(Object object);
   // Stands for everything that has been added so far.
   uint64_t mark() const { return next_; }
@@ -27,6 +27,7 @@ class Uploader {
   Store& store_;
   Trouble& trouble_;
   Budget bytes_;
+  size_t least_charge_;  // bounds the number of puts
   uint64_t next_ = 0;
   std::set<uint64_t> pending_;
   std::exception_ptr failure_;
