@@ -286,6 +286,8 @@ class Day {
       change.uid = 2000 + user_.below(1000);
     } else {
       change.mtime = static_cast<int64_t>(user_.below(uint64_t{1} << 31));
+      // Setting a time takes two steps, and only the second is logged. This leaves a record if a kill parts them.
+      if (const Errno error = client_.setAttributes(name.entry.id, {})) return error;
     }
     return client_.setAttributes(name.entry.id, change);
   }
