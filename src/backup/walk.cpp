@@ -8,7 +8,7 @@ namespace sheaf {
 namespace {
 
 // For the files and chunks that are tasks of their own.
-constexpr uint64_t kReadMemory = 32 * kMiB; const uint64_t kRM = getenv("XREAD") ? atoi(getenv("XREAD")) * kMiB : kReadMemory;
+constexpr uint64_t kReadMemory = 32 * kMiB;
 constexpr int64_t kClockSlackSeconds = 30;
 
 }  // namespace
@@ -88,7 +88,7 @@ uint32_t Walk::weighEntries(size_t requests, size_t entries) const {
 }
 
 uint32_t Walk::weighBytes(uint64_t bytes) const {
-  return 1 + (source.info().width - 1) * std::min(bytes, kChunkBytes) / kRM;
+  return 1 + (source.info().width - 1) * std::min(bytes, kChunkBytes) / kReadMemory;
 }
 
 }  // namespace sheaf

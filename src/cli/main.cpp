@@ -1,5 +1,4 @@
 #include <malloc.h>
-#include <unistd.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -20,7 +19,7 @@ void prepareProcess() {
   setrlimit(RLIMIT_NOFILE, &files);
   // Packs and chunks come and go all the time; mapping each anew would spend the time on page faults.
   mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
-  mallopt(M_TRIM_THRESHOLD, getenv("XTRIM") ? 512 * kMiB : 64 * kMiB);
+  mallopt(M_TRIM_THRESHOLD, 64 * kMiB);
   // A file size limit is then an error like any full disk.
   std::signal(SIGXFSZ, SIG_IGN);
 }
@@ -68,6 +67,5 @@ Exit runCommand(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   sheaf::prepareProcess();
-  if (argc > 1 && argv[1] == std::string("walker") && getenv("XNICE")) (void)!nice(atoi(getenv("XNICE")));
   return static_cast<int>(sheaf::runCommand(argc, argv));
 }

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kReportRowBytes = 20 * kMiB;
 constexpr size_t kMaxRowBytes = 24 * kMiB;
 // No task starts while this much waits for the daemon: a slow store slows the walker down.
-const size_t kMaxUnsentBytes = (getenv("XUNSENT") ? atoi(getenv("XUNSENT")) : 32) * kMiB;
+constexpr size_t kMaxUnsentBytes = 32 * kMiB;
 constexpr uint64_t kCarefulTasks = 1000;
 constexpr ptrdiff_t kLeastKnownTasks = 4;
 

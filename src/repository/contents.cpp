@@ -8,7 +8,7 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kBlockBytes = kMiB;
-const size_t kPackBytes = (getenv("XPACK") ? atoi(getenv("XPACK")) : 16) * kMiB;
+constexpr size_t kPackBytes = 16 * kMiB;
 
 }  // namespace
 

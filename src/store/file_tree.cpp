@@ -43,11 +43,9 @@ ByteView writeDirectly(int file, ByteView bytes, const std::string& path) {
   if (bytes.size() < kDirectFromBytes || fcntl(file, F_SETFL, O_DIRECT) != 0) return bytes;
   // Not from the heap, where aligned buffers among the objects left more in gaps than in use.
   size_t mapped = 2 * kDirectWriteBytes;
-  static std::mutex m; static std::vector<void*> spare; void* buffer = nullptr;
-  { std::lock_guard l(m); if (!spare.empty()) { buffer = spare.back(); spare.pop_back(); } }
-  if (!buffer) buffer = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* buffer = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (buffer == MAP_FAILED) failSystem("cannot write " + path);
-  const std::shared_ptr<void> mapping(buffer, [mapped](void* start) { if (getenv("XBUF")) { std::lock_guard l(m); spare.push_back(start); } else munmap(start, mapped); });
+  const std::shared_ptr<void> mapping(buffer, [mapped](void* start) { munmap(start, mapped); });
   std::align(kDirectWriteBytes, kDirectWriteBytes, buffer, mapped);
   // One huge page is one segment of a request to the disk, where small pages are 512.
   madvise(buffer, kDirectWriteBytes, MADV_HUGEPAGE);
