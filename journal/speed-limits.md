@@ -73,10 +73,34 @@ the thief often got a crumb: whatever lay in the pool, or the half of the one wa
 | The heap on huge pages, against 1.4 million page faults | 60,000 to 70,000 faults, and 70 and 74 CPU s against 56. Not kept. |
 | Waves, for `small` | 2.58 to 2.85 GB/s against 2.65 to 2.70 (idle). No gain: files are not what costs here. |
 
-**What limits it** is the CPU, and then the idle jobs. With the repository in memory, on a "disk" of 14.5 GB/s, the huge file took 8.1 s, against 8.4 to
-9.4 s on the disk. A run keeps 16 to 22 cores busy, and all 32 are worth 19. The last runs of `real` were a tenth slower than the earlier ones and the
-baseline's, on another machine. Whether that is the machine or a later commit is not known. Runs 2.7 times as long passed their time limit,
-so the disk's rate over minutes is not known either.
+With the repository in memory, on a "disk" of 14.5 GB/s, the huge file took 8.1 s, against 8.4 to 9.4 s on the disk. A run keeps 16 to 22
+cores busy, and all 32 are worth 19. So a faster disk alone would not help.
+
+**A second profile**, of 16 GiB in one file and by caller: zstd 31%, SHA-256 and AES 19%, simfs and its sockets 21%, the way from walker to
+daemon 12%, the directory store 9%, and most of the rest page faults and copies in the walker. We guessed that faults, and walkers that
+crowd out their daemon, cost the time. ee5f00e ("Try buffers, priorities and pack sizes for contents, and patterns of writing") has the variants. They
+ran in turn on an idle machine, six times each; median (range).
+
+| Seconds | `real` | `small`, 1.2 million files |
+|---|---|---|
+| As it is | 7.10 (6.77–8.11) | 8.01 (7.72–9.51) |
+| The store keeps its aligned buffers, and the heap is not trimmed | 7.10 (6.83–8.03) | 7.91 (7.54–8.23) |
+| Walkers at nice 10 | 6.91 (6.69–7.53) | 8.03 (7.66–8.55) |
+| Packs of 8 MiB, half the reads in flight, a quarter of the unsent bytes | 6.85 (6.53–7.16) | 8.06 (7.20–8.36) |
+| The first two, and half the reads | 7.02 (6.75–7.75) | 7.98 (7.62–8.78) |
+
+Every median lies inside the first row's range, so none was kept.
+
+**What limits it**, by samples of the disk four times a second: the first 0.7 s write almost nothing, and nor do the last 0.3 to 0.8 s. In between
+there are mostly 20 to 70 requests in the disk's queue, and yet it takes only 1.6 to 2.2 GB/s, and 1.0 to 1.6 while all cores are busy. The
+disk is virtual, so it probably competes with the walkers for its host. The floor's test has the host to itself, and writes one
+cached block again and again. A bare program (in the same commit, three runs) gave 3.24 to 4.75 GB/s that way, and 2.68 to 2.79 when it copied fresh bytes into synced
+files of 16 MiB, as the store must. The floor was left as it is. In `small` the queue also runs dry once or twice, we think between rounds of the walk.
+
+**`real` had not lost a tenth.** That came from comparing two machines. In turn on one, the release is level with the baseline.
+
+**The longer runs did not hang.** Runs 2.7 times as long had passed their time limit without output. The disk falls to a third of its
+rate after some 35 GB, so the three rows and their floors take 290 s, and the benchmark printed only after the last. All eight long runs ended.
 
 Not tried: a job that asks for its next shard before its last one is durable, and packs in shared memory in place of the socket.
 
@@ -98,11 +122,20 @@ many jobs the ledger can carry. It stays at 2 s.
 
 ## Where the lead and the ledger give out
 
-A thousand jobs on one machine found no limit: they ran out of cores first. A load test with as many filled the machine, and passed its time limit. What works is
-100 jobs whose source is slowed once each has a shard, so that they do little but commit (`./dev bench commits`). The directory ledger follows up
-to about 2,000 commits a second, with the lead at a third of a core. Asked for five times that, it kept its pace in one run. In another it fell to 75 a second, with a
-takeover; whether other work on the disk caused that is not known. At the default
-interval 2,000 a second is about 3,800 jobs. etcd's limit was not measured.
+`./dev bench commits` has 100 jobs whose source is slowed once each has a shard, so that they do little but commit. The directory ledger
+gives out before the lead. etcd's limit was not measured.
+
+**The same test with 1,000 jobs once filled the machine**, and passed its time limit without output. We suspected memory, but 100 jobs took
+under 3 GiB. It was threads. A put to a directory takes one, a job could have 96 under way, and the machine has 32,768 process ids.
+Walkers report by the clock, however far the store is behind, so the limit is reached whenever puts are slow.
+
+| Change | Before | After |
+|---|---|---|
+| A folder of drafts for each process (59c38d7) | On a shared machine, 100 jobs saved 16,500 files in 5.7 s. Of the threads sampled, over 900 waited for the lock of `~drafts`, whose holder must wait for a core. | 3.5 million files in 5.5 s (one run each). On an idle machine the old build passed `commits` too, and 20 million tiny files are level: 1,064,000 (1,060–1,067) a second against 1,063,000 (979–1,080). |
+| Twelve puts for each walker, and 96 at most (3b63c22) | With the first change alone, two of three runs of 1,000 jobs reached 24,600 threads, where the test now stops. Without either, two of three gave no result in 50 s, and one had 249 takeovers. | At most 16,400 threads in the eight runs that ended. Jobs of 8 walkers or more are unchanged. |
+
+Walkers at nice 10 did not break the queue at the lock. What remains is overload. Two runs of ten never had all jobs busy within a minute.
+In the one that we looked into, only 485 jobs had joined, while those saved 13 million files: the first take the cores from the rest.
 
 ## The trade-offs, and where each is
 
