@@ -100,7 +100,8 @@ files of 16 MiB, as the store must. The floor was left as it is. In `small` the 
 **`real` had not lost a tenth.** That came from comparing two machines. In turn on one, the release is level with the baseline.
 
 **The longer runs did not hang.** Runs 2.7 times as long had passed their time limit without output. The disk falls to a third of its
-rate after some 35 GB, so the three rows and their floors take 290 s, and the benchmark printed only after the last. All eight long runs ended.
+rate after some 35 GB, so the three rows and their floors take 290 s, and the benchmark printed only after the last. That is the likely cause:
+eight long runs ended. A ninth, of `huge`, was cut off by a limit of 150 s that it shared with `small`; alone they take 68 and 80 s.
 
 Not tried: a job that asks for its next shard before its last one is durable, and packs in shared memory in place of the socket.
 
