@@ -91,6 +91,14 @@ def next_line(record: list[Line], kind: str, after: Line, same: str) -> float:
     return next((float(line["at"]) for line in later), math.inf)
 
 
+def first_commit(record: list[Line], takeover: Line, fault: Line) -> float:
+    """When the successor's first checkpoint showed. The machine that prints those may be paused, so status counts too."""
+    later = (line for line in open_statuses(record) if line["asked"] > takeover["at"])
+    owners = ((float(line["at"]), line["shards"].get(takeover["shard"])) for line in later)
+    shown = next((at for at, job in owners if job and not job.startswith(fault["job"])), math.inf)
+    return min(shown, next_line(record, "checkpoint", takeover, "shard"))
+
+
 def is_newer(record: list[Line], takeover: Line, fault: Line) -> bool:
     """Whether status showed, after the fault, that the shard did not exist yet. Then a later fault cost it."""
     between = (line for line in open_statuses(record) if fault["at"] < line["asked"] and line["at"] < takeover["at"])
@@ -106,7 +114,7 @@ def recovery(record: list[Line], fault: Line) -> float:
     for takeover in of(record, "takeover"):
         if 0 < takeover["at"] - fault["at"] < RECOVERY_SECONDS:
             if takeover["job"].startswith(fault["job"]) or not (takeover["job"] or is_newer(record, takeover, fault)):
-                ends.append(next_line(record, "checkpoint", takeover, "shard"))
+                ends.append(first_commit(record, takeover, fault))
     return max(ends) - float(fault["at"])
 
 

@@ -7,7 +7,7 @@
 #
 #   serve    starts the round's simfs servers, or starts them again: FILES of some SIZES and SHAPE, and an empty target
 #   start    starts or resumes the backup, and the restore of the snapshot of round BASE (0). FAULTS are the recorder's;
-#            ONLY is backup or restore; RATE is the churn's; JOB, RESTORE and JUDGE are further options.
+#            ONLY is backup or restore; RATE is the churn's; JOB, RESTORE, JUDGE and CHECK are options.
 #   judge    judges again
 #   note     notes in both records that FAULT (lose-machine) is about to strike the machines STRUCK
 #   stop     kills what the round runs on this machine
@@ -31,6 +31,7 @@ watcher=${watchers[n % ${#watchers[@]}]}
 read -ra job <<<"${JOB:-}"
 read -ra restore_options <<<"${RESTORE:-}"
 read -ra judge_options <<<"${JUDGE:-}"
+read -ra check_options <<<"${CHECK---read-data}"
 read -ra shape <<<"${SHAPE:-}"
 
 [[ -z ${NIGHT_OF:-} ]] || ONLY=backup
@@ -58,7 +59,7 @@ take_part() {
 }
 
 judge_backup() {
-  simfs judge "$SOURCE" --from "$(cat "$work/from")" --to "$(cat "$work/to")" && sheaf check --read-data --json
+  simfs judge "$SOURCE" --from "$(cat "$work/from")" --to "$(cat "$work/to")" && sheaf check "${check_options[@]}" --json
 }
 
 judge_restore() {

@@ -14,7 +14,7 @@ set -euo pipefail
 round=$(dirname "$(readlink -f "$0")")/round.sh
 n=${1:?the number of the first round}
 all=$BACKUP_HOSTS
-export ONLY=backup RATE=0 BACKUP_HOSTS FAULTS
+export ONLY=backup RATE=0 CHECK="" BACKUP_HOSTS FAULTS
 
 watch() { # CASE
   "$round" serve "$n"

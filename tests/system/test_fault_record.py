@@ -52,6 +52,14 @@ def test_a_fault_is_blamed_only_for_shards_that_existed(tmp_path, shards, second
     assert check(record, tmp_path)[1]["recoveries"] == [["lose-machine", seconds]]
 
 
+@pytest.mark.parametrize("owner, seconds", [("b-1", 4), ("a-1", None), ("", 11)])
+def test_status_can_show_a_successor_whose_checkpoint_is_printed_late(tmp_path, owner, seconds):
+    record = true_record()
+    record["after"]["shards"]["t"] = owner
+    record["successor"]["at"] = 14
+    assert check(record, tmp_path)[1]["recoveries"] == [["lose-machine", seconds]]
+
+
 def test_a_lead_that_is_lost_as_the_run_closes_needs_no_successor(tmp_path):
     record = true_record()
     record["after"].update(asked=2.9, at=3.1, run=None, lead=None, shards={})
