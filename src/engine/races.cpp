@@ -26,7 +26,9 @@ void Races::end(const std::string& shard, const Watch& race, bool rival_won) {
     member->post();
   }
   for (Member* member : roster_.members()) {
-    if (rival_won && member->status.job == race.holder) member->sendToRest();
+    if (!rival_won || member->status.job != race.holder) continue;
+    // Over a shard's last few tasks, a rival may be lucky once.
+    if (std::exchange(member->has_lost, true) || now() >= race.heat_ends) member->sendToRest();
   }
 }
 
@@ -54,11 +56,16 @@ void Races::watch(const Holders& holders) {
     if (!watch.rival.empty()) continue;
     const auto holder = holders.find(shard);
     const bool held = holder != holders.end() && holder->second->status.job == watch.holder;
-    watch.waited += held && holder->second->order.thieves > 0 ? elapsed : -elapsed / kForgiveness;
+    if (held && holder->second->order.thieves > 0) {
+      watch.waited += elapsed;
+      watch.last_asked = now();
+    } else {
+      watch.waited += (now() - watch.last_asked < kWorthwhileLoot ? elapsed : -elapsed) / kLootDiscount;
+    }
     if (!held || watch.waited < 0s) watches_.erase(current);
   }
   for (const auto& [id, holder] : holders) {
-    if (holder->order.thieves > 0) watches_.try_emplace(holder->shard(), Watch{holder->status.job});
+    if (holder->order.thieves > 0) watches_.try_emplace(holder->shard(), Watch{holder->status.job, now()});
   }
 }
 

@@ -31,6 +31,7 @@ class Races {
  private:
   struct Watch {
     std::string holder;
+    Instant last_asked;
     Duration waited{};  // by idle jobs, for its work
     std::string rival;
     uint64_t generation = 0;  // that the rival started from

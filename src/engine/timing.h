@@ -46,8 +46,10 @@ constexpr Duration kOrphanPatience = 1s;
 constexpr Duration kCommitHalfLife = 5s;
 // A job that has kept others waiting for work this long in all gets a rival.
 constexpr Duration kRivalPatience = 1s;
-// A second of that is forgiven for every so many in which it is left alone.
-constexpr int kForgiveness = 8;
+// Crumbs leave a thief half idle. So the first moments after a steal count too, at a discount, and only then does the
+// sum fall again, as slowly.
+constexpr Duration kWorthwhileLoot = 2s;
+constexpr int kLootDiscount = 8;
 // The two are compared this long after the rival's first task. One that runs tasks so many times as fast as the
 // holder gets some more time to make up for the holder's head start.
 constexpr Duration kHeat = 750ms;
