@@ -26,9 +26,7 @@ void Races::end(const std::string& shard, const Watch& race, bool rival_won) {
     member->post();
   }
   for (Member* member : roster_.members()) {
-    if (!rival_won || member->status.job != race.holder) continue;
-    // Over a shard's last few tasks, a rival may be lucky once.
-    if (std::exchange(member->has_lost, true) || now() >= race.heat_ends) member->sendToRest();
+    if (rival_won && member->status.job == race.holder) member->sendToRest();
   }
 }
 

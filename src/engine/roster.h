@@ -19,7 +19,6 @@ struct Member {
   std::optional<Instant> stalled_since;
   Standing standing = kHolder;
   Instant trusted_until;  // it has kept up with a rival
-  bool has_lost = false;  // a race
   bool order_due = false;
   Signal wake;
 
