@@ -92,7 +92,7 @@ def next_line(record: list[Line], kind: str, after: Line, same: str) -> float:
 
 
 def first_commit(record: list[Line], takeover: Line, fault: Line) -> float:
-    """When the successor's first checkpoint showed. The machine that prints those may be paused, so status counts too."""
+    """When the successor's first checkpoint showed. Status counts too: whoever prints those may be paused."""
     later = (line for line in open_statuses(record) if line["asked"] > takeover["at"])
     owners = ((float(line["at"]), line["shards"].get(takeover["shard"])) for line in later)
     shown = next((at for at, job in owners if job and not job.startswith(fault["job"])), math.inf)
