@@ -39,7 +39,7 @@ void ProgressDisplay::show(const Notice& notice) {
                {"saved", counter(notice.counters, "files")},
                {"seconds", toSeconds(now() - started_)}});
   } else if (notice.kind == Notice::kSlow && !quiet_) {
-    warn(fmt::format("job {} is far slower than the others; they take its work for a while", notice.job));
+    warn(fmt::format("job {} has kept the others waiting; they take its work for a while", notice.job));
   }
 }
 

@@ -43,13 +43,27 @@ class Job::State {
  private:
   void follow() {
     while (!ended_) {
-      const std::unique_ptr<Link> link = election_.connect(ended_);
+      std::unique_ptr<Link> link;
+      race({[&] { link = election_.connect(ended_); }, [this] { watchShard(); }});
       if (!link) return;
       tolerate(Fault::kUnavailable, [&] { race({[&] { speak(*link); }, [&] { listen(*link); }}); });
       wishes_.thieves = 0;
       wishes_.race = Race::kNone;
       crew_.changed().notifyAll();
       if (resting()) election_.abstain();
+    }
+  }
+
+  // Without a lead, nobody says that the shard is lost. Its uploads may be what keeps the job from reaching one.
+  void watchShard() {
+    while (true) {
+      sleepFor(kRetryPause);
+      if (status_.shard.empty()) continue;
+      tolerate(Fault::kUnavailable, [this] {
+        const ShardState latest = records_.readShard(assignment_.shard.stamp, assignment_.shard.id);
+        dropped_ |= latest.version != assignment_.shard.version && latest.record.writer != options_.name;
+        crew_.changed().notifyAll();
+      });
     }
   }
 
@@ -63,6 +77,7 @@ class Job::State {
       status_.busy_walkers = crew_.busyWalkers();
       status_.spare_tasks = crew_.spareTasks();
       status_.uncommitted_tasks = shard_.uncommittedTasks();
+      status_.committing_ms = shard_.committingFor() / 1ms;
       status_.resting = resting();
       status_.troubled = trouble_.recent();
       status_.stalled = trouble_.stalled();

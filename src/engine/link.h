@@ -28,6 +28,7 @@ struct JobStatus {
   bool has_stand_in = false;
   uint64_t uncommitted_tasks = 0;  // that it has run, and its shard's checkpoint does not show
   uint32_t ledger_ms = 0;          // like commit_ms, for one request to the ledger
+  uint32_t committing_ms = 0;      // how long its present checkpoint has taken so far
   bool resting = false;            // it has proved slow
 };
 
@@ -41,9 +42,10 @@ struct Assignment {
 // How a job stands against another that works on the same shard (engine/races.h).
 enum class Race : uint8_t {
   kNone,
-  kOpen,   // a checkpoint would decide the race, so it waits until there is progress
-  kHeld,   // only the end of the shard is committed
-  kAhead,  // commit now
+  kOpen,     // a checkpoint would decide the race, so it waits until there is progress
+  kHeld,     // only the end of the shard is committed
+  kChasing,  // the same for a rival, which also gives the holder a moment to reach the end first
+  kAhead,    // commit now
 };
 
 struct LeadOrder {

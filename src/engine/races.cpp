@@ -17,6 +17,17 @@ const ShardRecord& Races::recordOf(const std::string& shard) const {
   return open != board_.open().end() ? open->second.state.record : board_.finished().at(shard).record;
 }
 
+bool Races::isExcused(const Member& loser) const {
+  const auto commit_time = [](const Member& member) {
+    return std::max(member.status.commit_ms, member.status.committing_ms) * 1ms;
+  };
+  const auto as_slow = [&](const Member* other) {
+    return other != &loser && 2 * commit_time(*other) > commit_time(loser);
+  };
+  const auto fellows = static_cast<size_t>(std::ranges::count_if(roster_.members(), as_slow));
+  return commit_time(loser) > kRivalPatience && 2 * fellows >= roster_.members().size() - 1;
+}
+
 void Races::end(const std::string& shard, const Watch& race, bool rival_won) {
   for (const std::string& job : {race.holder, race.rival}) {
     Member* member = find(job, shard);
@@ -26,7 +37,7 @@ void Races::end(const std::string& shard, const Watch& race, bool rival_won) {
     member->post();
   }
   for (Member* member : roster_.members()) {
-    if (rival_won && member->status.job == race.holder) member->sendToRest();
+    if (rival_won && member->status.job == race.holder && !isExcused(*member)) member->sendToRest();
   }
 }
 
@@ -78,7 +89,8 @@ const ShardBoard::Entry* Races::enter(Member& idle) {
     watch.head_start = holder->status.uncommitted_tasks;
     watch.rival = idle.status.job;
     watch.generation = recordOf(shard).generation;
-    watch.heat_ends = watch.hold_ends = now() + patience + kHeat;
+    watch.heat_ends = now() + patience + kHeat;
+    watch.hold_ends = watch.heat_ends + kLongestChase;
     return &board_.open().at(shard);
   }
   return nullptr;
@@ -86,7 +98,7 @@ const ShardBoard::Entry* Races::enter(Member& idle) {
 
 bool Races::compare(Watch& race, Member& holder, const Member& rival) {
   const uint64_t rival_tasks = rival.unanswered ? 0 : rival.status.uncommitted_tasks;
-  if (rival_tasks > 0) race.heat_ends = std::min(race.heat_ends, now() + kHeat);
+  if (rival_tasks >= kTellingTasks) race.heat_ends = std::min(race.heat_ends, now() + kHeat);
   const bool heat_over = now() >= race.heat_ends;
   const uint64_t holder_tasks = holder.status.uncommitted_tasks;
   const bool outrun = rival_tasks > kWinningPace * (holder_tasks - std::min(race.head_start, holder_tasks));
@@ -100,15 +112,16 @@ bool Races::compare(Watch& race, Member& holder, const Member& rival) {
 void Races::referee() {
   std::map<const Member*, Race> orders;
   for (auto& [shard, race] : watches_) {
-    const bool holding = now() < race.hold_ends + (race.kept_up ? 0s : kLongestChase);
+    const bool holding = now() < race.hold_ends;
     if (race.rival.empty() && !holding) continue;
     Member* holder = find(race.holder, shard);
     const Member* rival = find(race.rival, shard);
     const bool ahead = holder != nullptr && rival != nullptr && compare(race, *holder, *rival);
     // So a holder that has kept up commits first, unless its uploads are too slow.
     orders[holder] = holding && !race.kept_up ? Race::kHeld : Race::kOpen;
-    orders[rival] = holding ? Race::kHeld : Race::kOpen;
+    orders[rival] = holding ? Race::kChasing : Race::kOpen;
     if (ahead) orders[rival] = Race::kAhead;
+    if (race.kept_up && now() >= race.heat_ends) orders[holder] = Race::kAhead;
   }
   for (Member* member : roster_.members()) {
     if (std::exchange(member->order.race, orders[member]) != orders[member]) member->post();

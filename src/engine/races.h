@@ -43,6 +43,8 @@ class Races {
 
   Member* find(const std::string& job, const std::string& shard) const;
   const ShardRecord& recordOf(const std::string& shard) const;
+  // Whether it waits for a store that keeps half of the others waiting too.
+  bool isExcused(const Member& loser) const;
   void end(const std::string& shard, const Watch& race, bool rival_won);
   // Whether the rival has won the heat.
   static bool compare(Watch& race, Member& holder, const Member& rival);

@@ -21,9 +21,13 @@ Shard::Shard(RunRecords& records, Crew& crew, Trouble& trouble, ShardWishes& wis
       litter_(records.workspace().store, records.run()) {}
 
 Shard::End Shard::run(const Assignment& assignment) {
+  const Instant began = now();
   begin(assignment);
   while (true) {
     std::vector<Task> loot = awaitCheckpoint();
+    if (crew_.finished()) {
+      crew_.changed().awaitFor(std::min(now() - began, kHeat), [this] { return wishes_.race != Race::kChasing; });
+    }
     const bool stopping = wishes_.stop;
     if (stopping) crew_.collectReports();
     const std::optional<Failure> damage = crew_.damage();
@@ -67,7 +71,7 @@ std::vector<Task> Shard::awaitCheckpoint() {
       commit_at_ = now();
       continue;
     }
-    const bool held = wishes_.race == Race::kHeld;
+    const bool held = wishes_.race == Race::kHeld || wishes_.race == Race::kChasing;
     const bool robbed = wishes_.thieves > 0 && now() >= keep_until_ && !held;
     crew_.setDemand(robbed);
     if (robbed && crew_.hasLoot()) {
@@ -131,6 +135,8 @@ bool Shard::commit(std::vector<Task> loot) {
 
 bool Shard::swapTo(Checkpoint checkpoint, std::vector<Task> loot, uint64_t mark) {
   const Instant started = now();
+  committing_since_ = started;
+  const std::shared_ptr<void> over(nullptr, [this](void*) { committing_since_.reset(); });
   const bool robbed = !loot.empty();
   ShardRecord record{.writer = options_.job,
                      .generation = state_.record.generation + 1,

@@ -32,6 +32,7 @@ class Shard {
   End run(const Assignment& assignment);
   // How long the slower checkpoints have lately taken.
   Duration commitTime() const { return commit_time_.value(); }
+  Duration committingFor() const { return committing_since_ ? now() - *committing_since_ : 0s; }
   uint64_t uncommittedTasks() const { return crew_.tasksRun() - tasks_committed_; }
 
  private:
@@ -60,6 +61,7 @@ class Shard {
   Counters inherited_;
   Checkpoint committed_;
   FadingPeak commit_time_{kCommitHalfLife};
+  std::optional<Instant> committing_since_;
   uint64_t tasks_committed_ = 0;
   Instant commit_at_;
   Instant keep_until_;

@@ -50,9 +50,10 @@ constexpr Duration kRivalPatience = 1s;
 // sum fall again, as slowly.
 constexpr Duration kWorthwhileLoot = 2s;
 constexpr int kLootDiscount = 8;
-// The two are compared this long after the rival's first task. One that runs tasks so many times as fast as the
+// The two are compared this long after the rival's first few tasks. One that runs tasks so many times as fast as the
 // holder gets some more time to make up for the holder's head start.
 constexpr Duration kHeat = 750ms;
+constexpr uint64_t kTellingTasks = 8;
 constexpr uint64_t kWinningPace = 2;
 constexpr Duration kLongestChase = 3s;
 // A job that has kept up is not held in a heat for this long, as it may be feeding all the others.

@@ -81,8 +81,8 @@ Cluster::Cluster(World& world)
       ledger(world),
       key{randomBytes(32)},
       truth(store.contents(), ledger.contents(), key),
-      network_(world),
-      checkpoint_interval_ms_(world.spread(50ms, 2s) / 1ms) {
+      checkpoint_interval_ms(world.spread(50ms, 2s) / 1ms),
+      network_(world) {
   world.usual_latency = world.spread(200us, 10ms);
   for (Node machine = 0; machine < machines; ++machine) {
     world.skew_seconds[machine] = static_cast<int64_t>(world.below(600)) - 300;
@@ -159,7 +159,7 @@ std::optional<Run> Cluster::runJob(Workspace& workspace, Repository& repository,
                            .walkers = walkers_each.value_or(world.between(1, kMaxWalkers)),
                            .advertised_host = std::to_string(process.machine),
                            .watches = process.machine < 2,
-                           .checkpoint_interval_ms = checkpoint_interval_ms_};
+                           .checkpoint_interval_ms = checkpoint_interval_ms};
   const ProgramFactory factory = factoryOf(drive.make, repository);
   const Run run = drive.run;
   JobHost host(*this, drive);

@@ -37,6 +37,7 @@ class Cluster {
   Workspace records{truth.store(), truth.ledger(), truth.sealer()};
   // For runs whose times are compared: all jobs start at once, with so many walkers.
   std::optional<uint32_t> walkers_each;
+  uint64_t checkpoint_interval_ms;
 
  private:
   class JobHost;
@@ -48,7 +49,6 @@ class Cluster {
   std::optional<Run> runJob(Workspace& workspace, Repository& repository, Drive& drive);
 
   SimNetwork network_;
-  uint64_t checkpoint_interval_ms_;
   uint64_t processes_ = 0;
   std::map<Node, Instant> down_until_;
   std::vector<Job*> jobs_;

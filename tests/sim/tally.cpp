@@ -203,10 +203,13 @@ void stragglerWorkload(Simulation& simulation) {
   Cluster& cluster = simulation.cluster;
   if (cluster.machines == 1) return;
   cluster.walkers_each = world.between(1, 3);
-  Shape shape{.fan_out = world.pick(std::array{2U, 3U, 10U}),
-              .width = world.between(2, 16),
+  if (world.chance(0.7)) cluster.checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
+  Shape shape{.fan_out = world.pick(std::array{1U, 2U, 3U, 10U}),
+              .width = world.between(2, 32),
               .task_ns = world.spread(50ms, 300ms).count()};
-  shape.entries = world.between(5, 40) * shape.width * *cluster.walkers_each * cluster.machines;
+  // Of a chain, nothing can be stolen.
+  const uint64_t at_once = shape.fan_out == 1 ? 8 : shape.width * *cluster.walkers_each * cluster.machines;
+  shape.entries = world.between(5, 30) * at_once;
   Duration took{};
   const auto timed = [&](const auto& work) {
     const Instant started = now();
