@@ -46,11 +46,8 @@ alone for 750 ms. On 8 virtual machines of one walker, with 4 million files, in 
 | No fault | 12.7, 13.3 | 12.5, 12.9 |
 | One machine at 5 Mbit/s; losing its share alone would give 14.5 | 17.5, 20.4, 29.9 | 14.6, 15.0, 15.0 |
 
-**What is left.** We took that for the whole cause, and it is not. With one machine of four at 5 Mbit/s, later runs of the same build took 48 s
-against 28 with 8 walkers each, and 22 s against 11.5 with one ([promises.md](../docs/promises.md)). In the first, the slow job kept one shard for 17 s, and committed
-some 3,000 files every second or two. Our guess is that it wins each race, since any progress counts; letting only the end of the shard count is untried.
-A slow lead was not measured again. A lead that is cut off from the store between two stages still
-holds the run until the store's client gives up, after 8 s or more.
+We took that for the whole cause, and it was not. With one machine of four at 5 Mbit/s, later runs of the same build took 48 s against 28.
+[heats.md](heats.md) has the rest, and the rules that replaced those above.
 
 **What the simulator found.** Seed 136 of `tally`: the loser of a race read a segment that the next stage had removed. It asked the
 ledger whether it still had the shard, and the swap succeeded, because the shard's key had gone with the stage and a first commit

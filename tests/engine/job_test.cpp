@@ -19,6 +19,7 @@ constexpr uint64_t kNumbers = 20'000;
 struct Numbers {
   uint64_t from = 0;
   uint64_t to = 0;
+  bool chain = false;  // each task leaves just one other, so nothing can be stolen
 };
 
 struct Crash {};
@@ -28,10 +29,10 @@ using Probe = std::function<void(uint64_t)>;
 
 class Counting : public Program {
  public:
-  Counting(Probe probe, Services& services) : probe_(std::move(probe)), services_(services) {}
+  Counting(Numbers all, Probe probe, Services& services) : all_(all), probe_(std::move(probe)), services_(services) {}
 
   void advance(Stage& stage) override {
-    if (std::exchange(stage.name, "count").empty()) return stage.tasks.push_back(makeTask(0, Numbers{0, kNumbers}));
+    if (std::exchange(stage.name, "count").empty()) return stage.tasks.push_back(makeTask(0, all_));
     if (planMerge(stage, 0, 1)) return;
     TableReader table(services_.cache, stage.tables[0]);
     for (Cursor rows = table.scan({}); rows.row(); rows.next()) ++stage.counters["rows"];
@@ -49,7 +50,8 @@ class Counting : public Program {
     size_t width() const override { return 2; }
 
     void run(const Task& task, Step& step) override {
-      const auto [from, to] = decode<Numbers>(task.state);
+      auto [from, to, chain] = decode<Numbers>(task.state);
+      if (chain && to - from > 16) step.spawn(makeTask(0, Numbers{from + 16, std::exchange(to, from + 16), true}));
       if (to - from > 16) return salvage(task, step);
       sleepFor(2ms);
       for (uint64_t number = from; number < to; ++number) {
@@ -61,7 +63,7 @@ class Counting : public Program {
     }
 
     void salvage(const Task& task, Step& step) override {
-      const auto [from, to] = decode<Numbers>(task.state);
+      const auto [from, to, chain] = decode<Numbers>(task.state);
       if (to - from == 1) return step.count("salvaged", from);
       step.spawn(makeTask(0, Numbers{(from + to) / 2, to}));
       step.spawn(makeTask(0, Numbers{from, (from + to) / 2}));
@@ -70,6 +72,7 @@ class Counting : public Program {
     Probe probe;
   };
 
+  Numbers all_;
   Probe probe_;
   Services& services_;
 };
@@ -127,7 +130,7 @@ class FiberWalker : public Process {
 class JobTest : public testing::Test, public Host {
  protected:
   std::unique_ptr<Process> startWalker() override {
-    return std::make_unique<FiberWalker>([this](Stream& daemon) {
+    return std::make_unique<FiberWalker>([this, crawls = new_walkers_crawl_](Stream& daemon) {
       if (!garbage_.empty()) {
         daemon.write(std::exchange(garbage_, {}));
         Signal().wait();
@@ -136,6 +139,10 @@ class JobTest : public testing::Test, public Host {
       const Probe probe = [&](uint64_t number) {
         notified_.await([this] { return !gate_closed_; });
         if (number == 0) sleepFor(std::exchange(first_task_, {}));
+        if (crawls) {
+          ++crawled_;
+          sleepFor(5ms);
+        }
         if (number != poison_) return;
         crash.notifyAll();
         Signal().wait();
@@ -154,13 +161,14 @@ class JobTest : public testing::Test, public Host {
   }
 
   static ProgramFactory factory(const Probe& probe) {
-    return [probe](const std::string&, ByteView, Services& services) {
-      return std::make_unique<Counting>(probe, services);
+    return [probe](const std::string&, ByteView parameters, Services& services) {
+      return std::make_unique<Counting>(decode<Numbers>(parameters), probe, services);
     };
   }
-  sheaf::Run open() { return openRun(workspace_, "count", "count", {}); }
-  std::unique_ptr<Job> makeJob(bool watches) {
-    const JobOptions options{randomName(), 3, "127.0.0.1:0", "127.0.0.1", watches, 5};
+  sheaf::Run open() { return openRun(workspace_, "count", "count", encode(all_)); }
+  std::unique_ptr<Job> makeJob(bool watches, Duration checkpoint_interval = 5ms) {
+    const JobOptions options{randomName(), 3,       "127.0.0.1:0",
+                             "127.0.0.1",  watches, static_cast<uint64_t>(checkpoint_interval / 1ms)};
     return std::make_unique<Job>(workspace_, open(), options, *this, factory_);
   }
   size_t noticed(Notice::Kind kind) const { return std::ranges::count(notices_, kind, &Notice::kind); }
@@ -182,6 +190,9 @@ class JobTest : public testing::Test, public Host {
   std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
   Sealer sealer_{{Bytes(32, 'k')}};
   Workspace workspace_{*store_, *ledger_, sealer_};
+  Numbers all_{0, kNumbers};
+  bool new_walkers_crawl_ = false;
+  uint64_t crawled_ = 0;  // the numbers that those have counted
   std::optional<uint64_t> poison_;
   bool gate_closed_ = false;  // no task ends
   Duration first_task_{};     // the first time that it runs
@@ -260,6 +271,23 @@ TEST_F(JobTest, NobodyWaitsForASlowTask) {
   runFibers([&] {
     expectEachOnce(finish(3));
     EXPECT_EQ(noticed(Notice::kWarning), 0U) << "it ended only because the walker was replaced as stuck";
+  });
+}
+
+TEST_F(JobTest, NobodyWaitsForAJobThatCommitsOftenAndCrawls) {
+  all_.chain = true;
+  new_walkers_crawl_ = true;
+  runFibers([&] {
+    const std::unique_ptr<Job> crawler = makeJob(true);
+    Group running;
+    running.spawn([&] { crawler->run(); });
+    notified_.await([&] { return noticed(Notice::kCheckpoint) > 0 && crawled_ > 0; });
+    new_walkers_crawl_ = false;
+    makeJob(false, 24h)->run();
+    running.wait();
+    expectEachOnce(findRun(workspace_, "count")->counters);
+    EXPECT_LT(crawled_, kNumbers / 2);
+    EXPECT_GT(noticed(Notice::kSlow), 0U);
   });
 }
 
