@@ -203,11 +203,15 @@ std::string Oracle::checkLinks(const SnapshotRows& rows, ObjectId id) const {
 }
 
 std::string Oracle::checkNames(const SnapshotRows& rows) const {
+  std::set<ObjectId> named;
   for (const auto& [place, row] : rows.names) {
     const Place plain = withoutSuffix(place);
     if (!had_.contains({plain, row.id})) return about(row.id, "has a name that it never had during the run");
     if (plain != place && !hasNote(rows, row.id)) return about(row.id, "is renamed and not listed");
-    if (std::string broken = checkLinks(rows, row.id); !broken.empty()) return broken;
+    named.insert(row.id);
+  }
+  for (const ObjectId id : named) {
+    if (std::string broken = checkLinks(rows, id); !broken.empty()) return broken;
   }
   for (const auto& [id, places] : always_) {
     if (!rows.backlinks.contains(id)) return about(id, "is missing");
