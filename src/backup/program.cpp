@@ -58,6 +58,7 @@ class Planner {
       state_.may_leave_unseen = false;
       state_.phase = state_.logged ? BackupState::kCatchUp : BackupState::kRelist;
       state_.catch_up_began = wallClock();
+      state_.catch_up_revision = kCatchUpRevision;
     } else if (state_.phase == BackupState::kCatchUp) {
       catchUp();
     } else if (state_.phase == BackupState::kRelist) {
@@ -243,6 +244,11 @@ class Backup final : public Program {
 
  private:
   BackupContext& context(const BackupState& state) {
+    if (state.phase == BackupState::kCatchUp && state.catch_up_revision != kCatchUpRevision) {
+      fail(Fault::kFailed,
+           "another release of Sheaf began this run's catch-up: finish the run with that, or give it up with `sheaf "
+           "abort`");
+    }
     BackupContext& opened = open();
     if (!state.logged || opened.source.changeLog() != nullptr) return opened;
     fail(Fault::kFailed,

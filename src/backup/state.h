@@ -60,8 +60,12 @@ struct BackupState {
   uint64_t directories_met = 0;    // before the last round
   Time catch_up_began;
   uint64_t unused = 0;
-  bool may_leave_unseen = false;  // the walk goes down the tree, and so stops at what it cannot list
+  bool may_leave_unseen = false;   // the walk goes down the tree, and so stops at what it cannot list
+  uint32_t catch_up_revision = 0;  // of the release that began it
 };
+
+// Raise it whenever the catch-up's working tables or tasks change their meaning.
+constexpr uint32_t kCatchUpRevision = 1;
 
 // Ids 3 to 15 go into the manifest, and the next run finds them in its base alone: they start empty.
 // id -> encode(FileType): objects that the next run must visit whatever the log says. They are files
