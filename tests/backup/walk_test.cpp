@@ -228,5 +228,25 @@ TEST(Walk, AnotherFilesystemIsRefusedUnlessAccepted) {
   });
 }
 
+TEST(Walk, OnlyTheCatchUpOfAnotherReleaseIsRefused) {
+  struct OtherRelease : ForwardingProgram {
+    void advance(Stage& stage) override {
+      backup->advance(stage);
+      auto state = decode<BackupState>(stage.state);
+      if (state.phase == left_in) state.catch_up_revision = 0;
+      stage.state = encode(state);
+    }
+    BackupState::Phase left_in = BackupState::kWalk;
+  };
+  onSite(9, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    makeFiles(filesystem, {kRoot, "some"}, 3);
+    OtherRelease program;
+    EXPECT_EQ(program.run(site).files, 3);
+    makeFiles(filesystem, {kRoot, "more"}, 3);
+    program.left_in = BackupState::kCatchUp;
+    EXPECT_THAT([&] { program.run(site); }, testing::ThrowsMessage<Error>(testing::HasSubstr("another release")));
+  });
+}
+
 }  // namespace
 }  // namespace sheaf
