@@ -31,6 +31,7 @@ Each further rule answers seeds that failed. The workload grew meanwhile, so onl
 | 1% of healthy runs had a job called slow: a rival with a short interval committed while the holder was held | The rival is held too, and a holder that keeps up is told to commit | 79 of 8,000; then none of 12,000 |
 | A job 4 times slower kept a head start of 4 s of work | Paces count from the race's start, and the faster rival gets 3 s to catch up | 10 of 20,000; then none |
 | A holder dribbled out a task a second, which kept a thief just busy | Waiting adds up, and the 2 s after each steal count at an eighth | 7 of 12,000, up to 43 s; then 1, but 5 healthy jobs called slow |
+| A rival that was ahead failed to commit before the lead had heard why, and the race was called off. Its count of tasks also outlived it. The holder's commits then kept in step with the races for a minute. | Such a race starts again at once, from zero | 26 of 100,000 over the limit, up to 64 s, and 49 called slow; then 11, up to 22 s, and 10 |
 | On a chain, a rival finished first by luck | A rival that reaches the end waits as long as it has run, up to 750 ms | 28 of 4,000 called slow; then 3. It costs 0.2 s of the mean. |
 
 Two losers are in the history. Counting half-idle thieves as waiting (2356990) left 4 of 12,000 seeds over the limit and called a
@@ -72,5 +73,6 @@ The heat is what cuts the tail: 9 of 2,000 seeds passed the limit without it, up
 
 ## What is left
 
-A lead that is slow to the store alone pays for that at each change of stage until it loses a race. A walker that hangs while others are idle
+A lead that is slow to the store alone pays for that at each change of stage until it loses a race. Timing its puts would blame it for any stall
+of the store between two stages, when nobody else commits. A walker that hangs while others are idle
 makes its whole job rest. [testing.md](../docs/testing.md#the-fault-simulator) says how many seeds still fail.

@@ -53,7 +53,8 @@ void Races::settle() {
     end(shard, race, rival_won);
     race.rival.clear();
     // Otherwise the holder's commit was on its way already. That proves nothing, so the next rival need not wait.
-    if (!decided || rival_won || race.kept_up) watches_.erase(current);
+    // A rival that was ahead has learnt of it before the lead.
+    if (rival_won || race.kept_up || !(decided || race.overtaken)) watches_.erase(current);
   }
 }
 
@@ -96,7 +97,7 @@ const ShardBoard::Entry* Races::enter(Member& idle) {
   return nullptr;
 }
 
-bool Races::compare(Watch& race, Member& holder, const Member& rival) {
+void Races::compare(Watch& race, Member& holder, const Member& rival) {
   const uint64_t rival_tasks = rival.unanswered ? 0 : rival.status.uncommitted_tasks;
   if (rival_tasks >= kTellingTasks) race.heat_ends = std::min(race.heat_ends, now() + kHeat);
   const bool heat_over = now() >= race.heat_ends;
@@ -106,7 +107,7 @@ bool Races::compare(Watch& race, Member& holder, const Member& rival) {
   const bool trusted = now() < holder.trusted_until;
   race.kept_up = !outrun && (heat_over || trusted);
   if (race.kept_up && !trusted) holder.trusted_until = now() + kTrust;
-  return heat_over && outrun && rival_tasks > holder_tasks;
+  race.overtaken = heat_over && outrun && rival_tasks > holder_tasks;
 }
 
 void Races::referee() {
@@ -116,11 +117,11 @@ void Races::referee() {
     if (race.rival.empty() && !holding) continue;
     Member* holder = find(race.holder, shard);
     const Member* rival = find(race.rival, shard);
-    const bool ahead = holder != nullptr && rival != nullptr && compare(race, *holder, *rival);
+    if (holder != nullptr && rival != nullptr) compare(race, *holder, *rival);
     // So a holder that has kept up commits first, unless its uploads are too slow.
     orders[holder] = holding && !race.kept_up ? Race::kHeld : Race::kOpen;
     orders[rival] = holding ? Race::kChasing : Race::kOpen;
-    if (ahead) orders[rival] = Race::kAhead;
+    if (race.overtaken) orders[rival] = Race::kAhead;
     if (race.kept_up && now() >= race.heat_ends) orders[holder] = Race::kAhead;
   }
   for (Member* member : roster_.members()) {

@@ -39,6 +39,7 @@ class Races {
     Instant heat_ends;
     Instant hold_ends;  // at the latest: the rival may never start, or never get its commit through
     bool kept_up = false;
+    bool overtaken = false;
   };
 
   Member* find(const std::string& job, const std::string& shard) const;
@@ -46,8 +47,7 @@ class Races {
   // Whether it waits for a store that keeps half of the others waiting too.
   bool isExcused(const Member& loser) const;
   void end(const std::string& shard, const Watch& race, bool rival_won);
-  // Whether the rival has won the heat.
-  static bool compare(Watch& race, Member& holder, const Member& rival);
+  static void compare(Watch& race, Member& holder, const Member& rival);
 
   const Roster& roster_;
   ShardBoard& board_;

@@ -22,6 +22,7 @@ Shard::Shard(RunRecords& records, Crew& crew, Trouble& trouble, ShardWishes& wis
 
 Shard::End Shard::run(const Assignment& assignment) {
   const Instant began = now();
+  const std::shared_ptr<void> over(nullptr, [this](void*) { tasks_committed_.reset(); });
   begin(assignment);
   while (true) {
     std::vector<Task> loot = awaitCheckpoint();

@@ -33,7 +33,7 @@ class Shard {
   // How long the slower checkpoints have lately taken.
   Duration commitTime() const { return commit_time_.value(); }
   Duration committingFor() const { return committing_since_ ? now() - *committing_since_ : 0s; }
-  uint64_t uncommittedTasks() const { return crew_.tasksRun() - tasks_committed_; }
+  uint64_t uncommittedTasks() const { return tasks_committed_ ? crew_.tasksRun() - *tasks_committed_ : 0; }
 
  private:
   void begin(const Assignment& assignment);
@@ -62,7 +62,7 @@ class Shard {
   Checkpoint committed_;
   FadingPeak commit_time_{kCommitHalfLife};
   std::optional<Instant> committing_since_;
-  uint64_t tasks_committed_ = 0;
+  std::optional<uint64_t> tasks_committed_;  // during run()
   Instant commit_at_;
   Instant keep_until_;
   Group removals_;
