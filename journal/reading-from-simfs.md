@@ -45,6 +45,11 @@ The second was at first 30 s too. With the servers' clocks 600 s behind, the jud
 a minute would have been missed in the same way with true clocks. The wider window costs one operation a night for each
 file that changed in the two days before a walk, until it is two days old.
 
+The catch-up spared that operation for every file that it found by a name in the log, taking it for new. `test_main_job.py` failed once on
+it: a file was open since before the first run, and was renamed behind the walk. Two `complete` snapshots then had it stale, while it grew five times
+a second. Only a file whose birth is in the log is spared now. The seeds had missed it because their source called every file settled, and so they
+opened no handle before the logs. They now do both.
+
 ## Gaps that no reader can see
 
 A log without readers recorded nothing, so a reader that was dropped and registered again found its old position,

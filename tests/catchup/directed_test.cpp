@@ -289,6 +289,22 @@ TEST(CatchUp, CountsWritersAcrossAFullRunAndARescan) {
   });
 }
 
+TEST(CatchUp, KeepsLookingAtAFileThatMovesInWithAHandleOlderThanTheLog) {
+  const auto test = [](Scene& scene, MemoryFilesystem& fs) {
+    const ObjectId held = scene.create(kTop, "held");
+    fs.openForWriting(held);
+    scene.night(BackupMode::kFull);
+    scene.fill(kRoot, 5);
+    fs.rename({kTop, "held"}, {kRoot, "held"});
+    scene.night(BackupMode::kLog);
+    fs.write(held);
+    const MemorySite::Night night = scene.night(BackupMode::kLog);
+    EXPECT_EQ(counter(night.counters, "files_read"), 1);
+    EXPECT_EQ(night.operations, 1) << "the log shows every writer of the files that it saw being made";
+  };
+  play(test, {.all_recent = true});
+}
+
 TEST(CatchUp, DropsASubtreeThatLeftAndKeepsItsOtherLinks) {
   play([](Scene& scene, MemoryFilesystem& fs) {
     const std::vector<ObjectId> files = scene.fill(scene.mkdir(scene.mkdir(kRoot, "a"), "b"), 1000);

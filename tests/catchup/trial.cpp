@@ -28,7 +28,9 @@ class Trial {
   std::string run(ChurnRule omitted, Counters& tally) {
     MemoryFilesystem& filesystem = site_.filesystem;
     site_.parameters.omitted_rule = static_cast<uint8_t>(omitted);
-    for (uint64_t left = 20 + random_() % 100; left > 0; --left) filesystem.change(kGrowingMix);
+    ChurnMix growing = kGrowingMix;
+    if (filesystem.options.all_recent) growing.hold = mix_.hold = mix_.write = 3;
+    for (uint64_t left = 20 + random_() % 100; left > 0; --left) filesystem.change(growing);
     if (chance(0.5)) sleepFor(1h);
     filesystem.before_call = [this](std::string_view call) { pause(call); };
     filesystem.failing = [this](ObjectId id) { return id != MemoryFilesystem::kRoot && drawError(); };
@@ -40,8 +42,8 @@ class Trial {
     for (int night = 0; night < kNights; ++night) {
       rate_ = night == kNights - 1 ? 0 : oneOf<double>({0.05, 0.3, 0.7});
       changes_ = errors_ = gaps_ = 0;
-      // Nothing tells of a handle that was opened before the logs were.
-      mix_.hold = night > 0 && gap_share_ == 0 ? hold : 0;
+      // Only its recent changes tell of a handle that was opened before the logs were.
+      mix_.hold = filesystem.options.all_recent || (night > 0 && gap_share_ == 0) ? hold : 0;
       site_.parameters.rescan = hazard(0.05);
       site_.parameters.full = hazard(0.03);
       new_rules_ = hazard(0.03);
@@ -95,7 +97,8 @@ class Trial {
             .clock_lag = hazard(0.3) ? 1'000'000 : 0,
             .hides_ids = mounted,
             .hides_types = hazard(0.1),
-            .tag_share = hazard(0.15) ? 0.5 : 0};
+            .tag_share = hazard(0.15) ? 0.5 : 0,
+            .all_recent = !mounted && hazard(0.3)};
   }
 
   // Calls that are in flight together reach the filesystem in any order.

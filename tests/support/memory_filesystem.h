@@ -50,7 +50,8 @@ class MemoryFilesystem {
     int64_t clock_lag = 0;   // of its timestamps, in seconds
     bool hides_ids = false;  // in listings
     bool hides_types = false;
-    double tag_share = 0;  // of new files, which hold a cache tag. The last of `names` is then that of a tag.
+    double tag_share = 0;     // of new files, which hold a cache tag. The last of `names` is then that of a tag.
+    bool all_recent = false;  // as simfs has it for two days: versions are exact, but no file counts as settled
   };
 
   struct Object {

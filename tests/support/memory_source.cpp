@@ -79,6 +79,7 @@ class MemorySource : public Source {
               .root = {MemoryFilesystem::kRoot},
               .opens_by_id = true,
               .lists_ids = filesystem.options.lists_ids,
+              .exact_versions = filesystem.options.all_recent,
               .width = filesystem.options.width},
         log_(filesystem) {}
 
@@ -92,6 +93,7 @@ class MemorySource : public Source {
     if (object == nullptr) return outcome;
     capture = {handle, object->attributes, object->version};
     const Attributes& attributes = capture.attributes;
+    capture.settled = !filesystem.options.all_recent || attributes.type != FileType::kRegular;
     if (outcome.ok() && attributes.type == FileType::kRegular && attributes.size <= request.read_limit &&
         request.known_version != object->version && !(request.skip_linked && attributes.links > 1)) {
       capture.contents = MemoryFilesystem::contents(handle.id, object->version, attributes.size);

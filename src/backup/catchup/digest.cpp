@@ -27,6 +27,7 @@ void noteDirt(const Change& change, bool count_writers, DirtById& dirt, Step& st
   Dirt& own = dirt[change.id];
   if (change.from) own.flags |= Dirt::kLostName;
   if (change.to) own.flags |= Dirt::kTookName;
+  if (change.kind == Change::kBorn) own.flags |= Dirt::kBorn;
   if (!change.from && !change.to) own.flags |= Dirt::kChanged;
   if (count_writers && change.kind == Change::kOpenedForWriting) own.writers.then({1, 0});
   if (count_writers && change.kind == Change::kClosedAfterWriting) own.writers.then({-1, 0});

@@ -58,9 +58,13 @@ void carryWriters(Step& step, ObjectId id, int64_t count) {
   step.put(kCarriedWriters, dirtKey(id, kWritersBefore), encode(Writers{count, 0}));
 }
 
+std::optional<Arrival> arrivalOf(TableReader& arrivals, ObjectId id) {
+  const std::optional<Bytes> row = arrivals.get(idKey(id));
+  return row ? std::optional(decode<Arrival>(*row)) : std::nullopt;
+}
+
 std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id) {
-  const std::optional<Bytes> type = arrivals.get(idKey(id));
-  return type ? decode<std::optional<FileType>>(*type) : std::nullopt;
+  return arrivalOf(arrivals, id).value_or(Arrival{}).known;
 }
 
 void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin) {

@@ -33,7 +33,7 @@ enum : TableId {
   kWeighedDirectories,
   // placeKey(), priority, id: files that ask for a free name. The first row of a place wins it.
   kClaims,
-  // idKey() -> its type if the catalog has it: objects that took a name. It spares lookups the catalog.
+  // idKey() -> Arrival: objects that took a name. It spares lookups the catalog.
   kArrivals,
   // Rows for kLooseTable, kept back because nothing is dropped before all is settled.
   kUnnamed,
@@ -64,6 +64,7 @@ struct Dirt {
     kLostName = 2,
     kTookName = 4,
     kRevisited = 8,  // by kRevisitTable, whose rows also count as kChanged
+    kBorn = 16,
   };
   uint8_t flags = 0;
   Writers writers;
@@ -77,6 +78,12 @@ void markObject(Step& step, ObjectId id, uint8_t flags);
 void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Writers& writers);
 void carryWriters(Step& step, ObjectId id, int64_t count);
 
+// A row of kArrivals.
+struct Arrival {
+  std::optional<FileType> known;  // its type, if the catalog had it
+  bool born = false;              // tonight's records show its birth, and so all of its writers
+};
+std::optional<Arrival> arrivalOf(TableReader& arrivals, ObjectId id);
 // By kArrivals: its type, if it took a name before the second cut and the catalog had it.
 std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id);
 

@@ -33,9 +33,8 @@ std::vector<DirtyPlace> seekPlaces(Cursor& names, Rows group) {
   return places;
 }
 
-std::optional<FileType> knownType(CatchUpTools& tools, ObjectId id) {
-  const std::optional<Bytes> type = tools.state.arrivals_stale ? std::nullopt : tools.table(kArrivals).get(idKey(id));
-  if (type) return decode<std::optional<FileType>>(*type);
+std::optional<FileType> knownType(CatchUpTools& tools, ObjectId id, const std::optional<Arrival>& arrival) {
+  if (arrival && !tools.state.arrivals_stale) return arrival->known;
   const std::optional<ObjectRecord> record = tools.catalog.record(id);
   return record ? std::optional(record->attributes.type) : std::nullopt;
 }
@@ -47,13 +46,16 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
   row.excluded = tools.excluded(dirty.place, row.id, row.type, step);
   if (row.excluded) return row;
   if (same) return dirty.old;
-  if (const std::optional<FileType> type = knownType(tools, row.id)) {
+  const std::optional<Arrival> arrival = arrivalOf(tools.table(kArrivals), row.id);
+  if (const std::optional<FileType> type = knownType(tools, row.id, arrival)) {
     markNamed(step, row.id);
     tools.notePathChanged(row.id, *type, step);
     return NameRow{row.id, *type};
   }
   const Bytes rules = row.type == FileType::kRegular ? Bytes() : tools.ruleState(dirty.place);
-  const std::optional<FileType> type = tools.visitor.visit({row.id, row.type, nullptr, rules, true}, step);
+  // One that has moved here may be open since before the log.
+  const bool watched = arrival && arrival->born;
+  const std::optional<FileType> type = tools.visitor.visit({row.id, row.type, nullptr, rules, watched}, step);
   return type ? std::optional(NameRow{row.id, *type}) : std::nullopt;
 }
 

@@ -85,7 +85,9 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
     object.record = seekRecord(objects, object.id);
     const size_t record_bytes = object.record ? objects.row()->value.size() : 0;
     const auto type = object.record ? std::optional(object.record->attributes.type) : std::nullopt;
-    if (object.dirt.flags & Dirt::kTookName) step.put(kArrivals, idKey(object.id), encode(type));
+    if (object.dirt.flags & Dirt::kTookName) {
+      step.put(kArrivals, idKey(object.id), encode(Arrival{type, (object.dirt.flags & Dirt::kBorn) != 0}));
+    }
     if (object.record && (object.dirt.flags & (Dirt::kLostName | Dirt::kTookName))) {
       markMoved(tools, object, objects, step);
     } else if (type == FileType::kRegular && tools.context.parameters.exclude_caches) {
