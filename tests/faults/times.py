@@ -51,6 +51,8 @@ def read_round(number: int, paths: list[Path]) -> Round:
     if case == "slow-lead" and leads[:1] != [host]:
         findings.append("the slow job was not seen to lead")
     seconds = next((line["seconds"] for line in check.of(record, "summary")), float("inf"))
+    if not check.of(record, "summary"):
+        findings.append("the record has no summary")
     return Round(number, case, host, seconds, len(check.of(record, "start")),
                  [f"round {number}: {finding}" for finding in findings], [pair[1] for pair in result["recoveries"]])
 
