@@ -1,8 +1,8 @@
 # Checking the promises on separate machines
 
 The simulator leaves out the real store, ledger, source and command line. So the promises were checked once more from
-outside, on 21 virtual machines, knowing only the documents and what the commands print. The results and the hardware are in
-[docs/promises.md](../docs/promises.md). The build was that of "Record what the commands say while machines fail".
+outside, on 21 virtual machines, knowing only the documents and what the commands print. [docs/promises.md](../docs/promises.md) has only the
+latest check; the earlier ones are here, in order. The first one's build was that of "Record what the commands say while machines fail".
 
 ## What is checked
 
@@ -87,16 +87,16 @@ target and a repository of their own. The judge passed all 16 backups and 14 res
   both failed in 0.1 s and advised `sheaf abort`, while other jobs finished the same run. `curl` alone showed why, in three
   restarts of three: for about 16 s, a member that sees too few others answers 404 for new objects, and 503 for old ones. The single MinIO of the
   one-machine cluster cannot show this. Since 2a8946f, "Ask every endpoint before an object counts as missing", the case passed twice in
-  namespaces, where it had failed twice, and once on the machines. A listing also lacked a new object, in 1 probe of 29. That is not guarded against.
+  namespaces, where it had failed twice, and once on the machines. A listing also lacked a new object, in 1 probe of 29. That was [guarded against later](short-listings.md).
 - **Two scratch places on S3 shared their runs**, so `join --scratch B` joined a restore whose checkpoints were in A. Only
   overlapping rounds showed it. Fixed by d984853.
 - **`status` called a closed run `incomplete`** if it closed between two of its reads, once in 30 incrementals. Fixed by 9059dec.
 - The late walker of the last check now changes nothing: 3 runs of 3 into simfs, 6 of 6 into a directory, and one on the machines.
   Of the four tests that came with that fix, one also passed on the build before it, and was replaced.
 
-Not fixed: a slow job still lengthened a run from 27.8 to 39.0 s, though destroying a job cost nothing that could be
-measured. And with a store machine destroyed, all work stood still for 40 s without a warning, until MinIO gave the member up.
-Out of process ids, `join` aborts or exits with a bare "Resource temporarily unavailable".
+Not fixed then: [a slow job](heats.md) still lengthened a run from 27.8 to 39.0 s, though destroying a job cost nothing that could be
+measured. And with a store machine destroyed, all work stood still for [40 s without a warning](lost-store-member.md), until MinIO gave the member up.
+[Out of process ids](running-short.md), `join` aborted or exited with a bare "Resource temporarily unavailable".
 
 The check's own mistakes:
 
@@ -111,3 +111,38 @@ The check's own mistakes:
   machine 5 minutes behind. With the recorder's own times, the same restore passed.
 - Short phases escape a recorder that polls. A target with 100 ms of latency showed `publishing`, both `clearing`s, `links` and
   `closing`, and a store of 40 disk operations a second showed a backup's `publish`.
+
+Its times: a stopped walker was replaced after 3.2 and 4.2 s, 32 killed leads after 1.8 to 4.9 s, and 8 lost machines after 1.3 to 6.0 s.
+The campaigns on one machine passed on 9059dec (`full`, 18 runs), 30b3531 (`restore`) and ee08fcc (`incremental`, 30 runs, but for `status` above).
+
+## A fourth time, for the first release
+
+Commit 1739cbb ran eight rounds of job faults on 17 machines, with 3 million tiny files under churn and a restore of 800,000 beside them. All results were
+right, and 17 killed leads had successors after 1.6 to 3.9 s. But one machine of four at 5 Mbit/s made the backup take 48.3 s
+against 28.4, and a quiet one 21.7 s against 11.5. [heats.md](heats.md) is the answer to that.
+
+## A fifth time, with incrementals and timed series
+
+Two things were new. Every round had an incremental from the change log beside its full backup and its restore. And since the machines' speed drifts,
+`series.sh` runs each slowed round next to a fault-free one, three times. To fit that into the time, four separate small sites ran a series each.
+A first pass on 32085da looked for bugs; the figures in the manual are from later commits.
+
+- **The judge called files `stale` after nights without any fault**: 7 of the last 10 nights of one campaign, then the 41st night of another, and
+  one of 141 on plain simfs. In the case examined, the file's true mtime had gone back to its first value, with the ctime unchanged. simfs sets an mtime in two steps, and logs the
+  second; the churn had been killed between them. So the source had broken the assumption of the log. The churn now logs a record
+  first, and ends in good order on SIGTERM. After that, 210 nights with killed churn passed. The first campaign's records were deleted unread, so its cause is presumed.
+- **Healthy jobs were called slow** while a MinIO machine was cut off: three of four in one backup. 891fa5b meant to end that, and it still happened.
+- **A `backup` whose own machine dropped to 5 Mbit/s printed no progress for 33 s**, and returned 7 s after the run was published. 891fa5b changed how such a job finds the lead again.
+- **A destroyed MinIO machine stalls a backup for up to two minutes.** The first pass had only cut a member off, for 44 s, and saw pauses of 5 to 9 s. When one was destroyed, the full backup
+  stood for 91 s while the incremental and the restore went on; then those waited, in publishing and in leaving, until the same second. That was also when a replacement machine came up, so
+  it was first suspected that only a reset had ended the wait. A second loss without a replacement ended by itself, after 112 s. MinIO's `lock-rest-server.go` keeps a lock for a minute after its last refresh,
+  and sweeps once a minute, which fits. If that is the cause, repeating the upload under a new key would avoid it. Neither the cause nor that cure was tested.
+- The simulator's `straggler` workload was tried against planted bugs, 1,000 seeds each. Without races 153 failed, and without a lead that resigns 68. Without the heat only 2 failed, and
+  none on 49574b2: its runs were too short to outlast its allowance of 15 s. The workload was changed again after that.
+
+The check's own mistakes:
+
+- `check.py` gave a takeover 15.4 s. `status` showed the new owner after 4.1 s, but the machine that prints checkpoints was paused. A successor's first commit now also counts when `status`
+  names it as the owner, which it does only after a commit. The limit is unchanged.
+- `times.py` passed a round whose summary was missing from a record that had been copied too early. That is now a finding.
+- A round was expected to take 22 s and took 40 to 60, much of it in `check --read-data`. Timed series now leave the data unread.
