@@ -138,7 +138,8 @@ A first pass on 32085da looked for bugs; the figures in the manual are from late
   it was first suspected that only a reset had ended the wait. A second loss without a replacement ended by itself, after 112 s. MinIO's `lock-rest-server.go` keeps a lock for a minute after its last refresh,
   and sweeps once a minute, which fits. If that is the cause, repeating the upload under a new key would avoid it. Neither the cause nor that cure was tested.
 - The simulator's `straggler` workload was tried against planted bugs, 1,000 seeds each. Without races 153 failed, and without a lead that resigns 68. Without the heat only 2 failed, and
-  none on 49574b2: its runs were too short to outlast its allowance of 15 s. The workload was changed again after that.
+  none on 49574b2: its runs were too short to outlast its allowance of 15 s. With chains of tasks and the default checkpoint interval, 20 fail if
+  the holder is never held, and CI's 80 seeds notice.
 
 The check's own mistakes:
 
