@@ -75,4 +75,4 @@ The heat is what cuts the tail: 9 of 2,000 seeds passed the limit without it, up
 
 A lead that is slow to the store alone pays for that at each change of stage until it loses a race. Timing its puts would blame it for any stall
 of the store between two stages, when nobody else commits. A walker that hangs while others are idle
-makes its whole job rest. [testing.md](../docs/testing.md#the-fault-simulator) says how many seeds still fail.
+makes its whole job rest. The excuse for a stalled store is not enough: with a MinIO member lost, single requests hang, and healthy jobs are still called slow. [testing.md](../docs/testing.md#the-fault-simulator) says how many seeds still fail.
