@@ -1,0 +1,17 @@
+# Resuming a run that another release began
+
+**The problem.** Snapshots have a fixed format, but an open run also holds working tables and tasks. Reading the catch-up's changes since 0.1.0
+showed that some had changed their meaning: a file's count of wanted names became the count of names that it held, and late marks gained a
+count of records. A run that 0.1.0 left in its catch-up could then give a file the wrong names. We did not provoke that; the walk's state is unchanged.
+
+| Option | Verdict |
+|---|---|
+| A line in the changelog | Not enough: the same command resumes by default. |
+| Refuse every open run of another release | Not built. A first run of days would be lost, though its walk is compatible. |
+| Treat it as a gap in the log, and rescan | Not built. Walkers would run the old stage's tasks before the lead could decide. |
+| **Stamp the catch-up with a revision, and refuse only a mismatch there** | One field, and one check that the lead and the walkers share. |
+
+By hand, on 100,000 files: a run that 0.1.0 stopped in its walk was finished by 0.2.0. One stopped in `refreshing` was refused, and 0.1.0 then
+finished it. The judge passed both. `Walk.OnlyTheCatchUpOfAnotherReleaseIsRefused` keeps the rule.
+
+**What is left.** Nothing forces anyone to raise `kCatchUpRevision`. Open restores, checks and prunes have no such stamp, and were not resumed across the two releases.
