@@ -39,8 +39,13 @@ function(sheaf_library name)
   target_link_libraries(sheaf_${name} PUBLIC ${ARGN})
 endfunction()
 
-foreach(folder base fuse crypto store ledger simfs source table repository engine browse backup restore upkeep monitor cli)
-  add_subdirectory(src/${folder})
+# tests/system/test_layers.py holds the includes to this order.
+set(SHEAF_FOLDERS base model fuse crypto store ledger table format repository engine simfs posix exclude source target
+                  catalog browse backup restore upkeep monitor runner cli)
+foreach(folder ${SHEAF_FOLDERS})
+  if(EXISTS ${CMAKE_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
+    add_subdirectory(src/${folder})
+  endif()
 endforeach()
 
 add_subdirectory(packaging)
@@ -50,8 +55,8 @@ if(SHEAF_TESTS)
   add_subdirectory(tests)
 endif()
 
-# Optimising CLI11 with sanitizers takes most of such a build's time, and the commands do little themselves.
-if(SHEAF_SANITIZE)
+# Optimising CLI11 takes much of a build's time, and the commands do little themselves.
+if(SHEAF_SANITIZE OR NOT SHEAF_LTO)
   target_compile_options(sheaf PRIVATE -O0)
   target_compile_options(simfs PRIVATE -O0)
 endif()

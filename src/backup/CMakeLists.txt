@@ -1,1 +1,1 @@
-sheaf_library(backup sheaf_engine sheaf_repository sheaf_source)
+sheaf_library(backup sheaf_catalog sheaf_source)

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "backup/state.h"
-#include "engine/program.h"
+#include "backup/tables.h"
+#include "engine/partition.h"
 #include "repository/repository.h"
 #include "source/source.h"
 
@@ -24,16 +25,5 @@ class BackupContext {
  private:
   std::map<std::string, Snapshot> manifests_;
 };
-
-// The stage's table, or an empty one.
-inline Table tableOf(const Tables& tables, TableId id) {
-  const auto found = tables.find(id);
-  return found == tables.end() ? Table{} : found->second;
-}
-
-inline bool hasRows(const Tables& tables, TableId id) {
-  const auto found = tables.find(id);
-  return found != tables.end() && !found->second.empty();
-}
 
 }  // namespace sheaf

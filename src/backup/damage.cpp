@@ -1,6 +1,6 @@
 #include "backup/damage.h"
 
-#include "backup/partition.h"
+#include "engine/partition.h"
 
 namespace sheaf {
 namespace {

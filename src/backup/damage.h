@@ -3,7 +3,7 @@
 // Files whose stored contents `sheaf check` found damaged. A rescan meets them anyway; a run from the
 // log has to go to them.
 
-#include "backup/walk.h"
+#include "backup/walk/walk.h"
 
 namespace sheaf {
 

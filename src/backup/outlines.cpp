@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "backup/partition.h"
+#include "engine/partition.h"
 
 namespace sheaf {
 namespace {

@@ -3,7 +3,7 @@
 // A night's changes touch most pages of the objects table, so each stage that looks its objects up reads
 // all of it. The first one notes what it saw. Later ones read that, and the few rows written since.
 
-#include "backup/catalog_view.h"
+#include "backup/context.h"
 
 namespace sheaf {
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "backup/catchup/catch_up.h"
-#include "backup/filter.h"
-#include "backup/partition.h"
 #include "backup/tidy.h"
+#include "backup/walk/filter.h"
 #include "base/fiber.h"
+#include "engine/partition.h"
 
 namespace sheaf {
 namespace {

@@ -2,7 +2,8 @@
 
 // The end of a run: its notes are swept, its rows audited, and its manifest written.
 
-#include "backup/audit.h"
+#include "backup/context.h"
+#include "catalog/audit.h"
 
 namespace sheaf {
 

@@ -67,64 +67,24 @@ struct BackupState {
 // Raise it whenever the catch-up's working tables or tasks change their meaning.
 constexpr uint32_t kCatchUpRevision = 1;
 
-// Ids 3 to 15 go into the manifest, and the next run finds them in its base alone: they start empty.
-// id -> encode(FileType): objects that the next run must visit whatever the log says. They are files
-// that were unsettled or skipped, and directories that could not be read. Some may be gone.
-constexpr TableId kRevisitTable = 3;
-constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 15
-
-// Work that a stage puts off, by id, and the same while the next stage does it (backup/pending.h).
-constexpr TableId kPendingTable = kFirstScratchTable;
-constexpr TableId kPendingInput = 17;
-// The listings of huge directories, by name, for a rescan to compare.
-constexpr TableId kSeenTable = 18;
-constexpr TableId kSeenInput = 19;
-// Objects that may have lost their last name, or hold chunks that nothing refers to (backup/tidy.h).
-constexpr TableId kLooseTable = 20;
-constexpr TableId kLooseInput = 21;
-// An earlier objects table, whose contents serve for files that the catalog does not know.
-constexpr TableId kSpareTable = 22;
-// id -> (empty): directories that slipped away while they were read, where there is no log.
-constexpr TableId kRelistTable = 23;
-// id -> (empty): files whose stored contents `sheaf check` found damaged.
-constexpr TableId kDamagedTable = 24;
-constexpr TableId kNotesInput = 25;
-// id -> encode(Node): directories for the next round, and the same during it (backup/rounds.h).
-constexpr TableId kPutOffTable = 26;
-constexpr TableId kPutOffInput = 27;
-// id -> (empty): directories that the rounds so far have listed.
-constexpr TableId kEnteredTable = 28;
-// The parents of directories, for the audit (backup/reach.h).
-constexpr TableId kParentsTable = 29;
-constexpr TableId kParentsInput = 30;
-// id -> encode(Outline) (backup/outlines.h).
-constexpr TableId kOutlinesTable = 32;
-// id -> (empty): directories whose listing failed.
-constexpr TableId kUnlistedTable = 33;
-constexpr TableId kFirstCatchUpTable = 64;  // to 127
-
 enum class BackupTask : uint8_t {
   kRoot,
   kList,
   kBatch,
   kFile,
   kRange,
-  kPending,
+  kDeferred,
   kCompare,
   kRemoveNames,
   kDescend,
   kTidy,
   kDrop,
   kStoreAgain,
-  kAuditNames,
-  kAuditObjects,
   kSweepNotes,
   kMendBacklinks,
   kRecheck,
   kSweep,
   kRound,
-  kPeel,
-  kClimb,
   kFindUnlisted,
   kSweepBelow,
 };

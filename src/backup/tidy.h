@@ -4,7 +4,7 @@
 // with no walk under way, looks at each. dropIfNameless() is in catalog_view.h.
 
 #include "backup/outlines.h"
-#include "backup/partition.h"
+#include "engine/partition.h"
 
 namespace sheaf {
 

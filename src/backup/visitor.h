@@ -2,8 +2,8 @@
 
 // How the catch-up has objects captured and directories walked, from inside its own tasks.
 
-#include "backup/catalog_view.h"
-#include "backup/filter.h"
+#include "backup/context.h"
+#include "backup/walk/filter.h"
 
 namespace sheaf {
 

@@ -2,10 +2,10 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/damage.h"
-#include "backup/pending.h"
-#include "backup/rounds.h"
 #include "backup/seal.h"
 #include "backup/tidy.h"
+#include "backup/walk/deferred.h"
+#include "backup/walk/rounds.h"
 
 namespace sheaf {
 namespace {
@@ -26,9 +26,10 @@ class WalkVisitor final : public Visitor {
     Capture capture;
     const Outcome outcome =
         walk_.source.capture(file.node.handle, file.type, requestFor(previous, kInlineFileBytes, file.alone), capture);
-    if (outcome.code == Outcome::kGone) return std::nullopt;
+    if (outcome.gone()) return std::nullopt;
     const FileType type = capture.attributes.type != FileType::kUnknown ? capture.attributes.type : file.type;
-    if (visit.watched && walk_.source.info().exact_versions && type == FileType::kRegular) capture.settled = true;
+    if (visit.watched && walk_.source.info().trust.exactVersions() && type == FileType::kRegular)
+      capture.settled = true;
     if (type == FileType::kDirectory) {
       file.node.rules = visit.rules;
     } else {
@@ -61,6 +62,7 @@ class BackupWorker final : public Worker {
 
   void run(const Task& task, Step& step) override {
     if (task.kind >= kFirstCatchUpKind) return catch_up_->run(task, step);
+    if (Auditor::runs(task) || Reach::runs(task)) return sealing_->run(task, step);
     const ByteView state = task.state;
     switch (static_cast<BackupTask>(task.kind)) {
       case BackupTask::kRoot:
@@ -73,8 +75,8 @@ class BackupWorker final : public Worker {
         return runFile(walk_, decode<FileTask>(state), step);
       case BackupTask::kRange:
         return runRange(walk_, decode<RangeTask>(state), step);
-      case BackupTask::kPending:
-        return runPending(walk_, decode<KeyRange>(state), step);
+      case BackupTask::kDeferred:
+        return runDeferred(walk_, decode<KeyRange>(state), step);
       case BackupTask::kCompare:
         return runCompare(walk_, decode<NamesTask>(state), step);
       case BackupTask::kRemoveNames:
@@ -99,10 +101,6 @@ class BackupWorker final : public Worker {
         return tidier_.mendBacklinks(decode<KeyRange>(state), step);
       case BackupTask::kStoreAgain:
         return runStoreAgain(walk_, decode<KeyRange>(state), step);
-      case BackupTask::kAuditNames:
-      case BackupTask::kAuditObjects:
-      case BackupTask::kPeel:
-      case BackupTask::kClimb:
       case BackupTask::kSweepNotes:
         return sealing_->run(task, step);
     }
@@ -142,7 +140,7 @@ class BackupWorker final : public Worker {
     if (task.give_up) return putUnlisted(step, root.handle.id, EAGAIN);
     Capture capture;
     const Outcome outcome = context_.source.capture(root.handle, FileType::kDirectory, {}, capture);
-    if (outcome.code == Outcome::kGone) fail(Fault::kNotFound, "{} is gone", context_.parameters.location);
+    if (outcome.gone()) fail(Fault::kNotFound, "{} is gone", context_.parameters.location);
     const std::optional<Previous> previous = walk_.previous(root.handle.id);
     if (task.way == Way::kRelist) return relistDirectory(walk_, root, capture, previous->record, step);
     takeObject(walk_, {root, FileType::kDirectory}, outcome, capture, previous, step);

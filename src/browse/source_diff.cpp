@@ -107,8 +107,9 @@ class SourceDiffWorker final : public Worker {
     Pair pair{joinPath(parent.path, saved.name), saved.row.id};
     step.count(saved.row.type == FileType::kDirectory ? "directories" : "files");
     Capture live;
-    const Outcome outcome = directory != nullptr ? directory->capture({saved.name}, {}, live) : Outcome{Outcome::kGone};
-    if (outcome.code == Outcome::kGone) return reportAlone(pair, saved.row.type, step);
+    const Outcome outcome =
+        directory != nullptr ? directory->capture({saved.name}, {}, live) : Outcome{Outcome::kAbsent};
+    if (outcome.gone()) return reportAlone(pair, saved.row.type, step);
     if (outcome.code == Outcome::kMountPoint) return;
     if (outcome.code != Outcome::kBusy && outcome.code != Outcome::kOffline && !check(outcome, pair.path, step)) return;
     if (live.attributes.type != saved.row.type) {
@@ -145,7 +146,7 @@ class SourceDiffWorker final : public Worker {
         Pair added{joinPath(pair.path, page.entries[i].name), {}, Handle{}};
         FileType type = FileType::kUnknown;
         const Outcome outcome = directory.lookUp(page.entries[i].name, *added.live, type);
-        if (outcome.code == Outcome::kGone || outcome.code == Outcome::kMountPoint) return;
+        if (outcome.gone() || outcome.code == Outcome::kMountPoint) return;
         if (check(outcome, added.path, step)) reportAlone(added, type, step);
       });
       if (!page.resume) return;

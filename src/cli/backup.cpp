@@ -1,8 +1,8 @@
 #include <filesystem>
 
-#include "backup/dry_run.h"
 #include "backup/log_lag.h"
 #include "backup/program.h"
+#include "backup/walk/dry_run.h"
 #include "base/fiber.h"
 #include "cli/criteria.h"
 #include "cli/output.h"

@@ -11,8 +11,8 @@
 //
 // Ids and numbers in keys are big-endian, so all rows of one id, or one directory, are neighbours.
 
+#include "model/attributes.h"
 #include "repository/contents.h"
-#include "source/attributes.h"
 
 namespace sheaf {
 

@@ -3,7 +3,7 @@
 #include <array>
 #include <map>
 
-#include "source/attributes.h"
+#include "model/attributes.h"
 #include "table/table.h"
 
 namespace sheaf {

@@ -1,1 +1,1 @@
-sheaf_library(restore sheaf_browse sheaf_engine sheaf_source)
+sheaf_library(restore sheaf_browse sheaf_engine sheaf_target)

@@ -74,7 +74,7 @@ void linkNames(Context& context, std::span<const Batch::Entry> names, std::optio
     TargetDirectory* directory = record ? opener.open(decode<Handle>(value), step, place) : nullptr;
     if (directory == nullptr) continue;
     Outcome outcome = directory->link(place.name, *file, record->attributes);
-    if (outcome.code == Outcome::kGone && findAgain(context, first, record->attributes, *file)) {
+    if (outcome.gone() && findAgain(context, first, record->attributes, *file)) {
       outcome = directory->link(place.name, *file, record->attributes);
     }
     if (settle(step, outcome, place)) countFile(step, place, *record);

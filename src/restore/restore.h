@@ -6,8 +6,8 @@
 #include "browse/snapshot_reader.h"
 #include "engine/program.h"
 #include "repository/repository.h"
-#include "source/target.h"
 #include "table/buffered_sink.h"
+#include "target/target.h"
 
 namespace sheaf {
 

@@ -131,7 +131,7 @@ std::optional<RestoreRemark> judge(Outcome outcome, const Place& place) {
   if (outcome.ok()) return std::nullopt;
   if (outcome.code == Outcome::kExists) return RestoreRemark{RestoreRemark::kKept, place};
   if (outcome.code == Outcome::kFailed && outcome.error == ENOSPC) fail(Fault::kNoSpace, "the target is full");
-  const int error = outcome.code == Outcome::kGone ? ENOENT : outcome.error;
+  const int error = outcome.gone() ? ENOENT : outcome.error;
   return RestoreRemark{outcome.code == Outcome::kInexact ? RestoreRemark::kInexact : RestoreRemark::kFailed, place,
                        error == 0 ? "" : std::generic_category().message(error)};
 }

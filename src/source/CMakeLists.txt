@@ -1,1 +1,1 @@
-sheaf_library(source sheaf_base sheaf_simfs_client)
+sheaf_library(source sheaf_posix sheaf_exclude sheaf_simfs_client)

@@ -12,8 +12,4 @@ std::unique_ptr<Source> openSource(const SourceOptions& options) {
   return isSimfs(options.location) ? openSimfsSource(options) : openPosixSource(options);
 }
 
-std::unique_ptr<Target> openTarget(const TargetOptions& options) {
-  return isSimfs(options.location) ? openSimfsTarget(options) : openPosixTarget(options);
-}
-
 }  // namespace sheaf

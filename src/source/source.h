@@ -7,8 +7,9 @@
 #include <string>
 
 #include "base/throttle.h"
-#include "source/attributes.h"
-#include "source/change_log.h"
+#include "model/listing.h"
+#include "model/trust.h"
+#include "source/changes/change_log.h"
 
 namespace sheaf {
 
@@ -43,35 +44,10 @@ struct Capture {
   bool unchanged = false;
 };
 
-struct DirectoryEntry {
-  Bytes name;
-  FileType type = FileType::kUnknown;  // kUnknown where the listing does not tell
-  ObjectId id;                         // zero where the listing does not tell
-  uint64_t next_cookie = 0;            // of the entry after this one
-};
-
 struct EntryCapture {
   const DirectoryEntry* entry = nullptr;
   Outcome outcome;
   Capture capture;
-};
-
-struct DirectoryPage {
-  std::vector<DirectoryEntry> entries;  // without "." and ".."
-  // Where to go on so that nothing is missed, which may repeat the last few entries. Unset at the end.
-  std::optional<uint64_t> resume;
-};
-
-// What a directory's cookies are good for. Cookie 0 is always the start.
-struct Cookies {
-  enum Kind : uint8_t {
-    kComputed,  // they ascend, spread evenly over [low, high), and any value can be sought
-    kSaved,     // only one that was returned can be used, by any process; it may go stale
-    kStream,    // only the `resume` of this Directory's last page can be used
-  };
-  Kind kind = kStream;
-  uint64_t low = 0;
-  uint64_t high = 0;
 };
 
 // An open directory. It stays the same directory when it is renamed.
@@ -96,11 +72,9 @@ struct SourceInfo {
   // Equal on every machine for the same root of the same filesystem, and only then.
   Bytes identity;
   Handle root;
-  bool opens_by_id = false;
+  Trust trust;
   // True if every listed entry has its id and type, and none is a mount point.
   bool lists_ids = false;
-  // True if every write changes the version, so that `known_version` need not have been `settled`.
-  bool exact_versions = false;
   // True if Directory::captureAll() has its entries in flight together, at less cost than a fiber for each.
   bool captures_together = false;
   // How many captures one process should have in flight.

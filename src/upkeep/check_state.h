@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "backup/audit.h"
+#include "catalog/audit.h"
 #include "upkeep/check.h"
 
 namespace sheaf::check {

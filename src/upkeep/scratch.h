@@ -2,7 +2,8 @@
 
 // What check and prune share.
 
-#include "backup/context.h"
+#include "catalog/view.h"
+#include "repository/repository.h"
 
 namespace sheaf {
 

@@ -1,7 +1,7 @@
 // Takes rows out of a run's catalog, or puts false ones in, just before its audit.
 
 #include "backup/fixture.h"
-#include "backup/reach.h"
+#include "catalog/reach.h"
 #include "table/buffered_sink.h"
 
 namespace sheaf {

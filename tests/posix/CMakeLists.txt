@@ -1,4 +1,4 @@
-sheaf_test(posix sheaf_source)
+sheaf_test(posix sheaf_target)
 
 # The whole-system tests preload this into `sheaf`.
 add_library(listing_faults MODULE preload/listing_faults.cpp)

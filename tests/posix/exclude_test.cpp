@@ -1,4 +1,4 @@
-#include "source/exclude.h"
+#include "exclude/exclude.h"
 
 #include "base/error.h"
 #include "posix/fixture.h"

@@ -1,7 +1,7 @@
 #include <fcntl.h>
 
 #include "posix/fixture.h"
-#include "source/posix/fanotify_events.h"
+#include "source/changes/fanotify_events.h"
 
 namespace sheaf {
 namespace {

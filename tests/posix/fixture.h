@@ -10,6 +10,7 @@
 
 #include "base/fiber.h"
 #include "source/posix/posix.h"
+#include "target/posix/posix.h"
 
 namespace sheaf {
 

@@ -1,6 +1,6 @@
 // Lustre's structures, laid out here byte by byte from its lustre_user.h, in xattrs of an ordinary filesystem.
 
-#include "source/posix/lustre.h"
+#include "posix/lustre.h"
 
 #include <sys/xattr.h>
 

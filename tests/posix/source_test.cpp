@@ -80,14 +80,14 @@ POSIX_TEST(Reading, IdSurvivesRenameButNotReuseOfTheInode) {
   fs::rename(root_ / "a", root_ / "b");
   EXPECT_EQ(idOf("b"), first.handle.id);
   Capture again;
-  if (source_->info().opens_by_id) {
+  if (source_->info().trust.opensById()) {
     ASSERT_TRUE(source_->capture({first.handle.id}, FileType::kUnknown, {.read_limit = 10}, again).ok());
     EXPECT_EQ(again.contents->bytes, "one");
   }
   fs::remove(root_ / "b");
   put("a", "two");
   EXPECT_NE(idOf("a"), first.handle.id);
-  EXPECT_EQ(source_->capture(first.handle, FileType::kRegular, {}, again).code, Outcome::kGone);
+  EXPECT_EQ(source_->capture(first.handle, FileType::kRegular, {}, again).code, Outcome::kAbsent);
 }
 
 POSIX_TEST(Reading, FileSwappedForPipeDoesNotHang) {
@@ -99,8 +99,8 @@ POSIX_TEST(Reading, FileSwappedForPipeDoesNotHang) {
   EXPECT_EQ(found.attributes.type, FileType::kFifo);
   ASSERT_EQ(capture("link", found), Outcome::kOk);
   EXPECT_EQ(found.attributes.link_target, "pipe");
-  EXPECT_EQ(capture("vanished", found), Outcome::kGone);
-  EXPECT_EQ(capture("..", found), Outcome::kGone);
+  EXPECT_EQ(capture("vanished", found), Outcome::kAbsent);
+  EXPECT_EQ(capture("..", found), Outcome::kAbsent);
 }
 
 POSIX_TEST(Reading, WriteInTheSameTickIsNotSettled) {

@@ -186,7 +186,7 @@ POSIX_TEST(Restoring, FollowsNoSymlinkAndNoOddName) {
   fs::remove(root_ / "out/d");
   fs::create_symlink("../outside", root_ / "out/d");
   std::unique_ptr<TargetDirectory> opened;
-  EXPECT_EQ(target_->openDirectory(directory, Workshop::kFiles, opened).code, Outcome::kGone);
+  EXPECT_EQ(target_->openDirectory(directory, Workshop::kFiles, opened).code, Outcome::kAbsent);
 
   const Attributes attributes = attributesOf(FileType::kRegular, 4);
   Handle staged;

@@ -5,7 +5,7 @@
 
 #include "base/fiber.h"
 #include "browse/file_reader.h"
-#include "source/target.h"
+#include "target/target.h"
 
 namespace sheaf {
 

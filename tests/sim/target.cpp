@@ -32,7 +32,7 @@ class SimTarget::Folder final : public TargetDirectory {
   Folder(SimTarget& target, ObjectId id, Workshop workshop) : target_(target), id_(id), workshop_(workshop) {}
 
   Outcome makeDirectory(ByteView name, const Attributes& /*attributes*/, Handle& made) override {
-    if (!reach()) return {Outcome::kGone};
+    if (!reach()) return {Outcome::kAbsent};
     if (!names().contains(place(name))) giveName(name, add({}));
     made = {names().at(place(name))};
     return {};
@@ -46,29 +46,29 @@ class SimTarget::Folder final : public TargetDirectory {
   }
 
   Outcome stage(ByteView /*name*/, const Attributes& attributes, Handle& staged) override {
-    if (!reach() || target_.cleared(workshop_)) return {Outcome::kGone};
+    if (!reach() || target_.cleared(workshop_)) return {Outcome::kAbsent};
     staged = {add({attributes})};
     target_.tree_.workshops.at(workshop_).insert(staged.id);
     return {};
   }
 
   Outcome publish(ByteView name, const Attributes& /*attributes*/, const Handle& staged, Handle& made) override {
-    if (!reach()) return {Outcome::kGone};
+    if (!reach()) return {Outcome::kAbsent};
     const bool waits = !target_.cleared(workshop_) && target_.tree_.workshops.at(workshop_).erase(staged.id) > 0;
     if (waits && (target_.overwrites_ || !names().contains(place(name)))) giveName(name, staged.id);
-    if (!names().contains(place(name))) return {Outcome::kGone};
+    if (!names().contains(place(name))) return {Outcome::kAbsent};
     made = {names().at(place(name))};
     return {};
   }
 
   Outcome link(ByteView name, const Handle& existing, const Attributes& /*attributes*/) override {
-    if (!reach() || !target_.tree_.objects.contains(existing.id)) return {Outcome::kGone};
+    if (!reach() || !target_.tree_.objects.contains(existing.id)) return {Outcome::kAbsent};
     if (!names().contains(place(name))) giveName(name, existing.id);
     return {names().at(place(name)) == existing.id ? Outcome::kOk : Outcome::kExists};
   }
 
   Outcome finish(const Attributes& attributes, bool /*only_if_made*/) override {
-    if (!reach()) return {Outcome::kGone};
+    if (!reach()) return {Outcome::kAbsent};
     target_.tree_.objects.at(id_).attributes = attributes;
     return {};
   }
@@ -110,7 +110,7 @@ Outcome SimTarget::openDirectory(const Handle& handle, Workshop workshop, std::u
 
 Outcome SimTarget::write(const Handle& staged, const Contents& contents, Time /*mtime*/) {
   visit(world_, kSource);
-  if (!tree_.objects.contains(staged.id)) return {Outcome::kGone};
+  if (!tree_.objects.contains(staged.id)) return {Outcome::kAbsent};
   tree_.objects.at(staged.id).spans.merge(spansOf(contents));
   return {};
 }

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "sim/world.h"
-#include "source/target.h"
 #include "support/oracle.h"
+#include "target/target.h"
 
 namespace sheaf::sim {
 

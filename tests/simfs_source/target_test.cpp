@@ -1,5 +1,6 @@
 #include "simfs/virtual_cluster.h"
 #include "source/simfs/simfs.h"
+#include "target/simfs/simfs.h"
 
 namespace sheaf::simfs {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "base/error.h"
 #include "base/fiber.h"
+#include "exclude/exclude.h"
 #include "repository/contents.h"
-#include "source/exclude.h"
 
 namespace sheaf {
 namespace {

@@ -77,9 +77,9 @@ class MemorySource : public Source {
       : filesystem(filesystem),
         info_{.identity = "memory",
               .root = {MemoryFilesystem::kRoot},
-              .opens_by_id = true,
+              .trust = {Trust::Ids::kOpenable,
+                        filesystem.options.all_recent ? Trust::Versions::kExact : Trust::Versions::kTimes},
               .lists_ids = filesystem.options.lists_ids,
-              .exact_versions = filesystem.options.all_recent,
               .width = filesystem.options.width},
         log_(filesystem) {}
 
@@ -129,7 +129,7 @@ class MemorySource : public Source {
     ++operations_;
     filesystem.before_call(call);
     object = filesystem.find(id);
-    if (object == nullptr) return {Outcome::kGone};
+    if (object == nullptr) return {Outcome::kAbsent};
     if (!filesystem.failing(id)) return {};
     ++filesystem.failures;
     return {Outcome::kFailed, EIO};
@@ -176,7 +176,7 @@ class MemoryDirectory : public Directory {
     const MemoryFilesystem::Object* directory = nullptr;
     if (const Outcome outcome = source_.reach("lookUp", id_, directory); !outcome.ok()) return outcome;
     handle = {source_.filesystem.at({id_, Bytes(name)})};
-    if (!handle.id) return {Outcome::kGone};
+    if (!handle.id) return {Outcome::kAbsent};
     type = source_.filesystem.find(handle.id)->attributes.type;
     return {};
   }

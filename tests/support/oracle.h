@@ -1,8 +1,8 @@
 #pragma once
 
+#include "exclude/exclude.h"
 #include "repository/catalog.h"
 #include "repository/repository.h"
-#include "source/exclude.h"
 #include "support/memory_filesystem.h"
 
 namespace sheaf {

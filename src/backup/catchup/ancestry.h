@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "backup/catalog_view.h"
-#include "source/exclude.h"
+#include "backup/context.h"
+#include "exclude/exclude.h"
 
 namespace sheaf {
 

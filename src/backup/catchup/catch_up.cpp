@@ -3,8 +3,8 @@
 #include "backup/catchup/catch_up.h"
 
 #include "backup/catchup/worker.h"
-#include "backup/partition.h"
 #include "base/retry.h"
+#include "engine/partition.h"
 
 namespace sheaf {
 namespace {

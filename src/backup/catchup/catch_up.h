@@ -26,12 +26,6 @@ CatchUp advanceCatchUp(BackupContext& context, Stage& stage, BackupState& state)
 std::unique_ptr<Worker> makeCatchUpWorker(BackupContext& context, const Stage& stage, const BackupState& state,
                                           Visitor& visitor, ObjectSink& sink);
 
-// Has the next run look the name up again, whatever the logs say.
-void carryPlace(Step& step, const Place& place);
-// The same for a name that could not be looked up, which is an error of the snapshot. Its old row stays, since an
-// error is no deletion, unless that object turns up elsewhere.
-void failLookup(Step& step, const Place& place, const std::optional<NameRow>& old, int error);
-
 // Program::accompany(), for every stage.
 void accompanyLogs(BackupContext& context, const Stage& stage, const BackupState& state);
 // BackupResume::logs of the new snapshot.

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "backup/catchup/worker.h"
-#include "backup/walk.h"
+#include "backup/walk/walk.h"
 
 namespace sheaf {
 namespace {

@@ -2,7 +2,7 @@
 // catalog, and marks the names that the rules now judge otherwise, to be looked up again.
 
 #include "backup/catchup/worker.h"
-#include "backup/partition.h"
+#include "engine/partition.h"
 
 namespace sheaf {
 namespace {

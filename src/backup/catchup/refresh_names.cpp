@@ -1,7 +1,7 @@
 // Brings the names that the records up to the second cut mention up to date.
 
 #include "backup/catchup/worker.h"
-#include "backup/walk.h"
+#include "backup/walk/walk.h"
 
 namespace sheaf {
 namespace {
@@ -67,7 +67,7 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   std::optional<NameRow> row;
   if (outcome.ok() || (outcome.code == Outcome::kMountPoint && handle.id)) {
     row = admit(tools, dirty, {handle.id, type}, step);
-  } else if (outcome.code != Outcome::kGone) {
+  } else if (!outcome.gone()) {
     failLookup(step, dirty.place, dirty.old, outcome.error);
     row = dirty.old;
     // Settling may take the name away.

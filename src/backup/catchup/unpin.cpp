@@ -134,7 +134,7 @@ std::optional<bool> heldAtCut(CatchUpTools& tools, const LateObject& file, const
   NameRow now;
   if (left.between_cuts || came.between_cuts) return std::nullopt;
   const Outcome outcome = tools.lookUp(place, now);
-  if (!outcome.ok() && outcome.code != Outcome::kGone) return std::nullopt;
+  if (!outcome.ok() && !outcome.gone()) return std::nullopt;
   mover.looked_up = true;
   return (outcome.ok() && now.id == file.id) + left.records - came.records > 0;
 }

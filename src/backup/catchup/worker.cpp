@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "backup/partition.h"
+#include "engine/partition.h"
 
 namespace sheaf {
 namespace {
@@ -205,7 +205,7 @@ bool CatchUpTools::excludes() const {
 
 std::optional<Attributes> CatchUpTools::probe(ObjectId id) {
   Capture capture;
-  if (context.source.capture({id}, FileType::kUnknown, {}, capture).code == Outcome::kGone) return std::nullopt;
+  if (context.source.capture({id}, FileType::kUnknown, {}, capture).gone()) return std::nullopt;
   return std::move(capture.attributes);
 }
 

@@ -4,7 +4,7 @@
 #include <CLI/Validators.hpp>
 
 #include "base/error.h"
-#include "simfs/layout_text.h"
+#include "model/layout_text.h"
 
 namespace sheaf::simfs {
 

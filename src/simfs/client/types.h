@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "source/attributes.h"
+#include "model/attributes.h"
 
 namespace sheaf::simfs {
 

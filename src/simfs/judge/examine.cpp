@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "simfs/layout_text.h"
+#include "model/layout_text.h"
 
 namespace sheaf::simfs {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "base/descriptor.h"
 #include "base/error.h"
-#include "simfs/layout_text.h"
+#include "model/layout_text.h"
 
 namespace sheaf::simfs {
 namespace {

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "simfs/layout_text.h"
+#include "model/layout_text.h"
 #include "simfs/mount/mount.h"
 
 namespace sheaf::simfs {

@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "simfs/layout_text.h"
+#include "model/layout_text.h"
 #include "simfs/survey/crew.h"
 #include "simfs/survey/observe.h"
 

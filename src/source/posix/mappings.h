@@ -1,6 +1,6 @@
 #pragma once
 
-#include "source/posix/node.h"
+#include "posix/node.h"
 
 namespace sheaf::posix {
 

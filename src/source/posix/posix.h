@@ -2,14 +2,12 @@
 
 // Any mounted filesystem, through system calls (docs/filesystems.md).
 
-#include "source/posix/traits.h"
+#include "posix/traits.h"
 #include "source/source.h"
-#include "source/target.h"
 
 namespace sheaf {
 
 // With `traits`, which must outlive the result, the filesystem is taken for another kind than it is.
 std::unique_ptr<Source> openPosixSource(const SourceOptions& options, const posix::Traits* traits = nullptr);
-std::unique_ptr<Target> openPosixTarget(const TargetOptions& options, const posix::Traits* traits = nullptr);
 
 }  // namespace sheaf

@@ -1,9 +1,9 @@
 #include "base/budget.h"
 #include "base/codec.h"
-#include "source/posix/dispatcher.h"
-#include "source/posix/fanotify.h"
-#include "source/posix/layouts.h"
-#include "source/posix/listing.h"
+#include "posix/dispatcher.h"
+#include "posix/layouts.h"
+#include "posix/listing.h"
+#include "source/changes/fanotify.h"
 #include "source/posix/posix.h"
 #include "source/posix/reading.h"
 
@@ -123,7 +123,7 @@ class PosixDirectory : public Directory {
     const FileType type = source_.openedAs(entry.type, request);
     if (entry.id && tree.opensById() && !isForeign(entry.id)) return tree.find(Handle{entry.id}, type);
     Found found = tree.find(found_, entry.name, type);
-    if (entry.id && found.handle.id != entry.id) refuse(Outcome::kGone);
+    if (entry.id && found.handle.id != entry.id) refuse(Outcome::kAbsent);
     return found;
   }
 
@@ -135,7 +135,9 @@ class PosixDirectory : public Directory {
 
 PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
     : tree_(options, traits), dispatcher_(tree_.volume().traits().local && !options.cross_mounts) {
-  info_ = {.root = tree_.root().handle, .opens_by_id = tree_.opensById(), .width = dispatcher_.width()};
+  info_ = {.root = tree_.root().handle,
+           .trust = {.ids = tree_.opensById() ? Trust::Ids::kOpenable : Trust::Ids::kStable},
+           .width = dispatcher_.width()};
   const Outcome outcome = Dispatcher::guarded([&] { info_.identity = tree_.volume().identity(tree_.root().node); });
   if (!outcome.ok()) failSystem("cannot examine the source " + options.location, outcome.error);
   Encoder(info_.identity).put(info_.root.id);
@@ -150,7 +152,7 @@ Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directo
   return run([&] {
     Found found = tree_.find(handle, FileType::kDirectory);
     if (found.volume == nullptr) refuse(Outcome::kMountPoint);
-    if (!S_ISDIR(found.status.stx_mode)) refuse(Outcome::kGone);
+    if (!S_ISDIR(found.status.stx_mode)) refuse(Outcome::kAbsent);
     Tree::makeReadable(found);
     if (found.unreadable != 0) refuseErrno(found.unreadable);
     directory = std::make_unique<PosixDirectory>(*this, std::move(found));

@@ -61,14 +61,14 @@ Tree::Tree(const SourceOptions& options, const Traits* traits) : cross_mounts_(o
 }
 
 Found Tree::find(const Found& directory, const Bytes& name, FileType type) const {
-  if (!isPlainName(name)) refuse(Outcome::kGone);
+  if (!isPlainName(name)) refuse(Outcome::kAbsent);
   // A mount is only located at first: opening it could hang on its server, or set off an automount.
   Node node = openAs(type, ENOENT, [&](int flags) {
     return directory.node.open(name.c_str(), flags, 0, (flags & O_PATH) != 0 ? 0 : RESOLVE_NO_XDEV);
   });
   // ELOOP: another machine has just moved a directory here that this one still takes for an ancestor. That
   // is no different from a move that came just after the listing.
-  if (!node && (errno == ENOENT || errno == ELOOP)) refuse(Outcome::kGone);
+  if (!node && (errno == ENOENT || errno == ELOOP)) refuse(Outcome::kAbsent);
   return describe(checked(std::move(node)), opens_by_id_ ? Bytes() : joinPath(directory.path, name), true);
 }
 
@@ -97,22 +97,22 @@ Found Tree::findById(ObjectId id, FileType type) const {
         return findByPath(id, Bytes(relative(mount.point)), FileType::kUnknown);
       }
     }
-    refuse(Outcome::kGone);
+    refuse(Outcome::kAbsent);
   }
   const FileHandle handle = volume().handleOf(id);
   Node node = openAs(type, ESTALE, [&](int flags) { return openByHandle(root_.node, handle, flags); });
-  if (!node && (errno == ESTALE || errno == ENOENT)) refuse(Outcome::kGone);
+  if (!node && (errno == ESTALE || errno == ENOENT)) refuse(Outcome::kAbsent);
   Found found = describe(checked(std::move(node)), {}, false);
-  if (found.handle.id != id) refuse(Outcome::kGone);
+  if (found.handle.id != id) refuse(Outcome::kAbsent);
   return found;
 }
 
 Found Tree::findByPath(ObjectId id, const Bytes& path, FileType type) const {
   if (isForeign(id) && !cross_mounts_) type = FileType::kUnknown;
   Node node = openAs(type, ENOENT, [&](int flags) { return root_.node.openBeneath(path, flags); });
-  if (!node && (errno == ENOENT || errno == ENOTDIR || errno == ELOOP)) refuse(Outcome::kGone);
+  if (!node && (errno == ENOENT || errno == ENOTDIR || errno == ELOOP)) refuse(Outcome::kAbsent);
   Found found = describe(checked(std::move(node)), path, !path.empty());
-  if (found.handle.id != id) refuse(Outcome::kGone);
+  if (found.handle.id != id) refuse(Outcome::kAbsent);
   return found;
 }
 
@@ -134,7 +134,7 @@ Found Tree::describe(Node node, Bytes path, bool by_name) const {
     if (!(local && traits.local) && !(by_name && traits.fresh_lookups))
       found.status = found.node.status(AT_STATX_FORCE_SYNC);
     // Deleted, and only held open by someone. Some network filesystems count no links at all.
-    if (found.status.stx_nlink == 0 && (traits.local || !by_name)) refuse(Outcome::kGone);
+    if (found.status.stx_nlink == 0 && (traits.local || !by_name)) refuse(Outcome::kAbsent);
     found.handle.id = found.volume->identify(found.node, found.status, handle);
   }
   if (!opens_handles_ || found.volume != root_.volume) handle = {};

@@ -2,7 +2,7 @@
 
 // Finding a source's objects: by name, by id, or by the hint of a Handle.
 
-#include "source/posix/volume.h"
+#include "posix/volume.h"
 #include "source/source.h"
 
 namespace sheaf::posix {

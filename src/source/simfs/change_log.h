@@ -1,6 +1,6 @@
 #pragma once
 
-#include "source/change_log.h"
+#include "source/changes/change_log.h"
 #include "source/simfs/connection.h"
 
 namespace sheaf {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "model/attributes.h"
 #include "simfs/client/client.h"
-#include "source/attributes.h"
 
 namespace sheaf {
 
@@ -20,7 +20,7 @@ inline Outcome outcomeOf(simfs::Errno error) {
     case 0:
       return {};
     case ENOENT:
-      return {Outcome::kGone};
+      return {Outcome::kAbsent};
     default:
       return {Outcome::kFailed, error};
   }

@@ -68,8 +68,8 @@ class SimfsSource final : public Source {
     if (error != 0) failSystem("cannot open the source " + location, error);
     info_.root.id = connection_.objectId(root.id);
     info_.identity = "simfs" + encode(info_.root.id);
-    info_.opens_by_id = true;
-    info_.exact_versions = true;
+    info_.trust = {Trust::Ids::kOpenable, Trust::Versions::kExact,
+                   connection_.settings().change_log ? Trust::Changes::kLasting : Trust::Changes::kNone};
     info_.lists_ids = true;
     info_.captures_together = true;
     info_.width = kCapturesInFlight;

@@ -1,0 +1,191 @@
+// The entries of a directory, some hundreds at a time.
+
+#include <algorithm>
+
+#include "backup/catchup/catch_up.h"
+#include "backup/walk/entry_visit.h"
+
+namespace sheaf {
+namespace {
+
+// A task stops once its entries have cost twice what it expected, plus this.
+constexpr size_t kTaskSlack = 128 * kKiB;
+
+// Sorts the entries by id, and fetches their records with a few cursors, as far as memory allows.
+void joinRecords(Walk& walk, std::vector<Entry>& entries, std::vector<std::optional<Bytes>>& stored) {
+  constexpr size_t kEntriesPerCursor = 64;
+  std::ranges::sort(entries, {}, &Entry::guess);
+  size_t bytes = 0;
+  const size_t cursors = (entries.size() - 1) / kEntriesPerCursor + 1;
+  parallelFor(cursors, cursors, [&](size_t cursor) {
+    size_t i = cursor * kEntriesPerCursor;
+    const size_t end = std::min(i + kEntriesPerCursor, entries.size());
+    while (i < end && !entries[i].guess()) ++i;
+    if (i == end) return;
+    Cursor rows =
+        walk.catalog.objects.scan({recordKey(entries[i].guess()), recordKey(entries[end - 1].guess()) + '\0'});
+    for (; i < end && bytes < kTaskSlack; ++i) {
+      const Bytes key = recordKey(entries[i].guess());
+      rows.seek(key);
+      bytes += stored[i].emplace(rows.row() && rows.row()->key == key ? rows.row()->value : ByteView()).size();
+    }
+  });
+}
+
+// What one task may have in flight, and may spend.
+class TaskRation {
+ public:
+  TaskRation(Walk& walk, size_t count)
+      : walk_(walk),
+        expected_(std::min(count * walk.entry_bytes, kTaskBytes)),
+        lanes_(std::clamp<size_t>(expected_ / walk.entry_bytes, 1, walk.weighRequests(kBatchLanes))),
+        memory_(walk.entry_memory.take(expected_)),
+        requests_(walk.requests.take(lanes_)) {}
+
+  size_t lanes() const { return lanes_; }
+  bool usedUp() const { return spent_ >= 2 * expected_ + kTaskSlack; }
+  void spend(size_t bytes) {
+    spent_ += bytes;
+    walk_.noteEntryCost(bytes);
+  }
+
+ private:
+  Walk& walk_;
+  size_t expected_;
+  size_t lanes_;
+  size_t spent_ = 0;
+  Budget::Lease memory_;
+  Budget::Lease requests_;
+};
+
+// As takeSome(), on one fiber. In a first walk nothing has to be looked up before a capture.
+size_t takeInWaves(Walk& walk, Directory& directory, const BatchTask& batch, Step& step) {
+  const std::span entries(batch.entries);
+  const std::optional<Bytes> nothing_stored;
+  TaskRation ration(walk, entries.size());
+  std::vector<EntryCapture> captures;
+  captures.reserve(ration.lanes());
+  size_t next = 0;
+  while (next < entries.size() && !ration.usedUp()) {
+    const auto wave = entries.subspan(next, std::min(ration.lanes(), entries.size() - next));
+    captures.clear();
+    for (const auto& [listed, held] : wave) {
+      const bool known = listed.id && listed.type != FileType::kUnknown;
+      if (known && !walk.filter.match(batch.directory, listed.name, listed.type, listed.id)) {
+        captures.emplace_back().entry = &listed;
+      }
+    }
+    directory.captureAll(requestFor(std::nullopt, kInlineFileBytes), captures);
+    auto ahead = captures.begin();
+    for (const Entry& entry : wave) {
+      const bool captured = ahead != captures.end() && ahead->entry == &entry.listed;
+      EntryVisit visit(walk, directory, batch.directory, entry, nothing_stored, step);
+      ration.spend(visit.run(captured ? &*ahead++ : nullptr));
+    }
+    next += wave.size();
+  }
+  return next;
+}
+
+size_t takeOnFibers(Walk& walk, Directory& directory, BatchTask& batch, Step& step) {
+  std::vector<Entry>& entries = batch.entries;
+  std::vector<std::optional<Bytes>> stored(entries.size());
+  if (isRescan(batch.directory.way) || batch.directory.way == Way::kUnknown) joinRecords(walk, entries, stored);
+  return takeSome(walk, entries.size(), [&](size_t i) {
+    return EntryVisit(walk, directory, batch.directory, entries[i], stored[i], step).run();
+  });
+}
+
+}  // namespace
+
+void finishBatch(const BatchTask& batch, Step& step) {
+  if (batch.from != batch.to) step.put(kObjectsTable, listedKey(batch.directory.handle.id, batch.from, batch.to), {});
+}
+
+void removeName(const Place& place, const NameRow& held, Step& step) {
+  eraseName(step, place, held);
+  if (!held.excluded) dropIfNameless(step, held.id);
+}
+
+void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outcome, Step& step) {
+  const std::optional<NameRow>& held = entry.held;
+  const Place place{parent.handle.id, entry.listed.name};
+  const bool unheld = !held || held->excluded;
+  if (walk.state.logged && (unheld || held->id != entry.listed.id)) {
+    failLookup(step, place, held, outcome.error);
+  } else if (unheld) {
+    putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = outcome.error});
+  }
+  if (unheld || parent.way == Way::kRelist) return;
+  if (held->type == FileType::kDirectory) {
+    putUnlisted(step, held->id, outcome.error);
+  } else {
+    skipObject(walk, {{{held->id}, parent.way}, held->type}, outcome, {}, step);
+  }
+}
+
+void spawnBatch(Walk& walk, const BatchTask& batch, Step& step) {
+  const size_t entries = batch.entries.size();
+  step.spawn(makeTask(BackupTask::kBatch, batch, walk.weighEntries(std::min(entries, kBatchLanes), entries)));
+}
+
+void spawnBatches(Walk& walk, const Node& directory, std::vector<Entry> entries, uint64_t* numbered, Step& step) {
+  // Neighbours by id have their records in the same blocks.
+  if (directory.way != Way::kFresh) std::ranges::sort(entries, {}, &Entry::guess);
+  for (auto first = entries.begin(); first != entries.end();) {
+    const auto last = first + std::min<ptrdiff_t>(kBatchEntries, entries.end() - first);
+    BatchTask batch{directory, {std::move_iterator(first), std::move_iterator(last)}};
+    if (numbered) {
+      batch.from = *numbered;
+      batch.to = ++*numbered;
+    }
+    spawnBatch(walk, batch, step);
+    first = last;
+  }
+}
+
+size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& take) {
+  TaskRation ration(walk, count);
+  size_t next = 0;
+  parallelFor(ration.lanes(), ration.lanes(), [&](size_t) {
+    while (next < count && !ration.usedUp()) ration.spend(take(next++));
+  });
+  return next;
+}
+
+void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) {
+  std::vector<Entry>& entries = batch.entries;
+  if (entries.empty()) return finishBatch(batch, step);
+  const bool in_waves = batch.directory.way == Way::kFresh && walk.source.info().captures_together;
+  const size_t next = in_waves ? takeInWaves(walk, directory, batch, step) : takeOnFibers(walk, directory, batch, step);
+  if (next == entries.size()) return finishBatch(batch, step);
+  entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(next));
+  spawnBatch(walk, batch, step);
+}
+
+void runBatch(Walk& walk, BatchTask batch, Step& step) {
+  std::unique_ptr<Directory> directory;
+  const Outcome outcome = walk.source.openDirectory(batch.directory.handle, directory);
+  if (outcome.ok()) return takeEntries(walk, *directory, std::move(batch), step);
+  const ObjectId id = batch.directory.handle.id;
+  if (!outcome.gone()) return putUnlisted(step, id, outcome.error);
+  slipAway(walk, batch.directory, step);
+  for (const Entry& entry : batch.entries) {
+    if (entry.held && isRescan(batch.directory.way)) removeName({id, entry.listed.name}, *entry.held, step);
+  }
+  finishBatch(batch, step);
+}
+
+void salvageBatch(Walk& walk, BatchTask batch, Step& step) {
+  std::vector<Entry>& entries = batch.entries;
+  if (entries.size() <= 1) {
+    for (const Entry& entry : entries) failEntry(walk, batch.directory, entry, kKilledWalker, step);
+    return finishBatch(batch, step);
+  }
+  const auto middle = entries.begin() + std::ssize(entries) / 2;
+  spawnBatch(walk, {batch.directory, {middle, entries.end()}}, step);
+  entries.erase(middle, entries.end());
+  spawnBatch(walk, batch, step);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,119 @@
+#include "backup/walk/deferred.h"
+
+#include "backup/tidy.h"
+#include "engine/partition.h"
+
+namespace sheaf {
+namespace {
+
+// Keys are id, kind, attempt.
+enum class Pending : uint8_t { kFile, kAttempt, kSpoiled, kStream, kCompare };
+
+constexpr uint64_t kRowsPerTask = 512;
+
+Partitioning partitioning(uint32_t weight) { return {BackupTask::kDeferred, kRowsPerTask, kIdBytes, weight}; }
+
+template <typename Value>
+void defer(ObjectId id, Pending kind, uint64_t attempt, const Value& value, Step& step) {
+  Bytes key = idKey(id);
+  Encoder out(key);
+  out.byte(static_cast<uint8_t>(kind));
+  out.fixed64(attempt);
+  step.put(kDeferredTable, key, encode(value));
+}
+
+// What is pending for one file.
+struct Open {
+  std::optional<FileTask> file;
+  std::map<uint64_t, Attempt> attempts;
+  std::map<uint64_t, Outcome> spoiled;
+};
+
+void finishAttempt(Walk& walk, Attempt attempt, Step& step) {
+  const ObjectRecord& record = attempt.record;
+  const Handle& handle = attempt.file.node.handle;
+  if (attempt.verify) {
+    attempt.verify = false;
+    deferAttempt(attempt, step);
+    spawnRanges(walk, {RangeTask::kVerify, handle, record.version, record.attempt, 0, record.attributes.size}, step);
+  } else {
+    putRecord(handle.id, record, walk.previous(attempt.file.node), step);
+  }
+}
+
+void settleFile(Walk& walk, ObjectId id, Open& open, Step& step) {
+  if (open.attempts.size() > 1 || !open.spoiled.empty()) dropUnusedChunks(step, id);
+  for (auto& [number, attempt] : open.attempts) {
+    if (!open.spoiled.contains(number)) return finishAttempt(walk, std::move(attempt), step);
+  }
+  if (!open.attempts.empty()) {
+    auto& [number, attempt] = *open.attempts.begin();
+    const Outcome outcome = open.spoiled.at(number);
+    ++attempt.file.tries;
+    if (!mayRetry(attempt.file, outcome))
+      return skipObject(walk, attempt.file, outcome, attempt.record.attributes, step);
+    open.file = attempt.file;
+  }
+  if (!open.file) return;
+  open.file->alone = true;
+  spawnFile(walk, *open.file, step);
+}
+
+void settleObject(Walk& walk, Cursor& rows, Step& step) {
+  const ObjectId id = keyId(rows.row()->key);
+  Open open;
+  for (; rows.row() && keyId(rows.row()->key) == id; rows.next()) {
+    Decoder key(rows.row()->key.substr(kIdBytes));
+    const auto kind = static_cast<Pending>(key.byte());
+    const ByteView value = rows.row()->value;
+    if (kind == Pending::kFile) {
+      open.file = decode<FileTask>(value);
+    } else if (kind == Pending::kAttempt) {
+      open.attempts[key.fixed64()] = decode<Attempt>(value);
+    } else if (kind == Pending::kSpoiled) {
+      open.spoiled[key.fixed64()] = decode<Outcome>(value);
+    } else if (kind == Pending::kStream) {
+      spawnListing(walk, {decode<Node>(value), ListTask::kStream}, step);
+    } else {
+      const NamesTask all{decode<Node>(value), prefixRange(idKey(id)), walk.catalog.fullyListed(id)};
+      step.spawn(makeTask(BackupTask::kCompare, all));
+    }
+  }
+  settleFile(walk, id, open, step);
+}
+
+}  // namespace
+
+void deferFile(const FileTask& file, Step& step) { defer(file.node.handle.id, Pending::kFile, 0, file, step); }
+
+void deferAttempt(const Attempt& attempt, Step& step) {
+  defer(attempt.file.node.handle.id, Pending::kAttempt, attempt.record.attempt, attempt, step);
+}
+
+void spoilAttempt(const RangeTask& range, Outcome outcome, Step& step) {
+  defer(range.handle.id, Pending::kSpoiled, range.attempt, outcome, step);
+}
+
+void deferStream(const Node& directory, Step& step) {
+  defer(directory.handle.id, Pending::kStream, 0, directory, step);
+}
+
+void deferCompare(const Node& directory, Step& step) {
+  defer(directory.handle.id, Pending::kCompare, 0, directory, step);
+}
+
+bool planDeferred(SegmentCache& cache, Stage& stage, size_t width) {
+  if (!hasRows(stage.tables, kDeferredTable)) return false;
+  if (planMerges(stage, {kDeferredTable, kSeenTable}, inputDepth(cache))) return true;
+  moveTable(stage.tables, kDeferredTable, kDeferredInput);
+  moveTable(stage.tables, kSeenTable, kSeenInput);
+  planPartitions(cache, stage.tables[kDeferredInput], partitioning(shareOf(width, 8)), stage.tasks);
+  return true;
+}
+
+void runDeferred(Walk& walk, const KeyRange& range, Step& step) {
+  if (spawnPartitions(walk.pending, range, partitioning(shareOf(walk.source.info().width, 8)), step)) return;
+  for (Cursor rows = walk.pending.scan(range); rows.row();) settleObject(walk, rows, step);
+}
+
+}  // namespace sheaf

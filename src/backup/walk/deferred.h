@@ -1,0 +1,29 @@
+#pragma once
+
+// Work that needs all of a stage's tasks to have ended, or that must be done once for an object
+// however often it was met. A stage writes it to kDeferredTable, and the next one does it, by id.
+
+#include "backup/walk/walk.h"
+
+namespace sheaf {
+
+// One try at a large file, whose ranges are under way.
+struct Attempt {
+  FileTask file;
+  ObjectRecord record;  // once they have all been read
+  bool verify = false;  // and read again
+};
+
+void deferFile(const FileTask& file, Step& step);
+void deferAttempt(const Attempt& attempt, Step& step);
+void spoilAttempt(const RangeTask& range, Outcome outcome, Step& step);
+// Lists the directory again from its start, in one go.
+void deferStream(const Node& directory, Step& step);
+// Takes the directory's entries from kSeenTable.
+void deferCompare(const Node& directory, Step& step);
+
+// For advance(): true if there is such work, which is then the stage.
+bool planDeferred(SegmentCache& cache, Stage& stage, size_t width);
+void runDeferred(Walk& walk, const KeyRange& range, Step& step);
+
+}  // namespace sheaf

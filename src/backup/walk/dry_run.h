@@ -1,0 +1,26 @@
+#pragma once
+
+// What a full backup would take in and leave out. It reads no contents and writes nothing.
+
+#include "backup/walk/filter.h"
+
+namespace sheaf {
+
+struct DryRun {
+  struct Rule {
+    Bytes name;
+    uint64_t files = 0;
+    uint64_t directories = 0;
+    uint64_t bytes = 0;
+  };
+  Rule kept;
+  // Each with all that lies below the directories that it left out.
+  std::vector<Rule> rules;
+  uint64_t errors = 0;
+};
+
+// `left_out` is told the path and the rule of each entry that a rule matches.
+DryRun dryRun(Source& source, const BackupParameters& parameters,
+              const std::function<void(ByteView path, ByteView rule)>& left_out);
+
+}  // namespace sheaf

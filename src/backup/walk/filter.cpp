@@ -1,0 +1,65 @@
+#include "backup/walk/filter.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kLargestCacheTag = 64 * kKiB;
+
+}  // namespace
+
+Filter::Filter(const BackupParameters& parameters) : parameters_(parameters), rules_(parameters.excludes) {}
+
+Bytes Filter::stateAt(ByteView path) const {
+  Bytes state = rules_.rootState();
+  while (!path.empty()) {
+    const size_t slash = std::min(path.find('/'), path.size());
+    state = rules_.descend(state, path.substr(0, slash));
+    path.remove_prefix(std::min(slash + 1, path.size()));
+  }
+  return state;
+}
+
+std::optional<bool> Filter::isCache(Directory& directory) const {
+  if (!parameters_.exclude_caches) return false;
+  Capture capture;
+  return isCache(directory, capture);
+}
+
+std::optional<bool> Filter::isCache(Directory& directory, Capture& capture) const {
+  DirectoryEntry tag{Bytes(kCacheTagName)};
+  Handle handle;
+  Outcome outcome = directory.lookUp(tag.name, handle, tag.type);
+  tag.id = handle.id;
+  if (outcome.ok() && tag.type == FileType::kRegular) {
+    outcome = directory.capture(tag, {.read_limit = kLargestCacheTag}, capture);
+  }
+  capture.handle = std::move(handle);
+  if (!outcome.ok() && !outcome.gone()) return std::nullopt;
+  return capture.contents && isCacheTag(capture.contents->bytes);
+}
+
+std::optional<size_t> Filter::match(const Node& parent, ByteView name, FileType type, ObjectId id) const {
+  const bool directory = type == FileType::kDirectory;
+  if (!rules_.empty()) {
+    if (const auto rule = rules_.match(parent.rules, name, directory)) return rule;
+  }
+  if (parent.cache && name != kCacheTagName) return parameters_.excludes.size();
+  const auto& own = parameters_.own_directories;
+  if (directory && std::ranges::find(own, id) != own.end()) return parameters_.excludes.size() + 1;
+  return std::nullopt;
+}
+
+std::vector<Bytes> Filter::ruleNames() const {
+  std::vector<Bytes> names = parameters_.excludes;
+  names.insert(names.end(), {"--exclude-caches", "(the repository)"});
+  return names;
+}
+
+Bytes describeRules(const BackupParameters& parameters) {
+  return encode(parameters.excludes) + encode(parameters.exclude_caches) + encode(parameters.cross_mounts) +
+         encode(parameters.own_directories);
+}
+
+}  // namespace sheaf

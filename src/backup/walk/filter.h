@@ -1,0 +1,33 @@
+#pragma once
+
+#include "backup/walk/tasks.h"
+#include "exclude/exclude.h"
+
+namespace sheaf {
+
+// Decides what a backup leaves out.
+class Filter {
+ public:
+  explicit Filter(const BackupParameters& parameters);
+
+  const ExcludeRules& rules() const { return rules_; }
+  bool excludesCaches() const { return parameters_.exclude_caches; }
+  // The state of the directory at `path`.
+  Bytes stateAt(ByteView path) const;
+  // Whether the directory's entries are left out, but for its tag. Nothing if that cannot be read.
+  std::optional<bool> isCache(Directory& directory) const;
+  // The same, which also gives the tag's handle and version.
+  std::optional<bool> isCache(Directory& directory, Capture& capture) const;
+  // The index in ruleNames() of the rule that leaves the entry out. `id` may be zero.
+  std::optional<size_t> match(const Node& parent, ByteView name, FileType type, ObjectId id) const;
+  std::vector<Bytes> ruleNames() const;
+
+ private:
+  const BackupParameters& parameters_;
+  ExcludeRules rules_;
+};
+
+// BackupResume::rules.
+Bytes describeRules(const BackupParameters& parameters);
+
+}  // namespace sheaf

@@ -1,0 +1,108 @@
+#include "backup/walk/rounds.h"
+
+#include <algorithm>
+
+#include "backup/catchup/catch_up.h"
+#include "engine/merge.h"
+#include "engine/partition.h"
+
+namespace sheaf {
+namespace {
+
+// Timestamps may be whole seconds, from a server's clock.
+constexpr int64_t kClockSlackSeconds = 3;
+// Each round gets at least one level deeper. After so many, the rest is walked at the risk of repeats.
+constexpr uint32_t kMostRounds = 48;
+constexpr uint32_t kMostSpreadingRounds = 10;
+// What a walk misses grows with its length and with the size of the subtrees that wait. A short one
+// would lose more by another round.
+constexpr uint64_t kSpreadEnough = 5000;  // directories
+constexpr uint64_t kSpreadEnoughForLong = 50'000;
+constexpr int64_t kShortWalkSeconds = 30;
+constexpr uint64_t kTellingLevel = 1000;
+constexpr uint64_t kRowsPerTask = 64;
+
+Partitioning partitioning(size_t width) { return {BackupTask::kRound, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
+
+bool changedSince(const ListTask& task, Time time) {
+  return task.changed && *task.changed >= time.seconds - kClockSlackSeconds;
+}
+
+size_t subdirectories(const DirectoryPage& page) {
+  return std::ranges::count_if(page.entries, [](const DirectoryEntry& entry) {
+    return entry.type == FileType::kDirectory || entry.type == FileType::kUnknown;
+  });
+}
+
+bool shouldWait(const Walk& walk, const ListTask& task, const DirectoryPage& first) {
+  const BackupState& state = walk.state;
+  if (state.shallow && task.changed && wallClock().seconds > state.stage_began.seconds + kShortWalkSeconds) return true;
+  if (!state.spreading) return changedSince(task, state.stage_began) && state.rounds < kMostRounds;
+  // A large directory of files would hold up the next level.
+  return task.changed || (state.rounds > 0 && first.resume && 2 * subdirectories(first) < first.entries.size());
+}
+
+void planSpreading(BackupContext& context, const Stage& stage, BackupState& state) {
+  const uint64_t rows = rowCount(tableOf(stage.tables, kPutOffTable));
+  const uint64_t directories = counter(stage.counters, "directories");
+  const uint64_t met = directories - std::exchange(state.directories_met, directories);
+  // Where many of a level are leaves, the subtrees that are left are small.
+  const bool near_leaves = met == 0 || (met >= kTellingLevel && 4 * rows < 3 * met);
+  const bool worth_it = state.spreading && !near_leaves && rows < kSpreadEnoughForLong &&
+                        state.rounds < kMostSpreadingRounds && logsHaveGrown(context, state);
+  state.spreading = worth_it && rows < kSpreadEnough;
+  state.shallow = worth_it && !state.spreading;
+}
+
+}  // namespace
+
+bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first, Step& step) {
+  const Way way = task.directory.way;
+  // The catch-up compares a directory only for a reason of its own, which another task may not have had.
+  const bool may_repeat =
+      way == Way::kCompare ? walk.state.phase == BackupState::kWalk : way == Way::kFresh || isCatchUp(way);
+  if (!walk.state.logged || !may_repeat) return true;
+  // Reading such a one twice costs less than a round would.
+  const bool small_leaf = !first.resume && subdirectories(first) == 0;
+  // The catch-up must know even of these: listing one again in a later round could take names away.
+  if (small_leaf && !isCatchUp(way)) return true;
+  const Bytes key = idKey(task.directory.handle.id);
+  if (!small_leaf) {
+    if (changedSince(task, walk.state.walk_began) && (walk.put_off.get(key) || walk.entered.get(key))) return false;
+    if (shouldWait(walk, task, first)) {
+      step.put(kPutOffTable, key, encode(task.directory));
+      return false;
+    }
+  }
+  step.put(kEnteredTable, key, {});
+  return true;
+}
+
+bool planRound(BackupContext& context, Stage& stage, BackupState& state) {
+  if (!hasRows(stage.tables, kPutOffTable)) {
+    // From here on directories can be dropped, and the catalog tells which are listed.
+    stage.tables.erase(kEnteredTable);
+    state.rounds = 0;
+    state.spreading = state.shallow = false;
+    return false;
+  }
+  if (planMerges(stage, {kPutOffTable, kEnteredTable}, inputDepth(context.services.cache))) return true;
+  planSpreading(context, stage, state);
+  ++state.rounds;
+  moveTable(stage.tables, kPutOffTable, kPutOffInput);
+  planPartitions(context.services.cache, stage.tables[kPutOffInput], partitioning(context.source.info().width),
+                 stage.tasks);
+  return true;
+}
+
+void runRound(Walk& walk, const KeyRange& range, Step& step) {
+  if (spawnPartitions(walk.put_off, range, partitioning(walk.source.info().width), step)) return;
+  Cursor entered = walk.entered.scan(range);
+  for (Cursor rows = walk.put_off.scan(range); rows.row(); rows.next()) {
+    entered.seek(rows.row()->key);
+    if (entered.row() && entered.row()->key == rows.row()->key) continue;
+    spawnListing(walk, {decode<Node>(rows.row()->value)}, step);
+  }
+}
+
+}  // namespace sheaf

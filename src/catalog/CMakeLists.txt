@@ -1,0 +1,1 @@
+sheaf_library(catalog sheaf_engine sheaf_repository)

@@ -1,0 +1,79 @@
+#pragma once
+
+// Checks a catalog by its rows alone, in tasks, and counts what it holds. Each directory has one name
+// and no gap in its listing; each file has whole contents or a note; no file with one link has two
+// names; every name has its object and its directory; and the root reaches every directory.
+
+#include "catalog/reach.h"
+#include "catalog/view.h"
+#include "engine/partition.h"
+
+namespace sheaf {
+
+struct Defect {
+  ObjectId id;
+  std::string_view what;  // as in "object ... has no name"
+  bool surplus_names = false;
+};
+
+struct AuditHooks {
+  std::function<void(const Defect&)> defect;
+  // Optional: for the contents of each file that is audited.
+  std::function<void(ObjectId, const ContentRef&)> content;
+  // Optional: for a skipped file with several names, which had one link when it was last seen. Only a
+  // change log can tell whether it has been linked since, or has moved.
+  std::function<void(ObjectId)> doubtful;
+  // Optional: for a file with chunks that its record does not refer to. A walk that takes a file for new cannot know.
+  std::function<void(ObjectId)> unused_chunks;
+};
+
+// What the tasks of an audit add up to, modulo 2^64. With a base, the difference from it.
+struct AuditTotals {
+  uint64_t files = 0;
+  uint64_t directories = 0;  // without the root
+  uint64_t bytes = 0;
+  uint64_t roots = 0;
+  // Names and backlinks are sorted differently, so they are compared by the sums of their hashes.
+  bool names_match = false;
+  // It means something only if nothing else is wrong, and once planReach() is over.
+  bool all_reached = false;
+};
+
+// `before` is the counters as they were when the audit's stage began.
+AuditTotals auditTotals(const Counters& counters, const Counters& before = {});
+
+class Auditor {
+ public:
+  // With a `base` that passed, only what has changed since is looked at. It may be an empty Snapshot.
+  // `weight` is that of each task.
+  Auditor(SegmentCache& cache, const Tables& tables, ObjectId root, const Snapshot& base = {}, uint32_t weight = 1);
+
+  // Their kinds are AuditTask::kNames and kObjects. The stages of planReach() must follow.
+  std::vector<Task> tasks();
+  static bool runs(const Task& task);
+  // Writes only to kParentsTable.
+  void run(const Task& task, Step& step, const AuditHooks& hooks);
+
+ private:
+  void auditNames(const KeyRange& range, Step& step, const AuditHooks& hooks);
+  void auditObjects(const KeyRange& range, Step& step, const AuditHooks& hooks);
+
+  std::optional<ObjectId> newParent(ObjectId directory);
+
+  SegmentCache& cache_;
+  CatalogView catalog_;
+  CatalogView base_;
+  TableReader notes_;
+  uint64_t base_stamp_;
+  Table new_names_;
+  Table new_objects_;
+  TableReader changed_names_;
+  TableReader changed_objects_;
+  Partitioning name_tasks_;
+  Partitioning object_tasks_;
+  // A new cycle holds a directory that has moved, or else only new ones.
+  Climber from_moved_{[this](ObjectId id) { return onlyParent(catalog_.objects, id); }};
+  Climber among_new_{[this](ObjectId id) { return newParent(id); }};
+};
+
+}  // namespace sheaf

@@ -1,0 +1,85 @@
+#include "catalog/reach.h"
+
+#include "engine/partition.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMostRemembered = 250'000;
+// A peel scans, but a climb looks single rows up, each in every layer.
+constexpr size_t kClimbedDepth = 4;
+constexpr uint64_t kRowsPerTask = 65536;
+
+// The keys of kParentsTable. A row of the second kind holds the id's own parent.
+Bytes isParentKey(ObjectId id) { return idKey(id) + '\0'; }
+Bytes parentKey(ObjectId id) { return idKey(id) + '\1'; }
+
+Partitioning partitioning(AuditTask kind) { return {kind, kRowsPerTask, kIdBytes, UINT16_MAX}; }
+
+}  // namespace
+
+void Climber::climb(ObjectId from, Step& step) {
+  std::set<ObjectId> passed;
+  for (std::optional<ObjectId> at = from; at && !sound_.contains(*at); at = parent_of_(*at)) {
+    if (!passed.insert(*at).second) return step.count(kCutOffCounter);
+  }
+  if (sound_.size() > kMostRemembered) sound_.clear();
+  sound_.merge(passed);
+}
+
+std::optional<ObjectId> onlyParent(TableReader& objects, ObjectId directory) {
+  Cursor rows = objects.scan(partRange(directory, ObjectPart::kBacklink));
+  if (!rows.row()) return std::nullopt;
+  const ObjectId parent = parseObjectKey(rows.row()->key).parent;
+  rows.next();
+  return rows.row() ? std::nullopt : std::optional(parent);
+}
+
+void noteParent(Step& step, ObjectId directory, ObjectId parent) {
+  step.put(kParentsTable, parentKey(directory), idKey(parent));
+  step.put(kParentsTable, isParentKey(parent), {});
+}
+
+bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_climbed) {
+  const uint64_t before = rowCount(tableOf(stage.tables, kParentsInput));
+  const uint64_t rows = rowCount(tableOf(stage.tables, kParentsTable));
+  // Long chains hardly shrink.
+  const bool peel = rows > most_climbed && (before == 0 || 2 * rows < before);
+  if (planMerges(stage, {kParentsTable}, peel ? inputDepth(cache) : kClimbedDepth)) return true;
+  stage.tables.erase(kParentsInput);
+  if (!hasRows(stage.tables, kParentsTable)) return false;
+  moveTable(stage.tables, kParentsTable, kParentsInput);
+  const Table& input = stage.tables[kParentsInput];
+  planPartitions(cache, input, partitioning(peel ? AuditTask::kPeel : AuditTask::kClimb), stage.tasks);
+  return true;
+}
+
+Reach::Reach(SegmentCache& cache, const Tables& tables)
+    : parents_(cache, tableOf(tables, kParentsInput)), climber_([this](ObjectId id) {
+        const std::optional<Bytes> parent = parents_.get(parentKey(id));
+        return parent ? std::optional(keyId(*parent)) : std::nullopt;
+      }) {}
+
+bool Reach::runs(const Task& task) {
+  const auto kind = static_cast<AuditTask>(task.kind);
+  return kind == AuditTask::kPeel || kind == AuditTask::kClimb;
+}
+
+void Reach::run(const Task& task, Step& step) {
+  const auto kind = static_cast<AuditTask>(task.kind);
+  const auto range = decode<KeyRange>(task.state);
+  if (spawnPartitions(parents_, range, partitioning(kind), step)) return;
+  std::optional<ObjectId> last_parent;
+  for (Cursor rows = parents_.scan(range); rows.row(); rows.next()) {
+    const ObjectId id = keyId(rows.row()->key);
+    if (rows.row()->value.empty()) {
+      last_parent = id;
+    } else if (id == last_parent && kind == AuditTask::kPeel) {
+      noteParent(step, id, keyId(rows.row()->value));
+    } else if (id == last_parent) {
+      climber_.climb(keyId(rows.row()->value), step);
+    }
+  }
+}
+
+}  // namespace sheaf

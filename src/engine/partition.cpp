@@ -1,0 +1,60 @@
+#include "engine/partition.h"
+
+#include "engine/merge.h"
+#include "table/segment_cache.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMostParts = 512;
+constexpr size_t kDearRequestBytes = 256 * kKiB;
+constexpr size_t kDearInputDepth = 4;
+constexpr size_t kCheapInputDepth = 48;
+
+}  // namespace
+
+void planPartitions(SegmentCache& cache, const Table& table, const Partitioning& how, std::vector<Task>& tasks) {
+  if (table.empty()) return;
+  for (const KeyRange& part : TableReader(cache, table).divide({}, how.rows, kMostParts, how.group_bytes)) {
+    tasks.push_back(makeTask(how.kind.value, part, how.weight));
+  }
+}
+
+bool spawnPartitions(TableReader& table, const KeyRange& range, const Partitioning& how, Step& step) {
+  const std::vector<KeyRange> parts = table.divide(range, how.rows, kMostParts, how.group_bytes);
+  if (parts.size() <= 2) return false;
+  for (const KeyRange& part : parts) step.spawn(makeTask(how.kind.value, part, how.weight));
+  return true;
+}
+
+Table newerThan(Table table, uint64_t stamp) {
+  std::erase_if(table, [&](const Segment& segment) { return segment.max_stamp <= stamp; });
+  return table;
+}
+
+bool planMerges(Stage& stage, std::initializer_list<TableId> tables, size_t depth) {
+  bool planned = false;
+  for (const TableId table : tables) planned |= hasRows(stage.tables, table) && planMerge(stage, table, depth);
+  return planned;
+}
+
+uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalog, uint64_t least, uint64_t most) {
+  // Each task also pays for an index and a page of every layer, so tasks grow once there are enough of them.
+  constexpr uint64_t kEnoughTasks = 1024;
+  const uint64_t request = cache.state().store.requestCostBytes();
+  const uint64_t bytes = storedBytes(catalog);
+  const uint64_t tasks =
+      std::max<uint64_t>(1, bytes / std::clamp(bytes / kEnoughTasks, 6 * request + 1, 24 * request + 1));
+  return std::clamp(rowCount(changed) / tasks, least, most);
+}
+
+size_t inputDepth(SegmentCache& cache) {
+  return cache.state().store.requestCostBytes() >= kDearRequestBytes ? kDearInputDepth : kCheapInputDepth;
+}
+
+void moveTable(Tables& tables, TableId from, TableId to) {
+  tables[to] = std::move(tables[from]);
+  tables.erase(from);
+}
+
+}  // namespace sheaf

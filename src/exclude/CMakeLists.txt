@@ -1,0 +1,1 @@
+sheaf_library(exclude sheaf_base)

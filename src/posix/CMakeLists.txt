@@ -1,0 +1,1 @@
+sheaf_library(posix sheaf_base)

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <sys/resource.h>
+
+#include "base/fiber.h"
+#include "posix/node.h"
+
+namespace sheaf::posix {
+
+// Decides where blocking calls run. While a local filesystem answers from memory they run in place,
+// which costs no thread switch. Once they wait for a disk or a server, many run at once on the pool.
+class Dispatcher {
+ public:
+  explicit Dispatcher(bool local) : local_(local), pooled_(!local) {}
+
+  // How many calls one process should have in flight.
+  size_t width() const { return local_ ? kLocalWidth : kRemoteWidth; }
+
+  // Returns what `call` refuses with, if it does.
+  template <typename Call>
+  Outcome run(Call&& call) {
+    if (local_ && ++calls_ % kCallsPerLook == 0) look();
+    if (pooled_) return runOnPool(call);
+    yieldIfBusy();
+    return guarded(call);
+  }
+
+  template <typename Call>
+  static Outcome runOnPool(Call&& call) {
+    Outcome outcome;
+    offload([&] { outcome = guarded(call); });
+    return outcome;
+  }
+
+  template <typename Call>
+  static Outcome guarded(Call&& call) {
+    try {
+      call();
+      return {};
+    } catch (const Refusal& refusal) {
+      return refusal.outcome;
+    }
+  }
+
+ private:
+  static constexpr size_t kLocalWidth = 16;
+  static constexpr size_t kRemoteWidth = 32;
+  static constexpr uint64_t kCallsPerLook = 64;
+  static constexpr long kColdSectors = 4 * kCallsPerLook;
+
+  // Sectors read are a surer sign than time taken, which also grows on a crowded machine. While calls run in
+  // place only this thread's count: the others read the repository.
+  void look() {
+    pooled_ = sectorsRead() - sectors_ >= kColdSectors;
+    sectors_ = sectorsRead();
+  }
+
+  long sectorsRead() const {
+    rusage usage{};
+    ::getrusage(pooled_ ? RUSAGE_SELF : RUSAGE_THREAD, &usage);
+    return usage.ru_inblock;
+  }
+
+  bool local_;
+  bool pooled_;
+  uint64_t calls_ = 0;
+  long sectors_ = 0;
+};
+
+}  // namespace sheaf::posix

@@ -1,0 +1,82 @@
+#include "posix/layouts.h"
+
+#include "model/layout_text.h"
+
+namespace sheaf::posix {
+namespace {
+
+// "stripe_unit=65536 stripe_count=2 object_size=4194304 pool=data", perhaps with a pool_namespace.
+class CephLayouts : public LayoutFormat {
+ public:
+  bool read(const Node& node, FileType type, Layout& layout) const override {
+    const std::optional<Bytes> text = node.xattr(name(type));
+    if (!text) return true;
+    LayoutExtent& extent = layout.extents.emplace_back(LayoutExtent{.end = UINT64_MAX});
+    layout.native = kTag;
+    for (ByteView rest = text->c_str(); !rest.empty();) {
+      const ByteView item = layout_text::take(rest, ' ');
+      ByteView value = item;
+      const ByteView key = layout_text::take(value, '=');
+      if (key == "stripe_unit") {
+        if (!layout_text::parse(value, extent.stripe_size)) refuseErrno(EPROTO);
+      } else if (key == "stripe_count") {
+        if (!layout_text::parse(value, extent.stripe_count)) refuseErrno(EPROTO);
+      } else if (key == "pool") {
+        extent.pool = value;
+      } else {
+        layout.native.append(" ").append(item);
+      }
+    }
+    return true;
+  }
+
+  int write(const Node& node, FileType type, const Layout& layout) const override {
+    if (layout.extents.empty()) return node.removeXattr(name(type));
+    const LayoutExtent& extent = layout.extents.back();
+    Bytes text = fmt::format("stripe_unit={} stripe_count={}", extent.stripe_size, extent.stripe_count);
+    if (!extent.pool.empty()) text += " pool=" + extent.pool;
+    if (layout.native.starts_with(kTag)) text += layout.native.substr(kTag.size());
+    return node.setXattr(name(type), text);
+  }
+
+  bool owns(ByteView xattr) const override { return xattr.starts_with("ceph."); }
+
+ private:
+  static constexpr ByteView kTag = "ceph:";
+  static const char* name(FileType type) {
+    return type == FileType::kDirectory ? "ceph.dir.layout" : "ceph.file.layout";
+  }
+};
+
+class SimfsLayouts : public LayoutFormat {
+ public:
+  bool read(const Node& node, FileType /*type*/, Layout& layout) const override {
+    const std::optional<Layout> parsed = parseLayout(node.xattr(kSimfsLayoutXattr).value_or(""));
+    if (!parsed) refuseErrno(EPROTO);
+    layout = *parsed;
+    return true;
+  }
+  int write(const Node& node, FileType /*type*/, const Layout& layout) const override {
+    return node.setXattr(kSimfsLayoutXattr, formatLayout(layout));
+  }
+  bool owns(ByteView xattr) const override { return xattr == kSimfsLayoutXattr; }
+};
+
+}  // namespace
+
+const LayoutFormat& cephLayouts() {
+  static const CephLayouts format;
+  return format;
+}
+
+const LayoutFormat& simfsLayouts() {
+  static const SimfsLayouts format;
+  return format;
+}
+
+Layout withoutServers(Layout layout) {
+  for (LayoutExtent& extent : layout.extents) extent.servers.clear();
+  return layout;
+}
+
+}  // namespace sheaf::posix

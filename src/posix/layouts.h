@@ -1,0 +1,27 @@
+#pragma once
+
+#include "posix/node.h"
+
+namespace sheaf::posix {
+
+// One filesystem's way to show and take layouts. Calls block, and throw Refusal.
+class LayoutFormat {
+ public:
+  virtual ~LayoutFormat() = default;
+
+  // False if the file's contents are on tape.
+  virtual bool read(const Node& node, FileType type, Layout& layout) const = 0;
+  // For a file that was never opened, or a directory's defaults. Returns 0 or an errno; 0 proves nothing.
+  virtual int write(const Node& node, FileType type, const Layout& layout) const = 0;
+  // Whether the xattr is the filesystem's own bookkeeping, which is neither saved nor restored.
+  virtual bool owns(ByteView xattr) const = 0;
+  // Whether a directory without a default shows that of the mount's root.
+  virtual bool showsRootDefault() const { return false; }
+};
+
+const LayoutFormat& cephLayouts();
+const LayoutFormat& simfsLayouts();
+
+Layout withoutServers(Layout layout);
+
+}  // namespace sheaf::posix

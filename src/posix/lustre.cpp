@@ -1,0 +1,212 @@
+#include "posix/lustre.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/codec.h"
+
+namespace sheaf::posix {
+namespace {
+
+constexpr uint32_t kPlain = 0x0BD10BD0;
+constexpr uint32_t kWithPool = 0x0BD30BD0;
+constexpr uint32_t kWithServers = 0x0BD50BD0;
+constexpr uint32_t kComposite = 0x0BD60BD0;
+constexpr uint32_t kDirectoryDefault = 0x0CD30CD0;
+
+constexpr uint32_t kRaid0 = 0x001;
+constexpr uint32_t kReleased = 0x80000000;
+constexpr uint32_t kPatternState = 0xffff0000;
+constexpr uint32_t kInstantiated = 0x10;
+constexpr uint32_t kChosenFlags = 0x02 | 0x04 | 0x20 | 0x40 | 0x80;  // those that a user may set
+constexpr uint16_t kAnyServer = 0xffff;
+constexpr ByteView kTag = "lustre:";
+
+#pragma pack(push, 1)
+struct PlainHeader {
+  uint32_t magic, pattern;
+  uint64_t object[2];
+  uint32_t stripe_size;
+  uint16_t stripe_count, first_server;
+};
+using PoolName = std::array<char, 16>;
+struct Stripe {
+  uint64_t object[2];
+  uint32_t generation, server;
+};
+struct CompositeHeader {
+  uint32_t magic, size, generation;
+  uint16_t flags, components, further_mirrors;
+  char unused[14];
+};
+struct ComponentHeader {
+  uint32_t id, flags;
+  uint64_t start, end;
+  uint32_t offset, size;
+  char unused[16];
+};
+struct DirectoryStriping {
+  uint32_t magic, stripe_count, first_server;
+  char unused[36];
+};
+#pragma pack(pop)
+
+// What a LayoutExtent has no field for. Layout::native is one of these for each extent, and is left
+// empty if they say nothing, so that such a layout equals the same one on another filesystem.
+struct Particulars {
+  uint32_t pattern = kRaid0;
+  uint32_t flags = 0;
+  uint32_t mirror = 0;
+  uint32_t first_server = kAnyServer;  // of a directory's default
+  bool operator==(const Particulars&) const = default;
+};
+
+template <typename T>
+T structAt(ByteView bytes, size_t offset) {
+  if (offset + sizeof(T) > bytes.size()) refuseErrno(EPROTO);
+  T value;
+  std::memcpy(&value, bytes.data() + offset, sizeof value);
+  return value;
+}
+
+template <typename T>
+void append(Bytes& out, const T& value) {
+  out.append(reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+void parsePlain(ByteView bytes, bool has_objects, LayoutExtent& extent, Particulars& particulars) {
+  const auto header = structAt<PlainHeader>(bytes, 0);
+  size_t at = sizeof header;
+  if (header.magic == kWithPool || header.magic == kWithServers) {
+    const auto pool = structAt<PoolName>(bytes, at);
+    extent.pool.assign(pool.begin(), std::find(pool.begin(), pool.end(), '\0'));
+    at += sizeof pool;
+  } else if (header.magic != kPlain) {
+    refuseErrno(EPROTO);
+  }
+  extent.stripe_size = header.stripe_size;
+  extent.stripe_count = header.stripe_count;
+  particulars.pattern = header.pattern;
+  particulars.first_server = header.first_server;
+  if ((has_objects || header.magic == kWithServers) && bytes.size() >= at + header.stripe_count * sizeof(Stripe)) {
+    for (size_t stripe = 0; stripe < header.stripe_count; ++stripe) {
+      extent.servers.push_back(uint32_t{structAt<Stripe>(bytes, at + stripe * sizeof(Stripe)).server});
+    }
+  }
+}
+
+std::vector<Particulars> parseLov(ByteView bytes, bool is_file, Layout& layout) {
+  std::vector<Particulars> all;
+  if (structAt<uint32_t>(bytes, 0) != kComposite) {
+    parsePlain(bytes, is_file, layout.extents.emplace_back(LayoutExtent{.end = UINT64_MAX}), all.emplace_back());
+    return all;
+  }
+  const auto header = structAt<CompositeHeader>(bytes, 0);
+  uint32_t mirror = 0;
+  for (size_t index = 0; index < header.components; ++index) {
+    const auto component = structAt<ComponentHeader>(bytes, sizeof header + index * sizeof(ComponentHeader));
+    if (component.offset > bytes.size()) refuseErrno(EPROTO);
+    // Each mirror starts anew at 0. Their ids are the server's to choose, so they are only counted.
+    if (index > 0 && component.start == 0 && header.further_mirrors > 0) ++mirror;
+    parsePlain(bytes.substr(component.offset, component.size), is_file && (component.flags & kInstantiated) != 0,
+               layout.extents.emplace_back(LayoutExtent{.end = component.end}),
+               all.emplace_back(Particulars{.flags = component.flags & kChosenFlags, .mirror = mirror}));
+  }
+  return all;
+}
+
+Bytes formatPlain(const LayoutExtent& extent, const Particulars& particulars) {
+  const bool placed = !extent.servers.empty();
+  PlainHeader header{.magic = extent.pool.empty() ? kPlain : kWithPool,
+                     .pattern = particulars.pattern,
+                     .stripe_size = static_cast<uint32_t>(extent.stripe_size),
+                     .stripe_count = static_cast<uint16_t>(extent.stripe_count),
+                     .first_server = static_cast<uint16_t>(placed ? extent.servers[0] : particulars.first_server)};
+  if (placed) header.magic = kWithServers;
+  Bytes out;
+  append(out, header);
+  PoolName pool{};
+  extent.pool.copy(pool.data(), pool.size() - 1);
+  if (header.magic != kPlain) append(out, pool);
+  for (const uint32_t server : extent.servers) append(out, Stripe{.server = server});
+  return out;
+}
+
+Bytes formatLov(const Layout& layout) {
+  std::vector<Particulars> all;
+  if (layout.native.starts_with(kTag)) all = decode<std::vector<Particulars>>(layout.native.substr(kTag.size()));
+  const size_t count = layout.extents.size();
+  all.resize(count);
+  if (count == 1 && layout.extents[0].end == UINT64_MAX && all[0].flags == 0)
+    return formatPlain(layout.extents[0], all[0]);
+
+  const size_t headers_size = sizeof(CompositeHeader) + count * sizeof(ComponentHeader);
+  const uint32_t further_mirrors = all.back().mirror;
+  Bytes headers;
+  Bytes bodies;
+  for (size_t index = 0; index < count; ++index) {
+    const Bytes body = formatPlain(layout.extents[index], all[index]);
+    const bool starts = index == 0 || all[index].mirror != all[index - 1].mirror;
+    append(headers, ComponentHeader{.id = further_mirrors > 0 ? (all[index].mirror + 1) << 16 : 0,
+                                    .flags = all[index].flags,
+                                    .start = starts ? 0 : layout.extents[index - 1].end,
+                                    .end = layout.extents[index].end,
+                                    .offset = static_cast<uint32_t>(headers_size + bodies.size()),
+                                    .size = static_cast<uint32_t>(body.size())});
+    bodies += body;
+  }
+  Bytes out;
+  append(out, CompositeHeader{.magic = kComposite,
+                              .size = static_cast<uint32_t>(headers_size + bodies.size()),
+                              .components = static_cast<uint16_t>(count),
+                              .further_mirrors = static_cast<uint16_t>(further_mirrors)});
+  return out + headers + bodies;
+}
+
+uint32_t stripeCount(const std::optional<Bytes>& striping) { return striping ? structAt<uint32_t>(*striping, 4) : 0; }
+
+}  // namespace
+
+bool LustreLayouts::read(const Node& node, FileType type, Layout& layout) const {
+  const bool is_file = type == FileType::kRegular;
+  if (!is_file) {
+    layout.directory_stripes = stripeCount(node.xattr(lmv_.c_str()));
+    layout.default_directory_stripes = stripeCount(node.xattr(dmv_.c_str()));
+  }
+  const std::optional<Bytes> lov = node.xattr(lov_.c_str());
+  if (!lov) return true;
+  std::vector<Particulars> all = parseLov(*lov, is_file, layout);
+  bool online = true;
+  for (Particulars& particulars : all) {
+    // A pattern of all ones is a default's "not set", and no flag.
+    if (particulars.pattern == UINT32_MAX) continue;
+    online &= !is_file || (particulars.pattern & kReleased) == 0;
+    particulars.pattern &= ~kPatternState;
+    if (is_file) particulars.first_server = kAnyServer;
+  }
+  if (all != std::vector<Particulars>(all.size())) layout.native = Bytes(kTag) + encode(all);
+  return online;
+}
+
+int LustreLayouts::write(const Node& node, FileType type, const Layout& layout) const {
+  int error = 0;
+  if (type == FileType::kDirectory && layout.default_directory_stripes != stripeCount(node.xattr(dmv_.c_str()))) {
+    Bytes striping;
+    append(striping, DirectoryStriping{kDirectoryDefault, layout.default_directory_stripes, UINT32_MAX});
+    error = node.setXattr(dmv_.c_str(), striping);
+  }
+  const int lov_error =
+      layout.extents.empty() ? node.removeXattr(lov_.c_str()) : node.setXattr(lov_.c_str(), formatLov(layout));
+  return lov_error != 0 ? lov_error : error;
+}
+
+bool LustreLayouts::owns(ByteView xattr) const {
+  constexpr ByteView kInternal[] = {"trusted.lov",     "trusted.lmv",    "trusted.dmv",     "trusted.lma",
+                                    "trusted.link",    "trusted.fid",    "trusted.som",     "trusted.hsm",
+                                    "trusted.version", "trusted.projid", "trusted.lfsck_ns"};
+  if (!xattr.starts_with(prefix_)) return false;
+  xattr.remove_prefix(prefix_.size());
+  return xattr.starts_with("lustre.") || std::ranges::find(kInternal, xattr) != std::end(kInternal);
+}
+
+}  // namespace sheaf::posix

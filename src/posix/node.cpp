@@ -1,0 +1,186 @@
+#include "posix/node.h"
+
+#include <linux/fs.h>
+#include <linux/openat2.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/xattr.h>
+
+#include <climits>
+
+#include "base/error.h"
+
+namespace sheaf::posix {
+namespace {
+
+constexpr size_t kUsualSize = 1024;
+constexpr size_t kLargestValue = 64 * kKiB;  // of an xattr, and of a list of them
+
+int safeFlags(int flags) { return flags | O_CLOEXEC | ((flags & O_PATH) != 0 ? 0 : O_NONBLOCK | O_NOCTTY); }
+
+// Asking for the size first would cost a second request for every value.
+template <typename Call>
+std::optional<Bytes> fetch(Call call) {
+  char usual[kUsualSize];
+  ssize_t size = call(usual, sizeof usual);
+  if (size >= 0) return Bytes(usual, size);
+  if (errno == ENODATA || errno == ENOTSUP) return std::nullopt;
+  if (errno != ERANGE) refuseErrno();
+  Bytes value(kLargestValue, '\0');
+  size = checked(call(value.data(), value.size()));
+  return value.substr(0, size);
+}
+
+Bytes readLink(int directory, const char* name) {
+  char target[PATH_MAX];
+  return {target, static_cast<size_t>(checked(::readlinkat(directory, name, target, sizeof target)))};
+}
+
+int errorOf(int result) { return result == 0 ? 0 : errno; }
+
+}  // namespace
+
+FileType typeOf(uint32_t mode) {
+  switch (mode & S_IFMT) {
+    case S_IFREG:
+      return FileType::kRegular;
+    case S_IFDIR:
+      return FileType::kDirectory;
+    case S_IFLNK:
+      return FileType::kSymlink;
+    case S_IFIFO:
+      return FileType::kFifo;
+    case S_IFSOCK:
+      return FileType::kSocket;
+    case S_IFCHR:
+      return FileType::kCharacter;
+    case S_IFBLK:
+      return FileType::kBlock;
+    default:
+      return FileType::kUnknown;
+  }
+}
+
+void copyStatus(const Status& status, Attributes& attributes) {
+  attributes.type = typeOf(status.stx_mode);
+  attributes.mode = status.stx_mode & ALLPERMS;
+  attributes.uid = status.stx_uid;
+  attributes.gid = status.stx_gid;
+  attributes.links = status.stx_nlink;
+  attributes.size = S_ISREG(status.stx_mode) ? status.stx_size : 0;
+  attributes.device = makedev(status.stx_rdev_major, status.stx_rdev_minor);
+  attributes.mtime = timeOf(status.stx_mtime);
+  attributes.ctime = timeOf(status.stx_ctime);
+}
+
+Node Node::open(const char* name, int flags, mode_t mode, uint64_t resolve) const {
+  open_how how{.flags = static_cast<uint64_t>(safeFlags(flags) | O_NOFOLLOW), .mode = mode, .resolve = resolve};
+  return {static_cast<int>(::syscall(SYS_openat2, fd(), name, &how, sizeof how)), flags};
+}
+
+Node Node::openBeneath(ByteView path, int flags) const {
+  constexpr uint64_t kResolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS;
+  Node step;
+  const Node* from = this;
+  while (path.size() >= PATH_MAX) {
+    const size_t cut = path.rfind('/', PATH_MAX - 1);
+    Node next = from->open(Bytes(path.substr(0, cut)).c_str(), O_PATH | O_DIRECTORY, 0, kResolve);
+    if (!next) return next;
+    step = std::move(next);
+    from = &step;
+    path.remove_prefix(cut + 1);
+  }
+  return from->open(path.empty() ? "." : Bytes(path).c_str(), flags, 0, kResolve);
+}
+
+Node Node::reopen(int flags) const { return {::open(procPath().c_str(), safeFlags(flags)), flags}; }
+
+std::string Node::procPath() const { return fmt::format("/proc/self/fd/{}", fd()); }
+
+std::string Node::realPath() const { return readLink(AT_FDCWD, procPath().c_str()); }
+
+Status Node::status(int flags) const {
+  Status status;
+  checked(::statx(fd(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS | STATX_MNT_ID, &status));
+  return status;
+}
+
+Bytes Node::linkTarget() const { return readLink(fd(), ""); }
+
+std::optional<Bytes> Node::xattr(const char* name) const {
+  return fetch([&](char* out, size_t size) {
+    return path_only_ ? ::getxattr(procPath().c_str(), name, out, size) : ::fgetxattr(fd(), name, out, size);
+  });
+}
+
+std::vector<Bytes> Node::xattrNames() const {
+  const Bytes list = fetch([&](char* out, size_t size) {
+                       return path_only_ ? ::listxattr(procPath().c_str(), out, size) : ::flistxattr(fd(), out, size);
+                     }).value_or("");
+  std::vector<Bytes> names;
+  for (size_t at = 0; at < list.size(); at += names.back().size() + 1) names.emplace_back(list.c_str() + at);
+  return names;
+}
+
+int Node::setXattr(const char* name, ByteView value) const {
+  return errorOf(path_only_ ? ::setxattr(procPath().c_str(), name, value.data(), value.size(), 0)
+                            : ::fsetxattr(fd(), name, value.data(), value.size(), 0));
+}
+
+int Node::removeXattr(const char* name) const {
+  const int error = errorOf(path_only_ ? ::removexattr(procPath().c_str(), name) : ::fremovexattr(fd(), name));
+  return error == ENODATA || error == ENOTSUP ? 0 : error;
+}
+
+int Node::setMode(uint32_t mode) const {
+  return errorOf(path_only_ ? ::chmod(procPath().c_str(), mode) : ::fchmod(fd(), mode));
+}
+
+uint32_t Node::project() const {
+  fsxattr extended{};
+  if (::ioctl(fd(), FS_IOC_FSGETXATTR, &extended) != 0 && errno != ENOTTY && errno != ENOTSUP) refuseErrno();
+  return extended.fsx_projid;
+}
+
+bool Node::readAt(uint64_t offset, char* out, size_t size) const {
+  for (size_t done = 0; done < size;) {
+    const ssize_t got = checked(::pread(fd(), out + done, size - done, static_cast<off_t>(offset + done)));
+    if (got == 0) return false;
+    done += got;
+  }
+  return true;
+}
+
+void Node::write(const Contents& contents) const {
+  const char* bytes = contents.bytes.data();
+  for (const Span& span : contents.spans) {
+    for (size_t done = 0; done < span.size;) {
+      done += checked(::pwrite(fd(), bytes + done, span.size - done, static_cast<off_t>(span.offset + done)));
+    }
+    bytes += span.size;
+  }
+}
+
+uint64_t nextData(const Node& file, uint64_t offset) {
+  const off_t data = ::lseek(file.fd(), static_cast<off_t>(offset), SEEK_DATA);
+  if (data < 0 && errno == EINVAL) return offset;
+  return data < 0 && errno == ENXIO ? UINT64_MAX : checked(data);
+}
+
+std::vector<Span> dataSpans(const Node& file, Span range) {
+  std::vector<Span> spans;
+  const uint64_t end = range.offset + range.size;
+  // Most files have no hole, and then one call is enough.
+  for (uint64_t at = range.offset; at < end;) {
+    const off_t hole = ::lseek(file.fd(), static_cast<off_t>(at), SEEK_HOLE);
+    if (hole < 0 && errno == EINVAL) return {range};
+    if (hole < 0 && errno == ENXIO) break;
+    const uint64_t stop = std::min<uint64_t>(checked(hole), end);
+    if (stop > at) spans.push_back({at, stop - at});
+    at = stop == end ? end : nextData(file, stop);
+  }
+  return spans;
+}
+
+}  // namespace sheaf::posix

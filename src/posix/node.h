@@ -1,0 +1,119 @@
+#pragma once
+
+// System calls on one open object. Everything here blocks, uses no fibers, and throws Refusal.
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/descriptor.h"
+#include "base/error.h"
+#include "model/attributes.h"
+
+namespace sheaf::posix {
+
+constexpr const char* kAccessAcl = "system.posix_acl_access";
+constexpr const char* kDefaultAcl = "system.posix_acl_default";
+
+// Ends a call on one object with an outcome other than kOk.
+struct Refusal {
+  Outcome outcome;
+};
+
+[[noreturn]] inline void refuse(Outcome::Code code, int error = 0) { throw Refusal{{code, error}}; }
+// A lack of descriptors is never the object's fault: that throws Error(kUnavailable), and the task is run again.
+[[noreturn]] inline void refuseErrno(int error = errno) {
+  if (lacksDescriptors(error)) failSystem("cannot open a file", error);
+  refuse(Outcome::kFailed, error);
+}
+
+// Passes a system call's result on, unless it is a failure.
+template <typename Result>
+Result checked(Result result) {
+  if (result < 0) refuseErrno();
+  return result;
+}
+
+using Status = struct statx;
+FileType typeOf(uint32_t mode);
+inline Time timeOf(const statx_timestamp& time) { return {time.tv_sec, time.tv_nsec}; }
+// All but the link target, the xattrs, the project and the layout.
+void copyStatus(const Status& status, Attributes& attributes);
+
+class Node {
+ public:
+  Node() = default;
+  // `flags` are those that `fd` was opened with. If that failed for lack of descriptors this throws, so that no
+  // caller takes it for an answer about the object.
+  Node(int fd, int flags) : fd_(fd), path_only_((flags & O_PATH) != 0) {
+    if (fd < 0 && lacksDescriptors(errno)) refuseErrno();
+  }
+
+  // Each of these gives an empty node and sets errno if it fails. None follows a symlink or hangs on a pipe.
+  Node open(const char* name, int flags, mode_t mode = 0, uint64_t resolve = 0) const;
+  // `path` is of any length, and empty for this directory.
+  Node openBeneath(ByteView path, int flags) const;
+  Node reopen(int flags) const;
+
+  explicit operator bool() const { return static_cast<bool>(fd_); }
+  int fd() const { return fd_.get(); }
+  bool pathOnly() const { return path_only_; }
+  // Leads to exactly this object, even if it is a symlink or has been renamed.
+  std::string procPath() const;
+  // Its absolute path, for now.
+  std::string realPath() const;
+  // Network filesystems report failed writes here.
+  void close() { checked(::close(fd_.release())); }
+
+  Status status(int flags = 0) const;
+  Bytes linkTarget() const;
+  // Nothing if it has none of that name, or the filesystem has none at all.
+  std::optional<Bytes> xattr(const char* name) const;
+  std::vector<Bytes> xattrNames() const;
+  // These return 0 or an errno.
+  int setXattr(const char* name, ByteView value) const;
+  int removeXattr(const char* name) const;
+  int setMode(uint32_t mode) const;
+
+  uint32_t project() const;
+  // False if the file ends too soon.
+  bool readAt(uint64_t offset, char* out, size_t size) const;
+  void write(const Contents& contents) const;
+
+ private:
+  Descriptor fd_;
+  bool path_only_ = false;
+};
+
+// The first data at or after `offset`, or UINT64_MAX.
+uint64_t nextData(const Node& file, uint64_t offset);
+// The parts of `range` that are not holes. It may scan the file far beyond the range.
+std::vector<Span> dataSpans(const Node& file, Span range);
+inline uint64_t endOf(const Contents& contents) {
+  return contents.spans.empty() ? 0 : contents.spans.back().offset + contents.spans.back().size;
+}
+
+inline Node checked(Node node) {
+  if (!node) refuseErrno();
+  return node;
+}
+
+// Calls `open` with O_NOATIME, and again without it if that is not this user's to ask for.
+template <typename Open>
+Node openQuietly(int flags, Open open) {
+  if ((flags & O_PATH) != 0) return open(flags);
+  Node node = open(flags | O_NOATIME);
+  return node || errno != EPERM ? std::move(node) : open(flags);
+}
+
+inline Bytes joinPath(ByteView directory, ByteView name) {
+  Bytes path(directory);
+  if (!path.empty()) path += '/';
+  return path.append(name);
+}
+
+// False for what would lead elsewhere than to one entry of a directory.
+inline bool isPlainName(ByteView name) {
+  return !name.empty() && name != "." && name != ".." && name.find_first_of(ByteView("/\0", 2)) == ByteView::npos;
+}
+
+}  // namespace sheaf::posix

@@ -1,0 +1,54 @@
+#include "posix/traits.h"
+
+#include "posix/layouts.h"
+#include "posix/lustre.h"
+
+namespace sheaf::posix {
+
+const Traits& traitsOf(std::string_view type) {
+  // Kernels without fine-grained timestamps tick every 10 ms at worst.
+  constexpr Duration kTick = 20ms;
+  static const LustreLayouts lustre;
+  static const Traits known[] = {
+      {.type = "ext4",
+       .handles = Traits::kExt4,
+       .listing = Traits::kHashed,
+       .local = true,
+       .tick = kTick,
+       .projects = true},
+      {.type = "xfs",
+       .handles = Traits::kXfs,
+       .listing = Traits::kOffsets,
+       .local = true,
+       .tick = kTick,
+       .projects = true},
+      {.type = "btrfs", .handles = Traits::kBtrfs, .listing = Traits::kSaved, .local = true, .tick = kTick},
+      {.type = "tmpfs", .handles = Traits::kTmpfs, .local = true, .tick = kTick, .shows_dirty_pages = false},
+      // Its pages belong to the files beneath it, so it never shows any as dirty.
+      {.type = "overlay", .handles = Traits::kOverlay, .local = true, .tick = kTick, .shows_dirty_pages = false},
+      {.type = "zfs", .tick = kTick, .projects = true},
+      {.type = "lustre", .listing = Traits::kHashed, .projects = true, .layouts = &lustre},
+      {.type = "ceph", .listing = Traits::kCephHash, .hides_holes = true, .layouts = &cephLayouts()},
+      {.type = "fuse.ceph-fuse",
+       .handles = Traits::kFuse,
+       .listing = Traits::kCephHash,
+       .hides_holes = true,
+       .syncs_as_whole = false,
+       .layouts = &cephLayouts()},
+      // Its cookies are computable only on a good day, and the mount does not tell.
+      {.type = "fuse.simfs",
+       .handles = Traits::kFuse,
+       .listing = Traits::kSaved,
+       .projects = true,
+       .fresh_lookups = true,
+       .layouts = &simfsLayouts()},
+  };
+  static const Traits fuse{.type = "fuse", .handles = Traits::kFuse, .hides_holes = true, .syncs_as_whole = false};
+  static const Traits unknown{.hides_holes = true};
+  for (const Traits& traits : known) {
+    if (traits.type == type) return traits;
+  }
+  return type.starts_with("fuse") ? fuse : unknown;
+}
+
+}  // namespace sheaf::posix

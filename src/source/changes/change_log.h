@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "model/attributes.h"
+
+namespace sheaf {
+
+// A hint to look again. A rename over an existing name is two changes: the victim's, then the mover's.
+struct Change {
+  enum Kind : uint8_t {
+    kOther,  // renamed, linked, unlinked, or changed in its attributes or contents
+    kBorn,
+    kOpenedForWriting,
+    kClosedAfterWriting,
+  };
+  Kind kind = kOther;
+  ObjectId id;
+  std::optional<Place> from;  // the name that it lost
+  std::optional<Place> to;    // the name that it took
+  Time time;                  // by the logging server's own clock
+};
+
+// The place between two records of one log.
+struct LogPosition {
+  uint64_t index = 0;  // how many records came before
+  uint64_t hash = 0;   // of the record before, so that a rewritten tail is noticed
+  bool operator==(const LogPosition&) const = default;
+};
+
+// One log for each metadata server, in no order with one another. A record can be read before its
+// change can be seen. Where there are several logs, each change of a name is recorded exactly once; a single
+// one may leave out repeats. `reader` names a registration, which any process may use.
+class ChangeLog {
+ public:
+  virtual ~ChangeLog() = default;
+
+  // One stable name for each log. A changed list is a gap.
+  virtual std::vector<Bytes> logs() = 0;
+  // Whether a registration outlives the run, so that the next one can start from the log.
+  virtual bool persistent() const = 0;
+
+  // Keeps records for `reader` from now on. An existing registration stays as it is. A log that is
+  // not persistent records only while this object lives.
+  virtual void enroll(const std::string& reader) = 0;
+  virtual void withdraw(const std::string& reader) = 0;
+
+  // Nothing means a gap: the registration is lost.
+  virtual std::optional<LogPosition> end(const std::string& reader, size_t log) = 0;
+  // Appends the changes of some records in [from, to), at least one, and returns the index reached.
+  // Nothing means a gap: the records are gone.
+  virtual std::optional<uint64_t> read(const std::string& reader, size_t log, uint64_t from, uint64_t to,
+                                       std::vector<Change>& changes) = 0;
+  // Whether the log still continues from `position`, which has not been cleared past.
+  virtual bool continues(const std::string& reader, size_t log, LogPosition position) = 0;
+  // Lets the log drop the records before `index`.
+  virtual void clear(const std::string& reader, size_t log, uint64_t index) = 0;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <unordered_map>
+#include <unordered_set>
+
+#include "posix/volume.h"
+#include "source/changes/change_log.h"
+
+namespace sheaf::posix {
+
+// Watches the whole filesystem of `root`. Empty, with errno set, if it can't.
+Descriptor watchFilesystem(const Node& root);
+// Whether watchFilesystem() would work, at a fraction of its cost.
+bool canWatchFilesystem(const Node& root);
+
+// Turns the events of watchFilesystem() into changes. The kernel leaves two things to be inferred:
+// whether a name was created or linked, and what a rename replaced.
+class EventTranslator {
+ public:
+  explicit EventTranslator(const Volume& volume) : volume_(volume) {}
+
+  // `events` is what one read(2) gave. False if the kernel has dropped events.
+  bool translate(ByteView events, Time time, std::vector<Change>& changes);
+
+ private:
+  struct Event {
+    uint64_t mask = 0;
+    int32_t thread = 0;
+    ObjectId id;
+    std::optional<Place> place, from, to;
+  };
+  // A rename is three events of one thread: itself, the victim's link count if any, and the mover's own.
+  struct Rename {
+    ObjectId mover;
+    Place to;
+    ObjectId victim;
+  };
+
+  Event parse(ByteView records) const;
+  void findVictim(const Event& event, Time time, std::vector<Change>& changes);
+  void rememberLinked(ObjectId id);
+
+  const Volume& volume_;
+  std::unordered_map<int32_t, Rename> renames_;
+  // The files whose link counts changed lately, in two generations.
+  std::unordered_set<uint64_t> linked_[2];
+};
+
+}  // namespace sheaf::posix

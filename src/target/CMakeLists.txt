@@ -1,0 +1,1 @@
+sheaf_library(target sheaf_source)

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "base/network.h"
+#include "target/target.h"
+
+namespace sheaf {
+
+std::unique_ptr<Target> openSimfsTarget(const TargetOptions& options, Network& network = tcpNetwork());
+
+}  // namespace sheaf
