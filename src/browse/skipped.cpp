@@ -18,7 +18,7 @@ struct ReasonText {
   const char* meaning;
 };
 
-constexpr std::array<ReasonText, 9> kReasons{{
+constexpr std::array<ReasonText, 14> kReasons{{
     {"busy", "kept changing while it was read"},
     {"vanished", "was deleted before it was read"},
     {"offline", "is on tape"},
@@ -28,6 +28,11 @@ constexpr std::array<ReasonText, 9> kReasons{{
     {"unreadable", "could not be read"},
     {"unlisted", "could not be listed in full"},
     {"lookup_failed", "could not be looked up"},
+    {"slipped", "left this name during the run"},
+    {"hidden", "was saved before, and is hidden now"},
+    {"prefix", "kept growing, so only its start is saved"},
+    {"lacks_attributes", "is saved without some of its attributes"},
+    {"pending", "was not read before the run stopped"},
 }};
 
 std::string_view keptName(const std::optional<ObjectRecord>& record) {

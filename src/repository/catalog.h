@@ -67,9 +67,14 @@ struct Note {
     kMountPoint,
     kRenamed,        // stored as name~id, since its name was taken
     kStillChanging,  // a directory, where the source has no log
-    kUnreadable,     // this and the following make a snapshot partial
-    kUnlisted,       // a directory, or part of one
+    kUnreadable,
+    kUnlisted,  // a directory, or part of one
     kLookupFailed,
+    kSlipped,          // a name that left while the run looked for it, or was dropped as another's double
+    kHidden,           // saved before, and now behind a mount, a lock or a cache tag: it keeps its last version
+    kPrefix,           // a file that kept growing: only its start is saved
+    kLacksAttributes,  // saved, but for some attributes that could not be read or kept
+    kPending,          // the run stopped before it got there
   };
   Reason reason = kBusy;
   ObjectId id;  // zero if unknown
@@ -77,7 +82,8 @@ struct Note {
   int error = 0;
   Bytes path;  // where nothing in the catalog leads to it
 
-  bool isError() const { return reason >= kUnreadable; }
+  // Whether it makes a snapshot partial.
+  bool isError() const { return reason == kUnreadable || reason == kUnlisted || reason == kLookupFailed; }
 };
 
 enum class ObjectPart : uint8_t { kRecord, kBacklink, kChunk, kListed };

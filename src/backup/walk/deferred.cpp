@@ -1,20 +1,19 @@
 #include "backup/walk/deferred.h"
 
-#include "backup/tidy.h"
 #include "engine/partition.h"
 
 namespace sheaf {
 namespace {
 
 // Keys are id, kind, attempt.
-enum class Pending : uint8_t { kFile, kAttempt, kSpoiled, kStream, kCompare };
+enum class Deferred : uint8_t { kFile, kAttempt, kSpoiled, kStream, kCompare };
 
 constexpr uint64_t kRowsPerTask = 512;
 
 Partitioning partitioning(uint32_t weight) { return {BackupTask::kDeferred, kRowsPerTask, kIdBytes, weight}; }
 
 template <typename Value>
-void defer(ObjectId id, Pending kind, uint64_t attempt, const Value& value, Step& step) {
+void defer(ObjectId id, Deferred kind, uint64_t attempt, const Value& value, Step& step) {
   Bytes key = idKey(id);
   Encoder out(key);
   out.byte(static_cast<uint8_t>(kind));
@@ -22,57 +21,20 @@ void defer(ObjectId id, Pending kind, uint64_t attempt, const Value& value, Step
   step.put(kDeferredTable, key, encode(value));
 }
 
-// What is pending for one file.
-struct Open {
-  std::optional<FileTask> file;
-  std::map<uint64_t, Attempt> attempts;
-  std::map<uint64_t, Outcome> spoiled;
-};
-
-void finishAttempt(Walk& walk, Attempt attempt, Step& step) {
-  const ObjectRecord& record = attempt.record;
-  const Handle& handle = attempt.file.node.handle;
-  if (attempt.verify) {
-    attempt.verify = false;
-    deferAttempt(attempt, step);
-    spawnRanges(walk, {RangeTask::kVerify, handle, record.version, record.attempt, 0, record.attributes.size}, step);
-  } else {
-    putRecord(handle.id, record, walk.previous(attempt.file.node), step);
-  }
-}
-
-void settleFile(Walk& walk, ObjectId id, Open& open, Step& step) {
-  if (open.attempts.size() > 1 || !open.spoiled.empty()) dropUnusedChunks(step, id);
-  for (auto& [number, attempt] : open.attempts) {
-    if (!open.spoiled.contains(number)) return finishAttempt(walk, std::move(attempt), step);
-  }
-  if (!open.attempts.empty()) {
-    auto& [number, attempt] = *open.attempts.begin();
-    const Outcome outcome = open.spoiled.at(number);
-    ++attempt.file.tries;
-    if (!mayRetry(attempt.file, outcome))
-      return skipObject(walk, attempt.file, outcome, attempt.record.attributes, step);
-    open.file = attempt.file;
-  }
-  if (!open.file) return;
-  open.file->alone = true;
-  spawnFile(walk, *open.file, step);
-}
-
 void settleObject(Walk& walk, Cursor& rows, Step& step) {
   const ObjectId id = keyId(rows.row()->key);
-  Open open;
+  DeferredFile open;
   for (; rows.row() && keyId(rows.row()->key) == id; rows.next()) {
     Decoder key(rows.row()->key.substr(kIdBytes));
-    const auto kind = static_cast<Pending>(key.byte());
+    const auto kind = static_cast<Deferred>(key.byte());
     const ByteView value = rows.row()->value;
-    if (kind == Pending::kFile) {
+    if (kind == Deferred::kFile) {
       open.file = decode<FileTask>(value);
-    } else if (kind == Pending::kAttempt) {
+    } else if (kind == Deferred::kAttempt) {
       open.attempts[key.fixed64()] = decode<Attempt>(value);
-    } else if (kind == Pending::kSpoiled) {
+    } else if (kind == Deferred::kSpoiled) {
       open.spoiled[key.fixed64()] = decode<Outcome>(value);
-    } else if (kind == Pending::kStream) {
+    } else if (kind == Deferred::kStream) {
       spawnListing(walk, {decode<Node>(value), ListTask::kStream}, step);
     } else {
       const NamesTask all{decode<Node>(value), prefixRange(idKey(id)), walk.catalog.fullyListed(id)};
@@ -84,22 +46,22 @@ void settleObject(Walk& walk, Cursor& rows, Step& step) {
 
 }  // namespace
 
-void deferFile(const FileTask& file, Step& step) { defer(file.node.handle.id, Pending::kFile, 0, file, step); }
+void deferFile(const FileTask& file, Step& step) { defer(file.node.handle.id, Deferred::kFile, 0, file, step); }
 
 void deferAttempt(const Attempt& attempt, Step& step) {
-  defer(attempt.file.node.handle.id, Pending::kAttempt, attempt.record.attempt, attempt, step);
+  defer(attempt.file.node.handle.id, Deferred::kAttempt, attempt.record.attempt, attempt, step);
 }
 
 void spoilAttempt(const RangeTask& range, Outcome outcome, Step& step) {
-  defer(range.handle.id, Pending::kSpoiled, range.attempt, outcome, step);
+  defer(range.handle.id, Deferred::kSpoiled, range.attempt, outcome, step);
 }
 
 void deferStream(const Node& directory, Step& step) {
-  defer(directory.handle.id, Pending::kStream, 0, directory, step);
+  defer(directory.handle.id, Deferred::kStream, 0, directory, step);
 }
 
 void deferCompare(const Node& directory, Step& step) {
-  defer(directory.handle.id, Pending::kCompare, 0, directory, step);
+  defer(directory.handle.id, Deferred::kCompare, 0, directory, step);
 }
 
 bool planDeferred(SegmentCache& cache, Stage& stage, size_t width) {

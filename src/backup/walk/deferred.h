@@ -3,16 +3,9 @@
 // Work that needs all of a stage's tasks to have ended, or that must be done once for an object
 // however often it was met. A stage writes it to kDeferredTable, and the next one does it, by id.
 
-#include "backup/walk/walk.h"
+#include "backup/walk/attempts.h"
 
 namespace sheaf {
-
-// One try at a large file, whose ranges are under way.
-struct Attempt {
-  FileTask file;
-  ObjectRecord record;  // once they have all been read
-  bool verify = false;  // and read again
-};
 
 void deferFile(const FileTask& file, Step& step);
 void deferAttempt(const Attempt& attempt, Step& step);

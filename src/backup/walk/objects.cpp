@@ -46,27 +46,13 @@ void enterDirectory(Walk& walk, ListTask task, const std::optional<Previous>& pr
   spawnListing(walk, task, step);
 }
 
-// Starts on the chunks of `record`, which is written once they are all there.
-void beginAttempt(Walk& walk, const FileTask& file, ObjectRecord record, RangeTask::Action action, bool verify,
-                  const std::optional<Previous>& previous, Step& step) {
-  record.data = ObjectRecord::kChunked;
-  record.attempt = randomNumber();
-  RangeTask ranges{action, file.node.handle, record.version, record.attempt, 0, record.attributes.size};
-  if (previous && previous->record.data == ObjectRecord::kChunked && !previous->damaged) {
-    ranges.previous = previous->record.attempt;
-    ranges.previous_is_spare = previous->spare;
-  }
-  deferAttempt({file, std::move(record), verify}, step);
-  spawnRanges(walk, ranges, step);
-}
-
 // Writes a record whose contents are those of `previous`.
 size_t keepContents(Walk& walk, const FileTask& file, ObjectRecord record, const std::optional<Previous>& previous,
                     Step& step) {
   if (!previous->spare || record.data != ObjectRecord::kChunked) {
     return putRecord(file.node.handle.id, record, previous, step);
   }
-  beginAttempt(walk, file, std::move(record), RangeTask::kCopy, false, Previous{previous->record, true}, step);
+  adoptSpareChunks(walk, file, std::move(record), step);
   return 0;
 }
 
@@ -99,7 +85,7 @@ size_t takeRegular(Walk& walk, const FileTask& file, Capture& capture, const std
     spawnFile(walk, read, step);
   } else {
     step.count("files_read");
-    beginAttempt(walk, file, std::move(record), RangeTask::kRead, capture.needs_second_read, previous, step);
+    readLargeFile(walk, file, std::move(record), capture, previous, step);
   }
   return 0;
 }
