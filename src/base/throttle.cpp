@@ -1,7 +1,8 @@
 #include "base/throttle.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
-#include <memory>
 
 namespace sheaf {
 namespace {
@@ -32,7 +33,7 @@ Throttle::Purse& Throttle::purse(Meter meter) {
 uint64_t Throttle::pay(Meter meter, uint64_t least, uint64_t most) {
   Purse& from = purse(meter);
   from.awaited += most;
-  const std::shared_ptr<void> leave(nullptr, [&](void*) { from.awaited -= most; });
+  const absl::Cleanup leave = [&] { from.awaited -= most; };
   if (!from.asked) needed_.notifyAll();
   const Budget::Lease turn = from.turn.take();
   granted_.await([&] { return !caps(meter) || std::cmp_greater_equal(from.balance, least); });

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/fiber.h"
+#include "engine/partition.h"
 
 namespace sheaf {
 namespace {
@@ -177,15 +178,14 @@ void runMerge(const Task& task, Step& step, Services& services, ObjectSink& sink
     const Table inputs = std::move(result);
     if (merge.piece == 0) merge.piece = pieceWork(services.cache, inputs);
     TableReader reader(services.cache, inputs);
-    const std::vector<KeyRange> ranges = reader.divideWork(merge.range, merge.piece, kFanOut);
-    if (ranges.size() > 1) {
-      for (const KeyRange& range : ranges) {
-        merge.range = range;
-        merge.inputs = overlapping(inputs, range);
-        step.spawn(makeTask(kMergeKind, merge));
-      }
-      return;
-    }
+    const auto stateOf = [&](const KeyRange& range) {
+      Merge part = merge;
+      part.range = range;
+      part.inputs = overlapping(inputs, range);
+      return encode(part);
+    };
+    const Partitioning how{kMergeKind, merge.piece, 0, 1, kFanOut, Partitioning::kMergeWork, stateOf};
+    if (spawnPartitions(reader, merge.range, how, step)) return;
     const Budget::Lease room = services.cache.holdPiece(inputs, merge.piece);
     SegmentWriter writer(services.sealer, sink);
     for (Cursor rows = reader.scanWhole(merge.range, Deletions::kShow); rows.row() != nullptr; rows.next()) {

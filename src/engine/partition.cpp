@@ -1,29 +1,40 @@
 #include "engine/partition.h"
 
+#include <algorithm>
+
 #include "engine/merge.h"
 #include "table/segment_cache.h"
 
 namespace sheaf {
 namespace {
 
-constexpr size_t kMostParts = 512;
 constexpr size_t kDearRequestBytes = 256 * kKiB;
 constexpr size_t kDearInputDepth = 4;
 constexpr size_t kCheapInputDepth = 48;
 
 }  // namespace
 
+std::vector<Task> partition(TableReader& table, const KeyRange& range, const Partitioning& how) {
+  const std::vector<KeyRange> parts = how.measure == Partitioning::kRows
+                                          ? table.divide(range, how.rows, how.most_parts, how.group_bytes)
+                                          : table.divideWork(range, how.rows, how.most_parts, how.group_bytes);
+  std::vector<Task> tasks(parts.size());
+  std::ranges::transform(parts, tasks.rbegin(), [&](const KeyRange& part) {
+    return Task{how.kind.value, how.weight, how.state ? how.state(part) : encode(part)};
+  });
+  return tasks;
+}
+
 void planPartitions(SegmentCache& cache, const Table& table, const Partitioning& how, std::vector<Task>& tasks) {
   if (table.empty()) return;
-  for (const KeyRange& part : TableReader(cache, table).divide({}, how.rows, kMostParts, how.group_bytes)) {
-    tasks.push_back(makeTask(how.kind.value, part, how.weight));
-  }
+  TableReader reader(cache, table);
+  std::ranges::move(partition(reader, {}, how), std::back_inserter(tasks));
 }
 
 bool spawnPartitions(TableReader& table, const KeyRange& range, const Partitioning& how, Step& step) {
-  const std::vector<KeyRange> parts = table.divide(range, how.rows, kMostParts, how.group_bytes);
-  if (parts.size() <= 2) return false;
-  for (const KeyRange& part : parts) step.spawn(makeTask(how.kind.value, part, how.weight));
+  std::vector<Task> tasks = partition(table, range, how);
+  if (tasks.size() < 2) return false;
+  for (Task& task : tasks) step.spawn(std::move(task));
   return true;
 }
 

@@ -24,13 +24,22 @@ struct AnyKind {
   uint8_t value;
 };
 
+// How to turn a range of a table into tasks.
 struct Partitioning {
+  enum Measure : uint8_t { kRows, kMergeWork };
+
   AnyKind kind;
-  uint64_t rows;       // of one task
-  size_t group_bytes;  // keys that share this prefix stay together
+  uint64_t rows;       // of one task, or its mergeWork(). A task may be up to twice as large.
+  size_t group_bytes;  // keys that share this prefix stay together; 0 allows any cut
   uint32_t weight = 1;
+  size_t most_parts = 512;  // larger parts split themselves again when they run
+  Measure measure = kRows;
+  std::function<Bytes(const KeyRange& part)> state;  // of a part's task; by default the encoded range
 };
 
+// The one place where work is split by key: tasks that cover `range`, or one if it is small. The lowest keys come
+// last, and so run first. It reads indexes only.
+std::vector<Task> partition(TableReader& table, const KeyRange& range, const Partitioning& how);
 // For advance(): adds tasks that cover the table.
 void planPartitions(SegmentCache& cache, const Table& table, const Partitioning& how, std::vector<Task>& tasks);
 // For such a task: if its range is too large for one, spawns its parts and returns true.

@@ -158,8 +158,8 @@ std::vector<KeyRange> TableReader::divide(const KeyRange& range, uint64_t rows, 
   return divideChains(state_->cache, state_->chains, range, {Division::kRows, rows, most, group_bytes});
 }
 
-std::vector<KeyRange> TableReader::divideWork(const KeyRange& range, uint64_t work, size_t most) {
-  return divideChains(state_->cache, state_->chains, range, {Division::kWork, work, most, 0});
+std::vector<KeyRange> TableReader::divideWork(const KeyRange& range, uint64_t work, size_t most, size_t group_bytes) {
+  return divideChains(state_->cache, state_->chains, range, {Division::kWork, work, most, group_bytes});
 }
 
 }  // namespace sheaf

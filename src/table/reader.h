@@ -77,7 +77,7 @@ class TableReader {
   // It reads indexes only. One range comes back if there is too little to cut.
   std::vector<KeyRange> divide(const KeyRange& range, uint64_t rows, size_t most, size_t group_bytes);
   // Likewise, into ranges of equal mergeWork().
-  std::vector<KeyRange> divideWork(const KeyRange& range, uint64_t work, size_t most);
+  std::vector<KeyRange> divideWork(const KeyRange& range, uint64_t work, size_t most, size_t group_bytes = 0);
 
  private:
   struct State;
