@@ -1,0 +1,313 @@
+"""Judges a snapshot by the promises in docs/promises.md, from the record of what happened during its run.
+
+It knows no ids and no catalog: files are told by their bytes, and directories by their names and what they hold.
+
+lost       a file that nothing touched, or a directory that lived throughout, is missing
+dropped    a file that lived throughout, or a name that always held one, is neither stored nor listed
+deleted    what could not be read lost the version that the last snapshot had
+doubled    a file has more names than it ever had links, or a directory has two
+misplaced  an entry is where it never was during the run
+torn       a file never had these bytes
+stale      it had these bytes, or this mode, only before the run, and is not listed
+split      the links of an untouched file are separate files
+unsaved    a file that was only appended to is skipped
+verdict    the verdict does not fit the list, or is `partial` for no reason
+
+Only this may be missing under `complete`. With a log: nothing. With none: what moved, or was carried along, at three
+moments or more, since each of three passes can then have met a move; but not what is in a known directory, if ids can
+be opened. With no ids: whatever moved at all, which may also be doubled.
+"""
+
+import collections
+import enum
+from dataclasses import dataclass
+from typing import Iterator, NamedTuple
+
+from stored import Entry, Snapshot
+from truth import Night, Node, Place, held
+
+PASSES = 3
+
+
+class Ids(enum.Enum):
+    OPENED = "ids that can be opened"
+    COMPARED = "ids that can only be compared"
+    NONE = "no ids"
+
+
+@dataclass(frozen=True)
+class Conditions:
+    ids: Ids = Ids.COMPARED
+    errors: bool = False  # whether the source refused or failed some call
+    listings_miss_saves: bool = False  # whether a listing can lack a name that is saved over meanwhile
+
+
+class Fault(NamedTuple):
+    kind: str
+    text: str
+
+
+def plain(name: str) -> str:
+    """Without the id that is added to a name that was taken."""
+    return name.partition("~")[0]
+
+
+def split(path: str) -> tuple[str, str]:
+    above, _, name = path.rpartition("/")
+    return above, name
+
+
+class Judgement:
+    """`faults` is the result. `last` is the judgement of the snapshot before, and `tally` counts what was excused."""
+
+    def __init__(self, night: Night, snapshot: Snapshot, conditions: Conditions, last: "Judgement | None") -> None:
+        self.night, self.snapshot, self.conditions = night, snapshot, conditions
+        self.logged = snapshot.summary["proof"] in ("log", "frozen")
+        self.complete = snapshot.summary["verdict"] == "complete"
+        self.tally: collections.Counter[str] = collections.Counter()
+        self.last_rows: dict[Place, list[Node]] = last.rows if last else {}
+        self.last_paths: dict[Node, list[str]] = last.paths if last else {}
+        self.owners: dict[str, list[Node]] = {"": [night.root]}  # several where an entry is empty and could be either
+        self.rows: dict[Place, list[Node]] = {}
+        self.paths: dict[Node, list[str]] = {}
+        self.reasons: dict[Node, set[str]] = collections.defaultdict(set)
+        self.listed_places: set[Place] = set()
+        self.identify()
+        self.read_list()
+        self.faults = [*self.check_verdict(), *self.check_entries(), *self.check_names(), *self.check_objects()]
+
+    def author(self, entry: Entry) -> Node | None:
+        serial = entry.data[:15]
+        return self.night.nodes[int(serial)] if serial.isdigit() and int(serial) < len(self.night.nodes) else None
+
+    def holders(self, directories: list[Node], name: str) -> list[Node]:
+        return [node for directory in directories for node in self.night.holders.get(Place(directory, plain(name)), ())]
+
+    def identify(self) -> None:
+        """Finds which object each entry is, from the root down."""
+        entries = self.snapshot.entries
+        self.below: dict[str, list[str]] = collections.defaultdict(list)
+        for path in entries:
+            self.below[split(path)[0]].append(path)
+        for path in sorted(entries):
+            entry, (above, name) = entries[path], split(path)
+            places = [Place(directory, plain(name)) for directory in self.owners[above]]
+            if entry.data:
+                owners = [author] if (author := self.author(entry)) else []
+            else:
+                now = self.holders(self.owners[above], name)
+                before = [node for place in places for node in self.last_rows.get(place, ())]
+                owners = self.best_fits(path, now, before)
+            self.owners[path] = owners
+            for place in places:
+                self.rows.setdefault(place, []).extend(owners)
+            for node in owners:
+                self.paths.setdefault(node, []).append(path)
+
+    def best_fits(self, path: str, now: list[Node], before: list[Node]) -> list[Node]:
+        """For an entry without bytes, given what had its name tonight and in the last snapshot."""
+        kind = self.snapshot.entries[path].kind
+        now, before = ([node for node in dict.fromkeys(nodes) if node.kind == kind] for nodes in (now, before))
+        if kind != "directory":
+            empty = [node for node in now if held(node, b"", self.first_version(node))]
+            return empty or [node for node in before if held(node, b"", 0)] or now
+        candidates = list(dict.fromkeys(now + before))
+        if not candidates:  # it may have been found by its id, and named after that
+            candidates = [node for node in self.night.nodes if node.kind == kind and self.fit(node, path)]
+        if len(candidates) < 2:
+            return candidates
+        scores = [(self.fit(node, path), node in now) for node in candidates]
+        return [node for node, score in zip(candidates, scores) if score == max(scores)]
+
+    def fit(self, directory: Node, path: str) -> int:
+        """How many of the entries below a path the directory explains."""
+        count = 0
+        for child in self.below.get(path, ()):
+            entry, name = self.snapshot.entries[child], split(child)[1]
+            nodes = [*self.holders([directory], name), *self.last_rows.get(Place(directory, plain(name)), ())]
+            if entry.kind == "directory":
+                count += max((1 + self.fit(node, child) for node in nodes if node.kind == "directory"), default=0)
+            else:
+                count += self.author(entry) in nodes if entry.data else bool(nodes)
+        return count
+
+    def read_list(self) -> None:
+        """A line counts for whatever had its name, and for that name in any directory if its own is not stored."""
+        homeless: dict[str, set[str]] = collections.defaultdict(set)
+        for line in self.snapshot.skipped:
+            path = "" if line["path"] in (".", "/") else line["path"]
+            above, name = split(path)
+            nodes = list(self.owners.get(path, ()))
+            if self.owners.get(above):
+                places = [Place(directory, plain(name)) for directory in self.owners[above]]
+                self.listed_places.update(places)
+                nodes += self.holders(self.owners[above], name)
+                nodes += [node for place in places for node in self.last_rows.get(place, ())]
+            else:
+                homeless[plain(name)].add(line["reason"])
+            for node in nodes:
+                self.reasons[node].add(line["reason"])
+        for place in (place for place in self.night.holders if place.name in homeless) if homeless else ():
+            self.listed_places.add(place)
+            for node in self.night.holders[place]:
+                self.reasons[node] |= homeless[place.name]
+
+    def first_version(self, node: Node) -> int:
+        return self.night.first_version.get(node, len(node.writes))
+
+    def is_listed(self, node: Node) -> bool:
+        return bool(self.reasons.get(node))
+
+    def behind_error(self, node: Node) -> bool:
+        """Whether the verdict owns up to a failure at this object, or at a directory that was above it."""
+        if self.complete:
+            return False
+        todo, seen = [node], {node}
+        while todo:
+            if self.reasons.get(at := todo.pop(), set()) - {"still_changing", "renamed", "busy"}:
+                return True
+            above = {place.directory for place in self.night.places.get(at, ())} - seen
+            seen |= above
+            todo += above
+        return False
+
+    def may_be_missing(self, node: Node) -> bool:
+        pending = self.snapshot.summary["verdict"] == "incomplete"
+        return (self.conditions.errors or pending) and self.behind_error(node)
+
+    def may_be_old(self, path: str) -> bool:
+        """Whether the entry may be what an earlier snapshot had."""
+        if any(self.is_listed(node) for node in self.owners[path]):
+            return True
+        while path and not self.complete:
+            path = split(path)[0]
+            if any(self.behind_error(node) for node in self.owners[path]):
+                return True
+        return False
+
+    def can_hide(self, moments: set[int]) -> bool:
+        return not self.logged and len(moments) >= (1 if self.conditions.ids is Ids.NONE else PASSES)
+
+    def must_be_listed_in_full(self, directory: Node) -> bool:
+        if directory not in self.night.always_inside:
+            return False
+        known = directory in self.paths or directory in self.last_paths
+        opened = known and self.conditions.ids is Ids.OPENED and not self.conditions.errors
+        return opened or not self.can_hide(self.night.moves.get(directory, set()))
+
+    def moments(self, node: Node) -> set[int]:
+        """At which any of its names changed, or any directory that ever held it moved."""
+        directories = [place.directory for place in self.night.places[node]]
+        return set().union(*(self.night.moves.get(each, ()) for each in [node, *directories]))
+
+    def describe(self, node: Node) -> str:
+        names = ", ".join(f"{place.name} in {place.directory}" for place in self.night.places.get(node, [])[:6])
+        moved = len(self.moments(node)) if node in self.night.places else 0
+        return f"{node} ({names}; moved at {moved} moments; listed as {sorted(self.reasons.get(node, ()))})"
+
+    def check_verdict(self) -> Iterator[Fault]:
+        verdict = self.snapshot.summary["verdict"]
+        errors = [line for line in self.snapshot.skipped if line["error"]]
+        if verdict != "incomplete" and self.complete == bool(errors):
+            yield Fault("verdict", f"{verdict}, with {len(errors)} errors listed")
+        elusive = self.night.removed_directories or any(node.kind == "directory" for node in self.night.moves)
+        if verdict == "partial" and not self.conditions.errors and (self.logged or not elusive):
+            yield Fault("verdict", f"partial, though nothing failed and nothing can have hidden: {errors[:2]}")
+        if self.complete and self.snapshot.skipped and not self.night.changes and not self.conditions.errors:
+            yield Fault("verdict", f"nothing changed, yet this is listed: {self.snapshot.skipped[:2]}")
+
+    def check_entries(self) -> Iterator[Fault]:
+        """All that is stored is true."""
+        for path, entry in self.snapshot.entries.items():
+            (above, name), owners = split(path), self.owners[path]
+            if not owners:
+                if not self.may_be_old(path) and self.owners[above]:
+                    yield Fault("torn" if entry.data else "misplaced", f"{path} is nothing that was there")
+                continue
+            there = self.holders(self.owners[above], name)
+            if self.owners[above] and not any(node in there for node in owners) and not self.may_be_old(path):
+                if not (self.conditions.ids is Ids.NONE and self.moments(owners[0])):
+                    yield Fault("misplaced", f"{path} is {self.describe(owners[0])}")
+            if "~" in name and not any(map(self.is_listed, owners)):
+                yield Fault("misplaced", f"{path} is a made-up name, and is not listed")
+            found = [self.check_version(path, entry, node) for node in owners]
+            if all(found):
+                yield next(filter(None, found))
+
+    def check_version(self, path: str, entry: Entry, node: Node) -> Fault | None:
+        if entry.kind != node.kind:
+            return Fault("torn", f"{path} is a {entry.kind}, and was {node}")
+        prefix = "prefix" in self.reasons.get(node, ())
+        if entry.kind == "file" and not held(node, entry.data, self.first_version(node), prefix):
+            if not held(node, entry.data, 0, prefix or self.may_be_old(path) and node in self.last_paths):
+                return Fault("torn", f"{path} has {len(entry.data)} bytes that {self.describe(node)} never had")
+            if not self.may_be_old(path):
+                return Fault("stale", f"{path} has bytes that {self.describe(node)} had before the run")
+        if entry.mode not in (node.mode, *self.night.old_modes.get(node, ())) and not self.may_be_old(path):
+            return Fault("stale", f"{path} has the mode {entry.mode:o}, and {self.describe(node)} had {node.mode:o}")
+        return None
+
+    def check_names(self) -> Iterator[Fault]:
+        """Every name that always held a file is accounted for."""
+        for place, nodes in self.night.holders.items():
+            if place in self.night.not_always_filled or any(node.kind == "directory" for node in nodes):
+                continue
+            node, stored = nodes[0], place in self.rows
+            untouched = node not in self.night.touched
+            if node in self.rows.get(place, ()) or stored and not untouched:
+                continue
+            if not self.must_be_listed_in_full(place.directory):
+                self.tally["names hidden by moves"] += place.directory in self.night.always_inside
+            elif self.may_be_missing(node):
+                if node in self.last_rows.get(place, ()) and untouched and self.stood_still(node):
+                    yield Fault("deleted", f"the last snapshot had {self.describe(node)}")
+            elif untouched:
+                yield Fault("lost", f"untouched {self.describe(node)} is not stored as {place.name}")
+            elif place in self.listed_places:
+                self.tally["names only listed"] += 1
+                if len(nodes) == 1 and node in self.last_rows.get(place, ()) and not self.moments(node):
+                    yield Fault("deleted", f"the last snapshot had {self.describe(node)}")
+            elif not (self.conditions.listings_miss_saves and len(nodes) > 1 and place not in self.last_rows
+                      and self.is_listed(place.directory)):
+                yield Fault("dropped", f"{place.name} in {place.directory} always held a file: {nodes[:6]}")
+
+    def stood_still(self, node: Node) -> bool:
+        """Whether all its paths are those of the last snapshot."""
+        places = [*node.places, *(above.places[0] for place in node.places for above in place.directory.chain()
+                                  if above.places and above is not self.night.root)]
+        return not self.moments(node) and all(place.holder() in self.last_rows.get(place, ()) for place in places)
+
+    def check_objects(self) -> Iterator[Fault]:
+        """Every object that lived throughout is accounted for, and none is there too often."""
+        night, has_ids = self.night, self.conditions.ids is not Ids.NONE
+        for node, places in night.places.items():
+            paths = self.paths.get(node, [])
+            certain = [path for path in paths if len(self.owners[path]) == 1]
+            if len(certain) > night.most_links.get(node, len(node.places)) and (has_ids or not self.moments(node)):
+                if self.complete or not any(map(self.may_be_old, certain)):
+                    yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")
+            if has_ids and node not in night.touched and node.kind != "directory":
+                if len({self.snapshot.entries[path] for path in certain}) > 1 and self.complete:
+                    yield Fault("split", f"{certain} are not one file")
+            if night.is_newborn(node) or not node.places or self.may_be_missing(node):
+                continue
+            if not all(place.directory in night.always_inside for place in places):
+                continue
+            if node.kind == "directory":
+                if not paths and node in night.always_inside and not self.can_hide(night.moves.get(node, set())):
+                    yield Fault("lost", f"{self.describe(node)} is missing")
+            elif node in night.touched:
+                yield from self.check_changed_file(node)
+
+    def check_changed_file(self, node: Node) -> Iterator[Fault]:
+        moments, paths = self.moments(node), self.paths.get(node, [])
+        if not paths and not self.is_listed(node):
+            if self.can_hide(moments):
+                self.tally["files hidden by moves"] += 1
+            else:
+                yield Fault("dropped", f"{self.describe(node)} lived throughout")
+        if node.kind == "file" and not moments and node not in self.night.not_only_appended:
+            prefix = "prefix" in self.reasons.get(node, ())
+            fresh = paths and held(node, self.snapshot.entries[paths[0]].data, self.first_version(node), prefix)
+            if not fresh and self.is_listed(node) and not self.conditions.errors:
+                yield Fault("unsaved", f"{self.describe(node)} of {node.size} bytes was only appended to")

@@ -1,0 +1,64 @@
+"""A snapshot as its user can see it: through `sheaf dump` or a restore, `sheaf skipped`, and the summary."""
+
+import io
+import os
+import stat
+import tarfile
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from truth import Kind
+
+Line = dict[str, Any]
+
+
+@dataclass(eq=False, slots=True)
+class Entry:
+    """The links of one file share one of these."""
+    kind: Kind
+    mode: int
+    data: bytes = b""
+
+
+@dataclass
+class Snapshot:
+    entries: dict[str, Entry]  # by path, without the root
+    summary: Line
+    skipped: list[Line] = field(default_factory=list)
+
+
+def read_archive(archive: bytes) -> dict[str, Entry]:
+    entries: dict[str, Entry] = {}
+    with tarfile.open(fileobj=io.BytesIO(archive), mode="r:") as tar:
+        for member in tar:
+            assert member.name not in entries, f"the archive has {member.name} twice"
+            if member.islnk():
+                entries[member.name] = entries[member.linkname]
+            elif member.issym():
+                entries[member.name] = Entry("symlink", member.mode, os.fsencode(member.linkname))
+            elif contents := tar.extractfile(member):
+                entries[member.name] = Entry("file", member.mode, contents.read())
+            elif member.name != ".":
+                entries[member.name] = Entry("directory", member.mode)
+    return entries
+
+
+def read_directory(root: Path) -> dict[str, Entry]:
+    entries: dict[str, Entry] = {}
+    linked: dict[int, Entry] = {}
+    todo = [""]
+    while todo:
+        for found in os.scandir(f"{root}/{(above := todo.pop())}"):
+            status = found.stat(follow_symlinks=False)
+            mode = stat.S_IMODE(status.st_mode)
+            if stat.S_ISDIR(status.st_mode):
+                entry = Entry("directory", mode)
+                todo.append(f"{above}{found.name}/")
+            elif stat.S_ISLNK(status.st_mode):
+                entry = Entry("symlink", mode, os.fsencode(os.readlink(found)))
+            else:
+                with open(found, "rb", buffering=0) as file:
+                    entry = Entry("file", mode, file.read())
+            entries[above + found.name] = linked.setdefault(status.st_ino, entry) if status.st_nlink > 1 else entry
+    return entries

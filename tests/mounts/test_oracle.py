@@ -1,0 +1,203 @@
+"""The oracle passes what is right, and names each fault that is planted in it."""
+
+import collections
+import random
+import subprocess
+
+import pytest
+
+from oracle import Conditions, Ids, Judgement
+from stored import Entry, Snapshot, read_archive, read_directory
+from truth import Place, Tree, held, record
+from users import HARSH, Users
+
+
+class Scene:
+    """source/{a/{still,twin,changed,inner/deep},b/twin2}, at the start of a night."""
+
+    def __init__(self, folder):
+        self.tree = tree = Tree(folder)
+        self.a, self.b = (tree.make(Place(tree.root, name), "directory") for name in "ab")
+        self.inner = tree.make(Place(self.a, "inner"), "directory")
+        self.still, self.twin, self.changed = (
+            tree.make(Place(self.a, name), size=64) for name in ("still", "twin", "changed"))
+        tree.make(Place(self.inner, "deep"), size=32)
+        tree.link(self.twin, Place(self.b, "twin2"))
+        tree.begin_night()
+        self.last = None
+
+    def look(self):
+        return read_directory(self.tree.source)
+
+    def judge(self, entries, proof="relisting", verdict="complete", listed=None, **conditions):
+        skipped = [{"path": path, "reason": reason, "error": reason in ("unreadable", "unlisted")}
+                   for path, reason in (listed or {}).items()]
+        snapshot = Snapshot(entries, {"proof": proof, "verdict": verdict}, skipped)
+        return Judgement(self.tree.night, snapshot, Conditions(**conditions), self.last)
+
+    def kinds(self, entries, **options):
+        return {fault.kind for fault in self.judge(entries, **options).faults}
+
+    def next_night(self):
+        self.last = self.judge(self.look())
+        self.tree.begin_night()
+
+    def move_inner(self, times):
+        for number in range(times):
+            self.tree.night.moment += 1
+            self.tree.rename(self.inner.places[0], Place(self.a, f"inner{number}"))
+
+
+@pytest.fixture
+def scene(tmp_path):
+    return Scene(tmp_path)
+
+
+def without(entries, *stems):
+    return {path: entry for path, entry in entries.items() if not path.startswith(stems)}
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_tree_of_any_instant_passes(tmp_path, seed):
+    chance, tree, last = random.Random(seed), Tree(tmp_path), None
+    users = Users(tree, chance)
+    users.populate(8, 30)
+    users.mix = HARSH
+    for _ in range(2):
+        night, instant = tree.begin_night(), chance.randrange(300)
+        for night.moment in range(300):
+            users.step()
+            if night.moment == instant:
+                entries = read_directory(tree.source)
+        assert night.changes > 100
+        last = Judgement(night, Snapshot(entries, {"proof": "log", "verdict": "complete"}), Conditions(), last)
+        assert last.faults == []
+
+
+def test_an_archive_reads_like_its_directory(scene):
+    archive = subprocess.run(["tar", "-C", scene.tree.source, "-c", "--transform=s,^./,,", "."], capture_output=True)
+    entries = read_archive(archive.stdout)
+    assert scene.kinds(entries) == set() and entries.keys() == scene.look().keys()
+
+
+@pytest.mark.parametrize("gone", ["a/still", "b/twin2", "a/inner"])
+def test_lost(scene, gone):
+    scene.tree.write(scene.changed, 0, 32)
+    assert scene.kinds(without(scene.look(), gone)) == {"lost"}
+    assert scene.kinds(without(scene.look(), gone), listed={gone: "slipped"}) == {"lost"}
+
+
+@pytest.mark.parametrize("moves, options, kinds", [
+    (2, {}, {"lost"}), (3, {}, set()), (9, {"proof": "log"}, {"lost"}), (1, {"ids": Ids.NONE}, set())])
+def test_what_moves_may_hide(scene, moves, options, kinds):
+    scene.move_inner(moves)
+    assert scene.kinds(without(scene.look(), "a/inner"), **options) == kinds
+
+
+def test_a_known_directory_cannot_hide_where_ids_can_be_opened(scene):
+    scene.next_night()
+    scene.move_inner(9)
+    assert scene.kinds(without(scene.look(), "a/inner"), ids=Ids.OPENED) == {"lost"}
+
+
+def test_dropped(scene):
+    scene.tree.rename(Place(scene.a, "changed"), Place(scene.b, "moved"))
+    entries = without(scene.look(), "b/moved")
+    assert scene.kinds(entries) == {"dropped"}
+    assert scene.kinds(entries, listed={"a/changed": "slipped"}) == set()
+    assert scene.kinds(entries, listed={"b/changed": "slipped"}) == {"dropped"}
+
+
+def test_a_name_that_was_saved_over_is_dropped(scene):
+    scene.tree.make(Place(scene.a, "new"), size=32)
+    scene.tree.rename(Place(scene.a, "new"), Place(scene.a, "changed"))
+    entries = without(scene.look(), "a/changed")
+    assert scene.kinds(entries, listed={"a": "still_changing"}) == {"dropped"}
+    assert scene.kinds(entries, listed={"a": "still_changing"}, listings_miss_saves=True) == set()
+
+
+def test_doubled(scene):
+    before = scene.look()
+    scene.tree.rename(Place(scene.b, "twin2"), Place(scene.b, "twin3"))
+    assert scene.kinds(before) == scene.kinds(scene.look()) == set()
+    assert scene.kinds(before | scene.look()) == {"doubled"}
+
+
+def test_a_directory_is_doubled(scene):
+    before = scene.look()
+    scene.move_inner(1)
+    assert scene.kinds(before | scene.look()) == {"doubled", "split"}
+    assert scene.kinds(before | scene.look(), ids=Ids.NONE) == set()
+
+
+def test_torn_and_stale(scene):
+    old = scene.look()
+    scene.tree.write(scene.changed, 0, 32)
+    scene.tree.write(scene.changed, 32, 32)
+    assert scene.kinds(old) == set()
+    torn = Entry("file", 0o644, record(scene.changed.serial, 1) + record(scene.changed.serial, 3))
+    assert scene.kinds(old | {"a/changed": torn}, listed={"a/changed": "busy"}) == {"torn"}
+    scene.next_night()
+    assert scene.kinds(old) == {"stale"}
+
+
+def test_a_mode_is_stale(scene):
+    old = scene.look()
+    scene.tree.chmod(scene.still, 0o600)
+    scene.next_night()
+    assert scene.kinds(old) == {"stale"}
+
+
+def test_a_write_may_be_half_done_but_not_from_its_end(scene):
+    scene.tree.write(scene.changed, 0, 64)
+    old, new = (record(scene.changed.serial, version) for version in (1, 2))
+    assert held(scene.changed, new + old, 1) and not held(scene.changed, old + new, 1)
+    assert held(scene.changed, new, 1, prefix=True) and not held(scene.changed, new, 1)
+
+
+def test_another_files_bytes(scene):
+    entries = scene.look()
+    entries["a/still"], entries["a/changed"] = entries["a/changed"], entries["a/still"]
+    assert scene.kinds(entries) == {"lost", "misplaced"}
+
+
+def test_what_was_deleted_by_day_is_misplaced(scene):
+    old = scene.look()
+    scene.tree.remove(Place(scene.a, "changed"))
+    scene.next_night()
+    assert scene.kinds(old) == {"misplaced"}
+
+
+def test_split(scene):
+    entries = scene.look()
+    assert scene.kinds(entries | {"b/twin2": Entry("file", 0o644, entries["a/twin"].data)}) == {"split"}
+
+
+def test_unsaved(scene):
+    scene.tree.write(scene.changed, 64, 32)
+    assert scene.kinds(without(scene.look(), "a/changed"), listed={"a/changed": "busy"}) == {"unsaved"}
+
+
+def test_an_error_is_partial_and_never_a_deletion(scene):
+    entries, options = without(scene.look(), "a/inner/"), {"listed": {"a/inner": "unlisted"}, "errors": True}
+    assert scene.kinds(entries, verdict="partial", **options) == set()
+    assert scene.kinds(entries, **options) == {"lost", "verdict"}
+    assert scene.kinds(without(entries, "b/"), verdict="partial", **options) == {"lost"}
+    scene.next_night()
+    assert scene.kinds(entries, verdict="partial", **options) == {"deleted"}
+
+
+def test_partial_needs_a_reason(scene):
+    assert scene.kinds(scene.look(), verdict="partial", listed={"a/still": "unreadable"}) == {"verdict"}
+
+
+def test_every_program_changes_something(tmp_path):
+    users = Users(tree := Tree(tmp_path), random.Random(1))
+    users.populate(8, 60)
+    changes = collections.Counter()
+    for name in HARSH:
+        users.mix, users.running, night = {name: 1}, [], tree.begin_night()
+        for _ in range(30):
+            users.step()
+        changes[name] = night.changes
+    assert min(changes.values()) > 0, changes
