@@ -96,7 +96,7 @@ void stageSnapshot(BackupContext& context, const Stage& stage, BackupState& stat
                    .finished = wallClock(),
                    .verdict = swept(kErrors) == 0 ? Verdict::kComplete : Verdict::kPartial,
                    .mode = state.mode,
-                   .proved_by_log = state.logged,
+                   .proof = state.logged ? Proof::kLog : Proof::kRelisting,
                    .files = base.files + totals.files,
                    .directories = base.directories + totals.directories,
                    .bytes = base.bytes + totals.bytes,

@@ -44,10 +44,12 @@ class Encoder {
 
   // Integers, enums, bytes, optionals, vectors, maps, and aggregates of those. An aggregate is its
   // field count and its fields, so a later release may append fields, which old records leave at
-  // their defaults.
+  // their defaults. A type with encodeTo() and decodeFrom() does it in its own way.
   template <typename T>
   void put(const T& value) {
-    if constexpr (std::is_enum_v<T> || std::unsigned_integral<T>) {
+    if constexpr (requires { value.encodeTo(*this); }) {
+      value.encodeTo(*this);
+    } else if constexpr (std::is_enum_v<T> || std::unsigned_integral<T>) {
       varint(static_cast<uint64_t>(value));
     } else if constexpr (std::signed_integral<T>) {
       signedVarint(value);
@@ -106,7 +108,9 @@ class Decoder {
 
   template <typename T>
   void get(T& value) {
-    if constexpr (std::is_enum_v<T> || std::unsigned_integral<T>) {
+    if constexpr (requires { value.decodeFrom(*this); }) {
+      value.decodeFrom(*this);
+    } else if constexpr (std::is_enum_v<T> || std::unsigned_integral<T>) {
       value = static_cast<T>(varint());
     } else if constexpr (std::signed_integral<T>) {
       value = static_cast<T>(signedVarint());

@@ -17,6 +17,7 @@ enum class Fault : uint8_t {
   kDamaged,      // bytes that fail authentication or do not parse
   kUnavailable,  // a server cannot be reached, or the machine has run short; trying again later is right
   kNoSpace,      // the disk or the quota is full
+  kNewer,        // sound, but written by a newer Sheaf
 };
 
 // An operating error. The message is a sentence fragment for the user that names the cause.

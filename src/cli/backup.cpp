@@ -93,7 +93,7 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report) {
   fmt::print("read {} files, {}, and stored {}, in {:.1f} s\n", counter(report.counters, "files_read"),
              formatBytes(counter(report.counters, "bytes_read")), formatBytes(counter(report.counters, "bytes_stored")),
              report.seconds);
-  if (!info.proved_by_log) fmt::print("with no change log, completeness was checked by listing again\n");
+  if (info.proof == Proof::kRelisting) fmt::print("with no change log, completeness was checked by listing again\n");
   if (info.skipped + info.errors > 0) {
     fmt::print("{} skipped, {} unreadable: see `sheaf skipped {}`\n", info.skipped, info.errors, info.id);
   }
@@ -116,7 +116,7 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
               {"snapshot", finished ? Json(info.id) : Json()},
               {"source", source},
               {"mode", modeName(info.mode)},
-              {"proof", finished ? Json(info.proved_by_log ? "log" : "relisting") : Json()},
+              {"proof", finished ? Json(proofName(info.proof)) : Json()},
               {"files", info.files},
               {"directories", info.directories},
               {"bytes", info.bytes},

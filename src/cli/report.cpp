@@ -55,7 +55,8 @@ std::string overview(const SnapshotInfo& info) {
       "<title>Sheaf snapshot {0}</title>\n<h1>Snapshot {0}: <span class=\"{1}\">{1}</span></h1>\n"
       "<p>{2}, {3} run, started {4}, proved by {5}</p>\n<dl>",
       escapeMarkup(info.id), verdictName(info.verdict), escapeMarkup(sheaf::quoted(info.location)), modeName(info.mode),
-      formatTime(info.started), info.proved_by_log ? "the change log" : "listing again");
+      formatTime(info.started),
+      std::array{"listing again", "the change log", "a frozen view"}.at(static_cast<size_t>(info.proof)));
   const int64_t seconds = std::max<int64_t>(info.finished.seconds - info.started.seconds, 0);
   for (const auto& [name, value] : std::initializer_list<std::pair<const char*, std::string>>{
            {"Files", grouped(info.files)},

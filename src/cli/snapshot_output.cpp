@@ -18,7 +18,7 @@ Json snapshotJson(const SnapshotInfo& info) {
                {"finished", formatTime(info.finished, true)},
                {"verdict", verdictName(info.verdict)},
                {"mode", modeName(info.mode)},
-               {"proof", info.proved_by_log ? "log" : "listing"},
+               {"proof", info.proof == Proof::kRelisting ? "listing" : proofName(info.proof)},
                {"files", info.files},
                {"directories", info.directories},
                {"bytes", info.bytes},

@@ -29,7 +29,8 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
           .parameters = std::move(parameters),
           .started = wallClock(),
           .stage_object = plain ? "" : randomName(),
-          .stamp = start.stamp};
+          .stamp = start.stamp,
+          .revision = kRunRevision};
   for (bool stored = plain;; stored = true) {
     const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
     if (version != Ledger::kAbsent && latest.live()) return latest;

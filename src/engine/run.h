@@ -17,6 +17,10 @@ struct Workspace {
   Sealer& sealer;
 };
 
+// Raise it with each release that changes the meaning of a run's stages, tasks or tables.
+constexpr uint32_t kRunRevision = 1;
+
+// Only append fields: every release must be able to tell that another's run is open, and to give it up.
 struct Run {
   enum State : uint8_t {
     kOpen,
@@ -34,6 +38,7 @@ struct Run {
   uint64_t stamp = 0;        // of that stage
   Bytes result;              // the last stage's state
   Counters counters;         // of the stages that have ended
+  uint32_t revision = 0;     // kRunRevision of the release that opened it; 0 up to 0.2.0
 
   bool live() const { return state == kOpen || state == kDecided; }
 };

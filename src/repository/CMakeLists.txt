@@ -1,1 +1,1 @@
-sheaf_library(repository sheaf_table sheaf_ledger)
+sheaf_library(repository sheaf_format sheaf_ledger)

@@ -86,7 +86,7 @@ PackHeader::PackHeader(Sealer& sealer, const PackId& pack, ByteView copy) : slot
     fail(Fault::kDamaged, "the header is damaged: it fails authentication");
   }
   if (const uint8_t version = in.byte(); version != kPackVersion) {
-    fail(Fault::kFailed, "{} has format version {}, which needs a newer Sheaf", packKey(pack), version);
+    fail(Fault::kNewer, "{} has format version {}, which needs a newer Sheaf", packKey(pack), version);
   }
   uint64_t offset = kPackHeaderBytes;
   for (BlockSlot& slot : slots) {

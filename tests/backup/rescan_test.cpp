@@ -62,7 +62,7 @@ TEST(Rescan, AGapDuringAFullRunCostsNoSecondRead) {
       if (stage.name == "walk" && ++walks == 1) filesystem.dropReaders(0);
     };
     const auto night = backUp(site);
-    EXPECT_TRUE(night.info.proved_by_log);
+    EXPECT_EQ(night.info.proof, Proof::kLog);
     EXPECT_EQ(counter(night.counters, "files"), 20);
     EXPECT_EQ(counter(night.counters, "files_read"), 10);
   });
@@ -72,7 +72,7 @@ TEST(Rescan, ALogThatKeepsLosingItsReaderGivesWayToPasses) {
   onSite(5, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     makeFiles(filesystem, {kRoot, "a"}, 3);
     site.before_stage = [&](const Stage&) { filesystem.dropReaders(0); };
-    EXPECT_FALSE(backUp(site).info.proved_by_log);
+    EXPECT_EQ(backUp(site).info.proof, Proof::kRelisting);
     site.before_stage = [](const Stage&) {};
     EXPECT_EQ(backUp(site).info.mode, BackupMode::kRescan);
     EXPECT_EQ(backUp(site).info.mode, BackupMode::kLog);

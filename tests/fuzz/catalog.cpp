@@ -74,7 +74,7 @@ std::vector<Bytes> seeds() {
           seedFor(kName, encodeName({id, FileType::kRegular})),
           seedFor(kObjectKey, chunkKey(id, 1, 2)),
           seedFor(kNameKey, nameKey(id, "name")),
-          seedFor(kChunk, encode(Chunk{9, record.content, record.spans, "digest"})),
+          seedFor(kChunk, encode(Chunk{9, record.content, record.spans, {.bytes = "digest"}})),
           seedFor(kNote, encode(Note{})),
           seedFor(kManifest, encode(Snapshot{.tables = {{0, sample.table}}}))};
 }

@@ -65,7 +65,7 @@ void runRange(Walk& walk, const RangeTask& task, Step& step) {
     chunk.size = std::max(hole_end, range.offset + range.size) - range.offset;
   } else {
     chunk.spans = storedSpans(std::move(contents.spans), range);
-    chunk.digest = walk.sealer.digest(encode(chunk.spans) + walk.sealer.digest(contents.bytes));
+    chunk.digest.bytes = walk.sealer.digest(encode(chunk.spans) + walk.sealer.digest(contents.bytes));
   }
 
   if (task.action == RangeTask::kVerify) {

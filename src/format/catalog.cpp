@@ -1,6 +1,6 @@
-#include "repository/catalog.h"
+#include "format/catalog.h"
 
-#include "base/codec.h"
+#include "format/tagged.h"
 
 namespace sheaf {
 namespace {
@@ -21,9 +21,12 @@ enum RecordFlag : uint64_t {
   kHasXattrs = 1 << 10,
   kHasNanoseconds = 1 << 11,
   kPartialContent = 1 << 12,
-  kFirstUnknownFlag = 1 << 13,
+  kHasDigest = 1 << 13,
+  kFirstUnknownFlag = 1 << 14,
 };
 constexpr int kDataShift = 3;
+// Below a digest's length, so that both take one byte.
+constexpr int kAlgorithmBits = 2;
 
 struct RareFields {
   uint64_t device = 0;
@@ -71,6 +74,7 @@ uint64_t flagsOf(const ObjectRecord& record) {
   if (record.content != ContentRef{}) flags |= kHasContent;
   if (record.content != ContentRef{} && record.content.size != attributes.size) flags |= kPartialContent;
   if (!layout.extents.empty()) flags |= kHasExtents;
+  if (!record.digest.empty()) flags |= kHasDigest;
   if (record.old) flags |= kOld;
   if (!record.settled) flags |= kUnsettled;
   if (!attributes.xattrs.empty()) flags |= kHasXattrs;
@@ -225,6 +229,10 @@ Bytes encodeRecord(const ObjectRecord& record) {
     out.varint(attributes.mtime.nanoseconds ^ attributes.ctime.nanoseconds);
   }
   out.varint(record.version);
+  if ((flags & kHasDigest) != 0) {
+    out.varint(record.digest.bytes.size() << kAlgorithmBits | record.digest.algorithm);
+    out.raw(record.digest.bytes);
+  }
   return value;
 }
 
@@ -234,7 +242,7 @@ ObjectRecord decodeRecord(ByteView value) {
   Layout& layout = attributes.layout;
   Decoder in(value);
   const uint64_t flags = in.varint();
-  if (flags >= kFirstUnknownFlag) Decoder::malformed();
+  if (flags >= kFirstUnknownFlag) tagged::failNewer();
   attributes.type = static_cast<FileType>(flags & 7);
   record.data = static_cast<ObjectRecord::Data>(flags >> kDataShift & 3);
   record.old = (flags & kOld) != 0;
@@ -269,6 +277,11 @@ ObjectRecord decodeRecord(ByteView value) {
     attributes.ctime.nanoseconds = attributes.mtime.nanoseconds ^ in.get<uint32_t>();
   }
   in.get(record.version);
+  if ((flags & kHasDigest) != 0) {
+    const uint64_t head = in.varint();
+    record.digest = {static_cast<ContentDigest::Algorithm>(head % (1 << kAlgorithmBits)),
+                     Bytes(in.raw(head >> kAlgorithmBits))};
+  }
   if (!in.done()) Decoder::malformed();
   return record;
 }

@@ -1,0 +1,1 @@
+sheaf_library(format sheaf_table)

@@ -1,0 +1,93 @@
+#pragma once
+
+// What is stored of a snapshot beside its catalog. format/schema.cpp gives each field its tag.
+
+#include <array>
+#include <map>
+
+#include "base/codec.h"
+#include "model/attributes.h"
+#include "model/trust.h"
+#include "table/table.h"
+
+namespace sheaf {
+
+// These values are stored: only append.
+enum class Verdict : uint8_t { kComplete, kPartial, kIncomplete };
+enum class BackupMode : uint8_t { kFull, kLog, kRescan, kList };
+enum class Proof : uint8_t { kRelisting, kLog, kFrozen };
+
+inline const char* verdictName(Verdict verdict) {
+  return std::array{"complete", "partial", "incomplete"}.at(static_cast<size_t>(verdict));
+}
+inline const char* modeName(BackupMode mode) {
+  return std::array{"full", "log", "rescan", "list"}.at(static_cast<size_t>(mode));
+}
+inline const char* proofName(Proof proof) {
+  return std::array{"relisting", "log", "frozen"}.at(static_cast<size_t>(proof));
+}
+
+// What a list of snapshots shows. Small.
+struct SnapshotInfo {
+  std::string id;         // its run's
+  std::string source;     // the source's name in this repository: [a-z0-9._-]
+  uint64_t sequence = 0;  // counts the source's snapshots from 1
+  std::string location;
+  Time started;
+  Time finished;
+  Verdict verdict = Verdict::kComplete;
+  BackupMode mode = BackupMode::kFull;
+  Proof proof = Proof::kRelisting;
+  uint64_t files = 0;        // names that are not directories
+  uint64_t directories = 0;  // without the root
+  uint64_t bytes = 0;
+  uint64_t skipped = 0;
+  uint64_t skipped_bytes = 0;
+  uint64_t errors = 0;
+  std::string manifest;               // the key of the Snapshot
+  std::optional<Time> contents_time;  // the first cut, where there is a log
+  uint64_t pending = 0;               // notes of work that the run did not get to
+  uint64_t pending_bytes = 0;
+  std::optional<Time> oldest_pending;
+
+  // The time of its contents, which ages and policies go by.
+  Time time() const { return contents_time.value_or(started); }
+  bool operator==(const SnapshotInfo&) const = default;
+  void encodeTo(Encoder& out) const;
+  void decodeFrom(Decoder& in);
+};
+
+// How a snapshot was made. One of format 1 has none of this.
+struct RunFacts {
+  Trust trust;
+  std::string release;        // of Sheaf
+  std::string rescan_reason;  // why it did not follow the log or the list
+  std::string view;           // the filesystem's own snapshot that was read
+  std::string list_token;     // where the next list of changes must start
+  uint64_t bytes_added = 0;   // to the store
+  uint64_t rolling_cursor = 0;
+  std::optional<Time> oldest_look;  // no entry has gone without a look for longer
+  std::vector<Attributes> parents;  // of the directories above the source's root, the nearest first
+  std::map<std::string, std::vector<Bytes>> configuration;  // the values of each option; never a secret
+
+  bool operator==(const RunFacts&) const = default;
+  void encodeTo(Encoder& out) const;
+  void decodeFrom(Decoder& in);
+};
+
+// A manifest.
+struct Snapshot {
+  SnapshotInfo info;
+  ObjectId root;
+  // The three of format/catalog.h, and any that the backup carries over to its next run.
+  std::map<uint8_t, Table> tables;
+  uint64_t stamp = 0;  // no row has a higher one
+  Bytes resume;        // what else the next backup needs
+  RunFacts facts;
+
+  bool operator==(const Snapshot&) const = default;
+  void encodeTo(Encoder& out) const;
+  void decodeFrom(Decoder& in);
+};
+
+}  // namespace sheaf

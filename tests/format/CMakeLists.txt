@@ -1,0 +1,1 @@
+sheaf_test(format sheaf_format)

@@ -1,0 +1,154 @@
+// The bytes of every lasting record. If one of these fails, fix the code: repositories hold such bytes.
+// For a new field, keep the test that is there and add another.
+
+#include <gtest/gtest.h>
+
+#include "format/catalog.h"
+#include "format/snapshot.h"
+#include "format/tagged.h"
+
+namespace sheaf {
+namespace {
+
+template <typename Record>
+void expectBytes(const Record& record, std::string_view hex) {
+  ASSERT_EQ(toHex(encode(record)), hex);
+  EXPECT_TRUE(decode<Record>(fromHex(hex)) == record);
+}
+
+template <typename Call>
+std::optional<Fault> faultOf(const Call& call) {
+  try {
+    call();
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error.fault();
+  }
+}
+
+template <typename Record>
+std::optional<Fault> faultOfDecoding(std::string_view hex) {
+  return faultOf([&] { decode<Record>(fromHex(hex)); });
+}
+
+const ContentRef kContent{{1, 2, 3}, 4, 5, 6};
+const Segment kSegment{"o", "i", "a", "z", 1, 2, 3, 4, 5, 6, 7, 8};
+
+SnapshotInfo infoOfFormat1() {
+  return {"id", "s", 1, "/l", {2, 3}, {4, 5}, Verdict::kPartial, BackupMode::kRescan, Proof::kLog, 6,
+          7,    8,   9, 10,   11,     "m"};
+}
+
+ObjectRecord recordWithEverything() {
+  ObjectRecord record{.data = ObjectRecord::kWhole, .old = true, .settled = false, .version = 1, .attempt = 2};
+  record.content = kContent;
+  record.spans = {{3, 6}};
+  record.attributes = {.type = FileType::kRegular,
+                       .mode = 0644,
+                       .uid = 7,
+                       .gid = 8,
+                       .links = 9,
+                       .project = 10,
+                       .size = 11,
+                       .device = 12,
+                       .mtime = {13, 14},
+                       .ctime = {15, 16},
+                       .link_target = "t",
+                       .xattrs = {{"n", "v"}},
+                       .layout = {{{UINT64_MAX, 17, 1, "p", {18}}}, 19, 20, "x"}};
+  return record;
+}
+
+TEST(Golden, SnapshotInfo) {
+  SnapshotInfo info = infoOfFormat1();
+  info.verdict = Verdict::kIncomplete;
+  info.mode = BackupMode::kList;
+  info.proof = Proof::kFrozen;
+  info.contents_time = {12, 13};
+  info.pending = 14;
+  info.pending_bytes = 15;
+  info.oldest_pending = {16, 17};
+  expectBytes(info,
+              "000303026964050201730701010903022f6c0b030204030d030208050f01021101031301021401061601071801081a01091c010a"
+              "1e010b2102016d220302180d24010e26010f280302201100");
+}
+
+TEST(Golden, Snapshot) {
+  Snapshot snapshot{.info = {.id = "id"}, .root = {1, 2}, .tables = {{1, {kSegment}}}, .stamp = 3, .resume = "r"};
+  snapshot.facts = {.trust = {Trust::Ids::kOpenable, Trust::Versions::kFrozen, Trust::Changes::kLasting},
+                    .release = "1",
+                    .rescan_reason = "gap",
+                    .view = "v",
+                    .list_token = "t",
+                    .bytes_added = 4,
+                    .rolling_cursor = 5,
+                    .oldest_look = Time{6, 7},
+                    .parents = {{.type = FileType::kDirectory, .mode = 0750}},
+                    .configuration = {{"exclude", {"a", "b"}}}};
+  expectBytes(snapshot,
+              "000307000303026964000503020102072d010101000302016f05020169070201610902017a0b01010d01020f0103110104130105"
+              "150106170107190108000901030a0201720c4b00020b000201020401020601030004020131060403676170080201760a0201740c"
+              "01040e01051003020c07120d010b02e8030000010000000000140e01076578636c75646502016101620000");
+}
+
+TEST(Golden, Chunk) {
+  expectBytes(Chunk{7, kContent, {{8, 6}}, {ContentDigest::kBlake3, "dd"}},
+              "0003010705080403010203040506070401020806080a0003010105030264640000");
+  expectBytes(Chunk{}, "0000");
+}
+
+TEST(Golden, Note) {
+  const Note note{Note::kUnreadable, {1, 2}, {{3, 4}, "n"}, 5, "p"};
+  EXPECT_EQ(toHex(encode(note)), "000301060503020102070602020304016e08010a0a0201700d010100");
+  EXPECT_EQ(toHex(noteKey(note)), "00000000000000010000000000000002000000000000000300000000000000046e0006");
+  EXPECT_EQ(decode<Note>(encode(note)).is_error, true);
+  EXPECT_TRUE(decode<Note>(encode(Note{.reason = Note::kSlipped, .is_error = true})).isError());
+  EXPECT_FALSE(decode<Note>(encode(Note{.reason = Note::kUnreadable, .is_error = false})).isError());
+  EXPECT_EQ(Note::kPending, 13);
+}
+
+TEST(Golden, RowsOfTheCatalog) {
+  ObjectRecord record = recordWithEverything();
+  EXPECT_EQ(toHex(encodeRecord(record)),
+            "e93fa4030708090a00000000000000010000000000000002030401001101017001120102016e0176070c0174131401780201020306"
+            "0b05061a030000000e1e01");
+  EXPECT_TRUE(decodeRecord(encodeRecord(record)) == record);
+  record.digest = {ContentDigest::kBlake3, "dd"};
+  EXPECT_EQ(toHex(encodeRecord(record)),
+            "e97fa4030708090a00000000000000010000000000000002030401001101017001120102016e0176070c0174131401780201020306"
+            "0b05061a030000000e1e01096464");
+  EXPECT_TRUE(decodeRecord(encodeRecord(record)) == record);
+  EXPECT_EQ(toHex(encodeName({{1, 0x203}, FileType::kDirectory})), "82010203");
+}
+
+TEST(Format1, RecordsAreRead) {
+  const std::string info = "10026964017301022f6c020403020805010201060708090a0b016d";
+  EXPECT_TRUE(decode<SnapshotInfo>(fromHex(info)) == infoOfFormat1());
+  const std::string segment = "0c016f01690161017a0102030405060708";
+  EXPECT_TRUE(decode<Snapshot>(fromHex("05" + info + "020102" + "010101" + segment + "030172")) ==
+              (Snapshot{infoOfFormat1(), {1, 2}, {{1, {kSegment}}}, 3, "r"}));
+  EXPECT_TRUE(decode<Chunk>(fromHex("0407040301020304050601020806026464")) ==
+              (Chunk{7, kContent, {{8, 6}}, {ContentDigest::kHmacSha256, "dd"}}));
+  const auto note = decode<Note>(fromHex("050602010202020304016e0a0170"));
+  EXPECT_EQ(encode(note), encode(Note{Note::kUnreadable, {1, 2}, {{3, 4}, "n"}, 5, "p", true}));
+}
+
+TEST(NewerRecords, AreReadIfTheyMayBeAndOtherwiseAreNoDamage) {
+  EXPECT_EQ(decode<Chunk>(fromHex("000301077e02abcd00")).size, 7);
+  EXPECT_EQ(faultOfDecoding<Chunk>("000301077f02abcd00"), Fault::kNewer);
+  EXPECT_EQ(faultOfDecoding<SnapshotInfo>("000f016300"), Fault::kNewer);
+  EXPECT_EQ(faultOfDecoding<Note>("0003016300"), Fault::kNewer);
+  EXPECT_EQ(faultOf([] { decodeRecord(fromHex("808080800100")); }), Fault::kNewer);
+}
+
+TEST(DamagedRecords, AreNeverTakenForWholeOnes) {
+  const std::string whole = toHex(encode(Snapshot{infoOfFormat1(), {1, 2}, {{1, {kSegment}}}, 3, "r"}));
+  for (size_t size = 0; size < whole.size(); size += 2) {
+    EXPECT_EQ(faultOfDecoding<Snapshot>(whole.substr(0, size)), Fault::kDamaged) << size;
+  }
+  EXPECT_EQ(faultOfDecoding<Snapshot>(whole + "00"), Fault::kDamaged);
+  EXPECT_EQ(faultOfDecoding<Chunk>("000302070700"), Fault::kDamaged);
+}
+
+}  // namespace
+}  // namespace sheaf
