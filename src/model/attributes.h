@@ -81,7 +81,8 @@ struct Contents {
   bool operator==(const Contents&) const = default;
 };
 
-// How any process reaches an object again. A source that opens by id ignores `hint`.
+// How any process reaches an object again. A source that opens by id can do without `hint`, but needs it to prove
+// a deletion.
 struct Handle {
   ObjectId id;
   Bytes hint;
@@ -101,6 +102,7 @@ struct [[nodiscard]] Outcome {
     kExists,       // a restore found the name taken, and left it
     kInexact,      // restored, but the target would not take all of its attributes or its layout
     kFailed,
+    kHidden,  // what it holds is locked away, or no longer mounted; the id and the status are valid
   };
   Code code = kOk;
   int error = 0;  // an errno, with kFailed and kInexact

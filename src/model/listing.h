@@ -11,6 +11,7 @@ struct DirectoryEntry {
   FileType type = FileType::kUnknown;  // kUnknown where the listing does not tell
   ObjectId id;                         // zero where the listing does not tell
   uint64_t next_cookie = 0;            // of the entry after this one
+  uint64_t number = 0;                 // its inode number, if that survives a rename; good only for comparing listings
 };
 
 struct DirectoryPage {

@@ -14,7 +14,7 @@ struct Trust {
   enum class Versions : uint8_t {
     kTimes,   // a version vouches for contents only if the file had stood still for a while
     kExact,   // every write changes the version
-    kFrozen,  // the source is a read-only snapshot
+    kFrozen,  // the source is a read-only snapshot; between two snapshots, versions are as good as kTimes
   };
   enum class Changes : uint8_t {
     kNone,
@@ -25,9 +25,12 @@ struct Trust {
   Ids ids = Ids::kByPath;
   Versions versions = Versions::kTimes;
   Changes changes = Changes::kNone;
+  // False for a plain user, from whom a filesystem hides some xattrs without a sign.
+  bool all_xattrs = false;
 
   bool opensById() const { return ids == Ids::kOpenable; }
-  bool exactVersions() const { return versions != Versions::kTimes; }
+  bool exactVersions() const { return versions == Versions::kExact; }
+  bool frozen() const { return versions == Versions::kFrozen; }
   bool operator==(const Trust&) const = default;
 };
 

@@ -1,6 +1,9 @@
 #pragma once
 
 // The filesystem that is backed up. Calls wait as fibers, and many run at once.
+//
+// A name that leads nowhere is always kAbsent. Only a call on an id or a handle can answer kDeleted, and it too
+// answers kAbsent where it has no proof. Trouble of the machine or the mount throws Error(kUnavailable).
 
 #include <memory>
 #include <span>
@@ -25,6 +28,7 @@ struct CaptureRequest {
   // A directory's attributes from a capture that was `settled`. If the object is `known_id` and its status is the
   // same, the source may take the xattrs, the project and the layout from here.
   const Attributes* known_directory = nullptr;
+  // What the last snapshot had under this name. By it the source also notices a mount that has gone.
   ObjectId known_id;
 };
 
@@ -42,6 +46,14 @@ struct Capture {
   std::optional<Contents> contents;
   // The entry's object still has the known version and attributes. Only the handle and the version are filled.
   bool unchanged = false;
+  // An errno if some attributes are missing: xattrs that are refused or too large, or an owner that cannot be seen
+  // (EOVERFLOW). Such an object is never `unchanged`, so every run meets this again until it is mended.
+  int lacks = 0;
+  // A filesystem was mounted on this directory (`known_id`), and now other entries show in its place. If none do,
+  // the outcome is kHidden.
+  bool lost_mount = false;
+  // Where ids stand for paths: names with the same key, other than 0, are links to one file if their bytes agree too.
+  uint64_t link_key = 0;
 };
 
 struct EntryCapture {
@@ -81,12 +93,27 @@ struct SourceInfo {
   size_t width = 1;
 };
 
+// How a source stands to the SourceInfo::identity of an earlier run.
+enum class Kinship : uint8_t {
+  kOther,
+  kSame,
+  kRenumbered,  // the same tree, but ids and versions mean something else: only paths can be matched
+};
+
 class Source {
  public:
   virtual ~Source() = default;
   virtual const SourceInfo& info() const = 0;
+  virtual Kinship kinship(ByteView identity) const {
+    return identity == info().identity ? Kinship::kSame : Kinship::kOther;
+  }
   // Null if there is none. A source with a log opens by id.
   virtual ChangeLog* changeLog() = 0;
+
+  // The best handle for an object that was last seen at `place`. The source must open by id.
+  virtual Handle handleAt(ObjectId id, const Place& /*place*/) const { return {id}; }
+  // The directory that holds this one now; kMountPoint at the top of its filesystem. The source must open by id.
+  virtual Outcome parentOf(const Handle& /*directory*/, ObjectId& /*parent*/) { return {Outcome::kFailed, ENOTSUP}; }
 
   // May put off finding that the directory is gone until its first call.
   virtual Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) = 0;
@@ -94,8 +121,10 @@ class Source {
   // kFailed where possible, the handle and the attributes are still filled.
   virtual Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) = 0;
   // The data inside `range`, if the file had `version` before and after the read; else kBusy.
-  // `next_data` becomes the offset of the first data at or after the range's end, or any lower bound.
-  virtual Outcome read(const Handle& handle, uint64_t version, Span range, Contents& contents, uint64_t& next_data) = 0;
+  // With no version, kBusy means only that the file ends before the range does. The bytes never come from a stale
+  // cache. `next_data` becomes the offset of the first data at or after the range's end, or any lower bound.
+  virtual Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
+                       uint64_t& next_data) = 0;
 
   // The requests made so far.
   virtual uint64_t operations() const = 0;

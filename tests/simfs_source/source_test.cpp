@@ -73,7 +73,7 @@ TEST(SimfsSource, RangesBelongToOneVersion) {
     ASSERT_EQ(cluster.client->write(file, kUnit, "on another stripe"), 0);
     EXPECT_EQ(source->read(capture.handle, capture.version, {0, kUnit}, contents, next_data).code, Outcome::kBusy);
     ASSERT_EQ(cluster.client->unlink(cluster.client->cluster().root, "file"), 0);
-    EXPECT_EQ(source->read(capture.handle, capture.version, {0, kUnit}, contents, next_data).code, Outcome::kAbsent);
+    EXPECT_EQ(source->read(capture.handle, capture.version, {0, kUnit}, contents, next_data).code, Outcome::kDeleted);
   });
 }
 
@@ -122,7 +122,7 @@ TEST(SimfsSource, EachEntryOfAWaveHasItsOwnOutcome) {
     EXPECT_LT(now() - started, 100ms) << "new files must stand still together, and not one after another";
     for (const auto& [entry, outcome, capture] : wave) {
       SCOPED_TRACE(entry->name);
-      ASSERT_EQ(outcome.code, entry->name == "gone" ? Outcome::kAbsent : Outcome::kOk);
+      ASSERT_EQ(outcome.code, entry->name == "gone" ? Outcome::kDeleted : Outcome::kOk);
       if (!outcome.ok()) continue;
       EXPECT_EQ(capture.attributes.size, files.at(entry->name).size);
       ASSERT_EQ(capture.contents.has_value(), entry->name != "large");

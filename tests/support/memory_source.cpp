@@ -101,11 +101,13 @@ class MemorySource : public Source {
     return outcome;
   }
 
-  Outcome read(const Handle& handle, uint64_t version, Span range, Contents& contents, uint64_t& next_data) override {
+  Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
+               uint64_t& next_data) override {
     const MemoryFilesystem::Object* object = nullptr;
     if (const Outcome outcome = reach("read", handle.id, object); !outcome.ok()) return outcome;
-    if (object->version != version) return {Outcome::kBusy};
-    const Contents whole = MemoryFilesystem::contents(handle.id, version, object->attributes.size);
+    if (version ? object->version != *version : object->attributes.size < range.offset + range.size)
+      return {Outcome::kBusy};
+    const Contents whole = MemoryFilesystem::contents(handle.id, object->version, object->attributes.size);
     contents = {};
     next_data = range.offset + range.size;
     size_t at = 0;
@@ -129,7 +131,7 @@ class MemorySource : public Source {
     ++operations_;
     filesystem.before_call(call);
     object = filesystem.find(id);
-    if (object == nullptr) return {Outcome::kAbsent};
+    if (object == nullptr) return {Outcome::kDeleted};
     if (!filesystem.failing(id)) return {};
     ++filesystem.failures;
     return {Outcome::kFailed, EIO};
@@ -174,7 +176,8 @@ class MemoryDirectory : public Directory {
 
   Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
     const MemoryFilesystem::Object* directory = nullptr;
-    if (const Outcome outcome = source_.reach("lookUp", id_, directory); !outcome.ok()) return outcome;
+    if (const Outcome outcome = source_.reach("lookUp", id_, directory); !outcome.ok())
+      return outcome.gone() ? Outcome{Outcome::kAbsent} : outcome;
     handle = {source_.filesystem.at({id_, Bytes(name)})};
     if (!handle.id) return {Outcome::kAbsent};
     type = source_.filesystem.find(handle.id)->attributes.type;

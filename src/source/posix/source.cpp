@@ -32,7 +32,8 @@ class PosixSource : public Source {
   Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override {
     return captureFrom([&] { return tree_.find(handle, openedAs(type, request)); }, request, capture);
   }
-  Outcome read(const Handle& handle, uint64_t version, Span range, Contents& contents, uint64_t& next_data) override;
+  Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
+               uint64_t& next_data) override;
   uint64_t operations() const override { return operations_; }
   Throttle& throttle() override { return throttle_; }
 
@@ -244,11 +245,13 @@ bool PosixSource::readAttributes(Found& found, Attributes& attributes) const {
   return found.volume->readExtras(found.node, attributes);
 }
 
-Outcome PosixSource::read(const Handle& handle, uint64_t version, Span range, Contents& contents, uint64_t& next_data) {
+Outcome PosixSource::read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
+                          uint64_t& next_data) {
   throttle_.take(kByteMeter, range.size);
   const Outcome outcome = run([&] {
     Found found = tree_.find(handle, FileType::kRegular);
-    if (found.volume == nullptr || versionOf(found.status) != version) refuse(Outcome::kBusy);
+    if (found.volume == nullptr || (version && versionOf(found.status) != *version)) refuse(Outcome::kBusy);
+    if (!version && found.status.stx_size < range.offset + range.size) refuse(Outcome::kBusy);
     Tree::makeReadable(found);
     if (found.unreadable != 0)
       refuse(found.unreadable == EWOULDBLOCK ? Outcome::kBusy : Outcome::kFailed, found.unreadable);
@@ -256,7 +259,7 @@ Outcome PosixSource::read(const Handle& handle, uint64_t version, Span range, Co
     Layout layout;
     if (!found.volume->readLayout(found.node, FileType::kRegular, layout)) refuse(Outcome::kOffline);
     contents = readRange(found, range, next_data);
-    requireSameVersion(found);
+    if (version) requireSameVersion(found);
   });
   throttle_.settle(kByteMeter, range.size, outcome.ok() ? contents.bytes.size() : 0);
   return outcome;

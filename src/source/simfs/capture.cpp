@@ -52,7 +52,7 @@ class Capturer {
 
   void takeInode(Errno error) {
     if (error != 0) {
-      outcome_ = outcomeOf(error);
+      outcome_ = outcomeById(error);
       return;
     }
     Attributes& attributes = file_.attributes;
@@ -145,7 +145,7 @@ class Capturer {
     connection_.throttle().settle(kByteMeter, paid_, capture_.contents ? capture_.contents->bytes.size() : 0);
     capture_.attributes = std::move(file_.attributes);
     if (error != 0) capture_.contents.reset();
-    outcome_ = outcomeOf(error);
+    outcome_ = outcomeById(error);
   }
 
   SimfsConnection& connection_;
@@ -195,10 +195,10 @@ void captureSimfsEntries(SimfsConnection& connection, const CaptureRequest& requ
 }
 
 // The capture saw `version` before this began, and a version never comes back: one look suffices.
-Outcome readSimfsRange(SimfsConnection& connection, simfs::Id id, uint64_t version, Span range, Contents& contents,
-                       uint64_t& next_data) {
+Outcome readSimfsRange(SimfsConnection& connection, simfs::Id id, std::optional<uint64_t> version, Span range,
+                       Contents& contents, uint64_t& next_data) {
   simfs::File file;
-  if (const Errno error = connection.open(id, simfs::Access::kRead, file)) return outcomeOf(error);
+  if (const Errno error = connection.open(id, simfs::Access::kRead, file)) return outcomeById(error);
   contents.spans.clear();
   contents.bytes.clear();
   next_data = range.offset + range.size;
@@ -214,7 +214,9 @@ Outcome readSimfsRange(SimfsConnection& connection, simfs::Id id, uint64_t versi
   }
   if (error == 0) error = connection.getData(file, after);
   closeInBackground(connection, file);
-  return error == 0 && after.version != version ? Outcome{Outcome::kBusy} : outcomeOf(error);
+  if (error != 0) return outcomeById(error);
+  const bool holds = version ? after.version == *version : after.size >= range.offset + range.size;
+  return {holds ? Outcome::kOk : Outcome::kBusy};
 }
 
 }  // namespace sheaf

@@ -12,7 +12,7 @@ namespace sheaf {
 Outcome captureSimfsObject(SimfsConnection& connection, simfs::Id id, FileType type, const CaptureRequest& request,
                            Capture& capture);
 void captureSimfsEntries(SimfsConnection& connection, const CaptureRequest& request, std::span<EntryCapture> entries);
-Outcome readSimfsRange(SimfsConnection& connection, simfs::Id id, uint64_t version, Span range, Contents& contents,
-                       uint64_t& next_data);
+Outcome readSimfsRange(SimfsConnection& connection, simfs::Id id, std::optional<uint64_t> version, Span range,
+                       Contents& contents, uint64_t& next_data);
 
 }  // namespace sheaf

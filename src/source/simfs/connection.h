@@ -26,4 +26,9 @@ inline Outcome outcomeOf(simfs::Errno error) {
   }
 }
 
+// Ids are never used again, and an object's own server answers for it.
+inline Outcome outcomeById(simfs::Errno error) {
+  return error == ENOENT ? Outcome{Outcome::kDeleted} : outcomeOf(error);
+}
+
 }  // namespace sheaf

@@ -24,7 +24,7 @@ class SimfsDirectory final : public Directory {
     simfs::Page listed;
     const simfs::Errno error = connection_.list(id_, cookie, most, listed);
     if (error == ESTALE) return {Outcome::kStaleCookie};
-    if (error != 0) return outcomeOf(error);
+    if (error != 0) return outcomeById(error);
     page.entries.reserve(listed.entries.size());
     for (auto& [name, entry, next_cookie] : listed.entries) {
       page.entries.push_back({std::move(name), entry.type, connection_.objectId(entry.id), next_cookie});
@@ -70,6 +70,7 @@ class SimfsSource final : public Source {
     info_.identity = "simfs" + encode(info_.root.id);
     info_.trust = {Trust::Ids::kOpenable, Trust::Versions::kExact,
                    connection_.settings().change_log ? Trust::Changes::kLasting : Trust::Changes::kNone};
+    info_.trust.all_xattrs = true;
     info_.lists_ids = true;
     info_.captures_together = true;
     info_.width = kCapturesInFlight;
@@ -88,7 +89,8 @@ class SimfsSource final : public Source {
     return captureSimfsObject(connection_, connection_.localId(handle.id), type, request, capture);
   }
 
-  Outcome read(const Handle& handle, uint64_t version, Span range, Contents& contents, uint64_t& next_data) override {
+  Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
+               uint64_t& next_data) override {
     return readSimfsRange(connection_, connection_.localId(handle.id), version, range, contents, next_data);
   }
 
