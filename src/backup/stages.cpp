@@ -3,6 +3,7 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/damage.h"
 #include "backup/program.h"
+#include "backup/resumption.h"
 #include "backup/seal.h"
 #include "backup/tidy.h"
 #include "backup/walk/deferred.h"
@@ -216,6 +217,10 @@ class Backup final : public Program {
   Backup(Repository& repository, Source* source, BackupParameters parameters, Services& services)
       : repository_(repository), services_(services), parameters_(std::move(parameters)) {
     if (source) context_.emplace(repository_, *source, services_, parameters_);
+  }
+
+  Resumption mayResume(ByteView begun, const Stage& /*stage*/) override {
+    return mayResumeBackup(decode<BackupParameters>(begun), parameters_);
   }
 
   void advance(Stage& stage) override {

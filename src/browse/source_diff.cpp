@@ -205,6 +205,9 @@ class SourceDiffProgram final : public Program {
         source_(std::move(source)),
         read_data_(parameters.read_data) {}
 
+  // What it had found would be out of date.
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {Resumption::kReplace}; }
+
   void advance(Stage& stage) override {
     if (stage.state.empty()) {
       stage.name = stage.state = "comparing";

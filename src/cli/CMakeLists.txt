@@ -2,4 +2,4 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(sheaf ${sources})
 pkg_check_modules(TOML REQUIRED IMPORTED_TARGET tomlplusplus)
-target_link_libraries(sheaf PRIVATE sheaf_backup sheaf_restore sheaf_upkeep sheaf_monitor PkgConfig::TOML)
+target_link_libraries(sheaf PRIVATE sheaf_runner sheaf_monitor PkgConfig::TOML)

@@ -1,5 +1,6 @@
 #include "backup/log_lag.h"
 #include "backup/state.h"
+#include "base/retry.h"
 #include "cli/output.h"
 #include "cli/run_choice.h"
 
@@ -22,10 +23,15 @@ void releaseUnusedLog(Repository& repository, const BackupParameters& parameters
 
 Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
   const Run run = choice.require(runner.workspace());
+  std::optional<BackupParameters> backup;
+  if (run.kind == kBackupKind && run.revision == kRunRevision) {
+    tolerate(Fault::kNotFound,
+             [&] { backup = decode<BackupParameters>(withParameters(runner.workspace(), run).parameters); });
+  }
   if (!runner.abandon(run)) {
     fail(Fault::kFailed, "{} has done all of its work; 'sheaf join' finishes it", run.name);
   }
-  if (run.kind == kBackupKind) releaseUnusedLog(session.repository(), decode<BackupParameters>(run.parameters));
+  if (backup) releaseUnusedLog(session.repository(), *backup);
   if (session.json) {
     printJson({{"type", "aborted"}, {"run", run.id}, {"name", run.name}});
   } else {

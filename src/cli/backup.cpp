@@ -4,11 +4,13 @@
 #include "backup/program.h"
 #include "backup/walk/dry_run.h"
 #include "base/fiber.h"
+#include "cli/command.h"
 #include "cli/criteria.h"
 #include "cli/output.h"
-#include "cli/runner.h"
+#include "cli/runner_options.h"
 #include "cli/snapshot_output.h"
 #include "cli/source_name.h"
+#include "runner/backup_run.h"
 
 namespace sheaf {
 namespace {
@@ -38,21 +40,6 @@ void refuseAbsolutePatterns(const BackupParameters& parameters, const std::strin
            sheaf::quoted(pattern), sheaf::quoted(pattern.substr(0, start) + pattern.substr(start + root.size())));
     }
   }
-}
-
-// The directories that the backup itself writes to.
-std::vector<ObjectId> ownDirectories(const std::string& source, std::initializer_list<std::string> places) {
-  std::vector<ObjectId> ids;
-  for (const std::string& place : places) {
-    std::error_code error;
-    const std::string path = fs::canonical(place, error);
-    if (isUrl(source) || error) continue;
-    if (source == path || source.starts_with(path + '/')) {
-      fail(Fault::kUsage, "{} is part of the repository, which cannot be backed up into itself", sheaf::quoted(source));
-    }
-    ids.push_back(openSource({path})->info().root.id);
-  }
-  return ids;
 }
 
 void printRule(const Session& session, const char* type, const DryRun::Rule& rule, Json line = {}) {
@@ -134,32 +121,6 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
   return info.verdict == Verdict::kComplete ? Exit::kComplete : Exit::kPartial;
 }
 
-// A run keeps the parameters that it began with.
-void checkResumable(const Run& run, const BackupParameters& wanted) {
-  const auto open = decode<BackupParameters>(run.parameters);
-  if (open.identity != wanted.identity) {
-    fail(Fault::kFailed,
-         "{} is not the filesystem that the open run began on: is it mounted? `sheaf abort` gives the run up",
-         sheaf::quoted(wanted.location));
-  }
-  if (open.location != wanted.location || describeRules(open) != describeRules(wanted) || (wanted.full && !open.full) ||
-      (wanted.rescan && !open.rescan && !open.full)) {
-    fail(Fault::kUsage,
-         "the open run of {} began with other options. Repeat them to resume it, or give it up with `sheaf abort`",
-         sheaf::quoted(open.location));
-  }
-}
-
-BackupMode modeOf(Workspace& workspace, const Run& run, BackupMode guess) {
-  // Only a label is at stake, and the store may be the reason why the run stopped.
-  try {
-    const Stage stage = loadStage(workspace, run);
-    return stage.state.empty() ? guess : decode<BackupState>(stage.state).mode;
-  } catch (const Error&) {
-    return guess;
-  }
-}
-
 Exit backUp(Session& session, Options options) {
   BackupParameters& parameters = options.parameters;
   checkName(parameters.name);
@@ -181,31 +142,15 @@ Exit backUp(Session& session, Options options) {
     return runDry(session, *source, parameters);
   }
 
-  const RepositoryAccess& access = session.access();
-  parameters.own_directories = ownDirectories(parameters.location, {access.location, access.ledger});
-  parameters.reader = logReader(access.id, parameters.name);
-  Repository& repository = session.repository();
   Runner runner(session, options.runner);
-  const std::string name = "backup-" + parameters.name;
-  std::optional<Run> run = findRun(runner.workspace(), name);
-  const std::optional<SnapshotInfo> head = repository.head(parameters.name);
-  if (!run || !run->live()) {
-    if (head) resumeOf(repository, parameters, *head);
-    // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.
-    if (ChangeLog* log = source->changeLog(); log && !log->persistent()) {
-      parameters.reader = "sheaf-" + randomName();
-      log->enroll(parameters.reader);
-    }
-    run = openRun(runner.workspace(), name, kBackupKind, encode(parameters));
-  } else if (!session.quiet && !session.json) {
-    warn(fmt::format("resuming the run that began at {}", formatTime(run->started)));
+  const OpenedRun opened = openBackupRun(session, runner, *source, parameters);
+  const Limits limits = applyLimits(runner.workspace(), opened, options.limits);
+  if (opened.resumed && !session.quiet && !session.json) {
+    warn(fmt::format("resuming the run that began at {}", formatTime(opened.run.started)));
+    if (limits != options.limits.over({})) warn("the run keeps its caps; `sheaf limit` shows and changes them");
   }
-  checkResumable(*run, parameters);
-  writeLimits(runner.workspace(), name, options.limits.over({}));
-  const RunReport report = runner.drive(*run);
-  BackupMode mode = head && !parameters.full ? BackupMode::kRescan : BackupMode::kFull;
-  if (report.run.live()) mode = modeOf(runner.workspace(), report.run, mode);
-  return printSummary(session, report, parameters.name, mode);
+  const RunReport report = runner.drive(opened.run);
+  return printSummary(session, report, parameters.name, modeOf(session, runner, report.run, parameters));
 }
 
 Exit release(Session& session, BackupParameters parameters) {
@@ -213,7 +158,7 @@ Exit release(Session& session, BackupParameters parameters) {
   parameters.location = normalLocation(parameters.location);
   if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
   Runner runner(session, {});
-  const std::optional<Run> run = findRun(runner.workspace(), "backup-" + parameters.name);
+  const std::optional<Run> run = findRun(runner.workspace(), backupRunName(parameters.name));
   if (run && run->live())
     fail(Fault::kFailed, "a run of {} is open: finish it, or give it up with `sheaf abort`", parameters.name);
   if (!run && !session.repository().head(parameters.name)) {
@@ -240,8 +185,6 @@ const Command kRelease("release", "Let go of the change log of a source that is 
                          addSourceChoice(app, *parameters);
                          return [parameters](Session& session) { return release(session, *parameters); };
                        });
-
-const ProgramKind kKind(kBackupKind, openBackup);
 
 const Command kCommand("backup", "Back up a source, or resume its open run", [](CLI::App& app) -> Action {
   auto options = std::make_shared<Options>();

@@ -11,8 +11,6 @@ namespace {
 
 constexpr uint64_t kMostInstalments = 10000;
 
-const ProgramKind kKind(kCheckKind, makeCheck);
-
 struct Options {
   bool read_data = false;
   uint64_t instalments = 0;
@@ -99,12 +97,10 @@ Exit check(Session& session, const Options& options) {
     parameters.read_from = loadCheckPlace(repository);
     parameters.read_size = (kRingSize + options.instalments - 1) / options.instalments;
   }
+  ScratchRun scratch(session, options.runner, isSmallRepository(repository));
   // A quick check leaves a long one that is under way alone.
-  ScratchRun scratch(session, options.runner, parameters.read_size > 0 ? "check-data" : "check",
-                     isSmallRepository(repository));
-  if (const std::optional<Run> run = scratch.unfinished(); run && run->parameters != encode(parameters))
-    scratch.abandon();
-  const RunReport report = scratch.drive(kCheckKind, encode(parameters), {});
+  const char* name = parameters.read_size > 0 ? "check-data" : "check";
+  const RunReport report = scratch.drive({name, kCheckKind, encode(parameters)});
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
 
   CheckFindings findings(repository, scratch.cache(), report.run.result);

@@ -15,8 +15,6 @@
 
 namespace sheaf {
 
-enum class Exit : uint8_t { kComplete = 0, kFailed = 1, kUsage = 2, kPartial = 3, kIncomplete = 4 };
-
 // Runs as a fiber. main() prints an Error that escapes, and turns it into the exit code.
 using Action = std::function<Exit(Session&)>;
 

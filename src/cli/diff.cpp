@@ -9,7 +9,8 @@
 #include "browse/snapshot_diff.h"
 #include "browse/source_diff.h"
 #include "cli/browsing.h"
-#include "cli/scratch_run.h"
+#include "cli/runner_options.h"
+#include "runner/scratch_run.h"
 
 namespace sheaf {
 namespace {
@@ -27,11 +28,6 @@ struct DiffOptions {
   bool read_data = false;
   RunnerOptions runner;
 };
-
-const ProgramKind kProgram("diff", [](Repository& repository, ByteView encoded, Services& /*services*/) {
-  const auto parameters = decode<SourceDiffParameters>(encoded);
-  return makeSourceDiffProgram(repository, parameters, openSource(parameters.source));
-});
 
 std::string formatDifference(const Difference& difference, bool json) {
   if (json) {
@@ -132,9 +128,9 @@ Exit diffWithSource(Session& session, const DiffOptions& options) {
       options.before.find(session), {absoluteLocation(options.after)}, options.read_data};
   openSource(parameters.source);
   const SnapshotInfo& info = parameters.snapshot;
-  ScratchRun scratch(session, options.runner, "diff-" + randomName(),
+  ScratchRun scratch(session, options.runner,
                      ScratchRun::isSmall(info.files + info.directories, options.read_data ? info.bytes : 0));
-  const RunReport report = scratch.drive("diff", encode(parameters), {});
+  const RunReport report = scratch.drive({"diff-" + randomName(), "diff", encode(parameters)});
   if (report.exit != Exit::kComplete) {
     scratch.abandon();
     throw Error(Fault::kFailed, report.failure);

@@ -4,8 +4,6 @@
 namespace sheaf {
 namespace {
 
-const ProgramKind kKind(kPruneKind, makePrune);
-
 void printSummary(const Session& session, const PruneParameters& parameters, const RunReport& report, bool complete) {
   const auto counted = [&](std::string_view name) { return counter(report.run.counters, name); };
   if (session.json) {
@@ -44,23 +42,11 @@ Exit runPrune(Session& session, PruneOptions options) {
   Repository& repository = session.repository();
   repository.heads();
   options.parameters.location = session.access().location;
-  const Bytes parameters = encode(options.parameters);
-  ScratchRun scratch(session, options.runner, options.parameters.dry_run ? "prune-dry-run" : "prune",
-                     isSmallRepository(repository));
-  bool behind = false;
-  if (const std::optional<Run> run = scratch.unfinished()) {
-    const Stage stage = loadStage(scratch.workspace(), *run);
-    const bool resumes = run->parameters == parameters && canResumePrune(repository, stage);
-    behind = resumes && isPruneBehind(repository, stage);
-    if (!resumes) scratch.abandon();
-  }
-  RunReport report = scratch.drive(kPruneKind, parameters, {});
-  if (behind && report.exit == Exit::kComplete) {
-    const RunReport resumed = std::exchange(report, scratch.drive(kPruneKind, parameters, {}));
-    report.seconds += resumed.seconds;
-    for (const std::string_view name : {kObjectsRemoved, kPacksRewritten, kBytesFreed}) {
-      if (!options.parameters.dry_run) report.run.counters[std::string(name)] += counter(resumed.run.counters, name);
-    }
+  const bool dry_run = options.parameters.dry_run;
+  ScratchRun scratch(session, options.runner, isSmallRepository(repository));
+  RunReport report = scratch.drive({dry_run ? "prune-dry-run" : "prune", kPruneKind, encode(options.parameters)});
+  for (const std::string_view name : {kObjectsRemoved, kPacksRewritten, kBytesFreed}) {
+    if (!dry_run) report.run.counters[std::string(name)] += counter(report.earlier, name);
   }
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
 

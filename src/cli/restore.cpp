@@ -9,9 +9,8 @@
 #include "browse/tree_walk.h"
 #include "cli/browsing.h"
 #include "cli/path_list.h"
-#include "cli/scratch_run.h"
-#include "engine/survey.h"
-#include "source/source.h"
+#include "cli/runner_options.h"
+#include "runner/scratch_run.h"
 
 namespace sheaf {
 namespace {
@@ -44,12 +43,6 @@ constexpr std::array<const char*, RestoreRemark::kKinds> kRemarkTexts{
     "damaged in the repository",
     "could not be restored",
 };
-
-const ProgramKind kProgram("restore", [](Repository& repository, ByteView encoded, Services& services) {
-  const auto parameters = decode<RestoreParameters>(encoded);
-  return makeRestoreProgram(repository, parameters, services,
-                            [options = parameters.target] { return std::shared_ptr(openTarget(options)); });
-});
 
 // Throws if none of a few paths is there, so that a mistyped one makes no target.
 bool isSmall(Repository& repository, const SnapshotInfo& info, PathList& paths) {
@@ -159,37 +152,6 @@ void printSummary(Session& session, const RestoreParameters& parameters, const R
   writeOutput(text);
 }
 
-bool isEmptyDirectory(const std::string& location) {
-  const std::unique_ptr<Source> tree = openSource({location});
-  std::unique_ptr<Directory> root;
-  DirectoryPage page;
-  return tree->openDirectory(tree->info().root, root).ok() && root->list(0, kEntriesToTellEmpty, page).ok() &&
-         countsAsEmpty(page.entries);
-}
-
-// Whether the target still holds what the run has put there, as far as a glance can tell.
-bool isIntact(Workspace& workspace, const Run& run, const RestoreParameters& begun) {
-  const Counters made = surveyRun(workspace, run).counters;
-  if (counter(made, "files") + counter(made, "directories") > 0 && isEmptyDirectory(begun.target.location))
-    return false;
-  // Other machines may be moving the run on, so a loss counts only if the stage has outlasted the look.
-  bool lost = false;
-  tolerate(Fault::kNotFound, [&] { lost = hasLostWorkshop(loadStage(workspace, run), *openTarget(begun.target)); });
-  const std::optional<Run> latest = findRun(workspace, run.name);
-  return !lost || (latest && latest->stamp != run.stamp);
-}
-
-// Takes over the parameters of the unfinished run, unless its target has been deleted or emptied since.
-bool resumes(Workspace& workspace, const Run& run, RestoreParameters& parameters) {
-  const auto begun = decode<RestoreParameters>(run.parameters);
-  if (begun.root.id != parameters.root.id || !isIntact(workspace, run, begun)) return false;
-  if (begun.snapshot.id != parameters.snapshot.id) {
-    warn(fmt::format("resuming the restore of snapshot {}, which was the latest when it began", begun.snapshot.id));
-  }
-  parameters = begun;
-  return true;
-}
-
 // The newest snapshot of all may be another source's than was meant.
 void checkChoice(Session& session, const RestoreOptions& options, const RestoreParameters& parameters) {
   if (session.isInRepository(parameters.target.location)) {
@@ -223,20 +185,15 @@ Exit restore(Session& session, const RestoreOptions& options) {
   const std::unique_ptr<Target> target = openTarget(parameters.target);
   parameters.root = target->root();
 
-  ScratchRun scratch(session, options.runner, name, small);
-  const std::optional<Run> unfinished = scratch.unfinished();
-  if (unfinished && resumes(scratch.workspace(), *unfinished, parameters)) {
-    scratch.resume(*unfinished);
-  } else {
-    RestoreSelection selection(scratch.workspace().sealer, scratch.workspace().store, scratch.newId());
+  ScratchRun scratch(session, options.runner, small);
+  const auto prepare = [&](NewRun& run) {
+    RestoreSelection selection(scratch.workspace().sealer, scratch.workspace().store, run.id);
     if (!paths.everything()) paths.forEach([&](ByteView path) { selection.add(path); });
-    const Stage start = selection.startStage();
+    run.start = selection.startStage();
     parameters.target.attempt = target->begin();
-    // Last, as machines that have joined it wait only a moment for the next.
-    if (unfinished) scratch.abandon();
-    // The same command on another machine may have been quicker.
-    parameters = decode<RestoreParameters>(scratch.open("restore", encode(parameters), start));
-  }
+    run.parameters = encode(parameters);
+  };
+  parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare}));
   target->keepOnly(parameters.target.attempt);
   const RunReport report = scratch.drive();
   if (report.exit != Exit::kComplete) {

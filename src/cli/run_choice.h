@@ -2,7 +2,9 @@
 
 // Which run a command is about, for the commands that act on one that is open.
 
-#include "cli/runner.h"
+#include "cli/command.h"
+#include "cli/runner_options.h"
+#include "runner/runner.h"
 
 namespace sheaf {
 

@@ -1,54 +1,14 @@
 #include "cli/runner_options.h"
 
-#include <linux/magic.h>
-#include <sys/vfs.h>
-
 #include <CLI/Validators.hpp>
-#include <boost/algorithm/string/classification.hpp>
-#include <boost/algorithm/string/split.hpp>
-#include <ctime>
-#include <filesystem>
 
-#include "base/fiber.h"
-#include "base/process.h"
 #include "cli/criteria.h"
 
 namespace sheaf {
 namespace {
 
-constexpr unsigned kWalkersPerJob = 8;
 constexpr unsigned kMaxJobs = 1024;
 constexpr unsigned kMaxWalkers = 256;
-constexpr size_t kWatchers = 2;
-
-// Whether another machine could use this ledger, and so join a run.
-bool isShared(const std::string& ledger) {
-  if (const size_t scheme = ledger.find("://"); scheme != std::string::npos) {
-    std::vector<std::string> endpoints;
-    boost::split(endpoints, ledger.substr(scheme + 3), boost::is_any_of(","));
-    return !std::ranges::all_of(endpoints, [](const std::string& endpoint) {
-      return endpoint.starts_with("127.") || endpoint.starts_with("localhost:") || endpoint.starts_with("[::1]");
-    });
-  }
-  struct statfs filesystem{};
-  for (auto path = std::filesystem::absolute(ledger);
-       statfs(path.c_str(), &filesystem) != 0 && path.has_relative_path();) {
-    path = path.parent_path();
-  }
-  constexpr std::array<int64_t, 5> kLocal{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC,
-                                          OVERLAYFS_SUPER_MAGIC};
-  return std::ranges::find(kLocal, filesystem.f_type) == kLocal.end();
-}
-
-std::pair<std::string, unsigned> splitAddress(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  if (colon == std::string::npos || address.ends_with(']')) return {address, 0};
-  uint16_t port = 0;
-  if (!CLI::detail::lexical_cast(address.substr(colon + 1), port)) {
-    fail(Fault::kUsage, "--listen takes HOST or HOST:PORT, not '{}'", address);
-  }
-  return {address.substr(0, colon), port};
-}
 
 }  // namespace
 
@@ -69,53 +29,10 @@ void addRunnerOptions(CLI::App& app, RunnerOptions& options) {
       ->check(CLI::Range(0.01, 3600.0));
 }
 
-std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger) {
-  const unsigned cores = usableCores();
-  const unsigned each = options.walkers != 0 ? options.walkers : kWalkersPerJob;
-  const unsigned jobs = options.jobs != 0 ? options.jobs : (cores + each - 1) / each;
-  auto [host, port] = splitAddress(options.listen);
-  if (host.empty()) host = isShared(ledger) ? "0.0.0.0" : "127.0.0.1";
-
-  std::vector<JobOptions> planned;
-  planned.reserve(jobs);
-  for (unsigned i = 0; i < jobs; ++i) {
-    planned.push_back({.name = hostName(),
-                       .walkers = options.walkers != 0 ? options.walkers : std::max(cores / jobs, 1U),
-                       .listen = fmt::format("{}:{}", host, port == 0 ? 0 : port + i),
-                       .advertised_host = host == "0.0.0.0" || host == "[::]" ? hostName() : host,
-                       .watches = i < kWatchers,
-                       .checkpoint_interval_ms = static_cast<uint64_t>(options.checkpoint_seconds * 1000)});
-  }
-  return planned;
-}
-
-Duration timeUntil(const std::string& text) {
-  constexpr int64_t kMaxSeconds = int64_t{10} * 365 * 86400;
-  const time_t present = wallClock().seconds;
-  for (const auto& [format, daily] : {std::pair{"%H:%M", true},
-                                      {"%H:%M:%S", true},
-                                      {"%FT%H:%M", false},
-                                      {"%FT%T", false},
-                                      {"%F %H:%M", false},
-                                      {"%F %T", false}}) {
-    tm parts{};
-    localtime_r(&present, &parts);
-    parts.tm_sec = 0;
-    const char* end = strptime(text.c_str(), format, &parts);
-    if (end == nullptr || *end != '\0') continue;
-    parts.tm_isdst = -1;
-    if (tm today = parts; daily && mktime(&today) <= present) ++parts.tm_mday;
-    const int64_t seconds = mktime(&parts) - present;
-    if (seconds < 0) fail(Fault::kUsage, "--stop-at {} has passed", text);
-    return std::min(seconds, kMaxSeconds) * 1s;
-  }
-  char* unit = nullptr;
-  const double amount = std::strtod(text.c_str(), &unit);
-  const std::map<std::string_view, double> units{{"s", 1}, {"m", 60}, {"h", 3600}};
-  if (unit == text.c_str() || !units.contains(unit) || !(amount >= 0)) {
-    fail(Fault::kUsage, "--stop-at takes HH:MM, YYYY-MM-DDTHH:MM[:SS], or a span such as 8h; not '{}'", text);
-  }
-  return std::chrono::duration_cast<Duration>(std::min<double>(amount * units.at(unit), kMaxSeconds) * 1s);
+void addScratchOptions(CLI::App& app, RunnerOptions& options) {
+  addRunnerOptions(app, options);
+  app.add_option("--scratch", options.scratch,
+                 "Keep the checkpoints here. If other machines share it, they can help with `sheaf join --scratch`");
 }
 
 void addLimitOptions(CLI::App& app, LimitOptions& options) {

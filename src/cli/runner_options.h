@@ -2,38 +2,15 @@
 
 #include <CLI/App.hpp>
 
-#include "engine/job.h"
+#include "runner/open.h"
+#include "runner/options.h"
 
 namespace sheaf {
 
-struct RunnerOptions {
-  unsigned jobs = 0;     // 0: as the machine suggests
-  unsigned walkers = 0;  // in each job; likewise
-  std::string listen;    // the address for other machines' jobs
-  std::string stop_at;
-  // A directory or "s3:" location for the workspace; empty for the repository itself. Its ledger is
-  // inside a directory, and is the repository's for S3.
-  std::string scratch;
-  double checkpoint_seconds = toSeconds(kDefaultCheckpointInterval);
-};
-
 // --jobs, --walkers, --listen, --stop-at and --checkpoint-interval.
 void addRunnerOptions(CLI::App& app, RunnerOptions& options);
-// This machine's jobs. They listen on loopback alone if no other machine can reach `ledger`.
-std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger);
-// The value of --stop-at.
-Duration timeUntil(const std::string& text);
-
-struct LimitOptions {
-  std::optional<uint64_t> operations;
-  std::optional<uint64_t> bytes;
-
-  // `limits`, but for the caps that were given.
-  Limits over(const Limits& limits) const {
-    return {operations.value_or(limits.operations_per_second), bytes.value_or(limits.bytes_per_second)};
-  }
-};
-
+// The same, and --scratch.
+void addScratchOptions(CLI::App& app, RunnerOptions& options);
 // --max-ops and --max-rate.
 void addLimitOptions(CLI::App& app, LimitOptions& options);
 

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "cli/output.h"
+#include "cli/progress.h"
 
 namespace sheaf {
 namespace {
@@ -90,6 +91,12 @@ Repository& Session::repository() {
   }
   return *repository_;
 }
+
+std::function<void(const Notice&)> Session::watchRun() {
+  return [display = std::make_shared<ProgressDisplay>(*this)](const Notice& notice) { display->show(notice); };
+}
+
+void Session::tell(const std::string& message) { warn(message); }
 
 std::set<std::string> Session::sourceNames() {
   std::set<std::string> names;

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "repository/repository.h"
+#include "runner/caller.h"
 
 namespace sheaf {
 
@@ -12,7 +12,7 @@ Bytes readPasswordFile(const std::string& path);
 Bytes promptNewPassword();
 
 // The options that every command takes, and the repository that they name.
-class Session {
+class Session : public Caller {
  public:
   std::string location;
   std::string password_file;
@@ -31,8 +31,10 @@ class Session {
   // Throws Error(kUsage) if none was given.
   const std::string& requireLocation() const;
   // These unlock the repository on first use.
-  const RepositoryAccess& access();
-  Repository& repository();
+  const RepositoryAccess& access() override;
+  Repository& repository() override;
+  std::function<void(const Notice&)> watchRun() override;
+  void tell(const std::string& message) override;
   // The name of the source that `text` names, by its name or its location; empty if `text` is. Throws if there
   // is no snapshot of it.
   std::string sourceNamed(const std::string& text);

@@ -2,13 +2,13 @@
 
 // What check, prune and forget --prune share.
 
-#include "cli/scratch_run.h"
+#include "cli/command.h"
+#include "cli/runner_options.h"
+#include "runner/scratch_run.h"
 #include "upkeep/prune.h"
 
 namespace sheaf {
 
-// Whether the repository holds so little that jobs are not worth starting.
-bool isSmallRepository(Repository& repository);
 // Tells the user of a run that has not finished, and returns its exit code.
 Exit reportUnfinished(Session& session, const RunReport& report);
 

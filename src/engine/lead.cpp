@@ -86,7 +86,7 @@ class Lead {
     stamp_ = run_.record.stamp;
     dispatcher_.limit(readLimits(workspace_, term_.run.name));
     plan_ = records_.getPlan(run_.record.stage_object);
-    program_ = term_.factory(run_.record.kind, run_.record.parameters, services_);
+    program_ = term_.factory(term_.run.kind, term_.run.parameters, services_);
 
     for (bool fresh = false; run_.record.state == Run::kOpen; fresh = true) {
       if (!plan_.shards.empty()) runStage(fresh);

@@ -58,10 +58,26 @@ class Worker {
   virtual Throttle* throttle() { return nullptr; }
 };
 
+// What becomes of an open run when a command asks for a run of the same name.
+struct Resumption {
+  enum Answer : uint8_t {
+    kResume,
+    kFinishFirst,  // it is sound but out of date: finish it, and then open a new run
+    kReplace,      // it is of no use any more: give it up, and open a new run
+    kRefuse,       // it holds work that only the user may give up
+  };
+  Answer answer = kResume;
+  std::string reason;           // for the user; with kRefuse, it says what differs
+  Fault fault = Fault::kUsage;  // of a refusal
+};
+
 class Program {
  public:
   virtual ~Program() = default;
 
+  // In the command, on a program made with the parameters that the command asks for. The open run began with
+  // `begun`, and keeps those if it goes on. `stage.counters` holds all that is acknowledged. It changes nothing.
+  virtual Resumption mayResume(ByteView begun, const Stage& stage) = 0;
   // On the lead: turns the stage that has ended into the next, by setting `name`, `state` and
   // `tasks`, or `last`. With neither it is called again at once, so empty stages cost nothing. A
   // result may be lost and the call repeated, also on another job; Error(kUnavailable) repeats it.

@@ -4,6 +4,27 @@
 #include "engine/records.h"
 
 namespace sheaf {
+namespace {
+
+// Every stage writes the run's record again, and etcd takes no value much over a megabyte.
+constexpr size_t kMaxParameterBytesInLedger = 16 * kKiB;
+
+// Swaps in a run whose parameters go to the store. They lie where prune does not look, since nothing pins an object
+// of a run that is not open yet. So each such run removes those of its predecessors: whatever was there before the
+// swap belongs to a run that has ended, or to a command whose own swap can no longer succeed.
+bool swapWithLongParameters(Workspace& workspace, Run run, Ledger::Version version) {
+  const std::string folder = fmt::format("parameters/{}/", run.name);
+  std::vector<std::string> older;
+  workspace.store.list(folder, [&](const Store::Entry& entry) { older.push_back(entry.key); });
+  run.parameters_object = folder + randomName();
+  workspace.store.put(run.parameters_object, workspace.sealer.seal(run.parameters_object, run.parameters));
+  run.parameters.clear();
+  if (!prepareSwap(workspace, runKey(run.name), version, run)()) return false;
+  tolerate(Fault::kUnavailable, [&] { workspace.store.remove(older); });
+  return true;
+}
+
+}  // namespace
 
 std::optional<Run> findRun(Workspace& workspace, const std::string& name) {
   auto [run, version] = readRecord<Run>(workspace, runKey(name));
@@ -30,13 +51,29 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
           .started = wallClock(),
           .stage_object = plain ? "" : randomName(),
           .stamp = start.stamp,
-          .revision = kRunRevision};
+          .revision = kRunRevision,
+          .release = SHEAF_VERSION};
   for (bool stored = plain;; stored = true) {
     const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
     if (version != Ledger::kAbsent && latest.live()) return latest;
     if (!stored) RunRecords(workspace, run.id).preparePut(run.stage_object, StagePlan{start})();
-    if (prepareSwap(workspace, runKey(name), version, run)()) return run;
+    const bool opened = run.parameters.size() > kMaxParameterBytesInLedger
+                            ? swapWithLongParameters(workspace, run, version)
+                            : prepareSwap(workspace, runKey(name), version, run)().has_value();
+    if (opened) return run;
   }
+}
+
+Run withParameters(Workspace& workspace, Run run) {
+  if (run.revision != kRunRevision) {
+    fail(Fault::kFailed,
+         "Sheaf {} began the open run {}, and this build of Sheaf {} keeps its runs in another form. Finish the run "
+         "with that release, or give it up with `sheaf abort {}`",
+         run.release, run.name, SHEAF_VERSION, run.name);
+  }
+  const std::string& key = run.parameters_object;
+  if (!key.empty()) run.parameters = workspace.sealer.open(key, workspace.store.get(key));
+  return run;
 }
 
 size_t abortDamagedRuns(Workspace& workspace) {
@@ -50,10 +87,10 @@ size_t abortDamagedRuns(Workspace& workspace) {
   return aborted;
 }
 
-bool abortRun(Workspace& workspace, const std::string& name) {
+bool abortRun(Workspace& workspace, const std::string& name, const std::string& id) {
   while (true) {
     auto [run, version] = readRecord<Run>(workspace, runKey(name));
-    if (version == Ledger::kAbsent || run.state != Run::kOpen) return false;
+    if (version == Ledger::kAbsent || run.state != Run::kOpen || (!id.empty() && run.id != id)) return false;
     run.state = Run::kAborted;
     if (!prepareSwap(workspace, runKey(name), version, run)()) continue;
     RunRecords(workspace, run.id).removeAll();

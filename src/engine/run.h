@@ -17,10 +17,11 @@ struct Workspace {
   Sealer& sealer;
 };
 
-// Raise it with each release that changes the meaning of a run's stages, tasks or tables.
+// Raise it whenever a run's own records change their encoding or their meaning: parameters, stages, checkpoints,
+// tasks, working tables or frames. Only a release of the same revision works on a run.
 constexpr uint32_t kRunRevision = 1;
 
-// Only append fields: every release must be able to tell that another's run is open, and to give it up.
+// Its fields are fixed, so that every release can list, name and give up the runs of every other.
 struct Run {
   enum State : uint8_t {
     kOpen,
@@ -31,14 +32,16 @@ struct Run {
   std::string name;
   std::string id;  // random; its objects are "<kind>/<id>/..."
   std::string kind;
-  Bytes parameters;
+  Bytes parameters;  // in the ledger only if they are short: see withParameters()
   Time started;
   State state = kOpen;
   std::string stage_object;  // while it is open or decided; empty for the default start stage
   uint64_t stamp = 0;        // of that stage
   Bytes result;              // the last stage's state
   Counters counters;         // of the stages that have ended
-  uint32_t revision = 0;     // kRunRevision of the release that opened it; 0 up to 0.2.0
+  uint32_t revision = 0;
+  std::string release = "0.2.0 or older";  // that opened it; those did not record it
+  std::string parameters_object;           // the key of long parameters in the store
 
   bool live() const { return state == kOpen || state == kDecided; }
 };
@@ -54,8 +57,12 @@ std::vector<Run> listRuns(Workspace& workspace);
 Run openRun(Workspace& workspace, const std::string& name, const std::string& kind, Bytes parameters,
             const Stage& start = {}, const std::string& id = randomName());
 
-// Gives up the open run, after which it can commit nothing. False if there was none.
-bool abortRun(Workspace& workspace, const std::string& name);
+// The run as a Job needs it, with its parameters however long they are. Throws, and names the release, if the run
+// is of another revision.
+Run withParameters(Workspace& workspace, Run run);
+
+// Gives up the open run, after which it can commit nothing. False if there was none, or `id` is given and is not its.
+bool abortRun(Workspace& workspace, const std::string& name, const std::string& id = {});
 // Replaces the records that cannot be read with those of aborted runs, and counts them.
 size_t abortDamagedRuns(Workspace& workspace);
 

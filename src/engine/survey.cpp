@@ -22,6 +22,7 @@ RunSurvey surveyStage(Workspace& workspace, const Run& run) {
 }  // namespace
 
 RunSurvey surveyRun(Workspace& workspace, const Run& run) {
+  if (run.revision != kRunRevision) return {.phase = "unknown", .counters = run.counters};
   // A stage's keys are removed when it ends, so a survey counts only if the stage has outlasted it.
   for (Run seen = run; true;) {
     std::optional<RunSurvey> survey;

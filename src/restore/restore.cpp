@@ -75,6 +75,10 @@ class RestoreProgram final : public Program {
         services_(services),
         open_target_(std::move(open_target)) {}
 
+  Resumption mayResume(ByteView begun, const Stage& stage) override {
+    return mayResumeRestore(decode<RestoreParameters>(begun), parameters_, stage);
+  }
+
   void advance(Stage& stage) override {
     Progress progress{.selective = stage.tables.contains(kPaths)};
     if (!stage.state.empty()) progress = decode<Progress>(stage.state);

@@ -22,6 +22,11 @@ struct RestoreParameters {
 std::unique_ptr<Program> makeRestoreProgram(Repository& repository, const RestoreParameters& parameters,
                                             Services& services, std::function<std::shared_ptr<Target>()> open_target);
 
+constexpr const char* kRestoreKind = "restore";
+
+// Program::mayResume() of a restore: it goes on unless its target has been deleted or emptied since.
+Resumption mayResumeRestore(const RestoreParameters& begun, const RestoreParameters& wanted, const Stage& stage);
+
 // Whether a restore that stands at `stage` cannot go on, since someone has deleted its temporary files.
 bool hasLostWorkshop(const Stage& stage, Target& target);
 

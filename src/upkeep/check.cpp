@@ -196,6 +196,10 @@ class Check final : public Program {
   Check(Repository& repository, ByteView parameters, Services& services)
       : repository_(repository), parameters_(decode<CheckParameters>(parameters)), services_(services) {}
 
+  Resumption mayResume(ByteView begun, const Stage& /*stage*/) override {
+    return {begun == encode(parameters_) ? Resumption::kResume : Resumption::kReplace};
+  }
+
   void advance(Stage& stage) override {
     auto state = stage.state.empty() ? State() : decode<State>(stage.state);
     Planner(repository_, services_, stage, state).advance();

@@ -21,6 +21,11 @@ class Prune final : public Program {
   Prune(Repository& repository, ByteView parameters, Services& services)
       : repository_(repository), parameters_(decode<PruneParameters>(parameters)), services_(services) {}
 
+  Resumption mayResume(ByteView begun, const Stage& stage) override {
+    if (begun != encode(parameters_) || !canResumePrune(repository_, stage)) return {Resumption::kReplace};
+    return {isPruneBehind(repository_, stage) ? Resumption::kFinishFirst : Resumption::kResume};
+  }
+
   void advance(Stage& stage) override {
     auto state = stage.state.empty() ? State() : decode<State>(stage.state);
     for (const TableId table : {kPacks, kDead, kRewrites, kProblems, kRuns}) planMerge(stage, table, kMostScratchDepth);

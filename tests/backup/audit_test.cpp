@@ -153,6 +153,7 @@ class PeelingProgram : public Program {
  public:
   PeelingProgram(SegmentCache& cache, bool cycle) : cache_(cache), cycle_(cycle) {}
 
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override {
     if (stages++ == 0) return stage.tasks.push_back({});
     stage.last = !planReach(cache_, stage, 100);

@@ -41,6 +41,7 @@ class ForwardingProgram : public Program {
     return decode<BackupState>(runLocally(*this, {}, own, *site.store).state).result;
   }
 
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override { backup->advance(stage); }
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
     return backup->makeWorker(stage, sink);

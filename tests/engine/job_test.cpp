@@ -31,6 +31,7 @@ class Counting : public Program {
  public:
   Counting(Numbers all, Probe probe, Services& services) : all_(all), probe_(std::move(probe)), services_(services) {}
 
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override {
     if (std::exchange(stage.name, "count").empty()) return stage.tasks.push_back(makeTask(0, all_));
     if (planMerge(stage, 0, 1)) return;

@@ -20,6 +20,7 @@ constexpr ObjectId kRoot = MemoryFilesystem::kRoot;
 class Repeating final : public Program {
  public:
   explicit Repeating(std::unique_ptr<Program> inner) : inner_(std::move(inner)) {}
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override { inner_->advance(stage); }
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
     return std::make_unique<RepeatingWorker>(inner_->makeWorker(stage, sink));

@@ -1,6 +1,7 @@
 #include "sim/cluster.h"
 
 #include "engine/walker.h"
+#include "runner/open.h"
 
 namespace sheaf::sim {
 namespace {
@@ -115,7 +116,11 @@ void Cluster::command(const std::function<void(Repository&, Workspace&)>& body) 
 Run Cluster::drive(Group& jobs, const std::string& kind, const Bytes& parameters, MakeProgram make) {
   const auto drive = std::make_shared<Drive>(std::move(make));
   Run& run = drive->run;
-  command([&](Repository&, Workspace& workspace) { run = openRun(workspace, kind, kind, parameters); });
+  command([&](Repository& repository, Workspace& workspace) {
+    const OpenedRun opened = openOrResume(workspace, {kind, kind, parameters}, factoryOf(drive->make, repository));
+    if (opened.resumed) ++world.seen["resumed by a command"];
+    run = opened.run;
+  });
   world.trace("the {} run {} is open", kind, run.id);
   for (Node machine = 0; machine < machines; ++machine) {
     jobs.spawn([this, machine, drive] { keepJob(machine, *drive); });

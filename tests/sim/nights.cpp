@@ -160,10 +160,11 @@ class Site {
 
   void restore() {
     const RestoreParameters parameters{.snapshot = world_.pick(cluster_.truth.snapshots()), .root = target_.root()};
-    cluster_.drive(jobs_, "restore", {}, [this, parameters](auto& repository, ByteView, auto& services) {
-      return makeRestoreProgram(repository, parameters, services,
-                                [this] { return std::shared_ptr<Target>(&target_, [](Target*) {}); });
-    });
+    cluster_.drive(jobs_, kRestoreKind, encode(parameters),
+                   [this, parameters](auto& repository, ByteView, auto& services) {
+                     return makeRestoreProgram(repository, parameters, services,
+                                               [this] { return std::shared_ptr<Target>(&target_, [](Target*) {}); });
+                   });
     target_.losePower();
     target_.compare(snapshots_.at(parameters.snapshot.sequence));
     // Paused walkers wake.

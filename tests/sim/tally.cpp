@@ -82,6 +82,7 @@ class Tally final : public Program {
  public:
   Tally(Store& store, const Shape& shape, Services& services) : store_(store), shape_(shape), services_(services) {}
 
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override {
     visit(SimProcess::current()->world, kSource);
     if (stage.name.empty()) {

@@ -35,6 +35,7 @@ class WatchedProgram : public Program {
   WatchedProgram(MemorySite& site, Program& program, std::vector<std::string>& stages)
       : site_(site), program_(program), stages_(stages) {}
 
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override {
     if (repeats(site_)) {
       Stage lost = stage;

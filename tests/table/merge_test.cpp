@@ -13,6 +13,7 @@ class IdleWorker : public Worker {
 
 // Runs the tasks that it is given, and then merges table 0 down to a depth.
 struct Merger : Program {
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override {
     stage.tasks = std::exchange(first, {});
     stage.last = stage.tasks.empty() && !planMerge(stage, 0, depth, if_whole, hidden_stamp);

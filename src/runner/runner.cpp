@@ -1,4 +1,4 @@
-#include "cli/runner.h"
+#include "runner/runner.h"
 
 #include <sys/eventfd.h>
 #include <sys/stat.h>
@@ -6,10 +6,9 @@
 #include <csignal>
 #include <filesystem>
 
-#include "cli/local_jobs.h"
-#include "cli/progress.h"
 #include "engine/survey.h"
 #include "repository/run_folders.h"
+#include "runner/supervisor.h"
 
 namespace sheaf {
 namespace {
@@ -34,10 +33,12 @@ class Interruption {
   static inline const Descriptor kEvent{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
 };
 
+enum class Role : uint8_t { kDrives, kJoins };
+
 bool isDirectory(const std::string& location) { return !location.empty() && !location.starts_with("s3:"); }
 
-SiteAddress siteAddress(Session& session, const std::string& scratch) {
-  return {session.access(), scratch, isDirectory(scratch) ? scratch + "/ledger" : session.access().ledger};
+SiteAddress siteAddress(Caller& caller, const std::string& scratch) {
+  return {caller.access(), scratch, isDirectory(scratch) ? scratch + "/ledger" : caller.access().ledger};
 }
 
 // Only what runs put there, as the user may have named a directory that holds other things.
@@ -52,27 +53,26 @@ void emptyScratch(const std::filesystem::path& scratch, const std::string& run) 
 }  // namespace
 
 struct Runner::State {
-  State(Session& session, RunnerOptions given)
-      : session(session), options(std::move(given)), address(siteAddress(session, options.scratch)), site(address) {}
+  State(Caller& caller, RunnerOptions given)
+      : caller(caller), options(std::move(given)), address(siteAddress(caller, options.scratch)), site(address) {}
 
-  RunReport work(const Run& run, bool joining);
-  JobMessage runJobs(const Run& run, bool joining, std::string& stopped);
+  RunReport work(const Run& run, Role role);
+  JobMessage runJobs(const Run& run, Role role, std::string& stopped);
 
-  Session& session;
+  Caller& caller;
   RunnerOptions options;
   SiteAddress address;
   Site site;
   std::vector<std::string> ended;
 };
 
-JobMessage Runner::State::runJobs(const Run& run, bool joining, std::string& stopped) {
+JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stopped) {
   std::vector<JobLaunch> launches;
   for (JobOptions& job : planJobs(options, address.scratch.empty() ? address.access.ledger : address.scratch_ledger)) {
-    job.watches &= !joining;
+    job.watches &= role == Role::kDrives;
     launches.push_back({address, run, std::move(job)});
   }
-  ProgressDisplay display(session);
-  LocalJobs jobs(std::move(launches), [&](const Notice& notice) { display.show(notice); });
+  Supervisor jobs(std::move(launches), caller.watchRun());
   const Interruption interruption;
   Group stoppers;
   stoppers.spawn([&] {
@@ -84,17 +84,17 @@ JobMessage Runner::State::runJobs(const Run& run, bool joining, std::string& sto
     stoppers.spawn([&, wait = timeUntil(options.stop_at)] {
       sleepFor(wait);
       stopped = "stopped at the time that --stop-at gave";
-      jobs.stop(!joining);
+      jobs.stop(role == Role::kDrives);
     });
   }
   return jobs.run();
 }
 
-RunReport Runner::State::work(const Run& run, bool joining) {
+RunReport Runner::State::work(const Run& run, Role role) {
   const Instant started = now();
   const Counters before = surveyRun(site.workspace(), run).counters;
   RunReport report{.run = run, .failure = "stopped by the command that drives the run", .exit = Exit::kIncomplete};
-  const JobMessage last = runJobs(run, joining, report.failure);
+  const JobMessage last = runJobs(run, role, report.failure);
   report.seconds = toSeconds(now() - started);
 
   if (last.ended) {
@@ -102,7 +102,7 @@ RunReport Runner::State::work(const Run& run, bool joining) {
     const bool closed = report.run.state == Run::kClosed;
     report.failure = closed ? "" : "the run was aborted";
     report.exit = closed ? Exit::kComplete : Exit::kFailed;
-    if (!joining) ended.push_back(run.id);
+    if (role == Role::kDrives) ended.push_back(run.id);
   } else {
     if (last.failure) {
       report.failure = last.failure->message;
@@ -120,25 +120,31 @@ RunReport Runner::State::work(const Run& run, bool joining) {
   return report;
 }
 
-Runner::Runner(Session& session, RunnerOptions options)
-    : state_(std::make_unique<State>(session, std::move(options))) {}
+Runner::Runner(Caller& caller, RunnerOptions options) : state_(std::make_unique<State>(caller, std::move(options))) {}
 
 Runner::~Runner() {
   if (!isDirectory(state_->options.scratch)) return;
   for (const std::string& run : state_->ended) emptyScratch(state_->options.scratch, run);
 }
 
+OpenedRun Runner::open(const RunRequest& request) {
+  OpenedRun opened = openOrResume(workspace(), request, state_->site.factory());
+  if (!opened.replaced.empty()) state_->ended.push_back(opened.replaced);
+  if (!opened.remark.empty()) state_->caller.tell(opened.remark);
+  return opened;
+}
+
 bool Runner::abandon(const Run& run) {
-  if (!abortRun(workspace(), run.name)) return false;
+  if (!abortRun(workspace(), run.name, run.id)) return false;
   state_->ended.push_back(run.id);
   return true;
 }
 
 Workspace& Runner::workspace() { return state_->site.workspace(); }
-RunReport Runner::drive(const Run& run) { return state_->work(run, false); }
-RunReport Runner::join(const Run& run) { return state_->work(run, true); }
+RunReport Runner::drive(const Run& run) { return state_->work(run, Role::kDrives); }
+RunReport Runner::join(const Run& run) { return state_->work(withParameters(workspace(), run), Role::kJoins); }
 
-std::string defaultScratch(Session& session) {
+std::string defaultScratch(Caller& caller) {
   const char* cache = std::getenv("XDG_CACHE_HOME");
   const char* home = std::getenv("HOME");
   const char* base = cache != nullptr && *cache == '/' ? cache : home;
@@ -147,9 +153,9 @@ std::string defaultScratch(Session& session) {
   }
   // Under sudo it may be a user's, who could not use a folder that root had made there.
   if (struct stat status{}; geteuid() == 0 && stat(base, &status) == 0 && status.st_uid != 0) {
-    return "/var/cache/sheaf/" + session.access().id;
+    return "/var/cache/sheaf/" + caller.access().id;
   }
-  return fmt::format("{}{}/sheaf/{}", base, base == cache ? "" : "/.cache", session.access().id);
+  return fmt::format("{}{}/sheaf/{}", base, base == cache ? "" : "/.cache", caller.access().id);
 }
 
 }  // namespace sheaf

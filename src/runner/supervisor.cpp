@@ -1,4 +1,4 @@
-#include "cli/local_jobs.h"
+#include "runner/supervisor.h"
 
 #include "base/retry.h"
 
@@ -9,21 +9,21 @@ constexpr Duration kMostTimeToStop = 10s;
 // A job that keeps dying this soon after its start is not replaced for ever.
 constexpr Duration kShortLife = 2s;
 constexpr int kMaxShortLives = 10;
-constexpr Duration kRest = 60s;
-// The last job that is not resting tries this often.
+constexpr Duration kWaitForRoom = 60s;
+// The last job that is not waiting for room tries this often.
 constexpr int kMostLastTries = 3;
 
 }  // namespace
 
-LocalJobs::LocalJobs(std::vector<JobLaunch> launches, std::function<void(const Notice&)> show)
+Supervisor::Supervisor(std::vector<JobLaunch> launches, std::function<void(const Notice&)> show)
     : launches_(std::move(launches)), show_(std::move(show)) {}
 
-void LocalJobs::stop(bool all) {
+void Supervisor::stop(bool all) {
   stop_ = JobStop{all};
   changed_.notifyAll();
 }
 
-JobMessage LocalJobs::run() {
+JobMessage Supervisor::run() {
   Group jobs;
   running_ = launches_.size();
   for (const JobLaunch& launch : launches_) {
@@ -45,7 +45,7 @@ JobMessage LocalJobs::run() {
   return outcome_;
 }
 
-void LocalJobs::keepRunning(JobLaunch launch) {
+void Supervisor::keepRunning(JobLaunch launch) {
   const std::string host = launch.options.name;
   int last_tries = 0;
   for (int short_lives = 0; !stop_; changed_.awaitFor(kRetryPause, [this] { return stop_.has_value(); })) {
@@ -54,8 +54,8 @@ void LocalJobs::keepRunning(JobLaunch launch) {
     if (const std::optional<JobMessage> message = runOnce(launch)) {
       const JobMessage& last = *message;
       if (last.starved) {
-        if (now() - started > kRest) last_tries = 0;
-        rest(last.failure.value(), last_tries);
+        if (now() - started > kWaitForRoom) last_tries = 0;
+        waitForRoom(last.failure.value(), last_tries);
         launch.options.watches |= last_tries > 0 && launches_.front().options.watches;
         continue;
       }
@@ -70,7 +70,7 @@ void LocalJobs::keepRunning(JobLaunch launch) {
 }
 
 // Nothing if the job dies.
-std::optional<JobMessage> LocalJobs::runOnce(const JobLaunch& launch) {
+std::optional<JobMessage> Supervisor::runOnce(const JobLaunch& launch) {
   std::unique_ptr<Process> job;
   try {
     job = spawnSelf({"job", launch.options.name});
@@ -85,19 +85,19 @@ std::optional<JobMessage> LocalJobs::runOnce(const JobLaunch& launch) {
   return last;
 }
 
-void LocalJobs::rest(const Failure& shortage, int& last_tries) {
-  if (resting_ + 1 == running_) {
+void Supervisor::waitForRoom(const Failure& shortage, int& last_tries) {
+  if (waiting_ + 1 == running_) {
     if (++last_tries == kMostLastTries) throw Error(shortage.fault, shortage.message);
     return;
   }
   last_tries = 0;
   show_({.kind = Notice::kWarning, .message = shortage.message + kCarryingOn});
-  ++resting_;
-  changed_.awaitFor(kRest, [this] { return stop_.has_value(); });
-  --resting_;
+  ++waiting_;
+  changed_.awaitFor(kWaitForRoom, [this] { return stop_.has_value(); });
+  --waiting_;
 }
 
-JobMessage LocalJobs::converse(Stream& stream, const JobLaunch& launch) {
+JobMessage Supervisor::converse(Stream& stream, const JobLaunch& launch) {
   FrameStream frames(stream);
   frames.send(encode(launch));
   Group stopper;

@@ -1,16 +1,11 @@
-#include "cli/launch.h"
+#include "runner/site.h"
 
 #include <filesystem>
 
-#include "cli/runner.h"
+#include "runner/programs.h"
 
 namespace sheaf {
 namespace {
-
-std::map<std::string, ProgramKind::Make>& programKinds() {
-  static std::map<std::string, ProgramKind::Make> kinds;
-  return kinds;
-}
 
 // Scratch places on S3 share the repository's ledger, and each must see only its own runs. The endpoints do
 // not count, as machines may list different ones.
@@ -26,14 +21,6 @@ std::string scratchScope(const SiteAddress& address, Sealer& sealer) {
 
 }  // namespace
 
-ProgramKind::ProgramKind(const char* kind, Make make) noexcept { programKinds().emplace(kind, make); }
-
-ProgramKind::Make ProgramKind::find(const std::string& kind) {
-  const auto found = programKinds().find(kind);
-  if (found == programKinds().end()) fail(Fault::kFailed, "this version cannot work on a run of the kind '{}'", kind);
-  return found->second;
-}
-
 Site::Site(const SiteAddress& address)
     : repository_(address.access),
       scratch_store_(address.scratch.empty() ? nullptr : openStore(address.scratch)),
@@ -41,17 +28,12 @@ Site::Site(const SiteAddress& address)
                           ? nullptr
                           : openLedger(address.scratch_ledger, scratchScope(address, repository_.sealer()))),
       workspace_{scratch_store_ ? *scratch_store_ : repository_.store(),
-                 scratch_ledger_ ? *scratch_ledger_ : repository_.ledger(), repository_.sealer()} {}
+                 scratch_ledger_ ? *scratch_ledger_ : repository_.ledger(), repository_.sealer()},
+      factory_(programFactory(repository_)) {}
 
 void Site::onWarning(const std::function<void(const std::string&)>& listener) {
   repository_.store().onWarning(listener);
   workspace_.store.onWarning(listener);
-}
-
-ProgramFactory Site::factory() {
-  return [this](const std::string& kind, ByteView parameters, Services& services) {
-    return ProgramKind::find(kind)(repository_, parameters, services);
-  };
 }
 
 }  // namespace sheaf

@@ -1,25 +1,20 @@
 #pragma once
 
-// Running a program on the engine from the command line: jobs, progress and interruption.
+// Running a program on this machine's share of the engine: opening the run, its jobs, and interruption.
 
-#include "cli/command.h"
-#include "cli/runner_options.h"
+#include "runner/caller.h"
+#include "runner/open.h"
+#include "runner/options.h"
 
 namespace sheaf {
 
-// Tells jobs and walkers how to make a kind of program. Define one beside its command.
-struct ProgramKind {
-  using Make = std::unique_ptr<Program> (*)(Repository& repository, ByteView parameters, Services& services);
-  ProgramKind(const char* kind, Make make) noexcept;
-  static Make find(const std::string& kind);
-};
-
 // A directory under the user's cache for this repository's runs, the same each time.
-std::string defaultScratch(Session& session);
+std::string defaultScratch(Caller& caller);
 
 struct RunReport {
   Run run;            // closed if it finished; then `run.result` is the last stage's state
   Counters counters;  // the part of `run.counters` that this invocation added
+  Counters earlier;   // of an outdated run that was finished first
   double seconds = 0;
   std::string failure;          // why it did not finish
   Exit exit = Exit::kComplete;  // kIncomplete or kFailed if it did not
@@ -28,10 +23,12 @@ struct RunReport {
 // Holds a workspace, and drives runs in it.
 class Runner {
  public:
-  Runner(Session& session, RunnerOptions options);
+  Runner(Caller& caller, RunnerOptions options);
   ~Runner();
 
   Workspace& workspace();
+  // See openOrResume().
+  OpenedRun open(const RunRequest& request);
   // Starts jobs on this machine, shows progress, and returns when the run has ended, a job has met
   // a lasting error, or the user has interrupted. A scratch workspace whose run has ended is
   // emptied with the Runner, so the run's tables can be read until then.

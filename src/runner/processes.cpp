@@ -1,10 +1,11 @@
+#include "runner/processes.h"
+
 #include <csignal>
 #include <deque>
 
 #include "base/retry.h"
-#include "cli/command.h"
-#include "cli/launch.h"
 #include "engine/frame.h"
+#include "engine/walker.h"
 
 namespace sheaf {
 namespace {
@@ -78,7 +79,8 @@ class ProcessHost : public Host {
         if (error.fault() != Fault::kUnavailable) throw;
         starved_ = walkers_ == 0 && waited >= kPatienceWithoutWalkers;
         if (starved_) throw;
-        if (walkers_ > 0 && !std::exchange(warned_, true)) warn(error.what() + std::string(kCarryingOn));
+        if (walkers_ > 0 && !warned_) warn(error.what() + std::string(kCarryingOn));
+        warned_ |= walkers_ > 0;
       }
       // Jobs that began together do not all give up together: the first to leave makes room for the others.
       const Duration pause = walkers_ > 0 ? kPauseWithSomeWalkers : kPauseWithoutWalkers;
@@ -103,8 +105,7 @@ JobMessage runJob(FrameStream& parent, const JobLaunch& launch, ProcessHost& hos
     Site site(launch.site);
     site.onWarning([&](const std::string& message) { host.warn(message); });
     host.startFirstWalker();
-    const ProgramFactory factory = site.factory();
-    Job job(site.workspace(), launch.run, launch.options, host, factory);
+    Job job(site.workspace(), launch.run, launch.options, host, site.factory());
     race({[&] { last.ended = job.run(); },
           [&] {
             while (true) job.stop(decode<JobStop>(parent.receive().record).all);
@@ -118,22 +119,30 @@ JobMessage runJob(FrameStream& parent, const JobLaunch& launch, ProcessHost& hos
   return last;
 }
 
-const Command kCommand("job", "", [](CLI::App& app) -> Action {
-  app.add_option("name", "For the list of processes");
-  return [](Session&) {
-    // A terminal interrupts every process; the command then stops its jobs in good order.
-    std::signal(SIGINT, SIG_IGN);
-    const std::unique_ptr<Stream> stream = parentStream();
-    FrameStream parent(*stream);
-    const auto launch = decode<JobLaunch>(parent.receive().record);
-    ProcessHost host(parent, launch);
-    Group delivery;
-    delivery.spawn([&] { host.deliver(); });
-    host.post(runJob(parent, launch, host));
-    delivery.wait();
-    return Exit::kComplete;
-  };
-});
-
 }  // namespace
+
+void runJobProcess() {
+  // A terminal interrupts every process; the command then stops its jobs in good order.
+  std::signal(SIGINT, SIG_IGN);
+  const std::unique_ptr<Stream> stream = parentStream();
+  FrameStream parent(*stream);
+  const auto launch = decode<JobLaunch>(parent.receive().record);
+  ProcessHost host(parent, launch);
+  Group delivery;
+  delivery.spawn([&] { host.deliver(); });
+  host.post(runJob(parent, launch, host));
+  delivery.wait();
+}
+
+void runWalkerProcess() {
+  const std::unique_ptr<Stream> daemon = parentStream();
+  Frame first;
+  // A short run may end before all of its walkers have started.
+  if (!tolerate(Fault::kUnavailable, [&] { first = FrameStream(*daemon).receive(); })) return;
+  Site site(decode<SiteAddress>(first.record));
+  std::string warning;
+  site.onWarning([&](const std::string& message) { warning = message; });
+  runWalker(*daemon, site.workspace().store, site.workspace().sealer, site.factory(), &warning);
+}
+
 }  // namespace sheaf

@@ -1,0 +1,62 @@
+#include "backup/resumption.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+#include <span>
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMaxPatternsNamed = 3;
+
+// Those of `patterns` that `others` lacks, as a phrase; empty if there are none.
+std::string patternsNotIn(const std::vector<Bytes>& patterns, const std::vector<Bytes>& others) {
+  const std::set<ByteView> known(others.begin(), others.end());
+  std::vector<ByteView> extra;
+  std::ranges::copy_if(patterns, std::back_inserter(extra), [&](ByteView one) { return !known.contains(one); });
+  if (extra.empty()) return "";
+  const size_t named = std::min(extra.size(), kMaxPatternsNamed);
+  return fmt::format("--exclude '{}'{}", fmt::join(std::span(extra).first(named), "', '"),
+                     named < extra.size() ? fmt::format(" and {} more patterns", extra.size() - named) : "");
+}
+
+// Each completes "the run began".
+std::vector<std::string> differences(const BackupParameters& begun, const BackupParameters& wanted) {
+  std::vector<std::string> found;
+  const auto compareFlag = [&](const char* option, bool was_given, bool is_given) {
+    if (was_given != is_given) found.push_back(fmt::format("{} {}", was_given ? "with" : "without", option));
+  };
+  if (begun.location != wanted.location) found.push_back("on the source " + begun.location);
+  const std::string dropped = patternsNotIn(begun.excludes, wanted.excludes);
+  const std::string added = patternsNotIn(wanted.excludes, begun.excludes);
+  if (!dropped.empty()) found.push_back("with " + dropped);
+  if (!added.empty()) found.push_back("without " + added);
+  if (dropped.empty() && added.empty() && begun.excludes != wanted.excludes) {
+    found.emplace_back("with the exclude patterns in another order");
+  }
+  compareFlag("--exclude-caches", begun.exclude_caches, wanted.exclude_caches);
+  compareFlag("--cross-mounts", begun.cross_mounts, wanted.cross_mounts);
+  // A run that reads more than is asked for will do.
+  if (wanted.full) compareFlag("--full", begun.full, wanted.full);
+  if (wanted.rescan) compareFlag("--rescan", begun.rescan || begun.full, wanted.rescan);
+  return found;
+}
+
+}  // namespace
+
+Resumption mayResumeBackup(const BackupParameters& begun, const BackupParameters& wanted) {
+  if (begun.identity != wanted.identity) {
+    return {Resumption::kRefuse,
+            fmt::format("{} is not the filesystem that the open run began on: is it mounted?", wanted.location),
+            Fault::kFailed};
+  }
+  const std::vector<std::string> found = differences(begun, wanted);
+  if (found.empty()) return {};
+  return {Resumption::kRefuse,
+          fmt::format("the open run of {} began with other options: {}. Repeat those to resume it.", begun.location,
+                      fmt::join(found, "; "))};
+}
+
+}  // namespace sheaf

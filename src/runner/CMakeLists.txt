@@ -1,0 +1,1 @@
+sheaf_library(runner sheaf_backup sheaf_restore sheaf_upkeep)

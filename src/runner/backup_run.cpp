@@ -1,0 +1,52 @@
+#include "runner/backup_run.h"
+
+#include <filesystem>
+
+#include "backup/log_lag.h"
+
+namespace sheaf {
+
+std::vector<ObjectId> ownDirectories(const std::string& source, std::initializer_list<std::string> places) {
+  std::vector<ObjectId> ids;
+  for (const std::string& place : places) {
+    std::error_code error;
+    const std::string path = std::filesystem::canonical(place, error);
+    if (!source.starts_with('/') || error) continue;
+    if (source == path || source.starts_with(path + '/')) {
+      fail(Fault::kUsage, "{} is part of the repository, which cannot be backed up into itself", source);
+    }
+    ids.push_back(openSource({path})->info().root.id);
+  }
+  return ids;
+}
+
+OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters) {
+  const RepositoryAccess& access = caller.access();
+  parameters.own_directories = ownDirectories(parameters.location, {access.location, access.ledger});
+  parameters.reader = logReader(access.id, parameters.name);
+  const std::optional<SnapshotInfo> head = caller.repository().head(parameters.name);
+  const auto prepare = [&](NewRun& run) {
+    if (head) resumeOf(caller.repository(), parameters, *head);
+    // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.
+    if (ChangeLog* log = source.changeLog(); log && !log->persistent()) {
+      parameters.reader = "sheaf-" + randomName();
+      log->enroll(parameters.reader);
+    }
+    run.parameters = encode(parameters);
+  };
+  return runner.open({backupRunName(parameters.name), kBackupKind, encode(parameters), prepare});
+}
+
+BackupMode modeOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters) {
+  if (run.state == Run::kClosed) return decode<BackupState>(run.result).mode;
+  // Only a label is at stake, and the store may be the reason why the run stopped.
+  try {
+    const Stage stage = run.live() ? loadStage(runner.workspace(), run) : Stage();
+    if (!stage.state.empty()) return decode<BackupState>(stage.state).mode;
+    if (!caller.repository().head(parameters.name)) return BackupMode::kFull;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the run's own failure is the one to tell
+  }
+  return parameters.full ? BackupMode::kFull : BackupMode::kRescan;
+}
+
+}  // namespace sheaf

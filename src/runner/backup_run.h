@@ -1,0 +1,21 @@
+#pragma once
+
+// Opening a backup's run.
+
+#include "backup/program.h"
+#include "runner/runner.h"
+
+namespace sheaf {
+
+inline std::string backupRunName(const std::string& source) { return "backup-" + source; }
+
+// Those of `places` that the backup of `source` must leave out, since it writes to them itself.
+std::vector<ObjectId> ownDirectories(const std::string& source, std::initializer_list<std::string> places);
+
+// Opens the source's run, or takes it up. `parameters` holds what the user chose, and the source's identity.
+OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters);
+
+// The mode of a run that has not finished, as far as it can be told.
+BackupMode modeOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters);
+
+}  // namespace sheaf

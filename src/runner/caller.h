@@ -1,0 +1,23 @@
+#pragma once
+
+#include "engine/host.h"
+#include "repository/repository.h"
+
+namespace sheaf {
+
+// How a command ends; also its exit code.
+enum class Exit : uint8_t { kComplete = 0, kFailed = 1, kUsage = 2, kPartial = 3, kIncomplete = 4 };
+
+// The command on whose behalf runs are opened and driven.
+class Caller {
+ public:
+  virtual ~Caller() = default;
+
+  virtual const RepositoryAccess& access() = 0;
+  virtual Repository& repository() = 0;
+  // Returns what shows the notices of one run. It is destroyed when they have ended.
+  virtual std::function<void(const Notice&)> watchRun() = 0;
+  virtual void tell(const std::string& message) = 0;
+};
+
+}  // namespace sheaf

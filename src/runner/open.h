@@ -1,0 +1,54 @@
+#pragma once
+
+// The one rule by which a command opens a run, or takes up the open run of that name:
+//
+// 1. A run of another revision is refused, with the name of the release that began it.
+// 2. Otherwise Program::mayResume() decides, and a run that goes on keeps the parameters that it began with.
+// 3. A run is given up only if it has not moved on since the program looked at it.
+// 4. If another command opens a run first, the same rule is applied to that one.
+
+#include "engine/run.h"
+
+namespace sheaf {
+
+struct NewRun {
+  std::string id = randomName();
+  Bytes parameters;
+  Stage start;  // see openRun()
+};
+
+struct RunRequest {
+  std::string name;
+  std::string kind;
+  Bytes parameters;
+  // Called at most once, before a run is opened or given up: does what only a new run needs.
+  std::function<void(NewRun&)> prepare;
+};
+
+struct OpenedRun {
+  Run run;  // with its parameters
+  bool resumed = false;
+  bool outdated = false;  // once it has ended, ask again
+  std::string remark;     // for the user
+  std::string replaced;   // the id of the run that was given up for it
+};
+
+// Throws if the open run may neither go on nor be replaced.
+OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const ProgramFactory& factory);
+
+// The caps that a command was given.
+struct LimitOptions {
+  std::optional<uint64_t> operations;
+  std::optional<uint64_t> bytes;
+
+  // `limits`, but for the caps that were given.
+  Limits over(const Limits& limits) const {
+    return {operations.value_or(limits.operations_per_second), bytes.value_or(limits.bytes_per_second)};
+  }
+};
+
+// Sets a new run's caps. Of a resumed run's it changes only those that are given with another value than last
+// time, so a command that is merely repeated undoes no `sheaf limit`. Returns the caps that now hold.
+Limits applyLimits(Workspace& workspace, const OpenedRun& opened, LimitOptions given);
+
+}  // namespace sheaf

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "engine/job.h"
+
+namespace sheaf {
+
+struct RunnerOptions {
+  unsigned jobs = 0;     // 0: as the machine suggests
+  unsigned walkers = 0;  // in each job; likewise
+  std::string listen;    // the address for other machines' jobs
+  std::string stop_at;
+  // A directory or "s3:" location for the workspace; empty for the repository itself. Its ledger is
+  // inside a directory, and is the repository's for S3.
+  std::string scratch;
+  double checkpoint_seconds = toSeconds(kDefaultCheckpointInterval);
+};
+
+// This machine's jobs. They listen on loopback alone if no other machine can reach `ledger`.
+std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger);
+// The value of --stop-at.
+Duration timeUntil(const std::string& text);
+
+}  // namespace sheaf

@@ -1,0 +1,43 @@
+#include "runner/programs.h"
+
+#include "backup/program.h"
+#include "browse/source_diff.h"
+#include "restore/restore.h"
+#include "upkeep/check.h"
+#include "upkeep/prune.h"
+
+namespace sheaf {
+namespace {
+
+std::unique_ptr<Program> makeRestore(Repository& repository, ByteView encoded, Services& services) {
+  const auto parameters = decode<RestoreParameters>(encoded);
+  return makeRestoreProgram(repository, parameters, services,
+                            [options = parameters.target] { return std::shared_ptr(openTarget(options)); });
+}
+
+std::unique_ptr<Program> makeDiff(Repository& repository, ByteView encoded, Services& /*services*/) {
+  const auto parameters = decode<SourceDiffParameters>(encoded);
+  return makeSourceDiffProgram(repository, parameters, openSource(parameters.source));
+}
+
+struct ProgramKind {
+  std::string_view name;
+  std::unique_ptr<Program> (*make)(Repository& repository, ByteView parameters, Services& services);
+};
+
+constexpr ProgramKind kPrograms[] = {
+    {kBackupKind, openBackup},  //
+    {kRestoreKind, makeRestore}, {"diff", makeDiff}, {kCheckKind, makeCheck}, {kPruneKind, makePrune},
+};
+
+}  // namespace
+
+ProgramFactory programFactory(Repository& repository) {
+  return [&repository](const std::string& kind, ByteView parameters, Services& services) {
+    const auto* found = std::ranges::find(kPrograms, kind, &ProgramKind::name);
+    if (found == std::end(kPrograms)) fail(Fault::kFailed, "this release cannot work on a run of the kind '{}'", kind);
+    return found->make(repository, parameters, services);
+  };
+}
+
+}  // namespace sheaf

@@ -1,0 +1,91 @@
+#include "runner/scratch_run.h"
+
+#include <filesystem>
+
+#include "engine/local.h"
+#include "runner/programs.h"
+
+namespace sheaf {
+
+ScratchRun::ScratchRun(Caller& caller, RunnerOptions options, bool small) : caller_(caller) {
+  if (small && options.jobs == 0 && options.walkers == 0 && options.scratch.empty()) {
+    memory_.emplace(Workspace{*store_, *ledger_, caller.repository().sealer()});
+  } else {
+    if (options.scratch.empty()) options.scratch = defaultScratch(caller);
+    runner_.emplace(caller, std::move(options));
+  }
+  cache_.emplace(workspace().store, workspace().sealer);
+}
+
+const Bytes& ScratchRun::open(RunRequest request) {
+  request_ = std::move(request);
+  if (runner_) {
+    opened_ = runner_->open(request_);
+  } else {
+    NewRun fresh{.parameters = request_.parameters};
+    if (request_.prepare) request_.prepare(fresh);
+    opened_ = {{.name = request_.name, .id = fresh.id, .kind = request_.kind, .parameters = fresh.parameters}};
+    start_ = fresh.start;
+  }
+  return opened_.run.parameters;
+}
+
+void ScratchRun::limit(const LimitOptions& given) { applyLimits(workspace(), opened_, given); }
+
+RunReport ScratchRun::drive() {
+  if (!runner_) return driveInMemory();
+  RunReport report = runner_->drive(opened_.run);
+  while (opened_.outdated && report.exit == Exit::kComplete) {
+    const RunReport outdated = report;
+    opened_ = runner_->open(request_);
+    report = runner_->drive(opened_.run);
+    report.seconds += outdated.seconds;
+    report.earlier = outdated.earlier;
+    addCounters(report.earlier, outdated.run.counters);
+  }
+  return report;
+}
+
+RunReport ScratchRun::driveInMemory() {
+  const Instant started = now();
+  const Run& run = opened_.run;
+  Services services{run.id, workspace().sealer, *cache_};
+  const std::unique_ptr<Program> program = programFactory(caller_.repository())(run.kind, run.parameters, services);
+  const Stage last = runLocally(*program, start_, services, workspace().store);
+  return {.run = {.parameters = run.parameters, .state = Run::kClosed, .result = last.state, .counters = last.counters},
+          .counters = last.counters,
+          .seconds = toSeconds(now() - started)};
+}
+
+void ScratchRun::abandon() {
+  if (runner_) runner_->abandon(opened_.run);
+}
+
+bool isSmallRepository(Repository& repository) {
+  // A listing can be stopped only by an exception.
+  struct Large {};
+  uint64_t objects = 0;
+  uint64_t bytes = 0;
+  try {
+    for (const char* folder : {"packs/", "moved/", "segments/"}) {
+      repository.store().list(folder, [&](const Store::Entry& entry) {
+        // Rows take far longer to go through than contents of the same size.
+        bytes += entry.key.starts_with("segments/") ? 32 * entry.size : entry.size;
+        if (!ScratchRun::isSmall(++objects, bytes)) throw Large();
+      });
+    }
+    return true;
+  } catch (const Large&) {
+    return false;
+  }
+}
+
+std::string absoluteLocation(const std::string& typed) {
+  if (typed.empty()) fail(Fault::kUsage, "a location may not be empty");
+  if (typed.find("://") != std::string::npos) return typed;
+  std::string path = std::filesystem::weakly_canonical(std::filesystem::absolute(typed));
+  if (path.size() > 1 && path.ends_with('/')) path.pop_back();
+  return path;
+}
+
+}  // namespace sheaf
