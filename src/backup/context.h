@@ -1,5 +1,6 @@
 #pragma once
 
+#include "backup/catchup/rule.h"
 #include "backup/state.h"
 #include "backup/tables.h"
 #include "engine/partition.h"
@@ -16,11 +17,13 @@ class BackupContext {
 
   // The manifest that the run builds on, loaded once. It is empty in a full run.
   const Snapshot& base(const BackupState& state);
+  bool obeys(ChurnRule rule) const { return rule != omitted_rule; }
 
   Repository& repository;
   Source& source;
   Services& services;
   const BackupParameters parameters;
+  ChurnRule omitted_rule = ChurnRule::kNone;
 
  private:
   std::map<std::string, Snapshot> manifests_;

@@ -1,17 +1,11 @@
 #include "backup/damage.h"
 
-#include "engine/partition.h"
+#include "backup/tidy.h"
 
 namespace sheaf {
 namespace {
 
-Partitioning partitioning(size_t width) { return {BackupTask::kStoreAgain, 512, 0, shareOf(width, 8)}; }
-
-}  // namespace
-
-void planStoreAgain(SegmentCache& cache, Stage& stage, size_t width) {
-  planPartitions(cache, tableOf(stage.tables, kDamagedTable), partitioning(width), stage.tasks);
-}
+Partitioning partitioning(size_t width) { return {TidyTask::kStoreAgain, 512, 0, shareOf(width, 8)}; }
 
 void runStoreAgain(Walk& walk, const KeyRange& range, Step& step) {
   if (spawnPartitions(walk.damaged, range, partitioning(walk.source.info().width), step)) return;
@@ -25,5 +19,11 @@ void runStoreAgain(Walk& walk, const KeyRange& range, Step& step) {
         step);
   }
 }
+
+}  // namespace
+
+void planStoreAgain(Planner& run) { run.partition(kDamagedTable, partitioning(run.width)); }
+
+void addDamageTasks(TaskKinds& kinds, Walk& walk) { kinds.add(TidyTask::kStoreAgain, walk, runStoreAgain); }
 
 }  // namespace sheaf

@@ -3,11 +3,11 @@
 // Files whose stored contents `sheaf check` found damaged. A rescan meets them anyway; a run from the
 // log has to go to them.
 
-#include "backup/walk/walk.h"
+#include "backup/walk/plan.h"
 
 namespace sheaf {
 
-void planStoreAgain(SegmentCache& cache, Stage& stage, size_t width);
-void runStoreAgain(Walk& walk, const KeyRange& range, Step& step);
+void planStoreAgain(Planner& run);
+void addDamageTasks(TaskKinds& kinds, Walk& walk);
 
 }  // namespace sheaf

@@ -1,6 +1,6 @@
 #include "backup/log_lag.h"
 
-#include "backup/catchup/progress.h"
+#include "backup/context.h"
 
 namespace sheaf {
 

@@ -5,9 +5,9 @@
 namespace sheaf {
 
 // A backup, which starts from an empty Stage. The last stage's state is a BackupState, whose `result`
-// is the snapshot. `repository` and `source` must outlive it.
+// is the snapshot. `repository` and `source` must outlive it. Only tests omit a rule.
 std::unique_ptr<Program> makeBackup(Repository& repository, Source& source, BackupParameters parameters,
-                                    Services& services);
+                                    Services& services, ChurnRule omitted = ChurnRule::kNone);
 // The same, over the source that the parameters name, which it opens on first use.
 std::unique_ptr<Program> openBackup(Repository& repository, ByteView parameters, Services& services);
 

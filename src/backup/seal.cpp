@@ -11,6 +11,8 @@
 namespace sheaf {
 namespace {
 
+enum class SealTask : uint8_t { kSweepNotes = kFirstSealKind };
+
 constexpr std::string_view kSkipped = "audit_skipped";
 constexpr std::string_view kSkippedBytes = "audit_skipped_bytes";
 constexpr std::string_view kErrors = "audit_errors";
@@ -21,11 +23,11 @@ constexpr size_t kNotesAtOnce = 16;
 uint32_t weightIn(const BackupContext& context) { return shareOf(context.source.info().width, 3); }
 
 // The notes without an object all share one id, so no cut respects ids.
-Partitioning sweeping(const BackupContext& context) { return {BackupTask::kSweepNotes, 256, 0, weightIn(context)}; }
+Partitioning sweeping(const BackupContext& context) { return {SealTask::kSweepNotes, 256, 0, weightIn(context)}; }
 
 Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupState& state) {
   Tables tables = stage.tables;
-  moveTable(tables, kNotesInput, kNotesTable);
+  moveTable(tables, inputOf(kNotesTable), kNotesTable);
   const Snapshot& base = context.base(state);
   return {context.services.cache, tables, context.source.info().root.id, base, weightIn(context)};
 }
@@ -49,42 +51,56 @@ bool inUnlistedDirectory(CatalogView& catalog, ObjectId id) {
        why);
 }
 
+AuditTotals totalsOf(const Planner& run) { return auditTotals(run.stage.counters, run.state.before_audit); }
+
 }  // namespace
 
-void planAudit(BackupContext& context, Stage& stage, BackupState& state) {
-  state.counted = stage.counters;
-  moveTable(stage.tables, kNotesTable, kNotesInput);
-  stage.tasks = makeAuditor(context, stage, state).tasks();
-  planPartitions(context.services.cache, stage.tables[kNotesInput], sweeping(context), stage.tasks);
+void mergeForSnapshot(Planner& run) {
+  run.stage.tables.erase(kSummaryTable);
+  run.mergeCatalog(kSnapshotDepth);
+  for (TableId id = kNotesTable; id < kFirstScratchTable; ++id) planMerges(run.stage, {id}, kWorkingDepth);
+  if (!run.stage.tasks.empty()) run.mergeOthers();
 }
 
-bool acceptAudit(BackupContext& context, Stage& stage, BackupState& state) {
-  const AuditTotals totals = auditTotals(stage.counters, state.counted);
-  if (totals.roots != (state.base ? 0 : 1)) refuse("it has no root directory");
-  if (totals.names_match && !hasRows(stage.tables, kLooseTable)) {
-    if (!totals.all_reached) refuse("it has directories that the root does not reach");
-    return !planReach(context.services.cache, stage);
-  }
-  stage.tables.erase(kParentsTable);
-  if (state.repairs == kMostRepairs) refuse("its names and its objects do not match");
-  ++state.repairs;
-  state.phase = BackupState::kSeal;
-  if (!totals.names_match) {
-    // Which names are too many can be told only once the backlinks are true.
-    stage.tables.erase(kLooseTable);
-    planMending(context.services.cache, stage, state.base_stamp, context.source.info().width);
-    // The passes took the losers for catalogued. Those that still exist must be found anew.
-    if (!state.logged) state.phase = BackupState::kRelist;
-    state.passes = state.last_miss = state.last_sure_miss = 0;
-  }
-  return false;
+void planAudit(Planner& run) {
+  run.state.before_audit = run.stage.counters;
+  run.stage.tasks = makeAuditor(run.context, run.stage, run.state).tasks();
+  run.partition(inputOf(kNotesTable), sweeping(run.context));
 }
 
-void stageSnapshot(BackupContext& context, const Stage& stage, BackupState& state) {
+bool passedAudit(Planner& run) {
+  const AuditTotals totals = totalsOf(run);
+  if (totals.roots != (run.state.base ? 0 : 1)) refuse("it has no root directory");
+  return totals.names_match && !run.has(kOrphanTable);
+}
+
+void planRepair(Planner& run) {
+  run.stage.tables.erase(kParentsTable);
+  if (run.state.repairs == kMostRepairs) refuse("its names and its objects do not match");
+  ++run.state.repairs;
+  if (totalsOf(run).names_match) return;
+  // Which names are too many can be told only once the backlinks are true.
+  run.stage.tables.erase(kOrphanTable);
+  planMending(run);
+  run.state.relist = {};
+}
+
+bool repairNeedsPasses(Planner& run) { return !run.state.logged && !totalsOf(run).names_match; }
+
+void planCycleCheck(Planner& run) { planReach(run.cache, run.stage); }
+
+void endCycleCheck(Planner& run) {
+  if (!totalsOf(run).all_reached) refuse("it has directories that the root does not reach");
+}
+
+void stageSnapshot(Planner& run) {
+  BackupContext& context = run.context;
+  Stage& stage = run.stage;
+  BackupState& state = run.state;
   const BackupParameters& parameters = context.parameters;
-  const AuditTotals totals = auditTotals(stage.counters, state.counted);
+  const AuditTotals totals = totalsOf(run);
   const auto swept = [&](std::string_view name) {
-    return counter(stage.counters, name) - counter(state.counted, name);
+    return counter(stage.counters, name) - counter(state.before_audit, name);
   };
   const SnapshotInfo base = state.base.value_or(SnapshotInfo{});
   Snapshot snapshot{.root = context.source.info().root.id, .stamp = stage.stamp};
@@ -111,6 +127,7 @@ void stageSnapshot(BackupContext& context, const Stage& stage, BackupState& stat
     if (id < kRevisitTable || hasRows(stage.tables, id)) snapshot.tables[id] = tableOf(stage.tables, id);
   }
   state.result = context.repository.stageManifest(snapshot);
+  stage.last = true;
 }
 
 Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog)
@@ -119,11 +136,18 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
       catalog_(catalog),
       auditor_(makeAuditor(context, stage, state)),
       reach_(context.services.cache, stage.tables),
-      notes_(context.services.cache, tableOf(stage.tables, kNotesInput)) {}
+      notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))) {}
 
-void Sealing::run(const Task& task, Step& step) {
-  if (Reach::runs(task)) return reach_.run(task, step);
-  if (!Auditor::runs(task)) return sweepNotes(decode<KeyRange>(task.state), step);
+void Sealing::addTasks(TaskKinds& kinds) {
+  kinds.add(SealTask::kSweepNotes,
+            [this](const Task& task, Step& step) { sweepNotes(decode<KeyRange>(task.state), step); });
+  for (const AuditTask kind : {AuditTask::kNames, AuditTask::kObjects})
+    kinds.add(kind, std::bind_front(&Sealing::audit, this));
+  for (const AuditTask kind : {AuditTask::kDropLeaves, AuditTask::kFollowParents})
+    kinds.add(kind, std::bind_front(&Reach::run, &reach_));
+}
+
+void Sealing::audit(const Task& task, Step& step) {
   const auto defect = [&](const Defect& found) {
     if (found.surplus_names && (mayTrim(context_, state_) || inUnlistedDirectory(catalog_, found.id)))
       return keepOneName(step, found.id);
@@ -149,7 +173,8 @@ bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<Object
     return note.reason == Note::kMountPoint;
   }
   if (note.reason == Note::kUnlisted) return record && !catalog_.fullyListed(note.id);
-  if (stamp <= std::max(state_.base_stamp, note.reason == Note::kStillChanging ? state_.pass_stamp : 0)) return false;
+  if (stamp <= std::max(state_.base_stamp, note.reason == Note::kStillChanging ? state_.relist.pass_stamp : 0))
+    return false;
   if (record || !note.path.empty()) return true;
   if (!note.place.parent || !catalog_.record(note.place.parent)) return false;
   return note.reason != Note::kVanished || !catalog_.name(note.place);

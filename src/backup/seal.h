@@ -2,25 +2,33 @@
 
 // The end of a run: its notes are swept, its rows audited, and its manifest written.
 
-#include "backup/context.h"
+#include "backup/planner.h"
 #include "catalog/audit.h"
+#include "engine/task_kinds.h"
 
 namespace sheaf {
 
-void planAudit(BackupContext& context, Stage& stage, BackupState& state);
-// After that stage. False if the audit goes on, or the catalog is being mended for another. Throws
-// Error(kDamaged) if it cannot be a snapshot.
-bool acceptAudit(BackupContext& context, Stage& stage, BackupState& state);
-// Stores the manifest, and sets `state.result`.
-void stageSnapshot(BackupContext& context, const Stage& stage, BackupState& state);
+// These throw Error(kDamaged) once it is clear that the run cannot become a snapshot.
+void mergeForSnapshot(Planner& run);
+void planAudit(Planner& run);
+// If not, the catalog is repaired, and audited again.
+bool passedAudit(Planner& run);
+void planRepair(Planner& run);
+// The passes took the objects that lost a name for catalogued. Those that still exist must be found anew.
+bool repairNeedsPasses(Planner& run);
+void planCycleCheck(Planner& run);
+void endCycleCheck(Planner& run);
+// Stores the manifest, sets `state.result`, and ends the run.
+void stageSnapshot(Planner& run);
 
 // Runs the tasks of planAudit().
 class Sealing {
  public:
   Sealing(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog);
-  void run(const Task& task, Step& step);
+  void addTasks(TaskKinds& kinds);
 
  private:
+  void audit(const Task& task, Step& step);
   void sweepNotes(const KeyRange& range, Step& step);
   bool holds(const Note& note, uint64_t stamp, const std::optional<ObjectRecord>& record);
 

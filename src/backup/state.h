@@ -2,7 +2,10 @@
 
 // What a backup run keeps in its ledger record and its stages.
 
-#include "engine/task.h"
+#include "backup/catchup/state.h"
+#include "backup/relist/state.h"
+#include "backup/walk/state.h"
+#include "engine/stage_table.h"
 #include "repository/catalog.h"
 #include "repository/snapshot.h"
 
@@ -24,7 +27,6 @@ struct BackupParameters {
   std::string reader;  // the name of the change log registration
   Time started;
   bool accept_change = false;  // of identity
-  uint8_t omitted_rule = 0;    // a ChurnRule, which only tests leave out
 };
 
 // Snapshot::resume.
@@ -35,59 +37,31 @@ struct BackupResume {
 };
 
 struct BackupState {
-  enum Phase : uint8_t { kOpen, kWalk, kCatchUp, kRelist, kSeal, kAudit, kDone };
-  Phase phase = kOpen;
+  StageCursor cursor;
   BackupMode mode = BackupMode::kFull;
   std::optional<SnapshotInfo> base;
   uint64_t base_stamp = 0;  // rows with a higher stamp are this run's
   bool logged = false;      // a change log covers the run
-  Bytes catch_up;           // the catch-up's own
   uint32_t gaps = 0;        // in the log, during this run
   Time walk_began;
   Time stage_began;
-  bool spreading = false;  // the rounds go down one level each
-  uint32_t rounds = 0;     // in a row, of directories that were put off
-  uint32_t passes = 0;     // of listing again, where there is no log
-  uint32_t last_miss = 0;  // the last that found something older than the walk
-  uint32_t last_sure_miss = 0;
-  uint64_t pass_stamp = 0;  // rows with a higher stamp are the last pass's, or later
-  bool flattening = false;  // a first walk's layers have yet to be merged into one
-  uint32_t repairs = 0;
-  bool mend_before_drops = false;  // a rescan has yet to have its backlinks checked
-  Counters counted;                // the stage's counters when the last pass or audit began
-  SnapshotInfo result;             // with kDone
-  bool shallow = false;            // spreading has just stopped early, in the hope of a short walk
-  uint64_t directories_met = 0;    // before the last round
   Time catch_up_began;
-  uint64_t unused = 0;
-  bool may_leave_unseen = false;   // the walk goes down the tree, and so stops at what it cannot list
-  uint32_t catch_up_revision = 0;  // of the release that began it
+  RoundsState rounds;
+  CatchUpState catch_up;
+  RelistState relist;
+  uint32_t repairs = 0;
+  Counters before_audit;
+  SnapshotInfo result;  // in the last stage
+
+  // Whether the row's id starts with `part`: "walk", "catch-up", "relist" or "seal".
+  bool in(std::string_view part) const { return cursor.row.starts_with(part); }
+  // Whether the run is walking, with nothing to compare the tree with.
+  bool firstWalk() const { return in("walk") && !base && gaps == 0; }
 };
 
-// Raise it whenever the catch-up's working tables or tasks change their meaning.
-constexpr uint32_t kCatchUpRevision = 1;
-
-enum class BackupTask : uint8_t {
-  kRoot,
-  kList,
-  kBatch,
-  kFile,
-  kRange,
-  kDeferred,
-  kCompare,
-  kRemoveNames,
-  kDescend,
-  kTidy,
-  kDrop,
-  kStoreAgain,
-  kSweepNotes,
-  kMendBacklinks,
-  kRecheck,
-  kSweep,
-  kRound,
-  kFindUnlisted,
-  kSweepBelow,
-};
-constexpr uint8_t kFirstCatchUpKind = 64;  // to 127
+// Each part numbers its kinds of task from here on. The walk and the passes start at zero, and the audit at 56.
+constexpr uint8_t kFirstTidyKind = 48;
+constexpr uint8_t kFirstCatchUpKind = 64;
+constexpr uint8_t kFirstSealKind = 128;
 
 }  // namespace sheaf

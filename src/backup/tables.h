@@ -13,29 +13,24 @@ namespace sheaf {
 constexpr TableId kRevisitTable = 3;
 constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 15
 
-// Work that a stage puts off, by id, and the same while the next stage does it (backup/walk/deferred.h).
+// Work that a stage puts off, by id (backup/walk/deferred.h).
 constexpr TableId kDeferredTable = kFirstScratchTable;
-constexpr TableId kDeferredInput = 17;
 // The listings of huge directories, by name, for a rescan to compare.
 constexpr TableId kSeenTable = 18;
-constexpr TableId kSeenInput = 19;
 // Objects that may have lost their last name, or hold chunks that nothing refers to (backup/tidy.h).
-constexpr TableId kLooseTable = 20;
-constexpr TableId kLooseInput = 21;
+constexpr TableId kOrphanTable = 20;
 // An earlier objects table, whose contents serve for files that the catalog does not know.
-constexpr TableId kSpareTable = 22;
+constexpr TableId kReusableTable = 22;
 // id -> (empty): directories that slipped away while they were read, where there is no log.
 constexpr TableId kRelistTable = 23;
 // id -> (empty): files whose stored contents `sheaf check` found damaged.
 constexpr TableId kDamagedTable = 24;
-constexpr TableId kNotesInput = 25;
-// id -> encode(Node): directories for the next round, and the same during it (backup/walk/rounds.h).
-constexpr TableId kPutOffTable = 26;
-constexpr TableId kPutOffInput = 27;
+// id -> encode(Node): directories for the next round (backup/walk/rounds.h).
+constexpr TableId kNextRoundTable = 26;
 // id -> (empty): directories that the rounds so far have listed.
 constexpr TableId kEnteredTable = 28;
-// id -> encode(Outline) (backup/outlines.h).
-constexpr TableId kOutlinesTable = 32;
+// id -> encode(ObjectSummary) (backup/summaries.h).
+constexpr TableId kSummaryTable = 32;
 // id -> (empty): directories whose listing failed.
 constexpr TableId kUnlistedTable = 33;
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
@@ -51,8 +46,5 @@ void carryPlace(Step& step, const Place& place);
 // The same for a name that could not be looked up, which is an error of the snapshot. Its old row stays, since an
 // error is no deletion, unless that object turns up elsewhere.
 void failLookup(Step& step, const Place& place, const std::optional<NameRow>& old, int error);
-
-// planMerge() for both tables of the catalog. It goes well below `deepest`, so that the next few stages need none.
-bool mergeCatalog(Stage& stage, const BackupState& state, size_t deepest = kWorkingDepth, size_t wanted = 5);
 
 }  // namespace sheaf

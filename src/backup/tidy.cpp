@@ -3,18 +3,17 @@
 #include <algorithm>
 #include <set>
 
-#include "backup/catchup/catch_up.h"
 #include "base/fiber.h"
 
 namespace sheaf {
 namespace {
 
-// What follows the id in a key of kLooseTable.
+// What follows the id in a key of kOrphanTable.
 constexpr ByteView kChunks = "c";
 constexpr ByteView kSurplusNames = "s";
 
 // The lookups that a task has in flight.
-constexpr size_t kLanes = 16;
+constexpr size_t kAtOnce = 16;
 constexpr size_t kRowsPerDrop = 16384;
 // An object is met in one more place only if it moves while it is walked.
 constexpr size_t kMostPlaces = 1024;
@@ -27,62 +26,64 @@ struct DropTask {
 };
 
 Partitioning tidying(SegmentCache& cache, const Tables& tables, size_t width) {
-  const uint64_t rows = joinRows(cache, tableOf(tables, kLooseInput), tableOf(tables, kObjectsTable), 256);
-  return {BackupTask::kTidy, rows, kIdBytes, shareOf(width, 2)};
+  const uint64_t rows = joinRows(cache, tableOf(tables, inputOf(kOrphanTable)), tableOf(tables, kObjectsTable), 256);
+  return {TidyTask::kTidy, rows, kIdBytes, shareOf(width, 2)};
 }
 
-Partitioning mending(size_t width) { return {BackupTask::kMendBacklinks, 4096, 0, shareOf(width, 2)}; }
+Partitioning mending(size_t width) { return {TidyTask::kMendBacklinks, 4096, 0, shareOf(width, 2)}; }
 
 // The seal would have to look the object up to find this out of date.
 void dropNote(ObjectId id, Step& step) { step.erase(kNotesTable, noteKey({.reason = Note::kVanished, .id = id})); }
 
-// False if it takes more than the outline.
-bool tidyByOutline(ObjectId id, const std::optional<Outline>& outline, Step& step) {
-  if (!outline || outline->type == FileType::kDirectory) return false;
-  if (!outline->places.empty()) return true;
-  if (!outline->bare) return false;
+// False if it takes more than the summary.
+bool tidyBySummary(ObjectId id, const std::optional<ObjectSummary>& summary, Step& step) {
+  if (!summary || summary->type == FileType::kDirectory) return false;
+  if (!summary->places.empty()) return true;
+  if (!summary->bare) return false;
   step.erase(kObjectsTable, recordKey(id));
-  if (outline->old) dropNote(id, step);
+  if (summary->old) dropNote(id, step);
   return true;
 }
 
 }  // namespace
 
-void dropIfNameless(Step& step, ObjectId id) { step.put(kLooseTable, idKey(id), {}); }
-void dropUnusedChunks(Step& step, ObjectId id) { step.put(kLooseTable, idKey(id).append(kChunks), {}); }
-void keepOneName(Step& step, ObjectId id) { step.put(kLooseTable, idKey(id).append(kSurplusNames), {}); }
+void dropIfNameless(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id), {}); }
+void dropUnusedChunks(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kChunks), {}); }
+void keepOneName(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kSurplusNames), {}); }
 
-bool planTidy(SegmentCache& cache, Stage& stage, size_t width) {
-  if (!hasRows(stage.tables, kLooseTable)) return false;
-  if (planMerges(stage, {kLooseTable, kOutlinesTable}, inputDepth(cache))) return true;
-  moveTable(stage.tables, kLooseTable, kLooseInput);
-  planPartitions(cache, stage.tables[kLooseInput], tidying(cache, stage.tables, width), stage.tasks);
-  return true;
-}
+void planTidy(Planner& run) { run.partition(inputOf(kOrphanTable), tidying(run.cache, run.stage.tables, run.width)); }
 
-void planMending(SegmentCache& cache, Stage& stage, uint64_t base_stamp, size_t width) {
-  planPartitions(cache, newerThan(stage.tables[kObjectsTable], base_stamp), mending(width), stage.tasks);
+void planMending(Planner& run) {
+  const Table changed = newerThan(run.stage.tables[kObjectsTable], run.state.base_stamp);
+  planPartitions(run.cache, changed, mending(run.width), run.stage.tasks);
 }
 
 Tidier::Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state, CatalogView& catalog, size_t width)
     : state_(state),
       catalog_(catalog),
-      loose_(cache, tableOf(stage.tables, kLooseInput)),
+      orphans_(cache, tableOf(stage.tables, inputOf(kOrphanTable))),
       changed_(cache, newerThan(tableOf(stage.tables, kObjectsTable), state.base_stamp)),
-      outlines_(cache, stage.tables),
+      summaries_(cache, stage.tables),
       tidying_(tidying(cache, stage.tables, width)),
       width_(width) {}
 
+void Tidier::addTasks(TaskKinds& kinds) {
+  kinds.add(TidyTask::kTidy, [this](const Task& task, Step& step) { tidy(decode<KeyRange>(task.state), step); });
+  kinds.add(TidyTask::kDrop, [this](const Task& task, Step& step) { drop(task.state, step); });
+  kinds.add(TidyTask::kMendBacklinks,
+            [this](const Task& task, Step& step) { mendBacklinks(decode<KeyRange>(task.state), step); });
+}
+
 void Tidier::tidy(const KeyRange& range, Step& step) {
-  if (spawnPartitions(loose_, range, tidying_, step)) return;
+  if (spawnPartitions(orphans_, range, tidying_, step)) return;
   std::vector<Bytes> keys;
-  Outlines::Scan outlines(outlines_, range);
-  for (Cursor rows = loose_.scan(range); rows.row(); rows.next()) {
+  Summaries::Scan summaries(summaries_, range);
+  for (Cursor rows = orphans_.scan(range); rows.row(); rows.next()) {
     if (!rows.row()->value.empty()) continue;  // it has a name again
     const ByteView key = rows.row()->key;
-    if (key.size() > kIdBytes || !tidyByOutline(keyId(key), outlines.seek(keyId(key)), step)) keys.emplace_back(key);
+    if (key.size() > kIdBytes || !tidyBySummary(keyId(key), summaries.seek(keyId(key)), step)) keys.emplace_back(key);
   }
-  parallelFor(keys.size(), kLanes, [&](size_t i) {
+  parallelFor(keys.size(), kAtOnce, [&](size_t i) {
     const ObjectId id = keyId(keys[i]);
     const ByteView what = ByteView(keys[i]).substr(kIdBytes);
     if (what == kSurplusNames) {
@@ -104,7 +105,7 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
   if (places.empty()) {
     dropRows(id, prefixRange(idKey(id)), std::nullopt, step);
     if (record && record->old) dropNote(id, step);
-    if (!file) step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
+    if (!file) step.spawn(makeTask(TidyTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
     return;
   }
   // Directories that were listed at different times can hold one another.
@@ -131,7 +132,7 @@ void Tidier::dropRows(ObjectId id, const KeyRange& range, std::optional<uint64_t
     const ByteView key = rows.row()->key;
     if (++count > kRowsPerDrop) {
       const DropTask rest{false, {Bytes(key), range.to}, id, keep_attempt};
-      return step.spawn(makeTask(BackupTask::kDrop, rest, shareOf(width_, 16)));
+      return step.spawn(makeTask(TidyTask::kDrop, rest, shareOf(width_, 16)));
     }
     if (!keep_attempt || parseObjectKey(key).first != *keep_attempt) step.erase(kObjectsTable, key);
   }
@@ -140,8 +141,7 @@ void Tidier::dropRows(ObjectId id, const KeyRange& range, std::optional<uint64_t
 void Tidier::dropEntries(const KeyRange& range, Step& step) {
   const std::vector<KeyRange> parts = catalog_.names.divide(range, kRowsPerDrop, 256, 0);
   if (parts.size() > 1) {
-    for (const KeyRange& part : parts)
-      step.spawn(makeTask(BackupTask::kDrop, DropTask{true, part}, shareOf(width_, 16)));
+    for (const KeyRange& part : parts) step.spawn(makeTask(TidyTask::kDrop, DropTask{true, part}, shareOf(width_, 16)));
     return;
   }
   for (Cursor rows = catalog_.names.scan(range); rows.row(); rows.next()) {
@@ -152,7 +152,7 @@ void Tidier::dropEntries(const KeyRange& range, Step& step) {
     // Going down within the stage spares a deep tree one stage for each level.
     if (row.type == FileType::kDirectory && row.id != catalog_.root &&
         catalog_.places(row.id, 2) == std::vector{place}) {
-      step.spawn(makeTask(BackupTask::kDrop, DropTask{true, prefixRange(idKey(row.id)), row.id}, shareOf(width_, 64)));
+      step.spawn(makeTask(TidyTask::kDrop, DropTask{true, prefixRange(idKey(row.id)), row.id}, shareOf(width_, 64)));
     } else {
       dropIfNameless(step, row.id);
     }
@@ -194,7 +194,7 @@ void Tidier::mendBacklinks(const KeyRange& range, Step& step) {
     backlinks.emplace_back(Place{key.parent, Bytes(key.name)}, key.id);
   }
   std::ranges::sort(backlinks);
-  parallelFor(backlinks.size(), kLanes, [&](size_t i) {
+  parallelFor(backlinks.size(), kAtOnce, [&](size_t i) {
     const auto& [place, id] = backlinks[i];
     const std::optional<NameRow> row = catalog_.name(place);
     // A name that is simply missing is no such loser, and the audit must go on refusing it.

@@ -1,33 +1,36 @@
 #pragma once
 
-// Removing rows that have become useless. A stage names the objects in kLooseTable, and a later one,
-// with no walk under way, looks at each. dropIfNameless() is in catalog_view.h.
+// Removing rows that have become useless. A stage names the objects in kOrphanTable, and a later one,
+// with no walk under way, looks at each. dropIfNameless() is in tables.h.
 
-#include "backup/outlines.h"
-#include "engine/partition.h"
+#include "backup/planner.h"
+#include "backup/summaries.h"
+#include "engine/task_kinds.h"
 
 namespace sheaf {
+
+enum class TidyTask : uint8_t { kTidy = kFirstTidyKind, kDrop, kMendBacklinks, kStoreAgain };
 
 // Drops the chunks of every attempt but the record's.
 void dropUnusedChunks(Step& step, ObjectId id);
 // Leaves one name to an object that was met in several places as it moved.
 void keepOneName(Step& step, ObjectId id);
 
-// For advance(): true if there is such work, which is then the stage.
-bool planTidy(SegmentCache& cache, Stage& stage, size_t width);
+void planTidy(Planner& run);
 // Where one stage lists a name twice and finds two objects, one row wins and both backlinks stay. These
 // tasks erase the loser's, also where the whole directory has been dropped since.
-void planMending(SegmentCache& cache, Stage& stage, uint64_t base_stamp, size_t width);
+void planMending(Planner& run);
 
 class Tidier {
  public:
   Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state, CatalogView& catalog, size_t width);
 
+  void addTasks(TaskKinds& kinds);
+
+ private:
   void tidy(const KeyRange& range, Step& step);
   void drop(ByteView task, Step& step);
   void mendBacklinks(const KeyRange& range, Step& step);
-
- private:
   void dropRows(ObjectId id, const KeyRange& range, std::optional<uint64_t> keep_attempt, Step& step);
   void dropIfDetached(ObjectId id, Step& step);
   void takeName(ObjectId id, const Place& place, Step& step);
@@ -37,9 +40,9 @@ class Tidier {
 
   const BackupState& state_;
   CatalogView& catalog_;
-  TableReader loose_;
+  TableReader orphans_;
   TableReader changed_;
-  Outlines outlines_;
+  Summaries summaries_;
   Partitioning tidying_;
   size_t width_;
 };

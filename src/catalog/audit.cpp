@@ -16,7 +16,7 @@ constexpr std::string_view kRoots = "audit_roots";
 constexpr std::string_view kNameSum = "audit_name_sum";
 
 // The slices of one incremental task that wait for the store side by side.
-constexpr size_t kLanes = 4;
+constexpr size_t kSlicesAtOnce = 4;
 
 // A scan of all rows takes long steps, each worth a request to the store.
 Partitioning partitioning(SegmentCache& cache, AuditTask kind, const Table& changed, const Table& base,
@@ -76,7 +76,7 @@ std::vector<KeyRange> sliceChanges(Changes changes, size_t group_bytes) {
     if (keys.empty() || keys.back() != key) keys.emplace_back(key);
   }
   std::vector<KeyRange> slices;
-  const size_t count = std::min(kLanes, keys.size());
+  const size_t count = std::min(kSlicesAtOnce, keys.size());
   for (size_t i = 0; i < count; ++i) {
     const Bytes& last = keys[keys.size() * (i + 1) / count - 1];
     slices.push_back({keys[keys.size() * i / count], group_bytes == 0 ? last + '\0' : prefixRange(last).to});
@@ -260,7 +260,7 @@ void Auditor::run(const Task& task, Step& step, const AuditHooks& hooks) {
   if (spawnPartitions(changed, range, how, step)) return;
   const std::vector<KeyRange> slices =
       base_stamp_ == 0 ? std::vector{range} : sliceChanges({changed, range, base_stamp_}, how.group_bytes);
-  parallelFor(slices.size(), kLanes,
+  parallelFor(slices.size(), kSlicesAtOnce,
               [&](size_t i) { names ? auditNames(slices[i], step, hooks) : auditObjects(slices[i], step, hooks); });
 }
 
@@ -316,8 +316,8 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
       if (base_stamp_ == 0) {
         noteParent(step, object.id, object.parent);
       } else {
-        lookups.add([&step, climber = old.record ? &from_moved_ : &among_new_, parent = object.parent] {
-          climber->climb(parent, step);
+        lookups.add([&step, finder = old.record ? &from_moved_ : &among_new_, parent = object.parent] {
+          finder->follow(parent, step);
         });
       }
     }

@@ -72,8 +72,8 @@ class Auditor {
   Partitioning name_tasks_;
   Partitioning object_tasks_;
   // A new cycle holds a directory that has moved, or else only new ones.
-  Climber from_moved_{[this](ObjectId id) { return onlyParent(catalog_.objects, id); }};
-  Climber among_new_{[this](ObjectId id) { return newParent(id); }};
+  CycleFinder from_moved_{[this](ObjectId id) { return onlyParent(catalog_.objects, id); }};
+  CycleFinder among_new_{[this](ObjectId id) { return newParent(id); }};
 };
 
 }  // namespace sheaf

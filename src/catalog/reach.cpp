@@ -6,8 +6,8 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMostRemembered = 250'000;
-// A peel scans, but a climb looks single rows up, each in every layer.
-constexpr size_t kClimbedDepth = 4;
+// Dropping leaves is a scan, but following parents looks single rows up, each in every layer.
+constexpr size_t kFollowedDepth = 4;
 constexpr uint64_t kRowsPerTask = 65536;
 
 // The keys of kParentsTable. A row of the second kind holds the id's own parent.
@@ -18,7 +18,7 @@ Partitioning partitioning(AuditTask kind) { return {kind, kRowsPerTask, kIdBytes
 
 }  // namespace
 
-void Climber::climb(ObjectId from, Step& step) {
+void CycleFinder::follow(ObjectId from, Step& step) {
   std::set<ObjectId> passed;
   for (std::optional<ObjectId> at = from; at && !sound_.contains(*at); at = parent_of_(*at)) {
     if (!passed.insert(*at).second) return step.count(kCutOffCounter);
@@ -40,29 +40,30 @@ void noteParent(Step& step, ObjectId directory, ObjectId parent) {
   step.put(kParentsTable, isParentKey(parent), {});
 }
 
-bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_climbed) {
+bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_followed) {
   const uint64_t before = rowCount(tableOf(stage.tables, kParentsInput));
   const uint64_t rows = rowCount(tableOf(stage.tables, kParentsTable));
   // Long chains hardly shrink.
-  const bool peel = rows > most_climbed && (before == 0 || 2 * rows < before);
-  if (planMerges(stage, {kParentsTable}, peel ? inputDepth(cache) : kClimbedDepth)) return true;
+  const bool drop_leaves = rows > most_followed && (before == 0 || 2 * rows < before);
+  if (planMerges(stage, {kParentsTable}, drop_leaves ? inputDepth(cache) : kFollowedDepth)) return true;
   stage.tables.erase(kParentsInput);
   if (!hasRows(stage.tables, kParentsTable)) return false;
   moveTable(stage.tables, kParentsTable, kParentsInput);
   const Table& input = stage.tables[kParentsInput];
-  planPartitions(cache, input, partitioning(peel ? AuditTask::kPeel : AuditTask::kClimb), stage.tasks);
+  planPartitions(cache, input, partitioning(drop_leaves ? AuditTask::kDropLeaves : AuditTask::kFollowParents),
+                 stage.tasks);
   return true;
 }
 
 Reach::Reach(SegmentCache& cache, const Tables& tables)
-    : parents_(cache, tableOf(tables, kParentsInput)), climber_([this](ObjectId id) {
+    : parents_(cache, tableOf(tables, kParentsInput)), finder_([this](ObjectId id) {
         const std::optional<Bytes> parent = parents_.get(parentKey(id));
         return parent ? std::optional(keyId(*parent)) : std::nullopt;
       }) {}
 
 bool Reach::runs(const Task& task) {
   const auto kind = static_cast<AuditTask>(task.kind);
-  return kind == AuditTask::kPeel || kind == AuditTask::kClimb;
+  return kind == AuditTask::kDropLeaves || kind == AuditTask::kFollowParents;
 }
 
 void Reach::run(const Task& task, Step& step) {
@@ -74,10 +75,10 @@ void Reach::run(const Task& task, Step& step) {
     const ObjectId id = keyId(rows.row()->key);
     if (rows.row()->value.empty()) {
       last_parent = id;
-    } else if (id == last_parent && kind == AuditTask::kPeel) {
+    } else if (id == last_parent && kind == AuditTask::kDropLeaves) {
       noteParent(step, id, keyId(rows.row()->value));
     } else if (id == last_parent) {
-      climber_.climb(keyId(rows.row()->value), step);
+      finder_.follow(keyId(rows.row()->value), step);
     }
   }
 }

@@ -10,20 +10,20 @@
 namespace sheaf {
 
 // The kinds of task, and the tables, that a program leaves free if it audits a catalog.
-enum class AuditTask : uint8_t { kNames = 56, kObjects, kPeel, kClimb };
+enum class AuditTask : uint8_t { kNames = 56, kObjects, kDropLeaves, kFollowParents };
 constexpr TableId kParentsTable = 29;
 constexpr TableId kParentsInput = 30;
 
 constexpr std::string_view kCutOffCounter = "audit_cut_off";
 
 // Follows directories upwards, and remembers some of those from which the way is known to end.
-class Climber {
+class CycleFinder {
  public:
   // Nothing where the way ends.
   using ParentOf = std::function<std::optional<ObjectId>(ObjectId)>;
 
-  explicit Climber(ParentOf parent_of) : parent_of_(std::move(parent_of)) {}
-  void climb(ObjectId from, Step& step);
+  explicit CycleFinder(ParentOf parent_of) : parent_of_(std::move(parent_of)) {}
+  void follow(ObjectId from, Step& step);
 
  private:
   ParentOf parent_of_;
@@ -33,15 +33,15 @@ class Climber {
 // By its backlink in that table. Nothing unless there is just one: the audit deals with the others.
 std::optional<ObjectId> onlyParent(TableReader& objects, ObjectId directory);
 
-// To climb from every directory of a whole catalog would be to read it at random. So its audit writes
+// To follow the parents of every directory of a whole catalog would be to read it at random. So its audit writes
 // each one's parent into a small table. A cycle holds only directories that are parents, so stages
-// peel the others off, in key order, until what is left fits into a cache.
+// drop the leaves, in key order, until what is left fits into a cache.
 void noteParent(Step& step, ObjectId directory, ObjectId parent);
 
 // For advance(), after the audit's stage and after each that this plans. False when it is over.
-bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_climbed = 1'000'000);
+bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_followed = 1'000'000);
 
-// Runs the tasks of such a stage, whose kinds are AuditTask::kPeel and kClimb.
+// Runs the tasks of such a stage, whose kinds are AuditTask::kDropLeaves and kFollowParents.
 class Reach {
  public:
   Reach(SegmentCache& cache, const Tables& tables);
@@ -50,7 +50,7 @@ class Reach {
 
  private:
   TableReader parents_;
-  Climber climber_;
+  CycleFinder finder_;
 };
 
 }  // namespace sheaf

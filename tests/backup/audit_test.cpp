@@ -28,7 +28,7 @@ class TamperedProgram : public ForwardingProgram {
       : store_(store), tree_(tree), tamper_(std::move(tamper)) {}
 
   void advance(Stage& stage) override {
-    if (!stage.state.empty() && decode<BackupState>(stage.state).phase == BackupState::kSeal && tamper_) {
+    if (!stage.state.empty() && decode<BackupState>(stage.state).in("seal") && tamper_) {
       TableReader objects(services->cache, stage.tables[kObjectsTable]);
       std::map<TableId, RowBuffer> rows;
       std::exchange(tamper_, {})(tree_, objects, rows);

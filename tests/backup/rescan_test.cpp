@@ -115,7 +115,7 @@ void backUpWithoutLog(MemorySite& site, const ChurnMix& mix, double rate) {
   MemoryFilesystem& filesystem = site.filesystem;
   std::set<ObjectId> untouched = filesInside(filesystem);
   uint32_t passes = 0;
-  site.before_stage = [&](const Stage& stage) { passes = decode<BackupState>(stage.state).passes; };
+  site.before_stage = [&](const Stage& stage) { passes = decode<BackupState>(stage.state).relist.passes; };
   filesystem.before_call = [&](std::string_view) {
     yield();
     while (passes < 2 && std::bernoulli_distribution(rate)(filesystem.random)) {

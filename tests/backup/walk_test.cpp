@@ -32,7 +32,7 @@ TEST_P(Listings, AHugeDirectoryIsRescannedThroughATable) {
     filesystem.make({huge, "new"}, FileType::kRegular);
     site.parameters.rescan = true;
     bool spilled = false;
-    site.before_stage = [&](const Stage& stage) { spilled |= hasRows(stage.tables, kSeenInput); };
+    site.before_stage = [&](const Stage& stage) { spilled |= hasRows(stage.tables, inputOf(kSeenTable)); };
     const auto night = backUp(site);
     EXPECT_TRUE(spilled);
     EXPECT_EQ(night.info.files, 4998);
@@ -165,7 +165,7 @@ TEST(Walk, OnlyALongWalkOfABusySourceSpreadsFurther) {
       };
       site.before_stage = [&](const Stage& stage) {
         if (most == 0) filesystem.write(busy);
-        most = std::max(most, decode<BackupState>(stage.state).rounds);
+        most = std::max(most, decode<BackupState>(stage.state).rounds.count);
       };
       EXPECT_EQ(backUp(site).info.directories, 72 + 3 * 72 * 72);
     });
@@ -225,26 +225,6 @@ TEST(Walk, AnotherFilesystemIsRefusedUnlessAccepted) {
     site.parameters.accept_change = true;
     site.parameters.full = false;
     EXPECT_EQ(backUp(site).info.mode, BackupMode::kFull);
-  });
-}
-
-TEST(Walk, OnlyTheCatchUpOfAnotherReleaseIsRefused) {
-  struct OtherRelease : ForwardingProgram {
-    void advance(Stage& stage) override {
-      backup->advance(stage);
-      auto state = decode<BackupState>(stage.state);
-      if (state.phase == left_in) state.catch_up_revision = 0;
-      stage.state = encode(state);
-    }
-    BackupState::Phase left_in = BackupState::kWalk;
-  };
-  onSite(9, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
-    makeFiles(filesystem, {kRoot, "some"}, 3);
-    OtherRelease program;
-    EXPECT_EQ(program.run(site).files, 3);
-    makeFiles(filesystem, {kRoot, "more"}, 3);
-    program.left_in = BackupState::kCatchUp;
-    EXPECT_THAT([&] { program.run(site); }, testing::ThrowsMessage<Error>(testing::HasSubstr("another release")));
   });
 }
 

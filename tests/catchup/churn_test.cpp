@@ -78,7 +78,7 @@ INSTANTIATE_TEST_SUITE_P(Churn, WithoutRule,
                                          Omission{"CarryOver", ChurnRule::kCarryOver, 1061},
                                          Omission{"FollowDepartures", ChurnRule::kFollowDepartures, 3},
                                          Omission{"KeepDeadParents", ChurnRule::kKeepDeadParents, 435},
-                                         Omission{"UnpinMovedDirectories", ChurnRule::kUnpinMovedDirectories, 96}),
+                                         Omission{"DoubtMovedDirectories", ChurnRule::kDoubtMovedDirectories, 96}),
                          [](const auto& test) { return test.param.name; });
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "backup/catchup/progress.h"
+#include "backup/catchup/tasks.h"
 #include "catchup/scene.h"
 
 namespace sheaf {
@@ -44,13 +44,13 @@ TEST(CatchUp, KeepsAPathThatIsReplacedByARename) {
   play([](Scene& scene, MemoryFilesystem& fs) {
     scene.night(BackupMode::kFull);
     scene.create(kRoot, "report");
-    ObjectId heir;
+    ObjectId successor;
     scene.during("refreshing", [&] {
-      heir = scene.create(kRoot, "report.tmp");
+      successor = scene.create(kRoot, "report.tmp");
       fs.rename({kRoot, "report.tmp"}, {kRoot, "report"});
     });
     const SnapshotRows rows = scene.rows(BackupMode::kLog);
-    EXPECT_EQ(rows.at({"report"}), heir);
+    EXPECT_EQ(rows.at({"report"}), successor);
     EXPECT_EQ(rows.names.size(), 1);
   });
 }

@@ -1,6 +1,6 @@
 // Exclude rules and cache tags, where things move.
 
-#include "backup/catchup/progress.h"
+#include "backup/catchup/tasks.h"
 #include "catchup/scene.h"
 
 namespace sheaf {
@@ -90,13 +90,13 @@ TEST(CatchUp, IsPartialIfTheRoundsOfApplyingRulesRunOut) {
     scene.parameters.excludes = {"**/tmp/out"};
     std::vector<std::pair<ObjectId, ObjectId>> homes_and_outs;
     for (uint32_t i = 0; i <= kMostRuleRounds; ++i) {
-      const ObjectId home = scene.mkdir(kRoot, std::to_string(i));
-      homes_and_outs.emplace_back(home, scene.mkdir(scene.mkdir(home, "tmp"), "out"));
+      const ObjectId parent = scene.mkdir(kRoot, std::to_string(i));
+      homes_and_outs.emplace_back(parent, scene.mkdir(scene.mkdir(parent, "tmp"), "out"));
     }
     scene.night(BackupMode::kFull);
     // Each is found only once the one before is no longer excluded.
     ObjectId last = kRoot;
-    for (const auto& [home, out] : homes_and_outs) fs.rename({home, "tmp"}, {std::exchange(last, out), "kept"});
+    for (const auto& [parent, out] : homes_and_outs) fs.rename({parent, "tmp"}, {std::exchange(last, out), "kept"});
     EXPECT_EQ(scene.night(BackupMode::kLog, Verdict::kPartial).info.errors, 1);
     EXPECT_TRUE(scene.rows(BackupMode::kLog).records.contains(last));
   });

@@ -1,6 +1,6 @@
 #include "catchup/trial.h"
 
-#include "backup/catchup/progress.h"
+#include "backup/catchup/tasks.h"
 #include "base/driver.h"
 
 namespace sheaf {
@@ -27,7 +27,7 @@ class Trial {
 
   std::string run(ChurnRule omitted, Counters& tally) {
     MemoryFilesystem& filesystem = site_.filesystem;
-    site_.parameters.omitted_rule = static_cast<uint8_t>(omitted);
+    site_.omitted_rule = omitted;
     ChurnMix growing = kGrowingMix;
     if (filesystem.options.all_recent) growing.hold = mix_.hold = mix_.write = 3;
     for (uint64_t left = 20 + random_() % 100; left > 0; --left) filesystem.change(growing);

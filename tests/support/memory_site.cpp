@@ -78,7 +78,7 @@ MemorySite::Night MemorySite::backUp() {
   SegmentCache cache(*store, repository.sealer());
   Services services{randomName(), repository.sealer(), cache};
   parameters.started = wallClock();
-  const std::unique_ptr<Program> backup = makeBackup(repository, *source, parameters, services);
+  const std::unique_ptr<Program> backup = makeBackup(repository, *source, parameters, services, omitted_rule);
   Night night;
   WatchedProgram program(*this, *backup, night.stages);
   const Stage last = runLocally(program, {}, services, *store);

@@ -28,6 +28,7 @@ class MemorySite {
   const std::unique_ptr<Ledger> ledger = makeMemoryLedger();
   Repository repository;
   BackupParameters parameters;
+  ChurnRule omitted_rule = ChurnRule::kNone;
   // How often the result of a task or of advance() is lost, as in a crash, and it runs again.
   double repeat_share = 0;
   // Whether a task counts as having killed its walkers, so that it is salvaged and not run.

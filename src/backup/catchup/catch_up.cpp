@@ -1,16 +1,11 @@
-// The order of the catch-up's stages. All of it runs on the lead, and may be repeated.
-
 #include "backup/catchup/catch_up.h"
 
-#include "backup/catchup/worker.h"
 #include "base/retry.h"
 #include "engine/partition.h"
 
 namespace sheaf {
 namespace {
 
-// For a table that only one task reads.
-constexpr size_t kDeepestSolitaryInput = 256;
 constexpr int kMostEnrollments = 3;
 
 // The snapshot that the logs were last read for. Even a full run goes on from there, or it would lose
@@ -31,217 +26,56 @@ const Snapshot* predecessor(BackupContext& context, const BackupState& state) {
   return found;
 }
 
-// Takes one step. Most steps plan a stage, which has no tasks if there is nothing to do.
-class Planner {
+void carryIn(Planner& run, const Snapshot& last) {
+  const auto carry = [&](TableId from, TableId to) { addTables(run.stage.tables, {{to, tableOf(last.tables, from)}}); };
+  carry(kCarriedWriters, kDirtyObjects);
+  if (run.state.mode != BackupMode::kLog) return;
+  carry(kRevisitTable, kDirtyObjects);
+  if (run.context.obeys(ChurnRule::kCarryOver)) carry(kCarriedPlaces, kDirtyPlaces);
+}
+
+// Plans a stage that reads the logs.
+class Reading {
  public:
-  Planner(BackupContext& context, Stage& stage, const BackupState& backup, CatchUpState& state)
-      : context_(context), stage_(stage), backup_(backup), state_(state), logs_(context, state.logs) {}
-
-  CatchUp step() {
-    switch (state_.next) {
-      case CatchUpState::kReadEarly:
-        return readEarly() ? CatchUp::kWorking : CatchUp::kGap;
-      case CatchUpState::kReadLate:
-        return readLate() ? CatchUp::kWorking : CatchUp::kGap;
-      case CatchUpState::kCheckEarly:
-        return checkReading(CatchUpState::kRefreshObjects) ? CatchUp::kWorking : CatchUp::kGap;
-      case CatchUpState::kCheckLate:
-        return checkReading(CatchUpState::kFollow) ? CatchUp::kWorking : CatchUp::kGap;
-      case CatchUpState::kReadAgain:
-        return readAgain() ? CatchUp::kWorking : CatchUp::kGap;
-      case CatchUpState::kCheckAgain:
-        return checkReading(CatchUpState::kWeighDirectories) ? CatchUp::kWorking : CatchUp::kGap;
-      case CatchUpState::kFinish:
-        finish();
-        return CatchUp::kDone;
-      default:
-        planJoin();
-        return CatchUp::kWorking;
-    }
+  explicit Reading(Planner& run) : logs(run.context, run.state.catch_up.logs), run_(run), state_(run.state.catch_up) {
+    state_.records_due = 0;
+    state_.to_check.clear();
   }
 
- private:
-  bool obeys(ChurnRule rule) const { return sheaf::obeys(context_.parameters, rule); }
-  bool has(TableId table) const { return hasRows(stage_.tables, table); }
-
-  void carryIn(const Snapshot& last) {
-    const auto carry = [&](TableId from, TableId to) { addTables(stage_.tables, {{to, tableOf(last.tables, from)}}); };
-    carry(kCarriedWriters, kDirtyObjects);
-    if (backup_.mode != BackupMode::kLog) return;
-    carry(kRevisitTable, kDirtyObjects);
-    if (obeys(ChurnRule::kCarryOver)) carry(kCarriedPlaces, kDirtyPlaces);
+  // Counts a gap if there is none to be had.
+  std::optional<Cut> cut() {
+    std::optional<Cut> cut = logs.cut();
+    if (cut) check(*cut);
+    if (!cut) ++run_.stage.counters[std::string(kGapsCounter)];
+    return cut;
   }
 
-  void beginReading(std::vector<Cut> to_check, CatchUpState::Next next) {
-    stage_.name = "reading logs";
-    state_.to_check = std::move(to_check);
-    state_.records_due = counter(stage_.counters, kRecordsCounter);
-    state_.counted = counter(stage_.counters, kGapsCounter);
-    state_.next = next;
+  void check(const Cut& cut) {
+    if (std::ranges::count(state_.to_check, cut) == 0) state_.to_check.push_back(cut);
   }
 
   // What is due comes from the cuts alone, so a stretch that no task covers is noticed.
   void read(const Cut& from, const Cut& to, const std::vector<Stretch>& stretches, uint8_t uses) {
     for (const Stretch& whole : stretchesBetween(from, to)) state_.records_due += whole.to - whole.from;
     for (const Stretch& stretch : stretches) {
-      for (Task& task : digestTasks(context_, {stretch, uses})) stage_.tasks.push_back(std::move(task));
+      for (Task& task : logReadTasks(run_.context, {stretch, uses})) run_.stage.tasks.push_back(std::move(task));
     }
   }
   void read(const Cut& from, const Cut& to, uint8_t uses) { read(from, to, stretchesBetween(from, to), uses); }
 
-  bool readEarly() {
-    const bool walked = backup_.mode != BackupMode::kLog;
-    const LogCopies::Copied copied =
-        walked ? LogCopies(context_, logs_, state_.epoch, state_.opened).stop() : LogCopies::Copied{state_.opened};
-    // Some real instant lies between the two cuts.
-    const std::optional<Cut> first = logs_.cut();
-    const std::optional<Cut> second = obeys(ChurnRule::kTwoCuts) ? logs_.cut() : first;
-    if (!first || !second) return false;
-    state_.first = state_.read = *first;
-    state_.second = *second;
-    beginReading({copied.end, *first, *second}, CatchUpState::kCheckEarly);
-    read(state_.opened, copied.end, copied.stretches, Digest::kDirt | Digest::kWriters);
-    read(copied.end, *first, Digest::kDirt | Digest::kWriters);
-    read(*first, *second, Digest::kDirt);
-    if (const Snapshot* last = predecessor(context_, backup_)) carryIn(*last);
-    return true;
-  }
+  Logs logs;
 
-  // Births come from a further cut than departures. Otherwise a job that creates files on one log and
-  // renames them on another would give every round something to follow.
-  bool readLate() {
-    stage_.tables.erase(kDirtyPlaces);
-    state_.arrivals_stale = true;
-    const std::optional<Cut> departures = logs_.cut();
-    const std::optional<Cut> births = logs_.cut();
-    if (!departures || !births) return false;
-    Cut from = state_.read;
-    beginReading({from, state_.second, *departures, *births}, CatchUpState::kCheckLate);
-    if (state_.follow_rounds == 0) read(std::exchange(from, state_.second), state_.second, Digest::kMoves);
-    read(from, *departures, Digest::kMoves | Digest::kBirths);
-    read(*departures, *births, Digest::kBirths);
-    state_.read = *departures;
-    return true;
-  }
-
-  // What unpinning has looked up holds only for files that have not moved since the last cut.
-  bool readAgain() {
-    stage_.tables.erase(kLateMarks);
-    state_.next = CatchUpState::kWeighDirectories;
-    if (counter(stage_.counters, kLinksCounter) == state_.counted) return true;
-    const std::optional<Cut> end = logs_.cut();
-    if (!end) return false;
-    beginReading({state_.read, *end}, CatchUpState::kCheckAgain);
-    read(state_.read, *end, Digest::kMoves);
-    return true;
-  }
-
-  bool checkReading(CatchUpState::Next next) {
-    if (counter(stage_.counters, kGapsCounter) != state_.counted) return false;
-    state_.to_check.erase(std::unique(state_.to_check.begin(), state_.to_check.end()), state_.to_check.end());
-    for (const Cut& cut : std::exchange(state_.to_check, {})) {
-      if (!logs_.continues(cut)) return false;
-    }
-    const uint64_t handled = counter(stage_.counters, kRecordsCounter);
-    if (handled != state_.records_due) {
-      fail(Fault::kFailed, "{} change log records were handled where {} were due", handled, state_.records_due);
-    }
-    state_.next = next;
-    return true;
-  }
-
-  bool merge(std::initializer_list<TableId> tables) {
-    return planMerges(stage_, tables, inputDepth(context_.services.cache));
-  }
-
-  // Plans tasks over all of a table. If that or those that they look things up in must be merged first, the step comes
-  // again.
-  bool join(const char* name, CatchUpTask kind, TableId table, CatchUpState::Next next,
-            std::initializer_list<TableId> consulted = {}) {
-    stage_.name = name;
-    if (has(table)) {
-      mergeCatalog(stage_, backup_);
-      merge({table});
-      merge(consulted);
-      if (!stage_.tasks.empty()) return false;
-      TableReader input(context_.services.cache, stage_.tables[table]);
-      CatalogView catalog(context_.services.cache, stage_.tables, context_.source.info().root.id);
-      stage_.tasks = sliceTasks(context_, kind, input, catalog, {});
-    }
-    state_.next = next;
-    return true;
-  }
-
-  void planJoin() {
-    switch (state_.next) {
-      case CatchUpState::kRefreshObjects:
-        state_.counted = counter(stage_.counters, "directories");
-        join("refreshing", CatchUpTask::kJoinObjects, kDirtyObjects, CatchUpState::kRefreshNames);
-        break;
-      case CatchUpState::kRefreshNames:
-        stage_.tables.erase(kDirtyObjects);
-        // Listing a known directory again may have added some of them.
-        if (counter(stage_.counters, "directories") != state_.counted) state_.arrivals_stale = true;
-        join("refreshing", CatchUpTask::kJoinNames, kDirtyPlaces, CatchUpState::kReadLate, {kArrivals});
-        break;
-      case CatchUpState::kFollow:
-        state_.counted = counter(stage_.counters, kFollowedCounter);
-        state_.follow_rounds +=
-            join("following", CatchUpTask::kFollow, kLateMarks, CatchUpState::kEndRound, {kDeadObjects});
-        break;
-      case CatchUpState::kEndRound:
-        // A round that read nothing has left every row older than its cut.
-        state_.next = counter(stage_.counters, kFollowedCounter) == state_.counted ? CatchUpState::kApplyRules
-                                                                                   : CatchUpState::kReadLate;
-        break;
-      case CatchUpState::kApplyRules:
-        join("excluding", CatchUpTask::kFindMoved, kMovedDirectories, CatchUpState::kEndRules);
-        break;
-      case CatchUpState::kEndRules:
-        state_.rule_rounds += has(kDirtyPlaces);
-        state_.next = has(kDirtyPlaces) ? CatchUpState::kRefreshNames : CatchUpState::kUnpin;
-        break;
-      default:
-        planSettling();
-    }
-  }
-
-  void planSettling() {
-    stage_.name = "settling";
-    if (state_.next == CatchUpState::kUnpin) {
-      state_.counted = counter(stage_.counters, kLinksCounter);
-      join("settling", CatchUpTask::kUnpin, kLateMarks, CatchUpState::kReadAgain, {kOutlinesTable});
-    } else if (state_.next == CatchUpState::kWeighDirectories) {
-      join("settling", CatchUpTask::kWeighDirectories, kUnsettledDirectories, CatchUpState::kSettleDirectories);
-    } else if (state_.next == CatchUpState::kSettleDirectories) {
-      if (planMerges(stage_, {kWeighedDirectories}, kDeepestSolitaryInput)) return;
-      if (has(kWeighedDirectories)) stage_.tasks = {makeTask(CatchUpTask::kSettleDirectories, Slice{})};
-      state_.next = CatchUpState::kSettleFiles;
-    } else if (!has(kUnsettledFiles)) {
-      state_.next = CatchUpState::kFinish;
-    } else if (!mergeCatalog(stage_, backup_) && !merge({kUnsettledFiles, kClaims, kLateMarks})) {
-      moveTable(stage_.tables, kUnsettledFiles, kClaimants);
-      state_.claim_rounds += join("settling", CatchUpTask::kSettleFiles, kClaimants, CatchUpState::kSettleFiles);
-    }
-  }
-
-  void finish() {
-    if (has(kUnnamed)) addTables(stage_.tables, {{kLooseTable, stage_.tables[kUnnamed]}});
-    stage_.tables.erase(stage_.tables.lower_bound(kFirstCatchUpTable), stage_.tables.lower_bound(kEndOfCatchUpTables));
-  }
-
-  BackupContext& context_;
-  Stage& stage_;
-  const BackupState& backup_;
+ private:
+  Planner& run_;
   CatchUpState& state_;
-  Logs logs_;
 };
 
 }  // namespace
 
 bool openLogs(BackupContext& context, BackupState& state, ByteView resume) {
   ChangeLog& log = *context.source.changeLog();
-  CatchUpState own{.logs = log.logs(), .epoch = randomName()};
+  CatchUpState& own = state.catch_up;
+  own = {.logs = log.logs(), .epoch = randomName()};
   Logs logs(context, own.logs);
   const Snapshot* before = state.gaps == 0 ? predecessor(context, state) : nullptr;
   const Bytes left = before != nullptr ? decode<BackupResume>(before->resume).logs : Bytes();
@@ -257,38 +91,114 @@ bool openLogs(BackupContext& context, BackupState& state, ByteView resume) {
     opened = logs.cut();
   }
   own.opened = *opened;
-  state.catch_up = encode(own);
   return continues;
 }
 
-bool logsHaveGrown(BackupContext& context, const BackupState& state) {
-  const auto own = decode<CatchUpState>(state.catch_up);
-  return Logs(context, own.logs).cut().value_or(own.opened) != own.opened;
-}
-
-CatchUp advanceCatchUp(BackupContext& context, Stage& stage, BackupState& state) {
-  auto own = decode<CatchUpState>(state.catch_up);
-  const CatchUp result = Planner(context, stage, state, own).step();
-  state.catch_up = encode(own);
-  return result;
-}
-
-void accompanyLogs(BackupContext& context, const Stage& /*stage*/, const BackupState& state) {
-  const auto own = decode<CatchUpState>(state.catch_up);
-  // What follows the first cut stays in the logs, for the next run.
-  if (own.next != CatchUpState::kReadEarly || state.mode == BackupMode::kLog) return;
+void copyLogs(BackupContext& context, const BackupState& state) {
+  const CatchUpState& own = state.catch_up;
+  if (state.mode == BackupMode::kLog) return;
   Logs logs(context, own.logs);
   LogCopies(context, logs, own.epoch, own.opened).follow(state.result.sequence);
 }
 
+void readToTheCuts(Planner& run) {
+  CatchUpState& state = run.state.catch_up;
+  run.state.catch_up_began = wallClock();
+  Reading reading(run);
+  LogCopies::Copied copied{state.opened};
+  if (run.state.mode != BackupMode::kLog)
+    copied = LogCopies(run.context, reading.logs, state.epoch, state.opened).stop();
+  reading.check(copied.end);
+  // Some real instant lies between the two cuts.
+  const std::optional<Cut> first = reading.cut();
+  const std::optional<Cut> second = run.context.obeys(ChurnRule::kTwoCuts) ? reading.cut() : first;
+  if (!first || !second) return;
+  state.first = state.read = *first;
+  state.second = *second;
+  reading.read(state.opened, copied.end, copied.stretches, LogRead::kChanges | LogRead::kWriters);
+  reading.read(copied.end, *first, LogRead::kChanges | LogRead::kWriters);
+  reading.read(*first, *second, LogRead::kChanges);
+  if (const Snapshot* last = predecessor(run.context, run.state)) carryIn(run, *last);
+}
+
+// Births come from a further cut than departures. Otherwise a job that creates files on one log and
+// renames them on another would give every round something to follow.
+void readLateRecords(Planner& run) {
+  CatchUpState& state = run.state.catch_up;
+  state.arrivals_stale = true;
+  Reading reading(run);
+  reading.check(state.read);
+  reading.check(state.second);
+  const std::optional<Cut> departures = reading.cut();
+  const std::optional<Cut> births = reading.cut();
+  if (!departures || !births) return;
+  if (state.follow_rounds == 0) {
+    reading.read(state.first, state.second, LogRead::kMoves);
+    state.read = state.second;
+  }
+  reading.read(state.read, *departures, LogRead::kMoves | LogRead::kBirths);
+  reading.read(*departures, *births, LogRead::kBirths);
+  state.read = *departures;
+}
+
+void readMovesSinceRanking(Planner& run) {
+  const Cut& from = run.state.catch_up.read;
+  Reading reading(run);
+  reading.check(from);
+  if (const std::optional<Cut> end = reading.cut()) reading.read(from, *end, LogRead::kMoves);
+}
+
+bool foundGap(Planner& run) {
+  const CatchUpState& state = run.state.catch_up;
+  Logs logs(run.context, state.logs);
+  if (run.added(kGapsCounter) > 0) return true;
+  if (!std::ranges::all_of(state.to_check, [&](const Cut& cut) { return logs.continues(cut); })) return true;
+  if (run.added(kRecordsCounter) == state.records_due) return false;
+  fail(Fault::kFailed, "{} change log records were handled where {} were due", run.added(kRecordsCounter),
+       state.records_due);
+}
+
+void planJoin(Planner& run, CatchUpTask kind) {
+  TableReader input(run.cache, run.stage.tables[inputTable(kind)]);
+  CatalogView catalog(run.cache, run.stage.tables, run.context.source.info().root.id);
+  run.stage.tasks = sliceTasks(run.context, kind, input, catalog, {});
+}
+
+void endRefreshingObjects(Planner& run) {
+  // Listing a known directory again may have added some of them.
+  if (run.added("directories") > 0) run.state.catch_up.arrivals_stale = true;
+}
+
+void endFollowing(Planner& run) { ++run.state.catch_up.follow_rounds; }
+
+bool followedAny(Planner& run) { return run.added(kFollowedCounter) > 0; }
+
+void endExcluding(Planner& run) { run.state.catch_up.rule_rounds += run.has(kDirtyPlaces); }
+
+void endRanking(Planner& run) { run.stage.tables.erase(kLateMarks); }
+
+bool lookedUpNoLinks(Planner& run) { return run.added(kLinksCounter) == 0; }
+
+void planSettlingDirectories(Planner& run) { run.stage.tasks = {makeTask(CatchUpTask::kSettleDirectories, Slice{})}; }
+
+void planSettlingFiles(Planner& run) {
+  ++run.state.catch_up.claim_rounds;
+  planJoin(run, CatchUpTask::kSettleFiles);
+}
+
+void endCatchUp(Planner& run) {
+  Tables& tables = run.stage.tables;
+  if (run.has(kUnnamed)) addTables(tables, {{kOrphanTable, tables[kUnnamed]}});
+  tables.erase(tables.lower_bound(kFirstCatchUpTable), tables.lower_bound(kEndOfCatchUpTables));
+}
+
 Bytes resumeLogs(BackupContext& context, const BackupState& state) {
-  const auto own = decode<CatchUpState>(state.catch_up);
-  SHEAF_ASSERT(own.next == CatchUpState::kFinish);
+  const CatchUpState& own = state.catch_up;
   return context.source.changeLog()->persistent() ? encode(LogsResume{own.logs, own.first}) : Bytes();
 }
 
 void concludeLogs(BackupContext& context, const BackupState& state) {
-  const auto own = decode<CatchUpState>(state.catch_up);
+  const CatchUpState& own = state.catch_up;
   ChangeLog& log = *context.source.changeLog();
   if (!log.persistent()) {
     log.withdraw(context.parameters.reader);

@@ -1,36 +1,50 @@
 #pragma once
 
-// The change-log side of a backup. It is used only while `state.logged`, and keeps its own state in
-// `state.catch_up`, its tasks from kFirstCatchUpKind and its tables from kFirstCatchUpTable.
+// The change-log side of a backup: its rows in the table of stages, and its dealings with the logs before and after.
+// All of it runs on the lead, only while `state.logged`, and may be repeated.
 
-#include "backup/visitor.h"
+#include "backup/catchup/worker.h"
+#include "backup/planner.h"
 
 namespace sheaf {
 
 // Opens the run, or opens it anew after a gap: registers and notes the positions. `resume` is the
 // base's BackupResume::logs, or empty if the run walks anyway. True if the logs continue from there.
 bool openLogs(BackupContext& context, BackupState& state, ByteView resume);
-// Whether anything was logged since the position at which they were opened.
-bool logsHaveGrown(BackupContext& context, const BackupState& state);
+// Beside the walk: copies the logs into the store, and clears them.
+void copyLogs(BackupContext& context, const BackupState& state);
 
-enum class CatchUp : uint8_t {
-  kWorking,  // `stage` has its name and tasks; with no tasks it is called again at once
-  kDone,     // the catalog is a tree, once what dropIfNameless() was given has been dropped
-  kGap,      // the run starts over as a rescan, without the catch-up's tables
-};
+// Takes the two cuts, and reads the records from the opening to the second.
+void readToTheCuts(Planner& run);
+// Reads on from the first cut, or from where the last round stopped.
+void readLateRecords(Planner& run);
+// What ranking has looked up holds only for files that have not moved since.
+void readMovesSinceRanking(Planner& run);
+// After each of those three.
+bool foundGap(Planner& run);
 
-// Called once the walk, if any, is over, and again after each of its stages.
-CatchUp advanceCatchUp(BackupContext& context, Stage& stage, BackupState& state);
+// Tasks of that kind for all of their input.
+void planJoin(Planner& run, CatchUpTask kind);
+template <CatchUpTask Kind>
+void planJoin(Planner& run) {
+  planJoin(run, Kind);
+}
 
-// Runs the catch-up's tasks. Its width is not asked: weigh tasks against SourceInfo::width.
-std::unique_ptr<Worker> makeCatchUpWorker(BackupContext& context, const Stage& stage, const BackupState& state,
-                                          Visitor& visitor, ObjectSink& sink);
+void endRefreshingObjects(Planner& run);
+void endFollowing(Planner& run);
+// A round that read nothing has left every row older than its cut.
+bool followedAny(Planner& run);
+void endExcluding(Planner& run);
+void endRanking(Planner& run);
+bool lookedUpNoLinks(Planner& run);
+void planSettlingDirectories(Planner& run);
+void planSettlingFiles(Planner& run);
+// The catalog is a tree, once the orphans have been dropped.
+void endCatchUp(Planner& run);
 
-// Program::accompany(), for every stage.
-void accompanyLogs(BackupContext& context, const Stage& stage, const BackupState& state);
 // BackupResume::logs of the new snapshot.
 Bytes resumeLogs(BackupContext& context, const BackupState& state);
-// Once the snapshot is published. Bears repeating.
+// Once the snapshot is published.
 void concludeLogs(BackupContext& context, const BackupState& state);
 
 }  // namespace sheaf

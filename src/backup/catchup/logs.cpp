@@ -171,4 +171,9 @@ void LogCopies::removeAll(BackupContext& context) {
   store.remove(keys);
 }
 
+bool logsHaveGrown(BackupContext& context, const BackupState& state) {
+  const CatchUpState& own = state.catch_up;
+  return Logs(context, own.logs).cut().value_or(own.opened) != own.opened;
+}
+
 }  // namespace sheaf

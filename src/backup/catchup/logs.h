@@ -6,9 +6,6 @@
 
 namespace sheaf {
 
-// One position in each log.
-using Cut = std::vector<LogPosition>;
-
 // Records [from, to) of one log.
 struct Stretch {
   uint32_t log = 0;
@@ -76,5 +73,8 @@ class LogCopies {
   std::string folder_;
   Cut opened_;
 };
+
+// Whether anything was logged since the position at which the logs were opened.
+bool logsHaveGrown(BackupContext& context, const BackupState& state);
 
 }  // namespace sheaf

@@ -1,14 +1,12 @@
 #include "backup/catchup/marks.h"
 
-#include "backup/catchup/catch_up.h"
-
 namespace sheaf {
 namespace {
 
 // The byte after the id, in kDirtyObjects. Writers sort in the order in which they are summed.
-enum DirtPart : uint8_t { kFlags, kWritersBefore, kWritersInLog };
+enum KeyPart : uint8_t { kFlags, kWritersBefore, kWritersInLog };
 
-Bytes dirtKey(ObjectId id, DirtPart part) { return idKey(id) + static_cast<char>(part); }
+Bytes changesKey(ObjectId id, KeyPart part) { return idKey(id) + static_cast<char>(part); }
 
 // Of equal keys the greater value wins, so earlier times must be greater.
 constexpr uint64_t kSecondsMask = ~uint64_t{0} >> 1;
@@ -32,7 +30,7 @@ void failLookup(Step& step, const Place& place, const std::optional<NameRow>& ol
   if (old && !old->excluded) markLate(step, old->id, {LateMark::kDoubted, place});
 }
 
-void Dirt::add(ByteView key, ByteView value) {
+void ObjectChanges::add(ByteView key, ByteView value) {
   if (key.size() == kIdBytes) {
     flags |= kChanged | kRevisited;
   } else if (key[kIdBytes] == kFlags) {
@@ -44,18 +42,18 @@ void Dirt::add(ByteView key, ByteView value) {
 }
 
 void markObject(Step& step, ObjectId id, uint8_t flags) {
-  step.put(kDirtyObjects, dirtKey(id, kFlags) + static_cast<char>(flags), {});
+  step.put(kDirtyObjects, changesKey(id, kFlags) + static_cast<char>(flags), {});
 }
 
 void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Writers& writers) {
-  Bytes key = dirtKey(id, kWritersInLog);
+  Bytes key = changesKey(id, kWritersInLog);
   Encoder(key).fixed32(log);
   Encoder(key).fixed64(index);
   step.put(kDirtyObjects, key, encode(writers));
 }
 
 void carryWriters(Step& step, ObjectId id, int64_t count) {
-  step.put(kCarriedWriters, dirtKey(id, kWritersBefore), encode(Writers{count, 0}));
+  step.put(kCarriedWriters, changesKey(id, kWritersBefore), encode(Writers{count, 0}));
 }
 
 std::optional<Arrival> arrivalOf(TableReader& arrivals, ObjectId id) {

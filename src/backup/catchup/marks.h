@@ -13,29 +13,28 @@ constexpr TableId kCarriedPlaces = kFirstCarriedCatchUpTable;
 constexpr TableId kCarriedWriters = kFirstCarriedCatchUpTable + 1;
 
 enum : TableId {
-  // What the records up to the second cut say of each object. See Dirt.
+  // What the records up to the second cut say of each object. See ObjectChanges.
   kDirtyObjects = kFirstCatchUpTable,
   // placeKey(), and then perhaps an id whose backlink claims the place: names to look up again.
   kDirtyPlaces,
-  // What the records after the first cut say of each object. See LateMark. Once objects are unpinned, it holds only
+  // What the records after the first cut say of each object. See LateMark. Once places are ranked, it holds only
   // what has been logged since.
   kLateMarks,
   // idKey(): objects that left a listed directory, and were gone before they could be opened.
   kDeadObjects,
   // idKey(): directories below which the exclude rules must be applied again, or whose cache tag has changed.
   kMovedDirectories,
-  // placeKey() of a choice, id -> Mover: objects that need a place. In this order their lookups and
-  // their ancestors share pages. The files that a round leaves are the next one's claimants.
+  // placeKey() of a choice, id -> MovedObject: objects that need a place. In this order their lookups and
+  // their ancestors share pages.
   kUnsettledDirectories,
   kUnsettledFiles,
-  kClaimants,
-  // idKey() -> Mover, with its prospects.
-  kWeighedDirectories,
+  // idKey() -> MovedObject, with its statuses.
+  kCheckedDirectories,
   // placeKey(), priority, id: files that ask for a free name. The first row of a place wins it.
   kClaims,
   // idKey() -> Arrival: objects that took a name. It spares lookups the catalog.
   kArrivals,
-  // Rows for kLooseTable, kept back because nothing is dropped before all is settled.
+  // Rows for kOrphanTable, kept back because nothing is dropped before all is settled.
   kUnnamed,
   // idKey(): directories that got or lost a cache tag after the first cut.
   kLateTags,
@@ -58,7 +57,7 @@ struct Writers {
 };
 
 // The sum of one object's rows in kDirtyObjects.
-struct Dirt {
+struct ObjectChanges {
   enum Flag : uint8_t {
     kChanged = 1,
     kLostName = 2,
@@ -94,8 +93,8 @@ inline void markNamed(Step& step, ObjectId id) { step.put(kUnnamed, idKey(id), "
 struct LateMark {
   enum Kind : uint8_t {
     kNewborn,
-    kHeir,      // it holds the name of a file that died unread
-    kDeparted,  // by a record
+    kSuccessor,  // it holds the name of a file that died unread
+    kDeparted,   // by a record
     kArrived,
     kDoubted,   // the catalog has this name, and looking it up failed
     kKnown,     // an earlier round found it in the catalog
@@ -112,27 +111,27 @@ void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin = {
 LateMark parseLateMark(ByteView key, ByteView value);
 
 // What the catalog says of a place while no directory that moved has one.
-struct Prospect {
+struct PlaceStatus {
   bool taken = false;
   ObjectId top;  // Ancestry::top() of its parent
 };
 
-struct Mover {
+struct MovedObject {
   FileType type = FileType::kUnknown;
   bool newborn = false;
   bool empty = false;  // it has no contents from this run
   bool doubted = false;
-  std::vector<Place> choices;       // places that it had, the best first
-  std::vector<Prospect> prospects;  // of a directory's choices
+  std::vector<Place> choices;         // places that it had, the best first
+  std::vector<PlaceStatus> statuses;  // of a directory's choices
   // The rest is for files.
-  std::vector<ObjectId> homes;    // the directories of names that no late record touched
-  uint64_t links = 1;             // it gets no more names than its record counts
-  uint64_t held = 1;              // of several links: the first so many choices are its names between the cuts
-  uint64_t names = 0;             // that it has
-  std::vector<uint64_t> claimed;  // the choices that the round before asked for
-  uint64_t next = 0;              // the first that is untried
-  bool looked_up = false;         // `held` is right only if it has not moved since
-  bool unsure = false;            // two of its names may be one link
+  std::vector<ObjectId> fixed_parents;  // the directories of names that no late record touched
+  uint64_t links = 1;                   // it gets no more names than its record counts
+  uint64_t held = 1;                    // of several links: the first so many choices are its names between the cuts
+  uint64_t names = 0;                   // that it has
+  std::vector<uint64_t> claimed;        // the choices that the round before asked for
+  uint64_t next = 0;                    // the first that is untried
+  bool looked_up = false;               // `held` is right only if it has not moved since
+  bool unsure = false;                  // two of its names may be one link
 };
 
 }  // namespace sheaf

@@ -1,7 +1,6 @@
 // Brings the names that the records up to the second cut mention up to date.
 
 #include "backup/catchup/worker.h"
-#include "backup/walk/walk.h"
 
 namespace sheaf {
 namespace {
@@ -55,7 +54,7 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
   const Bytes rules = row.type == FileType::kRegular ? Bytes() : tools.ruleState(dirty.place);
   // One that has moved here may be open since before the log.
   const bool watched = arrival && arrival->born;
-  const std::optional<FileType> type = tools.visitor.visit({row.id, row.type, nullptr, rules, watched}, step);
+  const std::optional<FileType> type = visitObject(tools.walk, {row.id, row.type, nullptr, rules, watched}, step);
   return type ? std::optional(NameRow{row.id, *type}) : std::nullopt;
 }
 

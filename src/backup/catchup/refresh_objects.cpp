@@ -1,7 +1,6 @@
 // Brings the objects that the records up to the second cut mention up to date.
 
 #include "backup/catchup/worker.h"
-#include "backup/walk/walk.h"
 
 namespace sheaf {
 namespace {
@@ -23,24 +22,25 @@ bool seekListed(Cursor& objects, ObjectId id) {
 
 // Only a record that moves an object can make one of its names wrong.
 void markMoved(const CatchUpTools& tools, const DirtyObject& object, Cursor& objects, Step& step) {
-  const Outline outline = readOutline(objects, *object.record);
-  if (tools.obeys(ChurnRule::kRecheckOldRows)) {
-    for (const Place& place : outline.places) step.put(kDirtyPlaces, placeKey(place) + idKey(object.id), {});
+  const ObjectSummary summary = readSummary(objects, *object.record);
+  if (tools.context.obeys(ChurnRule::kRecheckOldRows)) {
+    for (const Place& place : summary.places) step.put(kDirtyPlaces, placeKey(place) + idKey(object.id), {});
   }
-  if (object.dirt.flags & Dirt::kLostName) noteOutline(step, object.id, outline);
+  if (object.changes.flags & ObjectChanges::kLostName) noteSummary(step, object.id, summary);
   tools.notePathChanged(object.id, object.record->attributes.type, step);
 }
 
 // Whether its directory is a cache is decided again along with the name.
 void markIfCacheTag(const CatchUpTools& tools, const DirtyObject& object, Cursor& objects, Step& step) {
-  for (const Place& place : readOutline(objects, *object.record).places) {
+  for (const Place& place : readSummary(objects, *object.record).places) {
     if (tools.isCacheTag(place)) step.put(kDirtyPlaces, placeKey(place), {});
   }
 }
 
 // An object that only lost its last name is not worth a call.
 bool needsCapture(const ObjectRecord& record, uint8_t flags) {
-  return flags != Dirt::kLostName || (record.attributes.links > 1 && record.attributes.type != FileType::kDirectory);
+  return flags != ObjectChanges::kLostName ||
+         (record.attributes.links > 1 && record.attributes.type != FileType::kDirectory);
 }
 
 // What the catalog has must not pass for tonight's.
@@ -54,14 +54,14 @@ void markOld(const DirtyObject& object, const Note& why, Step& step) {
 void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
   const ObjectRecord& record = *object.record;
   const FileType type = record.attributes.type;
-  Visitor::Visit visit{object.id, type, &record, {}, !(object.dirt.flags & Dirt::kRevisited), object.listed};
+  Visit visit{object.id, type, &record, {}, !(object.changes.flags & ObjectChanges::kRevisited), object.listed};
   const bool may_list = !object.listed || record.old;
   if (type == FileType::kDirectory && may_list && tools.rules_depend_on_path) {
     if (const std::set<Bytes> states = tools.ancestry.states(object.id); !states.empty()) visit.rules = *states.begin();
   }
-  if (tools.visitor.visit(visit, step)) {
-    if (object.dirt.writers.open() > 0) carryWriters(step, object.id, object.dirt.writers.open());
-  } else if (object.dirt.flags & Dirt::kChanged) {
+  if (visitObject(tools.walk, visit, step)) {
+    if (object.changes.writers.open() > 0) carryWriters(step, object.id, object.changes.writers.open());
+  } else if (object.changes.flags & ObjectChanges::kChanged) {
     // If it died late it keeps a name.
     markOld(object, {.reason = Note::kVanished, .id = object.id}, step);
   }
@@ -81,19 +81,20 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
       step.spawn(makeTask(CatchUpTask::kJoinObjects, rest, taskWeight(tools.context)));
       break;
     }
-    for (const BatchRow& row : group) object.dirt.add(row.key, row.value);
+    for (const BatchRow& row : group) object.changes.add(row.key, row.value);
     object.record = seekRecord(objects, object.id);
     const size_t record_bytes = object.record ? objects.row()->value.size() : 0;
     const auto type = object.record ? std::optional(object.record->attributes.type) : std::nullopt;
-    if (object.dirt.flags & Dirt::kTookName) {
-      step.put(kArrivals, idKey(object.id), encode(Arrival{type, (object.dirt.flags & Dirt::kBorn) != 0}));
+    if (object.changes.flags & ObjectChanges::kTookName) {
+      step.put(kArrivals, idKey(object.id), encode(Arrival{type, (object.changes.flags & ObjectChanges::kBorn) != 0}));
     }
-    if (object.record && (object.dirt.flags & (Dirt::kLostName | Dirt::kTookName))) {
+    if (object.record && (object.changes.flags & (ObjectChanges::kLostName | ObjectChanges::kTookName))) {
       markMoved(tools, object, objects, step);
     } else if (type == FileType::kRegular && tools.context.parameters.exclude_caches) {
       markIfCacheTag(tools, object, objects, step);
     }
-    if (object.record ? !needsCapture(*object.record, object.dirt.flags) : object.dirt.writers.open() == 0) continue;
+    if (object.record ? !needsCapture(*object.record, object.changes.flags) : object.changes.writers.open() == 0)
+      continue;
     object.listed = type == FileType::kDirectory && seekListed(objects, object.id);
     batch.push_back(std::move(object));
     bytes += record_bytes;
@@ -108,12 +109,12 @@ void captureAgain(CatchUpTools& tools, const std::vector<DirtyObject>& objects, 
   tools.fanOut(objects.size(), [&](size_t i) {
     if (objects[i].record) return captureKnown(tools, objects[i], step);
     // It is new, or may come into the tree while it is open. Its close may never be logged if it dies.
-    if (tools.probe(objects[i].id)) carryWriters(step, objects[i].id, objects[i].dirt.writers.open());
+    if (tools.probe(objects[i].id)) carryWriters(step, objects[i].id, objects[i].changes.writers.open());
   });
 }
 
 void giveUp(CatchUpTools& /*tools*/, const DirtyObject& object, Step& step) {
-  if (object.dirt.writers.open() > 0) carryWriters(step, object.id, object.dirt.writers.open());
+  if (object.changes.writers.open() > 0) carryWriters(step, object.id, object.changes.writers.open());
   if (!object.record) return;
   markOld(object, {.reason = Note::kUnreadable, .id = object.id, .error = kKilledWalker.error}, step);
   step.put(kRevisitTable, idKey(object.id), encode(object.record->attributes.type));

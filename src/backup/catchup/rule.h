@@ -1,11 +1,11 @@
 #pragma once
 
-#include "backup/state.h"
+#include <cstdint>
 
 namespace sheaf {
 
-// The rules of docs/churn.md that only rare interleavings need. A test leaves one out through
-// BackupParameters::omitted_rule, to show that its checks would notice; no command sets that.
+// The rules of docs/churn.md that only rare interleavings need. A test leaves one out, to show that its
+// checks would notice. No command does, and it is never stored.
 enum class ChurnRule : uint8_t {
   kNone,
   kTwoCuts,
@@ -13,11 +13,7 @@ enum class ChurnRule : uint8_t {
   kCarryOver,
   kFollowDepartures,
   kKeepDeadParents,
-  kUnpinMovedDirectories,
+  kDoubtMovedDirectories,
 };
-
-inline bool obeys(const BackupParameters& parameters, ChurnRule rule) {
-  return parameters.omitted_rule != static_cast<uint8_t>(rule);
-}
 
 }  // namespace sheaf

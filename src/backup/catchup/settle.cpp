@@ -24,15 +24,15 @@ void giveName(Step& step, const Place& place, const NameRow& row) {
 }
 
 // Stores the object as name~id, shortened to what filesystems take, and lists it.
-void putRenamed(CatalogView& catalog, ObjectId id, const Mover& mover, const Place& wanted, Step& step) {
+void putRenamed(CatalogView& catalog, ObjectId id, const MovedObject& moved, const Place& wanted, Step& step) {
   Place place;
   for (Bytes suffix = "~" + formatId(id); place.name.empty() || taken(catalog, place); suffix.insert(0, "~")) {
     place = {wanted.parent, wanted.name.substr(0, kLongestName - suffix.size()) + suffix};
   }
-  giveName(step, place, {id, mover.type});
+  giveName(step, place, {id, moved.type});
   putNote(step, {.reason = Note::kRenamed, .id = id, .place = place});
   // The next run corrects the others when it reads their records again.
-  if (mover.doubted) carryPlace(step, place);
+  if (moved.doubted) carryPlace(step, place);
 }
 
 // One choice of one directory. The least is tried first.
@@ -50,10 +50,10 @@ ObjectId winnerOf(CatchUpTools& tools, const Place& place) {
 }
 
 // Files that have no name go first, then those with contents, and of those the ones that the snapshot must hold.
-void claim(ObjectId id, const Mover& mover, uint64_t choice, Step& step) {
-  Bytes key = placeKey(mover.choices[choice]);
+void claim(ObjectId id, const MovedObject& moved, uint64_t choice, Step& step) {
+  Bytes key = placeKey(moved.choices[choice]);
   Encoder out(key);
-  out.byte(4 * (mover.names > 0) + 2 * mover.empty + mover.newborn);
+  out.byte(4 * (moved.names > 0) + 2 * moved.empty + moved.newborn);
   out.fixed64(choice);
   step.put(kClaims, key + idKey(id), {});
 }
@@ -61,9 +61,9 @@ void claim(ObjectId id, const Mover& mover, uint64_t choice, Step& step) {
 bool usable(CatchUpTools& tools, const Place& place) { return place.parent && tools.ancestry.reached(place.parent); }
 
 // A place that it has got is no choice any more.
-void useChoice(Mover& mover, Place& place) {
+void useChoice(MovedObject& moved, Place& place) {
   place = {};
-  ++mover.names;
+  ++moved.names;
 }
 
 uint64_t liveLinks(CatchUpTools& tools, ObjectId id) {
@@ -72,70 +72,70 @@ uint64_t liveLinks(CatchUpTools& tools, ObjectId id) {
 }
 
 // Its places are all taken. Only links that still exist are worth an odd name.
-void renameRest(CatchUpTools& tools, ObjectId id, Mover& mover, Step& step) {
+void renameRest(CatchUpTools& tools, ObjectId id, MovedObject& moved, Step& step) {
   std::optional<uint64_t> live;
-  for (Place& place : mover.choices) {
-    if (mover.names >= mover.links || !usable(tools, place)) continue;
+  for (Place& place : moved.choices) {
+    if (moved.names >= moved.links || !usable(tools, place)) continue;
     if (!live) live = liveLinks(tools, id);
-    if (mover.names >= *live) return;
-    putRenamed(tools.catalog, id, mover, place, step);
-    useChoice(mover, place);
+    if (moved.names >= *live) return;
+    putRenamed(tools.catalog, id, moved, place, step);
+    useChoice(moved, place);
   }
 }
 
-void settleFile(CatchUpTools& tools, ObjectId id, Mover mover, Step& step) {
-  if (mover.next == 0 && mover.links > 1) {
-    const bool moved = mover.looked_up && tools.table(kLateMarks).scan(prefixRange(idKey(id))).row() != nullptr;
-    mover.unsure |= moved;
-    if (!moved && mover.held < mover.choices.size()) mover.choices.resize(mover.held);
+void settleFile(CatchUpTools& tools, ObjectId id, MovedObject moved, Step& step) {
+  if (moved.next == 0 && moved.links > 1) {
+    const bool moved_since = moved.looked_up && tools.table(kLateMarks).scan(prefixRange(idKey(id))).row() != nullptr;
+    moved.unsure |= moved_since;
+    if (!moved_since && moved.held < moved.choices.size()) moved.choices.resize(moved.held);
     // The record's count may be from before the run, if the file could not be read again.
-    if (mover.unsure) mover.links = std::clamp<uint64_t>(liveLinks(tools, id), 1, mover.links);
+    if (moved.unsure) moved.links = std::clamp<uint64_t>(liveLinks(tools, id), 1, moved.links);
   }
-  for (const ObjectId home : std::exchange(mover.homes, {})) mover.names += tools.ancestry.reached(home);
-  for (const uint64_t choice : std::exchange(mover.claimed, {})) {
-    Place& place = mover.choices[choice];
+  for (const ObjectId parent : std::exchange(moved.fixed_parents, {})) moved.names += tools.ancestry.reached(parent);
+  for (const uint64_t choice : std::exchange(moved.claimed, {})) {
+    Place& place = moved.choices[choice];
     if (winnerOf(tools, place) != id) continue;
-    giveName(step, place, {id, mover.type});
-    useChoice(mover, place);
+    giveName(step, place, {id, moved.type});
+    useChoice(moved, place);
   }
-  const size_t end = tools.state.claim_rounds < kMostClaimRounds ? mover.choices.size() : 0;
-  for (; mover.next < end && mover.names + mover.claimed.size() < mover.links; ++mover.next) {
-    const Place& place = mover.choices[mover.next];
+  const size_t end = tools.state.claim_rounds < kMostClaimRounds ? moved.choices.size() : 0;
+  for (; moved.next < end && moved.names + moved.claimed.size() < moved.links; ++moved.next) {
+    const Place& place = moved.choices[moved.next];
     if (!usable(tools, place) || taken(tools.catalog, place) || winnerOf(tools, place)) continue;
-    claim(id, mover, mover.next, step);
-    mover.claimed.push_back(mover.next);
+    claim(id, moved, moved.next, step);
+    moved.claimed.push_back(moved.next);
   }
-  if (!mover.claimed.empty()) {
-    step.put(kUnsettledFiles, placeKey(mover.choices[mover.claimed[0]]) + idKey(id), encode(mover));
+  if (!moved.claimed.empty()) {
+    step.put(kUnsettledFiles, placeKey(moved.choices[moved.claimed[0]]) + idKey(id), encode(moved));
     return;
   }
-  if (!mover.newborn) renameRest(tools, id, mover, step);
-  if (mover.unsure && mover.names > 1) putNote(step, {.reason = Note::kStillChanging, .id = id});
+  if (!moved.newborn) renameRest(tools, id, moved, step);
+  if (moved.unsure && moved.names > 1) putNote(step, {.reason = Note::kStillChanging, .id = id});
 }
 
 }  // namespace
 
-void weighDirectories(CatchUpTools& tools, Rows rows, Step& step) {
+void checkPlaces(CatchUpTools& tools, Rows rows, Step& step) {
   tools.fanOut(rows.size(), [&](size_t i) {
-    auto mover = decode<Mover>(rows[i].value);
-    mover.prospects.resize(mover.choices.size());
-    parallelFor(mover.choices.size(), kChoicesAtOnce, [&](size_t rank) {
-      const Place& place = mover.choices[rank];
-      mover.prospects[rank] = {taken(tools.catalog, place), tools.ancestry.top(place.parent)};
+    auto moved = decode<MovedObject>(rows[i].value);
+    moved.statuses.resize(moved.choices.size());
+    parallelFor(moved.choices.size(), kChoicesAtOnce, [&](size_t rank) {
+      const Place& place = moved.choices[rank];
+      moved.statuses[rank] = {taken(tools.catalog, place), tools.ancestry.top(place.parent)};
     });
-    step.put(kWeighedDirectories, idKey(parsePlaceKey(rows[i].key).second), encode(mover));
+    step.put(kCheckedDirectories, idKey(parsePlaceKey(rows[i].key).second), encode(moved));
   });
 }
 
 void settleDirectories(CatchUpTools& tools, Step& step) {
-  std::map<ObjectId, Mover> movers;
+  std::map<ObjectId, MovedObject> directories;
   // An option opens once the nameless directory that it hangs from has been placed.
   std::map<ObjectId, std::vector<Option>> waiting;
-  for (Cursor cursor = tools.table(kWeighedDirectories).scan({}); cursor.row() != nullptr; cursor.next()) {
+  for (Cursor cursor = tools.table(inputOf(kCheckedDirectories)).scan({}); cursor.row() != nullptr; cursor.next()) {
     const ObjectId id = keyId(cursor.row()->key);
-    const Mover& mover = movers[id] = decode<Mover>(cursor.row()->value);
-    for (size_t rank = 0; rank < mover.prospects.size(); ++rank) {
-      waiting[mover.prospects[rank].top].push_back({mover.prospects[rank].taken, rank, id});
+    const MovedObject& moved = directories[id] = decode<MovedObject>(cursor.row()->value);
+    for (size_t rank = 0; rank < moved.statuses.size(); ++rank) {
+      waiting[moved.statuses[rank].top].push_back({moved.statuses[rank].taken, rank, id});
     }
   }
 
@@ -149,10 +149,10 @@ void settleDirectories(CatchUpTools& tools, Step& step) {
   for (reach(tools.catalog.root); !open.empty(); yieldIfBusy()) {
     const Option option = open.top();
     open.pop();
-    const Place& place = movers.at(option.id).choices[option.rank];
+    const Place& place = directories.at(option.id).choices[option.rank];
     if (placed.contains(option.id)) continue;
     if (option.taken) {
-      putRenamed(tools.catalog, option.id, movers.at(option.id), place, step);
+      putRenamed(tools.catalog, option.id, directories.at(option.id), place, step);
     } else if (given.insert(place).second) {
       giveName(step, place, {option.id, FileType::kDirectory});
     } else {
@@ -165,7 +165,7 @@ void settleDirectories(CatchUpTools& tools, Step& step) {
 
 void settleFiles(CatchUpTools& tools, Rows rows, Step& step) {
   tools.fanOut(rows.size(), [&](size_t i) {
-    settleFile(tools, parsePlaceKey(rows[i].key).second, decode<Mover>(rows[i].value), step);
+    settleFile(tools, parsePlaceKey(rows[i].key).second, decode<MovedObject>(rows[i].value), step);
   });
 }
 

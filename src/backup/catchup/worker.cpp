@@ -19,7 +19,7 @@ constexpr std::array<size_t, 2> kMostJoins{64, 16};
 constexpr size_t kLeastPieceRows = 512;
 // Following also captures, though seldom.
 constexpr size_t kFollowRows = 8192;
-constexpr size_t kUnpinRows = 2048;
+constexpr size_t kRankRows = 2048;
 constexpr size_t kSettleRows = 256;
 constexpr size_t kMostPieces = 256;
 // A task's join waits for the store, so a walker runs several. But it also takes the CPU, so a walker
@@ -36,28 +36,20 @@ struct SliceKind {
   size_t batch_rows = kBatchRows;
 };
 
-SliceKind sliceKind(CatchUpTask kind) {
-  switch (kind) {
-    case CatchUpTask::kJoinObjects:
-      return {kDirtyObjects, kIdBytes, joinObjects, joinObjects, &CatalogView::objects, kJoinRows};
-    case CatchUpTask::kJoinNames:
-      return {kDirtyPlaces, 0, joinNames, joinNames, &CatalogView::names, kJoinRows};
-    case CatchUpTask::kFollow:
-      return {kLateMarks, kIdBytes, followDepartures, giveUpDepartures, &CatalogView::objects, kFollowRows};
-    case CatchUpTask::kFindMoved:
-      return {kMovedDirectories, kIdBytes, findMoved};
-    case CatchUpTask::kApplyRules:
-      return {kNamesTable, 0, applyRules};
-    case CatchUpTask::kUnpin:
-      return {kLateMarks, kIdBytes, unpin, unpin, nullptr, kUnpinRows};
-    case CatchUpTask::kSettleFiles:
-      return {kClaimants, 0, settleFiles, settleFiles, &CatalogView::names, kSettleRows};
-    case CatchUpTask::kWeighDirectories:
-      return {kUnsettledDirectories, 0, weighDirectories, weighDirectories, &CatalogView::names, kSettleRows};
-    default:
-      Decoder::malformed();
-  }
-}
+const std::map<CatchUpTask, SliceKind> kSliceKinds = {
+    {CatchUpTask::kJoinObjects,
+     {inputOf(kDirtyObjects), kIdBytes, joinObjects, joinObjects, &CatalogView::objects, kJoinRows}},
+    {CatchUpTask::kJoinNames, {inputOf(kDirtyPlaces), 0, joinNames, joinNames, &CatalogView::names, kJoinRows}},
+    {CatchUpTask::kFollow,
+     {kLateMarks, kIdBytes, followDepartures, giveUpDepartures, &CatalogView::objects, kFollowRows}},
+    {CatchUpTask::kFindMoved, {kMovedDirectories, kIdBytes, findMoved}},
+    {CatchUpTask::kApplyRules, {kNamesTable, 0, applyRules}},
+    {CatchUpTask::kRankPlaces, {kLateMarks, kIdBytes, rankPlaces, rankPlaces, nullptr, kRankRows}},
+    {CatchUpTask::kSettleFiles,
+     {inputOf(kUnsettledFiles), 0, settleFiles, settleFiles, &CatalogView::names, kSettleRows}},
+    {CatchUpTask::kCheckPlaces,
+     {inputOf(kUnsettledDirectories), 0, checkPlaces, checkPlaces, &CatalogView::names, kSettleRows}},
+};
 
 // Cuts a range by how much of the catalog it spans, unless it has too few rows to be worth that.
 std::vector<KeyRange> cutByCatalog(TableReader& input, TableReader& joined, const KeyRange& range, uint64_t work,
@@ -75,82 +67,70 @@ std::vector<KeyRange> cutByCatalog(TableReader& input, TableReader& joined, cons
   return pieces;
 }
 
-class CatchUpWorker : public Worker {
- public:
-  CatchUpWorker(BackupContext& context, const Stage& stage, const BackupState& state, Visitor& visitor)
-      : tools_(context, stage, state, visitor) {}
-
-  size_t width() const override { return tools_.context.source.info().width; }
-
-  void run(const Task& task, Step& step) override {
-    const auto kind = static_cast<CatchUpTask>(task.kind);
-    if (kind == CatchUpTask::kDigest) return runDigest(tools_, decode<Digest>(task.state), step);
-    if (kind == CatchUpTask::kSettleDirectories) return settleDirectories(tools_, step);
-    if (kind == CatchUpTask::kCapture) return captureAgain(tools_, decode<std::vector<DirtyObject>>(task.state), step);
-    if (kind == CatchUpTask::kLookUp) return lookUpAgain(tools_, decode<std::vector<DirtyPlace>>(task.state), step);
-    const std::vector<BatchRow> rows = takeBatch(task, sliceKind(kind).batch_rows, step);
-    if (!rows.empty()) sliceKind(kind).run(tools_, rows, step);
-  }
-
-  // Takes the batch apart until one object or name is left, which is then an error of the snapshot.
-  void salvage(const Task& task, Step& step) override {
-    const auto kind = static_cast<CatchUpTask>(task.kind);
-    if (kind == CatchUpTask::kDigest || kind == CatchUpTask::kSettleDirectories) return Worker::salvage(task, step);
-    if (kind == CatchUpTask::kCapture) return takeApart<DirtyObject>(task, step);
-    if (kind == CatchUpTask::kLookUp) return takeApart<DirtyPlace>(task, step);
-    const std::vector<BatchRow> rows = takeBatch(task, 1, step);
-    if (!rows.empty()) sliceKind(kind).give_up(tools_, rows, step);
-  }
-
- private:
-  template <typename Item>
-  void takeApart(const Task& task, Step& step) {
-    const auto items = decode<std::vector<Item>>(task.state);
-    if (items.size() == 1) return giveUp(tools_, items[0], step);
-    for (const Item& item : items) step.spawn(makeTask(task.kind, std::vector{item}));
-  }
-
-  // The task's rows if they are one batch. Otherwise it spawns the pieces, and returns none.
-  std::vector<BatchRow> takeBatch(const Task& task, size_t batch_rows, Step& step) {
-    const auto kind = static_cast<CatchUpTask>(task.kind);
-    const size_t group_bytes = sliceKind(kind).group_bytes;
-    TableReader& table = tools_.table(sliceKind(kind).table);
-    const auto slice = decode<Slice>(task.state);
-    std::vector<Task> pieces =
-        slice.small ? std::vector<Task>{} : sliceTasks(tools_.context, kind, table, tools_.catalog, slice);
-    std::vector<BatchRow> rows;
-    if (pieces.size() <= 1) {
-      pieces.clear();
-      Bytes from = slice.range.from;
-      for (Cursor cursor = table.scan(slice.range); cursor.row() && pieces.size() < kMostPieces; cursor.next()) {
-        const Row& row = *cursor.row();
-        const ByteView group = group_bytes == 0 ? row.key : row.key.substr(0, group_bytes);
-        if (rows.size() >= batch_rows && !rows.back().key.starts_with(group)) {
-          pieces.push_back(makeTask(kind, Slice{{std::exchange(from, Bytes(group)), Bytes(group)}, true}, task.weight));
-          rows.clear();
-        }
-        rows.push_back({Bytes(row.key), Bytes(row.value)});
+// The task's rows if they are one batch. Otherwise it spawns the pieces, and returns none.
+std::vector<BatchRow> takeBatch(CatchUpTools& tools, const Task& task, size_t batch_rows, Step& step) {
+  const auto kind = static_cast<CatchUpTask>(task.kind);
+  const size_t group_bytes = kSliceKinds.at(kind).group_bytes;
+  TableReader& table = tools.table(kSliceKinds.at(kind).table);
+  const auto slice = decode<Slice>(task.state);
+  std::vector<Task> pieces =
+      slice.small ? std::vector<Task>{} : sliceTasks(tools.context, kind, table, tools.catalog, slice);
+  std::vector<BatchRow> rows;
+  if (pieces.size() <= 1) {
+    pieces.clear();
+    Bytes from = slice.range.from;
+    for (Cursor cursor = table.scan(slice.range); cursor.row() && pieces.size() < kMostPieces; cursor.next()) {
+      const Row& row = *cursor.row();
+      const ByteView group = group_bytes == 0 ? row.key : row.key.substr(0, group_bytes);
+      if (rows.size() >= batch_rows && !rows.back().key.starts_with(group)) {
+        pieces.push_back(makeTask(kind, Slice{{std::exchange(from, Bytes(group)), Bytes(group)}, true}, task.weight));
+        rows.clear();
       }
-      if (pieces.empty()) return rows;
-      pieces.push_back(
-          makeTask(kind, Slice{{from, slice.range.to}, pieces.size() < kMostPieces, slice.cuts}, task.weight));
+      rows.push_back({Bytes(row.key), Bytes(row.value)});
     }
-    // In key order here, so that each finds the blocks of the one before in the cache.
-    for (auto piece = pieces.rbegin(); piece != pieces.rend(); ++piece) step.spawn(std::move(*piece));
-    return {};
+    if (pieces.empty()) return rows;
+    pieces.push_back(
+        makeTask(kind, Slice{{from, slice.range.to}, pieces.size() < kMostPieces, slice.cuts}, task.weight));
   }
+  // In key order here, so that each finds the blocks of the one before in the cache.
+  for (auto piece = pieces.rbegin(); piece != pieces.rend(); ++piece) step.spawn(std::move(*piece));
+  return {};
+}
 
-  CatchUpTools tools_;
-};
+// Salvaging takes a batch apart until one object or name is left, which is then an error of the snapshot.
+template <CatchUpTask Kind, typename Item>
+void takeApart(CatchUpTools& tools, const std::vector<Item>& items, Step& step) {
+  if (items.size() == 1) return giveUp(tools, items[0], step);
+  for (const Item& item : items) step.spawn(makeTask(Kind, std::vector{item}));
+}
+
+TaskKinds::Handler inBatches(CatchUpTools& tools, size_t batch_rows, void (*take)(CatchUpTools&, Rows, Step&)) {
+  return [&tools, batch_rows, take](const Task& task, Step& step) {
+    const std::vector<BatchRow> rows = takeBatch(tools, task, batch_rows, step);
+    if (!rows.empty()) take(tools, rows, step);
+  };
+}
 
 }  // namespace
 
-CatchUpTools::CatchUpTools(BackupContext& context, const Stage& stage, const BackupState& state, Visitor& visitor)
+void addCatchUpTasks(TaskKinds& kinds, CatchUpTools& tools) {
+  kinds.add(CatchUpTask::kReadLog, tools, readLog);
+  kinds.add(CatchUpTask::kCapture, tools, captureAgain, takeApart<CatchUpTask::kCapture, DirtyObject>);
+  kinds.add(CatchUpTask::kLookUp, tools, lookUpAgain, takeApart<CatchUpTask::kLookUp, DirtyPlace>);
+  kinds.add(CatchUpTask::kSettleDirectories, [&tools](const Task&, Step& step) { settleDirectories(tools, step); });
+  for (const auto& [kind, how] : kSliceKinds) {
+    kinds.add(kind, inBatches(tools, how.batch_rows, how.run), inBatches(tools, 1, how.give_up));
+  }
+}
+
+TableId inputTable(CatchUpTask kind) { return kSliceKinds.at(kind).table; }
+
+CatchUpTools::CatchUpTools(BackupContext& context, const Stage& stage, Walk& walk)
     : context(context),
-      state(decode<CatchUpState>(state.catch_up)),
-      visitor(visitor),
-      catalog(visitor.catalog()),
-      outlines(context.services.cache, stage.tables),
+      state(walk.state.catch_up),
+      walk(walk),
+      catalog(walk.catalog),
+      summaries(context.services.cache, stage.tables),
       tables_(stage.tables),
       ancestry(catalog, table(kLateMarks), rules) {}
 
@@ -179,7 +159,7 @@ bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type, Step
   const bool cache = context.parameters.exclude_caches && wasCache(place.parent, step);
   return std::ranges::all_of(states, [&](const Bytes& above) {
     const auto matches = [&](FileType as) {
-      return visitor.filter().match({.rules = above, .cache = cache}, place.name, as, id).has_value();
+      return walk.filter.match({.rules = above, .cache = cache}, place.name, as, id).has_value();
     };
     return matches(type) && (type != FileType::kUnknown || matches(FileType::kDirectory));
   });
@@ -226,7 +206,7 @@ uint32_t taskWeight(const BackupContext& context) { return shareOf(context.sourc
 
 std::vector<Task> sliceTasks(const BackupContext& context, CatchUpTask kind, TableReader& input, CatalogView& catalog,
                              const Slice& slice) {
-  const SliceKind how = sliceKind(kind);
+  const SliceKind how = kSliceKinds.at(kind);
   std::vector<KeyRange> pieces;
   if (how.joined != nullptr && slice.cuts < kMostJoins.size()) {
     const uint64_t work = kJoinRequests * context.repository.store().requestCostBytes();
@@ -262,11 +242,6 @@ std::optional<ObjectRecord> seekRecord(Cursor& objects, ObjectId id) {
   objects.seek(key);
   if (objects.row() == nullptr || objects.row()->key != key) return std::nullopt;
   return decodeRecord(objects.row()->value);
-}
-
-std::unique_ptr<Worker> makeCatchUpWorker(BackupContext& context, const Stage& stage, const BackupState& state,
-                                          Visitor& visitor, ObjectSink& /*sink*/) {
-  return std::make_unique<CatchUpWorker>(context, stage, state, visitor);
 }
 
 }  // namespace sheaf

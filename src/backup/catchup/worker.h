@@ -5,12 +5,11 @@
 #include <span>
 
 #include "backup/catchup/ancestry.h"
-#include "backup/catchup/catch_up.h"
-#include "backup/catchup/marks.h"
-#include "backup/catchup/progress.h"
-#include "backup/catchup/rule.h"
-#include "backup/outlines.h"
+#include "backup/catchup/tasks.h"
+#include "backup/summaries.h"
+#include "backup/walk/visit.h"
 #include "base/fiber.h"
+#include "engine/task_kinds.h"
 
 namespace sheaf {
 
@@ -26,11 +25,10 @@ using Rows = std::span<const BatchRow>;
 // What the tasks of one stage share in one walker.
 class CatchUpTools {
  public:
-  CatchUpTools(BackupContext& context, const Stage& stage, const BackupState& state, Visitor& visitor);
+  CatchUpTools(BackupContext& context, const Stage& stage, Walk& walk);
 
   // As it was when the stage began.
   TableReader& table(TableId id);
-  bool obeys(ChurnRule rule) const { return sheaf::obeys(context.parameters, rule); }
   // Calls body(0) to body(count - 1), as many at a time as a task's weight stands for.
   void fanOut(size_t count, const std::function<void(size_t)>& body) const;
 
@@ -51,11 +49,11 @@ class CatchUpTools {
   FileType probeType(ObjectId id, FileType if_gone);
 
   BackupContext& context;
-  const CatchUpState state;
-  Visitor& visitor;
+  const CatchUpState& state;
+  Walk& walk;
   CatalogView& catalog;
-  Outlines outlines;
-  const ExcludeRules& rules = visitor.filter().rules();
+  Summaries summaries;
+  const ExcludeRules& rules = walk.filter.rules();
   const bool rules_depend_on_path = rules.dependsOnPath();
 
  private:
@@ -69,6 +67,10 @@ class CatchUpTools {
   Ancestry ancestry;
 };
 
+void addCatchUpTasks(TaskKinds& kinds, CatchUpTools& tools);
+
+// The table of which tasks of that kind are slices.
+TableId inputTable(CatchUpTask kind);
 // Also how many calls a task has in flight.
 uint32_t taskWeight(const BackupContext& context);
 // Tasks of one kind for the pieces of a range of its input, cut by the indexes of that or the catalog.
@@ -86,9 +88,9 @@ std::optional<ObjectRecord> seekRecord(Cursor& objects, ObjectId id);
 // The keys of all ids from the first row's to the last's.
 KeyRange idSpan(Rows rows);
 
-// digest.cpp
-std::vector<Task> digestTasks(const BackupContext& context, const Digest& digest);
-void runDigest(CatchUpTools& tools, const Digest& digest, Step& step);
+// read.cpp
+std::vector<Task> logReadTasks(const BackupContext& context, const LogRead& read);
+void readLog(CatchUpTools& tools, const LogRead& read, Step& step);
 
 // refresh_objects.cpp. To give up is to act as if the source had failed, for what keeps killing its walker.
 void joinObjects(CatchUpTools& tools, Rows rows, Step& step);
@@ -110,11 +112,11 @@ std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory);
 void findMoved(CatchUpTools& tools, Rows rows, Step& step);
 void applyRules(CatchUpTools& tools, Rows rows, Step& step);
 
-// unpin.cpp
-void unpin(CatchUpTools& tools, Rows rows, Step& step);
+// rank.cpp
+void rankPlaces(CatchUpTools& tools, Rows rows, Step& step);
 
 // settle.cpp
-void weighDirectories(CatchUpTools& tools, Rows rows, Step& step);
+void checkPlaces(CatchUpTools& tools, Rows rows, Step& step);
 void settleDirectories(CatchUpTools& tools, Step& step);
 void settleFiles(CatchUpTools& tools, Rows rows, Step& step);
 

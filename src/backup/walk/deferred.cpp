@@ -64,14 +64,7 @@ void deferCompare(const Node& directory, Step& step) {
   defer(directory.handle.id, Deferred::kCompare, 0, directory, step);
 }
 
-bool planDeferred(SegmentCache& cache, Stage& stage, size_t width) {
-  if (!hasRows(stage.tables, kDeferredTable)) return false;
-  if (planMerges(stage, {kDeferredTable, kSeenTable}, inputDepth(cache))) return true;
-  moveTable(stage.tables, kDeferredTable, kDeferredInput);
-  moveTable(stage.tables, kSeenTable, kSeenInput);
-  planPartitions(cache, stage.tables[kDeferredInput], partitioning(shareOf(width, 8)), stage.tasks);
-  return true;
-}
+void planDeferred(Planner& run) { run.partition(inputOf(kDeferredTable), partitioning(shareOf(run.width, 8))); }
 
 void runDeferred(Walk& walk, const KeyRange& range, Step& step) {
   if (spawnPartitions(walk.pending, range, partitioning(shareOf(walk.source.info().width, 8)), step)) return;

@@ -3,6 +3,7 @@
 // Work that needs all of a stage's tasks to have ended, or that must be done once for an object
 // however often it was met. A stage writes it to kDeferredTable, and the next one does it, by id.
 
+#include "backup/planner.h"
 #include "backup/walk/attempts.h"
 
 namespace sheaf {
@@ -15,8 +16,7 @@ void deferStream(const Node& directory, Step& step);
 // Takes the directory's entries from kSeenTable.
 void deferCompare(const Node& directory, Step& step);
 
-// For advance(): true if there is such work, which is then the stage.
-bool planDeferred(SegmentCache& cache, Stage& stage, size_t width);
+void planDeferred(Planner& run);
 void runDeferred(Walk& walk, const KeyRange& range, Step& step);
 
 }  // namespace sheaf

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "backup/catchup/catch_up.h"
-#include "engine/merge.h"
+#include "backup/catchup/logs.h"
 #include "engine/partition.h"
 
 namespace sheaf {
@@ -36,22 +35,25 @@ size_t subdirectories(const DirectoryPage& page) {
 
 bool shouldWait(const Walk& walk, const ListTask& task, const DirectoryPage& first) {
   const BackupState& state = walk.state;
-  if (state.shallow && task.changed && wallClock().seconds > state.stage_began.seconds + kShortWalkSeconds) return true;
-  if (!state.spreading) return changedSince(task, state.stage_began) && state.rounds < kMostRounds;
+  const bool long_walk = wallClock().seconds > state.stage_began.seconds + kShortWalkSeconds;
+  if (state.rounds.pace == RoundsState::kOneLevelIfLong && task.changed && long_walk) return true;
+  if (state.rounds.pace != RoundsState::kLevelByLevel) {
+    return changedSince(task, state.stage_began) && state.rounds.count < kMostRounds;
+  }
   // A large directory of files would hold up the next level.
-  return task.changed || (state.rounds > 0 && first.resume && 2 * subdirectories(first) < first.entries.size());
+  return task.changed || (state.rounds.count > 0 && first.resume && 2 * subdirectories(first) < first.entries.size());
 }
 
-void planSpreading(BackupContext& context, const Stage& stage, BackupState& state) {
-  const uint64_t rows = rowCount(tableOf(stage.tables, kPutOffTable));
-  const uint64_t directories = counter(stage.counters, "directories");
-  const uint64_t met = directories - std::exchange(state.directories_met, directories);
+RoundsState::Pace choosePace(Planner& run) {
+  const RoundsState& state = run.state.rounds;
+  const uint64_t rows = rowCount(tableOf(run.stage.tables, inputOf(kNextRoundTable)));
+  const uint64_t met = counter(run.stage.counters, "directories") - state.directories_met;
   // Where many of a level are leaves, the subtrees that are left are small.
   const bool near_leaves = met == 0 || (met >= kTellingLevel && 4 * rows < 3 * met);
-  const bool worth_it = state.spreading && !near_leaves && rows < kSpreadEnoughForLong &&
-                        state.rounds < kMostSpreadingRounds && logsHaveGrown(context, state);
-  state.spreading = worth_it && rows < kSpreadEnough;
-  state.shallow = worth_it && !state.spreading;
+  const bool worth_it = state.pace == RoundsState::kLevelByLevel && !near_leaves && rows < kSpreadEnoughForLong &&
+                        state.count < kMostSpreadingRounds && logsHaveGrown(run.context, run.state);
+  if (!worth_it) return RoundsState::kChangedOnly;
+  return rows < kSpreadEnough ? RoundsState::kLevelByLevel : RoundsState::kOneLevelIfLong;
 }
 
 }  // namespace
@@ -59,8 +61,7 @@ void planSpreading(BackupContext& context, const Stage& stage, BackupState& stat
 bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first, Step& step) {
   const Way way = task.directory.way;
   // The catch-up compares a directory only for a reason of its own, which another task may not have had.
-  const bool may_repeat =
-      way == Way::kCompare ? walk.state.phase == BackupState::kWalk : way == Way::kFresh || isCatchUp(way);
+  const bool may_repeat = way == Way::kCompare ? walk.state.in("walk") : way == Way::kFresh || isCatchUp(way);
   if (!walk.state.logged || !may_repeat) return true;
   // Reading such a one twice costs less than a round would.
   const bool small_leaf = !first.resume && subdirectories(first) == 0;
@@ -70,7 +71,7 @@ bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first,
   if (!small_leaf) {
     if (changedSince(task, walk.state.walk_began) && (walk.put_off.get(key) || walk.entered.get(key))) return false;
     if (shouldWait(walk, task, first)) {
-      step.put(kPutOffTable, key, encode(task.directory));
+      step.put(kNextRoundTable, key, encode(task.directory));
       return false;
     }
   }
@@ -78,21 +79,14 @@ bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first,
   return true;
 }
 
-bool planRound(BackupContext& context, Stage& stage, BackupState& state) {
-  if (!hasRows(stage.tables, kPutOffTable)) {
-    // From here on directories can be dropped, and the catalog tells which are listed.
-    stage.tables.erase(kEnteredTable);
-    state.rounds = 0;
-    state.spreading = state.shallow = false;
-    return false;
-  }
-  if (planMerges(stage, {kPutOffTable, kEnteredTable}, inputDepth(context.services.cache))) return true;
-  planSpreading(context, stage, state);
-  ++state.rounds;
-  moveTable(stage.tables, kPutOffTable, kPutOffInput);
-  planPartitions(context.services.cache, stage.tables[kPutOffInput], partitioning(context.source.info().width),
-                 stage.tasks);
-  return true;
+void planRound(Planner& run) {
+  run.state.rounds = {choosePace(run), run.state.rounds.count + 1, counter(run.stage.counters, "directories")};
+  run.partition(inputOf(kNextRoundTable), partitioning(run.width));
+}
+
+void endRounds(Planner& run) {
+  run.stage.tables.erase(kEnteredTable);
+  run.state.rounds = {.directories_met = run.state.rounds.directories_met};
 }
 
 void runRound(Walk& walk, const KeyRange& range, Step& step) {

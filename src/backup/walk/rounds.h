@@ -10,6 +10,7 @@
 // take the tree level by level, until no large subtree is left without a task. If the walk then
 // proves long, it takes one level more.
 
+#include "backup/planner.h"
 #include "backup/walk/walk.h"
 
 namespace sheaf {
@@ -17,8 +18,9 @@ namespace sheaf {
 // Called with the first page of a whole listing. False if this task must leave the directory alone.
 bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first, Step& step);
 
-// For advance(): true if directories were put off, which are then the stage.
-bool planRound(BackupContext& context, Stage& stage, BackupState& state);
+void planRound(Planner& run);
+// Once no directory waits. From here on directories can be dropped, and the catalog tells which are listed.
+void endRounds(Planner& run);
 void runRound(Walk& walk, const KeyRange& range, Step& step);
 
 }  // namespace sheaf

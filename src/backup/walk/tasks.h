@@ -9,6 +9,23 @@ namespace sheaf {
 
 constexpr uint64_t kLastCookie = UINT64_MAX;
 
+enum class BackupTask : uint8_t {
+  kRoot,
+  kList,
+  kBatch,
+  kFile,
+  kRange,
+  kDeferred,
+  kCompare,
+  kRemoveNames,
+  kDescend,
+  kRecheck,
+  kSweep,
+  kRound,
+  kFindUnlisted,
+  kSweepBelow,
+};
+
 // How a walk treats what the catalog already holds.
 enum class Way : uint8_t {
   kFresh,    // the catalog is empty

@@ -16,19 +16,19 @@ struct IdHash {
 };
 
 // Most records of a busy log are about an object that it has just mentioned, so they are summed here.
-using DirtById = boost::unordered_flat_map<ObjectId, Dirt, IdHash>;
+using ChangesById = boost::unordered_flat_map<ObjectId, ObjectChanges, IdHash>;
 
-void noteDirt(const Change& change, bool count_writers, DirtById& dirt, Step& step) {
+void noteChanges(const Change& change, bool count_writers, ChangesById& by_object, Step& step) {
   for (const std::optional<Place>* place : {&change.from, &change.to}) {
     if (!*place) continue;
     step.put(kDirtyPlaces, placeKey(**place), {});
-    dirt[(*place)->parent].flags |= Dirt::kChanged;
+    by_object[(*place)->parent].flags |= ObjectChanges::kChanged;
   }
-  Dirt& own = dirt[change.id];
-  if (change.from) own.flags |= Dirt::kLostName;
-  if (change.to) own.flags |= Dirt::kTookName;
-  if (change.kind == Change::kBorn) own.flags |= Dirt::kBorn;
-  if (!change.from && !change.to) own.flags |= Dirt::kChanged;
+  ObjectChanges& own = by_object[change.id];
+  if (change.from) own.flags |= ObjectChanges::kLostName;
+  if (change.to) own.flags |= ObjectChanges::kTookName;
+  if (change.kind == Change::kBorn) own.flags |= ObjectChanges::kBorn;
+  if (!change.from && !change.to) own.flags |= ObjectChanges::kChanged;
   if (count_writers && change.kind == Change::kOpenedForWriting) own.writers.then({1, 0});
   if (count_writers && change.kind == Change::kClosedAfterWriting) own.writers.then({-1, 0});
 }
@@ -54,39 +54,39 @@ void noteTags(const CatchUpTools& tools, const Change& change, Step& step) {
 
 }  // namespace
 
-std::vector<Task> digestTasks(const BackupContext& context, const Digest& digest) {
+std::vector<Task> logReadTasks(const BackupContext& context, const LogRead& read) {
   const uint32_t weight = taskWeight(context);
-  const Stretch& whole = digest.stretch;
-  if (!whole.copy.empty()) return {makeTask(CatchUpTask::kDigest, digest, weight)};
+  const Stretch& whole = read.stretch;
+  if (!whole.copy.empty()) return {makeTask(CatchUpTask::kReadLog, read, weight)};
   const uint64_t size = std::max(kRecordsPerTask, (whole.to - whole.from + kMostPieces - 1) / kMostPieces);
   std::vector<Task> tasks;
   for (uint64_t from = whole.from; from < whole.to; from += size) {
-    const Digest piece{{whole.log, from, std::min(whole.to, from + size)}, digest.uses};
-    tasks.push_back(makeTask(CatchUpTask::kDigest, piece, weight));
+    const LogRead piece{{whole.log, from, std::min(whole.to, from + size)}, read.uses};
+    tasks.push_back(makeTask(CatchUpTask::kReadLog, piece, weight));
   }
   return tasks;
 }
 
-void runDigest(CatchUpTools& tools, const Digest& digest, Step& step) {
-  const Stretch& stretch = digest.stretch;
-  if (std::vector<Task> pieces = digestTasks(tools.context, digest); pieces.size() > 1) {
+void readLog(CatchUpTools& tools, const LogRead& read, Step& step) {
+  const Stretch& stretch = read.stretch;
+  if (std::vector<Task> pieces = logReadTasks(tools.context, read); pieces.size() > 1) {
     for (Task& piece : pieces) step.spawn(std::move(piece));
     return;
   }
-  DirtById dirt;
+  ChangesById by_object;
   MovesById moves;
   Time order{static_cast<int64_t>(stretch.from)};
   const bool whole = Logs(tools.context, tools.state.logs).read(stretch, [&](const std::vector<Change>& changes) {
     for (const Change& change : changes) {
-      if (digest.uses & Digest::kDirt) noteDirt(change, digest.uses & Digest::kWriters, dirt, step);
+      if (read.uses & LogRead::kChanges) noteChanges(change, read.uses & LogRead::kWriters, by_object, step);
       ++order.nanoseconds;
       const Time time = tools.state.logs.size() == 1 ? order : change.time;
-      if (digest.uses & Digest::kMoves) noteMoves(change, time, digest.uses & Digest::kBirths, moves, step);
-      if (digest.uses & Digest::kMoves) noteTags(tools, change, step);
-      if ((digest.uses & Digest::kBirths) && change.kind == Change::kBorn) markLate(step, change.id, {});
+      if (read.uses & LogRead::kMoves) noteMoves(change, time, read.uses & LogRead::kBirths, moves, step);
+      if (read.uses & LogRead::kMoves) noteTags(tools, change, step);
+      if ((read.uses & LogRead::kBirths) && change.kind == Change::kBorn) markLate(step, change.id, {});
     }
   });
-  for (const auto& [id, sum] : dirt) {
+  for (const auto& [id, sum] : by_object) {
     markObject(step, id, sum.flags);
     if (sum.writers.delta != 0 || sum.writers.floor != 0) markWriters(step, id, stretch.log, stretch.from, sum.writers);
   }

@@ -8,7 +8,7 @@
 namespace sheaf {
 
 // What it takes to give an object names, or to drop it.
-struct Outline {
+struct ObjectSummary {
   FileType type = FileType::kUnknown;
   uint64_t links = 0;
   bool old = false;
@@ -18,22 +18,22 @@ struct Outline {
 };
 
 // `objects` is at the object's record, and is moved past its backlinks.
-Outline readOutline(Cursor& objects, const ObjectRecord& record);
-void noteOutline(Step& step, ObjectId id, const Outline& outline);
+ObjectSummary readSummary(Cursor& objects, const ObjectRecord& record);
+void noteSummary(Step& step, ObjectId id, const ObjectSummary& summary);
 
-class Outlines {
+class Summaries {
  public:
-  Outlines(SegmentCache& cache, const Tables& tables);
+  Summaries(SegmentCache& cache, const Tables& tables);
 
   // For one fiber, which asks for ascending ids.
   class Scan {
    public:
-    Scan(Outlines& outlines, KeyRange range);
+    Scan(Summaries& summaries, KeyRange range);
     // As the catalog has it now. Nothing means that the catalog must be asked.
-    std::optional<Outline> seek(ObjectId id);
+    std::optional<ObjectSummary> seek(ObjectId id);
 
    private:
-    Outlines& outlines_;
+    Summaries& summaries_;
     KeyRange range_;
     Cursor noted_;
     std::optional<Cursor> recent_;

@@ -9,7 +9,7 @@ namespace sheaf {
 namespace {
 
 // Counting too few of a file's other names can only give it one more.
-constexpr size_t kMostHomes = 64;
+constexpr size_t kMostFixedParents = 64;
 
 // An object's departures from one place, or its arrivals there.
 struct Tally {
@@ -30,7 +30,7 @@ struct Moves {
     for (const BatchRow& row : group) {
       LateMark mark = parseLateMark(row.key, row.value);
       if (mark.kind == LateMark::kNewborn) newborn = true;
-      if (mark.kind == LateMark::kHeir) inherited.push_back(mark.place);
+      if (mark.kind == LateMark::kSuccessor) inherited.push_back(mark.place);
       if (mark.kind == LateMark::kDeparted) departed.try_emplace(mark.place, mark.time).first->second.add(mark);
       if (mark.kind == LateMark::kArrived) arrived.try_emplace(mark.place, mark.time).first->second.add(mark);
       if (mark.kind == LateMark::kDoubted) doubted.insert(mark.place);
@@ -61,7 +61,7 @@ struct Moves {
   std::set<Place> unlinked;
 };
 
-struct LateObject : Outline {
+struct LateObject : ObjectSummary {
   ObjectId id;
   Moves moves;
 
@@ -104,8 +104,8 @@ void keepPlace(const LateObject& object, const Place& kept, Step& step) {
   markNamed(step, object.id);
 }
 
-// Heirs' places, places that it left, and then the catalog's.
-std::vector<Place> rankChoices(const LateObject& object, std::vector<Place> unpinned) {
+// Successors' places, places that it left, and then the catalog's.
+std::vector<Place> rankChoices(const LateObject& object, std::vector<Place> taken_back) {
   const Moves& moves = object.moves;
   std::vector<Place> choices;
   std::set<Place> seen;
@@ -114,13 +114,13 @@ std::vector<Place> rankChoices(const LateObject& object, std::vector<Place> unpi
   };
   std::ranges::for_each(moves.inherited, add);
   std::ranges::for_each(moves.left(), add);
-  std::ranges::partition(unpinned, [&](const Place& place) { return !moves.doubted.contains(place); });
-  std::ranges::for_each(unpinned, add);
+  std::ranges::partition(taken_back, [&](const Place& place) { return !moves.doubted.contains(place); });
+  std::ranges::for_each(taken_back, add);
   return choices;
 }
 
 // Whether the file had that name at the instant between the cuts. Nothing if there is no telling.
-std::optional<bool> heldAtCut(CatchUpTools& tools, const LateObject& file, const Place& place, Mover& mover) {
+std::optional<bool> heldAtCut(CatchUpTools& tools, const LateObject& file, const Place& place, MovedObject& moved) {
   const Moves& moves = file.moves;
   if (std::ranges::count(moves.inherited, place) > 0) return std::nullopt;
   if (std::ranges::count(file.places, place) > 0 && !moves.arrived.contains(place)) return true;
@@ -135,67 +135,67 @@ std::optional<bool> heldAtCut(CatchUpTools& tools, const LateObject& file, const
   if (left.between_cuts || came.between_cuts) return std::nullopt;
   const Outcome outcome = tools.lookUp(place, now);
   if (!outcome.ok() && !outcome.gone()) return std::nullopt;
-  mover.looked_up = true;
+  moved.looked_up = true;
   return (outcome.ok() && now.id == file.id) + left.records - came.records > 0;
 }
 
 // A file with several links gets the names that it had at one instant. Only then is none of them another's past.
-void chooseLinks(CatchUpTools& tools, const LateObject& file, Mover& mover, Step& step) {
-  mover.links = file.links;
-  std::erase_if(mover.choices, [&](const Place& place) { return !tools.catalog.record(place.parent); });
-  mover.held = mover.choices.size();
-  if (mover.choices.size() + mover.homes.size() < 2) return;
+void chooseLinks(CatchUpTools& tools, const LateObject& file, MovedObject& moved, Step& step) {
+  moved.links = file.links;
+  std::erase_if(moved.choices, [&](const Place& place) { return !tools.catalog.record(place.parent); });
+  moved.held = moved.choices.size();
+  if (moved.choices.size() + moved.fixed_parents.size() < 2) return;
   std::vector<Place> not_held;
-  for (Place& place : std::exchange(mover.choices, {})) {
-    const std::optional<bool> held = heldAtCut(tools, file, place, mover);
-    mover.unsure |= !held;
-    (held == false ? not_held : mover.choices).push_back(std::move(place));
+  for (Place& place : std::exchange(moved.choices, {})) {
+    const std::optional<bool> held = heldAtCut(tools, file, place, moved);
+    moved.unsure |= !held;
+    (held == false ? not_held : moved.choices).push_back(std::move(place));
   }
-  mover.held = mover.choices.size();
-  mover.choices.insert(mover.choices.end(), not_held.begin(), not_held.end());
-  if (mover.looked_up) step.count(kLinksCounter);
+  moved.held = moved.choices.size();
+  moved.choices.insert(moved.choices.end(), not_held.begin(), not_held.end());
+  if (moved.looked_up) step.count(kLinksCounter);
 }
 
 void unsettle(CatchUpTools& tools, const LateObject& object, Step& step) {
   const Moves& moves = object.moves;
-  Mover mover{object.type, moves.newborn, object.empty(), !moves.doubted.empty()};
-  const bool unpin_all = object.directory() && tools.obeys(ChurnRule::kUnpinMovedDirectories);
-  std::vector<Place> unpinned;
+  MovedObject moved{object.type, moves.newborn, object.empty(), !moves.doubted.empty()};
+  const bool doubt_all = object.directory() && tools.context.obeys(ChurnRule::kDoubtMovedDirectories);
+  std::vector<Place> taken_back;
   for (const Place& place : object.places) {
-    if (unpin_all || moves.departed.contains(place) || moves.arrived.contains(place) || moves.doubted.contains(place)) {
-      unpinned.push_back(place);
-      // If the row is another object's, the name changed hands late, and that one is unpinned too.
+    if (doubt_all || moves.departed.contains(place) || moves.arrived.contains(place) || moves.doubted.contains(place)) {
+      taken_back.push_back(place);
+      // If the row is another object's, the name changed hands late, and that one loses its row too.
       eraseName(step, place, {object.id});
-    } else if (mover.homes.size() < kMostHomes) {
-      mover.homes.push_back(place.parent);
+    } else if (moved.fixed_parents.size() < kMostFixedParents) {
+      moved.fixed_parents.push_back(place.parent);
     }
   }
-  mover.choices = rankChoices(object, std::move(unpinned));
-  for (const Place& place : mover.choices) carryPlace(step, place);
+  moved.choices = rankChoices(object, std::move(taken_back));
+  for (const Place& place : moved.choices) carryPlace(step, place);
   // Settling may piece together a path that never existed, so the rules have their say before.
-  std::erase_if(mover.choices, [&](const Place& place) { return tools.excluded(place, object.id, object.type, step); });
-  if (object.linked()) chooseLinks(tools, object, mover, step);
+  std::erase_if(moved.choices, [&](const Place& place) { return tools.excluded(place, object.id, object.type, step); });
+  if (object.linked()) chooseLinks(tools, object, moved, step);
   markUnnamed(step, object.id);
-  if (mover.choices.empty() || (object.directory() && mover.newborn)) return;
-  step.put(object.directory() ? kUnsettledDirectories : kUnsettledFiles, placeKey(mover.choices[0]) + idKey(object.id),
-           encode(mover));
+  if (moved.choices.empty() || (object.directory() && moved.newborn)) return;
+  step.put(object.directory() ? kUnsettledDirectories : kUnsettledFiles, placeKey(moved.choices[0]) + idKey(object.id),
+           encode(moved));
 }
 
 }  // namespace
 
-void unpin(CatchUpTools& tools, Rows rows, Step& step) {
-  Outlines::Scan outlines(tools.outlines, idSpan(rows));
+void rankPlaces(CatchUpTools& tools, Rows rows, Step& step) {
+  Summaries::Scan summaries(tools.summaries, idSpan(rows));
   std::optional<Cursor> objects;
   std::vector<LateObject> unsettled;
   for (const Rows group : groupById(rows)) {
     const ObjectId id = keyId(group[0].key);
-    std::optional<Outline> outline = outlines.seek(id);
-    if (!outline) {
+    std::optional<ObjectSummary> summary = summaries.seek(id);
+    if (!summary) {
       if (!objects) objects = tools.catalog.objects.scan({idKey(id), idSpan(rows).to});
-      if (const std::optional<ObjectRecord> record = seekRecord(*objects, id)) outline = readOutline(*objects, *record);
+      if (const std::optional<ObjectRecord> record = seekRecord(*objects, id)) summary = readSummary(*objects, *record);
     }
-    if (!outline || id == tools.catalog.root) continue;
-    LateObject object{std::move(*outline), id, Moves(group)};
+    if (!summary || id == tools.catalog.root) continue;
+    LateObject object{std::move(*summary), id, Moves(group)};
     dropLostNames(tools.catalog, object, step);
     if (object.linked()) object.moves.doubted.clear();
     if (const Place* place = standingPlace(object)) {

@@ -1,0 +1,35 @@
+#pragma once
+
+// What the catch-up keeps from stage to stage, and from night to night.
+
+#include <vector>
+
+#include "source/changes/change_log.h"
+
+namespace sheaf {
+
+// One position in each log.
+using Cut = std::vector<LogPosition>;
+
+struct CatchUpState {
+  std::vector<Bytes> logs;
+  std::string epoch;  // names this opening's copies
+  Cut opened;
+  Cut first;
+  Cut second;
+  Cut read;                   // late records up to here are in kLateMarks
+  std::vector<Cut> to_check;  // the logs must still continue from these once the stage has read them
+  uint64_t records_due = 0;   // what that stage must add to kRecordsCounter
+  uint32_t follow_rounds = 0;
+  uint32_t rule_rounds = 0;
+  uint32_t claim_rounds = 0;
+  bool arrivals_stale = false;  // the catalog may have gained some since kArrivals was written
+};
+
+// BackupResume::logs. Snapshots store it.
+struct LogsResume {
+  std::vector<Bytes> logs;
+  Cut position;
+};
+
+}  // namespace sheaf

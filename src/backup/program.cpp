@@ -1,0 +1,105 @@
+#include "backup/program.h"
+
+#include "backup/catchup/catch_up.h"
+#include "backup/resumption.h"
+#include "backup/stages.h"
+#include "backup/worker.h"
+
+namespace sheaf {
+namespace {
+
+class Backup final : public Program {
+ public:
+  Backup(Repository& repository, Source* source, BackupParameters parameters, Services& services,
+         ChurnRule omitted = {})
+      : repository_(repository), services_(services), parameters_(std::move(parameters)) {
+    if (source) context_.emplace(repository_, *source, services_, parameters_).omitted_rule = omitted;
+  }
+
+  Resumption mayResume(ByteView begun, const Stage& /*stage*/) override {
+    return mayResumeBackup(decode<BackupParameters>(begun), parameters_);
+  }
+
+  void advance(Stage& stage) override {
+    BackupState state = stage.state.empty() ? BackupState{} : decode<BackupState>(stage.state);
+    state.stage_began = wallClock();
+    Planner run{context(state), stage, state};
+    StageDriver(backupStages(), run).advance();
+    stage.state = encode(state);
+  }
+
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    return makeBackupWorker(context(decode<BackupState>(stage.state)), stage, sink);
+  }
+
+  void accompany(const Stage& stage) override {
+    const auto state = decode<BackupState>(stage.state);
+    if (state.logged && state.in("walk")) copyLogs(context(state), state);
+  }
+
+  void conclude(const Stage& last) override {
+    const auto state = decode<BackupState>(last.state);
+    repository_.publish(state.result);
+    if (state.logged) concludeLogs(context(state), state);
+    repository_.removeUnusedSegments(repository_.load(state.result));
+    if (hasRows(last.tables, kDamagedTable)) repository_.clearDamage(parameters_.name, last.tables.at(kDamagedTable));
+  }
+
+ private:
+  BackupContext& context(const BackupState& state) {
+    BackupContext& opened = open();
+    if (!state.logged || opened.source.changeLog() != nullptr) return opened;
+    fail(Fault::kFailed,
+         "the run follows the change log of {}, which this process cannot read: go on as the user who began it, or "
+         "give it up with `sheaf abort`",
+         parameters_.location);
+  }
+
+  BackupContext& open() {
+    const Budget::Lease turn = opening_.take();
+    if (context_) return *context_;
+    source_ = openSource({parameters_.location, parameters_.cross_mounts});
+    if (source_->info().identity != parameters_.identity) {
+      fail(Fault::kFailed, "{} is not the filesystem that the run began on: is it mounted here?", parameters_.location);
+    }
+    return context_.emplace(repository_, *source_, services_, parameters_);
+  }
+
+  Repository& repository_;
+  Services& services_;
+  BackupParameters parameters_;
+  Budget opening_{1};
+  std::unique_ptr<Source> source_;
+  std::optional<BackupContext> context_;
+};
+
+}  // namespace
+
+std::optional<BackupResume> resumeOf(Repository& repository, const BackupParameters& parameters,
+                                     const SnapshotInfo& last) {
+  BackupResume resume;
+  try {
+    resume = decode<BackupResume>(repository.load(last).resume);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
+    if (parameters.full) return std::nullopt;
+    fail(Fault::kDamaged, "cannot build on snapshot {}: {}. --full makes a backup that needs nothing of it", last.id,
+         error.what());
+  }
+  if (resume.identity == parameters.identity || parameters.accept_change) return resume;
+  fail(Fault::kFailed,
+       "{} is not the same filesystem and root as in snapshot {}: is it mounted? If it has really been replaced, "
+       "run once with --accept-new-filesystem, which makes a full backup",
+       parameters.location, last.id);
+}
+
+std::unique_ptr<Program> makeBackup(Repository& repository, Source& source, BackupParameters parameters,
+                                    Services& services, ChurnRule omitted) {
+  return std::make_unique<Backup>(repository, &source, std::move(parameters), services, omitted);
+}
+
+std::unique_ptr<Program> openBackup(Repository& repository, ByteView parameters, Services& services) {
+  return std::make_unique<Backup>(repository, nullptr, decode<BackupParameters>(parameters), services);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,20 @@
+#pragma once
+
+// The walk's rows in the table of stages, and its kinds of task.
+
+#include "backup/planner.h"
+#include "backup/walk/walk.h"
+#include "engine/task_kinds.h"
+
+namespace sheaf {
+
+// A full run or a rescan.
+void planWalk(Planner& run);
+// The catch-up takes whatever the catalog has for current, wherever it turns up. So after a rescan that went down the
+// tree, a sweep visits what lies below the directories that it could not list.
+bool leftSubtreesUnseen(Planner& run);
+void planSweepBelowUnlisted(Planner& run);
+
+void addWalkTasks(TaskKinds& kinds, Walk& walk);
+
+}  // namespace sheaf

@@ -1,0 +1,97 @@
+#pragma once
+
+// A program's stages as a table, and the one driver that works through such a table.
+//
+// `Run` is what the rows' functions are given. It has:
+//   Stage& stage;
+//   StageCursor& cursor;                     part of the program's stored state
+//   bool merge(std::span<const TableId>);    plans merges of those tables that are too deep to read, if any
+
+#include <algorithm>
+#include <span>
+
+#include "engine/partition.h"
+
+namespace sheaf {
+
+// Table ids from here on belong to the driver.
+constexpr TableId kFirstInputTable = 128;
+// The id under which a stage reads a table that it drains, while it writes that table anew.
+constexpr TableId inputOf(TableId table) { return kFirstInputTable + table; }
+
+// Where a run is in its table.
+struct StageCursor {
+  std::string row;       // an id; empty before the first row
+  bool planned = false;  // the row's own tasks have run
+  Counters counted;      // the run's counters when the row began
+};
+
+// The members are in the order in which the driver uses them. Any but the id may be left out.
+template <typename Run>
+struct StageRow {
+  struct Jump {
+    bool (*when)(Run&);  // null: always
+    std::string_view to;
+  };
+
+  std::string_view id;               // stored with the run, so rows may be added and moved
+  std::string_view shown;            // the phase that users see; a chore keeps that of its row
+  bool (*due)(Run&) = nullptr;       // if false, nothing is merged, drained or planned
+  std::vector<TableId> reads;        // merged first
+  std::vector<TableId> drains;       // merged too, then moved to inputOf(), and dropped after the stage
+  void (*plan)(Run&) = nullptr;      // adds the stage's tasks, if there are any
+  std::span<const StageRow> chores;  // work that those tasks leave: the first with anything to do, again and again
+  bool repeats = false;              // the row is planned again until it has no tasks
+  void (*finish)(Run&) = nullptr;    // draws its conclusions
+  std::vector<Jump> jumps;           // the first that applies names the next row; otherwise it is the one below
+};
+
+template <typename Run>
+class StageDriver {
+ public:
+  using Row = StageRow<Run>;
+
+  StageDriver(std::span<const Row> rows, Run& run) : rows_(rows), run_(run), stage_(run.stage), cursor_(run.cursor) {}
+
+  // One call of Program::advance(). The last row must end the run.
+  void advance() {
+    stage_.tables.erase(stage_.tables.lower_bound(kFirstInputTable), stage_.tables.end());
+    if (cursor_.row.empty()) cursor_.row = rows_.front().id;
+    const auto row = std::ranges::find(rows_, cursor_.row, &Row::id);
+    if (row == rows_.end()) fail(Fault::kFailed, "the run is at a stage that this release lacks: {}", cursor_.row);
+    stage_.name = row->shown;
+    if (!cursor_.planned) {
+      cursor_.counted = stage_.counters;
+      cursor_.planned = plan(*row) != Planned::kMerges;
+      return;
+    }
+    for (const Row& chore : row->chores) {
+      if (plan(chore) != Planned::kNothing) return;
+    }
+    if (row->repeats && plan(*row) != Planned::kNothing) return;
+    if (row->finish) row->finish(run_);
+    const auto jump = std::ranges::find_if(row->jumps, [&](const auto& each) { return !each.when || each.when(run_); });
+    SHEAF_ASSERT(jump != row->jumps.end() || row + 1 != rows_.end());
+    cursor_ = {std::string(jump != row->jumps.end() ? jump->to : row[1].id)};
+  }
+
+ private:
+  enum class Planned : uint8_t { kNothing, kMerges, kTasks };
+
+  Planned plan(const Row& row) {
+    if (row.due && !row.due(run_)) return Planned::kNothing;
+    std::vector<TableId> inputs = row.reads;
+    inputs.insert(inputs.end(), row.drains.begin(), row.drains.end());
+    if (run_.merge(inputs)) return Planned::kMerges;
+    for (const TableId table : row.drains) moveTable(stage_.tables, table, inputOf(table));
+    if (row.plan) row.plan(run_);
+    return stage_.tasks.empty() ? Planned::kNothing : Planned::kTasks;
+  }
+
+  std::span<const Row> rows_;
+  Run& run_;
+  Stage& stage_;
+  StageCursor& cursor_;
+};
+
+}  // namespace sheaf
