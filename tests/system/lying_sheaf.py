@@ -1,9 +1,11 @@
 #!/usr/bin/python3
-"""Stands in for `sheaf` before the judge, and edits the listing by id as $LIE says."""
+"""Stands in for `sheaf` before the judge, and edits its answers as $LIE says."""
 
+import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 from typing import Callable
 
 from programs import BIN
@@ -62,13 +64,37 @@ LIES = {
 }
 
 
+def claim_an_unreadable_root(snapshot: str) -> str:
+    root = ask("ls", snapshot, "--by-id").split("\t")[1]
+    excuse = {"type": "skipped", "reason": "unlisted", "error": True, "errno": 5, "id": root, "parent": "0" * 32}
+    return json.dumps(excuse) + "\n"
+
+
+def flip_a_byte(target: Path) -> None:
+    file = next(path for path in target.rglob("*") if path.is_file() and not path.is_symlink() and path.stat().st_size)
+    contents = file.read_bytes()
+    file.chmod(0o600)
+    file.write_bytes(bytes([contents[0] ^ 1]) + contents[1:])
+
+
+def ask(*arguments: str) -> str:
+    return subprocess.run([BIN / "sheaf", *arguments], check=False, stdout=subprocess.PIPE, text=True).stdout
+
+
 def main() -> None:
-    printed = subprocess.run([BIN / "sheaf", *sys.argv[1:]], check=True, stdout=subprocess.PIPE, text=True).stdout
-    if "--by-id" in sys.argv:
+    lie, command = os.environ["LIE"], sys.argv[1]
+    printed = ask(*sys.argv[1:])
+    if command == "ls" and lie in LIES:
         rows = [line.split("\t") for line in printed.splitlines()[:-1]]
-        LIES[os.environ["LIE"]](rows)
+        LIES[lie](rows)
         rows.append(["end", *(str(sum(row[0] == tag for row in rows)) for tag in "on")])
         printed = "".join("\t".join(row) + "\n" for row in rows)
+    elif (command, lie) == ("skipped", "excuse"):
+        printed = claim_an_unreadable_root(sys.argv[2])
+    elif (command, lie) == ("snapshots", "proof"):
+        printed = printed.replace('"proof":"log"', '"proof":"relisting"')
+    elif (command, lie) == ("restore", "bytes"):
+        flip_a_byte(Path(sys.argv[3]))
     sys.stdout.write(printed)
 
 

@@ -1,6 +1,7 @@
 """The judge passes an honest run, and catches each kind of planted fault."""
 
 import os
+import shutil
 import stat
 from pathlib import Path
 
@@ -31,9 +32,34 @@ def test_lies_in_the_listing(repo, simfs_up):
     assert sum(judge(repo, filesystem, "--part", f"{part}/2", "--threads", 4)["files"] for part in (1, 2)) == 5000
     for lie, kind in [("lose_file", "lost"), ("lose_link", "lost"), ("hide", "lost"), ("double_object", "doubled"),
                       ("double_name", "doubled"), ("misplace", "stray"), ("version", "torn"), ("mode", "attributes"),
-                      ("layout", "layout")]:
+                      ("layout", "layout"), ("excuse", "excuse"), ("proof", "proof"), ("bytes", "torn")]:
         caught = simfs("judge", filesystem, "--sheaf", LIAR, env={**repo.env, "LIE": lie}, code=1).summary
-        assert findings(caught) - {"count"} == {kind}, lie
+        assert findings(caught) - {"count", "verdict"} == {kind}, lie
+
+
+def test_a_snapshot_without_its_packs_fails(repo, simfs_up):
+    filesystem = simfs_up("--files", 100, "--sizes", "small")
+    repo.backup(filesystem, "--jobs", 1, "--walkers", 2)
+    assert judge(repo, filesystem)["sampled_files"] > 90
+    shutil.rmtree(Path(repo.env["SHEAF_REPOSITORY"]) / "packs")
+    assert findings(judge(repo, filesystem, code=1)) == {"unrestored"}
+
+
+def test_a_partial_snapshot_may_keep_what_it_could_not_see(repo, simfs_up, tmp_path):
+    filesystem, target = simfs_up("--preset", "empty"), simfs_up("--preset", "empty")
+    with mounted(filesystem, tmp_path / "mount") as root:
+        (root / "closed").mkdir()
+        (root / "closed" / "file").write_text("first")
+        repo.backup(filesystem, "--jobs", 1, "--walkers", 1)
+        (root / "closed" / "draft").write_text("second")
+        (root / "closed" / "draft").rename(root / "closed" / "file")
+    simfs("set", filesystem, "--fail-directory", "closed")
+    repo("backup", filesystem, "--jobs", 1, "--walkers", 1, code=3)
+    repo("restore", "latest", target, code=None)
+    assert judge(repo, filesystem, "--restored", target)["restored_files"] == 1
+    # The same excuse does not serve for a time at which nothing was wrong.
+    simfs("set", filesystem, "--heal")
+    assert "excuse" in findings(judge(repo, filesystem, "--from", mark(filesystem), "--to", mark(filesystem), code=1))
 
 
 def test_the_parts_together_miss_each_lost_object_once(repo, simfs_up):

@@ -29,6 +29,7 @@ struct Options {
   RestoredTree restored;
   bool restored_only = false;
   unsigned threads = 0;
+  uint64_t sampled_files = 200;
   Part part;
 };
 
@@ -37,6 +38,17 @@ void compareCounts(Findings& findings, const char* what, Counts found, const Sna
   findings.add("count", "/",
                fmt::format("the {} has {} files and {} directories, and the snapshot claims {} and {}", what,
                            found.files, found.directories, facts.files, facts.directories));
+}
+
+// Whether the logs served all through the run, so that it had no reason to settle for a weaker proof.
+bool logsWereSound(Client& client, const Circumstances& circumstances) {
+  for (size_t server = 0; server < client.cluster().metadata_servers.size(); ++server) {
+    const Settings settings = client.channel(server).ask<Welcome>(Hello{}).settings;
+    if (!settings.change_log || settings.log_limit != Settings().log_limit) return false;
+  }
+  return std::ranges::none_of(circumstances.injections, [&](const Injection& fault) {
+    return fault.id == 0 && fault.until >= circumstances.window.from;
+  });
 }
 
 int judge(Options options) {
@@ -56,11 +68,15 @@ int judge(Options options) {
       .root = resolveDirectory(url),
       .window = {options.from.value_or(facts.window.from), options.to.value_or(facts.window.to)},
       .change_log = facts.proved_by_log,
-      .threads = options.threads > 0 ? options.threads : wanted_threads};
+      .threads = options.threads > 0 ? options.threads : wanted_threads,
+      .injections = client.channel(0).ask<Welcome>(Hello{}).settings.injections};
   Findings findings;
   const Trial trial(history, circumstances, skips, findings);
   if (facts.verdict == "complete" && std::ranges::any_of(skips, &Skip::error)) {
     findings.add("verdict", "/", "the snapshot is called complete, and lists errors");
+  }
+  if (!facts.proved_by_log && logsWereSound(client, circumstances)) {
+    findings.add("proof", "/", "the snapshot is not proved by the change log, though nothing was wrong with that");
   }
 
   nlohmann::ordered_json summary{{"snapshot", facts.id},
@@ -70,9 +86,15 @@ int judge(Options options) {
   if (!options.restored_only) {
     const auto [index, count] = options.part;
     const uint64_t each = count > 1 ? kListingsInOnePart : trial.threads;
-    const Counts listed = judgeListing(trial, testimony, facts.id, index * each, (index + 1) * each, count * each);
+    Sample sample;
+    const SampleOptions wanted{options.sampled_files, options.sampled_files, facts.window.from};
+    drawSample(history, trial.root, trial.window, wanted, [&](Id id, const Bytes& path) { sample[id].path = path; });
+    const Counts listed =
+        judgeListing(trial, testimony, facts.id, index * each, (index + 1) * each, count * each, sample);
     if (count == 1) compareCounts(findings, "listing", listed, facts);
-    summary.update({{"files", listed.files}, {"directories", listed.directories}});
+    summary.update({{"files", listed.files},
+                    {"directories", listed.directories},
+                    {"sampled_files", judgeSample(trial, testimony, facts.id, sample)}});
   }
   if (!options.restored_url.empty()) {
     const Counts restored = judgeRestored(trial, options.restored);
@@ -103,6 +125,9 @@ const Command kJudge("judge", "Check a snapshot against the promises, from groun
   app.add_flag("--any-servers", options->restored.any_servers, "Restored stripes may lie on other servers")
       ->needs(restored);
   app.add_flag("--restored-only", options->restored_only, "Do not check the snapshot's listing")->needs(restored);
+  app.add_option("--bytes-of", options->sampled_files,
+                 "Check the bytes of about this many files, and as many that ever changed")
+      ->capture_default_str();
   addThreadsOption(app, options->threads);
   addPartOption(app, options->part);
   return [options] { return judge(*options); };
@@ -131,7 +156,7 @@ const Command kSample(
         Client client(url.address);
         Truth truth(client);
         const History history(url.address, truth, std::min<size_t>(client.serverCount(), usableCores()));
-        const uint64_t unsure = drawSample(history, resolveDirectory(url), window, *wanted, [](const Bytes& path) {
+        const uint64_t unsure = drawSample(history, resolveDirectory(url), window, *wanted, [](Id, const Bytes& path) {
           if (std::fwrite(path.c_str(), path.size() + 1, 1, stdout) != 1) failSystem("cannot print the paths");
         });
         if (unsure > 0) fmt::print(stderr, "simfs: left out {} files whose paths changed during the run\n", unsure);

@@ -27,6 +27,13 @@ void ShapeOptions::define(CLI::App& app) {
           "--sizes", [this, sizes](const std::string& name) { shape_.sizes = sizes.at(name); },
           "Their sizes; large is multi-GiB, sparse and of several extents (default: small)")
       ->check(CLI::IsMember(sizes));
+  const std::map<std::string, Filling> fillings{
+      {"half", Filling::kHalf}, {"floats", Filling::kFloats}, {"random", Filling::kRandom}};
+  group_
+      ->add_option_function<std::string>(
+          "--contents", [this, fillings](const std::string& name) { shape_.filling = fillings.at(name); },
+          "How they compress: 2:1, about 1.1:1, or not at all (default: half)")
+      ->check(CLI::IsMember(fillings));
   group_->add_option("--seed", shape_.seed, "What it is computed from");
   group_->add_option("--big-directory", big_directory_files_,
                      "How many of the files are in /big (default: a thirtieth)");

@@ -45,15 +45,31 @@ uint64_t tail(uint64_t random) {
   return static_cast<uint64_t>(kSmallBytes / (root * root));
 }
 
-void writeLine(uint64_t key, uint64_t line, char* out) {
-  std::array<uint64_t, 4> words;
+template <size_t count>
+std::array<uint64_t, count> randomWords(uint64_t key, uint64_t line) {
+  std::array<uint64_t, count> words;
   words[0] = mix(key + line * 0x9e3779b97f4a7c15);
   for (size_t i = 1; i < words.size(); ++i) {
     const __uint128_t product = static_cast<__uint128_t>(words[0] + i) * (words[0] ^ 0xe7037ed1a0b428db * i);
     words[i] = static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
   }
+  return words;
+}
+
+void writeLine(Filling filling, uint64_t key, uint64_t line, char* out) {
+  if (filling == Filling::kHalf) {
+    const auto words = randomWords<4>(key, line);
+    std::memcpy(out, words.data(), sizeof words);
+    std::memcpy(out + sizeof words, kPhrases.data() + words[0] % 8 * kPhraseBytes, kPhraseBytes);
+    return;
+  }
+  auto words = randomWords<kLineBytes / 8>(key, line);
+  if (filling == Filling::kFloats) {
+    // Values from 256 to 512 that drift slowly, with noise in the low 48 bits.
+    const uint64_t level = (0x4070 + line / 4096 % 16) << 48;
+    for (uint64_t& word : words) word = level | word >> 16;
+  }
   std::memcpy(out, words.data(), sizeof words);
-  std::memcpy(out + sizeof words, kPhrases.data() + words[0] % 8 * kPhraseBytes, kPhraseBytes);
 }
 
 }  // namespace
@@ -102,10 +118,10 @@ void Generator::fill(Id id, Span range, char* out) const {
   for (uint64_t left = range.size; left > 0; ++line, skip = 0) {
     const size_t count = std::min<uint64_t>(left, kLineBytes - skip);
     if (count == kLineBytes) {
-      writeLine(key, line, out);
+      writeLine(shape_.filling, key, line, out);
     } else {
       std::array<char, kLineBytes> whole;
-      writeLine(key, line, whole.data());
+      writeLine(shape_.filling, key, line, whole.data());
       std::memcpy(out, whole.data() + skip, count);
     }
     out += count;

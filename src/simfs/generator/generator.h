@@ -13,6 +13,12 @@ enum class Sizes : uint8_t {
   kLarge,  // up to 6 GiB, mostly sparse, with layouts of several extents
 };
 
+enum class Filling : uint8_t {
+  kHalf,    // lines of which half is random: they compress about 2:1
+  kFloats,  // a noisy field of float64, which compresses about 1.1:1, and slowly
+  kRandom,
+};
+
 struct Shape {
   uint64_t seed = 1;
   uint32_t metadata_servers = 1;
@@ -27,6 +33,7 @@ struct Shape {
   uint64_t huge_file_bytes = 0;   // if set, the size of the first file
   uint32_t name_bytes = 0;        // if set, the length of every name
   uint32_t xattr_bytes = 0;       // if set, every regular file has an xattr of this size
+  Filling filling = Filling::kHalf;
   bool operator==(const Shape&) const = default;
 };
 

@@ -143,7 +143,7 @@ ListedRange join(std::vector<ListedRange> ranges, bool first, bool last) {
 }  // namespace
 
 Counts judgeListing(const Trial& trial, const Testimony& testimony, const std::string& snapshot, uint64_t first,
-                    uint64_t end, uint64_t parts) {
+                    uint64_t end, uint64_t parts, Sample& sample) {
   ListingCheck listing(trial);
   std::vector<ListedRange> ranges(end - first);
   std::atomic<uint64_t> next = first;
@@ -152,8 +152,10 @@ Counts judgeListing(const Trial& trial, const Testimony& testimony, const std::s
   runOnThreads(trial.threads, [&](unsigned) {
     Counts counts;
     for (uint64_t part = next++; part < end; part = next++) {
-      ranges[part - first] =
-          testimony.list(snapshot, part, parts, [&](const Listed& object) { listing.check(object, counts); });
+      ranges[part - first] = testimony.list(snapshot, part, parts, [&](const Listed& object) {
+        listing.check(object, counts);
+        if (const auto drawn = sample.find(object.id.low); drawn != sample.end()) drawn->second.listed = object;
+      });
     }
     files += counts.files;
     directories += counts.directories;

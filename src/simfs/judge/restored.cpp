@@ -47,7 +47,8 @@ class RestoreCheck {
     std::optional<Objection> objection;
     bool matched = false;
     for (const Id original : copy.originals) {
-      const Window window = trial_.skipped(original) ? Window{0, trial_.window.to} : trial_.window;
+      const Window window =
+          trial_.skipped(original) || trial_.unseen(original) ? Window{0, trial_.window.to} : trial_.window;
       objection = trial_.standIn(original, seen.attributes) ? std::nullopt : examine(history_, original, window, claim);
       matched |= !objection;
       if (!objection || copy.originals.size() == 1) restored_.add(*history_.numberOf(original));
@@ -63,10 +64,13 @@ class RestoreCheck {
         failSystem("cannot list " + directory.path, error);
       }
       if (page.resume != kEndCookie) addPage(directory, page.resume);
+      // What could not be listed keeps the names that it once had.
+      const bool unseen = std::ranges::any_of(directory.originals, [this](Id id) { return trial_.unseen(id); });
+      const Window window{unseen ? 0 : trial_.window.from, trial_.window.to};
       parallelFor(page.entries.size(), kEntriesInFlight, [&](size_t index) {
         const ListedEntry& listed = page.entries[index];
         const Copy copy{directory.path + "/" + listed.name, listed.entry.id,
-                        originalsOf(directory, listed.name, trial_.window)};
+                        originalsOf(directory, listed.name, window)};
         if (!copy.originals.empty()) return check(*clients[0], copy);
         const std::vector<Id> former = originalsOf(directory, listed.name, {0, trial_.window.to});
         const Objection objection{former.empty() ? "stray" : "stale", "nothing had this name during the run"};

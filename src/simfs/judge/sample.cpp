@@ -60,7 +60,7 @@ void drawNumbers(std::mt19937_64& dice, uint64_t count, uint64_t wanted, const s
 }  // namespace
 
 uint64_t drawSample(const History& history, Id root, Window window, const SampleOptions& options,
-                    const std::function<void(const Bytes& path)>& visit) {
+                    const std::function<void(Id, const Bytes& path)>& visit) {
   const Generator& generator = history.generator();
   std::mt19937_64 dice(options.seed);
   std::vector<Id> drawn;
@@ -80,7 +80,7 @@ uint64_t drawSample(const History& history, Id root, Window window, const Sample
   for (const Id id : drawn) {
     const std::optional<Bytes> path = paths.of(id);
     if (path && path->empty()) ++unsure;
-    if (path && !path->empty()) visit(path->substr(2));
+    if (path && !path->empty()) visit(id, path->substr(2));
   }
   return unsure;
 }

@@ -14,6 +14,6 @@ struct SampleOptions {
 // Draws files of a snapshot from ground truth, and calls `visit` with their paths below `root`. Returns
 // how many it left out because they or their ancestors moved during the run.
 uint64_t drawSample(const History& history, Id root, Window window, const SampleOptions& options,
-                    const std::function<void(const Bytes& path)>& visit);
+                    const std::function<void(Id, const Bytes& path)>& visit);
 
 }  // namespace sheaf::simfs

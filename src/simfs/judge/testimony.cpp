@@ -165,7 +165,7 @@ pid_t spawn(std::vector<std::string>& arguments, int output) {
 
 }  // namespace
 
-void Testimony::ask(std::vector<std::string> arguments, const std::function<void(ByteView line)>& visit) const {
+bool Testimony::run(std::vector<std::string> arguments, const std::function<void(ByteView line)>& visit) const {
   arguments.insert(arguments.begin(), program_);
   if (!repository_.empty()) arguments.insert(arguments.end(), {"-r", repository_});
   std::array<int, 2> ends{};
@@ -183,8 +183,15 @@ void Testimony::ask(std::vector<std::string> arguments, const std::function<void
     pending.erase(0, whole);
   }
   int status = 0;
-  if (::waitpid(child, &status, 0) != child || status != 0)
-    fail(Fault::kFailed, "'{}' failed", fmt::join(arguments, " "));
+  return ::waitpid(child, &status, 0) == child && status == 0;
+}
+
+void Testimony::ask(const std::vector<std::string>& arguments, const std::function<void(ByteView line)>& visit) const {
+  if (!run(arguments, visit)) fail(Fault::kFailed, "'{} {}' failed", program_, fmt::join(arguments, " "));
+}
+
+void Testimony::restore(const std::string& snapshot, const std::string& paths_file, const std::string& target) const {
+  run({"restore", snapshot, target, "--paths-from", paths_file, "--no-layouts", "--json"}, [](ByteView) {});
 }
 
 SnapshotFacts Testimony::facts(const std::string& snapshot) const {
@@ -213,7 +220,7 @@ std::vector<Skip> Testimony::skipped(const std::string& snapshot) const {
     const json line = json::parse(text);
     if (line.at("type") != "skipped") return;
     const auto id = [&line](const char* field) { return parseId(line.at(field).get<std::string>()).low; };
-    skips.push_back({line.at("reason"), line.at("error"), id("id"), id("parent")});
+    skips.push_back({line.at("reason"), line.at("error"), line.at("errno"), id("id"), id("parent")});
   });
   return skips;
 }

@@ -23,6 +23,7 @@ struct SnapshotFacts {
 struct Skip {
   std::string reason;
   bool error = false;
+  int error_number = 0;
   Id id = 0;
   Id parent = 0;
 };
@@ -57,9 +58,13 @@ class Testimony {
   // `part` counts from 0.
   ListedRange list(const std::string& snapshot, uint64_t part, uint64_t parts,
                    const std::function<void(const Listed&)>& visit) const;
+  // Restores the paths in that file, each ended by a NUL, as far as Sheaf can. What it left tells how far that is.
+  void restore(const std::string& snapshot, const std::string& paths_file, const std::string& target) const;
 
  private:
-  void ask(std::vector<std::string> arguments, const std::function<void(ByteView line)>& visit) const;
+  // Returns whether the command succeeded.
+  bool run(std::vector<std::string> arguments, const std::function<void(ByteView line)>& visit) const;
+  void ask(const std::vector<std::string>& arguments, const std::function<void(ByteView line)>& visit) const;
 
   std::string program_;
   std::string repository_;

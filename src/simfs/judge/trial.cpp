@@ -14,20 +14,54 @@ Trial::Trial(const History& history, const Circumstances& circumstances, const s
 }
 
 void Trial::weigh(const Skip& skip) {
-  if (skip.error) failed_.insert(skip.id != 0 ? skip.id : skip.parent);
-  if (skip.id == 0 || skip.reason == "still_changing") return;
-  if (!history.numberOf(skip.id)) return object(skip.id, {"stray", "it is listed as skipped, and never existed"});
-  const Trail* trail = history.trail(skip.id);
-  const bool written = trail != nullptr && std::ranges::any_of(trail->writes, [this](const Trail::Write& write) {
-                         return window.meets(write.stamp, write.stamp);
-                       });
-  const Tenures tenures = history.tenures(skip.id, window);
-  // A record from just before the run may be all that tells of a file, so one that was gone by then counts.
-  const bool moved = tenures.empty() || !unmoved(tenures);
-  if (!skip.error && !(skip.reason == "busy" ? written : moved)) {
-    return object(skip.id, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
-  }
+  const Id subject = skip.id != 0 ? skip.id : skip.parent;
+  if (subject != 0 && !history.numberOf(subject))
+    return object(subject, {"stray", "it is listed as skipped, and never existed"});
+  if (!wasTrue(skip))
+    return object(subject, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
+  if (skip.error) failed_.insert(subject);
+  if (skip.id == 0 || skip.reason == "still_changing" || skip.reason == "slipped" || skip.reason == "prefix") return;
   (skip.reason == "renamed" ? renamed_ : skipped_).insert(skip.id);
+}
+
+bool Trial::wasTrue(const Skip& skip) const {
+  if (skip.error && skip.error_number == EIO) return wasFailing(skip.id) || wasFailing(skip.parent);
+  // Any other error must be that of a directory which could not be caught standing still.
+  if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
+  if (skip.reason == "busy" || skip.reason == "prefix") {
+    const Trail* trail = history.trail(skip.id);
+    return trail != nullptr && std::ranges::any_of(trail->writes, [this](const Trail::Write& write) {
+             return window.meets(write.stamp, write.stamp);
+           });
+  }
+  // A record from just before the run may be all that tells of a file, so one that was gone by then counts.
+  const Tenures tenures = history.tenures(skip.id, window);
+  return tenures.empty() || !unmoved(tenures);
+}
+
+bool Trial::wasFailing(Id id) const {
+  return id != 0 && std::ranges::any_of(injections, [&](const Injection& fault) {
+           return fault.id == id && window.meets(fault.from, fault.until);
+         });
+}
+
+// Whether it, a name in it or a directory above it moved. Clocks are coarse, so the moments before the run count.
+bool Trial::stirred(Id directory) const {
+  constexpr Stamp kJustBefore = 60'000'000'000;
+  const Window lately{window.from - std::min(window.from, kJustBefore), window.to};
+  if (directory == 0) return false;
+  const Trail* trail = history.trail(directory);
+  const auto recent = [&](const Trail::Mtime& time) { return lately.meets(time.stamp, time.stamp); };
+  if (trail != nullptr && std::ranges::any_of(trail->mtimes, recent)) return true;
+  return history.anyAbove(directory, root, window, [&](Id above) {
+    const Tenures tenures = history.tenures(above, window);
+    return above != root && (tenures.empty() || !unmoved(tenures));
+  });
+}
+
+bool Trial::unseen(Id id) const {
+  return !failed_.empty() &&
+         history.anyAbove(id, root, {0, window.to}, [this](Id above) { return failed_.contains(above); });
 }
 
 bool Trial::unmoved(const Tenures& tenures) const {
@@ -57,9 +91,7 @@ bool Trial::owed(Id id) const {
 
 void Trial::object(Id id, const Objection& objection, ByteView where) const {
   if (!history.numberOf(id)) return findings.add(objection.kind, fmt::format("<{:x}>", id), objection.detail);
-  const bool excusable = !failed_.empty() && (objection.kind == "lost" || objection.kind == "stale");
-  if (excusable && history.anyAbove(id, root, {0, window.to}, [this](Id above) { return failed_.contains(above); }))
-    return;
+  if ((objection.kind == "lost" || objection.kind == "stale") && unseen(id)) return;
   findings.add(objection.kind, where.empty() ? history.pathOf(id, window) : where,
                fmt::format("{}; id {:016x}{:016x}", objection.detail, filesystem, id));
 }

@@ -33,6 +33,7 @@ struct Circumstances {
   Window window;
   bool change_log = true;
   unsigned threads = 1;
+  std::vector<Injection> injections;
 };
 
 // Safe to use from many threads.
@@ -53,6 +54,10 @@ class Trial : public Circumstances {
   // Those that the run lists as stored under another name, since their own was taken.
   const absl::flat_hash_set<Id>& renamed() const { return renamed_; }
 
+  // Whether it is or was at or below something that the run lists as unreadable, so that the snapshot may hold it as it
+  // once was, or lack it.
+  bool unseen(Id id) const;
+
   // Records a finding. Below a directory that the run lists as unreadable, nothing is lost or stale.
   void object(Id id, const Objection& objection, ByteView where = "") const;
   // Calls `visit` with every object that has an id in [from, to] and is not in the census, on several threads.
@@ -63,6 +68,9 @@ class Trial : public Circumstances {
 
  private:
   void weigh(const Skip& skip);
+  bool wasTrue(const Skip& skip) const;
+  bool wasFailing(Id id) const;
+  bool stirred(Id directory) const;
 
   absl::flat_hash_set<Id> skipped_;
   absl::flat_hash_set<Id> renamed_;
@@ -75,10 +83,20 @@ struct Counts {
   bool operator==(const Counts&) const = default;
 };
 
+struct SampledFile {
+  Bytes path;
+  std::optional<Listed> listed;
+};
+// The files whose bytes are to be checked, and what the listing says of them.
+using Sample = absl::flat_hash_map<Id, SampledFile>;
+
 // Checks parts [first, end) of the `parts` of a snapshot's listing. Whether every entry leads to the root is
 // checked only if those are all.
 Counts judgeListing(const Trial& trial, const Testimony& testimony, const std::string& snapshot, uint64_t first,
-                    uint64_t end, uint64_t parts);
+                    uint64_t end, uint64_t parts, Sample& sample);
+
+// Has Sheaf restore the listed files of the sample to a temporary directory, and checks their bytes. Returns how many.
+uint64_t judgeSample(const Trial& trial, const Testimony& testimony, const std::string& snapshot, const Sample& sample);
 
 struct RestoredTree {
   Url url;
