@@ -66,7 +66,7 @@ class ListingCheck {
         noteMove(object, place);
       }
     }
-    if (object.names.size() > 1 && !mayHaveNames(object, tenures)) {
+    if (object.names.size() > 1 && !mayHaveNames(object)) {
       trial_.object(id, {"doubled", fmt::format("it has {} names", object.names.size())});
     }
     if (!unmoved || object.names.size() >= tenures.size()) return;
@@ -79,17 +79,19 @@ class ListingCheck {
   }
 
   bool held(Id id, const Tenures& tenures, const Place& place) const {
-    const bool renamed = trial_.renamed().contains(id) && place.name.find('~') != Bytes::npos;
+    const bool renamed = place.name.find('~') != Bytes::npos && (trial_.renamed().contains(id) || trial_.unseen(id));
     return place.parent.high == trial_.filesystem && std::ranges::any_of(tenures, [&](const Tenure& tenure) {
              return tenure.parent == place.parent.low && (renamed || tenure.name == place.name);
            });
   }
 
-  // Only a file with several links may have several names.
-  bool mayHaveNames(const Listed& object, const Tenures& tenures) const {
+  // Only a file with several links may have several names. One that could not be seen may keep those that it had.
+  bool mayHaveNames(const Listed& object) const {
+    const Window window{trial_.unseen(object.id.low) ? 0 : trial_.window.from, trial_.window.to};
+    const Tenures tenures = history_.tenures(object.id.low, window);
     if (object.names.size() > tenures.size() || std::ranges::adjacent_find(object.names) != object.names.end())
       return false;
-    const States states = statesOf(history_, object.id.low, trial_.window);
+    const States states = statesOf(history_, object.id.low, window);
     return std::ranges::any_of(states, [](const Attributes& state) { return state.links > 1; });
   }
 
