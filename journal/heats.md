@@ -1,5 +1,7 @@
 # Making a race fair
 
+Heats have since given way to [plain speculation](speculation.md).
+
 [Races](slow-and-lost-jobs.md) were meant to take a shard from a slow job. In 0.1.0 the slow job mostly won them.
 
 ## How we knew

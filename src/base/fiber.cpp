@@ -82,7 +82,8 @@ class Scheduler {
   }
 
   void wake(Fiber* fiber) {
-    if (!std::exchange(fiber->parked, false)) return;
+    if (!fiber->parked) return;
+    fiber->parked = false;
     if (fiber->is_linked()) sleepers_.erase(sleepers_.iterator_to(*fiber));
     ready_.push_back(fiber);
   }

@@ -1,5 +1,6 @@
 #include "base/process.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <malloc.h>
 #include <sched.h>
 #include <spawn.h>
@@ -15,6 +16,7 @@
 #include <system_error>
 #include <thread>
 
+#include "base/cgroup.h"
 #include "base/error.h"
 #include "base/fiber.h"
 
@@ -23,6 +25,7 @@ namespace {
 
 constexpr int kParentSocket = 3;
 constexpr Duration kDeathWait = 200ms;
+constexpr Duration kDescendantsWait = 3s;
 constexpr int kSocketBufferBytes = 4 * kMiB;
 constexpr rlim_t kSpareDescriptors = 32;
 
@@ -113,9 +116,23 @@ std::unique_ptr<Stream> parentStream() {
   return socketStream(Descriptor(kParentSocket));
 }
 
+void awaitDescendants(const std::function<void()>& kill_children) {
+  // Orphans then become this process's children, and can be waited for.
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  const absl::Cleanup restore = [] { prctl(PR_SET_CHILD_SUBREAPER, 0); };
+  kill_children();
+  for (const Instant deadline = now() + kDescendantsWait; now() < deadline;) {
+    const pid_t ended = waitpid(-1, nullptr, WNOHANG);
+    if (ended < 0) return;
+    if (ended == 0) sleepFor(1ms);
+  }
+}
+
 unsigned usableCores() {
   cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : std::thread::hardware_concurrency();
+  const unsigned allowed =
+      sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : std::thread::hardware_concurrency();
+  return std::min(allowed, cpuQuota("/proc/self/cgroup", "/sys/fs/cgroup").value_or(allowed));
 }
 
 std::string hostName() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -27,7 +28,11 @@ constexpr const char* kNoProcessIds = "out of process ids (see `ulimit -u`, and 
 // In a child of spawnSelf(): the socket to the parent. Elsewhere it throws Error(kUsage).
 std::unique_ptr<Stream> parentStream();
 
-// The cores that this process may use.
+// Calls `kill_children`, and waits until all children and their own have gone, so that none holds a mount any more.
+// It gives up after a few seconds on one that hangs in the kernel.
+void awaitDescendants(const std::function<void()>& kill_children);
+
+// The cores that this process may use, by its affinity and its control groups' quota.
 unsigned usableCores();
 std::string hostName();
 

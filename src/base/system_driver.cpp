@@ -1,4 +1,5 @@
 #include <openssl/rand.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -142,9 +143,10 @@ class SystemDriver : public Driver {
     const Duration wait = deadline && *deadline > time ? *deadline - time : Duration::zero();
     if (deadline == Instant::min() && time - polled_ < kLookInterval) return;
     const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
-    std::array<epoll_event, 256> events;
-    const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), deadline ? &timeout : nullptr, nullptr);
-    if (count < 0 && errno != EINTR) failSystem("epoll");
+    Events events;
+    const int count = awaitEvents(events, deadline ? &timeout : nullptr);
+    // No fiber is running, so there is nobody to throw to.
+    SHEAF_ASSERT(count >= 0 || errno == EINTR);
     polled_ = now();
     for (int i = 0; i < count; ++i) dispatch(events[i].data.fd, events[i].events);
   }
@@ -155,6 +157,20 @@ class SystemDriver : public Driver {
     Signal readable;
     Signal writable;
   };
+
+  using Events = std::array<epoll_event, 256>;
+
+  int awaitEvents(Events& events, const timespec* timeout) {
+    if (has_pwait2_) {
+      const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), timeout, nullptr);
+      if (count >= 0 || errno == EINTR) return count;
+      has_pwait2_ = false;
+    }
+    // Before Linux 5.11, or behind an old filter of system calls. epoll_wait() alone would count in milliseconds.
+    pollfd any{.fd = epoll_.get(), .events = POLLIN};
+    const int ready = ppoll(&any, 1, timeout, nullptr);
+    return ready <= 0 ? ready : epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  }
 
   // Armed anew for each wait, so nobody has to tell the driver that a descriptor was closed.
   // False for a regular file, which is always ready.
@@ -178,6 +194,7 @@ class SystemDriver : public Driver {
 
   ThreadPool pool_;
   Descriptor epoll_;
+  bool has_pwait2_ = true;
   std::unordered_map<int, Watch> watches_;
   Instant polled_ = std::chrono::steady_clock::now();
 };

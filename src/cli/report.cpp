@@ -72,15 +72,17 @@ std::string overview(const SnapshotInfo& info) {
 
 std::string charts(const History& history) {
   if (history.empty()) return "<h2>Throughput</h2><p>The run left no history.</p>\n";
-  const auto count = [&](Stint::Origin origin) { return grouped(std::ranges::count(history, origin, &Stint::origin)); };
+  const auto count = [&](WorkPeriod::Origin origin) {
+    return grouped(std::ranges::count(history, origin, &WorkPeriod::origin));
+  };
   return fmt::format(
       "<h2>Files read</h2>{}\n<h2>Bytes read</h2>{}\n<h2>Jobs and their shards</h2><p><span "
       "class=\"dealt\">&#9632;</span> {} dealt "
       "&ensp;<span class=\"stolen\">&#9632;</span> {} stolen &ensp;<span class=\"taken-over\">&#9632;</span> {} taken "
       "over</p>{}\n",
-      throughputChart(history, &Stint::Sample::files, grouped),
-      throughputChart(history, &Stint::Sample::bytes, formatBytes), count(Stint::kDealt), count(Stint::kStolen),
-      count(Stint::kTakenOver), timelineChart(history));
+      throughputChart(history, &WorkPeriod::Sample::files, grouped),
+      throughputChart(history, &WorkPeriod::Sample::bytes, formatBytes), count(WorkPeriod::kDealt),
+      count(WorkPeriod::kStolen), count(WorkPeriod::kTakenOver), timelineChart(history));
 }
 
 std::string largestDirectories(const Origin& origin, SnapshotReader& snapshot) {

@@ -39,7 +39,40 @@ void dealCredit(Credit& pool, const std::vector<Account*>& accounts) {
   }
 }
 
-void Mint::deal(const Limits& limits, const std::vector<Account*>& accounts) {
+void CreditRelay::hear(Walker& walker, CreditRequest request) {
+  walker.account.wanted = std::move(request.wanted);
+  addCredit(unspent_, request.returned);
+  asked_ = true;
+  asked_signal_.notifyAll();
+}
+
+CreditRequest CreditRelay::takeRequest() {
+  asked_ = false;
+  grant({});
+  CreditRequest request{.returned = std::exchange(unspent_, {})};
+  for (const Walker* walker : walkers_) addCredit(request.wanted, walker->account.wanted);
+  return request;
+}
+
+void CreditRelay::limit(const Limits& limits) {
+  if (limits_ == limits) return;
+  limits_ = limits;
+  for (const Walker* walker : walkers_) walker->notify();
+}
+
+void CreditRelay::grant(const Credit& credit) {
+  addCredit(unspent_, credit);
+  if (unspent_.empty()) return;
+  std::vector<Account*> accounts;
+  accounts.reserve(walkers_.size());
+  for (Walker* walker : walkers_) accounts.push_back(&walker->account);
+  dealCredit(unspent_, accounts);
+  for (const Walker* walker : walkers_) {
+    if (!walker->account.granted.empty()) walker->notify();
+  }
+}
+
+void CreditIssuer::deal(const Limits& limits, const std::vector<Account*>& accounts) {
   const Instant instant = now();
   const double seconds = toSeconds(instant - std::exchange(earned_until_, instant));
   for (const Account* account : accounts) pool_.resize(std::max(pool_.size(), account->wanted.size()));

@@ -20,8 +20,38 @@ struct Account {
 // many part payments for large reads would all fall due at once.
 void dealCredit(Credit& pool, const std::vector<Account*>& accounts);
 
+// A job's credit, on its way between the lead and the walkers.
+class CreditRelay {
+ public:
+  struct Walker {
+    Account account;
+    std::function<void()> notify;  // of new limits or credit
+  };
+
+  // `asked` is notified when asked() becomes true.
+  explicit CreditRelay(Signal& asked) : asked_signal_(asked) {}
+
+  // The walker must outlive all further calls.
+  void add(Walker& walker) { walkers_.push_back(&walker); }
+  void hear(Walker& walker, CreditRequest request);
+  // Whether a walker has asked since the last takeRequest().
+  bool asked() const { return asked_; }
+  CreditRequest takeRequest();
+
+  const Limits& limits() const { return limits_; }
+  void limit(const Limits& limits);
+  void grant(const Credit& credit);
+
+ private:
+  Signal& asked_signal_;
+  std::vector<Walker*> walkers_;
+  Limits limits_;
+  Credit unspent_;  // to go back to the lead
+  bool asked_ = false;
+};
+
 // The lead's credit.
-class Mint {
+class CreditIssuer {
  public:
   void takeBack(const Credit& credit) { addCredit(pool_, credit); }
   // Adds what the time since the last call has earned, and deals.

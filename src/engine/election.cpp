@@ -4,13 +4,13 @@
 
 namespace sheaf {
 
-Election::Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host, Trouble& trouble,
-                   const ProgramFactory& factory)
+Election::Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host,
+                   Reachability& reachability, const ProgramFactory& factory)
     : workspace_(workspace),
       run_(run),
       options_(options),
       host_(host),
-      trouble_(trouble),
+      reachability_(reachability),
       factory_(factory),
       link_sealer_(linkKey(workspace.sealer)) {}
 
@@ -20,7 +20,7 @@ std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
     try {
       const Instant asked = now();
       const auto lead = readRecord<LeadRecord>(workspace_, leadKey(run_.id));
-      trouble_.ledgerTime().note(now() - asked);
+      reachability_.ledgerTime().note(now() - asked);
       const std::optional<Run> run = findRun(workspace_, run_.name);
       if (!run || run->id != run_.id) fail(Fault::kFailed, "the run has ended, and another has taken its place");
       if (!run->live()) {
@@ -34,15 +34,16 @@ std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
       }
     } catch (const Error& error) {
       if (error.fault() != Fault::kUnavailable) throw;
-      trouble_.note(error.what());
+      reachability_.noteFailure(error.what());
     }
     sleepFor(pause);
   }
 }
 
 bool Election::vacant(const Versioned<LeadRecord>& lead, Instant searching_since) {
-  if (std::exchange(seen_version_, lead.version) != lead.version) seen_at_ = now();
-  if (listener_ || options_.stand_in || now() < abstain_until_) return false;
+  if (seen_version_ != lead.version) seen_at_ = now();
+  seen_version_ = lead.version;
+  if (listener_ || now() < abstain_until_) return false;
   if (lead.record.address.empty() || lead.record.job == options_.name || now() - seen_at_ > kLeadLapse) return true;
   // A former lead does not strike back, or two jobs that cannot reach each other would take turns.
   return lead.record.alone && may_oust_ && now() - searching_since > kLonelyLead;
@@ -73,11 +74,11 @@ void Election::serve() {
   while (true) {
     elected_.await([this] { return listener_ != nullptr; });
     try {
-      lead({workspace_, run_, factory_, *listener_, link_sealer_, won_});
+      if (lead({workspace_, run_, factory_, *listener_, link_sealer_, won_}) == LeadEnd::kResigned) abstain();
     } catch (const Error& error) {
       if (error.fault() != Fault::kUnavailable) throw;
       // Let a job try that may reach what this one cannot.
-      trouble_.note(error.what());
+      reachability_.noteFailure(error.what());
       abstain();
     }
     listener_.reset();

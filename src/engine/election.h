@@ -2,14 +2,14 @@
 
 #include "engine/job.h"
 #include "engine/link.h"
-#include "engine/trouble.h"
+#include "engine/reachability.h"
 
 namespace sheaf {
 
 // Finds a job its lead, and takes the role when nobody has it. Two leads at once are harmless.
 class Election {
  public:
-  Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host, Trouble& trouble,
+  Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host, Reachability& reachability,
            const ProgramFactory& factory);
 
   // Waits for a link to a lead, which may be this job. If the run ends first, sets `ended` instead.
@@ -29,7 +29,7 @@ class Election {
   const Run& run_;
   const JobOptions& options_;
   Host& host_;
-  Trouble& trouble_;
+  Reachability& reachability_;
   const ProgramFactory& factory_;
   Sealer link_sealer_;
 

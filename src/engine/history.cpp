@@ -8,12 +8,12 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMaxSamples = 128;
-constexpr size_t kMaxStints = 20'000;
+constexpr size_t kMaxPeriods = 20'000;
 
 }  // namespace
 
-void addSample(Stint& stint, const Stint::Sample& sample) {
-  auto& samples = stint.samples;
+void addSample(WorkPeriod& period, const WorkPeriod::Sample& sample) {
+  auto& samples = period.samples;
   if (samples.size() >= kMaxSamples) {
     size_t narrowest = 1;
     const auto gap = [&](size_t i) { return samples[i + 1].time.seconds - samples[i - 1].time.seconds; };
@@ -27,9 +27,9 @@ void addSample(Stint& stint, const Stint::Sample& sample) {
 
 void addHistory(History& history, const History& more) {
   history.insert(history.end(), more.begin(), more.end());
-  if (history.size() <= kMaxStints) return;
-  std::ranges::sort(history, std::greater(), [](const Stint& stint) { return stint.samples.size(); });
-  history.resize(kMaxStints / 2);
+  if (history.size() <= kMaxPeriods) return;
+  std::ranges::sort(history, std::greater(), [](const WorkPeriod& period) { return period.samples.size(); });
+  history.resize(kMaxPeriods / 2);
 }
 
 void saveHistory(Store& store, Sealer& sealer, const std::string& run, const History& history) {

@@ -8,9 +8,9 @@
 namespace sheaf {
 
 // The time that one job spent on one shard, up to its last checkpoint.
-struct Stint {
+struct WorkPeriod {
   enum Origin : uint8_t { kDealt, kStolen, kTakenOver };
-  // What the stint had read by then.
+  // What the period had read by then.
   struct Sample {
     Time time;
     uint64_t files = 0;
@@ -23,11 +23,17 @@ struct Stint {
   std::vector<Sample> samples;  // at least one
 };
 
-using History = std::vector<Stint>;
+// The program's counters that a sample's `files` and `bytes` follow.
+struct ChartedCounters {
+  std::string files = "files_read";
+  std::string bytes = "bytes_read";
+};
 
-// Appends a sample, thinning out the earlier ones of a long stint.
-void addSample(Stint& stint, const Stint::Sample& sample);
-// Appends stints, dropping the shortest ones of a very large run.
+using History = std::vector<WorkPeriod>;
+
+// Appends a sample, thinning out the earlier ones of a long period.
+void addSample(WorkPeriod& period, const WorkPeriod::Sample& sample);
+// Appends periods, dropping the shortest ones of a very large run.
 void addHistory(History& history, const History& more);
 
 // Under "history/<run>/".

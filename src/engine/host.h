@@ -12,7 +12,7 @@ struct Notice {
     kCheckpoint,  // a shard's checkpoint is acknowledged
     kSteal,       // `job` has given up tasks, which are now `shard`
     kTakeover,    // `job` has lost `shard`
-    kSlow,        // `job` has proved slow, and rests
+    kSlow,        // `job` has been outrun by a speculative copy, and backs off
     kWarning,     // from this job alone
   };
   Kind kind = kProgress;

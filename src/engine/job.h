@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/history.h"
 #include "engine/host.h"
 #include "engine/run.h"
 #include "engine/timing.h"
@@ -13,9 +14,7 @@ struct JobOptions {
   std::string advertised_host;  // how other jobs reach that
   bool watches = false;         // whether the host gets the run's notices
   uint64_t checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
-  // A job of one walker inside another, for a lost job's shard while all are busy. It takes no other work, and never
-  // leads.
-  bool stand_in = false;
+  ChartedCounters charted;
 };
 
 // A job daemon: works on whatever shard the lead assigns, and becomes the lead when there is none.
@@ -28,7 +27,8 @@ class Job {
   // Returns the run once it has ended, or nothing after a stop. A lasting error is thrown, and
   // leaves the run to other jobs.
   std::optional<Run> run();
-  // Commits what has been done, and ends. With `all`, so do the run's other jobs.
+  // Commits what has been done, and ends, within kStopPatience whatever the store does. With `all`, so do the
+  // run's other jobs.
   void stop(bool all);
 
  private:

@@ -1,12 +1,14 @@
 #include "engine/lead.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/retry.h"
-#include "engine/dispatcher.h"
-#include "engine/lane_messages.h"
-#include "engine/litter.h"
+#include "engine/obsolete_segments.h"
+#include "engine/stage_scheduler.h"
 #include "engine/timing.h"
+#include "engine/walker_messages.h"
 
 namespace sheaf {
 namespace {
@@ -21,36 +23,69 @@ class Lead {
         records_(workspace_, term_.run.id),
         cache_(workspace_.store, workspace_.sealer),
         services_{term_.run.id, workspace_.sealer, cache_},
-        litter_(workspace_.store, term_.run.id),
-        dispatcher_(records_, term_.listener, term_.link_sealer, term_.run.id, term_.record.record.job) {}
+        obsolete_(workspace_.store, term_.run.id),
+        jobs_(term_.listener, term_.link_sealer, term_.run.id, [this](Member* member) { hear(member); }) {}
 
-  void run() {
-    race({[this] { dispatcher_.roster().serve(); },
+  LeadEnd run() {
+    race({[this] { jobs_.serve(); }, [this] { dealCredit(); },
           [this] {
             race({[this] { keepRole(); }, [this] { showProgress(); }, [this] { runStagesUnlessOvertaken(); }});
             if (run_.record.live()) return;
             tolerate(Fault::kUnavailable, [this] { records_.removeAll(); });
-            dispatcher_.roster().dismiss(run_.record);
+            jobs_.dismiss(run_.record);
           }});
+    return resigning_ ? LeadEnd::kResigned : LeadEnd::kOver;
   }
 
  private:
+  void hear(Member* member) {
+    if (scheduler_ != nullptr) scheduler_->hear(member);
+    if (member == nullptr) return;
+    if (!member->order.limits) member->order.limits = limits_;
+    member->account.wanted = member->status.credit.wanted;
+    credit_.takeBack(member->status.credit.returned);
+    heard_.notifyAll();
+  }
+
   void keepRole() {
     auto& [record, version] = term_.record;
-    for (bool resigning = false;;) {
-      if (!resigning) sleepFor(kLeadRenewal);
+    while (true) {
+      if (!resigning_) sleepFor(kLeadRenewal);
       record.nonce = randomNumber();
-      record.alone = std::ranges::count_if(dispatcher_.roster().members(),
-                                           [](const Member* member) { return !member->status.stand_in; }) <= 1;
-      if (resigning) record.address.clear();
+      record.alone = jobs_.members().size() <= 1;
+      if (resigning_) record.address.clear();
       const Instant asked = now();
       const auto renewed = prepareSwap(workspace_, leadKey(term_.run.id), version, record)();
       const Instant answered = now();
-      if (resigning || overtaken() || !renewed) return;
+      if (resigning_ || overtaken() || !renewed) return;
       version = *renewed;
       const Duration round_trip = std::min(answered - asked, now() - answered);
-      dispatcher_.limit(readLimits(workspace_, term_.run.name));
-      resigning = dispatcher_.shouldResign(round_trip);
+      readCaps();
+      resigning_ = jobs_.isSlow(record.job, round_trip);
+    }
+  }
+
+  void readCaps() {
+    limits_ = readLimits(workspace_, term_.run.name);
+    shareLimits();
+  }
+
+  void dealCredit() {
+    while (true) {
+      heard_.waitFor(kCreditTick);
+      if (limits_.value_or(Limits{}) != Limits{}) shareLimits();
+      sleepFor(kPausePerMember * jobs_.members().size());
+    }
+  }
+
+  void shareLimits() {
+    if (!limits_) return;
+    std::vector<Account*> accounts;
+    for (Member* member : jobs_.members()) accounts.push_back(&member->account);
+    credit_.deal(*limits_, accounts);
+    for (Member* member : jobs_.members()) {
+      if (member->order.limits.value_or(Limits{}) != *limits_ || !member->account.granted.empty()) member->post();
+      member->order.limits = limits_;
     }
   }
 
@@ -65,8 +100,19 @@ class Lead {
   void showProgress() {
     while (true) {
       sleepFor(kLeadRenewal);
-      dispatcher_.announceProgress();
+      announceProgress();
     }
+  }
+
+  void announceProgress() {
+    Notice notice{.phase = progress_.phase, .counters = progress_.counters};
+    for (const Member* member : jobs_.members()) {
+      ++notice.jobs;
+      notice.walkers += member->status.walkers;
+      notice.busy_walkers += member->status.busy_walkers;
+    }
+    if (scheduler_ != nullptr) return scheduler_->announce(std::move(notice));
+    jobs_.announce(std::move(notice));
   }
 
   void runStagesUnlessOvertaken() {
@@ -84,17 +130,17 @@ class Lead {
     run_ = std::move(latest);
     if (!run_.record.live()) return;
     stamp_ = run_.record.stamp;
-    dispatcher_.limit(readLimits(workspace_, term_.run.name));
+    readCaps();
     plan_ = records_.getPlan(run_.record.stage_object);
     program_ = term_.factory(term_.run.kind, term_.run.parameters, services_);
 
     for (bool fresh = false; run_.record.state == Run::kOpen; fresh = true) {
       if (!plan_.shards.empty()) runStage(fresh);
-      std::vector<std::string> merged = litter_.takeUnused({}, {&plan_.stage.tables});
+      std::vector<std::string> merged = obsolete_.takeUnused({}, {&plan_.stage.tables});
       advanceStage(*program_, plan_.stage);
-      litter_.watch(plan_.stage.tasks);
+      obsolete_.watch(plan_.stage.tasks);
       if (!commitStage()) return;
-      litter_.remove(std::move(merged));
+      obsolete_.remove(std::move(merged));
     }
     Group history;
     history.spawn([this] { saveHistory(workspace_.store, workspace_.sealer, term_.run.id, plan_.history); });
@@ -105,9 +151,23 @@ class Lead {
     commit(closed);
   }
 
+  // Returns the last checkpoints of the stage's shards.
+  std::vector<std::string> schedule(bool fresh) {
+    StageScheduler scheduler(records_, jobs_, credit_, term_.record.record.job, plan_, run_.record.stage_object, fresh);
+    scheduler_ = &scheduler;
+    const absl::Cleanup leave = [this] { scheduler_ = nullptr; };
+    announceProgress();
+    scheduler.run();
+    progress_ = {.phase = plan_.stage.name, .counters = plan_.stage.counters};
+    addCounters(progress_.counters, scheduler.shards().counters());
+    std::vector<std::string> names;
+    for (const auto& [id, shard] : scheduler.shards().finished()) names.push_back(shard.record.checkpoint);
+    return names;
+  }
+
   void runStage(bool fresh) {
-    const ShardBoard* board = nullptr;
-    race({[&] { board = &dispatcher_.runStage(plan_, run_.record.stage_object, fresh); },
+    std::vector<std::string> names;
+    race({[&] { names = schedule(fresh); },
           [this] {
             records_.removeShardsBefore(plan_.stage.stamp);
             Signal().wait();
@@ -117,8 +177,6 @@ class Lead {
             Signal().wait();
           }});
 
-    std::vector<std::string> names;
-    for (const auto& [id, shard] : board->finished()) names.push_back(shard.record.checkpoint);
     std::vector<Checkpoint> checkpoints(names.size());
     parallelFor(names.size(), kTransfersAtOnce, [&](size_t i) { checkpoints[i] = records_.get<Checkpoint>(names[i]); });
     for (const Checkpoint& checkpoint : checkpoints) {
@@ -143,9 +201,9 @@ class Lead {
     }
     std::vector<std::function<void()>> puts;
     plan_.shards.clear();
-    for (size_t hands = std::max<size_t>(dispatcher_.hands(), 1); !tasks.empty(); --hands) {
+    for (size_t shards = std::max<size_t>(jobs_.available().size(), 1); !tasks.empty(); --shards) {
       plan_.shards.push_back(randomName());
-      puts.emplace_back(records_.preparePut(plan_.shards.back(), Checkpoint{takeEvery(tasks, hands)}));
+      puts.emplace_back(records_.preparePut(plan_.shards.back(), Checkpoint{takeEvery(tasks, shards)}));
     }
     puts.emplace_back(records_.preparePut(next.stage_object, plan_));
     parallelFor(puts.size(), kTransfersAtOnce, [&](size_t i) { puts[i](); });
@@ -165,8 +223,14 @@ class Lead {
   RunRecords records_;
   SegmentCache cache_;
   Services services_;
-  Litter litter_;
-  Dispatcher dispatcher_;
+  ObsoleteSegments obsolete_;
+  Membership jobs_;
+  Signal heard_;
+  std::optional<Limits> limits_;  // once they have been read
+  CreditIssuer credit_;
+  StageScheduler* scheduler_ = nullptr;  // during a stage
+  Notice progress_;                      // at the end of the last one
+  bool resigning_ = false;
   std::unique_ptr<Program> program_;
   Versioned<Run> run_;
   StagePlan plan_;
@@ -175,6 +239,6 @@ class Lead {
 
 }  // namespace
 
-void lead(LeadTerm term) { Lead(std::move(term)).run(); }
+LeadEnd lead(LeadTerm term) { return Lead(std::move(term)).run(); }
 
 }  // namespace sheaf

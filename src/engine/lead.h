@@ -14,8 +14,10 @@ struct LeadTerm {
   Versioned<LeadRecord> record;  // as this job has just committed it
 };
 
+enum class LeadEnd : uint8_t { kOver, kResigned };
+
 // Takes the run through its stages. Returns when it has ended, or another job has the role. It holds
 // no truth: all that it decides is a compare-and-swap in the ledger.
-void lead(LeadTerm term);
+LeadEnd lead(LeadTerm term);
 
 }  // namespace sheaf

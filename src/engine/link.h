@@ -9,62 +9,66 @@
 
 namespace sheaf {
 
+// A job holds up to two shards: one on its walkers, and a lost job's on one extra walker while no job is idle.
+enum SlotIndex : uint8_t { kMainSlot, kExtraSlot };
+constexpr size_t kSlots = 2;
+
+struct SlotStatus {
+  uint64_t ticket = 0;       // of the last assignment that it received
+  std::string shard;         // empty while it is idle
+  uint64_t generation = 0;   // of the shard's record that it builds on
+  bool speculative = false;  // it is a copy, and has not committed yet (engine/speculation.h)
+  uint64_t spare_tasks = 0;
+  uint64_t tasks_run = 0;  // over all shards
+};
+
 struct JobStatus {
   std::string job;
   bool watches = false;
-  uint64_t ticket = 0;  // of the last assignment that it received
-  std::string shard;    // empty while it is idle
+  std::vector<SlotStatus> slots = std::vector<SlotStatus>(kSlots);
   uint32_t walkers = 0;
   uint32_t busy_walkers = 0;
-  uint64_t spare_tasks = 0;
-  bool troubled = false;
+  bool impaired = false;  // see Reachability
   bool stalled = false;
+  bool backing_off = false;  // it has proved slow
   bool stopping = false;
   bool stop_all = false;
   std::vector<ShardState> committed;  // since the last message
   CreditRequest credit;
   uint32_t commit_ms = 0;  // how long its slower checkpoints have lately taken
-  bool stand_in = false;
-  bool has_stand_in = false;
-  uint64_t uncommitted_tasks = 0;  // that it has run, and its shard's checkpoint does not show
-  uint32_t ledger_ms = 0;          // like commit_ms, for one request to the ledger
-  uint32_t committing_ms = 0;      // how long its present checkpoint has taken so far
-  bool resting = false;            // it has proved slow
+  uint32_t ledger_ms = 0;  // likewise, for one request to the ledger
 };
 
 struct Assignment {
   uint64_t ticket = 0;
   std::string stage_object;
   ShardState shard;
-  Stint::Origin origin = Stint::kDealt;
+  WorkPeriod::Origin origin = WorkPeriod::kDealt;
+  bool speculative = false;
 };
 
-// How a job stands against another that works on the same shard (engine/races.h).
-enum class Race : uint8_t {
-  kNone,
-  kOpen,     // a checkpoint would decide the race, so it waits until there is progress
-  kHeld,     // only the end of the shard is committed
-  kChasing,  // the same for a rival, which also gives the holder a moment to reach the end first
-  kAhead,    // commit now
+struct SlotOrder {
+  uint32_t thieves = 0;  // how many idle jobs it should feed
+  uint64_t quota = 0;    // while two jobs run the shard: the tasks to run before a commit
+  // These are said once.
+  std::optional<Assignment> assignment;
+  std::string drop;  // a shard that is no longer its own
 };
 
 struct LeadOrder {
-  uint32_t thieves = 0;          // how many idle jobs this one should feed
+  std::vector<SlotOrder> slots = std::vector<SlotOrder>(kSlots);
   std::optional<Limits> limits;  // once the lead has read them
   bool stop = false;
   std::optional<Run> ended;
-  Race race = Race::kNone;
   // These are said once.
-  std::optional<Assignment> assignment;
-  std::string drop;  // a shard that is no longer this job's
   std::vector<Notice> notices;
   Credit credit;
-  bool start_stand_in = false;
-  // Until the job says that it rests.
-  bool rest = false;
 
+  // What is left to say after this has been sent.
   LeadOrder lasting() const {
-    return {.thieves = thieves, .limits = limits, .stop = stop, .ended = ended, .race = race, .rest = rest};
+    LeadOrder next{.limits = limits, .stop = stop, .ended = ended};
+    for (size_t i = 0; i < kSlots; ++i) next.slots[i] = {slots[i].thieves, slots[i].quota};
+    return next;
   }
 };
 

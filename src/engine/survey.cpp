@@ -1,7 +1,7 @@
 #include "engine/survey.h"
 
 #include "base/retry.h"
-#include "engine/board.h"
+#include "engine/shard_tracker.h"
 
 namespace sheaf {
 namespace {
@@ -9,13 +9,13 @@ namespace {
 RunSurvey surveyStage(Workspace& workspace, const Run& run) {
   RunRecords records(workspace, run.id);
   const auto plan = records.getPlan(run.stage_object);
-  ShardBoard board = ShardBoard::load(records, plan);
-  RunSurvey survey{.phase = run.state == Run::kDecided ? "publish" : (plan.shards.empty() ? "open" : plan.stage.name),
+  ShardTracker shards = ShardTracker::load(records, plan);
+  RunSurvey survey{.phase = run.state == Run::kOpen && plan.shards.empty() ? "open" : plan.stage.name,
                    .lead = readRecord<LeadRecord>(workspace, leadKey(run.id)).record.job,
                    .counters = run.counters,
-                   .shards_done = board.finished().size()};
-  addCounters(survey.counters, board.counters());
-  for (const auto& [id, entry] : board.open()) survey.open.push_back(entry.state);
+                   .shards_done = shards.finished().size()};
+  addCounters(survey.counters, shards.counters());
+  for (const auto& [id, entry] : shards.open()) survey.open.push_back(entry.state);
   return survey;
 }
 

@@ -14,7 +14,7 @@ constexpr Duration kHeartbeat = 250ms;
 // A walker that is silent for this long, or finishes no task for kIdlePatience times this long, is
 // replaced. It doubles if that walker got nothing done, so that slow work still ends.
 constexpr Duration kWalkerSilence = 5s;
-constexpr int kIdlePatience = 12;
+constexpr int kIdlePatience = 10;
 // A job or lead that is silent for this long is given up.
 constexpr Duration kLinkSilence = 3s;
 constexpr Duration kConnectTimeout = 1s;
@@ -30,41 +30,39 @@ constexpr int kSlowLeadFactor = 4;
 // A job that cannot reach a living lead for this long replaces it, if nobody else can either.
 constexpr Duration kLonelyLead = 5s;
 
+// With many jobs the lead takes messages in batches, as each of its rounds looks at every job.
+constexpr Duration kPausePerMember = 10us;
+
 // Work stays where it is for this long before part of it is given away, so small stages stay put.
 constexpr Duration kWalkerKeepsWork = 5ms;
 constexpr Duration kJobKeepsWork = 30ms;
 // How long a robbed job waits for its slower walkers to hand in their halves.
-constexpr Duration kGatherLoot = 50ms;
+constexpr Duration kGatherShares = 50ms;
 // And how much longer for those that are known to have tasks to spare.
-constexpr Duration kGatherSureLoot = 250ms;
+constexpr Duration kGatherKnownShares = 250ms;
 
-// A lost job's shard waits this long for an idle job. Then a busy one starts a stand-in, which ends once it
-// has been idle for kLinkSilence.
+// A lost job's shard waits this long for an idle job. Then a busy one takes it, on an extra walker.
 constexpr Duration kOrphanPatience = 1s;
+// A job that is told to stop tries this long to commit. What it loses then is done again when the run resumes.
+constexpr Duration kStopPatience = 5s;
 
 // A shard's last checkpoint is often empty and quick, so a slow one is remembered for a while.
 constexpr Duration kCommitHalfLife = 5s;
-// A job that has kept others waiting for work this long in all gets a rival.
-constexpr Duration kRivalPatience = 1s;
-// Crumbs leave a thief half idle. So the first moments after a steal count too, at a discount, and only then does the
-// sum fall again, as slowly.
-constexpr Duration kWorthwhileLoot = 2s;
-constexpr int kLootDiscount = 8;
-// The two are compared this long after the rival's first few tasks. One that runs tasks so many times as fast as the
-// holder gets some more time to make up for the holder's head start.
-constexpr Duration kHeat = 750ms;
-constexpr uint64_t kTellingTasks = 8;
-constexpr uint64_t kWinningPace = 2;
-constexpr Duration kLongestChase = 3s;
-// A job that has kept up is not held in a heat for this long, as it may be feeding all the others.
-constexpr Duration kTrust = 10s;
-// A job that its rival beats takes no work for this long, and for twice as long each further time.
-constexpr Duration kFirstRest = 15s;
-constexpr Duration kLongestRest = 240s;
+// A shard that has kept idle jobs waiting this long gets a speculative copy. It doubles whenever the holder wins.
+constexpr Duration kSpeculationPatience = 10s;
+constexpr Duration kLongestSpeculationPatience = 20s;
+// The quota is what the holder has lately run in kUsualTrial. Neither waits for it longer than kLongestTrial.
+constexpr Duration kUsualTrial = 3s;
+constexpr Duration kLongestTrial = 15s;
+// A copy that has met its quota waits as long again, and at least this long.
+constexpr Duration kLeastHandicap = 1s;
+// A job that a copy outruns takes no work for this long, and for twice as long each further time.
+constexpr Duration kFirstBackOff = 2min;
+constexpr Duration kLongestBackOff = 16min;
 
-// After failing to reach a server: the pause before the next try, and how long the job counts as troubled.
+// After failing to reach a server: the pause before the next try, and how long the job counts as impaired.
 constexpr Duration kRetryPause = 1s;
-constexpr Duration kTroubleMemory = 15s;
+constexpr Duration kImpairedFor = 15s;
 // A store that has just restarted may deny having a checkpoint for a while.
 constexpr Duration kMissingPatience = 30s;
 

@@ -10,9 +10,9 @@ constexpr size_t kMaxPuts = 96;
 
 }  // namespace
 
-Uploader::Uploader(Store& store, Trouble& trouble, size_t walkers)
+Uploader::Uploader(Store& store, Reachability& reachability, size_t walkers)
     : store_(store),
-      trouble_(trouble),
+      reachability_(reachability),
       bytes_(kMaxBytesOnTheirWay),
       least_charge_(kMaxBytesOnTheirWay / std::clamp(walkers * kPutsForEachWalker, kPutsForEachWalker, kMaxPuts)) {}
 
@@ -26,7 +26,7 @@ void Uploader::add(Object object) {
   pending_.insert(number);
   puts_.spawn([this, number, put = std::make_shared<Put>(Put{std::move(lease), std::move(object)})] {
     try {
-      trouble_.insist([&] { store_.put(put->object.key, put->object.bytes); });
+      reachability_.insist([&] { store_.put(put->object.key, put->object.bytes); });
       pending_.erase(number);
     } catch (const std::exception&) {
       failure_ = std::current_exception();

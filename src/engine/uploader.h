@@ -4,14 +4,14 @@
 
 #include "base/budget.h"
 #include "engine/output.h"
-#include "engine/trouble.h"
+#include "engine/reachability.h"
 
 namespace sheaf {
 
 // Moves walkers' objects into the store, many at a time, and knows which are durable.
 class Uploader {
  public:
-  Uploader(Store& store, Trouble& trouble, size_t walkers);
+  Uploader(Store& store, Reachability& reachability, size_t walkers);
 
   // Waits only while too many bytes, or too many objects for that many walkers, are on their way.
   void add(Object object);
@@ -25,7 +25,7 @@ class Uploader {
 
  private:
   Store& store_;
-  Trouble& trouble_;
+  Reachability& reachability_;
   Budget bytes_;
   size_t least_charge_;  // bounds the number of puts
   uint64_t next_ = 0;

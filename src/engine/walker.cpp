@@ -1,28 +1,28 @@
 #include "engine/walker.h"
 
 #include "base/retry.h"
-#include "engine/shift.h"
+#include "engine/task_runner.h"
 #include "engine/timing.h"
 
 namespace sheaf {
 namespace {
 
-void work(Uplink& uplink, Store& store, Sealer& sealer, const ProgramFactory& factory) {
+void work(DaemonConnection& daemon, Store& store, Sealer& sealer, const ProgramFactory& factory) {
   SegmentCache cache(store, sealer);
-  Services services{uplink.setup.run, sealer, cache};
-  const std::unique_ptr<Program> program = factory(uplink.setup.kind, uplink.setup.parameters, services);
-  uplink.ready = true;
-  uplink.send({});
+  Services services{daemon.setup.run, sealer, cache};
+  const std::unique_ptr<Program> program = factory(daemon.setup.kind, daemon.setup.parameters, services);
+  daemon.ready = true;
+  daemon.send({});
 
-  const auto receive = [&] { return decode<WalkerOrder>(uplink.frames.receive().record); };
+  const auto receive = [&] { return decode<WalkerOrder>(daemon.frames.receive().record); };
   WalkerOrder order = receive();
   while (!order.stage) order = receive();
   while (true) {
-    Shift shift(uplink, *program, services, decode<Stage>(*order.stage));
-    race({[&] { shift.run(); },
+    TaskRunner runner(daemon, *program, services, decode<Stage>(*order.stage));
+    race({[&] { runner.run(); },
           [&] {
             do {
-              shift.obey(std::move(order));
+              runner.obey(std::move(order));
               order = receive();
             } while (!order.stage);
           }});
@@ -31,23 +31,23 @@ void work(Uplink& uplink, Store& store, Sealer& sealer, const ProgramFactory& fa
 
 }  // namespace
 
-void runWalker(Stream& daemon, Store& store, Sealer& sealer, const ProgramFactory& factory, std::string* warning) {
-  Uplink uplink{FrameStream(daemon)};
+void runWalker(Stream& stream, Store& store, Sealer& sealer, const ProgramFactory& factory, std::string* warning) {
+  DaemonConnection daemon{FrameStream(stream)};
   tolerate(Fault::kUnavailable, [&] {
-    uplink.setup = decode<WalkerSetup>(uplink.frames.receive().record);
+    daemon.setup = decode<WalkerSetup>(daemon.frames.receive().record);
     race({[&] {
             while (true) {
               sleepFor(kHeartbeat);
-              uplink.send({.warning = warning != nullptr ? std::exchange(*warning, {}) : ""});
+              daemon.send({.warning = warning != nullptr ? std::exchange(*warning, {}) : ""});
             }
           },
           [&] {
             try {
-              work(uplink, store, sealer, factory);
+              work(daemon, store, sealer, factory);
             } catch (const Error& error) {
-              uplink.send({.failure = Failure{error.fault(), error.what()}});
+              daemon.send({.failure = Failure{error.fault(), error.what()}});
             } catch (const std::exception& error) {
-              uplink.send({.failure = Failure{Fault::kFailed, error.what()}});
+              daemon.send({.failure = Failure{Fault::kFailed, error.what()}});
             }
           }});
   });

@@ -20,9 +20,9 @@ class TimeAxis {
  public:
   explicit TimeAxis(const History& history) {
     double end = -HUGE_VAL;
-    for (const Stint& stint : history) {
-      start_ = std::min(start_, secondsOf(stint.started));
-      for (const Stint::Sample& sample : stint.samples) end = std::max(end, secondsOf(sample.time));
+    for (const WorkPeriod& period : history) {
+      start_ = std::min(start_, secondsOf(period.started));
+      for (const WorkPeriod::Sample& sample : period.samples) end = std::max(end, secondsOf(sample.time));
     }
     span_ = std::max(end - start_, 0.001);
   }
@@ -69,12 +69,13 @@ std::string escapeMarkup(std::string_view text) {
   return escaped;
 }
 
-std::string throughputChart(const History& history, uint64_t Stint::Sample::* count, std::string (*label)(uint64_t)) {
+std::string throughputChart(const History& history, uint64_t WorkPeriod::Sample::* count,
+                            std::string (*label)(uint64_t)) {
   const TimeAxis axis(history);
   std::array<double, kBins> bins{};
-  for (const Stint& stint : history) {
-    Stint::Sample before{stint.started};
-    for (const Stint::Sample& sample : stint.samples) {
+  for (const WorkPeriod& period : history) {
+    WorkPeriod::Sample before{period.started};
+    for (const WorkPeriod::Sample& sample : period.samples) {
       spread(bins, axis.share(before.time), axis.share(sample.time),
              static_cast<double>(sample.*count - before.*count));
       before = sample;
@@ -100,7 +101,7 @@ std::string timelineChart(const History& history) {
   constexpr size_t kLongestLabel = 20;
   const TimeAxis axis(history);
   std::map<std::string, double> rows;
-  for (const Stint& stint : history) rows.emplace(stint.job, 0);
+  for (const WorkPeriod& period : history) rows.emplace(period.job, 0);
   const double height = std::clamp(800.0 / static_cast<double>(rows.size()), 2.0, 20.0);
   std::string body;
   double bottom = 0;
@@ -110,14 +111,14 @@ std::string timelineChart(const History& history) {
     body += fmt::format(R"(<text x="{}" y="{:.0f}" text-anchor="end">{}</text>)", kLeft - 8, top + height / 2 + 3,
                         escapeMarkup(job.substr(job.size() - std::min(job.size(), kLongestLabel))));
   }
-  for (const Stint& stint : history) {
-    if (stint.samples.empty()) continue;
-    const double from = axis.share(stint.started) * kWidth;
-    const double to = axis.share(stint.samples.back().time) * kWidth;
+  for (const WorkPeriod& period : history) {
+    if (period.samples.empty()) continue;
+    const double from = axis.share(period.started) * kWidth;
+    const double to = axis.share(period.samples.back().time) * kWidth;
     body += fmt::format(
         R"(<rect class="{0}" x="{1:.1f}" y="{2:.1f}" width="{3:.1f}" height="{4:.1f}"><title>{5}: {6}, {0}, {7} files read</title></rect>)",
-        kOrigins.at(stint.origin), kLeft + from, rows.at(stint.job), std::max(to - from - 0.7, 0.7), height * 0.8,
-        escapeMarkup(stint.job), escapeMarkup(stint.phase), stint.samples.back().files);
+        kOrigins.at(period.origin), kLeft + from, rows.at(period.job), std::max(to - from - 0.7, 0.7), height * 0.8,
+        escapeMarkup(period.job), escapeMarkup(period.phase), period.samples.back().files);
   }
   return axis.frame("Timeline of jobs", body, bottom);
 }

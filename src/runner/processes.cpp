@@ -38,6 +38,7 @@ class ProcessHost : public Host {
   ProcessHost(FrameStream& parent, const JobLaunch& launch) : parent_(parent), launch_(launch) {}
 
   // Before the job joins the run: without a walker it would only hold up the work that it is given.
+  void dropFirstWalker() { first_.reset(); }
   void startFirstWalker() { first_ = startWalker(); }
   bool starved() const { return starved_; }
 
@@ -130,7 +131,9 @@ void runJobProcess() {
   ProcessHost host(parent, launch);
   Group delivery;
   delivery.spawn([&] { host.deliver(); });
-  host.post(runJob(parent, launch, host));
+  const JobMessage last = runJob(parent, launch, host);
+  awaitDescendants([&] { host.dropFirstWalker(); });
+  host.post(last);
   delivery.wait();
 }
 

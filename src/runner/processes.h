@@ -3,7 +3,7 @@
 // The processes that a command starts, and what it says to them. Each talks to its parent over parentStream().
 
 #include "engine/job.h"
-#include "engine/lane_messages.h"
+#include "engine/walker_messages.h"
 #include "runner/site.h"
 
 namespace sheaf {

@@ -110,8 +110,10 @@ RunReport Runner::State::work(const Run& run, Role role) {
       if (fault != Fault::kNoSpace && fault != Fault::kUnavailable) report.exit = Exit::kFailed;
     }
     report.run.counters = before;
+    // The store may be why the run has stopped.
+    constexpr Duration kSurveyPatience = 3s;
     try {
-      report.run.counters = surveyRun(site.workspace(), run).counters;
+      within(kSurveyPatience, [&] { report.run.counters = surveyRun(site.workspace(), run).counters; });
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the first failure is the one to tell
     }
   }

@@ -42,6 +42,7 @@ JobMessage Supervisor::run() {
   changed_.awaitFor(kMostTimeToStop, over);
   // The last notices may still be on their way from a job that watches.
   if (outcome_.ended) changed_.awaitFor(1s, [this] { return watched_to_the_end_ || running_ == 0; });
+  awaitDescendants([&] { jobs.cancel(); });
   return outcome_;
 }
 

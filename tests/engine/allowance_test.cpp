@@ -1,4 +1,4 @@
-// Throttles, each a few messages' delay away from a mint, on a virtual clock.
+// Throttles, each a few messages' delay away from a issuer, on a virtual clock.
 
 #include "engine/allowance.h"
 
@@ -60,7 +60,7 @@ class AllowanceTest : public testing::Test {
 
   std::deque<Throttle> throttles_;
   std::deque<Account> accounts_;
-  Mint mint_;
+  CreditIssuer mint_;
   std::map<Meter, double> spent_;
 };
 

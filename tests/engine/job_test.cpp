@@ -267,6 +267,19 @@ TEST_F(JobTest, NobodyWaitsForASlowUpload) {
   runFibers([&] { expectEachOnce(finish(3)); });
 }
 
+TEST_F(JobTest, StopDoesNotWaitForTheStore) {
+  store_->next_delay = 24h;
+  runFibers([&] {
+    const std::unique_ptr<Job> job = makeJob(true);
+    Group running;
+    running.spawn([&] { EXPECT_FALSE(job->run()); });
+    while (store_->next_delay == 24h) sleepFor(1ms);
+    job->stop(/*all=*/true);
+    running.wait();
+    expectEachOnce(finish(1));
+  });
+}
+
 TEST_F(JobTest, NobodyWaitsForASlowTask) {
   first_task_ = 24h;
   runFibers([&] {

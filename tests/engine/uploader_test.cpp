@@ -36,8 +36,8 @@ TEST(Uploader, HasFewerPutsUnderWayForFewerWalkers) {
   for (const auto& [walkers, puts] : std::map<size_t, size_t>{{1, 12}, {8, 96}, {32, 96}}) {
     runFibers(*makeVirtualDriver(1), [&] {
       Surroundings surroundings;
-      Trouble trouble(surroundings);
-      Uploader uploader(surroundings, trouble, walkers);
+      Reachability reachability(surroundings);
+      Uploader uploader(surroundings, reachability, walkers);
       for (int i = 0; i < 200; ++i) uploader.add({std::to_string(i), "x"});
       uploader.awaitDurable(uploader.mark());
       EXPECT_EQ(surroundings.most_puts, puts);

@@ -12,7 +12,7 @@ constexpr ByteView kContext = "runs/run/checkpoint";
 MasterKey key() { return {Bytes(32, 'k')}; }
 
 Checkpoint checkpoint() {
-  return {{{1, 1, Bytes(300, 't')}}, {{{0, {Segment{.object = "segments/a"}}}}, {{"files", 7}}}, {Stint{}}};
+  return {{{1, 1, Bytes(300, 't')}}, {{{0, {Segment{.object = "segments/a"}}}}, {{"files", 7}}}, {WorkPeriod{}}};
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // Frames, and the messages that they carry between walker, daemon and lead.
 
-#include "engine/lane_messages.h"
 #include "engine/link.h"
+#include "engine/walker_messages.h"
 #include "fuzz/fuzz.h"
 
 namespace sheaf::fuzz {
@@ -50,7 +50,8 @@ std::vector<Bytes> seeds() {
   return {seedFor(kStream, tape.bytes), seedFor(kWalkerMessage, message),
           seedFor(kWalkerOrder, encode(WalkerOrder{.stage = "stage", .tasks = {held}})),
           seedFor(kJobStatus, encode(JobStatus{.job = "job", .committed = {ShardState{}}})),
-          seedFor(kLeadOrder, encode(LeadOrder{.ended = Run{}, .assignment = Assignment{}, .notices = {Notice{}}}))};
+          seedFor(kLeadOrder,
+                  encode(LeadOrder{.slots = {{.assignment = Assignment{}}}, .ended = Run{}, .notices = {Notice{}}}))};
 }
 
 void read(uint8_t reader, ByteView input) {

@@ -1,5 +1,7 @@
 #include "sim/cluster.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "engine/walker.h"
 #include "runner/open.h"
 
@@ -66,13 +68,20 @@ class Cluster::JobHost final : public Host {
     if (notice.kind == Notice::kSlow) ++world.seen["slow job"];
     if (notice.kind == Notice::kSlow) world.trace("hears that {} is slow", notice.job);
     if (notice.kind == Notice::kTakeover) ++world.seen["takeover"];
-    if (notice.kind == Notice::kCheckpoint && notice.job.ends_with("-stand-in")) ++world.seen["stand-in"];
+    if (notice.kind == Notice::kCheckpoint) {
+      // Nobody but an extra slot commits one shard between two checkpoints of another.
+      std::vector<std::string>& shards = last_shards_[notice.job];
+      if (shards.size() > 1 && notice.shard != shards.back() && notice.shard == shards.end()[-2])
+        ++world.seen["two shards at once"];
+      shards.push_back(notice.shard);
+    }
     drive_.files_acknowledged = std::max(drive_.files_acknowledged, counter(notice.counters, "files_read"));
   }
 
  private:
   Cluster& cluster_;
   Drive& drive_;
+  std::map<std::string, std::vector<std::string>> last_shards_;  // by job
 };
 
 Cluster::Cluster(World& world)
@@ -170,7 +179,7 @@ std::optional<Run> Cluster::runJob(Workspace& workspace, Repository& repository,
   JobHost host(*this, drive);
   Job job(workspace, run, options, host, factory);
   jobs_.push_back(&job);
-  const std::shared_ptr<void> listed(nullptr, [&](void*) { std::erase(jobs_, &job); });
+  const absl::Cleanup unlist = [&] { std::erase(jobs_, &job); };
   return job.run();
 }
 

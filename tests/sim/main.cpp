@@ -25,8 +25,11 @@ struct Options {
   bool trace = false;
 };
 
-const std::map<std::string, Workload> kWorkloads = {
-    {"tally", tallyWorkload}, {"straggler", stragglerWorkload}, {"nights", nightsWorkload}};
+const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
+                                                    {"straggler", stragglerWorkload},
+                                                    {"lost-source", lostSourceWorkload},
+                                                    {"stuck", stuckUnderCapWorkload},
+                                                    {"nights", nightsWorkload}};
 
 // Shared by the worker processes.
 struct Progress {

@@ -21,13 +21,21 @@ std::map<std::string, uint64_t> sweep(Workload workload, const char* name, uint6
 TEST(Simulator, TheEngineKeepsEveryAcknowledgedEntry) {
   const auto seen = sweep(tallyWorkload, "tally", 300);
   for (const char* event :
-       {"steal", "takeover", "stand-in", "refused commit", "late request", "lost write", "fill the disk"}) {
+       {"steal", "takeover", "two shards at once", "refused commit", "late request", "lost write", "fill the disk"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }
 
 TEST(Simulator, ASlowJobDoesNotSetTheLengthOfARun) {
   EXPECT_TRUE(sweep(stragglerWorkload, "straggler", 80).contains("slow job"));
+}
+
+TEST(Simulator, TasksLeaveAMachineThatHasLostTheSource) {
+  EXPECT_TRUE(sweep(lostSourceWorkload, "lost-source", 20).contains("lost source"));
+}
+
+TEST(Simulator, AStuckTaskIsRunAgainUnderACap) {
+  EXPECT_TRUE(sweep(stuckUnderCapWorkload, "stuck", 30).contains("stuck task"));
 }
 
 TEST(Simulator, NightsKeepThePromises) {

@@ -1,5 +1,7 @@
 #include "sim/simulation.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace sheaf::sim {
 
 Trial simulate(Workload workload, uint64_t seed, Plant plant, bool tracing) {
@@ -8,7 +10,7 @@ Trial simulate(Workload workload, uint64_t seed, Plant plant, bool tracing) {
   try {
     world.run([&] {
       Simulation simulation(world);
-      const std::shared_ptr<void> stop(nullptr, [&](void*) { world.dropActions(); });
+      const absl::Cleanup stop = [&] { world.dropActions(); };
       workload(simulation);
     });
   } catch (const std::exception& error) {

@@ -22,6 +22,10 @@ using Workload = void (*)(Simulation&);
 void tallyWorkload(Simulation& simulation);
 // The same twice, with no fault but that one machine turns slow in the second run. That must cost little time.
 void stragglerWorkload(Simulation& simulation);
+// One machine loses the source for good. The others must do its tasks.
+void lostSourceWorkload(Simulation& simulation);
+// One task hangs while the run has a cap.
+void stuckUnderCapWorkload(Simulation& simulation);
 // Some nights of real backups, of a filesystem that changes meanwhile.
 void nightsWorkload(Simulation& simulation);
 

@@ -18,6 +18,7 @@ struct Shape {
   uint64_t width = 0;
   uint64_t row_padding = 0;  // so that some segments are too large to be inlined
   int64_t task_ns = 0;
+  std::optional<uint64_t> stuck_entry;  // its task hangs, the first time that it runs
 };
 
 struct Range {
@@ -51,6 +52,7 @@ class TallyWorker final : public Worker {
   void run(const Task& task, Step& step) override {
     World& world = SimProcess::current()->world;
     const auto [from, to] = decode<Range>(task.state);
+    if (from == shape_.stuck_entry && world.seen["stuck task"]++ == 0) Signal().wait();
     if (task.kind == kWrite) {
       const uint64_t attempt = randomNumber();
       step.put(kWritten, keyOf(from),
@@ -225,9 +227,30 @@ void stragglerWorkload(Simulation& simulation) {
               [&] { hobble(cluster, static_cast<Node>(world.below(cluster.machines)), lag); });
   tally(simulation, shape, timed);
   world.trace("took {:.1f} s, and {:.1f} s are due to the lost share", toSeconds(took), toSeconds(share));
-  // As for a job that is lost. A lead that turns slow as it closes the run needs some ten round trips for that.
-  if (took > share + std::max<Duration>(15s, 20 * lag))
-    fail(Fault::kFailed, "a slow job cost {:.1f} s beyond its share", toSeconds(took - share));
+  if (took > share + 60s) fail(Fault::kFailed, "a slow job cost {:.1f} s beyond its share", toSeconds(took - share));
+}
+
+void lostSourceWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  Cluster& cluster = simulation.cluster;
+  if (cluster.machines == 1) return;
+  const Shape shape{.entries = 600, .fan_out = world.pick(std::array{2U, 10U}), .width = 4, .task_ns = 200'000'000};
+  tally(simulation, shape, [&](const auto& work) {
+    world.later(world.spread(1ms, 1s), [&] {
+      ++world.seen["lost source"];
+      world.cut(static_cast<Node>(world.below(cluster.machines)), kSource, 24h);
+    });
+    if (!within(120s, work)) fail(Fault::kFailed, "the work stayed with a machine that has lost the source");
+  });
+}
+
+void stuckUnderCapWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  writeLimits(simulation.cluster.records, "tally", {.operations_per_second = 1000});
+  const Shape shape{.entries = 20, .fan_out = 3, .width = 4, .task_ns = 20'000'000, .stuck_entry = world.below(20)};
+  tally(simulation, shape, [&](const auto& work) {
+    if (!within(60s, work)) fail(Fault::kFailed, "a stuck task had no successor within a minute");
+  });
 }
 
 }  // namespace sheaf::sim

@@ -20,7 +20,7 @@ struct WalkerSetup {
   Bytes parameters;
   uint64_t report_interval_ms = 0;
   // Run one task at a time for a while, naming each first, to find one that kills walkers.
-  bool careful = false;
+  bool isolating = false;
 };
 
 struct WalkerOrder {
@@ -39,7 +39,7 @@ struct Report {
   std::vector<HeldTask> created;
   std::vector<uint64_t> returned;
   Results results;
-  uint64_t starting = 0;  // from a careful walker: the task that it runs next
+  uint64_t starting = 0;  // from an isolating walker: the task that it runs next
 };
 
 struct Failure {

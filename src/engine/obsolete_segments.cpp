@@ -1,24 +1,25 @@
-#include "engine/litter.h"
+#include "engine/obsolete_segments.h"
 
 #include "base/retry.h"
 #include "engine/merge.h"
 
 namespace sheaf {
 
-Litter::Litter(Store& store, const std::string& run) : store_(store), folder_(fmt::format("segments/{}/", run)) {}
+ObsoleteSegments::ObsoleteSegments(Store& store, const std::string& run)
+    : store_(store), folder_(fmt::format("segments/{}/", run)) {}
 
-void Litter::watch(const std::vector<Task>& tasks) {
+void ObsoleteSegments::watch(const std::vector<Task>& tasks) {
   for (const std::string& object : mergeInputs(tasks)) {
     if (object.starts_with(folder_)) watched_.insert(object);
   }
 }
 
-void Litter::spare(const std::vector<Task>& tasks) {
+void ObsoleteSegments::spare(const std::vector<Task>& tasks) {
   for (const std::string& object : mergeInputs(tasks)) watched_.erase(object);
 }
 
-std::vector<std::string> Litter::takeUnused(const std::vector<Task>& tasks,
-                                            std::initializer_list<const Tables*> tables) {
+std::vector<std::string> ObsoleteSegments::takeUnused(const std::vector<Task>& tasks,
+                                                      std::initializer_list<const Tables*> tables) {
   if (watched_.empty()) return {};
   std::set<std::string> unused = std::exchange(watched_, {});
   for (const std::string& object : mergeInputs(tasks)) watched_.insert(unused.extract(object));
@@ -30,7 +31,7 @@ std::vector<std::string> Litter::takeUnused(const std::vector<Task>& tasks,
   return {unused.begin(), unused.end()};
 }
 
-void Litter::remove(std::vector<std::string> objects) {
+void ObsoleteSegments::remove(std::vector<std::string> objects) {
   if (objects.empty()) return;
   removals_.spawn(
       [this, objects = std::move(objects)] { tolerate(Fault::kUnavailable, [&] { store_.remove(objects); }); });

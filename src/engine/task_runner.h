@@ -3,12 +3,12 @@
 #include <list>
 
 #include "engine/frame.h"
-#include "engine/lane_messages.h"
+#include "engine/walker_messages.h"
 
 namespace sheaf {
 
 // A walker's line to its daemon, and what outlasts its stages.
-struct Uplink {
+struct DaemonConnection {
   FrameStream frames;
   WalkerSetup setup;
   uint64_t queued = 0;
@@ -19,10 +19,10 @@ struct Uplink {
 };
 
 // One walker's work in one stage: its queue, its running tasks, and the reports of both.
-class Shift {
+class TaskRunner {
  public:
-  Shift(Uplink& uplink, Program& program, Services& services, Stage stage);
-  ~Shift();
+  TaskRunner(DaemonConnection& daemon, Program& program, Services& services, Stage stage);
+  ~TaskRunner();
 
   void obey(WalkerOrder order);
   // Ends only by an exception.
@@ -49,7 +49,7 @@ class Shift {
   void report(uint64_t starting = 0);
   void sendObjects(std::vector<Object> objects);
 
-  Uplink& uplink_;
+  DaemonConnection& daemon_;
   Stage stage_;
   Output output_;
 
@@ -72,7 +72,7 @@ class Shift {
   Instant keep_until_;
   Instant retry_at_;
   Instant report_at_;
-  std::optional<Failure> trouble_;
+  std::optional<Failure> unreachable_;
   std::exception_ptr failure_;
   Signal changed_;
   Signal returning_;

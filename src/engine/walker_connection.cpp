@@ -1,4 +1,6 @@
-#include "engine/lane.h"
+#include "engine/walker_connection.h"
+
+#include <absl/cleanup/cleanup.h>
 
 namespace sheaf {
 namespace {
@@ -6,67 +8,73 @@ namespace {
 // A crash is likely the task's fault. A kill may be, through lack of memory, but mostly is not.
 constexpr unsigned kCrashBlame = 5;
 constexpr unsigned kKillBlame = 1;
-// Walkers turn careful at this much, and a task is salvaged.
+// Walkers begin to isolate tasks at this much, and a task is salvaged.
 constexpr unsigned kEnoughBlame = 10;
-constexpr unsigned kMaxStillborn = 50;
+constexpr unsigned kMaxFailedStarts = 50;
 
 }  // namespace
 
-void Lane::copyTasks(std::vector<Task>& out) const {
+void WalkerConnection::copyTasks(std::vector<Task>& out) const {
   for (const auto& [number, task] : tasks_) out.push_back(task);
 }
 
-void Lane::give(std::vector<Task> tasks) {
+void WalkerConnection::give(std::vector<Task> tasks) {
   dry_ = false;
-  if (std::exchange(stamp_, floor_.stamp) != floor_.stamp) order_.stage = floor_.stage;
+  if (stamp_ != state_.stamp) order_.stage = state_.stage;
+  stamp_ = state_.stamp;
   for (Task& task : tasks) {
-    const auto blamed = floor_.blame.empty() ? floor_.blame.end() : floor_.blame.find(encode(task));
-    order_.tasks.push_back({next_number_, task, blamed != floor_.blame.end() && blamed->second >= kEnoughBlame});
+    const auto blamed = state_.blame.empty() ? state_.blame.end() : state_.blame.find(encode(task));
+    order_.tasks.push_back({next_number_, task, blamed != state_.blame.end() && blamed->second >= kEnoughBlame});
     tasks_.emplace(next_number_, std::move(task));
     next_number_ += 2;
   }
-  poke();
+  sendOrderSoon();
 }
 
-void Lane::askToShare() {
-  if (busy() && !std::exchange(order_.share, true)) poke();
+void WalkerConnection::askToShare() {
+  if (!busy() || order_.share) return;
+  order_.share = true;
+  sendOrderSoon();
 }
 
-void Lane::askToReport() {
+void WalkerConnection::askToReport() {
   order_.report_now = reporting_ = busy();
-  poke();
+  sendOrderSoon();
 }
 
-void Lane::poke() {
+void WalkerConnection::sendOrderSoon() {
   order_due_ = true;
   wake_.notifyAll();
 }
 
-void Lane::abandon() {
-  unreported_ = 0;
+void WalkerConnection::abandon() {
   tasks_.clear();
   ready_ = false;
   abandoned_ = true;
   wake_.notifyAll();
 }
 
-void Lane::run() {
+void WalkerConnection::run() {
+  const absl::Cleanup gone = [this] {
+    ready_ = false;
+    credit_.account = {};
+  };
   while (true) {
-    const std::unique_ptr<Process> walker = floor_.host.startWalker();
+    const std::unique_ptr<Process> walker = state_.host.startWalker();
     const End end = serve(walker->stream());
     if (failure_) throw Error(failure_->fault, failure_->message);
     const bool was_ready = std::exchange(ready_, false);
-    bury(end, walker->stop());
+    reclaimTasks(end, walker->stop());
     if (was_ready || unreachable_ || end != End::kDied) {
-      stillborn_ = 0;
-    } else if (++stillborn_ > kMaxStillborn) {
+      failed_starts_ = 0;
+    } else if (++failed_starts_ > kMaxFailedStarts) {
       fail(Fault::kFailed, "walkers keep dying as they start");
     }
-    if (!was_ready && end == End::kDied) sleepFor(unreachable_ ? kRetryPause : stillborn_ * 10ms);
+    if (!was_ready && end == End::kDied) sleepFor(unreachable_ ? kRetryPause : failed_starts_ * 10ms);
   }
 }
 
-Lane::End Lane::serve(Stream& stream) {
+WalkerConnection::End WalkerConnection::serve(Stream& stream) {
   order_ = {};
   order_due_ = abandoned_ = reporting_ = unreachable_ = productive_ = false;
   stamp_ = queued_ = running_alone_ = 0;
@@ -79,30 +87,31 @@ Lane::End Lane::serve(Stream& stream) {
     if (error.fault() != Fault::kUnavailable && error.fault() != Fault::kDamaged) throw;
     if (!unreachable_) {
       const char* cause = error.fault() == Fault::kDamaged ? error.what() : "it has died";
-      floor_.host.notify({.kind = Notice::kWarning, .message = fmt::format("replacing a walker: {}", cause)});
+      state_.host.notify({.kind = Notice::kWarning, .message = fmt::format("replacing a walker: {}", cause)});
     }
     end = End::kDied;
   }
   return end;
 }
 
-void Lane::sendOrders(FrameStream& frames) {
+void WalkerConnection::sendOrders(FrameStream& frames) {
   // A walker that has gone may have said why, so it is for the receiver to notice its end.
   tolerate(Fault::kUnavailable, [&] {
-    WalkerSetup setup = floor_.setup;
-    setup.careful = crash_blame_ + kill_blame_ >= kEnoughBlame;
+    WalkerSetup setup = state_.walker;
+    setup.isolating = crash_blame_ + kill_blame_ >= kEnoughBlame;
     frames.send(encode(setup));
     while (true) {
-      wake_.await([this] { return std::exchange(order_due_, false); });
-      order_.limits = floor_.limits;
-      order_.credit = std::exchange(account_.granted, {});
+      wake_.await([this] { return order_due_; });
+      order_due_ = false;
+      order_.limits = state_.credit.limits();
+      order_.credit = std::exchange(credit_.account.granted, {});
       frames.send(encode(std::exchange(order_, {.share = order_.share})));
     }
   });
   Signal().wait();
 }
 
-Lane::End Lane::receiveMessages(FrameStream& frames) {
+WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames) {
   uint64_t tasks_run = 0;
   Duration fruitless{};
   while (true) {
@@ -111,16 +120,15 @@ Lane::End Lane::receiveMessages(FrameStream& frames) {
     if (!within(patience_, [&] { frame = frames.receive(); })) return End::kStuck;
     if (abandoned_) return End::kAbandoned;
     auto message = decode<WalkerMessage>(frame.record);
-    if (!message.warning.empty()) floor_.host.notify({.kind = Notice::kWarning, .message = message.warning});
+    if (!message.warning.empty()) state_.host.notify({.kind = Notice::kWarning, .message = message.warning});
 
     const uint64_t newly_run = message.tasks_run - std::exchange(tasks_run, message.tasks_run);
-    unreported_ += newly_run;
-    const bool excused = newly_run > 0 || !busy() || !message.object.empty() || floor_.limits != Limits{};
-    fruitless = excused ? Duration() : fruitless + (now() - asked_at);
+    state_.tasks_run += newly_run;
+    fruitless = newly_run > 0 || isExcused(message) ? Duration() : fruitless + (now() - asked_at);
     if (fruitless > kIdlePatience * patience_) return End::kStuck;
 
     if (message.failure && message.failure->fault == Fault::kDamaged && busy()) {
-      floor_.damage = message.failure;
+      state_.damage = message.failure;
       return End::kAbandoned;
     }
     if (message.failure && message.failure->fault != Fault::kUnavailable) {
@@ -128,24 +136,26 @@ Lane::End Lane::receiveMessages(FrameStream& frames) {
       return End::kDied;
     }
     unreachable_ = message.failure.has_value();
-    if (unreachable_) floor_.trouble.note(message.failure->message);
+    if (unreachable_) state_.reachability.noteFailure(message.failure->message);
     queued_ = message.queued;
-    if (message.credit) {
-      account_.wanted = std::move(message.credit->wanted);
-      addCredit(floor_.unspent, message.credit->returned);
-      if (!std::exchange(floor_.credit_asked, true)) floor_.changed();
-    }
+    if (message.credit) state_.credit.hear(credit_, std::move(*message.credit));
     if (message.report) apply(std::move(*message.report));
     takeBack(message.returned);
     dry_ = message.running_dry || (dry_ && queued_ == 0);
     const bool moved = message.report || !message.returned.empty() || message.running_dry;
-    if (std::exchange(ready_, message.ready) != message.ready || moved) floor_.changed();
-    if (!message.object.empty()) floor_.uploader.add({std::move(message.object), std::move(frame.payload)});
+    const bool was_ready = std::exchange(ready_, message.ready);
+    if (was_ready != ready_ || moved) state_.changed();
+    if (!message.object.empty()) state_.uploader.add({std::move(message.object), std::move(frame.payload)});
     yieldIfBusy();
   }
 }
 
-void Lane::apply(Report report) {
+bool WalkerConnection::isExcused(const WalkerMessage& message) const {
+  const Credit& wanted = message.credit ? message.credit->wanted : credit_.account.wanted;
+  return !busy() || !message.object.empty() || std::ranges::any_of(wanted, std::identity());
+}
+
+void WalkerConnection::apply(Report report) {
   std::set<uint64_t> created;
   for (const HeldTask& held : report.created) created.insert(held.number);
   const auto known = [&](uint64_t number) { return tasks_.contains(number) || created.contains(number); };
@@ -155,8 +165,7 @@ void Lane::apply(Report report) {
   for (HeldTask& held : report.created) tasks_.emplace(held.number, std::move(held.task));
   for (const uint64_t number : report.finished) tasks_.erase(number);
   takeBack(report.returned);
-  floor_.results.add(report.results);
-  floor_.tasks_reported += std::exchange(unreported_, 0);
+  state_.results.add(report.results);
   running_alone_ = report.starting;
   reporting_ = false;
   if (!report.finished.empty()) {
@@ -166,31 +175,30 @@ void Lane::apply(Report report) {
   if (!busy()) order_.share = false;
 }
 
-void Lane::takeBack(const std::vector<uint64_t>& numbers) {
+void WalkerConnection::takeBack(const std::vector<uint64_t>& numbers) {
   for (const uint64_t number : numbers) {
-    if (auto node = tasks_.extract(number)) floor_.pool.push_back(std::move(node.mapped()));
+    if (auto node = tasks_.extract(number)) state_.unassigned.push_back(std::move(node.mapped()));
     order_.share = false;
   }
   if (!busy()) reporting_ = false;
 }
 
-void Lane::bury(End end, bool crashed) {
+void WalkerConnection::reclaimTasks(End end, bool crashed) {
   if (end == End::kStuck) {
-    floor_.host.notify({.kind = Notice::kWarning, .message = "replacing a walker: it is stuck"});
+    state_.host.notify({.kind = Notice::kWarning, .message = "replacing a walker: it is stuck"});
     // Only a walker that got nothing done can be held up by the same slow work again.
     if (!productive_) patience_ *= 2;
   } else if (end == End::kDied && busy() && !unreachable_) {
     const unsigned blame = crashed ? kCrashBlame : kKillBlame;
     (crashed ? crash_blame_ : kill_blame_) += blame;
     if (const auto task = tasks_.find(running_alone_); task != tasks_.end())
-      floor_.blame[encode(task->second)] += blame;
+      state_.blame[encode(task->second)] += blame;
   }
-  copyTasks(floor_.pool);
-  unreported_ = 0;
+  copyTasks(state_.unassigned);
   tasks_.clear();
   order_.share = reporting_ = false;
-  account_ = {};
-  floor_.changed();
+  credit_.account = {};
+  state_.changed();
 }
 
 }  // namespace sheaf

@@ -5,20 +5,20 @@
 namespace sheaf {
 
 // What is known of the shards of one stage: those that it started with, and all that they have spawned.
-class ShardBoard {
+class ShardTracker {
  public:
   struct Entry {
     ShardState state;
-    Stint::Origin origin = Stint::kDealt;
+    WorkPeriod::Origin origin = WorkPeriod::kDealt;
     // No job can commit on it, so it can be assigned.
     bool free = false;
+    Instant free_since;  // if it was taken over
   };
 
-  ShardBoard() = default;
   // `fresh`: nobody can have started on the shards yet.
-  ShardBoard(uint64_t stamp, const std::vector<std::string>& shards, bool fresh);
+  ShardTracker(uint64_t stamp, const std::vector<std::string>& shards, bool fresh);
   // As the ledger has it.
-  static ShardBoard load(RunRecords& records, const StagePlan& plan);
+  static ShardTracker load(RunRecords& records, const StagePlan& plan);
 
   // Takes in a record, unless a later one is known, and returns the shards that it newly names.
   // Those count as free if the record is `fresh` from its commit.
@@ -26,13 +26,13 @@ class ShardBoard {
 
   // A shard's list of spawned shards is final once it is done, so then there can be no others.
   bool done() const { return open_.empty(); }
-  uint64_t stamp() const { return stamp_; }
   const Counters& counters() const { return counters_; }
   std::map<std::string, Entry>& open() { return open_; }
+  const std::map<std::string, Entry>& open() const { return open_; }
   const std::map<std::string, ShardState>& finished() const { return finished_; }
 
  private:
-  bool add(const std::string& id, Stint::Origin origin, bool free);
+  bool add(const std::string& id, WorkPeriod::Origin origin, bool free);
 
   uint64_t stamp_ = 0;
   std::map<std::string, Entry> open_;

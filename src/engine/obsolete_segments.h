@@ -10,9 +10,9 @@ namespace sheaf {
 
 // Removes the run's own segments once merges have replaced them. It keeps nothing durable: whatever
 // it misses goes with the end of the run. A job that has lost its shard may find such a segment gone.
-class Litter {
+class ObsoleteSegments {
  public:
-  Litter(Store& store, const std::string& run);
+  ObsoleteSegments(Store& store, const std::string& run);
 
   // The inputs of these merges may go, once nothing needs them. No other shard may hold them.
   void watch(const std::vector<Task>& tasks);

@@ -1,4 +1,4 @@
-#include "engine/shift.h"
+#include "engine/task_runner.h"
 
 #include <algorithm>
 
@@ -12,30 +12,30 @@ constexpr size_t kReportRowBytes = 20 * kMiB;
 constexpr size_t kMaxRowBytes = 24 * kMiB;
 // No task starts while this much waits for the daemon: a slow store slows the walker down.
 constexpr size_t kMaxUnsentBytes = 32 * kMiB;
-constexpr uint64_t kCarefulTasks = 1000;
+constexpr uint64_t kIsolatedTasks = 1000;
 constexpr ptrdiff_t kLeastKnownTasks = 4;
 
 }  // namespace
 
-void Uplink::send(WalkerMessage message, ByteView payload) {
+void DaemonConnection::send(WalkerMessage message, ByteView payload) {
   message.queued = queued;
   message.tasks_run = tasks_run;
   message.ready = ready;
   frames.send(encode(message), payload);
 }
 
-Shift::Shift(Uplink& uplink, Program& program, Services& services, Stage stage)
-    : uplink_(uplink), stage_(std::move(stage)), output_(program, stage_, services) {}
+TaskRunner::TaskRunner(DaemonConnection& daemon, Program& program, Services& services, Stage stage)
+    : daemon_(daemon), stage_(std::move(stage)), output_(program, stage_, services) {}
 
-// Nobody fetches credit until the next shift runs.
-Shift::~Shift() {
+// Nobody fetches credit until the next runner runs.
+TaskRunner::~TaskRunner() {
   if (Throttle* throttle = output_.worker().throttle()) throttle->cap(false, false);
 }
 
-void Shift::obey(WalkerOrder order) {
+void TaskRunner::obey(WalkerOrder order) {
   if (queue_.empty() && running_.empty()) {
     keep_until_ = now() + kWalkerKeepsWork;
-    report_at_ = now() + uplink_.setup.report_interval_ms * 1ms;
+    report_at_ = now() + daemon_.setup.report_interval_ms * 1ms;
   }
   for (HeldTask& held : order.tasks) queue_.push_back({std::move(held), true});
   share_ = order.share;
@@ -48,17 +48,17 @@ void Shift::obey(WalkerOrder order) {
   output_.filled().notifyAll();
 }
 
-void Shift::run() {
+void TaskRunner::run() {
   race({[this] { dispatch(); }, [this] { deliver(); }, [this] { handBack(); }, [this] { askForCredit(); }});
 }
 
-void Shift::askForCredit() {
+void TaskRunner::askForCredit() {
   Throttle* throttle = output_.worker().throttle();
   if (throttle == nullptr) return Signal().wait();
-  while (true) uplink_.send({.credit = throttle->nextRequest()});
+  while (true) daemon_.send({.credit = throttle->nextRequest()});
 }
 
-void Shift::dispatch() {
+void TaskRunner::dispatch() {
   Group steps;
   while (true) {
     if (failure_) std::rethrow_exception(failure_);
@@ -68,8 +68,9 @@ void Shift::dispatch() {
       deferred_.clear();
     }
     while (canStart()) startNewest(steps);
-    uplink_.queued = queue_.size() + deferred_.size();
-    if (queue_.empty() && !running_.empty() && 4 * busy_weight_ < 3 * output_.width() && std::exchange(fed_, false)) {
+    daemon_.queued = queue_.size() + deferred_.size();
+    if (queue_.empty() && !running_.empty() && 4 * busy_weight_ < 3 * output_.width() && fed_) {
+      fed_ = false;
       running_dry_ = true;
       returning_.notifyAll();
     }
@@ -85,7 +86,7 @@ void Shift::dispatch() {
   }
 }
 
-void Shift::shareIfAsked() {
+void TaskRunner::shareIfAsked() {
   if (!share_ || now() < keep_until_) return;
   const size_t before = leaving_.size();
   // What cannot be done here may be possible elsewhere.
@@ -99,7 +100,7 @@ void Shift::shareIfAsked() {
 }
 
 // The tasks that the daemon knows are the oldest, and so hold most of the work.
-bool Shift::shareKnown() {
+bool TaskRunner::shareKnown() {
   const auto known = [this](const Entry& entry) {
     return entry.held.number % 2 == 1 || entry.held.number < known_below_;
   };
@@ -115,31 +116,31 @@ bool Shift::shareKnown() {
 }
 
 // Apart from deliver(), so that it passes the objects that wait there.
-void Shift::handBack() {
+void TaskRunner::handBack() {
   while (true) {
     returning_.await([this] { return !returned_.empty() || running_dry_; });
-    uplink_.send({.returned = std::exchange(returned_, {}), .running_dry = std::exchange(running_dry_, false)});
+    daemon_.send({.returned = std::exchange(returned_, {}), .running_dry = std::exchange(running_dry_, false)});
   }
 }
 
-bool Shift::canStart() const {
+bool TaskRunner::canStart() const {
   if (queue_.empty()) return false;
   if (output_.objectBytes() + sending_bytes_ > kMaxUnsentBytes || output_.rowBytes() > kMaxRowBytes) return false;
-  if (uplink_.setup.careful) return running_.empty();
+  if (daemon_.setup.isolating) return running_.empty();
   return busy_weight_ + output_.weight(queue_.back().held.task) <= output_.width();
 }
 
-void Shift::startNewest(Group& steps) {
+void TaskRunner::startNewest(Group& steps) {
   const auto entry = running_.insert(running_.end(), std::move(queue_.back()));
   queue_.pop_back();
   busy_weight_ += output_.weight(entry->held.task);
   steps.spawn([this, entry] { runTask(entry); });
 }
 
-void Shift::runTask(Running::iterator entry) {
+void TaskRunner::runTask(Running::iterator entry) {
   const size_t weight = output_.weight(entry->held.task);
   try {
-    if (uplink_.setup.careful) report(entry->held.number);
+    if (daemon_.setup.isolating) report(entry->held.number);
     for (Task& task : output_.run(entry->held.task, entry->held.salvage)) {
       queue_.push_back({{std::exchange(next_number_, next_number_ + 2), std::move(task)}});
     }
@@ -147,7 +148,7 @@ void Shift::runTask(Running::iterator entry) {
     unreported_ = true;
   } catch (const Error& error) {
     if (error.fault() != Fault::kUnavailable) failure_ = std::current_exception();
-    trouble_ = Failure{error.fault(), error.what()};
+    unreachable_ = Failure{error.fault(), error.what()};
     if (deferred_.empty()) retry_at_ = now() + kRetryPause;
     deferred_.push_back(std::move(*entry));
   } catch (const std::exception&) {
@@ -156,14 +157,14 @@ void Shift::runTask(Running::iterator entry) {
   }
   running_.erase(entry);
   busy_weight_ -= weight;
-  if (++uplink_.tasks_run >= kCarefulTasks) uplink_.setup.careful = false;
+  if (++daemon_.tasks_run >= kIsolatedTasks) daemon_.setup.isolating = false;
   changed_.notifyAll();
 }
 
-void Shift::deliver() {
+void TaskRunner::deliver() {
   while (true) {
     output_.filled().awaitFor(kHeartbeat, [this] { return output_.objectBytes() > 0 || reportDue(); });
-    if (trouble_) uplink_.send({.failure = std::exchange(trouble_, std::nullopt)});
+    if (unreachable_) daemon_.send({.failure = std::exchange(unreachable_, std::nullopt)});
     if (reportDue()) {
       report();
     } else {
@@ -173,19 +174,20 @@ void Shift::deliver() {
   }
 }
 
-bool Shift::reportDue() const {
+bool TaskRunner::reportDue() const {
   if (!leaving_.empty() || report_now_) return true;
   if (!unreported_) return false;
   return (queue_.empty() && running_.empty()) || output_.rowBytes() > kReportRowBytes || now() >= report_at_;
 }
 
-void Shift::report(uint64_t starting) {
+void TaskRunner::report(uint64_t starting) {
   const Budget::Lease turn = delivery_.take();
   // Nothing waits until the report is whole, so it shows one instant.
   Report report{.finished = std::exchange(finished_, {}), .results = output_.seal(), .starting = starting};
   const auto introduce = [&report](auto& entries) {
     for (Entry& entry : entries) {
-      if (!std::exchange(entry.reported, true)) report.created.push_back(entry.held);
+      if (!entry.reported) report.created.push_back(entry.held);
+      entry.reported = true;
     }
   };
   introduce(leaving_);
@@ -195,18 +197,18 @@ void Shift::report(uint64_t starting) {
   for (const Entry& entry : std::exchange(leaving_, {})) report.returned.push_back(entry.held.number);
   const uint64_t introduced = next_number_;
   unreported_ = report_now_ = false;
-  report_at_ = now() + uplink_.setup.report_interval_ms * 1ms;
+  report_at_ = now() + daemon_.setup.report_interval_ms * 1ms;
 
   sendObjects(output_.takeObjects());
   output_.worker().sync();
-  uplink_.send({.report = std::move(report)});
+  daemon_.send({.report = std::move(report)});
   known_below_ = introduced;
 }
 
-void Shift::sendObjects(std::vector<Object> objects) {
+void TaskRunner::sendObjects(std::vector<Object> objects) {
   for (const Object& object : objects) sending_bytes_ += object.bytes.size();
   for (Object& object : objects) {
-    uplink_.send({.object = object.key}, object.bytes);
+    daemon_.send({.object = object.key}, object.bytes);
     sending_bytes_ -= std::exchange(object.bytes, {}).size();
   }
   changed_.notifyAll();

@@ -1,0 +1,140 @@
+#include "engine/membership.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMaxConnections = 8192;
+constexpr size_t kMaxUnsentNotices = 4096;
+
+}  // namespace
+
+const SlotStatus& MemberSlot::status() const {
+  const SlotStatus& told = job_.status.slots.at(index_);
+  return assigned_.ticket == 0 || assigned_.ticket == told.ticket ? told : assigned_;
+}
+
+SlotOrder& MemberSlot::order() const { return job_.order.slots[index_]; }
+
+void MemberSlot::assign(Assignment assignment, uint64_t quota) {
+  const ShardState& shard = assignment.shard;
+  assigned_ = {assignment.ticket, shard.id, shard.record.generation, assignment.speculative};
+  order() = {.quota = quota, .assignment = std::move(assignment)};
+  job_.post();
+}
+
+void MemberSlot::setQuota(uint64_t quota) const {
+  if (order().quota != quota) job_.post();
+  order().quota = quota;
+}
+
+void MemberSlot::drop() {
+  order().drop = status().shard;
+  if (dropped_ticket_ != status().ticket) job_.post();
+  dropped_ticket_ = status().ticket;
+}
+
+Membership::Membership(Listener& listener, Sealer& link_sealer, std::string run, std::function<void(Member*)> heard)
+    : listener_(listener), link_sealer_(link_sealer), run_(std::move(run)), heard_(std::move(heard)) {}
+
+void Membership::serve() {
+  Group connections;
+  while (true) {
+    auto stream = std::make_shared<std::unique_ptr<Stream>>(listener_.accept());
+    if (connections.size() >= kMaxConnections) continue;
+    connections.spawn([this, stream] {
+      try {
+        Link link(std::move(*stream), link_sealer_, run_, true);
+        converse(link);
+      } catch (const Error&) {
+        heard_(nullptr);
+      }
+    });
+  }
+}
+
+void Membership::converse(Link& link) {
+  Member member{decode<JobStatus>(link.receive()), {.ended = ended_}};
+  const auto place = members_.insert(members_.end(), &member);
+  const absl::Cleanup leave = [&] {
+    members_.erase(place);
+    left_.notifyAll();
+  };
+  race({[&] {
+          while (true) {
+            hear(member);
+            auto status = decode<JobStatus>(link.receive());
+            if (status.backing_off && !member.status.backing_off) announce({.kind = Notice::kSlow, .job = status.job});
+            member.status = std::move(status);
+          }
+        },
+        [&] {
+          while (true) {
+            LeadOrder& order = member.order;
+            member.order_due = false;
+            order.credit = std::exchange(member.account.granted, {});
+            link.send(encode(std::exchange(order, order.lasting())));
+            member.wake.awaitFor(kHeartbeat, [&] { return member.order_due; });
+          }
+        }});
+}
+
+void Membership::hear(Member& member) {
+  if (!member.status.stalled) member.stalled_since.reset();
+  if (member.status.stalled && !member.stalled_since) member.stalled_since = now();
+  if (member.status.stop_all && !stop_all_) {
+    stop_all_ = true;
+    for (Member* other : members_) {
+      other->order.stop = true;
+      other->post();
+    }
+  }
+  member.order.stop = stop_all_;
+  heard_(&member);
+}
+
+std::vector<Member*> Membership::available() const {
+  const bool any_healthy = std::ranges::any_of(members_, &Member::healthy);
+  std::vector<Member*> able;
+  std::ranges::copy_if(members_, std::back_inserter(able), [&](const Member* member) {
+    return any_healthy ? member->healthy() : !member->status.stopping;
+  });
+  const auto backs_off = [](const Member* member) { return member->status.backing_off; };
+  if (2 * std::ranges::count_if(able, backs_off) <= std::ssize(able)) std::erase_if(able, backs_off);
+  return able;
+}
+
+bool Membership::isSlow(const std::string& job, Duration ledger_round_trip) const {
+  std::optional<Duration> others;
+  for (const Member* member : available()) {
+    if (member->status.job == job || member->status.backing_off) continue;
+    others = std::max<Duration>(others.value_or(0s), member->status.ledger_ms * 1ms);
+  }
+  if (!others) return false;
+  const auto backs_off = [&](const Member* member) { return member->status.job == job && member->status.backing_off; };
+  return ledger_round_trip > kSlowLead + kSlowLeadFactor * *others || std::ranges::any_of(members_, backs_off);
+}
+
+void Membership::announce(Notice notice) {
+  notice.lead = lead_;
+  notice.number = ++notices_;
+  for (Member* member : members_) {
+    if (!member->status.watches || member->order.notices.size() >= kMaxUnsentNotices) continue;
+    member->order.notices.push_back(notice);
+    member->post();
+  }
+}
+
+void Membership::dismiss(const Run& run) {
+  ended_ = run;
+  for (Member* member : members_) {
+    member->order.ended = run;
+    member->post();
+  }
+  left_.awaitFor(kLinkSilence, [this] { return members_.empty(); });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <array>
+#include <list>
+
+#include "engine/allowance.h"
+#include "engine/link.h"
+#include "engine/timing.h"
+
+namespace sheaf {
+
+struct Member;
+
+// The lead's view of one of a job's slots.
+class MemberSlot {
+ public:
+  MemberSlot(Member& job, SlotIndex index) : job_(job), index_(index) {}
+
+  Member& job() const { return job_; }
+  // What the job has said, or will say once it has its assignment.
+  const SlotStatus& status() const;
+  SlotOrder& order() const;
+  bool idle() const { return status().shard.empty(); }
+
+  void assign(Assignment assignment, uint64_t quota = 0);
+  void setQuota(uint64_t quota) const;
+  // Tells the job that the shard is no longer its own.
+  void drop();
+
+ private:
+  Member& job_;
+  SlotIndex index_;
+  SlotStatus assigned_;  // by the last assignment
+  std::optional<uint64_t> dropped_ticket_;
+};
+
+// The slot that works on each shard.
+using Holders = std::map<std::string, MemberSlot*>;
+
+// A job that is connected to the lead.
+struct Member {
+  JobStatus status;
+  LeadOrder order;
+  Account account;
+  std::array<MemberSlot, kSlots> slots{MemberSlot(*this, kMainSlot), MemberSlot(*this, kExtraSlot)};
+  std::optional<Instant> stalled_since;
+  bool order_due = false;
+  Signal wake;
+
+  bool healthy() const { return !status.impaired && !status.stopping; }
+  // Sends `order` soon.
+  void post() {
+    order_due = true;
+    wake.notifyAll();
+  }
+};
+
+// The lead's connections. A job is a member from its first authentic message until its link breaks.
+class Membership {
+ public:
+  // `heard` is called after each message, and with null when a member has left.
+  Membership(Listener& listener, Sealer& link_sealer, std::string run, std::function<void(Member*)> heard);
+
+  // Never ends.
+  void serve();
+  const std::list<Member*>& members() const { return members_; }
+  // Those that may be given work. Impaired ones may if none is healthy, and those that back off if they are most.
+  std::vector<Member*> available() const;
+  // Whether `job` is slow, and another is not. As the lead it would hold all up at every steal, and between stages.
+  bool isSlow(const std::string& job, Duration ledger_round_trip) const;
+
+  // To the jobs that watch.
+  void announce(Notice notice);
+  // Tells every job how the run has ended, and waits a moment for them to leave.
+  void dismiss(const Run& run);
+
+ private:
+  void converse(Link& link);
+  void hear(Member& member);
+
+  Listener& listener_;
+  Sealer& link_sealer_;
+  std::string run_;
+  std::function<void(Member*)> heard_;
+  std::list<Member*> members_;
+  bool stop_all_ = false;
+  std::optional<Run> ended_;
+  Signal left_;
+  uint64_t lead_ = randomNumber();
+  uint64_t notices_ = 0;
+};
+
+}  // namespace sheaf

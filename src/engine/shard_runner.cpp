@@ -1,0 +1,179 @@
+#include "engine/shard_runner.h"
+
+namespace sheaf {
+
+ShardRunner::ShardRunner(RunRecords& records, WalkerPool& pool, Reachability& reachability, ShardOrder& order,
+                         Options options)
+    : records_(records),
+      pool_(pool),
+      reachability_(reachability),
+      order_(order),
+      options_(std::move(options)),
+      obsolete_(records.workspace().store, records.run()) {}
+
+void ShardRunner::accept(const Assignment& assignment) {
+  state_ = assignment.shard;
+  speculative_ = assignment.speculative;
+  trial_.reset();
+}
+
+ShardRunner::End ShardRunner::run(const Assignment& assignment) {
+  begin(assignment);
+  while (true) {
+    std::vector<Task> stolen = awaitCheckpoint();
+    const bool stopping = order_.stop;
+    if (stopping && speculative_) return End::kStopped;
+    if (stopping || trial_) pool_.collectReports();
+    const std::optional<Failure> damage = pool_.damage();
+    const bool may_hurry = !stopping && !damage && now() < commit_at_;
+    std::optional<Checkpoint> rest = may_hurry ? cutFromCommitted(stolen) : std::nullopt;
+    if (!(rest ? swapTo(std::move(*rest), std::move(stolen), 0) : commit(std::move(stolen)))) return End::kLost;
+    if (damage) throw Error(damage->fault, damage->message);
+    if (state_.done()) return End::kDone;
+    if (stopping) return End::kStopped;
+  }
+}
+
+void ShardRunner::begin(const Assignment& assignment) {
+  obsolete_.forget();
+  Checkpoint checkpoint;
+  Group reads;
+  reads.spawn(
+      [&] { checkpoint = reachability_.insist([&] { return records_.get<Checkpoint>(state_.record.checkpoint); }); });
+  if (stage_object_ != assignment.stage_object) {
+    stage_ = reachability_.insist([&] { return records_.get<StagePlan>(assignment.stage_object).stage; });
+    stage_object_ = assignment.stage_object;
+  }
+  reads.wait();
+
+  history_ = std::move(checkpoint.history);
+  history_.push_back({options_.job, stage_.name, assignment.origin, wallClock()});
+  inherited_ = checkpoint.results.counters;
+  // A successor shows that it has the shard before any upload can hold its checkpoint up.
+  commit_at_ = now() + (assignment.origin == WorkPeriod::kTakenOver ? 0s : options_.checkpoint_interval);
+  keep_until_ = now() + kJobKeepsWork;
+  committed_ = {checkpoint.tasks, checkpoint.results, history_};
+  pool_.begin(stage_, std::move(checkpoint.tasks), std::move(checkpoint.results));
+}
+
+std::vector<Task> ShardRunner::awaitCheckpoint() {
+  while (!order_.stop && !pool_.damage()) {
+    if (order_.quota > 0 || speculative_) {
+      pool_.setDemand(false);
+      const std::optional<Instant> due = commitTime();
+      if (due && now() >= *due) break;
+      pool_.changed().waitFor(due ? *due - now() : kCreditTick);
+      continue;
+    }
+    trial_.reset();
+    if (pool_.finished()) break;
+    const bool robbed = order_.thieves > 0 && now() >= keep_until_;
+    pool_.setDemand(robbed);
+    if (robbed && pool_.hasSpareTasks()) {
+      std::vector<Task> stolen = pool_.takeStolen(order_.thieves);
+      pool_.setDemand(false);
+      if (!stolen.empty()) return stolen;
+      continue;
+    }
+    if (now() >= commit_at_) break;
+    pool_.changed().waitFor((now() < keep_until_ ? std::min(keep_until_, commit_at_) : commit_at_) - now());
+  }
+  return {};
+}
+
+std::optional<Instant> ShardRunner::commitTime() {
+  if (!trial_) trial_ = Trial{now(), pool_.tasksRun()};
+  if (!trial_->commit_at && (pool_.finished() || pool_.tasksRun() - trial_->tasks_before >= order_.quota)) {
+    trial_->commit_at = now() + (speculative_ ? std::max(now() - trial_->began, kLeastHandicap) : 0s);
+  }
+  return trial_->commit_at;
+}
+
+WorkPeriod::Sample ShardRunner::sample() const {
+  const auto gained = [this](const std::string& name) {
+    return counter(pool_.results().counters, name) - counter(inherited_, name);
+  };
+  return {wallClock(), gained(options_.charted.files), gained(options_.charted.bytes)};
+}
+
+std::optional<Checkpoint> ShardRunner::cutFromCommitted(std::vector<Task>& stolen) {
+  if (stolen.empty()) return std::nullopt;
+  std::multimap<std::tuple<ByteView, uint8_t, uint32_t>, size_t> places;
+  const auto key = [](const Task& task) { return std::tuple(ByteView(task.state), task.kind, task.weight); };
+  for (size_t i = 0; i < stolen.size(); ++i) places.emplace(key(stolen[i]), i);
+  Checkpoint rest{{}, committed_.results, committed_.history};
+  for (const Task& task : committed_.tasks) {
+    if (!places.extract(key(task))) rest.tasks.push_back(task);
+  }
+  // Without tasks the shard would pass for done.
+  if (2 * places.size() > stolen.size() || rest.tasks.empty()) return std::nullopt;
+
+  std::vector<bool> newer(stolen.size());
+  for (const auto& [unused, i] : places) newer[i] = true;
+  std::vector<Task> staying;
+  size_t index = 0;
+  for (Task& task : std::exchange(stolen, {})) (newer[index++] ? staying : stolen).push_back(std::move(task));
+  pool_.putBack(std::move(staying));
+  return rest;
+}
+
+bool ShardRunner::commit(std::vector<Task> stolen) {
+  const Instant started = now();
+  // Nothing waits until the puts are spawned, so the checkpoint shows one instant.
+  addSample(history_.back(), sample());
+  if (!swapTo({pool_.tasks(), pool_.results(), history_}, std::move(stolen), pool_.uploader().mark())) return false;
+  commit_duration_.note(now() - started);
+  obsolete_.remove(obsolete_.takeUnused(committed_.tasks, {&committed_.results.tables, &stage_.tables}));
+  pool_.mergeTiers(committed_.results.tables, obsolete_);
+  commit_at_ = started + options_.checkpoint_interval;
+  return true;
+}
+
+bool ShardRunner::swapTo(Checkpoint checkpoint, std::vector<Task> stolen, uint64_t mark) {
+  const Instant started = now();
+  const bool robbed = !stolen.empty();
+  ShardRecord record{.writer = options_.job,
+                     .generation = state_.record.generation + 1,
+                     .checkpoint = randomName(),
+                     .tasks = checkpoint.tasks.size(),
+                     .spawned = state_.record.spawned,
+                     .counters = checkpoint.results.counters};
+  obsolete_.spare(stolen);
+  Group puts;
+  const auto put = [&](const std::string& name, const Checkpoint& object) {
+    puts.spawn([this, call = records_.preparePut(name, object)] { reachability_.insist(call); });
+  };
+  put(record.checkpoint, checkpoint);
+  for (size_t thieves = std::max<size_t>(order_.thieves, 1); !stolen.empty(); --thieves) {
+    record.spawned.push_back(randomName());
+    put(record.spawned.back(), {takeEvery(stolen, thieves)});
+  }
+  // Nothing refers to these objects before the swap, so they may be written in any order.
+  puts.wait();
+  pool_.uploader().awaitDurable(mark);
+  const Instant durable = now();
+  const auto version = reachability_.insist(
+      prepareSwap(records_.workspace(), records_.shardKey(state_.stamp, state_.id), state_.version, record));
+  reachability_.ledgerTime().note(now() - durable);
+  if (!version) return false;
+
+  // Whatever is left behind here goes with the end of the run.
+  if (record.tasks > 0) {
+    removals_.spawn(
+        [this, name = state_.record.checkpoint] { tolerate(Fault::kUnavailable, [&] { records_.remove(name); }); });
+  }
+  committed_ = std::move(checkpoint);
+  state_.version = *version;
+  state_.record = std::move(record);
+  if (trial_) order_.quota = 0;
+  trial_.reset();
+  speculative_ = false;
+  // The lead renews the request if it still has idle jobs.
+  if (robbed) order_.thieves = 0;
+  options_.committed(state_);
+  // A steal costs the thief about two checkpoints, so steals at a faster pace cannot pay.
+  if (robbed) keep_until_ = now() + std::clamp<Duration>(now() - started, kJobKeepsWork, 10 * kJobKeepsWork);
+  return true;
+}
+
+}  // namespace sheaf

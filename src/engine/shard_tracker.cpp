@@ -1,0 +1,41 @@
+#include "engine/shard_tracker.h"
+
+namespace sheaf {
+
+ShardTracker::ShardTracker(uint64_t stamp, const std::vector<std::string>& shards, bool fresh) : stamp_(stamp) {
+  for (const std::string& id : shards) add(id, WorkPeriod::kDealt, fresh);
+}
+
+ShardTracker ShardTracker::load(RunRecords& records, const StagePlan& plan) {
+  ShardTracker tracker(plan.stage.stamp, plan.shards, false);
+  if (tracker.done()) return tracker;
+  for (const ShardState& state : records.listShards(plan.stage.stamp)) tracker.update(state, /*fresh=*/false);
+  return tracker;
+}
+
+bool ShardTracker::add(const std::string& id, WorkPeriod::Origin origin, bool free) {
+  return !finished_.contains(id) && open_.try_emplace(id, Entry{RunRecords::newShard(stamp_, id), origin, free}).second;
+}
+
+std::optional<std::vector<std::string>> ShardTracker::update(const ShardState& state, bool fresh) {
+  if (state.stamp != stamp_ || finished_.contains(state.id)) return std::nullopt;
+  add(state.id, WorkPeriod::kStolen, false);
+  Entry& entry = open_.at(state.id);
+  if (state.record.generation <= entry.state.record.generation) return std::nullopt;
+
+  for (const auto& [name, amount] : entry.state.record.counters) counters_[name] -= amount;
+  addCounters(counters_, state.record.counters);
+  std::vector<std::string> named;
+  for (size_t i = entry.state.record.spawned.size(); i < state.record.spawned.size(); ++i) {
+    if (add(state.record.spawned[i], WorkPeriod::kStolen, fresh)) named.push_back(state.record.spawned[i]);
+  }
+  entry.state = state;
+  entry.free = false;
+  if (state.done()) {
+    open_.erase(state.id);
+    finished_.emplace(state.id, state);
+  }
+  return named;
+}
+
+}  // namespace sheaf

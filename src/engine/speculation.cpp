@@ -1,0 +1,73 @@
+#include "engine/speculation.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+// A slow holder gives its tasks away in ones and twos, and each keeps a thief half busy for a moment. So that moment
+// counts as waiting if the holder has nothing more, and waiting is forgiven more slowly than it adds up.
+constexpr Duration kSmallSteal = 2s;
+constexpr int kForgiveness = 16;
+
+}  // namespace
+
+void Speculation::update(const Holders& holders, size_t jobs, bool may_begin) {
+  const Duration elapsed = now() - updated_at_;
+  updated_at_ = now();
+  std::erase_if(watches_, [&](const auto& pair) {
+    const auto holder = holders.find(pair.first);
+    return holder == holders.end() || holder->second->job().status.job != pair.second.holder || pair.second.waited < 0s;
+  });
+  size_t late = 0;
+  for (const auto& [shard, slot] : holders) {
+    const bool asked = slot->order().thieves > 0;
+    if (asked) watches_.try_emplace(shard, Watch{slot->job().status.job, now(), slot->status().tasks_run});
+    const auto found = watches_.find(shard);
+    if (found == watches_.end()) continue;
+    Watch& watch = found->second;
+    if (asked) watch.last_asked = now();
+    const bool awaited = asked || (now() - watch.last_asked < kSmallSteal && slot->status().spare_tasks == 0);
+    if (!watch.trial) watch.waited += awaited ? elapsed : -elapsed / kForgiveness;
+    late += watch.waited > kSpeculationPatience / 2 ? 1 : 0;
+  }
+  // If most jobs are late, they wait for a server, and so would their copies.
+  const bool shared_cause = 2 * late > jobs;
+  for (auto& [shard, watch] : watches_) {
+    const MemberSlot& holder = *holders.at(shard);
+    if (watch.trial) {
+      endIfDecided(watch, holder.status());
+    } else if (may_begin && !shared_cause && watch.waited > watch.patience) {
+      begin(watch, holder.status());
+    }
+  }
+  for (const auto& [shard, slot] : holders) {
+    const auto watch = watches_.find(shard);
+    slot->setQuota(watch != watches_.end() && watch->second.trial ? watch->second.trial->quota : 0);
+  }
+}
+
+void Speculation::begin(Watch& watch, const SlotStatus& holder) {
+  const double pace = static_cast<double>(holder.tasks_run - watch.holder_tasks) / toSeconds(now() - watch.since);
+  const auto quota = static_cast<uint64_t>(pace * toSeconds(kUsualTrial)) + 1;
+  watch.trial = {quota, holder.tasks_run, holder.generation, now() + kLongestTrial};
+}
+
+void Speculation::endIfDecided(Watch& watch, const SlotStatus& holder) {
+  Trial& trial = *watch.trial;
+  // A commit that was on its way already proves nothing, and the next copy starts from it.
+  const bool holder_won = holder.generation > trial.generation && holder.tasks_run - trial.holder_tasks >= trial.quota;
+  trial.generation = holder.generation;
+  if (!holder_won && now() < trial.deadline) return;
+  watch = {watch.holder, now(), holder.tasks_run, std::min(2 * watch.patience, kLongestSpeculationPatience)};
+}
+
+std::map<std::string, uint64_t> Speculation::trials() const {
+  std::map<std::string, uint64_t> quotas;
+  for (const auto& [shard, watch] : watches_) {
+    if (watch.trial) quotas.emplace(shard, watch.trial->quota);
+  }
+  return quotas;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,179 @@
+#include "engine/stage_scheduler.h"
+
+#include <algorithm>
+
+namespace sheaf {
+namespace {
+
+// The quickest last.
+std::vector<MemberSlot*> idleSlots(const std::vector<Member*>& members, SlotIndex index) {
+  std::vector<MemberSlot*> idle;
+  for (Member* member : members) {
+    if (member->slots[index].idle()) idle.push_back(&member->slots[index]);
+  }
+  std::ranges::sort(idle, std::greater(), [](const MemberSlot* slot) { return slot->job().status.commit_ms; });
+  return idle;
+}
+
+}  // namespace
+
+StageScheduler::StageScheduler(RunRecords& records, Membership& jobs, const CreditIssuer& credit,
+                               const std::string& lead, const StagePlan& plan, std::string stage_object, bool fresh)
+    : jobs_(jobs),
+      credit_(credit),
+      stage_(plan.stage),
+      stage_object_(std::move(stage_object)),
+      shards_(fresh ? ShardTracker(plan.stage.stamp, plan.shards, true) : ShardTracker::load(records, plan)),
+      fence_after_(now() + (fresh ? 0s : kRollCall)),
+      fencer_(records, lead, [this](const Fencer::Outcome& outcome) { noteFence(outcome); }) {}
+
+void StageScheduler::run() {
+  race({[this] { fencer_.awaitFailure(); },
+        [this] {
+          while (!shards_.done()) {
+            dirty_ = false;
+            schedule();
+            sleepFor(kPausePerMember * jobs_.members().size());
+            changed_.awaitFor(kHeartbeat, [this] { return dirty_; });
+          }
+        }});
+  // Whoever still works on a shard has lost it.
+  findHolders();
+  dropCopiesBut({});
+}
+
+void StageScheduler::schedule() {
+  Holders holders = findHolders();
+  for (const auto& [id, shard] : shards_.open()) {
+    if (now() >= fence_after_ && !shard.free && !holders.contains(id)) fencer_.start(stage_.stamp, id);
+  }
+  std::vector<MemberSlot*> idle = idleSlots(jobs_.available(), kMainSlot);
+  assignFreeShards(idle, holders);
+  // A cap that is used up makes every job slow, and a copy would spend the holder's share.
+  speculation_.update(holders, jobs_.members().size(), !idle.empty() && !credit_.scarce());
+  startCopies(idle, holders);
+  arrangeSteals(idle.size(), holders);
+}
+
+void StageScheduler::hear(const Member* member) {
+  dirty_ = true;
+  changed_.notifyAll();
+  if (member == nullptr) return;
+  for (const ShardState& state : member->status.committed) learn(state, /*fresh=*/true);
+}
+
+void StageScheduler::learn(const ShardState& state, bool fresh) {
+  const auto spawned = shards_.update(state, fresh);
+  if (!spawned || state.record.fenced) return;
+  announce({.kind = Notice::kCheckpoint, .shard = state.id, .job = state.record.writer});
+  for (const std::string& id : *spawned) announce({.kind = Notice::kSteal, .shard = id, .job = state.record.writer});
+}
+
+void StageScheduler::noteFence(const Fencer::Outcome& outcome) {
+  hear(nullptr);
+  learn(outcome.before, /*fresh=*/false);
+  if (!outcome.fenced) return;
+  learn(*outcome.fenced, /*fresh=*/false);
+  if (const auto shard = shards_.open().find(outcome.before.id); shard != shards_.open().end()) {
+    shard->second.free = true;
+    shard->second.origin = WorkPeriod::kTakenOver;
+    shard->second.free_since = now();
+  }
+  announce({.kind = Notice::kTakeover, .shard = outcome.before.id, .job = outcome.before.record.writer});
+}
+
+bool StageScheduler::canCommit(const MemberSlot& slot) const {
+  const SlotStatus& status = slot.status();
+  const auto shard = shards_.open().find(status.shard);
+  if (shard == shards_.open().end() || shard->second.free || fencer_.isFencing(status.shard)) return false;
+  const ShardRecord& record = shard->second.state.record;
+  // The ledger may have told of a job's commit before the job has.
+  return record.generation <= status.generation || (record.writer == slot.job().status.job && !record.fenced);
+}
+
+Holders StageScheduler::findHolders() {
+  const bool any_healthy = std::ranges::any_of(jobs_.members(), &Member::healthy);
+  Holders holders;
+  for (Member* member : jobs_.members()) {
+    const bool cut_off = any_healthy && member->stalled_since && now() - *member->stalled_since > kRetryPause;
+    for (MemberSlot& slot : member->slots) {
+      const std::string& id = slot.status().shard;
+      if (id.empty() || slot.status().speculative) continue;
+      if (!cut_off && canCommit(slot) && holders.emplace(id, &slot).second) continue;
+      // A job that has just committed the end of its shard is about to say so.
+      const auto finished = shards_.finished().find(id);
+      if (finished != shards_.finished().end() && finished->second.record.writer == member->status.job) continue;
+      slot.drop();
+    }
+  }
+  return holders;
+}
+
+Assignment StageScheduler::assignmentOf(const ShardTracker::Entry& shard) const {
+  return {randomNumber(), stage_object_, shard.state, shard.origin};
+}
+
+void StageScheduler::assignFreeShards(std::vector<MemberSlot*>& idle, Holders& holders) {
+  std::optional<std::vector<MemberSlot*>> extra;
+  for (auto& [id, shard] : shards_.open()) {
+    if (!shard.free) continue;
+    // With every job busy, a lost job's shard could wait for hours, and it may hold the run's longest chain of tasks.
+    const bool overdue = shard.origin == WorkPeriod::kTakenOver && now() - shard.free_since > kOrphanPatience;
+    if (idle.empty() && !overdue) continue;
+    if (idle.empty() && !extra) extra = idleSlots(jobs_.available(), kExtraSlot);
+    std::vector<MemberSlot*>& slots = idle.empty() ? *extra : idle;
+    if (slots.empty()) return;
+    shard.free = false;
+    slots.back()->assign(assignmentOf(shard));
+    holders.emplace(id, slots.back());
+    slots.pop_back();
+  }
+}
+
+std::map<std::string, uint64_t> StageScheduler::dropCopiesBut(std::map<std::string, uint64_t> wanted) {
+  for (Member* member : jobs_.members()) {
+    MemberSlot& slot = member->slots[kMainSlot];
+    if (slot.status().speculative && (!canCommit(slot) || wanted.erase(slot.status().shard) == 0)) slot.drop();
+  }
+  return wanted;
+}
+
+void StageScheduler::startCopies(std::vector<MemberSlot*>& idle, const Holders& holders) {
+  for (const auto& [id, quota] : dropCopiesBut(speculation_.trials())) {
+    if (idle.empty()) return;
+    if (&idle.back()->job() == &holders.at(id)->job()) continue;
+    Assignment copy = assignmentOf(shards_.open().at(id));
+    copy.origin = WorkPeriod::kStolen;
+    copy.speculative = true;
+    idle.back()->assign(std::move(copy), quota);
+    idle.pop_back();
+  }
+}
+
+void StageScheduler::arrangeSteals(size_t idle, const Holders& holders) {
+  std::vector<MemberSlot*> victims;
+  for (const auto& [id, slot] : holders) victims.push_back(slot);
+  // Some victims will have nothing to give, so twice as many are asked. Those already asked come
+  // first, or a change in the order would rob every job.
+  std::ranges::sort(victims, std::greater(), [](const MemberSlot* slot) {
+    return std::tuple(slot->status().spare_tasks > 0, slot->order().thieves > 0, slot->status().spare_tasks);
+  });
+  for (size_t i = 0; i < victims.size(); ++i) {
+    const auto thieves = static_cast<uint32_t>(i < 2 * idle ? (idle + victims.size() - 1) / victims.size() : 0);
+    Member& job = victims[i]->job();
+    // A job forgets the request with each steal that it commits.
+    const bool renew = thieves > 0 && !job.status.committed.empty();
+    if (renew || victims[i]->order().thieves != thieves) job.post();
+    victims[i]->order().thieves = thieves;
+    job.status.committed.clear();
+  }
+}
+
+void StageScheduler::announce(Notice notice) {
+  notice.phase = stage_.name;
+  notice.counters = stage_.counters;
+  addCounters(notice.counters, shards_.counters());
+  jobs_.announce(std::move(notice));
+}
+
+}  // namespace sheaf

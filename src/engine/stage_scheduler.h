@@ -1,0 +1,50 @@
+#pragma once
+
+#include "engine/fencer.h"
+#include "engine/speculation.h"
+
+namespace sheaf {
+
+// Gets one stage's shards done: decides which job works on which, and pairs idle jobs with busy ones.
+class StageScheduler {
+ public:
+  // `fresh`: this lead has just committed the stage. Otherwise the shards are read from the ledger.
+  StageScheduler(RunRecords& records, Membership& jobs, const CreditIssuer& credit, const std::string& lead,
+                 const StagePlan& plan, std::string stage_object, bool fresh);
+
+  // Returns once every shard is done.
+  void run();
+  // After a member's message, or with null after one has left.
+  void hear(const Member* member);
+  const ShardTracker& shards() const { return shards_; }
+  // Adds the stage's name and counters.
+  void announce(Notice notice);
+
+ private:
+  void schedule();
+  void learn(const ShardState& state, bool fresh);
+  void noteFence(const Fencer::Outcome& outcome);
+  // Also tells the slots that have lost their shards to drop them.
+  Holders findHolders();
+  bool canCommit(const MemberSlot& slot) const;
+  Assignment assignmentOf(const ShardTracker::Entry& shard) const;
+  // Returns the wanted copies that do not run yet.
+  std::map<std::string, uint64_t> dropCopiesBut(std::map<std::string, uint64_t> wanted);
+  // Each takes the slots that it uses out of `idle`.
+  void assignFreeShards(std::vector<MemberSlot*>& idle, Holders& holders);
+  void startCopies(std::vector<MemberSlot*>& idle, const Holders& holders);
+  void arrangeSteals(size_t idle, const Holders& holders);
+
+  Membership& jobs_;
+  const CreditIssuer& credit_;
+  const Stage& stage_;
+  std::string stage_object_;
+  ShardTracker shards_;
+  Instant fence_after_;  // jobs have until then to say which shards they hold
+  Speculation speculation_;
+  bool dirty_ = false;
+  Signal changed_;
+  Fencer fencer_;
+};
+
+}  // namespace sheaf

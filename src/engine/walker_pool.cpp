@@ -1,0 +1,146 @@
+#include "engine/walker_pool.h"
+
+#include "engine/merge.h"
+
+namespace sheaf {
+
+WalkerPool::WalkerPool(const PoolSetup& setup, size_t walkers)
+    : uploader_(setup.store, setup.reachability, walkers), state_{setup, uploader_} {
+  state_.changed = [this] { feed(); };
+  while (walkers_.size() < walkers) walkers_.emplace_back(state_);
+}
+
+void WalkerPool::run() {
+  Group group;
+  group.spawn([this] { uploader_.awaitFailure(); });
+  for (WalkerConnection& walker : walkers_) group.spawn([&walker] { walker.run(); });
+  group.wait();
+}
+
+void WalkerPool::begin(const Stage& stage, std::vector<Task> tasks, Results results) {
+  SHEAF_ASSERT(finished());
+  if (state_.stamp != stage.stamp) {
+    state_.stamp = stage.stamp;
+    state_.stage = encode(stage);
+    state_.blame.clear();
+  }
+  state_.unassigned = std::move(tasks);
+  state_.results = std::move(results);
+  state_.damage.reset();
+  demand_ = false;
+  feed();
+}
+
+void WalkerPool::abandon() {
+  for (WalkerConnection& walker : walkers_) walker.abandon();
+  uploader_.discard();
+  state_.unassigned.clear();
+  state_.stamp = 0;
+  feed();
+}
+
+size_t WalkerPool::busyWalkers() const { return std::ranges::count_if(walkers_, &WalkerConnection::busy); }
+
+uint64_t WalkerPool::spareTasks() const {
+  uint64_t spare = state_.unassigned.size();
+  for (const WalkerConnection& walker : walkers_) spare += walker.queued();
+  return spare;
+}
+
+std::vector<Task> WalkerPool::tasks() const {
+  std::vector<Task> tasks = state_.unassigned;
+  for (const WalkerConnection& walker : walkers_) walker.copyTasks(tasks);
+  return tasks;
+}
+
+void WalkerPool::feed() {
+  // A job that cannot reach its servers keeps unassigned tasks for a thief who may.
+  const bool hoarding = demand_ && state_.reachability.impaired();
+  size_t shares = walkers_.size();
+  bool hungry = demand_;
+  for (WalkerConnection& walker : walkers_) {
+    if (!walker.ready() || walker.busy() || hoarding) continue;
+    if (state_.unassigned.empty()) {
+      hungry = true;
+    } else {
+      walker.give(takeEvery(state_.unassigned, shares--));
+    }
+  }
+  // A walker that went idle would seal its rows, and its requests in flight would ebb away.
+  for (WalkerConnection& walker : walkers_) {
+    if (!walker.dry() || demand_) continue;
+    if (state_.unassigned.empty()) {
+      hungry = true;
+    } else {
+      walker.give(takeEvery(state_.unassigned, std::max<size_t>(shares--, 1)));
+    }
+  }
+  if (hungry && state_.unassigned.empty()) askAllToShare();
+  changed_.notifyAll();
+}
+
+void WalkerPool::setDemand(bool demand) {
+  if (demand_ == demand) return;
+  demand_ = demand;
+  // What is unassigned may be next to nothing, and a steal costs the same whatever its size.
+  unassigned_before_demand_ = state_.unassigned.size();
+  if (demand) askAllToShare();
+  feed();
+}
+
+void WalkerPool::askAllToShare() {
+  for (WalkerConnection& walker : walkers_) walker.askToShare();
+}
+
+void WalkerPool::gatherShares() {
+  changed_.awaitFor(kGatherShares, [this] { return std::ranges::none_of(walkers_, &WalkerConnection::asked); });
+  changed_.awaitFor(kGatherKnownShares, [this] {
+    return std::ranges::none_of(walkers_,
+                                [](const WalkerConnection& walker) { return walker.asked() && walker.queued() > 0; });
+  });
+}
+
+std::vector<Task> WalkerPool::takeStolen(size_t thieves) {
+  gatherShares();
+  if (thieves > 2) {
+    askAllToShare();
+    gatherShares();
+  }
+  // The walkers have kept their part of their queues. This is the job's part of what was unassigned.
+  const size_t shared = state_.reachability.impaired() ? 0 : unassigned_before_demand_;
+  std::vector<Task> stolen;
+  size_t index = 0;
+  for (Task& task : std::exchange(state_.unassigned, {})) {
+    const bool stays = index < shared && index % (thieves + 1) == thieves;
+    (stays ? state_.unassigned : stolen).push_back(std::move(task));
+    ++index;
+  }
+  return stolen;
+}
+
+void WalkerPool::putBack(std::vector<Task> tasks) {
+  std::ranges::move(tasks, std::back_inserter(state_.unassigned));
+  feed();
+}
+
+void WalkerPool::mergeTiers(Tables durable, ObsoleteSegments& obsolete) {
+  walkers_.splice(walkers_.end(), walkers_, walkers_.begin());
+  const auto walker =
+      std::ranges::find_if(walkers_, [](const WalkerConnection& each) { return each.ready() && each.busy(); });
+  if (walker == walkers_.end()) return;
+  Tables later = state_.results.tables;
+  for (const auto& [id, table] : durable) later[id].erase(later[id].begin(), later[id].begin() + std::ssize(table));
+  std::vector<Task> merges = takeTierMerges(durable);
+  if (merges.empty()) return;
+  addTables(durable, later);
+  state_.results.tables = std::move(durable);
+  obsolete.watch(merges);
+  walker->give(std::move(merges));
+}
+
+void WalkerPool::collectReports() {
+  for (WalkerConnection& walker : walkers_) walker.askToReport();
+  changed_.await([this] { return std::ranges::none_of(walkers_, &WalkerConnection::reporting); });
+}
+
+}  // namespace sheaf
