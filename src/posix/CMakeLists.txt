@@ -1,1 +1,2 @@
-sheaf_library(posix sheaf_base)
+pkg_check_modules(MOUNT REQUIRED IMPORTED_TARGET GLOBAL mount)
+sheaf_library(posix sheaf_base PkgConfig::MOUNT)

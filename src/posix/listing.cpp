@@ -78,7 +78,8 @@ bool Listing::readSome(size_t wanted, DirectoryPage& page) {
     position_ = entry->d_off;
     const ByteView name = buffer + (at - entry->d_reclen) + offsetof(dirent64, d_name);
     if (name == "." || name == "..") continue;
-    page.entries.push_back({.name = Bytes(name), .type = typeOf(DTTOIF(entry->d_type)), .next_cookie = position_});
+    page.entries.push_back(
+        {.name = Bytes(name), .type = typeOf(DTTOIF(entry->d_type)), .next_cookie = position_, .number = entry->d_ino});
   }
   return size > 0 && !(traits_.handles == Traits::kExt4 && position_ == kHashEnd);
 }

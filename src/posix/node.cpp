@@ -37,6 +37,12 @@ Bytes readLink(int directory, const char* name) {
   return {target, static_cast<size_t>(checked(::readlinkat(directory, name, target, sizeof target)))};
 }
 
+// Filters of system calls refuse it, as systemd's RestrictSUIDSGID does.
+bool hasOpenat2() {
+  static const bool has = ::syscall(SYS_openat2, AT_FDCWD, "", nullptr, 0) < 0 && errno == EINVAL;
+  return has;
+}
+
 int errorOf(int result) { return result == 0 ? 0 : errno; }
 
 }  // namespace
@@ -75,8 +81,37 @@ void copyStatus(const Status& status, Attributes& attributes) {
 }
 
 Node Node::open(const char* name, int flags, mode_t mode, uint64_t resolve) const {
+  if (!hasOpenat2()) return openWithoutOpenat2(name, flags, mode, resolve);
   open_how how{.flags = static_cast<uint64_t>(safeFlags(flags) | O_NOFOLLOW), .mode = mode, .resolve = resolve};
   return {static_cast<int>(::syscall(SYS_openat2, fd(), name, &how, sizeof how)), flags};
+}
+
+// Name by name, so that no symlink is followed. RESOLVE_NO_XDEV is honoured for the last name only.
+Node Node::openWithoutOpenat2(ByteView path, int flags, mode_t mode, uint64_t resolve) const {
+  const auto at = [](const Node& from, ByteView name, int how, mode_t bits = 0) {
+    return Node(::openat(from.fd(), Bytes(name).c_str(), safeFlags(how) | O_NOFOLLOW, bits), how);
+  };
+  const auto failure = [](int error) {
+    errno = error;
+    return Node();
+  };
+  Node step;
+  const Node* from = this;
+  while (true) {
+    const ByteView name = path.substr(0, path.find('/'));
+    if (name == ".." && (resolve & RESOLVE_BENEATH) != 0) return failure(EXDEV);
+    if (name.size() == path.size()) break;
+    Node next = at(*from, name, O_PATH | O_DIRECTORY);
+    if (!next) return next;
+    step = std::move(next);
+    from = &step;
+    path.remove_prefix(name.size() + 1);
+  }
+  if ((resolve & RESOLVE_NO_XDEV) != 0) {
+    const Node located = at(*from, path, O_PATH);
+    if (located && located.mountId() != from->mountId()) return failure(EXDEV);
+  }
+  return at(*from, path, flags, mode);
 }
 
 Node Node::openBeneath(ByteView path, int flags) const {
@@ -104,6 +139,12 @@ Status Node::status(int flags) const {
   Status status;
   checked(::statx(fd(), "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS | STATX_MNT_ID, &status));
   return status;
+}
+
+uint64_t Node::mountId() const {
+  Status status;
+  checked(::statx(fd(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status));
+  return status.stx_mnt_id;
 }
 
 Bytes Node::linkTarget() const { return readLink(fd(), ""); }

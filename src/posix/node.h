@@ -20,9 +20,11 @@ struct Refusal {
 };
 
 [[noreturn]] inline void refuse(Outcome::Code code, int error = 0) { throw Refusal{{code, error}}; }
-// A lack of descriptors is never the object's fault: that throws Error(kUnavailable), and the task is run again.
+// A lack of descriptors or memory is never the object's fault: that throws Error(kUnavailable), and the task is run
+// again.
 [[noreturn]] inline void refuseErrno(int error = errno) {
   if (lacksDescriptors(error)) failSystem("cannot open a file", error);
+  if (error == ENOMEM) fail(Fault::kUnavailable, "the kernel is short of memory");
   refuse(Outcome::kFailed, error);
 }
 
@@ -65,6 +67,8 @@ class Node {
   void close() { checked(::close(fd_.release())); }
 
   Status status(int flags = 0) const;
+  // Asks for no attribute, so that it also works on a mount that refuses this user or has lost its server.
+  uint64_t mountId() const;
   Bytes linkTarget() const;
   // Nothing if it has none of that name, or the filesystem has none at all.
   std::optional<Bytes> xattr(const char* name) const;
@@ -80,6 +84,8 @@ class Node {
   void write(const Contents& contents) const;
 
  private:
+  Node openWithoutOpenat2(ByteView path, int flags, mode_t mode, uint64_t resolve) const;
+
   Descriptor fd_;
   bool path_only_ = false;
 };

@@ -1,5 +1,7 @@
 #include "posix/traits.h"
 
+#include <algorithm>
+
 #include "posix/layouts.h"
 #include "posix/lustre.h"
 
@@ -27,7 +29,13 @@ const Traits& traitsOf(std::string_view type) {
       // Its pages belong to the files beneath it, so it never shows any as dirty.
       {.type = "overlay", .handles = Traits::kOverlay, .local = true, .tick = kTick, .shows_dirty_pages = false},
       {.type = "zfs", .tick = kTick, .projects = true},
-      {.type = "lustre", .listing = Traits::kHashed, .projects = true, .layouts = &lustre},
+      {.type = "lustre",
+       .handles = Traits::kLustre,
+       .listing = Traits::kHashed,
+       .data_versions = true,
+       .coherent = true,
+       .projects = true,
+       .layouts = &lustre},
       {.type = "ceph", .listing = Traits::kCephHash, .hides_holes = true, .layouts = &cephLayouts()},
       {.type = "fuse.ceph-fuse",
        .handles = Traits::kFuse,
@@ -39,12 +47,20 @@ const Traits& traitsOf(std::string_view type) {
       {.type = "fuse.simfs",
        .handles = Traits::kFuse,
        .listing = Traits::kSaved,
+       .data_versions = true,
        .projects = true,
        .fresh_lookups = true,
        .layouts = &simfsLayouts()},
+      {.type = "fuse.glusterfs", .handles = Traits::kFuse, .hides_holes = true, .syncs_as_whole = false},
   };
-  static const Traits fuse{.type = "fuse", .handles = Traits::kFuse, .hides_holes = true, .syncs_as_whole = false};
-  static const Traits unknown{.hides_holes = true};
+  // Of these it is only known that their inode numbers and sizes can be believed.
+  constexpr std::string_view kPlain[] = {"nfs",  "nfs4", "gpfs", "beegfs",   "panfs", "wekafs", "gfs2",     "ocfs2",
+                                         "ext2", "ext3", "f2fs", "bcachefs", "jfs",   "erofs",  "squashfs", "iso9660"};
+  static const Traits plain{.hides_holes = true};
+  static const Traits fuse{
+      .type = "fuse", .handles = Traits::kFuse, .known = false, .hides_holes = true, .syncs_as_whole = false};
+  static const Traits unknown{.known = false, .hides_holes = true};
+  if (std::ranges::find(kPlain, type) != std::end(kPlain)) return plain;
   for (const Traits& traits : known) {
     if (traits.type == type) return traits;
   }

@@ -11,17 +11,21 @@ namespace sheaf::posix {
 class LayoutFormat;
 
 struct Traits {
-  // How a file handle is built. The first four can be rebuilt from an id.
-  enum Handles : uint8_t { kExt4, kXfs, kBtrfs, kTmpfs, kFuse, kOverlay, kOpaque };
+  // How a file handle is built. The first five can be rebuilt from an id.
+  enum Handles : uint8_t { kExt4, kXfs, kBtrfs, kTmpfs, kLustre, kFuse, kOverlay, kOpaque };
   enum Listing : uint8_t { kStream, kSaved, kHashed, kOffsets, kCephHash };
 
   std::string_view type;  // as in /proc/self/mountinfo
   Handles handles = kOpaque;
   Listing listing = kStream;
+  // Its inode numbers are unique and outlast the mount, and its sizes are true.
+  bool known = true;
   // Only this kernel writes to it, and seeking for a hole waits for a write that is under way.
   bool local = false;
   // A change may leave a ctime as it is for this long, with the skew of other machines' clocks.
   Duration tick = 5s;
+  bool data_versions = false;  // by Lustre's ioctl, if a probe agrees
+  bool coherent = false;       // its page cache is never behind the server
   bool projects = false;
   bool shows_dirty_pages = true;
   bool hides_holes = false;
@@ -32,7 +36,7 @@ struct Traits {
   bool rebuildsHandles() const { return handles < kFuse; }
 };
 
-// An unknown type gets the most careful treatment.
+// An unknown type is trusted with nothing.
 const Traits& traitsOf(std::string_view type);
 
 }  // namespace sheaf::posix

@@ -1,16 +1,10 @@
 #include "posix/volume.h"
 
-#include <linux/btrfs.h>
-#include <sys/ioctl.h>
-#include <sys/statfs.h>
 #include <xxhash.h>
 
 #include <algorithm>
-#include <array>
-#include <fstream>
-#include <sstream>
+#include <cstring>
 
-#include "base/codec.h"
 #include "posix/layouts.h"
 
 namespace sheaf::posix {
@@ -21,6 +15,9 @@ constexpr int kOnlyToIdentify = 0x200;  // AT_HANDLE_FID
 constexpr int32_t kInode32 = 1;
 constexpr int32_t kInode64 = 0x81;
 constexpr int32_t kBtrfsHandle = 0x4d;
+constexpr int32_t kLustreHandle = 0x97;
+// Of one object. XFS and tmpfs let a user give a file any amount.
+constexpr size_t kMostXattrBytes = 16 * kMiB;
 
 // A file_handle with room for its bytes.
 struct HandleBuffer {
@@ -44,51 +41,20 @@ Bytes packed(T... values) {
 
 uint32_t hash32(ByteView bytes) { return static_cast<uint32_t>(XXH3_64bits(bytes.data(), bytes.size())); }
 
-// mountinfo writes a blank as \040, and so on.
-std::string unescaped(const std::string& field) {
-  std::string text;
-  for (size_t at = 0; at < field.size(); ++at) {
-    if (field[at] == '\\' && at + 3 < field.size()) {
-      text += static_cast<char>(std::stoi(field.substr(at + 1, 3), nullptr, 8));
-      at += 3;
-    } else {
-      text += field[at];
-    }
+// Where only this object's xattrs are at fault, and its contents may still be had.
+template <typename Call>
+int errorOfXattrs(Call call) {
+  try {
+    call();
+    return 0;
+  } catch (const Refusal& refusal) {
+    const int error = refusal.outcome.error;
+    if (error != EACCES && error != EPERM && error != E2BIG && error != ERANGE && error != ENOSYS) throw;
+    return error;
   }
-  return text;
-}
-
-// The bytes at `offset` of what an ioctl returns, or none.
-Bytes uuidBy(const Node& node, unsigned long request, size_t offset) {
-  std::array<char, sizeof(btrfs_ioctl_fs_info_args)> answer{};
-  return ::ioctl(node.fd(), request, answer.data()) == 0 ? Bytes(answer.data() + offset, 16) : Bytes();
 }
 
 }  // namespace
-
-std::vector<Mount> listMounts() {
-  std::ifstream table("/proc/self/mountinfo");
-  if (!table && lacksDescriptors(errno)) refuseErrno();
-  std::vector<Mount> mounts;
-  for (std::string line; std::getline(table, line);) {
-    std::istringstream fields(line);
-    Mount& mount = mounts.emplace_back();
-    std::string field;
-    fields >> mount.id >> field >> field >> field >> mount.point;
-    while (fields >> field && field != "-") continue;
-    fields >> mount.type >> mount.device;
-    mount.point = unescaped(mount.point);
-  }
-  return mounts;
-}
-
-Mount mountOf(const Status& status) {
-  if ((status.stx_mask & STATX_MNT_ID) == 0) fail(Fault::kFailed, "mounted filesystems need Linux 5.8 or later");
-  for (Mount& mount : listMounts()) {
-    if (mount.id == status.stx_mnt_id) return std::move(mount);
-  }
-  return {.id = status.stx_mnt_id};
-}
 
 Node openByHandle(const Node& mount, const FileHandle& handle, int flags) {
   HandleBuffer buffer;
@@ -108,23 +74,6 @@ Volume::Volume(const Node& node, const Mount& mount, const Traits& traits, uint3
   }
 }
 
-Bytes Volume::identity(const Node& directory) const {
-  // XFS, and lately btrfs, put the device number into f_fsid.
-  if (traits_.handles == Traits::kXfs) return "xfs:" + uuidBy(directory, _IOR('X', 100, char[112]), 64);
-  if (traits_.handles == Traits::kBtrfs) {
-    return "btrfs:" + uuidBy(directory, BTRFS_IOC_FS_INFO, offsetof(btrfs_ioctl_fs_info_args, fsid));
-  }
-  if (traits_.listing == Traits::kCephHash) return "ceph:" + directory.xattr("ceph.cluster_fsid").value_or("");
-  if (traits_.rebuildsHandles()) {
-    struct statfs about;
-    checked(::fstatfs(directory.fd(), &about));
-    return mount_.type + ":" + packed(about.f_fsid);
-  }
-  if (mount_.device.starts_with("/dev/")) return mount_.type + ":" + uuidBy(directory, _IOR(0x15, 0, char[17]), 1);
-  // What is exported, without the servers: machines may reach them under other names.
-  return mount_.type + ":" + mount_.device.substr(mount_.device.rfind(':') + 1);
-}
-
 ObjectId Volume::identify(const Node& node, const Status& status, FileHandle& handle) const {
   HandleBuffer buffer;
   buffer.get()->handle_bytes = MAX_HANDLE_SZ;
@@ -136,7 +85,9 @@ ObjectId Volume::identify(const Node& node, const Status& status, FileHandle& ha
   }
   handle.type = buffer.get()->handle_type;
   handle.bytes.assign(reinterpret_cast<const char*>(buffer.get()->f_handle), buffer.get()->handle_bytes);
-  if (traits_.rebuildsHandles()) return idOf(handle.type, handle.bytes);
+  // A FID leaves no room for the volume, which a filesystem below the source's own needs.
+  if (traits_.rebuildsHandles() && (traits_.handles != Traits::kLustre || number_ == kOwn))
+    return idOf(handle.type, handle.bytes);
   // The rest of a FUSE handle may last only as long as the mount.
   const bool fuse = traits_.handles == Traits::kFuse;
   return makeId(number_, status.stx_ino, fuse ? numberAt<uint32_t>(handle.bytes, 8) : hash32(handle.bytes));
@@ -159,6 +110,9 @@ ObjectId Volume::idOf(int32_t type, ByteView handle) const {
     const uint32_t volume = number_ == kOwn ? subvolume : (number_ + subvolume) | kForeignBit;
     return makeId(volume, numberAt<uint64_t>(handle, 0), numberAt<uint32_t>(handle, 16));
   }
+  if (traits_.handles == Traits::kLustre) {
+    return idOfFid(numberAt<uint64_t>(handle, 0), numberAt<uint32_t>(handle, 8), numberAt<uint32_t>(handle, 12));
+  }
   if (traits_.handles == Traits::kTmpfs) {
     const uint64_t inode = uint64_t{numberAt<uint32_t>(handle, 8)} << 32 | numberAt<uint32_t>(handle, 4);
     return makeId(number_, inode, numberAt<uint32_t>(handle, 0));
@@ -176,6 +130,9 @@ FileHandle Volume::handleOf(ObjectId id) const {
       return {kInode64, packed(inode, generation)};
     case Traits::kBtrfs:
       return {kBtrfsHandle, packed(inode, id.high >> 32, generation)};
+    case Traits::kLustre:  // The parent's FID follows, and may be zero.
+      return {kLustreHandle,
+              packed(id.high, static_cast<uint32_t>(id.low >> 32), generation, uint64_t{0}, uint64_t{0})};
     case Traits::kTmpfs:
       return {kInode32, packed(generation, low, static_cast<uint32_t>(inode >> 32))};
     default:
@@ -183,14 +140,33 @@ FileHandle Volume::handleOf(ObjectId id) const {
   }
 }
 
-bool Volume::readExtras(const Node& node, Attributes& attributes) const {
-  for (Bytes& name : node.xattrNames()) {
+int Volume::readXattrs(const Node& node, std::vector<Xattr>& xattrs) const {
+  // If the list is refused, the ACLs can still be asked for by name.
+  std::vector<Bytes> names;
+  int lacks = errorOfXattrs([&] { names = node.xattrNames(); });
+  if (lacks != 0) names = {kAccessAcl, kDefaultAcl};
+  // Those that a plain user makes come last, and so are the first to be left out.
+  std::ranges::sort(names);
+  size_t bytes = 0;
+  for (Bytes& name : names) {
     if (traits_.layouts != nullptr && traits_.layouts->owns(name)) continue;
     // XFS shows root its ACLs twice.
     if (traits_.handles == Traits::kXfs && name.starts_with("trusted.SGI_ACL_")) continue;
-    if (auto value = node.xattr(name.c_str())) attributes.xattrs.push_back({std::move(name), std::move(*value)});
+    std::optional<Bytes> value;
+    if (const int error = errorOfXattrs([&] { value = node.xattr(name.c_str()); })) lacks = error;
+    if (!value) continue;
+    bytes += value->size();
+    if (bytes > kMostXattrBytes) return E2BIG;
+    xattrs.push_back({std::move(name), std::move(*value)});
   }
-  std::ranges::sort(attributes.xattrs);
+  return lacks;
+}
+
+bool Volume::readExtras(const Node& node, Attributes& attributes, int* lacks) const {
+  if (const int error = readXattrs(node, attributes.xattrs)) {
+    if (lacks == nullptr) refuseErrno(error);
+    *lacks = error;
+  }
   if (attributes.type == FileType::kSymlink) attributes.link_target = node.linkTarget();
   if (attributes.type != FileType::kRegular && attributes.type != FileType::kDirectory) return true;
   if (traits_.projects && !node.pathOnly()) attributes.project = node.project();

@@ -1,28 +1,19 @@
 #pragma once
 
-// Mounts, and the ids of the objects on them.
+// One mounted filesystem: the ids of its objects, and their attributes beyond the status.
 //
 // An id is 32 bits of volume, 64 of inode number and 32 of generation. The volume is 1 on the source's
 // own filesystem (on btrfs, the subvolume), and elsewhere a hash of where the mount is, with the top bit set.
+// On Lustre an id is the FID.
 
 #include <map>
 #include <memory>
 #include <mutex>
 
-#include "posix/node.h"
+#include "posix/mounts.h"
 #include "posix/traits.h"
 
 namespace sheaf::posix {
-
-struct Mount {
-  uint64_t id = 0;  // the kernel's, which means nothing to another process
-  std::string point;
-  std::string type;
-  std::string device;
-};
-
-std::vector<Mount> listMounts();
-Mount mountOf(const Status& status);
 
 // The type, then the bytes, of what name_to_handle_at(2) gives.
 struct FileHandle {
@@ -36,12 +27,17 @@ Node openByHandle(const Node& mount, const FileHandle& handle, int flags);
 // The volume part of the ids on the mount at `path` below the source's root.
 uint32_t foreignVolume(ByteView path);
 inline bool isForeign(ObjectId id) { return id.high >> 63 != 0; }
+inline uint32_t volumeOf(ObjectId id) { return id.high >> 32; }
 inline uint64_t inodeOf(ObjectId id) { return id.high << 32 | id.low >> 32; }
 inline ObjectId makeId(uint32_t volume, uint64_t inode, uint32_t generation) {
   return {uint64_t{volume} << 32 | inode >> 32, inode << 32 | generation};
 }
 
-// One mounted filesystem. It does not change once made, so any thread may use it.
+inline ObjectId idOfFid(uint64_t sequence, uint32_t object, uint32_t version) {
+  return {sequence, uint64_t{object} << 32 | version};
+}
+
+// It does not change once made, so any thread may use it.
 class Volume {
  public:
   static constexpr uint32_t kOwn = 1;
@@ -50,8 +46,8 @@ class Volume {
   Volume(const Node& node, const Mount& mount, const Traits& traits, uint32_t number = kOwn);
 
   const Traits& traits() const { return traits_; }
-  // The same wherever this filesystem is mounted, and not a device number.
-  Bytes identity(const Node& directory) const;
+  const Mount& mount() const { return mount_; }
+  uint32_t number() const { return number_; }
 
   // Fills `handle` if the filesystem has them.
   ObjectId identify(const Node& node, const Status& status, FileHandle& handle) const;
@@ -60,10 +56,12 @@ class Volume {
   FileHandle handleOf(ObjectId id) const;
 
   // Adds the link target, the xattrs, the project and the layout. False if the contents are on tape.
-  bool readExtras(const Node& node, Attributes& attributes) const;
+  // With `lacks`, xattrs that are refused or too large are left out, and it becomes the errno that says why.
+  bool readExtras(const Node& node, Attributes& attributes, int* lacks = nullptr) const;
   bool readLayout(const Node& node, FileType type, Layout& layout) const;
 
  private:
+  int readXattrs(const Node& node, std::vector<Xattr>& xattrs) const;
   uint32_t generationWithoutHandle(const Node& node, const Status& status) const;
 
   const Traits& traits_;

@@ -67,6 +67,8 @@ class Directory {
  public:
   virtual ~Directory() = default;
   virtual Cookies cookies() const = 0;
+  // While this is set, its calls do not wait for a cap. They are still charged.
+  virtual void setUrgent(bool /*urgent*/) {}
   // One page, of about `most` entries at most. kOk vouches for the page, also against errors that
   // the filesystem reports only on close.
   virtual Outcome list(uint64_t cookie, size_t most, DirectoryPage& page) = 0;
@@ -110,6 +112,8 @@ class Source {
   // Null if there is none. A source with a log opens by id.
   virtual ChangeLog* changeLog() = 0;
 
+  // The DirectoryEntry::number of the object, or 0 if that cannot be told.
+  virtual uint64_t numberOf(ObjectId /*id*/) const { return 0; }
   // The best handle for an object that was last seen at `place`. The source must open by id.
   virtual Handle handleAt(ObjectId id, const Place& /*place*/) const { return {id}; }
   // The directory that holds this one now; kMountPoint at the top of its filesystem. The source must open by id.

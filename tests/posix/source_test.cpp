@@ -87,7 +87,8 @@ POSIX_TEST(Reading, IdSurvivesRenameButNotReuseOfTheInode) {
   fs::remove(root_ / "b");
   put("a", "two");
   EXPECT_NE(idOf("a"), first.handle.id);
-  EXPECT_EQ(source_->capture(first.handle, FileType::kRegular, {}, again).code, Outcome::kAbsent);
+  EXPECT_EQ(source_->capture(first.handle, FileType::kRegular, {}, again).code,
+            source_->info().trust.opensById() ? Outcome::kDeleted : Outcome::kAbsent);
 }
 
 POSIX_TEST(Reading, FileSwappedForPipeDoesNotHang) {

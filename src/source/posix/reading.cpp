@@ -1,31 +1,17 @@
 #include "source/posix/reading.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cstring>
 
 namespace sheaf::posix {
 namespace {
 
-// The kernel stamps a write before it copies the bytes. These are how long such a write may go on
-// where no call can wait for it: a direct one here, or any on another machine.
-constexpr Duration kLongestLocalWrite = 10s;
-constexpr Duration kLongestRemoteWrite = 10min;
-// How long a file must stand still where nothing can wait for its writer. A store through a mapping may
-// be held up by the disk, when it faults on a page that is being written back.
-constexpr Duration kStandStill = 250ms;
-constexpr Duration kMappedStandStill = 2s;
+// A file that reads beyond this, against what its size says, is taken to have no end.
+constexpr uint64_t kLargestHiddenSize = uint64_t{1} << 44;
 constexpr size_t kBlock = 4 * kKiB;
 constexpr size_t kFirstStep = 128 * kKiB;
 constexpr size_t kLongestStep = kMiB;
 constexpr size_t kCompareBytes = 32 * kKiB;
-
-Duration age(Time then, Time now) {
-  constexpr int64_t kYear = 365 * 86400;
-  return std::chrono::seconds(now.seconds - std::clamp(then.seconds, now.seconds - kYear, now.seconds + kYear)) +
-         Duration(int64_t{now.nanoseconds} - then.nanoseconds);
-}
 
 bool allZero(ByteView bytes) { return bytes[0] == 0 && bytes.substr(1) == bytes.substr(0, bytes.size() - 1); }
 
@@ -81,44 +67,19 @@ uint64_t readUpToHoles(const Node& file, uint64_t at, uint64_t end, Contents& co
   return at;
 }
 
+// A client keeps a file's pages while its times stay, and may have fetched them in the middle of a write. Reading ahead
+// is of no use either, since the next range drops what it fetched.
+void bypassCache(const Node& file, Span range, uint64_t size) {
+  const bool to_end = range.offset + range.size == size;
+  ::posix_fadvise(file.fd(), static_cast<off_t>(range.offset), to_end ? 0 : static_cast<off_t>(range.size),
+                  POSIX_FADV_DONTNEED);
+  if (!to_end) ::posix_fadvise(file.fd(), 0, 0, POSIX_FADV_RANDOM);
+}
+
 }  // namespace
 
-uint64_t versionOf(const Status& status) {
-  const uint64_t fields[] = {status.stx_ino,
-                             status.stx_size,
-                             static_cast<uint64_t>(status.stx_mtime.tv_sec),
-                             static_cast<uint64_t>(status.stx_ctime.tv_sec),
-                             uint64_t{status.stx_mtime.tv_nsec} << 32 | status.stx_ctime.tv_nsec,
-                             uint64_t{status.stx_uid} << 32 | status.stx_gid,
-                             uint64_t{status.stx_nlink} << 32 | status.stx_mode};
-  return XXH3_64bits(fields, sizeof fields);
-}
-
-Caution cautionByAge(const Found& found, Time now) {
-  const Traits& traits = found.volume->traits();
-  const Duration since = age(timeOf(found.status.stx_ctime), now);
-  // Small inodes of ext4 hold whole seconds only.
-  const Duration tick = traits.tick + (found.status.stx_ctime.tv_nsec == 0 && traits.tick < 1s ? 1s : 0s);
-  Caution caution{.settled = since > tick,
-                  .second_read = since < (traits.local ? kLongestLocalWrite : kLongestRemoteWrite)};
-  if (!traits.local && !caution.settled) caution.pause = kStandStill;
-  return caution;
-}
-
-Caution cautionForReading(const Found& file, Time now, const Mappings& mappings) {
-  Caution caution = cautionByAge(file, now);
-  const Traits& traits = file.volume->traits();
-  // A writer that is held up by writeback has just stamped the file, and may have left no page dirty.
-  const bool suspect = !traits.shows_dirty_pages || (traits.local && caution.second_read);
-  const Mappings::Finding finding = mappings.examine(file.node, file.status.stx_size, traits.local, suspect);
-  if (finding == Mappings::kShared) return {.settled = false, .second_read = true, .pause = kMappedStandStill};
-  caution.second_read |= finding == Mappings::kDirty;
-  return caution;
-}
-
-Contents readRange(const Found& file, Span range, uint64_t& next_data) {
-  const Traits& traits = file.volume->traits();
-  const uint64_t size = file.status.stx_size;
+Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_data) {
+  const Traits& traits = file.parts->traits();
   next_data = range.offset + std::min(range.size, UINT64_MAX - range.offset);
   if (range.offset >= size) return {};
   range.size = std::min(range.size, size - range.offset);
@@ -126,6 +87,9 @@ Contents readRange(const Found& file, Span range, uint64_t& next_data) {
   const uint64_t end = range.offset + range.size;
   uint64_t next = 0;
   if (traits.local && range.size == size) return readSpans(file.node, dataSpans(file.node, range));
+  if (!traits.local && !traits.coherent) bypassCache(file.node, range, size);
+  // Seeking would go by the size that is shown.
+  if (size != file.status.stx_size) return withoutZeroBlocks(readSpans(file.node, {range}));
 
   const bool sparse = size > kBlock && (traits.hides_holes || file.status.stx_blocks * 512 < size);
   // On a server, seeking costs a request. Here it is also what waits for a write.
@@ -141,15 +105,14 @@ Contents readRange(const Found& file, Span range, uint64_t& next_data) {
   return contents;
 }
 
-void requireSameContents(const Found& file, const Contents& contents) {
-  const uint64_t size = file.status.stx_size;
+void requireSameContents(const Found& file, uint64_t size, const Contents& contents) {
   uint64_t next_data = 0;
   // A write that began before the first read ends before this call does.
-  const bool local = file.volume->traits().local;
+  const bool local = file.parts->traits().local;
   const std::vector<Span> spans = local ? dataSpans(file.node, {0, size}) : std::vector<Span>{{0, size}};
   if (!local || spans != contents.spans) {
     // Preallocated blocks turn from holes into zeros just by being cached.
-    const Contents again = readRange(file, {0, size}, next_data);
+    const Contents again = readRange(file, size, {0, size}, next_data);
     if (again != contents && withoutZeroBlocks(again) != withoutZeroBlocks(contents)) refuse(Outcome::kBusy);
     return;
   }
@@ -165,8 +128,24 @@ void requireSameContents(const Found& file, const Contents& contents) {
   }
 }
 
-void requireSameVersion(const Found& file) {
-  if (versionOf(file.node.status(AT_STATX_FORCE_SYNC)) != versionOf(file.status)) refuse(Outcome::kBusy);
+uint64_t readableSize(const Found& file) {
+  const auto reaches = [&](uint64_t size) {
+    char last = 0;
+    return size == 0 || file.node.readAt(size - 1, &last, 1);
+  };
+  // The end is at `low` or beyond, and before `high`.
+  uint64_t low = file.status.stx_size;
+  uint64_t high = low + 1;
+  if (!reaches(low)) high = std::exchange(low, 0);
+  for (; reaches(high); high *= 2) {
+    if (high > kLargestHiddenSize) refuseErrno(EFBIG);
+    low = high;
+  }
+  while (high - low > 1) {
+    const uint64_t middle = low + (high - low) / 2;
+    (reaches(middle) ? low : high) = middle;
+  }
+  return low;
 }
 
 }  // namespace sheaf::posix

@@ -1,174 +1,222 @@
 #include "base/budget.h"
-#include "base/codec.h"
-#include "posix/dispatcher.h"
-#include "posix/layouts.h"
 #include "posix/listing.h"
-#include "source/changes/fanotify.h"
+#include "posix/rights.h"
+#include "source/posix/capture.h"
+#include "source/posix/connection.h"
 #include "source/posix/posix.h"
-#include "source/posix/reading.h"
 
 namespace sheaf::posix {
 namespace {
 
-bool isStale(Outcome outcome) { return outcome.error == ESTALE || outcome.error == ENOENT; }
+// The kernel takes a lease away after 45 s, unless it is set to another time.
+constexpr Duration kLongestLeaseBreak = 46s;
+constexpr Duration kLongestLeasePoll = 1s;
 
-// Whatever else a directory has changes only with its ctime, unless it is shown the root's default layout.
-bool isKnownDirectory(const Found& found, ObjectId id, const CaptureRequest& request) {
-  if (request.known_directory == nullptr || request.known_id != id) return false;
-  const LayoutFormat* layouts = found.volume->traits().layouts;
-  if (layouts != nullptr && layouts->showsRootDefault()) return false;
-  Attributes now = *request.known_directory;
-  copyStatus(found.status, now);
-  return now == *request.known_directory;
+using TreePointer = std::shared_ptr<const Tree>;
+
+// An attempt to open a file asks whoever has a lease on it to give that up, and fails until then.
+template <typename Attempt>
+Outcome outlastLease(Attempt attempt) {
+  const Instant deadline = now() + kLongestLeaseBreak;
+  for (Duration poll = 10ms;; poll = std::min(2 * poll, kLongestLeasePoll)) {
+    const Outcome outcome = attempt();
+    if (outcome.code != Outcome::kBusy || outcome.error != EWOULDBLOCK || now() > deadline) return outcome;
+    sleepFor(poll);
+  }
+}
+
+// How to open an object of this type for a capture. A directory on a server is opened only for its project id.
+FileType openedAs(const Tree& tree, FileType type, const CaptureRequest& request) {
+  const Traits& traits = tree.parts().traits();
+  const bool asks_project = traits.projects && request.known_directory == nullptr;
+  return type != FileType::kDirectory || traits.local || asks_project ? type : FileType::kUnknown;
 }
 
 class PosixSource : public Source {
  public:
+  enum class Pace : uint8_t { kCapped, kUrgent };
+
   PosixSource(const SourceOptions& options, const Traits* traits);
 
   const SourceInfo& info() const override { return info_; }
-  ChangeLog* changeLog() override;
+  Kinship kinship(ByteView identity) const override;
+  ChangeLog* changeLog() override { return log_.get(); }
+  uint64_t numberOf(ObjectId id) const override { return isForeign(id) ? 0 : first_->parts().identity->numberOf(id); }
+  Handle handleAt(ObjectId id, const Place& place) const override { return Tree::handleAt(id, place); }
+  Outcome parentOf(const Handle& directory, ObjectId& parent) override;
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
-  Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override {
-    return captureFrom([&] { return tree_.find(handle, openedAs(type, request)); }, request, capture);
-  }
+  Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override;
   Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                uint64_t& next_data) override;
   uint64_t operations() const override { return operations_; }
   Throttle& throttle() override { return throttle_; }
 
-  const Tree& tree() const { return tree_; }
-  // How to open an object of this type for a capture. A directory on a server is opened only for its project id.
-  FileType openedAs(FileType type, const CaptureRequest& request) const {
-    const Traits& traits = tree_.volume().traits();
-    const bool asks_project = traits.projects && request.known_directory == nullptr;
-    return type != FileType::kDirectory || traits.local || asks_project ? type : FileType::kUnknown;
-  }
   // One operation: a capture, a lookup, a page or a range.
   template <typename Call>
-  Outcome run(Call&& call) {
-    throttle_.take(meterOfServer(0));
+  Outcome run(const Tree& tree, Pace pace, Call&& call) {
+    pace == Pace::kUrgent ? throttle_.settle(meterOfServer(0), 0, 1) : throttle_.take(meterOfServer(0));
     ++operations_;
-    const Outcome outcome = dispatcher_.run(call);
-    // A server says this of a file that was deleted between two requests, and of a client in trouble.
-    // Only looking for the file again tells which.
-    return isStale(outcome) ? dispatcher_.run(call) : outcome;
+    return connection_.run(tree, call);
   }
   template <typename Find>
-  Outcome captureFrom(Find find, const CaptureRequest& request, Capture& capture);
+  Outcome captureFrom(const Tree& tree, Pace pace, Find find, const CaptureRequest& request, Capture& capture);
 
  private:
   template <typename Find>
-  uint64_t payForContents(Find& find, const CaptureRequest& request);
-  Duration beginCapture(Found& found, Time now, const CaptureRequest& request, Capture& capture) const;
-  bool readAttributes(Found& found, Attributes& attributes) const;
+  uint64_t payForContents(const Tree& tree, Pace pace, Find& find, const CaptureRequest& request);
 
-  Tree tree_;
-  Mappings mappings_;
-  Dispatcher dispatcher_;
+  Connection connection_;
+  TreePointer first_;  // as it was opened; the log refers to it
+  std::unique_ptr<ChangeLog> log_;
   SourceInfo info_;
-  std::optional<std::unique_ptr<ChangeLog>> log_;
   Throttle throttle_;
   uint64_t operations_ = 0;
 };
 
 class PosixDirectory : public Directory {
  public:
-  PosixDirectory(PosixSource& source, Found found)
-      : source_(source), found_(std::move(found)), listing_(found_.node, found_.status, found_.volume->traits()) {}
+  PosixDirectory(PosixSource& source, TreePointer tree, Found found)
+      : source_(source),
+        tree_(std::move(tree)),
+        found_(std::move(found)),
+        listing_(found_.node, found_.status, found_.parts->traits()) {}
 
   Cookies cookies() const override { return listing_.cookies(); }
+  void setUrgent(bool urgent) override { pace_ = urgent ? PosixSource::Pace::kUrgent : PosixSource::Pace::kCapped; }
 
   Outcome list(uint64_t cookie, size_t most, DirectoryPage& page) override {
     const Budget::Lease turn = listing_turn_.take();
-    return source_.run([&] { listing_.list(cookie, most, page); });
+    const Outcome outcome = source_.run(*tree_, pace_, [&] {
+      listing_.list(cookie, most, page);
+      // The key may have been taken away since the directory was opened.
+      if (isLocked(found_.node, found_.status)) refuse(Outcome::kHidden);
+    });
+    if (found_.parts->identity->trust() == Trust::Ids::kByPath) {
+      for (DirectoryEntry& entry : page.entries) entry.number = 0;
+    }
+    return unlessGone(outcome);
   }
 
   Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
-    return source_.run([&] {
+    return unlessGone(source_.run(*tree_, pace_, [&] {
       const Outcome outcome = Dispatcher::guarded([&] {
-        Found found = source_.tree().find(found_, Bytes(name), FileType::kUnknown);
+        Found found = tree_->find(found_, Bytes(name), FileType::kUnknown);
         handle = std::move(found.handle);
         type = typeOf(found.status.stx_mode);
       });
-      if (source_.tree().opensById()) awaitChanges(found_.node);
+      if (source_.info().trust.changes == Trust::Changes::kThisRun) awaitChanges(found_.node);
       if (!outcome.ok()) throw Refusal{outcome};
-    });
+    }));
   }
 
   Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) override {
-    if (entry.id && request.known_version && request.known_attributes) {
-      bool same = false;
-      if (source_.run([&] { same = hasVersion(entry.name, *request.known_version); }).ok() && same) {
-        capture = {.handle = source_.tree().handleAt(found_, entry.name, entry.id),
-                   .version = *request.known_version,
-                   .unchanged = true};
-        return {};
-      }
+    if (entry.id && request.known_version && request.known_attributes &&
+        hasVersion(entry.name, *request.known_version)) {
+      capture = {.handle = tree_->handleAt(found_, entry.name, entry.id),
+                 .version = *request.known_version,
+                 .unchanged = true};
+      return {};
     }
-    return source_.captureFrom([&] { return find(entry, request); }, request, capture);
+    return unlessGone(source_.captureFrom(*tree_, pace_, [&] { return find(entry, request); }, request, capture));
   }
 
  private:
   // A new file with the old one's inode number would have a later ctime.
-  bool hasVersion(const Bytes& name, uint64_t version) const {
-    const int sync = found_.volume->traits().fresh_lookups ? AT_STATX_DONT_SYNC : AT_STATX_FORCE_SYNC;
-    Status status;
-    checked(::statx(found_.node.fd(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | sync, STATX_BASIC_STATS,
-                    &status));
-    return versionOf(status) == version;
+  bool hasVersion(const Bytes& name, uint64_t version) {
+    const Parts& parts = *found_.parts;
+    if (parts.versions->trust() == Trust::Versions::kExact) return false;
+    const int sync = parts.traits().fresh_lookups ? AT_STATX_DONT_SYNC : AT_STATX_FORCE_SYNC;
+    bool same = false;
+    const Outcome outcome = source_.run(*tree_, pace_, [&] {
+      Status status;
+      same = ::statx(found_.node.fd(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | sync, STATX_BASIC_STATS,
+                     &status) == 0 &&
+             parts.versions->compare(status, version) == Versions::kSame;
+    });
+    return outcome.ok() && same;
   }
 
   Found find(const DirectoryEntry& entry, const CaptureRequest& request) const {
-    const Tree& tree = source_.tree();
-    const FileType type = source_.openedAs(entry.type, request);
-    if (entry.id && tree.opensById() && !isForeign(entry.id)) return tree.find(Handle{entry.id}, type);
-    Found found = tree.find(found_, entry.name, type);
+    const FileType type = openedAs(*tree_, entry.type, request);
+    if (entry.id && tree_->opensById() && !isForeign(entry.id)) {
+      return tree_->find(tree_->handleAt(found_, entry.name, entry.id), type);
+    }
+    Found found = tree_->find(found_, entry.name, type);
     if (entry.id && found.handle.id != entry.id) refuse(Outcome::kAbsent);
     return found;
   }
 
+  // Once another machine has removed this directory, every call on it is stale. So is one on a directory that its
+  // server cannot read, but then its name still leads to it.
+  Outcome unlessGone(Outcome outcome) {
+    if (outcome.code != Outcome::kFailed || (outcome.error != ESTALE && outcome.error != ENOENT)) return outcome;
+    const bool gone = source_.run(*tree_, pace_, [&] { tree_->find(found_.handle, FileType::kUnknown); }).gone();
+    return gone ? Outcome{Outcome::kAbsent} : outcome;
+  }
+
   PosixSource& source_;
+  TreePointer tree_;
   Found found_;
   Listing listing_;
   Budget listing_turn_{1};
+  PosixSource::Pace pace_ = PosixSource::Pace::kCapped;
 };
 
 PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
-    : tree_(options, traits), dispatcher_(tree_.volume().traits().local && !options.cross_mounts) {
-  info_ = {.root = tree_.root().handle,
-           .trust = {.ids = tree_.opensById() ? Trust::Ids::kOpenable : Trust::Ids::kStable},
-           .width = dispatcher_.width()};
-  const Outcome outcome = Dispatcher::guarded([&] { info_.identity = tree_.volume().identity(tree_.root().node); });
-  if (!outcome.ok()) failSystem("cannot examine the source " + options.location, outcome.error);
-  Encoder(info_.identity).put(info_.root.id);
+    : connection_(options, traits),
+      first_(connection_.tree()),
+      log_(openChanges(first_->parts(), first_->root().node)) {
+  info_ = {.identity = connection_.identity(),
+           .root = first_->root().handle,
+           .trust = trustOf(first_->parts(), log_.get(), options),
+           .width = connection_.width()};
 }
 
-ChangeLog* PosixSource::changeLog() {
-  if (!log_) log_ = tree_.opensById() ? openFanotifyLog(tree_.root().node, tree_.volume()) : nullptr;
-  return log_->get();
+Kinship PosixSource::kinship(ByteView identity) const {
+  if (identity == info_.identity) return Kinship::kSame;
+  Kinship kinship = Kinship::kOther;
+  const Outcome outcome =
+      Dispatcher::guarded([&] { kinship = first_->parts().identity->kinship(first_->root().node, identity); });
+  return outcome.ok() ? kinship : Kinship::kOther;
+}
+
+Outcome PosixSource::parentOf(const Handle& directory, ObjectId& parent) {
+  const TreePointer tree = connection_.tree();
+  return run(*tree, Pace::kCapped, [&] { parent = tree->parentOf(directory); });
 }
 
 Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) {
-  return run([&] {
-    Found found = tree_.find(handle, FileType::kDirectory);
-    if (found.volume == nullptr) refuse(Outcome::kMountPoint);
+  const TreePointer tree = connection_.tree();
+  return run(*tree, Pace::kCapped, [&] {
+    Found found = tree->find(handle, FileType::kDirectory);
+    if (found.parts == nullptr) refuse(Outcome::kMountPoint);
     if (!S_ISDIR(found.status.stx_mode)) refuse(Outcome::kAbsent);
     Tree::makeReadable(found);
     if (found.unreadable != 0) refuseErrno(found.unreadable);
-    directory = std::make_unique<PosixDirectory>(*this, std::move(found));
+    if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
+    directory = std::make_unique<PosixDirectory>(*this, tree, std::move(found));
   });
+}
+
+Outcome PosixSource::capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) {
+  const TreePointer tree = connection_.tree();
+  const auto find = [&] { return tree->find(handle, openedAs(*tree, type, request)); };
+  return outlastLease([&] { return captureFrom(*tree, Pace::kCapped, find, request, capture); });
 }
 
 // Under a cap on bytes, a look of its own tells the size. The capture itself meets whatever goes wrong here.
 template <typename Find>
-uint64_t PosixSource::payForContents(Find& find, const CaptureRequest& request) {
+uint64_t PosixSource::payForContents(const Tree& tree, Pace pace, Find& find, const CaptureRequest& request) {
   if (request.read_limit == 0 || !throttle_.caps(kByteMeter)) return 0;
   uint64_t size = 0;
-  const Outcome outcome = run([&] {
-    const auto status = find().status;
-    const bool wanted = request.known_version != versionOf(status) && !(request.skip_linked && status.stx_nlink > 1);
-    if (wanted && S_ISREG(status.stx_mode) && status.stx_size <= request.read_limit) size = status.stx_size;
+  const Outcome outcome = run(tree, pace, [&] {
+    Found found = find();
+    const Status& status = found.status;
+    if (found.parts == nullptr || !S_ISREG(status.stx_mode) || status.stx_size > request.read_limit) return;
+    if (request.skip_linked && status.stx_nlink > 1) return;
+    const auto known = request.known_version;
+    if (!known || found.parts->versions->of(found.node, found.status, {}, known).number != known)
+      size = status.stx_size;
   });
   if (!outcome.ok()) return 0;
   throttle_.take(kByteMeter, size);
@@ -176,90 +224,48 @@ uint64_t PosixSource::payForContents(Find& find, const CaptureRequest& request) 
 }
 
 template <typename Find>
-Outcome PosixSource::captureFrom(Find find, const CaptureRequest& request, Capture& capture) {
-  const uint64_t paid = payForContents(find, request);
-  const Time now = wallClock();
+Outcome PosixSource::captureFrom(const Tree& tree, Pace pace, Find find, const CaptureRequest& request,
+                                 Capture& capture) {
+  const uint64_t paid = payForContents(tree, pace, find, request);
   Found held;
-  Duration pause{};
-  Outcome outcome = run([&] {
-    capture = {};
-    Found found = find();
-    pause = beginCapture(found, now, request, capture);
-    if (pause > 0s) held = std::move(found);
-  });
-  if (outcome.ok() && pause > 0s) {
-    sleepFor(pause);
-    outcome = dispatcher_.run([&] {
-      const Found found = std::move(held);
-      if (capture.contents) requireSameContents(found, *capture.contents);
-      requireSameVersion(found);
+  Version version;
+  const auto begin = [&](bool may_wait) {
+    return run(tree, pace, [&] {
+      const Moment moment;
+      capture = {};
+      Found found = find();
+      version = beginCapture(tree, found, moment, request, may_wait, capture);
+      if (version.pause > 0s) held = std::move(found);
     });
-    if (isStale(outcome)) outcome = {Outcome::kBusy};
+  };
+  Outcome outcome = begin(/*may_wait=*/pace == Pace::kCapped);
+  if (outcome.ok() && version.wait > 0s && pace == Pace::kCapped) {
+    sleepFor(version.wait);
+    outcome = begin(/*may_wait=*/false);
+  }
+  if (outcome.ok() && version.pause > 0s) {
+    sleepFor(version.pause);
+    outcome = connection_.run(tree, [&] {
+      finishCapture(held, version, capture);
+      held = {};
+    });
+    // It was deleted or replaced meanwhile, which the next try finds out.
+    if (outcome.error == ESTALE || outcome.error == ENOENT) outcome = {Outcome::kBusy};
   }
   throttle_.settle(kByteMeter, paid, capture.contents ? capture.contents->bytes.size() : 0);
   if (!outcome.ok()) capture.contents.reset();
   return outcome;
 }
 
-// Returns how long the file must yet stand still, if at all.
-Duration PosixSource::beginCapture(Found& found, Time now, const CaptureRequest& request, Capture& capture) const {
-  capture.handle = std::move(found.handle);
-  capture.version = versionOf(found.status);
-  Attributes& attributes = capture.attributes;
-  copyStatus(found.status, attributes);
-  if (found.volume == nullptr) refuse(Outcome::kMountPoint);
-  capture.settled = cautionByAge(found, now).settled;
-  if (isKnownDirectory(found, capture.handle.id, request)) {
-    attributes = *request.known_directory;
-    return {};
-  }
-  const bool online = readAttributes(found, attributes);
-  if (attributes.type != FileType::kRegular || request.known_version == capture.version) return {};
-  if (!online) refuse(Outcome::kOffline);
-  // Another program holds a lease, which our attempt has asked it to give up.
-  if (found.unreadable == EWOULDBLOCK) refuse(Outcome::kBusy);
-  if (found.unreadable != 0) refuseErrno(found.unreadable);
-  if (request.skip_linked && attributes.links > 1) return {};
-
-  const Caution caution = cautionForReading(found, now, mappings_);
-  capture.settled = caution.settled;
-  if (request.read_limit == 0 || attributes.size > request.read_limit) {
-    capture.needs_second_read = caution.second_read;
-    return request.read_limit == 0 ? Duration{} : caution.pause;
-  }
-  uint64_t next_data = 0;
-  capture.contents = readRange(found, {0, attributes.size}, next_data);
-  if (attributes.size == 0) return {};
-  if (caution.pause > 0s) return caution.pause;
-  if (caution.second_read) requireSameContents(found, *capture.contents);
-  requireSameVersion(found);
-  return {};
-}
-
-bool PosixSource::readAttributes(Found& found, Attributes& attributes) const {
-  const bool has_project = attributes.type == FileType::kDirectory && found.volume->traits().projects;
-  if (attributes.type == FileType::kRegular || has_project) Tree::makeReadable(found);
-  if (attributes.type == FileType::kSymlink) {
-    if (Node quiet = tree_.quietSymlink(found)) found.node = std::move(quiet);
-  }
-  return found.volume->readExtras(found.node, attributes);
-}
-
 Outcome PosixSource::read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                           uint64_t& next_data) {
+  const TreePointer tree = connection_.tree();
   throttle_.take(kByteMeter, range.size);
-  const Outcome outcome = run([&] {
-    Found found = tree_.find(handle, FileType::kRegular);
-    if (found.volume == nullptr || (version && versionOf(found.status) != *version)) refuse(Outcome::kBusy);
-    if (!version && found.status.stx_size < range.offset + range.size) refuse(Outcome::kBusy);
-    Tree::makeReadable(found);
-    if (found.unreadable != 0)
-      refuse(found.unreadable == EWOULDBLOCK ? Outcome::kBusy : Outcome::kFailed, found.unreadable);
-    // It may have gone to tape since the capture, which moves no timestamp.
-    Layout layout;
-    if (!found.volume->readLayout(found.node, FileType::kRegular, layout)) refuse(Outcome::kOffline);
-    contents = readRange(found, range, next_data);
-    if (version) requireSameVersion(found);
+  const Outcome outcome = outlastLease([&] {
+    return run(*tree, Pace::kCapped, [&] {
+      Found found = tree->find(handle, FileType::kRegular);
+      contents = readVersion(found, version, range, next_data);
+    });
   });
   throttle_.settle(kByteMeter, range.size, outcome.ok() ? contents.bytes.size() : 0);
   return outcome;

@@ -1,9 +1,12 @@
 #include "source/posix/tree.h"
 
+#include <dirent.h>
 #include <linux/openat2.h>
 #include <sys/mount.h>
+#include <sys/statfs.h>
 
 #include "base/codec.h"
+#include "posix/dispatcher.h"
 
 namespace sheaf::posix {
 namespace {
@@ -11,8 +14,8 @@ namespace {
 // Where a snapshot's original had a subvolume, btrfs shows an empty directory. All have this number.
 constexpr uint64_t kBtrfsStubInode = 2;
 
-// Handle::hint, where ids are not enough. A file handle survives renames, but its failure says nothing:
-// the kernel turns a server's every error into ESTALE. So the path has the last word.
+// Handle::hint, where ids cannot be opened; elsewhere it is a Place. A file handle survives renames, but its failure
+// says nothing: the kernel turns every error into ESTALE. So the name has the last word.
 struct Hint {
   Bytes path;
   FileHandle handle;
@@ -39,72 +42,99 @@ Node quietCopy(const Node& directory) {
 }  // namespace
 
 Tree::Tree(const SourceOptions& options, const Traits* traits) : cross_mounts_(options.cross_mounts) {
-  Node node(::open(options.location.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY);
-  if (!node) failSystem("cannot open the source " + options.location);
-  try {
-    root_.status = node.status();
-    root_path_ = node.realPath();
-    const Mount mount = mountOf(root_.status);
-    root_.volume =
-        &volumes_.try_emplace(mount.id, node, mount, traits != nullptr ? *traits : traitsOf(mount.type)).first->second;
-    FileHandle handle;
-    root_.handle.id = volume().identify(node, root_.status, handle);
-    opens_handles_ = !handle.bytes.empty() && openByHandle(node, handle, O_PATH);
-    opens_by_id_ = opens_handles_ && !cross_mounts_ && volume().traits().rebuildsHandles() &&
-                   openByHandle(node, volume().handleOf(root_.handle.id), O_PATH);
-    if (!opens_by_id_) root_.handle.hint = encode(Hint{});
-    if (opens_by_id_) quiet_mount_ = quietCopy(node);
-    root_.node = std::move(node);
-  } catch (const Refusal& refusal) {
-    failSystem("cannot examine the source " + options.location, refusal.outcome.error);
-  }
+  root_.node = checked(Node(::open(options.location.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY));
+  const Node& node = root_.node;
+  root_.status = node.status();
+  root_path_ = node.realPath();
+  const Mount mount = mountOf(root_.status);
+  root_.parts = &own_.emplace(node, mount, traits != nullptr ? *traits : traitsOf(mount.type), options);
+  FileHandle handle;
+  root_.handle.id = own_->identity->idOf(node, root_.status, "", handle);
+  opens_handles_ = !handle.bytes.empty() && openByHandle(node, handle, O_PATH);
+  opens_by_id_ = own_->identity->trust() == Trust::Ids::kOpenable;
+  if (!opens_by_id_) root_.handle.hint = encode(Hint{});
+  if (opens_by_id_ && own_->traits().local) quiet_mount_ = quietCopy(node);
 }
 
 Found Tree::find(const Found& directory, const Bytes& name, FileType type) const {
+  if (!opens_by_id_) return findIn(directory.node, name, joinPath(directory.path, name), type);
+  Found found = findIn(directory.node, name, {}, type);
+  found.handle = handleAt(directory, name, found.handle.id);
+  return found;
+}
+
+Found Tree::findIn(const Node& directory, const Bytes& name, Bytes path, FileType type) const {
   if (!isPlainName(name)) refuse(Outcome::kAbsent);
   // A mount is only located at first: opening it could hang on its server, or set off an automount.
   Node node = openAs(type, ENOENT, [&](int flags) {
-    return directory.node.open(name.c_str(), flags, 0, (flags & O_PATH) != 0 ? 0 : RESOLVE_NO_XDEV);
+    return directory.open(name.c_str(), flags, 0, (flags & O_PATH) != 0 ? 0 : RESOLVE_NO_XDEV);
   });
   // ELOOP: another machine has just moved a directory here that this one still takes for an ancestor. That
   // is no different from a move that came just after the listing.
   if (!node && (errno == ENOENT || errno == ELOOP)) refuse(Outcome::kAbsent);
-  return describe(checked(std::move(node)), opens_by_id_ ? Bytes() : joinPath(directory.path, name), true);
+  return describe(checked(std::move(node)), std::move(path), /*by_name=*/true);
 }
 
 Found Tree::find(const Handle& handle, FileType type) const {
-  if (opens_by_id_) return findById(handle.id, type);
   if (handle.id == root_.handle.id) return findByPath(handle.id, "", type);
+  if (!opens_by_id_) return findByHint(handle, type);
+  Found found = isForeign(handle.id) ? findMountPoint(handle.id) : findById(handle, type);
+  found.handle.hint = handle.hint;
+  return found;
+}
+
+Found Tree::findById(const Handle& handle, FileType type) const {
+  const Identity& identity = *own_->identity;
+  const auto place = handle.hint.empty() ? std::nullopt : std::optional(decode<Place>(handle.hint));
+  Found found;
+  // To open a directory by id, the kernel searches all of its parent for the name, unless it has that in its cache.
+  if (place && type == FileType::kDirectory && findAt(*place, handle.id, type, found).ok()) return found;
+
+  if (Node node = openAs(type, ESTALE, [&](int flags) { return identity.open(handle.id, flags); })) {
+    found = describe(std::move(node), {}, /*by_name=*/false);
+    if (found.handle.id != handle.id) refuse(Outcome::kAbsent);
+    return found;
+  }
+  if (errno != ESTALE && errno != ENOENT) refuseErrno();
+  // An inode that cannot be read is stale too. It is dead only if its name has gone with it.
+  if (!place) refuse(Outcome::kAbsent);
+  const Outcome outcome = findAt(*place, handle.id, type, found);
+  if (outcome.ok()) return found;
+  if (!outcome.gone()) throw Refusal{outcome};
+  refuse(outcome.code == Outcome::kDeleted && !identity.renumbers() ? Outcome::kDeleted : Outcome::kAbsent);
+}
+
+// kDeleted if the directory no longer has the object under that name, and kAbsent if the directory cannot be found.
+Outcome Tree::findAt(const Place& place, ObjectId id, FileType type, Found& found) const {
+  const bool in_root = place.parent == root_.handle.id;
+  const Node parent = in_root ? Node() : own_->identity->open(place.parent, O_PATH | O_DIRECTORY);
+  if (!in_root && !parent) return {Outcome::kAbsent};
+  const Outcome outcome =
+      Dispatcher::guarded([&] { found = findIn(in_root ? root_.node : parent, place.name, {}, type); });
+  return outcome.gone() || (outcome.ok() && found.handle.id != id) ? Outcome{Outcome::kDeleted} : outcome;
+}
+
+Found Tree::findMountPoint(ObjectId id) const {
+  for (const Mount& mount : listMounts()) {
+    if (mount.point.starts_with(root_path_) && mountPointId(mount.point) == id) {
+      return findByPath(id, Bytes(relative(mount.point)), FileType::kUnknown);
+    }
+  }
+  refuse(Outcome::kAbsent);
+}
+
+Found Tree::findByHint(const Handle& handle, FileType type) const {
   if (handle.hint.empty()) refuseErrno(EPERM);
   const auto hint = decode<Hint>(handle.hint);
   if (!hint.handle.bytes.empty()) {
     if (Node node = openAs(type, ESTALE, [&](int flags) { return openByHandle(root_.node, hint.handle, flags); })) {
-      try {
-        Found found = describe(std::move(node), hint.path, false);
-        if (found.handle.id == handle.id) return found;
-      } catch (const Refusal&) {
-        return findByPath(handle.id, hint.path, type);
-      }
+      Found found;
+      const Outcome outcome =
+          Dispatcher::guarded([&] { found = describe(std::move(node), hint.path, /*by_name=*/false); });
+      if (outcome.ok() && found.handle.id == handle.id) return found;
     }
   }
   return findByPath(handle.id, hint.path, type);
-}
-
-Found Tree::findById(ObjectId id, FileType type) const {
-  if (isForeign(id)) {
-    for (const Mount& mount : listMounts()) {
-      if (mount.point.starts_with(root_path_) && mountPointId(mount.point) == id) {
-        return findByPath(id, Bytes(relative(mount.point)), FileType::kUnknown);
-      }
-    }
-    refuse(Outcome::kAbsent);
-  }
-  const FileHandle handle = volume().handleOf(id);
-  Node node = openAs(type, ESTALE, [&](int flags) { return openByHandle(root_.node, handle, flags); });
-  if (!node && (errno == ESTALE || errno == ENOENT)) refuse(Outcome::kAbsent);
-  Found found = describe(checked(std::move(node)), {}, false);
-  if (found.handle.id != id) refuse(Outcome::kAbsent);
-  return found;
 }
 
 Found Tree::findByPath(ObjectId id, const Bytes& path, FileType type) const {
@@ -117,46 +147,65 @@ Found Tree::findByPath(ObjectId id, const Bytes& path, FileType type) const {
 }
 
 Handle Tree::handleAt(const Found& directory, ByteView name, ObjectId id) const {
-  return {id, opens_by_id_ ? Bytes() : encode(Hint{joinPath(directory.path, name)})};
+  if (opens_by_id_) return handleAt(id, {directory.handle.id, Bytes(name)});
+  return {id, encode(Hint{joinPath(directory.path, name)})};
+}
+
+Handle Tree::handleAt(ObjectId id, const Place& place) { return {id, encode(place)}; }
+
+ObjectId Tree::parentOf(const Handle& directory) const {
+  const Found child = find(directory, FileType::kDirectory);
+  Node node = child.node.open("..", O_PATH | O_DIRECTORY);
+  // Of a directory that lies outside what the mount shows, the kernel says ENOENT.
+  if (!node && errno == ENOENT) refuse(Outcome::kMountPoint);
+  const Found parent = describe(checked(std::move(node)), {}, /*by_name=*/false);
+  if (parent.parts == nullptr || parent.handle.id == directory.id) refuse(Outcome::kMountPoint);
+  return parent.handle.id;
 }
 
 Found Tree::describe(Node node, Bytes path, bool by_name) const {
   Found found{.node = std::move(node), .path = std::move(path)};
-  // Asking no server comes first, since this may be a mount whose server is gone.
-  const bool local = volume().traits().local;
-  found.status = found.node.status(AT_STATX_DONT_SYNC);
-  found.volume = volumeOf(found);
+  found.parts = partsOf(found);
   FileHandle handle;
-  if (found.volume == nullptr) {
+  if (found.parts == nullptr) {
     found.handle.id = mountPointId(found.node.realPath());
   } else {
-    const Traits& traits = found.volume->traits();
-    if (!(local && traits.local) && !(by_name && traits.fresh_lookups))
-      found.status = found.node.status(AT_STATX_FORCE_SYNC);
+    const Traits& traits = found.parts->traits();
+    if (!traits.local && !(by_name && traits.fresh_lookups)) found.status = found.node.status(AT_STATX_FORCE_SYNC);
     // Deleted, and only held open by someone. Some network filesystems count no links at all.
-    if (found.status.stx_nlink == 0 && (traits.local || !by_name)) refuse(Outcome::kAbsent);
-    found.handle.id = found.volume->identify(found.node, found.status, handle);
+    if (found.status.stx_nlink == 0 && traits.local) refuse(by_name ? Outcome::kAbsent : Outcome::kDeleted);
+    if (found.status.stx_nlink == 0 && !by_name && traits.known) refuse(Outcome::kAbsent);
+    found.handle.id = found.parts->identity->idOf(found.node, found.status, found.path, handle);
   }
-  if (!opens_handles_ || found.volume != root_.volume) handle = {};
+  if (!opens_handles_ || found.parts != root_.parts) handle = {};
   if (!opens_by_id_) found.handle.hint = encode(Hint{found.path, std::move(handle)});
   return found;
 }
 
-const Volume* Tree::volumeOf(const Found& found) const {
-  const Volume* volume = root_.volume;
+// Fills the status without asking a server, since this may be a mount whose server is gone.
+const Parts* Tree::partsOf(Found& found) const {
+  const Outcome outcome = Dispatcher::guarded([&] { found.status = found.node.status(AT_STATX_DONT_SYNC); });
+  if (!outcome.ok()) {
+    // A user's private FUSE mount refuses even root. It cannot be crossed either.
+    const bool is_private = outcome.error == EACCES;
+    if ((cross_mounts_ && !is_private) || found.node.mountId() == root_.status.stx_mnt_id) throw Refusal{outcome};
+    found.status = {.stx_nlink = 1, .stx_mode = S_IFDIR | S_IRWXU};
+    return nullptr;
+  }
+  const Parts* parts = root_.parts;
   if (found.status.stx_mnt_id != root_.status.stx_mnt_id) {
     if (!cross_mounts_) return nullptr;
     const std::lock_guard lock(mutex_);
-    auto known = volumes_.find(found.status.stx_mnt_id);
-    if (known == volumes_.end()) {
+    if (watch_.changed()) mounted_.clear();
+    const Parts*& known = mounted_[found.status.stx_mnt_id];
+    if (known == nullptr) {
       const Mount mount = mountOf(found.status);
-      known =
-          volumes_.try_emplace(mount.id, found.node, mount, traitsOf(mount.type), foreignVolume(relative(mount.point)))
-              .first;
+      const uint32_t number = foreignVolume(relative(mount.point));
+      known = &crossed_.try_emplace({mount.point, mount.type, mount.device}, found.node, mount, number).first->second;
     }
-    volume = &known->second;
+    parts = known;
   }
-  return volume->traits().handles == Traits::kBtrfs && found.status.stx_ino == kBtrfsStubInode ? nullptr : volume;
+  return parts->traits().handles == Traits::kBtrfs && found.status.stx_ino == kBtrfsStubInode ? nullptr : parts;
 }
 
 ObjectId Tree::mountPointId(ByteView absolute_path) const {
@@ -177,7 +226,20 @@ void Tree::makeReadable(Found& found) {
 }
 
 Node Tree::quietSymlink(const Found& found) const {
-  return quiet_mount_ ? openByHandle(quiet_mount_, volume().handleOf(found.handle.id), O_PATH) : Node();
+  return quiet_mount_ ? openByHandle(quiet_mount_, own_->volume.handleOf(found.handle.id), O_PATH) : Node();
+}
+
+void Tree::probe() const { root_.node.status(AT_STATX_FORCE_SYNC); }
+
+void Tree::probeFully() const {
+  probe();
+  struct statfs about;
+  checked(::fstatfs(root_.node.fd(), &about));
+  const Node own = checked(openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return root_.node.open(".", flags); }));
+  alignas(dirent64) char entries[2 * sizeof(dirent64)];
+  checked(::getdents64(own.fd(), entries, sizeof entries));
+  // An ext4 that has shut down still shows what it has cached, but no xattr.
+  if (own_->traits().local) own.xattr(kDefaultAcl);
 }
 
 }  // namespace sheaf::posix

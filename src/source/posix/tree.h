@@ -2,8 +2,7 @@
 
 // Finding a source's objects: by name, by id, or by the hint of a Handle.
 
-#include "posix/volume.h"
-#include "source/source.h"
+#include "source/posix/parts.h"
 
 namespace sheaf::posix {
 
@@ -12,20 +11,21 @@ struct Found {
   Node node;
   Status status{};
   Handle handle;
-  Bytes path;                      // from the root; empty if the tree opens by id
-  const Volume* volume = nullptr;  // null at a mount point that is not crossed
+  Bytes path;                    // from the root; empty if the tree opens by id
+  const Parts* parts = nullptr;  // null at a mount point that is not crossed
   int unreadable = 0;
 };
 
 // Calls block, throw Refusal, and may come from several threads.
 class Tree {
  public:
-  // `traits` overrides what is known of the root's filesystem. Throws an Error if there is no such directory.
+  // `traits` overrides what is known of the root's filesystem.
   Tree(const SourceOptions& options, const Traits* traits);
 
   const Found& root() const { return root_; }
-  const Volume& volume() const { return *root_.volume; }
+  const Parts& parts() const { return *root_.parts; }
   bool opensById() const { return opens_by_id_; }
+  bool crossesMounts() const { return cross_mounts_; }
 
   // `type` is a guess. With kRegular or kDirectory the object is opened for reading at once; otherwise
   // it is only located.
@@ -33,17 +33,28 @@ class Tree {
   Found find(const Handle& handle, FileType type) const;
   // What find() would give for a name that is known to have `id`.
   Handle handleAt(const Found& directory, ByteView name, ObjectId id) const;
+  // The same, in a tree that opens by id.
+  static Handle handleAt(ObjectId id, const Place& place);
+  ObjectId parentOf(const Handle& directory) const;
 
   // Opens for reading what was only located.
   static void makeReadable(Found& found);
   // The same symlink, where reading it leaves its atime alone; empty if that can't be had.
   Node quietSymlink(const Found& found) const;
 
+  // These refuse unless the root answers: the first with its status, the second with its entries too.
+  void probe() const;
+  void probeFully() const;
+
  private:
-  Found findById(ObjectId id, FileType type) const;
+  Found findIn(const Node& directory, const Bytes& name, Bytes path, FileType type) const;
+  Found findById(const Handle& handle, FileType type) const;
+  Outcome findAt(const Place& place, ObjectId id, FileType type, Found& found) const;
+  Found findMountPoint(ObjectId id) const;
+  Found findByHint(const Handle& handle, FileType type) const;
   Found findByPath(ObjectId id, const Bytes& path, FileType type) const;
   Found describe(Node node, Bytes path, bool by_name) const;
-  const Volume* volumeOf(const Found& found) const;
+  const Parts* partsOf(Found& found) const;
   ObjectId mountPointId(ByteView absolute_path) const;
   ByteView relative(ByteView absolute_path) const;
 
@@ -52,9 +63,14 @@ class Tree {
   bool opens_by_id_ = false;
   std::string root_path_;
   Found root_;
+  std::optional<Parts> own_;
   Node quiet_mount_;
+
+  MountWatch watch_;
   mutable std::mutex mutex_;
-  mutable std::map<uint64_t, Volume> volumes_;  // by the kernel's mount id
+  // Every mount that was crossed, by its place, type and device; and those that are still there, by the kernel's id.
+  mutable std::map<std::tuple<std::string, std::string, std::string>, Parts> crossed_;
+  mutable std::map<uint64_t, const Parts*> mounted_;
 };
 
 }  // namespace sheaf::posix

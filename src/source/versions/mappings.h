@@ -19,11 +19,15 @@ class Mappings {
 
   Mappings() : page_map_(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC), O_RDONLY) {}
 
-  // All pages of a `suspect` file count as dirty.
-  Finding examine(const Node& file, uint64_t size, bool local, bool suspect) const;
+  // Where the kernel will not tell which pages are dirty, this has them written back, so that none is.
+  Finding examineDirty(const Node& file, uint64_t size) const;
+  // For a file whose pages may be stored into without being dirty. It looks at those that are in memory.
+  Finding examineAll(const Node& file, uint64_t size) const;
 
  private:
+  Finding examine(const Node& file, uint64_t size, bool only_dirty) const;
   bool mappedElsewhere(const Node& file, Span span) const;
+  bool pagesMappedElsewhere(const Node& file, Span pages) const;
 
   Node page_map_;
 };

@@ -1,0 +1,54 @@
+#include "posix/mounts.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <libmount.h>
+#include <poll.h>
+
+namespace sheaf::posix {
+namespace {
+
+constexpr const char* kTable = "/proc/self/mountinfo";
+
+std::string text(const char* field) { return field != nullptr ? field : ""; }
+
+bool hasOption(libmnt_fs* entry, const char* name) { return mnt_fs_get_option(entry, name, nullptr, nullptr) == 0; }
+
+}  // namespace
+
+std::vector<Mount> listMounts() {
+  libmnt_table* table = mnt_new_table();
+  libmnt_iter* place = mnt_new_iter(MNT_ITER_FORWARD);
+  const absl::Cleanup release = [&] {
+    mnt_free_iter(place);
+    mnt_unref_table(table);
+  };
+  if (const int error = mnt_table_parse_file(table, kTable)) failSystem(fmt::format("cannot read {}", kTable), -error);
+  std::vector<Mount> mounts;
+  for (libmnt_fs* entry = nullptr; mnt_table_next_fs(table, place, &entry) == 0;) {
+    mounts.push_back({.id = static_cast<uint64_t>(mnt_fs_get_id(entry)),
+                      .point = text(mnt_fs_get_target(entry)),
+                      .root = text(mnt_fs_get_root(entry)),
+                      .type = text(mnt_fs_get_fstype(entry)),
+                      .device = text(mnt_fs_get_source(entry)),
+                      .keeps_atimes = !hasOption(entry, "noatime") && !hasOption(entry, "ro"),
+                      .maps_owners = hasOption(entry, "idmapped")});
+  }
+  return mounts;
+}
+
+Mount mountOf(const Status& status) {
+  if ((status.stx_mask & STATX_MNT_ID) == 0) fail(Fault::kFailed, "mounted filesystems need Linux 5.8 or later");
+  for (Mount& mount : listMounts()) {
+    if (mount.id == status.stx_mnt_id) return std::move(mount);
+  }
+  return {.id = status.stx_mnt_id};
+}
+
+MountWatch::MountWatch() : table_(::open(kTable, O_RDONLY | O_CLOEXEC), O_RDONLY) {}
+
+bool MountWatch::changed() const {
+  pollfd watch{.fd = table_.fd(), .events = POLLPRI};
+  return ::poll(&watch, 1, 0) != 0;
+}
+
+}  // namespace sheaf::posix

@@ -1,0 +1,33 @@
+#pragma once
+
+// This process's table of mounts.
+
+#include "posix/node.h"
+
+namespace sheaf::posix {
+
+struct Mount {
+  uint64_t id = 0;  // the kernel's, which means nothing to another process, and is used again after an unmount
+  std::string point;
+  std::string root;  // the directory of the filesystem that shows at `point`
+  std::string type;
+  std::string device;
+  bool keeps_atimes = true;
+  bool maps_owners = false;
+};
+
+std::vector<Mount> listMounts();
+Mount mountOf(const Status& status);
+
+// Tells when something has been mounted or unmounted.
+class MountWatch {
+ public:
+  MountWatch();
+  // Since the last call.
+  bool changed() const;
+
+ private:
+  Node table_;
+};
+
+}  // namespace sheaf::posix

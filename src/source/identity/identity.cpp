@@ -1,0 +1,126 @@
+#include "source/identity/identity.h"
+
+#include <xxhash.h>
+
+#include "base/codec.h"
+#include "source/identity/filesystem.h"
+
+namespace sheaf::posix {
+namespace {
+
+constexpr uint64_t kBtrfsRootInode = 256;
+
+// The filesystem's name, then the root's id.
+class InodeIdentity : public Identity {
+ public:
+  InodeIdentity(const Volume& volume, const Node* mount) : volume_(volume) {
+    if (mount == nullptr || !volume.traits().rebuildsHandles()) return;
+    FileHandle handle;
+    const ObjectId id = volume.identify(*mount, mount->status(), handle);
+    if (!handle.bytes.empty() && openByHandle(*mount, volume.handleOf(id), O_PATH)) mount_ = mount;
+  }
+
+  Trust::Ids trust() const override { return mount_ != nullptr ? Trust::Ids::kOpenable : Trust::Ids::kStable; }
+  ObjectId idOf(const Node& node, const Status& status, ByteView /*path*/, FileHandle& handle) const override {
+    return volume_.identify(node, status, handle);
+  }
+  // An overlay lists the numbers of the layers beneath it, and btrfs lists a subvolume by the subvolume's own number.
+  uint64_t numberOf(ObjectId id) const override {
+    const Traits::Handles handles = volume_.traits().handles;
+    return handles == Traits::kOverlay || (handles == Traits::kBtrfs && inodeOf(id) == kBtrfsRootInode) ? 0
+                                                                                                        : inodeOf(id);
+  }
+  Node open(ObjectId id, int flags) const override { return openByHandle(*mount_, volume_.handleOf(id), flags); }
+
+  Bytes source(const Node& root) const override { return filesystemName(volume_, root) + encodedId(root); }
+  Kinship kinship(const Node& root, ByteView earlier) const override {
+    const Bytes id = encodedId(root);
+    if (!earlier.ends_with(id)) return Kinship::kOther;
+    earlier.remove_suffix(id.size());
+    return isSameFilesystem(earlier, filesystemName(volume_, root), volume_.mount()) ? Kinship::kSame : Kinship::kOther;
+  }
+
+ protected:
+  Bytes encodedId(const Node& root) const {
+    FileHandle unused;
+    return encode(idOf(root, root.status(), "", unused));
+  }
+
+  const Volume& volume_;
+  const Node* mount_ = nullptr;
+};
+
+// Where the root's id may change, a source is named by the filesystem, the root's path in it and then the id.
+// Release 0.2.0 wrote no path, and so no kPathMark.
+constexpr ByteView kPathMark("\0path\0", 6);
+
+Bytes placeOf(const Volume& volume, const Node& root) {
+  return Bytes(kPathMark) + pathInFilesystem(volume, root) + '\0';
+}
+
+Kinship kinshipByPlace(const Volume& volume, const Node& root, ByteView earlier, ByteView now) {
+  if (earlier == now) return Kinship::kSame;
+  const Bytes name = filesystemName(volume, root);
+  const size_t mark = earlier.find(kPathMark);
+  if (mark == ByteView::npos) return earlier.starts_with(name) ? Kinship::kRenumbered : Kinship::kOther;
+  if (!isSameFilesystem(earlier.substr(0, mark), name, volume.mount())) return Kinship::kOther;
+  if (earlier.substr(mark) == now.substr(name.size())) return Kinship::kSame;
+  return earlier.substr(mark).starts_with(placeOf(volume, root)) ? Kinship::kRenumbered : Kinship::kOther;
+}
+
+class FidIdentity : public InodeIdentity {
+ public:
+  using InodeIdentity::InodeIdentity;
+
+  // The client folds a FID into 64 bits in this way. The lowest sequences are the inode numbers of old servers.
+  uint64_t numberOf(ObjectId id) const override {
+    if (id.high <= UINT32_MAX) return id.high;
+    return (id.high << 24) + (id.high >> 24 & 0xffffff0000) + (id.low >> 32);
+  }
+  // `lfs migrate -m` does.
+  bool renumbers() const override { return true; }
+
+  Bytes source(const Node& root) const override {
+    return filesystemName(volume_, root) + placeOf(volume_, root) + encodedId(root);
+  }
+  Kinship kinship(const Node& root, ByteView earlier) const override {
+    return kinshipByPlace(volume_, root, earlier, source(root));
+  }
+};
+
+class PathIdentity : public Identity {
+ public:
+  explicit PathIdentity(const Volume& volume) : volume_(volume) {}
+
+  Trust::Ids trust() const override { return Trust::Ids::kByPath; }
+  // The entries of one directory get close ids.
+  ObjectId idOf(const Node& /*node*/, const Status& status, ByteView path, FileHandle& /*handle*/) const override {
+    const size_t slash = path.rfind('/');
+    const auto directory = static_cast<uint32_t>(XXH3_64bits(path.data(), slash == ByteView::npos ? 0 : slash));
+    return {uint64_t{volume_.number()} << 32 | directory,
+            XXH3_64bits_withSeed(path.data(), path.size(), status.stx_mode & S_IFMT)};
+  }
+  uint64_t numberOf(ObjectId /*id*/) const override { return 0; }
+
+  Bytes source(const Node& root) const override { return filesystemName(volume_, root) + placeOf(volume_, root); }
+  Kinship kinship(const Node& root, ByteView earlier) const override {
+    return kinshipByPlace(volume_, root, earlier, source(root));
+  }
+
+ private:
+  const Volume& volume_;
+};
+
+}  // namespace
+
+std::unique_ptr<Identity> inodeIdentity(const Volume& volume, const Node* mount) {
+  return std::make_unique<InodeIdentity>(volume, mount);
+}
+
+std::unique_ptr<Identity> fidIdentity(const Volume& volume, const Node* mount) {
+  return std::make_unique<FidIdentity>(volume, mount);
+}
+
+std::unique_ptr<Identity> pathIdentity(const Volume& volume) { return std::make_unique<PathIdentity>(volume); }
+
+}  // namespace sheaf::posix

@@ -1,0 +1,40 @@
+#pragma once
+
+// The part of a mounted source that answers: is this the object that we saw before?
+// Calls block, throw Refusal, and may come from several threads.
+
+#include "posix/volume.h"
+#include "source/source.h"
+
+namespace sheaf::posix {
+
+class Identity {
+ public:
+  virtual ~Identity() = default;
+  virtual Trust::Ids trust() const = 0;
+
+  // `path` is from the source's root, and empty with kOpenable. Fills `handle` if one leads to the object.
+  virtual ObjectId idOf(const Node& node, const Status& status, ByteView path, FileHandle& handle) const = 0;
+  // As Source::numberOf().
+  virtual uint64_t numberOf(ObjectId id) const = 0;
+  // Only with kOpenable. An empty node and errno if it fails; ESTALE may stand for any error.
+  virtual Node open(ObjectId /*id*/, int /*flags*/) const { return {}; }
+  // Whether an object can be given a new id, so that the death of an id is not that of its object.
+  virtual bool renumbers() const { return false; }
+
+  // As SourceInfo::identity and Source::kinship(), for a source whose root is `root`.
+  virtual Bytes source(const Node& root) const = 0;
+  virtual Kinship kinship(const Node& root, ByteView earlier) const = 0;
+};
+
+// The arguments of these must outlive the result.
+
+// Inode numbers with their generations. With `mount`, an open directory on it, objects are opened by id if a probe
+// agrees.
+std::unique_ptr<Identity> inodeIdentity(const Volume& volume, const Node* mount);
+// Lustre's FIDs, likewise.
+std::unique_ptr<Identity> fidIdentity(const Volume& volume, const Node* mount);
+// Paths, for a filesystem whose numbers may change with a mount, or repeat within one.
+std::unique_ptr<Identity> pathIdentity(const Volume& volume);
+
+}  // namespace sheaf::posix

@@ -1,0 +1,155 @@
+#include "source/posix/capture.h"
+
+#include "posix/layouts.h"
+#include "posix/listing.h"
+#include "posix/rights.h"
+#include "source/posix/reading.h"
+
+namespace sheaf::posix {
+namespace {
+
+// Turned over in the version of a file that lacks attributes. Its status alone then never vouches for it, and so every
+// run tries for them again, but without reading the contents.
+constexpr uint64_t kLacking = uint64_t{1} << 63;
+
+// Whatever else a directory has changes only with its ctime, unless it is shown the root's default layout.
+bool isKnownDirectory(const Found& found, ObjectId id, const CaptureRequest& request) {
+  if (request.known_directory == nullptr || request.known_id != id) return false;
+  const LayoutFormat* layouts = found.parts->traits().layouts;
+  if (layouts != nullptr && layouts->showsRootDefault()) return false;
+  Attributes now = *request.known_directory;
+  copyStatus(found.status, now);
+  return now == *request.known_directory;
+}
+
+bool hasLostMount(const Tree& tree, const Found& directory, ObjectId id, ObjectId known) {
+  return tree.crossesMounts() && isForeign(known) && volumeOf(known) != volumeOf(id) &&
+         (directory.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0;
+}
+
+bool isEmpty(Found& directory) {
+  Tree::makeReadable(directory);
+  if (directory.unreadable != 0) return true;
+  DirectoryPage page;
+  Listing(directory.node, directory.status, directory.parts->traits()).list(0, 1, page);
+  return page.entries.empty();
+}
+
+// False if the contents are on tape.
+bool readAttributes(const Tree& tree, Found& found, Capture& capture) {
+  const FileType type = capture.attributes.type;
+  if (type == FileType::kRegular || (type == FileType::kDirectory && found.parts->traits().projects)) {
+    Tree::makeReadable(found);
+  }
+  if (type == FileType::kSymlink) {
+    if (Node quiet = tree.quietSymlink(found)) found.node = std::move(quiet);
+  }
+  return found.parts->volume.readExtras(found.node, capture.attributes, &capture.lacks);
+}
+
+void requireReadable(const Found& file) {
+  // Another program holds a lease, which our attempt has asked it to give up.
+  if (file.unreadable == EWOULDBLOCK) refuse(Outcome::kBusy, EWOULDBLOCK);
+  if (file.unreadable == ENOKEY) refuse(Outcome::kHidden);
+  if (file.unreadable != 0) refuseErrno(file.unreadable);
+}
+
+Version takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, Capture& capture) {
+  if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
+  capture.lost_mount = hasLostMount(tree, found, capture.handle.id, request.known_id);
+  if (capture.lost_mount && isEmpty(found)) refuse(Outcome::kHidden);
+  const bool known = isKnownDirectory(found, capture.handle.id, request);
+  const Version version = found.parts->versions->of(found.node, found.status, moment,
+                                                    known ? std::optional(versionOf(found.status)) : std::nullopt);
+  if (known) {
+    capture.attributes = *request.known_directory;
+  } else {
+    readAttributes(tree, found, capture);
+  }
+  capture.version = version.number;
+  // Nor must the next run take the xattrs from this one.
+  capture.settled = version.settled && (capture.lacks == 0 || capture.lacks == EOVERFLOW);
+  return {.wait = version.wait};
+}
+
+Version takeContents(Found& file, Moment moment, const CaptureRequest& request, Version version, Capture& capture) {
+  const Parts& parts = *file.parts;
+  parts.versions->beforeReading(file.node, file.status, moment, version);
+  uint64_t& size = capture.attributes.size;
+  if (!parts.traits().known) size = readableSize(file);
+  // A status that lies about the size vouches for nothing.
+  if (size != file.status.stx_size) {
+    version.settled = false;
+    version.second_read = true;
+  }
+  capture.settled = version.settled;
+  if (request.read_limit == 0 || size > request.read_limit) {
+    capture.needs_second_read = version.second_read;
+    return request.read_limit == 0 ? Version{} : version;
+  }
+  uint64_t next_data = 0;
+  capture.contents = readRange(file, size, {0, size}, next_data);
+  if (size == 0) return {};
+  if (version.pause == 0s) finishCapture(file, version, capture);
+  return version;
+}
+
+}  // namespace
+
+Version beginCapture(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, bool may_wait,
+                     Capture& capture) {
+  capture.handle = found.handle;
+  capture.version = versionOf(found.status);
+  Attributes& attributes = capture.attributes;
+  copyStatus(found.status, attributes);
+  if (found.parts == nullptr) refuse(Outcome::kMountPoint);
+  const Parts& parts = *found.parts;
+  if (hidesOwner(found.status, parts.volume.mount())) capture.lacks = EOVERFLOW;
+  if (attributes.type == FileType::kDirectory) return takeDirectory(tree, found, moment, request, capture);
+
+  const bool online = readAttributes(tree, found, capture);
+  const Versions& versions = *parts.versions;
+  const uint64_t mark = capture.lacks != 0 && versions.trust() != Trust::Versions::kExact ? kLacking : 0;
+  const auto known = request.known_version ? std::optional(*request.known_version ^ mark) : std::nullopt;
+  Version version = online ? versions.of(found.node, found.status, moment, known)
+                           : versions.ofOffline(found.node, found.status, moment, known);
+  copyStatus(found.status, attributes);
+  capture.version = version.number ^ mark;
+  capture.settled = version.settled;
+  if (attributes.links > 1 && parts.identity->trust() == Trust::Ids::kByPath) capture.link_key = version.number;
+  if (attributes.type != FileType::kRegular || known == version.number) return {};
+  if (!online) refuse(Outcome::kOffline);
+  requireReadable(found);
+  if (request.skip_linked && attributes.links > 1) return {};
+  if (may_wait && version.wait > 0s) return {.wait = version.wait};
+  version.wait = {};
+  return takeContents(found, moment, request, version, capture);
+}
+
+void finishCapture(const Found& file, const Version& version, Capture& capture) {
+  const Versions& versions = *file.parts->versions;
+  if (capture.contents && version.second_read) requireSameContents(file, capture.attributes.size, *capture.contents);
+  if (!versions.holds(file.node, version.number)) refuse(Outcome::kBusy);
+  if (capture.contents) capture.version = versions.numberWith(*capture.contents, capture.version);
+}
+
+Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, uint64_t& next_data) {
+  if (file.parts == nullptr) refuse(Outcome::kBusy);
+  const Parts& parts = *file.parts;
+  const auto changed = [&] { return parts.versions->compare(file.status, *version) == Versions::kChanged; };
+  if (version && changed()) *version ^= kLacking;
+  if (version && changed()) refuse(Outcome::kBusy);
+  Tree::makeReadable(file);
+  requireReadable(file);
+  // It may have gone to tape since the capture, which moves no timestamp.
+  Layout layout;
+  if (!parts.volume.readLayout(file.node, FileType::kRegular, layout)) refuse(Outcome::kOffline);
+  const uint64_t end = range.offset + std::min(range.size, UINT64_MAX - range.offset);
+  const uint64_t size = parts.traits().known || end <= file.status.stx_size ? file.status.stx_size : readableSize(file);
+  if (!version && size < end) refuse(Outcome::kBusy);
+  Contents contents = readRange(file, size, range, next_data);
+  if (version && !parts.versions->holds(file.node, *version)) refuse(Outcome::kBusy);
+  return contents;
+}
+
+}  // namespace sheaf::posix

@@ -1,0 +1,18 @@
+#pragma once
+
+// The blocking steps of a capture, between which its fiber may have to sleep. They throw Refusal.
+
+#include "source/posix/tree.h"
+
+namespace sheaf::posix {
+
+// Fills `capture`. With Version::wait, nothing was read: begin again after that time, with `may_wait` false.
+// With Version::pause, finishCapture() is due after that time.
+Version beginCapture(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, bool may_wait,
+                     Capture& capture);
+void finishCapture(const Found& file, const Version& version, Capture& capture);
+
+// As Source::read().
+Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, uint64_t& next_data);
+
+}  // namespace sheaf::posix

@@ -1,0 +1,48 @@
+#pragma once
+
+// Running calls on a source's mount, and telling the mount's trouble from a file's.
+
+#include "posix/dispatcher.h"
+#include "source/posix/tree.h"
+
+namespace sheaf::posix {
+
+class Connection {
+ public:
+  // Throws an Error that names the cause if there is no such directory.
+  Connection(SourceOptions options, const Traits* traits);
+
+  // The tree on a mount that works. After an outage this opens it again, or throws Error(kUnavailable).
+  std::shared_ptr<const Tree> tree();
+  const Bytes& identity() const { return identity_; }
+  size_t width() const { return dispatcher_.width(); }
+
+  // Runs a blocking call on `tree`, and returns what it refuses with. That is the object's doing only if the mount
+  // then shows itself well; if not, this throws Error(kUnavailable). The call may be repeated.
+  template <typename Call>
+  Outcome run(const Tree& tree, Call&& call) {
+    for (int tries = 1;; ++tries) {
+      const Outcome outcome = dispatcher_.run(call);
+      if (outcome.code != Outcome::kFailed && !outcome.gone()) return outcome;
+      requireWell(tree, outcome);
+      if (outcome.gone() || !mayPass(outcome.error) || tries == kTries) return outcome;
+    }
+  }
+
+ private:
+  // A server fails a call on a file that was deleted between two requests, and those of a client that it has just
+  // evicted. Only looking for the file again tells.
+  static constexpr int kTries = 3;
+  static bool mayPass(int error) { return error != EACCES && error != EPERM; }
+
+  void requireWell(const Tree& tree, Outcome outcome);
+  [[noreturn]] void failOutage(std::string_view cause) const;
+
+  SourceOptions options_;
+  const Traits* traits_;
+  std::shared_ptr<const Tree> tree_;  // null during an outage
+  Bytes identity_;
+  Dispatcher dispatcher_{false};
+};
+
+}  // namespace sheaf::posix

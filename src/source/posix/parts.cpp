@@ -1,0 +1,62 @@
+#include "source/posix/parts.h"
+
+#include "posix/rights.h"
+#include "source/changes/fanotify.h"
+
+namespace sheaf::posix {
+namespace {
+
+// A filter of system calls may refuse them.
+bool givesHandles(const Volume& volume, const Node& node) {
+  FileHandle handle;
+  volume.identify(node, node.status(), handle);
+  return !handle.bytes.empty();
+}
+
+// `root` is null unless objects may be opened by id.
+std::unique_ptr<Identity> chooseIdentity(const Volume& volume, const Node& node, const Node* root) {
+  if (!volume.traits().known) return pathIdentity(volume);
+  if (volume.traits().handles == Traits::kLustre && volume.number() == Volume::kOwn && givesHandles(volume, node)) {
+    return fidIdentity(volume, root);
+  }
+  return inodeIdentity(volume, root);
+}
+
+// `root` is null below another mount, where walkers may not have the same directory to ask.
+std::unique_ptr<Versions> chooseVersions(const Volume& volume, const Node* root) {
+  const Traits& traits = volume.traits();
+  if (traits.handles == Traits::kTmpfs) return memoryVersions(volume);
+  // Every Lustre has data versions, but tells none for a directory.
+  if (traits.data_versions && (traits.handles == Traits::kLustre || (root != nullptr && askDataVersion(*root)))) {
+    return dataVersions(volume);
+  }
+  return timeVersions(volume);
+}
+
+}  // namespace
+
+Parts::Parts(const Node& root, const Mount& mount, const Traits& traits, const SourceOptions& options)
+    : volume(root, mount, traits),
+      // An id does not tell which mount it is on.
+      identity(chooseIdentity(volume, root, options.cross_mounts ? nullptr : &root)),
+      versions(chooseVersions(volume, &root)) {}
+
+Parts::Parts(const Node& node, const Mount& mount, uint32_t volume_number)
+    : volume(node, mount, traitsOf(mount.type), volume_number),
+      identity(chooseIdentity(volume, node, nullptr)),
+      versions(chooseVersions(volume, nullptr)) {}
+
+std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root) {
+  if (parts.identity->trust() != Trust::Ids::kOpenable) return nullptr;
+  // fanotify sees only what this kernel does.
+  return parts.traits().local ? openFanotifyLog(root, parts.volume) : nullptr;
+}
+
+Trust trustOf(const Parts& parts, const ChangeLog* log, const SourceOptions& options) {
+  Trust trust{.ids = parts.identity->trust(), .all_xattrs = seesTrustedXattrs()};
+  if (!options.cross_mounts) trust.versions = parts.versions->trust();
+  if (log != nullptr) trust.changes = log->persistent() ? Trust::Changes::kLasting : Trust::Changes::kThisRun;
+  return trust;
+}
+
+}  // namespace sheaf::posix

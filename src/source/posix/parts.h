@@ -1,0 +1,32 @@
+#pragma once
+
+// Which parts each mount gets. A part is strong only where the filesystem is known to honour it and a probe agrees.
+
+#include "source/identity/identity.h"
+#include "source/versions/versions.h"
+
+namespace sheaf::posix {
+
+// It does not change once made, so any thread may use it.
+struct Parts {
+  // For the source's own filesystem. `root`, its open root directory, must outlive this.
+  Parts(const Node& root, const Mount& mount, const Traits& traits, const SourceOptions& options);
+  // For a filesystem that is mounted below it. `node` is any object there.
+  Parts(const Node& node, const Mount& mount, uint32_t volume_number);
+  Parts(const Parts&) = delete;
+  Parts& operator=(const Parts&) = delete;
+
+  const Traits& traits() const { return volume.traits(); }
+
+  Volume volume;
+  std::unique_ptr<Identity> identity;
+  std::unique_ptr<Versions> versions;
+};
+
+// The change log of the source's own filesystem, or null. Both arguments must outlive it.
+std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root);
+
+// What a source with these parts can vouch for, on all of its mounts.
+Trust trustOf(const Parts& parts, const ChangeLog* log, const SourceOptions& options);
+
+}  // namespace sheaf::posix

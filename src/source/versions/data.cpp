@@ -1,0 +1,77 @@
+// On Lustre the times miss some writes, and a change of project. The data version misses none, but a file on tape has
+// none. So the low half of a number stands for the data version, and the high half for the size and the mtime.
+
+#include <sys/ioctl.h>
+#include <xxhash.h>
+
+#include "source/versions/times.h"
+
+namespace sheaf::posix {
+namespace {
+
+// A write is not logged until its file is closed, so a file that changed this lately is looked at again by the next
+// run.
+constexpr Duration kMayBeOpen = 48h;
+// A write lands stripe by stripe, and no stripe is smaller.
+constexpr uint64_t kSmallestStripe = 64 * kKiB;
+
+uint64_t dataVersion(const Node& file) {
+  const std::optional<uint64_t> version = askDataVersion(file);
+  if (!version) refuseErrno();
+  return XXH3_64bits(&*version, sizeof *version);
+}
+
+uint64_t hashOfSizeAndMtime(const Status& status) {
+  const uint64_t fields[] = {status.stx_size, static_cast<uint64_t>(status.stx_mtime.tv_sec), status.stx_mtime.tv_nsec};
+  return XXH3_64bits(fields, sizeof fields);
+}
+
+class DataVersions : public TimeVersions {
+ public:
+  using TimeVersions::TimeVersions;
+
+  Trust::Versions trust() const override { return Trust::Versions::kExact; }
+  Comparison compare(const Status& /*status*/, uint64_t /*known*/) const override { return kUnknown; }
+
+  Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const override {
+    if (!S_ISREG(status.stx_mode) || node.pathOnly()) return TimeVersions::of(node, status, moment, known);
+    const uint64_t data = dataVersion(node);
+    // Only a size that is taken after the version belongs to it.
+    status = node.status();
+    return {.number = joinHalves(hashOfSizeAndMtime(status), data),
+            .settled = ageOf(timeOf(status.stx_ctime), moment.wall) > kMayBeOpen};
+  }
+
+  Version ofOffline(const Node& /*file*/, Status& status, Moment /*moment*/,
+                    std::optional<uint64_t> known) const override {
+    const uint64_t number = hashOfSizeAndMtime(status);
+    return {.number = known && sameHigh(*known, number) ? *known : number};
+  }
+
+  void beforeReading(const Node& /*file*/, const Status& status, Moment moment, Version& version) const override {
+    if (status.stx_size >= kSmallestStripe && ageOf(timeOf(status.stx_ctime), moment.wall) < traits_.tick) {
+      version.pause = kStandStill;
+    }
+  }
+
+  bool holds(const Node& file, uint64_t number) const override {
+    return joinHalves(number, dataVersion(file)) == number;
+  }
+};
+
+}  // namespace
+
+std::optional<uint64_t> askDataVersion(const Node& node) {
+  // struct ioc_data_version. The flag makes every client write its cached changes back first.
+  struct Request {
+    uint64_t version = 0;
+    uint32_t layout_version = 0;
+    uint32_t flags = 1;  // LL_DV_RD_FLUSH
+  } request;
+  if (::ioctl(node.fd(), _IOR('f', 218, Request), &request) != 0) return std::nullopt;
+  return request.version;
+}
+
+std::unique_ptr<Versions> dataVersions(const Volume& volume) { return std::make_unique<DataVersions>(volume); }
+
+}  // namespace sheaf::posix

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "source/versions/versions.h"
+
+namespace sheaf::posix {
+
+// How long before `now` that was. Ages of more than a lifetime are cut short.
+inline Duration ageOf(Time then, Time now) {
+  constexpr int64_t kLifetime = int64_t{100} * 365 * 86400;
+  return std::chrono::seconds(now.seconds -
+                              std::clamp(then.seconds, now.seconds - kLifetime, now.seconds + kLifetime)) +
+         Duration(int64_t{now.nanoseconds} - then.nanoseconds);
+}
+
+// A lower bound for a server's clock, which no call tells a reader. That clock has reached every ctime that the server
+// has shown, and has run on since at the pace of ours.
+class ServerClock {
+ public:
+  // The least that `ctime` can have been old at `moment`, which came before it was read. Any thread may call it.
+  Duration leastAge(Time ctime, Moment moment) {
+    const Duration stamp = -ageOf(ctime, {});
+    // One from our future may be wrong, and would then make all others seem old.
+    if (ctime <= moment.wall) {
+      const Duration lead = stamp - now().time_since_epoch();
+      for (Duration known = lead_; lead > known && !lead_.compare_exchange_weak(known, lead);) continue;
+    }
+    return moment.steady.time_since_epoch() + lead_.load() - stamp;
+  }
+
+ private:
+  // Over our monotonic clock.
+  std::atomic<Duration> lead_ = ageOf({INT64_MAX}, {});
+};
+
+}  // namespace sheaf::posix

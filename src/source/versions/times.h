@@ -1,0 +1,40 @@
+#pragma once
+
+#include "source/versions/mappings.h"
+#include "source/versions/server_clock.h"
+
+namespace sheaf::posix {
+
+// See timeVersions(). The other kinds build on it.
+class TimeVersions : public Versions {
+ public:
+  explicit TimeVersions(const Volume& volume) : traits_(volume.traits()) {}
+
+  Trust::Versions trust() const override { return Trust::Versions::kTimes; }
+  Comparison compare(const Status& status, uint64_t known) const override {
+    return versionOf(status) == known ? kSame : kChanged;
+  }
+  Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const override;
+  void beforeReading(const Node& file, const Status& status, Moment moment, Version& version) const override;
+  bool holds(const Node& file, uint64_t number) const override {
+    return compare(file.status(AT_STATX_FORCE_SYNC), number) != kChanged;
+  }
+
+ protected:
+  // How long a file must stand still where nothing can wait for its writer.
+  static constexpr Duration kStandStill = 250ms;
+
+  // A number whose halves can be compared apart.
+  static uint64_t joinHalves(uint64_t high, uint64_t low) {
+    return (high & ~uint64_t{UINT32_MAX}) | (low & UINT32_MAX);
+  }
+  static bool sameHigh(uint64_t one, uint64_t other) { return (one ^ other) >> 32 == 0; }
+
+  const Traits& traits_;
+
+ private:
+  Mappings mappings_;
+  mutable ServerClock server_clock_;
+};
+
+}  // namespace sheaf::posix

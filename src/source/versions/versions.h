@@ -1,0 +1,66 @@
+#pragma once
+
+// The part of a mounted source that answers: are these the same bytes? (journal/torn-copies.md,
+// journal/source-parts.md) Calls block, throw Refusal, and may come from several threads.
+
+#include <memory>
+
+#include "base/fiber.h"
+#include "model/trust.h"
+#include "posix/volume.h"
+
+namespace sheaf::posix {
+
+// Both of this machine's clocks, read before an object's status.
+struct Moment {
+  Time wall = wallClock();
+  Instant steady = now();
+};
+
+struct Version {
+  uint64_t number = 0;
+  bool settled = true;       // every later change will give another number
+  bool second_read = false;  // a copy counts only if a second reading matches it
+  Duration pause{};          // for which the file must stand still, between the copy and the last look
+  Duration wait{};           // after which a new look would find it settled, unless it has changed
+};
+
+class Versions {
+ public:
+  enum Comparison : uint8_t { kSame, kChanged, kUnknown };
+
+  virtual ~Versions() = default;
+  virtual Trust::Versions trust() const = 0;
+
+  // What the status alone says of an object that had the settled version `known`. kSame covers its attributes too.
+  virtual Comparison compare(const Status& status, uint64_t known) const = 0;
+  // Of any object. A regular file is open for reading if it can be, and `status` may be fetched anew.
+  virtual Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const = 0;
+  // The same for a file whose contents are on tape.
+  virtual Version ofOffline(const Node& file, Status& status, Moment moment, std::optional<uint64_t> known) const {
+    return of(file, status, moment, known);
+  }
+  // Adds what it takes to trust a copy of a regular file.
+  virtual void beforeReading(const Node& file, const Status& status, Moment moment, Version& version) const = 0;
+  // After reading: whether the file still has that version.
+  virtual bool holds(const Node& file, uint64_t number) const = 0;
+  // The number to keep with a copy of the whole file.
+  virtual uint64_t numberWith(const Contents& /*whole*/, uint64_t number) const { return number; }
+};
+
+// A hash of the inode number, the size, both times, the owner, the mode and the link count.
+uint64_t versionOf(const Status& status);
+
+// LL_IOC_DATA_VERSION. Nothing, and errno, if it is refused.
+std::optional<uint64_t> askDataVersion(const Node& node);
+
+// The argument of these must outlive the result.
+
+// The status, with waits and second readings for a file that changed lately.
+std::unique_ptr<Versions> timeVersions(const Volume& volume);
+// The same, and the bytes themselves where a store through a mapping may have moved no time: for tmpfs.
+std::unique_ptr<Versions> memoryVersions(const Volume& volume);
+// Lustre's data versions.
+std::unique_ptr<Versions> dataVersions(const Volume& volume);
+
+}  // namespace sheaf::posix
