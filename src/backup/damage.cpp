@@ -8,15 +8,14 @@ namespace {
 Partitioning partitioning(size_t width) { return {TidyTask::kStoreAgain, 512, 0, shareOf(width, 8)}; }
 
 void runStoreAgain(Walk& walk, const KeyRange& range, Step& step) {
-  if (spawnPartitions(walk.damaged, range, partitioning(walk.source.info().width), step)) return;
-  for (Cursor rows = walk.damaged.scan(range); rows.row(); rows.next()) {
+  if (spawnPartitions(walk.table(kDamagedTable), range, partitioning(walk.source.info().width), step)) return;
+  for (Cursor rows = walk.table(kDamagedTable).scan(range); rows.row(); rows.next()) {
     const ObjectId id = keyId(rows.row()->key);
     const std::optional<ObjectRecord> record = walk.catalog.record(id);
     if (!record || record->attributes.type != FileType::kRegular) continue;
-    spawnFile(
-        walk,
-        {.node = {{id}, Way::kUnknown}, .type = FileType::kRegular, .size = record->attributes.size, .alone = true},
-        step);
+    spawnFile(walk,
+              {.node = {{id}, kAddUnknown}, .type = FileType::kRegular, .size = record->attributes.size, .alone = true},
+              step);
   }
 }
 

@@ -82,10 +82,7 @@ void planRepair(Planner& run) {
   // Which names are too many can be told only once the backlinks are true.
   run.stage.tables.erase(kOrphanTable);
   planMending(run);
-  run.state.relist = {};
 }
-
-bool repairNeedsPasses(Planner& run) { return !run.state.logged && !totalsOf(run).names_match; }
 
 void planCycleCheck(Planner& run) { planReach(run.cache, run.stage); }
 
@@ -170,14 +167,15 @@ bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<Object
       latest = std::max(latest, {rows.row()->stamp, Bytes(rows.row()->key)});
     }
     if (record->old || record->data == ObjectRecord::kMissing) return latest.second == noteKey(note);
-    return note.reason == Note::kMountPoint;
+    if (note.reason != Note::kHidden) return note.reason == Note::kMountPoint;
   }
   if (note.reason == Note::kUnlisted) return record && !catalog_.fullyListed(note.id);
-  if (stamp <= std::max(state_.base_stamp, note.reason == Note::kStillChanging ? state_.relist.pass_stamp : 0))
-    return false;
+  if (stamp <= state_.base_stamp) return false;
   if (record || !note.path.empty()) return true;
   if (!note.place.parent || !catalog_.record(note.place.parent)) return false;
-  return note.reason != Note::kVanished || !catalog_.name(note.place);
+  // With no log, another file may have taken the name of one that lives on unsaved.
+  const bool if_free = note.reason == Note::kVanished || (note.reason == Note::kSlipped && state_.logged);
+  return !if_free || !catalog_.name(note.place);
 }
 
 void Sealing::sweepNotes(const KeyRange& range, Step& step) {

@@ -14,8 +14,6 @@ void planAudit(Planner& run);
 // If not, the catalog is repaired, and audited again.
 bool passedAudit(Planner& run);
 void planRepair(Planner& run);
-// The passes took the objects that lost a name for catalogued. Those that still exist must be found anew.
-bool repairNeedsPasses(Planner& run);
 void planCycleCheck(Planner& run);
 void endCycleCheck(Planner& run);
 // Stores the manifest, sets `state.result`, and ends the run.

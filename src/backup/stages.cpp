@@ -3,6 +3,7 @@
 #include "backup/stages.h"
 
 #include "backup/catchup/catch_up.h"
+#include "backup/catchup/logs.h"
 #include "backup/damage.h"
 #include "backup/open.h"
 #include "backup/relist/passes.h"
@@ -24,11 +25,15 @@ bool has(Planner& run) {
 bool fromLog(Planner& run) { return run.state.mode == BackupMode::kLog; }
 bool walks(Planner& run) { return !fromLog(run); }
 bool lacksBase(Planner& run) { return !run.state.base; }
+bool isFrozen(Planner& run) { return !run.state.logged && run.context.source.info().trust.frozen(); }
 bool lacksLog(Planner& run) { return !run.state.logged; }
 // Once a directory is dropped, nothing shows which backlinks into it had lost their names before.
 bool rescanLeftOrphans(Planner& run) { return walks(run) && !run.state.firstWalk() && run.has(kOrphanTable); }
 // The rounds of a first walk read nothing of the catalog, so it is merged once, after them.
 bool roundReadsCatalog(Planner& run) { return run.has(kNextRoundTable) && !run.state.firstWalk(); }
+void planNextRound(Planner& run) {
+  planRound(run, [&] { return logsHaveGrown(run.context, run.state); });
+}
 
 // clang-format off
 
@@ -36,7 +41,7 @@ bool roundReadsCatalog(Planner& run) { return run.has(kNextRoundTable) && !run.s
 const Row kChores[] = {
   {.id = "merge for a round", .due = roundReadsCatalog, .reads = {kCatalog}},
   {.id = "round",      .due = has<kNextRoundTable>, .reads = {kEnteredTable}, .drains = {kNextRoundTable},
-                       .plan = planRound},
+                       .plan = planNextRound},
   {.id = "end rounds", .plan = endRounds},
   {.id = "deferred",   .due = has<kDeferredTable>, .reads = {kCatalog}, .drains = {kDeferredTable, kSeenTable},
                        .plan = planDeferred},
@@ -59,9 +64,10 @@ const Row kStages[] = {
   {.id = "walk/mend",           .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying},
   {.id = "walk/below unlisted", .shown = "walk", .due = leftSubtreesUnseen, .reads = {kCatalog, kUnlistedTable},
-                                .plan = planSweepBelowUnlisted, .chores = kReading},
+                                .plan = planBelowUnlisted, .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
-                                .chores = kReadingAndTidying, .jumps = {{lacksLog, "relist/pass"}}},
+                                .chores = kReadingAndTidying,
+                                .jumps = {{isFrozen, "seal/merge"}, {lacksLog, "relist/owed files"}}},
 
   // With a log: the catch-up (docs/churn.md).
   {.id = "catch-up/read",       .shown = "reading logs", .plan = readToTheCuts,
@@ -98,16 +104,32 @@ const Row kStages[] = {
                                 .jumps = {{nullptr, "seal/merge"}}},
 
   // Without one: passes that list again what has changed.
-  {.id = "relist/pass",         .shown = "list again", .reads = {kCatalog, kRelistTable}, .plan = planPass,
-                                .chores = kReadingAndTidying, .finish = endPass,
-                                .jumps = {{needsAnotherPass, "relist/pass"}}},
-  {.id = "relist/give up",      .shown = "list again", .due = passesRanOut, .plan = planGivingUp},
+  {.id = "relist/owed files",   .shown = "list again", .due = has<kLossesTable>,
+                                .reads = {kCatalog, kVisitsTable, kLossesTable}, .plan = planOwedFiles,
+                                .chores = kReadingAndTidying, .finish = endOwedFiles},
+  {.id = "relist/judge",        .shown = "list again", .due = mayRaiseAlarm, .reads = {kCatalog, kLossesTable},
+                                .plan = planJudging, .finish = endJudging, .jumps = {{passesAreOver, "relist/strays"}}},
+  {.id = "relist/pass",         .shown = "list again", .reads = {kCatalog, kVisitsTable, kLossesTable},
+                                .plan = planPass, .chores = kReadingAndTidying,
+                                .jumps = {{nullptr, "relist/owed files"}}},
+  {.id = "relist/strays",       .shown = "list again", .due = mayHaveStrays, .reads = {kCatalog},
+                                .plan = planFindingStrays},
+  {.id = "relist/take strays",  .shown = "list again", .due = has<kStraysTable>, .reads = {kCatalog, kVisitsTable},
+                                .drains = {kStraysTable}, .plan = planTakingStrays, .chores = kReadingAndTidying,
+                                .jumps = {{tookStrays, "relist/take strays"}}},
+  {.id = "relist/report",       .shown = "settling", .due = has<kLossesTable>, .reads = {kCatalog, kLossesTable},
+                                .plan = planReport},
+  {.id = "relist/settle",       .shown = "settling", .due = has<kUnsettledTable>, .reads = {kCatalog},
+                                .drains = {kUnsettledTable}, .plan = planSettling},
+  {.id = "relist/claims",       .shown = "settling", .due = has<kNameClaimsTable>, .reads = {kCatalog},
+                                .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying,
+                                .finish = endRelisting},
 
   {.id = "seal/merge",          .shown = "seal", .plan = mergeForSnapshot, .repeats = true},
   {.id = "seal/audit",          .shown = "seal", .drains = {kNotesTable}, .plan = planAudit,
                                 .jumps = {{passedAudit, "seal/reach"}}},
   {.id = "seal/repair",         .shown = "seal", .plan = planRepair, .chores = kReadingAndTidying,
-                                .jumps = {{repairNeedsPasses, "relist/pass"}, {nullptr, "seal/merge"}}},
+                                .jumps = {{has<kUnsettledTable>, "relist/settle"}, {nullptr, "seal/merge"}}},
   {.id = "seal/reach",          .shown = "seal", .plan = planCycleCheck, .repeats = true, .finish = endCycleCheck},
   {.id = "publish",             .shown = "publish", .plan = stageSnapshot},
 };

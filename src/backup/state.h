@@ -40,9 +40,10 @@ struct BackupState {
   StageCursor cursor;
   BackupMode mode = BackupMode::kFull;
   std::optional<SnapshotInfo> base;
-  uint64_t base_stamp = 0;  // rows with a higher stamp are this run's
-  bool logged = false;      // a change log covers the run
-  uint32_t gaps = 0;        // in the log, during this run
+  uint64_t base_stamp = 0;       // rows with a higher stamp are this run's
+  bool logged = false;           // a change log covers the run
+  uint32_t gaps = 0;             // in the log, during this run
+  bool has_more_rights = false;  // than the last run, so attributes that look unchanged may not be
   Time walk_began;
   Time stage_began;
   Time catch_up_began;

@@ -9,4 +9,13 @@ void putUnlisted(Step& step, ObjectId id, int error) {
   putNote(step, {.reason = Note::kUnlisted, .id = id, .error = error});
 }
 
+std::optional<Arrival> arrivalOf(TableReader& arrivals, ObjectId id) {
+  const std::optional<Bytes> row = arrivals.get(idKey(id));
+  return row ? std::optional(decode<Arrival>(*row)) : std::nullopt;
+}
+
+std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id) {
+  return arrivalOf(arrivals, id).value_or(Arrival{}).known;
+}
+
 }  // namespace sheaf

@@ -21,8 +21,6 @@ constexpr TableId kSeenTable = 18;
 constexpr TableId kOrphanTable = 20;
 // An earlier objects table, whose contents serve for files that the catalog does not know.
 constexpr TableId kReusableTable = 22;
-// id -> (empty): directories that slipped away while they were read, where there is no log.
-constexpr TableId kRelistTable = 23;
 // id -> (empty): files whose stored contents `sheaf check` found damaged.
 constexpr TableId kDamagedTable = 24;
 // id -> encode(Node): directories for the next round (backup/walk/rounds.h).
@@ -33,10 +31,34 @@ constexpr TableId kEnteredTable = 28;
 constexpr TableId kSummaryTable = 32;
 // id -> (empty): directories whose listing failed.
 constexpr TableId kUnlistedTable = 33;
+// Where there is no log: the directories that have been listed, what left its path, and the objects whose names must be
+// settled (backup/walk/sightings.h).
+constexpr TableId kVisitsTable = 34;
+constexpr TableId kLossesTable = 35;
+constexpr TableId kUnsettledTable = 36;
+// What the last stages of the passes hand on (backup/relist/strays.cpp, settle.cpp).
+constexpr TableId kStraysTable = 37;
+constexpr TableId kNameClaimsTable = 38;
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
+// id -> (empty): directories below which the exclude rules must be applied again, or whose cache tag has changed.
+constexpr TableId kMovedDirectories = kFirstCatchUpTable;
+// id -> Arrival: objects that took a name. It saves lookups in the catalog.
+constexpr TableId kArrivals = kFirstCatchUpTable + 1;
+
+// A row of kArrivals.
+struct Arrival {
+  std::optional<FileType> known;  // its type, if the catalog had it
+  bool born = false;              // tonight's records show its birth, and so all of its writers
+};
+std::optional<Arrival> arrivalOf(TableReader& arrivals, ObjectId id);
+// By kArrivals: its type, if it took a name before the second cut and the catalog had it.
+std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id);
 
 // Marks a directory whose listing failed, whatever ranges it has.
 void putUnlisted(Step& step, ObjectId id, int error);
+
+// The directory keeps the last snapshot's entries, which the walk has not seen.
+inline void keepUnseenEntries(ObjectId id, Step& step) { step.put(kUnlistedTable, idKey(id), {}); }
 
 // After this stage, if the object has no backlink, drops it with all that only it leads to.
 void dropIfNameless(Step& step, ObjectId id);

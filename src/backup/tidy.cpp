@@ -1,8 +1,8 @@
 #include "backup/tidy.h"
 
 #include <algorithm>
-#include <set>
 
+#include "backup/walk/sightings.h"
 #include "base/fiber.h"
 
 namespace sheaf {
@@ -109,7 +109,7 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
     return;
   }
   // Directories that were listed at different times can hold one another.
-  if (file || depthOf(id) != SIZE_MAX) return;
+  if (file || catalog_.depth(id) != SIZE_MAX) return;
   for (const Place& place : places) takeName(id, place, step);
   dropIfNameless(step, id);
 }
@@ -159,29 +159,16 @@ void Tidier::dropEntries(const KeyRange& range, Step& step) {
   }
 }
 
-// By the shortest way up; SIZE_MAX if there is none.
-size_t Tidier::depthOf(ObjectId directory) {
-  std::set<ObjectId> passed{directory};
-  std::vector<ObjectId> level{directory};
-  for (size_t depth = 0; !level.empty(); ++depth) {
-    for (const ObjectId id : std::exchange(level, {})) {
-      if (id == catalog_.root) return depth;
-      for (const Place& place : catalog_.places(id, kMostPlaces)) {
-        if (passed.insert(place.parent).second) level.push_back(place.parent);
-      }
-    }
-  }
-  return SIZE_MAX;
-}
-
 // Each object keeps the place nearest the root. Chosen so, separately, the places form a tree.
 void Tidier::trimNames(ObjectId id, Step& step) {
   std::multimap<size_t, Place> by_depth;
-  for (Place& place : catalog_.places(id, kMostPlaces)) by_depth.emplace(depthOf(place.parent), std::move(place));
+  for (Place& place : catalog_.places(id, kMostPlaces))
+    by_depth.emplace(catalog_.depth(place.parent), std::move(place));
   if (id != catalog_.root && !by_depth.empty()) by_depth.erase(by_depth.begin());
   for (const auto& [depth, place] : by_depth) {
     takeName(id, place, step);
     if (state_.logged) carryPlace(step, place);  // it may be the true one
+    if (!state_.logged) putNote(step, {.reason = Note::kSlipped, .place = place});
   }
 }
 
@@ -197,8 +184,13 @@ void Tidier::mendBacklinks(const KeyRange& range, Step& step) {
   parallelFor(backlinks.size(), kAtOnce, [&](size_t i) {
     const auto& [place, id] = backlinks[i];
     const std::optional<NameRow> row = catalog_.name(place);
+    if (row && !row->excluded && row->id == id) return;
+    const bool parent_stays = row || catalog_.record(place.parent);
+    // The passes have taken the loser for saved, with all that lies below it.
+    if (parent_stays && !state_.logged && state_.in("seal")) return markUnsettled(id, 0, step);
     // A name that is simply missing is no such loser, and the audit must go on refusing it.
-    if (row ? !row->excluded && row->id == id : catalog_.record(place.parent).has_value()) return;
+    if (!row && parent_stays) return;
+    if (!state_.logged) putNote(step, {.reason = Note::kSlipped, .place = place});
     step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
     dropIfNameless(step, id);
   });

@@ -36,7 +36,6 @@ class Tidier {
   void takeName(ObjectId id, const Place& place, Step& step);
   void dropEntries(const KeyRange& range, Step& step);
   void trimNames(ObjectId id, Step& step);
-  size_t depthOf(ObjectId directory);
 
   const BackupState& state_;
   CatalogView& catalog_;

@@ -21,6 +21,8 @@ class CatalogView {
   bool fullyListed(ObjectId id);
   // From the root, with no slash at either end. Nothing if the root does not reach the directory.
   std::optional<Bytes> path(ObjectId directory);
+  // By the shortest way up; SIZE_MAX if there is none.
+  size_t depth(ObjectId directory);
 
   TableReader names;
   TableReader objects;
@@ -35,7 +37,10 @@ void eraseName(Step& step, const Place& place, const NameRow& row);
 void putNote(Step& step, const Note& note);
 
 // Whether a note of this reason can say why an object's record is old or missing.
-inline bool explainsSkip(Note::Reason reason) { return reason <= Note::kMountPoint || reason == Note::kUnreadable; }
+inline bool explainsSkip(Note::Reason reason) {
+  return reason <= Note::kMountPoint || reason == Note::kUnreadable || reason == Note::kSlipped ||
+         reason == Note::kHidden;
+}
 
 // The keys of one part of an object's rows.
 KeyRange partRange(ObjectId id, ObjectPart part);

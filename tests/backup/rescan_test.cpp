@@ -115,10 +115,10 @@ void backUpWithoutLog(MemorySite& site, const ChurnMix& mix, double rate) {
   MemoryFilesystem& filesystem = site.filesystem;
   std::set<ObjectId> untouched = filesInside(filesystem);
   uint32_t passes = 0;
-  site.before_stage = [&](const Stage& stage) { passes = decode<BackupState>(stage.state).relist.passes; };
+  site.before_stage = [&](const Stage& stage) { passes = decode<BackupState>(stage.state).relist.pass; };
   filesystem.before_call = [&](std::string_view) {
     yield();
-    while (passes < 2 && std::bernoulli_distribution(rate)(filesystem.random)) {
+    while (passes < 3 && std::bernoulli_distribution(rate)(filesystem.random)) {
       const auto before = filesystem.objects();
       filesystem.change(mix);
       const std::set<ObjectId> inside = filesInside(filesystem);
@@ -147,20 +147,6 @@ TEST(Relisting, LosesNoUntouchedFileUnderChurn) {
       }
     });
   }
-}
-
-TEST(Relisting, RunningOutOfPassesIsPartial) {
-  onSite(6, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
-    for (int i = 0; i < 40; ++i) makeFiles(filesystem, {MemoryFilesystem::kTop, std::to_string(i)}, 1);
-    sleepFor(1h);
-    int moved = 0;
-    site.before_stage = [&](const Stage& stage) {
-      const Bytes name = std::to_string(moved++);
-      if (stage.name != "seal") filesystem.rename({MemoryFilesystem::kTop, name}, {kRoot, name});
-    };
-    EXPECT_THAT(reasons(site, backUp(site, Verdict::kPartial)),
-                testing::ElementsAre(Note::kStillChanging, Note::kUnlisted));
-  });
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ MemorySite::MemorySite(uint64_t seed, const MemoryFilesystem::Options& options)
 
 MemorySite::Night MemorySite::backUp() {
   const Oracle oracle(filesystem, parameters.excludes);
-  const std::unique_ptr<Source> source = makeMemorySource(filesystem);
+  const std::unique_ptr<Source> source = make_source(filesystem);
   SegmentCache cache(*store, repository.sealer());
   Services services{randomName(), repository.sealer(), cache};
   parameters.started = wallClock();

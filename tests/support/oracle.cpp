@@ -255,7 +255,11 @@ std::string Oracle::checkEqual(const SnapshotRows& rows) const {
   for (const auto& [id, record] : rows.records) {
     if (record.attributes != filesystem_.find(id)->attributes) return about(id, "has other attributes in a quiet run");
   }
-  return rows.notes.empty() ? "" : about(rows.notes[0].id, "is listed in a quiet run");
+  for (const Note& note : rows.notes) {
+    if (note.reason != Note::kHidden || !filesystem_.isCache(note.id))
+      return about(note.id, "is listed in a quiet run");
+  }
+  return {};
 }
 
 }  // namespace sheaf

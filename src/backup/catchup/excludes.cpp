@@ -30,7 +30,7 @@ std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory) {
   std::unique_ptr<Directory> opened;
   if (!tools.context.source.openDirectory({directory}, opened).ok()) return std::nullopt;
   Capture live;
-  const std::optional<bool> cache = tools.walk.filter.isCache(*opened, live);
+  const std::optional<bool> cache = tools.walk.filter.isCache(tools.context.source, {directory}, *opened, live);
   if (cache != true || row->excluded) return cache;
   const std::optional<ObjectRecord> record = tools.catalog.record(row->id);
   return live.handle.id == row->id && record && record->version == live.version;

@@ -56,15 +56,6 @@ void carryWriters(Step& step, ObjectId id, int64_t count) {
   step.put(kCarriedWriters, changesKey(id, kWritersBefore), encode(Writers{count, 0}));
 }
 
-std::optional<Arrival> arrivalOf(TableReader& arrivals, ObjectId id) {
-  const std::optional<Bytes> row = arrivals.get(idKey(id));
-  return row ? std::optional(decode<Arrival>(*row)) : std::nullopt;
-}
-
-std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id) {
-  return arrivalOf(arrivals, id).value_or(Arrival{}).known;
-}
-
 void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin) {
   Bytes value;
   Encoder(value).fixed64(static_cast<uint64_t>(mark.time.seconds) ^ kSecondsMask);

@@ -14,7 +14,7 @@ constexpr TableId kCarriedWriters = kFirstCarriedCatchUpTable + 1;
 
 enum : TableId {
   // What the records up to the second cut say of each object. See ObjectChanges.
-  kDirtyObjects = kFirstCatchUpTable,
+  kDirtyObjects = kArrivals + 1,
   // placeKey(), and then perhaps an id whose backlink claims the place: names to look up again.
   kDirtyPlaces,
   // What the records after the first cut say of each object. See LateMark. Once places are ranked, it holds only
@@ -22,8 +22,6 @@ enum : TableId {
   kLateMarks,
   // idKey(): objects that left a listed directory, and were gone before they could be opened.
   kDeadObjects,
-  // idKey(): directories below which the exclude rules must be applied again, or whose cache tag has changed.
-  kMovedDirectories,
   // placeKey() of a choice, id -> MovedObject: objects that need a place. In this order their lookups and
   // their ancestors share pages.
   kUnsettledDirectories,
@@ -32,8 +30,6 @@ enum : TableId {
   kCheckedDirectories,
   // placeKey(), priority, id: files that ask for a free name. The first row of a place wins it.
   kClaims,
-  // idKey() -> Arrival: objects that took a name. It spares lookups the catalog.
-  kArrivals,
   // Rows for kOrphanTable, kept back because nothing is dropped before all is settled.
   kUnnamed,
   // idKey(): directories that got or lost a cache tag after the first cut.
@@ -76,15 +72,6 @@ void markObject(Step& step, ObjectId id, uint8_t flags);
 // For the records of one log from `index` on.
 void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Writers& writers);
 void carryWriters(Step& step, ObjectId id, int64_t count);
-
-// A row of kArrivals.
-struct Arrival {
-  std::optional<FileType> known;  // its type, if the catalog had it
-  bool born = false;              // tonight's records show its birth, and so all of its writers
-};
-std::optional<Arrival> arrivalOf(TableReader& arrivals, ObjectId id);
-// By kArrivals: its type, if it took a name before the second cut and the catalog had it.
-std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id);
 
 // The latest of these counts, and within a stage the second.
 inline void markUnnamed(Step& step, ObjectId id) { step.put(kUnnamed, idKey(id), {}); }

@@ -49,7 +49,7 @@ void noteTags(const CatchUpTools& tools, const Change& change, Step& step) {
   if (change.from && tools.isCacheTag(*change.from)) step.put(kLateTags, idKey(change.from->parent), {});
   if (!change.to || !tools.isCacheTag(*change.to)) return;
   // A walk may have heeded it.
-  for (const TableId table : {kLateTags, kMovedDirectories}) step.put(table, idKey(change.to->parent), {});
+  for (const TableId table : {TableId{kLateTags}, kMovedDirectories}) step.put(table, idKey(change.to->parent), {});
 }
 
 }  // namespace

@@ -7,11 +7,10 @@
 namespace sheaf {
 
 struct RelistState {
-  uint32_t passes = 0;
-  uint32_t last_miss = 0;  // the last pass that found something older than the walk
-  uint32_t last_sure_miss = 0;
-  uint64_t pass_stamp = 0;  // rows with a higher stamp are the last pass's, or later
-  bool proved = false;
+  uint32_t pass = 1;            // the walk is the first
+  uint64_t changes_before = 0;  // kChangesCounter when the pass began
+  bool quiet = false;           // the pass found no change, so all listings were true at one instant
+  bool alarm = false;           // something lives, and has not been saved
 };
 
 }  // namespace sheaf

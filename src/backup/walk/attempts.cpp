@@ -14,7 +14,7 @@ void beginAttempt(Walk& walk, const FileTask& file, ObjectRecord record, RangeTa
   RangeTask ranges{action, file.node.handle, record.version, record.attempt, 0, record.attributes.size};
   if (previous && previous->record.data == ObjectRecord::kChunked && !previous->damaged) {
     ranges.previous = previous->record.attempt;
-    ranges.previous_is_spare = previous->spare;
+    ranges.previous_is_detached = previous->detached;
   }
   deferAttempt({file, std::move(record), verify}, step);
   spawnRanges(walk, ranges, step);
@@ -28,6 +28,7 @@ void finishAttempt(Walk& walk, Attempt attempt, Step& step) {
     deferAttempt(attempt, step);
     spawnRanges(walk, {RangeTask::kVerify, handle, record.version, record.attempt, 0, record.attributes.size}, step);
   } else {
+    countSaved(attempt.file, step);
     putRecord(handle.id, record, walk.previous(attempt.file.node), step);
   }
 }
@@ -39,9 +40,9 @@ void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const 
   beginAttempt(walk, file, std::move(record), RangeTask::kRead, capture.needs_second_read, previous, step);
 }
 
-void adoptSpareChunks(Walk& walk, const FileTask& file, ObjectRecord record, Step& step) {
-  const Previous spare{.record = record, .spare = true};
-  beginAttempt(walk, file, std::move(record), RangeTask::kCopy, false, spare, step);
+void adoptDetachedChunks(Walk& walk, const FileTask& file, ObjectRecord record, Step& step) {
+  const Previous detached{.record = record, .id = file.node.handle.id, .detached = true};
+  beginAttempt(walk, file, std::move(record), RangeTask::kCopy, false, detached, step);
 }
 
 void settleFile(Walk& walk, ObjectId id, DeferredFile& open, Step& step) {

@@ -2,7 +2,7 @@
 
 // Files of several chunks: their ranges are read by many tasks, and a later stage writes the record.
 
-#include "backup/walk/walk.h"
+#include "backup/walk/write.h"
 
 namespace sheaf {
 
@@ -23,8 +23,8 @@ struct DeferredFile {
 // `record` has the attributes and the version of `capture`, and is written once all chunks are there.
 void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const Capture& capture,
                    const std::optional<Previous>& previous, Step& step);
-// The same for a record whose chunks lie in kSpareTable, and need only their rows copied.
-void adoptSpareChunks(Walk& walk, const FileTask& file, ObjectRecord record, Step& step);
+// The same for a record whose chunks lie in kReusableTable, and need only their rows copied.
+void adoptDetachedChunks(Walk& walk, const FileTask& file, ObjectRecord record, Step& step);
 // Writes the file's record, reads it again, or gives it up.
 void settleFile(Walk& walk, ObjectId id, DeferredFile& open, Step& step);
 

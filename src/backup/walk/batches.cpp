@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "backup/catchup/catch_up.h"
-#include "backup/walk/entry_visit.h"
+#include "backup/walk/entries.h"
+#include "backup/walk/sightings.h"
+#include "backup/walk/write.h"
 
 namespace sheaf {
 namespace {
@@ -33,16 +34,16 @@ void joinRecords(Walk& walk, std::vector<Entry>& entries, std::vector<std::optio
 }
 
 // What one task may have in flight, and may spend.
-class TaskRation {
+class TaskBudget {
  public:
-  TaskRation(Walk& walk, size_t count)
+  TaskBudget(Walk& walk, size_t count)
       : walk_(walk),
         expected_(std::min(count * walk.entry_bytes, kTaskBytes)),
-        lanes_(std::clamp<size_t>(expected_ / walk.entry_bytes, 1, walk.weighRequests(kBatchLanes))),
+        concurrency_(std::clamp<size_t>(expected_ / walk.entry_bytes, 1, walk.weighRequests(kBatchConcurrency))),
         memory_(walk.entry_memory.take(expected_)),
-        requests_(walk.requests.take(lanes_)) {}
+        requests_(walk.requests.take(concurrency_)) {}
 
-  size_t lanes() const { return lanes_; }
+  size_t concurrency() const { return concurrency_; }
   bool usedUp() const { return spent_ >= 2 * expected_ + kTaskSlack; }
   void spend(size_t bytes) {
     spent_ += bytes;
@@ -52,24 +53,24 @@ class TaskRation {
  private:
   Walk& walk_;
   size_t expected_;
-  size_t lanes_;
+  size_t concurrency_;
   size_t spent_ = 0;
   Budget::Lease memory_;
   Budget::Lease requests_;
 };
 
 // As takeSome(), on one fiber. In a first walk nothing has to be looked up before a capture.
-size_t takeInWaves(Walk& walk, Directory& directory, const BatchTask& batch, Step& step) {
+size_t takeInWaves(Walk& walk, Directory& directory, const BatchTask& batch, EntryTaker& taker) {
   const std::span entries(batch.entries);
-  const std::optional<Bytes> nothing_stored;
-  TaskRation ration(walk, entries.size());
+  TaskBudget budget(walk, entries.size());
   std::vector<EntryCapture> captures;
-  captures.reserve(ration.lanes());
+  captures.reserve(budget.concurrency());
   size_t next = 0;
-  while (next < entries.size() && !ration.usedUp()) {
-    const auto wave = entries.subspan(next, std::min(ration.lanes(), entries.size() - next));
+  while (next < entries.size() && !budget.usedUp()) {
+    const auto wave = entries.subspan(next, std::min(budget.concurrency(), entries.size() - next));
     captures.clear();
-    for (const auto& [listed, held] : wave) {
+    for (const Entry& entry : wave) {
+      const DirectoryEntry& listed = entry.listed;
       const bool known = listed.id && listed.type != FileType::kUnknown;
       if (known && !walk.filter.match(batch.directory, listed.name, listed.type, listed.id)) {
         captures.emplace_back().entry = &listed;
@@ -79,21 +80,20 @@ size_t takeInWaves(Walk& walk, Directory& directory, const BatchTask& batch, Ste
     auto ahead = captures.begin();
     for (const Entry& entry : wave) {
       const bool captured = ahead != captures.end() && ahead->entry == &entry.listed;
-      EntryVisit visit(walk, directory, batch.directory, entry, nothing_stored, step);
-      ration.spend(visit.run(captured ? &*ahead++ : nullptr));
+      budget.spend(taker.take(entry, {.capture = captured ? &*ahead++ : nullptr}));
     }
     next += wave.size();
   }
   return next;
 }
 
-size_t takeOnFibers(Walk& walk, Directory& directory, BatchTask& batch, Step& step) {
+size_t takeOnFibers(Walk& walk, BatchTask& batch, EntryTaker& taker) {
   std::vector<Entry>& entries = batch.entries;
   std::vector<std::optional<Bytes>> stored(entries.size());
-  if (isRescan(batch.directory.way) || batch.directory.way == Way::kUnknown) joinRecords(walk, entries, stored);
-  return takeSome(walk, entries.size(), [&](size_t i) {
-    return EntryVisit(walk, directory, batch.directory, entries[i], stored[i], step).run();
-  });
+  const Policy& policy = batch.directory.policy;
+  // A pass asks for few records.
+  if (!policy.catalog_empty && policy.replace_names) joinRecords(walk, entries, stored);
+  return takeSome(walk, entries.size(), [&](size_t i) { return taker.take(entries[i], {.record = stored[i]}); });
 }
 
 }  // namespace
@@ -102,36 +102,14 @@ void finishBatch(const BatchTask& batch, Step& step) {
   if (batch.from != batch.to) step.put(kObjectsTable, listedKey(batch.directory.handle.id, batch.from, batch.to), {});
 }
 
-void removeName(const Place& place, const NameRow& held, Step& step) {
-  eraseName(step, place, held);
-  if (!held.excluded) dropIfNameless(step, held.id);
-}
-
-void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outcome, Step& step) {
-  const std::optional<NameRow>& held = entry.held;
-  const Place place{parent.handle.id, entry.listed.name};
-  const bool unheld = !held || held->excluded;
-  if (walk.state.logged && (unheld || held->id != entry.listed.id)) {
-    failLookup(step, place, held, outcome.error);
-  } else if (unheld) {
-    putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = outcome.error});
-  }
-  if (unheld || parent.way == Way::kRelist) return;
-  if (held->type == FileType::kDirectory) {
-    putUnlisted(step, held->id, outcome.error);
-  } else {
-    skipObject(walk, {{{held->id}, parent.way}, held->type}, outcome, {}, step);
-  }
-}
-
 void spawnBatch(Walk& walk, const BatchTask& batch, Step& step) {
   const size_t entries = batch.entries.size();
-  step.spawn(makeTask(BackupTask::kBatch, batch, walk.weighEntries(std::min(entries, kBatchLanes), entries)));
+  step.spawn(makeTask(WalkTask::kBatch, batch, walk.weighEntries(std::min(entries, kBatchConcurrency), entries)));
 }
 
 void spawnBatches(Walk& walk, const Node& directory, std::vector<Entry> entries, uint64_t* numbered, Step& step) {
   // Neighbours by id have their records in the same blocks.
-  if (directory.way != Way::kFresh) std::ranges::sort(entries, {}, &Entry::guess);
+  if (directory.policy != kFirstWalk) std::ranges::sort(entries, {}, &Entry::guess);
   for (auto first = entries.begin(); first != entries.end();) {
     const auto last = first + std::min<ptrdiff_t>(kBatchEntries, entries.end() - first);
     BatchTask batch{directory, {std::move_iterator(first), std::move_iterator(last)}};
@@ -145,10 +123,10 @@ void spawnBatches(Walk& walk, const Node& directory, std::vector<Entry> entries,
 }
 
 size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& take) {
-  TaskRation ration(walk, count);
+  TaskBudget budget(walk, count);
   size_t next = 0;
-  parallelFor(ration.lanes(), ration.lanes(), [&](size_t) {
-    while (next < count && !ration.usedUp()) ration.spend(take(next++));
+  parallelFor(budget.concurrency(), budget.concurrency(), [&](size_t) {
+    while (next < count && !budget.usedUp()) budget.spend(take(next++));
   });
   return next;
 }
@@ -156,8 +134,10 @@ size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& t
 void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) {
   std::vector<Entry>& entries = batch.entries;
   if (entries.empty()) return finishBatch(batch, step);
-  const bool in_waves = batch.directory.way == Way::kFresh && walk.source.info().captures_together;
-  const size_t next = in_waves ? takeInWaves(walk, directory, batch, step) : takeOnFibers(walk, directory, batch, step);
+  const bool in_waves = batch.directory.policy == kFirstWalk && walk.source.info().captures_together;
+  EntryTaker taker(walk, directory, batch.directory, step);
+  const size_t next = in_waves ? takeInWaves(walk, directory, batch, taker) : takeOnFibers(walk, batch, taker);
+  taker.chase();
   if (next == entries.size()) return finishBatch(batch, step);
   entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(next));
   spawnBatch(walk, batch, step);
@@ -169,9 +149,11 @@ void runBatch(Walk& walk, BatchTask batch, Step& step) {
   if (outcome.ok()) return takeEntries(walk, *directory, std::move(batch), step);
   const ObjectId id = batch.directory.handle.id;
   if (!outcome.gone()) return putUnlisted(step, id, outcome.error);
-  slipAway(walk, batch.directory, step);
+  loseListing(walk, batch.directory, outcome, step);
+  const Policy& policy = batch.directory.policy;
   for (const Entry& entry : batch.entries) {
-    if (entry.held && isRescan(batch.directory.way)) removeName({id, entry.listed.name}, *entry.held, step);
+    if (!entry.held || !policy.remove_missing || !policy.replace_names) continue;
+    removeName(policy, {id, entry.listed.name}, *entry.held, step);
   }
   finishBatch(batch, step);
 }

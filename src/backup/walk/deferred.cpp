@@ -10,7 +10,7 @@ enum class Deferred : uint8_t { kFile, kAttempt, kSpoiled, kStream, kCompare };
 
 constexpr uint64_t kRowsPerTask = 512;
 
-Partitioning partitioning(uint32_t weight) { return {BackupTask::kDeferred, kRowsPerTask, kIdBytes, weight}; }
+Partitioning partitioning(uint32_t weight) { return {WalkTask::kDeferred, kRowsPerTask, kIdBytes, weight}; }
 
 template <typename Value>
 void defer(ObjectId id, Deferred kind, uint64_t attempt, const Value& value, Step& step) {
@@ -38,7 +38,7 @@ void settleObject(Walk& walk, Cursor& rows, Step& step) {
       spawnListing(walk, {decode<Node>(value), ListTask::kStream}, step);
     } else {
       const NamesTask all{decode<Node>(value), prefixRange(idKey(id)), walk.catalog.fullyListed(id)};
-      step.spawn(makeTask(BackupTask::kCompare, all));
+      step.spawn(makeTask(WalkTask::kCompare, all));
     }
   }
   settleFile(walk, id, open, step);
@@ -67,8 +67,10 @@ void deferCompare(const Node& directory, Step& step) {
 void planDeferred(Planner& run) { run.partition(inputOf(kDeferredTable), partitioning(shareOf(run.width, 8))); }
 
 void runDeferred(Walk& walk, const KeyRange& range, Step& step) {
-  if (spawnPartitions(walk.pending, range, partitioning(shareOf(walk.source.info().width, 8)), step)) return;
-  for (Cursor rows = walk.pending.scan(range); rows.row();) settleObject(walk, rows, step);
+  if (spawnPartitions(walk.table(inputOf(kDeferredTable)), range, partitioning(shareOf(walk.source.info().width, 8)),
+                      step))
+    return;
+  for (Cursor rows = walk.table(inputOf(kDeferredTable)).scan(range); rows.row();) settleObject(walk, rows, step);
 }
 
 }  // namespace sheaf

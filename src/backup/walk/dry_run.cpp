@@ -2,13 +2,14 @@
 
 #include <set>
 
+#include "backup/walk/observe.h"
 #include "base/fiber.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kPage = 1024;
-constexpr size_t kLanes = 32;
+constexpr size_t kEntriesAtOnce = 32;
 constexpr size_t kDirectoriesAtOnce = 64;
 
 class DryWalk {
@@ -19,7 +20,7 @@ class DryWalk {
   }
 
   DryRun run() {
-    stack_.push_back({{source_.info().root, Way::kFresh, filter_.rules().rootState()}});
+    stack_.push_back({{source_.info().root, kFirstWalk, filter_.rules().rootState()}});
     size_t busy = 0;
     parallelFor(kDirectoriesAtOnce, kDirectoriesAtOnce, [&](size_t) {
       for (;;) {
@@ -51,7 +52,7 @@ class DryWalk {
   void list(Folder& folder) {
     std::unique_ptr<Directory> directory;
     if (!succeeded(source_.openDirectory(folder.node.handle, directory))) return;
-    folder.node.cache = filter_.isCache(*directory).value_or(false);
+    folder.node.cache = filter_.isCache(source_, folder.node.handle, *directory).value_or(false);
     std::set<Bytes> last_page;
     for (std::optional<uint64_t> cookie = 0; cookie;) {
       DirectoryPage page;
@@ -61,27 +62,30 @@ class DryWalk {
       const std::set<Bytes> seen = std::exchange(last_page, {});
       for (const DirectoryEntry& entry : page.entries) last_page.insert(entry.name);
       std::erase_if(page.entries, [&](const DirectoryEntry& entry) { return seen.contains(entry.name); });
-      parallelFor(page.entries.size(), kLanes, [&](size_t i) { take(*directory, folder, page.entries[i]); });
+      parallelFor(page.entries.size(), kEntriesAtOnce, [&](size_t i) { take(*directory, folder, page.entries[i]); });
     }
   }
 
-  void take(Directory& directory, const Folder& folder, const DirectoryEntry& entry) {
-    Capture capture;
-    const Outcome outcome = directory.capture(entry, {}, capture);
+  // It decides as a first walk does, but also adds up what lies below the directories that are left out.
+  void take(Directory& directory, const Folder& folder, const DirectoryEntry& listed) {
+    const Entry entry{listed};
+    Facts facts = listedFacts(source_, filter_, folder.node, entry);
+    const Outcome outcome = directory.capture(listed, {}, facts.capture);
     succeeded(outcome);
-    const FileType type = capture.attributes.type;
-    if (type == FileType::kUnknown) return;
+    learnFromCapture(filter_, folder.node, outcome, facts);
+    const auto decision = std::get<Decision>(decide(kFirstWalk, source_.info().trust, facts));
+    if (decision.name != Decision::Name::kPut && decision.name != Decision::Name::kStub) return;
     std::optional<size_t> rule = folder.rule;
-    if (!rule) {
-      rule = filter_.match(folder.node, entry.name, type, capture.handle.id);
-      if (rule) left_out_(folder.prefix + entry.name, result_.rules[*rule].name);
+    if (!rule && decision.name == Decision::Name::kStub) {
+      rule = filter_.match(folder.node, listed.name, facts.type, facts.id);
+      left_out_(folder.prefix + listed.name, result_.rules[*rule].name);
     }
     DryRun::Rule& sums = rule ? result_.rules[*rule] : result_.kept;
-    ++(type == FileType::kDirectory ? sums.directories : sums.files);
-    sums.bytes += capture.attributes.size;
-    if (type != FileType::kDirectory || !outcome.ok()) return;
-    const Node node{capture.handle, Way::kFresh, filter_.rules().descend(folder.node.rules, entry.name)};
-    stack_.push_back({node, folder.prefix + entry.name + '/', rule});
+    ++(facts.type == FileType::kDirectory ? sums.directories : sums.files);
+    sums.bytes += facts.capture.attributes.size;
+    if (facts.type != FileType::kDirectory || !outcome.ok()) return;
+    const Node node{facts.capture.handle, kFirstWalk, filter_.rules().descend(folder.node.rules, listed.name)};
+    stack_.push_back({node, folder.prefix + listed.name + '/', rule});
     changed_.notifyOne();
   }
 

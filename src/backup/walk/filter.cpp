@@ -21,23 +21,28 @@ Bytes Filter::stateAt(ByteView path) const {
   return state;
 }
 
-std::optional<bool> Filter::isCache(Directory& directory) const {
+std::optional<bool> Filter::isCache(Source& source, const Handle& handle, Directory& directory) const {
   if (!parameters_.exclude_caches) return false;
   Capture capture;
-  return isCache(directory, capture);
+  return isCache(source, handle, directory, capture);
 }
 
-std::optional<bool> Filter::isCache(Directory& directory, Capture& capture) const {
+std::optional<bool> Filter::isCache(Source& source, const Handle& handle, Directory& directory,
+                                    Capture& capture) const {
   DirectoryEntry tag{Bytes(kCacheTagName)};
-  Handle handle;
-  Outcome outcome = directory.lookUp(tag.name, handle, tag.type);
-  tag.id = handle.id;
+  Handle found;
+  Outcome outcome = directory.lookUp(tag.name, found, tag.type);
+  tag.id = found.id;
   if (outcome.ok() && tag.type == FileType::kRegular) {
     outcome = directory.capture(tag, {.read_limit = kLargestCacheTag}, capture);
   }
-  capture.handle = std::move(handle);
+  capture.handle = std::move(found);
   if (!outcome.ok() && !outcome.gone()) return std::nullopt;
-  return capture.contents && isCacheTag(capture.contents->bytes);
+  if (!capture.contents || !isCacheTag(capture.contents->bytes)) return false;
+  if (capture.attributes.uid == 0) return true;
+  Capture own;
+  if (!source.capture(handle, FileType::kDirectory, {}, own).ok()) return std::nullopt;
+  return own.attributes.uid == capture.attributes.uid;
 }
 
 std::optional<size_t> Filter::match(const Node& parent, ByteView name, FileType type, ObjectId id) const {

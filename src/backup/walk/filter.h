@@ -15,11 +15,14 @@ class Filter {
   // The state of the directory at `path`.
   Bytes stateAt(ByteView path) const;
   // Whether the directory's entries are left out, but for its tag. Nothing if that cannot be read.
-  std::optional<bool> isCache(Directory& directory) const;
+  // A tag counts only if it belongs to root or to the directory's owner, or anyone could hide what others keep in a
+  // directory that all may write to.
+  std::optional<bool> isCache(Source& source, const Handle& handle, Directory& directory) const;
   // The same, which also gives the tag's handle and version.
-  std::optional<bool> isCache(Directory& directory, Capture& capture) const;
+  std::optional<bool> isCache(Source& source, const Handle& handle, Directory& directory, Capture& capture) const;
   // The index in ruleNames() of the rule that leaves the entry out. `id` may be zero.
   std::optional<size_t> match(const Node& parent, ByteView name, FileType type, ObjectId id) const;
+  bool isCacheRule(size_t rule) const { return rule == parameters_.excludes.size(); }
   std::vector<Bytes> ruleNames() const;
 
  private:

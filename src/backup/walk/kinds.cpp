@@ -8,13 +8,11 @@ namespace sheaf {
 namespace {
 
 void runRoot(Walk& walk, const RootTask& task, Step& step) {
-  const Node root{walk.source.info().root, task.way, walk.filter.rules().rootState()};
-  if (task.give_up) return putUnlisted(step, root.handle.id, EAGAIN);
+  const Node root{walk.source.info().root, task.policy, walk.filter.rules().rootState()};
   Capture capture;
   const Outcome outcome = walk.source.capture(root.handle, FileType::kDirectory, {}, capture);
   if (outcome.gone()) fail(Fault::kNotFound, "the source's root is gone");
   const std::optional<Previous> previous = walk.previous(root.handle.id);
-  if (task.way == Way::kRelist) return relistDirectory(walk, root, capture, previous->record, step);
   takeObject(walk, {root, FileType::kDirectory}, outcome, capture, previous, step);
 }
 
@@ -25,18 +23,18 @@ void salvageRange(Walk& /*walk*/, const RangeTask& range, Step& step) { spoilAtt
 }  // namespace
 
 void addWalkTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(BackupTask::kRoot, walk, runRoot);
-  kinds.add(BackupTask::kList, walk, runListing, salvageListing);
-  kinds.add(BackupTask::kBatch, walk, runBatch, salvageBatch);
-  kinds.add(BackupTask::kFile, walk, runFile, salvageFile);
-  kinds.add(BackupTask::kRange, walk, runRange, salvageRange);
-  kinds.add(BackupTask::kDeferred, walk, runDeferred);
-  kinds.add(BackupTask::kCompare, walk, runCompare);
-  kinds.add(BackupTask::kRemoveNames, walk, runRemoveNames);
-  kinds.add(BackupTask::kSweep, walk, runSweep, salvageSweep);
-  kinds.add(BackupTask::kFindUnlisted, walk, runFindUnlisted);
-  kinds.add(BackupTask::kSweepBelow, walk, runSweepBelow);
-  kinds.add(BackupTask::kRound, walk, runRound);
+  kinds.add(WalkTask::kRoot, walk, runRoot);
+  kinds.add(WalkTask::kList, walk, runListing, salvageListing);
+  kinds.add(WalkTask::kBatch, walk, runBatch, salvageBatch);
+  kinds.add(WalkTask::kFile, walk, runFile, salvageFile);
+  kinds.add(WalkTask::kRange, walk, runRange, salvageRange);
+  kinds.add(WalkTask::kDeferred, walk, runDeferred);
+  kinds.add(WalkTask::kCompare, walk, runCompare);
+  kinds.add(WalkTask::kRemoveNames, walk, runRemoveNames);
+  kinds.add(WalkTask::kById, walk, runById, salvageById);
+  kinds.add(WalkTask::kFindUnlisted, walk, runFindUnlisted);
+  kinds.add(WalkTask::kBelowUnlisted, walk, runBelowUnlisted);
+  kinds.add(WalkTask::kRound, walk, runRound);
 }
 
 }  // namespace sheaf

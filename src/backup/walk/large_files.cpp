@@ -11,7 +11,7 @@ constexpr uint64_t kFanOut = 16;
 constexpr uint64_t kChunksPerCopy = 8192;
 
 TableReader& previousTable(Walk& walk, const RangeTask& task) {
-  return task.previous_is_spare ? walk.spare : walk.catalog.objects;
+  return task.previous_is_detached ? walk.table(kReusableTable) : walk.catalog.objects;
 }
 
 std::optional<Chunk> findChunk(TableReader& table, const RangeTask& task, uint64_t attempt) {
@@ -38,7 +38,7 @@ void copyChunks(Walk& walk, RangeTask task, Step& step) {
 
 void spawnRanges(Walk& walk, const RangeTask& task, Step& step) {
   const uint32_t weight = walk.weighBytes(kChunkBytes);
-  if (task.action == RangeTask::kCopy) return step.spawn(makeTask(BackupTask::kRange, task, weight));
+  if (task.action == RangeTask::kCopy) return step.spawn(makeTask(WalkTask::kRange, task, weight));
   if (task.from >= task.to) return;
   const uint64_t chunks = (task.to - task.from - 1) / kChunkBytes + 1;
   const uint64_t parts = std::min(chunks, kFanOut);
@@ -46,7 +46,7 @@ void spawnRanges(Walk& walk, const RangeTask& task, Step& step) {
   RangeTask part = task;
   for (uint64_t index = parts; index-- > 0; part.to = part.from) {
     part.from = task.from + chunks * index / parts * kChunkBytes;
-    step.spawn(makeTask(BackupTask::kRange, part, weight));
+    step.spawn(makeTask(WalkTask::kRange, part, weight));
   }
 }
 

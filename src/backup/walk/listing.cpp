@@ -2,9 +2,9 @@
 
 #include <cmath>
 
-#include "backup/catchup/catch_up.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/rounds.h"
+#include "backup/walk/sightings.h"
 
 namespace sheaf {
 namespace {
@@ -49,13 +49,18 @@ class Listing {
     if (left_alone_) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
       // Other ranges will have put names in the catalog by then.
-      if (way() == Way::kFresh) task_.directory.way = Way::kCompare;
-      if (way() == Way::kNew) task_.directory.way = Way::kUnknown;
+      if (policy().catalog_empty) task_.directory.policy = policy() == kFirstWalk ? kRescan : kAddUnknown;
       return deferStream(task_.directory, step_);
     }
     if (outcome.gone()) {
-      slipAway(walk_, task_.directory, step_);
+      loseListing(walk_, task_.directory, outcome, step_);
       entries_.clear();
+      // A pass has the names from a listing that was better than this one.
+      shows_all_ = policy().replace_names;
+    } else if (outcome.code == Outcome::kHidden) {
+      putNote(step_, {.reason = Note::kHidden, .id = id_});
+      keepUnseenEntries(id_, step_);
+      shows_all_ = false;
     } else if (!outcome.ok()) {
       failure_ = outcome;
     }
@@ -64,15 +69,17 @@ class Listing {
 
  private:
   bool isWhole() const { return task_.part != ListTask::kRange && task_.part != ListTask::kRemainder; }
-  Way way() const { return task_.directory.way; }
+  const Policy& policy() const { return task_.directory.policy; }
   // Only a directory's whole listing shows which names it has lost.
-  bool wantsWhole() const { return isRescan(way()) && !task_.spill; }
+  bool wantsWhole() const { return policy().remove_missing && !task_.spill; }
 
   Outcome read() {
     if (isWhole()) {
-      const std::optional<bool> cache = walk_.filter.isCache(*directory_);
+      const std::optional<bool> cache = walk_.filter.isCache(walk_.source, task_.directory.handle, *directory_);
       if (!cache && walk_.state.logged) carryPlace(step_, {id_, Bytes(kCacheTagName)});
       task_.directory.cache = cache.value_or(false);
+      // The catch-up must ask whether the tag was there at its instant.
+      if (task_.directory.cache && walk_.state.in("catch-up")) step_.put(kMovedDirectories, idKey(id_), {});
     }
     size_t most = task_.part == ListTask::kRange ? pageFor(task_.expected) : isWhole() ? kFirstPage : kPage;
     for (int restarts = 0;; most = kPage) {
@@ -89,8 +96,7 @@ class Listing {
       } else if (!outcome.ok()) {
         return outcome;
       }
-      left_alone_ = task_.part == ListTask::kWhole && std::exchange(first_page_, false) &&
-                    !takeOnListing(walk_, task_, page, step_);
+      if (task_.part == ListTask::kWhole && cookie_ == 0) left_alone_ = !takeOnListing(walk_, task_, page, step_);
       if (left_alone_) return {};
       cookies_ = directory_->cookies();
       if (task_.part == ListTask::kRange && cookies_.kind != Cookies::kComputed) return {Outcome::kStaleCookie};
@@ -173,9 +179,9 @@ class Listing {
 
   // Whether this listing writes listed ranges. One that replaces others first erases theirs.
   bool claimRanges() {
-    if (startsEmpty(way()) || !isWhole()) return true;
+    if (policy().catalog_empty || !isWhole()) return true;
     // A pass takes no names away, so it cannot make up for a listing that failed.
-    if (way() == Way::kRelist) return !walk_.catalog.fullyListed(id_);
+    if (!policy().replace_names) return !walk_.catalog.fullyListed(id_);
     const bool alone = !task_.spill && !remainder_ && task_.to == kLastCookie;
     if (alone && walk_.catalog.fullyListed(id_)) return false;
     for (Cursor rows = walk_.catalog.objects.scan(partRange(id_, ObjectPart::kListed)); rows.row(); rows.next()) {
@@ -196,13 +202,13 @@ class Listing {
       spawnListing(walk_, *remainder_, step_);
     }
     if (isWhole())
-      walk_.directory_entries += (std::min<double>(entries_.size(), kBatchLanes) - walk_.directory_entries) / 32;
+      walk_.directory_entries += (std::min<double>(entries_.size(), kBatchConcurrency) - walk_.directory_entries) / 32;
     BatchTask batch{task_.directory};
     if (task_.spill) {
       deferCompare(task_.directory, step_);
       for (const DirectoryEntry& entry : entries_) step_.put(kSeenTable, nameKey(id_, entry.name), seenValue(entry));
     } else {
-      const NamesTask names{task_.directory, prefixRange(idKey(id_)), !failure_};
+      const NamesTask names{task_.directory, prefixRange(idKey(id_)), shows_all_ && !failure_};
       batch.entries = joinNames(walk_, names, std::move(entries_), step_);
     }
     if (task_.apart || remainder_ || batch.entries.size() > 2 * kBatchEntries) {
@@ -219,7 +225,9 @@ class Listing {
     takeEntries(walk_, *directory_, std::move(batch), step_);
   }
 
-  static Bytes seenValue(const DirectoryEntry& entry) { return encodeName({entry.id, entry.type}); }
+  static Bytes seenValue(const DirectoryEntry& entry) {
+    return encode(DirectoryEntry{{}, entry.type, entry.id, 0, entry.number});
+  }
 
   Walk& walk_;
   ListTask task_;
@@ -230,7 +238,7 @@ class Listing {
   Cookies cookies_;
   std::vector<DirectoryEntry> entries_;
   size_t bytes_ = 0;
-  bool first_page_ = true;
+  bool shows_all_ = true;  // unless it fails, a name that it lacks is gone
   bool left_alone_ = false;
   std::optional<Outcome> failure_;
   std::optional<ListTask> remainder_;
@@ -244,8 +252,9 @@ void spawnListing(Walk& walk, const ListTask& task, Step& step) {
   // A directory's task spends about half of its time listing, with one request in flight.
   const auto usual = static_cast<size_t>(1 + walk.directory_entries / 2);
   const bool large = task.part == ListTask::kRange || task.part == ListTask::kRemainder;
-  const uint32_t weight = large ? walk.weighEntries(kBatchLanes, kBatchEntries) : walk.weighEntries(usual, 2 * usual);
-  step.spawn(makeTask(BackupTask::kList, task, weight));
+  const uint32_t weight =
+      large ? walk.weighEntries(kBatchConcurrency, kBatchEntries) : walk.weighEntries(usual, 2 * usual);
+  step.spawn(makeTask(WalkTask::kList, task, weight));
 }
 
 void salvageListing(Walk& walk, ListTask task, Step& step) {

@@ -3,22 +3,22 @@
 namespace sheaf {
 namespace {
 
-bool sweeps(const Planner& run) {
-  return run.state.base && canSweep(run.context.source.info(), run.context.parameters);
+bool goesById(const Planner& run) {
+  return run.state.base && canRescanById(run.context.source.info(), run.context.parameters);
 }
 
 }  // namespace
 
 void planWalk(Planner& run) {
+  run.state.has_more_rights =
+      run.context.source.info().trust.all_xattrs && !run.context.base(run.state).facts.trust.all_xattrs;
   if (run.state.logged && !run.state.base) run.state.rounds.pace = RoundsState::kLevelByLevel;
-  if (sweeps(run)) return planSweep(run.cache, run.stage, run.width);
-  run.stage.tasks.push_back(makeTask(BackupTask::kRoot, RootTask{run.state.firstWalk() ? Way::kFresh : Way::kCompare}));
+  if (goesById(run)) return planRescanById(run);
+  run.stage.tasks.push_back(makeTask(WalkTask::kRoot, RootTask{run.state.firstWalk() ? kFirstWalk : kRescan}));
 }
 
 bool leftSubtreesUnseen(Planner& run) {
-  return run.state.mode == BackupMode::kRescan && run.state.logged && !sweeps(run) && run.has(kUnlistedTable);
+  return run.state.mode == BackupMode::kRescan && run.state.logged && !goesById(run) && run.has(kUnlistedTable);
 }
-
-void planSweepBelowUnlisted(Planner& run) { planSweepBelowUnlisted(run.cache, run.stage, run.width); }
 
 }  // namespace sheaf

@@ -11,9 +11,9 @@ namespace sheaf {
 // A full run or a rescan.
 void planWalk(Planner& run);
 // The catch-up takes whatever the catalog has for current, wherever it turns up. So after a rescan that went down the
-// tree, a sweep visits what lies below the directories that it could not list.
+// tree, what lies below the directories that it could not list is visited by id.
 bool leftSubtreesUnseen(Planner& run);
-void planSweepBelowUnlisted(Planner& run);
+void planBelowUnlisted(Planner& run);
 
 void addWalkTasks(TaskKinds& kinds, Walk& walk);
 

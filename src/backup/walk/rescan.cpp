@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "backup/walk/walk.h"
+#include "backup/walk/write.h"
 #include "engine/partition.h"
 
 namespace sheaf {
@@ -19,26 +19,26 @@ std::vector<Entry> joinNames(Walk& walk, const NamesTask& task, std::vector<Dire
   std::vector<Entry> entries;
   entries.reserve(listed.size());
   for (DirectoryEntry& entry : listed) entries.push_back({std::move(entry)});
-  if (startsEmpty(task.directory.way)) return entries;
+  if (task.directory.policy.catalog_empty) return entries;
 
   const auto name = [](const Entry& entry) { return ByteView(entry.listed.name); };
   std::ranges::sort(entries, {}, name);
   entries.erase(std::ranges::unique(entries, {}, name).begin(), entries.end());
 
   const ObjectId id = task.directory.handle.id;
-  const bool removes = task.complete && isRescan(task.directory.way);
+  const bool removes = task.complete && task.directory.policy.remove_missing;
   Cursor rows = walk.catalog.names.scan(task.range);
   size_t removals = 0;
   // Moves the cursor up to `key`; an empty one is the end.
   const auto advance = [&](const Bytes& key) {
     const auto before = [&] { return rows.row() && (key.empty() || rows.row()->key < key); };
     for (; removes && removals < kMostRemovals && before(); rows.next(), ++removals) {
-      removeName(parseNameKey(rows.row()->key), decodeName(rows.row()->value), step);
+      removeName(task.directory.policy, parseNameKey(rows.row()->key), decodeName(rows.row()->value), step);
     }
     if (!before()) return;
     if (removes) {
       const NamesTask rest{task.directory, {Bytes(rows.row()->key), key.empty() ? task.range.to : key}};
-      step.spawn(makeTask(BackupTask::kRemoveNames, rest));
+      step.spawn(makeTask(WalkTask::kRemoveNames, rest));
     }
     if (!key.empty()) rows.seek(key);
   };
@@ -50,7 +50,7 @@ std::vector<Entry> joinNames(Walk& walk, const NamesTask& task, std::vector<Dire
     rows.next();
   }
   advance({});
-  if (task.directory.way != Way::kSweep) return entries;
+  if (task.directory.policy != kRescanById) return entries;
   std::erase_if(entries, [&](const Entry& entry) {
     const DirectoryEntry& now = entry.listed;
     return entry.held == NameRow{now.id, now.type} && !walk.filter.match(task.directory, now.name, now.type, now.id);
@@ -63,24 +63,18 @@ void runRemoveNames(Walk& walk, NamesTask task, Step& step) {
   joinNames(walk, task, {}, step);
 }
 
-bool spawnNameRanges(Walk& walk, TableReader& table, BackupTask kind, NamesTask task, uint64_t rows, Step& step) {
-  constexpr size_t kMostParts = 256;
-  const std::vector<KeyRange> parts = table.divide(task.range, rows, kMostParts, 0);
-  if (parts.size() < 2) return false;
-  for (const KeyRange& part : parts) {
-    task.range = part;
-    step.spawn(makeTask(kind, task, walk.weighRequests(kBatchLanes)));
-  }
-  return true;
+bool spawnNameRanges(Walk& walk, TableReader& table, AnyKind kind, const NamesTask& task, uint64_t rows, Step& step) {
+  const auto state = [&](const KeyRange& part) { return encode(NamesTask{task.directory, part, task.complete}); };
+  const uint32_t weight = walk.weighRequests(kBatchConcurrency);
+  return spawnPartitions(table, task.range, {.kind = kind, .rows = rows, .weight = weight, .state = state}, step);
 }
 
 void runCompare(Walk& walk, const NamesTask& task, Step& step) {
-  if (spawnNameRanges(walk, walk.seen, BackupTask::kCompare, task, kCompareEntries, step)) return;
+  if (spawnNameRanges(walk, walk.table(inputOf(kSeenTable)), WalkTask::kCompare, task, kCompareEntries, step)) return;
   const Budget::Lease memory = walk.large_listings.take();
   std::vector<DirectoryEntry> listed;
-  for (Cursor rows = walk.seen.scan(task.range); rows.row(); rows.next()) {
-    const NameRow row = decodeName(rows.row()->value);
-    listed.push_back({parseNameKey(rows.row()->key).name, row.type, row.id});
+  for (Cursor rows = walk.table(inputOf(kSeenTable)).scan(task.range); rows.row(); rows.next()) {
+    listed.emplace_back(decode<DirectoryEntry>(rows.row()->value)).name = parseNameKey(rows.row()->key).name;
   }
   spawnBatches(walk, task.directory, joinNames(walk, task, std::move(listed), step), nullptr, step);
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "backup/catchup/logs.h"
 #include "engine/partition.h"
 
 namespace sheaf {
@@ -12,16 +11,16 @@ namespace {
 constexpr int64_t kClockSlackSeconds = 3;
 // Each round gets at least one level deeper. After so many, the rest is walked at the risk of repeats.
 constexpr uint32_t kMostRounds = 48;
-constexpr uint32_t kMostSpreadingRounds = 10;
+constexpr uint32_t kMostLevels = 10;
 // What a walk misses grows with its length and with the size of the subtrees that wait. A short one
 // would lose more by another round.
-constexpr uint64_t kSpreadEnough = 5000;  // directories
-constexpr uint64_t kSpreadEnoughForLong = 50'000;
+constexpr uint64_t kWideEnough = 5000;  // directories
+constexpr uint64_t kWideEnoughForLong = 50'000;
 constexpr int64_t kShortWalkSeconds = 30;
 constexpr uint64_t kTellingLevel = 1000;
 constexpr uint64_t kRowsPerTask = 64;
 
-Partitioning partitioning(size_t width) { return {BackupTask::kRound, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
+Partitioning partitioning(size_t width) { return {WalkTask::kRound, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
 
 bool changedSince(const ListTask& task, Time time) {
   return task.changed && *task.changed >= time.seconds - kClockSlackSeconds;
@@ -44,32 +43,34 @@ bool shouldWait(const Walk& walk, const ListTask& task, const DirectoryPage& fir
   return task.changed || (state.rounds.count > 0 && first.resume && 2 * subdirectories(first) < first.entries.size());
 }
 
-RoundsState::Pace choosePace(Planner& run) {
+RoundsState::Pace choosePace(Planner& run, const std::function<bool()>& source_is_changing) {
   const RoundsState& state = run.state.rounds;
   const uint64_t rows = rowCount(tableOf(run.stage.tables, inputOf(kNextRoundTable)));
   const uint64_t met = counter(run.stage.counters, "directories") - state.directories_met;
   // Where many of a level are leaves, the subtrees that are left are small.
   const bool near_leaves = met == 0 || (met >= kTellingLevel && 4 * rows < 3 * met);
-  const bool worth_it = state.pace == RoundsState::kLevelByLevel && !near_leaves && rows < kSpreadEnoughForLong &&
-                        state.count < kMostSpreadingRounds && logsHaveGrown(run.context, run.state);
+  const bool worth_it = state.pace == RoundsState::kLevelByLevel && !near_leaves && rows < kWideEnoughForLong &&
+                        state.count < kMostLevels && source_is_changing();
   if (!worth_it) return RoundsState::kChangedOnly;
-  return rows < kSpreadEnough ? RoundsState::kLevelByLevel : RoundsState::kOneLevelIfLong;
+  return rows < kWideEnough ? RoundsState::kLevelByLevel : RoundsState::kOneLevelIfLong;
 }
 
 }  // namespace
 
 bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first, Step& step) {
-  const Way way = task.directory.way;
+  const Policy& policy = task.directory.policy;
   // The catch-up compares a directory only for a reason of its own, which another task may not have had.
-  const bool may_repeat = way == Way::kCompare ? walk.state.in("walk") : way == Way::kFresh || isCatchUp(way);
+  const bool may_repeat = policy == kRescan ? walk.state.in("walk") : policy != kRescanById;
   if (!walk.state.logged || !may_repeat) return true;
   // Reading such a one twice costs less than a round would.
   const bool small_leaf = !first.resume && subdirectories(first) == 0;
   // The catch-up must know even of these: listing one again in a later round could take names away.
-  if (small_leaf && !isCatchUp(way)) return true;
+  if (small_leaf && policy.enter_known) return true;
   const Bytes key = idKey(task.directory.handle.id);
   if (!small_leaf) {
-    if (changedSince(task, walk.state.walk_began) && (walk.put_off.get(key) || walk.entered.get(key))) return false;
+    if (changedSince(task, walk.state.walk_began) &&
+        (walk.table(inputOf(kNextRoundTable)).get(key) || walk.table(kEnteredTable).get(key)))
+      return false;
     if (shouldWait(walk, task, first)) {
       step.put(kNextRoundTable, key, encode(task.directory));
       return false;
@@ -79,8 +80,9 @@ bool takeOnListing(Walk& walk, const ListTask& task, const DirectoryPage& first,
   return true;
 }
 
-void planRound(Planner& run) {
-  run.state.rounds = {choosePace(run), run.state.rounds.count + 1, counter(run.stage.counters, "directories")};
+void planRound(Planner& run, const std::function<bool()>& source_is_changing) {
+  run.state.rounds = {choosePace(run, source_is_changing), run.state.rounds.count + 1,
+                      counter(run.stage.counters, "directories")};
   run.partition(inputOf(kNextRoundTable), partitioning(run.width));
 }
 
@@ -90,9 +92,10 @@ void endRounds(Planner& run) {
 }
 
 void runRound(Walk& walk, const KeyRange& range, Step& step) {
-  if (spawnPartitions(walk.put_off, range, partitioning(walk.source.info().width), step)) return;
-  Cursor entered = walk.entered.scan(range);
-  for (Cursor rows = walk.put_off.scan(range); rows.row(); rows.next()) {
+  if (spawnPartitions(walk.table(inputOf(kNextRoundTable)), range, partitioning(walk.source.info().width), step))
+    return;
+  Cursor entered = walk.table(kEnteredTable).scan(range);
+  for (Cursor rows = walk.table(inputOf(kNextRoundTable)).scan(range); rows.row(); rows.next()) {
     entered.seek(rows.row()->key);
     if (entered.row() && entered.row()->key == rows.row()->key) continue;
     spawnListing(walk, {decode<Node>(rows.row()->value)}, step);

@@ -3,13 +3,14 @@
 // The states of the walk's tasks.
 
 #include "backup/state.h"
+#include "backup/walk/policy.h"
 #include "source/source.h"
 
 namespace sheaf {
 
 constexpr uint64_t kLastCookie = UINT64_MAX;
 
-enum class BackupTask : uint8_t {
+enum class WalkTask : uint8_t {
   kRoot,
   kList,
   kBatch,
@@ -18,44 +19,39 @@ enum class BackupTask : uint8_t {
   kDeferred,
   kCompare,
   kRemoveNames,
-  kDescend,
-  kRecheck,
-  kSweep,
+  kRevisit,
+  kById,
   kRound,
   kFindUnlisted,
-  kSweepBelow,
+  kBelowUnlisted,
 };
-
-// How a walk treats what the catalog already holds.
-enum class Way : uint8_t {
-  kFresh,    // the catalog is empty
-  kCompare,  // a rescan: make the catalog match, reading and writing only what changed
-  kSweep,    // the same, but catalogued objects only get their names: sweep.cpp visits them
-  kUnknown,  // the catch-up: give names, but pass over known objects
-  kRelist,   // a pass of listing again: add what the walk missed, and take nothing away
-  kNew,      // as kUnknown, where the catalog has nothing: only what may have moved there is looked up
-};
-
-// Whether it is taken for granted that the catalog has no rows for a directory, or for a file's task.
-inline bool startsEmpty(Way way) { return way == Way::kFresh || way == Way::kNew; }
-inline bool isCatchUp(Way way) { return way == Way::kUnknown || way == Way::kNew; }
-
-// Whether names that a listing lacks are removed.
-inline bool isRescan(Way way) { return way == Way::kCompare || way == Way::kSweep; }
+constexpr uint8_t kFirstRelistKind = 32;
 
 // An object to visit, and what a walk below it needs.
 struct Node {
   Handle handle;
-  Way way = Way::kFresh;
-  Bytes rules;          // of a directory: its state in the exclude rules
-  bool cache = false;   // of a directory that is being listed: it holds a cache tag
-  bool walked = false;  // of a directory in a pass: an earlier listing was taken in whole
-  bool filled = false;  // of a kNew directory: it has gained entries lately
+  Policy policy;
+  // The rest is for directories.
+  Bytes rules;                 // its state in the exclude rules
+  bool cache = false;          // once it is being listed: it holds a cache tag
+  bool listed_before = false;  // in a pass: an earlier listing was taken in whole
+  bool distrusted = false;     // in a pass with no ids: the directory above it has changed
+  bool filled = false;         // under kAddNew: it has gained entries lately
+};
+
+// The last record of an object.
+struct Previous {
+  ObjectRecord record;
+  ObjectId id;
+  bool detached = false;         // from kReusableTable: the catalog does not have it
+  bool damaged = false;          // its contents must not be used again
+  bool contents_valid = false;   // they are the file's for as long as the version is equal
+  bool attributes_valid = true;  // false if it was captured with fewer rights than this run has
+  bool listed = false;           // a directory that is known to be fully listed
 };
 
 struct RootTask {
-  Way way = Way::kFresh;
-  bool give_up = false;  // the passes have run out: only record that
+  Policy policy;
 };
 
 struct ListTask {
@@ -81,6 +77,7 @@ struct ListTask {
 struct Entry {
   DirectoryEntry listed;
   std::optional<NameRow> held;  // what the catalog has under that name
+  bool shown = true;            // false if the name is remembered, and no listing gave it
 
   // The object that it probably is.
   ObjectId guess() const { return listed.id || !held ? listed.id : held->id; }
@@ -98,11 +95,10 @@ struct BatchTask {
 struct FileTask {
   Node node;
   FileType type = FileType::kUnknown;
-  ObjectId parent;  // zero if unknown
   uint64_t size = 0;
   uint32_t tries = 0;                 // that have failed
   bool alone = false;                 // no other task of this stage reads it, whatever its links
-  bool changed = false;               // it was found busy, so it is none of the untouched files that a run must have
+  bool counts = false;                // as a saved file, once its record is written
   std::optional<ObjectRecord> known;  // its record in this stage's catalog, which spares the lookup
 };
 
@@ -116,7 +112,7 @@ struct RangeTask {
   uint64_t from = 0;
   uint64_t to = 0;
   std::optional<uint64_t> previous;  // the attempt whose chunks may serve
-  bool previous_is_spare = false;
+  bool previous_is_detached = false;
 };
 
 // Some names of one directory.

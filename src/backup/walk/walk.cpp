@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "backup/catchup/marks.h"
-
 namespace sheaf {
 namespace {
 
@@ -16,36 +14,39 @@ constexpr int64_t kClockSlackSeconds = 30;
 Walk::Walk(BackupContext& context, const Stage& stage, const BackupState& state, ObjectSink& sink)
     : source(context.source),
       sealer(context.services.sealer),
+      cache(context.services.cache),
       sink(sink),
       state(state),
+      tables(stage.tables),
+      relists(!state.logged && !source.info().trust.frozen()),
       filter(context.parameters),
-      catalog(context.services.cache, stage.tables, source.info().root.id),
-      spare(context.services.cache, tableOf(stage.tables, kReusableTable)),
-      damaged(context.services.cache, tableOf(stage.tables, kDamagedTable)),
-      relist(context.services.cache, tableOf(stage.tables, kRelistTable)),
-      pending(context.services.cache, tableOf(stage.tables, inputOf(kDeferredTable))),
-      seen(context.services.cache, tableOf(stage.tables, inputOf(kSeenTable))),
-      put_off(context.services.cache, tableOf(stage.tables, inputOf(kNextRoundTable))),
-      entered(context.services.cache, tableOf(stage.tables, kEnteredTable)),
-      unlisted(context.services.cache, tableOf(stage.tables, kUnlistedTable)),
+      catalog(cache, tables, source.info().root.id),
       contents(sealer, sink),
       requests(source.info().width),
-      has_spare_(hasRows(stage.tables, kReusableTable)),
-      has_damage_(hasRows(stage.tables, kDamagedTable)),
-      arrivals_(context.services.cache, tableOf(stage.tables, kArrivals)),
+      context_(context),
       known_until_((state.base ? state.base->started : state.walk_began).seconds - kClockSlackSeconds) {}
+
+TableReader& Walk::table(TableId id) {
+  const auto found = readers_.find(id);
+  return found != readers_.end() ? found->second : readers_.try_emplace(id, cache, tableOf(tables, id)).first->second;
+}
+
+CatalogView& Walk::base() {
+  const Snapshot& snapshot = context_.base(state);
+  return base_ ? *base_ : base_.emplace(cache, snapshot.tables, snapshot.root);
+}
 
 std::optional<Previous> Walk::previous(ObjectId id) {
   std::optional<ObjectRecord> record = catalog.record(id);
-  return record ? asPrevious(id, std::move(*record)) : spareOf(id);
+  return record ? asPrevious(id, std::move(*record)) : detachedRecord(id);
 }
 
 void Walk::takeForNew(Node& node, const Attributes& attributes) const {
-  node.way = has_spare_ ? Way::kUnknown : Way::kNew;
+  node.policy = has_reusable_ ? kAddUnknown : kAddNew;
   node.filled = attributes.mtime.seconds >= known_until_;
 }
 
-std::optional<FileType> Walk::surelyKnown(ObjectId id) { return arrivedKnown(arrivals_, id); }
+std::optional<FileType> Walk::surelyKnown(ObjectId id) { return arrivedKnown(table(kArrivals), id); }
 
 bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {
   const bool directory = attributes.type == FileType::kDirectory;
@@ -55,19 +56,26 @@ bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {
   // The records of a late move have not been read yet.
   const bool late = attributes.ctime.seconds >= state.catch_up_began.seconds - kClockSlackSeconds;
   if (late || (!directory && attributes.links > 1)) return true;
-  return attributes.ctime.seconds >= known_until_ && arrivedKnown(arrivals_, id).has_value();
+  return attributes.ctime.seconds >= known_until_ && arrivedKnown(table(kArrivals), id).has_value();
 }
 
-Previous Walk::asPrevious(ObjectId id, ObjectRecord record, bool is_spare) {
-  const bool is_damaged = has_damage_ && damaged.get(idKey(id));
+Previous Walk::asPrevious(ObjectId id, ObjectRecord record) {
+  const bool damaged = has_damage_ && table(kDamagedTable).get(idKey(id));
   const bool has_contents = record.data == ObjectRecord::kWhole || record.data == ObjectRecord::kChunked;
-  const bool vouches = has_contents && !is_damaged && (record.settled || source.info().trust.exactVersions());
-  return {std::move(record), is_spare, is_damaged, vouches, false, id};
+  const bool valid = has_contents && !damaged && (record.settled || source.info().trust.exactVersions());
+  return {.record = std::move(record),
+          .id = id,
+          .damaged = damaged,
+          .contents_valid = valid,
+          .attributes_valid = !state.has_more_rights};
 }
 
-std::optional<Previous> Walk::spareOf(ObjectId id) {
-  std::optional<ObjectRecord> record = has_spare_ ? findRecord(spare, id) : std::nullopt;
-  return record ? std::optional(asPrevious(id, std::move(*record), true)) : std::nullopt;
+std::optional<Previous> Walk::detachedRecord(ObjectId id) {
+  std::optional<ObjectRecord> record = has_reusable_ ? findRecord(table(kReusableTable), id) : std::nullopt;
+  if (!record) return std::nullopt;
+  Previous previous = asPrevious(id, std::move(*record));
+  previous.detached = true;
+  return previous;
 }
 
 void Walk::noteEntryCost(size_t bytes) {

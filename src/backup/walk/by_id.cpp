@@ -4,8 +4,9 @@
 #include <algorithm>
 #include <random>
 
-#include "backup/walk/walk.h"
-#include "engine/partition.h"
+#include "backup/walk/observe.h"
+#include "backup/walk/plan.h"
+#include "backup/walk/write.h"
 
 namespace sheaf {
 namespace {
@@ -14,24 +15,24 @@ namespace {
 constexpr uint64_t kRowsPerTask = 1024;
 constexpr size_t kMostRecordBytes = 1 * kMiB;
 
-Partitioning sweeping(size_t width) {
-  return {BackupTask::kSweep, kRowsPerTask, kIdBytes, static_cast<uint32_t>(std::min(kBatchLanes, (width + 1) / 2))};
+Partitioning visiting(size_t width) {
+  return {WalkTask::kById, kRowsPerTask, kIdBytes, static_cast<uint32_t>(std::min(kBatchConcurrency, (width + 1) / 2))};
 }
 
-Partitioning finding(size_t width) { return {BackupTask::kFindUnlisted, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
+Partitioning finding(size_t width) { return {WalkTask::kFindUnlisted, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
 
-void spawnSweepBelow(const Walk& walk, const Node& directory, Step& step) {
+void spawnBelow(const Walk& walk, const Node& directory, Step& step) {
   const NamesTask all{directory, prefixRange(idKey(directory.handle.id))};
-  step.spawn(makeTask(BackupTask::kSweepBelow, all, walk.weighRequests(kBatchLanes)));
+  step.spawn(makeTask(WalkTask::kBelowUnlisted, all, walk.weighRequests(kBatchConcurrency)));
 }
 
-size_t sweepObject(Walk& walk, ObjectId id, ByteView stored, Step& step) {
+size_t visitById(Walk& walk, ObjectId id, ByteView stored, Step& step) {
   const std::optional<Previous> previous = walk.asPrevious(id, decodeRecord(stored));
-  FileTask file{{{id}, Way::kSweep}, previous->record.attributes.type};
+  FileTask file{{{id}, kRescanById}, previous->record.attributes.type};
+  file.counts = true;
   Capture capture;
   const Outcome outcome =
       walk.source.capture(file.node.handle, file.type, requestFor(previous, kInlineFileBytes), capture);
-  if (file.type != FileType::kDirectory) step.count("files");
   if (!outcome.gone()) return takeObject(walk, std::move(file), outcome, capture, previous, step);
   if (id == walk.catalog.root) fail(Fault::kNotFound, "the source's root is gone");
   // Its directory may have been listed while it was still there.
@@ -41,27 +42,27 @@ size_t sweepObject(Walk& walk, ObjectId id, ByteView stored, Step& step) {
 
 }  // namespace
 
-bool canSweep(const SourceInfo& source, const BackupParameters& parameters) {
+bool canRescanById(const SourceInfo& source, const BackupParameters& parameters) {
   return source.trust.opensById() && source.lists_ids && !ExcludeRules(parameters.excludes).dependsOnPath();
 }
 
-void planSweep(SegmentCache& cache, Stage& stage, size_t width) {
-  planPartitions(cache, stage.tables[kObjectsTable], sweeping(width), stage.tasks);
+void planRescanById(Planner& run) {
+  run.partition(kObjectsTable, visiting(run.width));
   // Neighbouring ids share a metadata server, and in order they would keep one busy at a time.
-  std::ranges::shuffle(stage.tasks, std::mt19937_64(randomNumber()));
+  std::ranges::shuffle(run.stage.tasks, std::mt19937_64(randomNumber()));
 }
 
-void salvageSweep(Walk& walk, const KeyRange& range, Step& step) {
-  if (spawnPartitions(walk.catalog.objects, range, sweeping(walk.source.info().width), step)) return;
+void salvageById(Walk& walk, const KeyRange& range, Step& step) {
+  if (spawnPartitions(walk.catalog.objects, range, visiting(walk.source.info().width), step)) return;
   for (Cursor rows = walk.catalog.objects.scan(range); rows.row(); rows.next()) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
     if (key.part != ObjectPart::kRecord) continue;
-    spawnFile(walk, {{{key.id}, Way::kSweep}, decodeRecord(rows.row()->value).attributes.type}, step);
+    spawnFile(walk, {{{key.id}, kRescanById}, decodeRecord(rows.row()->value).attributes.type}, step);
   }
 }
 
-void runSweep(Walk& walk, const KeyRange& range, Step& step) {
-  const Partitioning how = sweeping(walk.source.info().width);
+void runById(Walk& walk, const KeyRange& range, Step& step) {
+  const Partitioning how = visiting(walk.source.info().width);
   if (spawnPartitions(walk.catalog.objects, range, how, step)) return;
   std::vector<std::pair<ObjectId, Bytes>> records;
   size_t bytes = 0;
@@ -76,34 +77,32 @@ void runSweep(Walk& walk, const KeyRange& range, Step& step) {
     }
   }
   const size_t done = takeSome(walk, records.size(),
-                               [&](size_t i) { return sweepObject(walk, records[i].first, records[i].second, step); });
+                               [&](size_t i) { return visitById(walk, records[i].first, records[i].second, step); });
   if (done < records.size()) rest = records[done].first;
   if (rest) step.spawn(makeTask(how.kind.value, KeyRange{idKey(*rest), range.to}, how.weight));
 }
 
-void planSweepBelowUnlisted(SegmentCache& cache, Stage& stage, size_t width) {
-  planPartitions(cache, stage.tables[kUnlistedTable], finding(width), stage.tasks);
-}
+void planBelowUnlisted(Planner& run) { run.partition(kUnlistedTable, finding(run.width)); }
 
 void runFindUnlisted(Walk& walk, const KeyRange& range, Step& step) {
-  if (spawnPartitions(walk.unlisted, range, finding(walk.source.info().width), step)) return;
-  for (Cursor rows = walk.unlisted.scan(range); rows.row(); rows.next()) {
+  if (spawnPartitions(walk.table(kUnlistedTable), range, finding(walk.source.info().width), step)) return;
+  for (Cursor rows = walk.table(kUnlistedTable).scan(range); rows.row(); rows.next()) {
     const ObjectId id = keyId(rows.row()->key);
-    spawnSweepBelow(walk, {{id}, Way::kSweep, walk.filter.stateAt(walk.catalog.path(id).value_or(""))}, step);
+    spawnBelow(walk, {{id}, kRescanById, walk.filter.stateAt(walk.catalog.path(id).value_or(""))}, step);
   }
 }
 
-void runSweepBelow(Walk& walk, const NamesTask& task, Step& step) {
-  if (spawnNameRanges(walk, walk.catalog.names, BackupTask::kSweepBelow, task, kRowsPerTask, step)) return;
+void runBelowUnlisted(Walk& walk, const NamesTask& task, Step& step) {
+  if (spawnNameRanges(walk, walk.catalog.names, WalkTask::kBelowUnlisted, task, kRowsPerTask, step)) return;
   for (Cursor rows = walk.catalog.names.scan(task.range); rows.row(); rows.next()) {
     const NameRow row = decodeName(rows.row()->value);
     if (row.excluded) continue;
-    Node node{{row.id}, Way::kSweep};
+    Node node{{row.id}, kRescanById};
     if (row.type == FileType::kDirectory) {
       // With a second name the walk has met it. So the way down has no cycle.
       if (walk.catalog.places(row.id, 2).size() > 1) continue;
       node.rules = walk.filter.rules().descend(task.directory.rules, parseNameKey(rows.row()->key).name);
-      if (!walk.unlisted.get(idKey(row.id))) spawnSweepBelow(walk, node, step);
+      if (!walk.table(kUnlistedTable).get(idKey(row.id))) spawnBelow(walk, node, step);
     }
     spawnFile(walk, {std::move(node), row.type}, step);
   }

@@ -1,0 +1,121 @@
+// A pass comes to every directory that the run has listed, and lists again those that have changed. It opens them by
+// their ids if the source allows, so that no rename can hide one, and otherwise goes down the live tree.
+
+#include <algorithm>
+
+#include "backup/relist/tasks.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kNamesPerTask = 32768;
+
+// For a directory that the run has kept from the last snapshot unseen, and that has now come into view.
+constexpr Policy kPassVisitingAll{
+    .visit_known = true, .enter_known = true, .remove_missing = true, .replace_names = false};
+
+void spawnNames(Walk& walk, RelistTask kind, const Node& directory, Step& step) {
+  step.spawn(makeTask(kind, NamesTask{directory, prefixRange(idKey(directory.handle.id))}, walk.weighRequests(2)));
+}
+
+void listAgain(Walk& walk, Node node, const DirectoryVisit& met, Step& step) {
+  const ObjectId id = node.handle.id;
+  const Bytes owed = lossKey(id, LossRow::kOwedListing);
+  node.listed_before = !walk.has_losses || !walk.table(kLossesTable).get(owed);
+  if (!node.listed_before) step.erase(kLossesTable, owed);
+  // With no ids, another tree may have this path by now, with equal stamps below.
+  node.distrusted = walk.source.info().trust.ids == Trust::Ids::kByPath && id != walk.catalog.root;
+  noteVisit(walk, {node, met.stamp, met.settled}, step);
+  if (walk.state.base) spawnNames(walk, RelistTask::kOldNames, node, step);
+  spawnListing(walk, {std::move(node)}, step);
+}
+
+void revisit(Walk& walk, const DirectoryVisit& met, const std::vector<DirectoryVisit>& visits, Step& step) {
+  const ObjectId id = met.node.handle.id;
+  // It stays where it was first met, so the exclude rules of that place go on applying.
+  Node node{met.node.handle, kPass, visits.back().node.rules};
+  const Note still_changing{.reason = Note::kStillChanging, .id = id};
+  const auto proves = [&](const DirectoryVisit& visit) { return visit.settled && visit.stamp == met.stamp; };
+  if (met.node.distrusted || !std::ranges::all_of(visits, proves)) {
+    // One that lost its name within the walk has been dropped, and is new if it is met again.
+    if (!walk.catalog.record(id)) return;
+    const auto differs = [&](const DirectoryVisit& visit) { return visit.stamp && visit.stamp != met.stamp; };
+    if (std::ranges::any_of(visits, differs)) putNote(step, still_changing);
+    for (const DirectoryVisit& visit : visits) step.erase(kVisitsTable, visitKey(visit));
+    return listAgain(walk, std::move(node), met, step);
+  }
+  noteCaught(walk, id, step);
+  if (!visits.back().node.policy.replace_names) step.erase(kNotesTable, noteKey(still_changing));
+  if (walk.source.info().trust.opensById()) return;
+  node.listed_before = true;
+  if (visits.back().node.handle.hint != node.handle.hint) {
+    const DirectoryVisit moved{.node = node, .stamp = met.stamp, .settled = true};
+    step.put(kVisitsTable, visitKey(moved), encode(moved));
+  }
+  spawnNames(walk, RelistTask::kDescend, node, step);
+}
+
+std::optional<DirectoryVisit> meet(Walk& walk, const Handle& handle) {
+  Capture capture;
+  const Outcome outcome = walk.source.capture(handle, FileType::kDirectory, {}, capture);
+  if (!outcome.ok()) return std::nullopt;
+  return visitOf({handle}, capture);
+}
+
+// Looks up those names of `table` for which `select` gives an entry.
+void lookUpNames(Walk& walk, TableReader& table, RelistTask kind, const NamesTask& task, Step& step,
+                 const std::function<std::optional<Entry>(const Row&)>& select) {
+  std::vector<Entry> entries;
+  uint64_t read = 0;
+  for (Cursor rows = table.scan(task.range); rows.row(); rows.next()) {
+    if (++read > kNamesPerTask || entries.size() == kBatchEntries) {
+      const NamesTask rest{task.directory, {Bytes(rows.row()->key), task.range.to}};
+      if (!spawnNameRanges(walk, table, kind, rest, kNamesPerTask, step)) {
+        step.spawn(makeTask(kind, rest, walk.weighRequests(kBatchConcurrency)));
+      }
+      break;
+    }
+    if (std::optional<Entry> entry = select(*rows.row())) entries.push_back(std::move(*entry));
+  }
+  if (!entries.empty()) runBatch(walk, {task.directory, std::move(entries)}, step);
+}
+
+}  // namespace
+
+void runPassRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
+  if (const auto met = meet(walk, walk.source.info().root)) runRevisit(walk, *met, step);
+}
+
+void runPassById(Walk& walk, const KeyRange& range, Step& step) {
+  forEachId(walk, walk.table(kVisitsTable), RelistTask::kById, range, step, [&](ObjectId, auto rows) {
+    std::vector<DirectoryVisit> visits;
+    for (const OwnedRow& row : rows) visits.push_back(decode<DirectoryVisit>(row.value));
+    if (const auto met = meet(walk, visits.back().node.handle)) revisit(walk, *met, visits, step);
+  });
+}
+
+void runRevisit(Walk& walk, const DirectoryVisit& task, Step& step) {
+  const std::vector<DirectoryVisit> visits = visitsOf(walk, task.node.handle.id);
+  if (visits.empty()) return listAgain(walk, {task.node.handle, kPassVisitingAll, task.node.rules}, task, step);
+  if (!walk.source.info().trust.opensById()) revisit(walk, task, visits, step);
+}
+
+void runDescend(Walk& walk, const NamesTask& task, Step& step) {
+  lookUpNames(walk, walk.catalog.names, RelistTask::kDescend, task, step, [](const Row& row) -> std::optional<Entry> {
+    const NameRow held = decodeName(row.value);
+    if (held.type != FileType::kDirectory || held.excluded) return std::nullopt;
+    return Entry{.listed = {parseNameKey(row.key).name, held.type}, .held = held, .shown = false};
+  });
+}
+
+// A listing can lack a name that is saved over while it is made, although the name is there at every instant.
+void runOldNames(Walk& walk, const NamesTask& task, Step& step) {
+  Cursor held = walk.catalog.names.scan(task.range);
+  lookUpNames(walk, walk.base().names, RelistTask::kOldNames, task, step, [&](const Row& row) -> std::optional<Entry> {
+    held.seek(row.key);
+    if (decodeName(row.value).excluded || (held.row() && held.row()->key == row.key)) return std::nullopt;
+    return Entry{.listed = {parseNameKey(row.key).name}, .shown = false};
+  });
+}
+
+}  // namespace sheaf

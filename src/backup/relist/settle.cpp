@@ -1,0 +1,153 @@
+// After the passes, the names table holds each directory's last listing, and an object's backlinks are the places where
+// it has been seen. Settling makes the two agree again. It makes no call, so it ends.
+//
+// A directory stays where it was first met. A file takes its latest names, as many as it has links. First each object
+// chooses, and claims those of its places that the names table has given up. Then each such name goes to its best
+// claimant. A directory that loses is called name~id, as is a file that loses its present name to one. Any other name
+// that a file loses is listed.
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <set>
+
+#include "backup/relist/tasks.h"
+
+namespace sheaf {
+namespace {
+
+struct Sighting {
+  Place place;
+  uint64_t stamp = 0;
+  bool current = false;  // the last listing has it there
+};
+
+struct Claim {
+  // The best comes first.
+  enum Rank : uint8_t { kDirectory, kListedDirectory, kListedFile, kFile, kListedWithoutContents, kWithoutContents };
+  Rank rank = kFile;
+  uint64_t order = 0;  // within a rank
+  ObjectId id;
+  FileType type = FileType::kUnknown;
+  Place place;
+
+  auto operator<=>(const Claim&) const = default;
+};
+
+bool hasName(Walk& walk, const Place& place, ObjectId id) {
+  const std::optional<NameRow> row = walk.catalog.name(place);
+  return row && !row->excluded && row->id == id;
+}
+
+std::vector<Sighting> sightingsOf(Walk& walk, ObjectId id) {
+  std::vector<Sighting> sightings;
+  for (Cursor rows = walk.catalog.objects.scan(partRange(id, ObjectPart::kBacklink)); rows.row(); rows.next()) {
+    const ObjectKey key = parseObjectKey(rows.row()->key);
+    sightings.push_back({{key.parent, Bytes(key.name)}, rows.row()->stamp});
+  }
+  for (Sighting& sighting : sightings) sighting.current = hasName(walk, sighting.place, id);
+  return sightings;
+}
+
+// A hash of the place stands where keys have their id, so that one task gets all claims to a name.
+void putClaim(const Claim& claim, Step& step) {
+  const Bytes place = nameKey(claim.place.parent, claim.place.name);
+  const XXH128_hash_t hash = XXH3_128bits(place.data(), place.size());
+  step.put(kNameClaimsTable, idKey({hash.high64, hash.low64}) + idKey(claim.id), encode(claim));
+}
+
+void giveUp(ObjectId id, const Sighting& sighting, Step& step) {
+  step.erase(kObjectsTable, backlinkKey(id, sighting.place.parent, sighting.place.name));
+  if (sighting.current) step.erase(kNamesTable, nameKey(sighting.place.parent, sighting.place.name));
+}
+
+void settleDirectory(Walk& walk, ObjectId id, std::span<const OwnedRow> marks, Step& step) {
+  std::vector<Sighting> sightings = sightingsOf(walk, id);
+  // Of the places that one stage met it in, each directory takes the nearest to the root. Chosen so, they form a tree.
+  std::map<std::pair<size_t, bool>, Sighting> ranked;
+  for (const Sighting& each : sightings) {
+    ranked.try_emplace({sightings.size() > 1 ? walk.catalog.depth(each.place.parent) : 0, !each.current}, each);
+  }
+  const Sighting* home = ranked.empty() || id == walk.catalog.root ? nullptr : &ranked.begin()->second;
+  for (const OwnedRow& mark : marks) {
+    if (static_cast<UnsettledRow>(mark.key[kIdBytes]) != UnsettledRow::kLaterPlace) continue;
+    const Place place = parseNameKey(ByteView(mark.key).substr(kIdBytes + 1));
+    sightings.push_back({place, 0, hasName(walk, place, id)});
+  }
+  for (const Sighting& each : sightings) {
+    if (home == nullptr || each.place != home->place) giveUp(id, each, step);
+  }
+  if (home != nullptr && !home->current)
+    putClaim({Claim::kDirectory, home->stamp, id, FileType::kDirectory, home->place}, step);
+}
+
+void settleFile(Walk& walk, ObjectId id, ObjectRecord record, std::span<const OwnedRow> marks, Step& step) {
+  uint32_t links = std::max(record.attributes.links, 1U);
+  for (const OwnedRow& mark : marks) links = std::max(links, decode<uint32_t>(ByteView(mark.key).substr(kIdBytes + 1)));
+  std::vector<Sighting> sightings = sightingsOf(walk, id);
+  std::ranges::sort(sightings, std::greater(),
+                    [](const Sighting& each) { return std::pair(each.current, each.stamp); });
+  const Claim::Rank rank = record.data == ObjectRecord::kMissing ? Claim::kWithoutContents : Claim::kFile;
+  for (size_t i = 0; i < sightings.size(); ++i) {
+    const Sighting& sighting = sightings[i];
+    if (i >= links) {
+      giveUp(id, sighting, step);
+      putNote(step, {.reason = Note::kSlipped, .place = sighting.place});
+    } else if (!sighting.current) {
+      putClaim({rank, ~sighting.stamp, id, record.attributes.type, sighting.place}, step);
+    }
+  }
+  // It gained a link after it was read.
+  if (std::min<size_t>(links, sightings.size()) > std::max(record.attributes.links, 1U)) {
+    record.attributes.links = links;
+    step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  }
+}
+
+std::optional<Claim> claimOfHolder(Walk& walk, const Place& place) {
+  const std::optional<NameRow> row = walk.catalog.name(place);
+  if (!row || row->excluded) return std::nullopt;
+  Claim claim{Claim::kListedDirectory, 0, row->id, row->type, place};
+  if (row->type != FileType::kDirectory) {
+    const std::optional<ObjectRecord> record = walk.catalog.record(row->id);
+    claim.rank = record && record->data != ObjectRecord::kMissing ? Claim::kListedFile : Claim::kListedWithoutContents;
+  }
+  return claim;
+}
+
+void lose(const Claim& claim, Step& step) {
+  step.erase(kObjectsTable, backlinkKey(claim.id, claim.place.parent, claim.place.name));
+  if (claim.rank <= Claim::kListedFile) {
+    putName(step, {claim.place.parent, withIdSuffix(claim.place.name, claim.id)}, {claim.id, claim.type});
+    putNote(step, {.reason = Note::kRenamed, .id = claim.id});
+  } else {
+    putNote(step, {.reason = Note::kSlipped, .place = claim.place});
+    dropIfNameless(step, claim.id);
+  }
+}
+
+}  // namespace
+
+void runSettle(Walk& walk, const KeyRange& range, Step& step) {
+  forEachId(walk, walk.table(inputOf(kUnsettledTable)), RelistTask::kSettle, range, step, [&](ObjectId id, auto marks) {
+    std::optional<ObjectRecord> record = walk.catalog.record(id);
+    if (!record) return;
+    if (record->attributes.type == FileType::kDirectory) return settleDirectory(walk, id, marks, step);
+    settleFile(walk, id, std::move(*record), marks, step);
+  });
+}
+
+void runClaims(Walk& walk, const KeyRange& range, Step& step) {
+  forEachId(walk, walk.table(inputOf(kNameClaimsTable)), RelistTask::kClaims, range, step, [&](ObjectId, auto rows) {
+    std::set<Claim> claims;
+    for (const OwnedRow& row : rows) claims.insert(decode<Claim>(row.value));
+    if (const std::optional<Claim> holder = claimOfHolder(walk, claims.begin()->place)) claims.insert(*holder);
+    const Claim& winner = *claims.begin();
+    putName(step, winner.place, {winner.id, winner.type});
+    for (const Claim& claim : claims) {
+      if (claim.id != winner.id) lose(claim, step);
+    }
+  });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,63 @@
+#pragma once
+
+// The tasks of the passes. Each kind is one function, in the file that it is listed under.
+
+#include "backup/relist/passes.h"
+
+namespace sheaf {
+
+enum class RelistTask : uint8_t {
+  kRoot = kFirstRelistKind,
+  kById,
+  kDescend,
+  kOldNames,
+  kOwedFiles,
+  kJudge,
+  kReport,
+  kFindStrays,
+  kTakeStrays,
+  kSettle,
+  kClaims,
+};
+
+constexpr std::string_view kAlarmsCounter = "relist_alarms";
+constexpr std::string_view kStraysCounter = "relist_strays";
+// The lookups or calls that one task has in flight.
+constexpr size_t kRelistConcurrency = 8;
+
+// How a kind of task divides the table that it reads.
+Partitioning partitioningOf(RelistTask kind, size_t width);
+
+struct OwnedRow {
+  Bytes key;
+  Bytes value;
+};
+// Calls `body` for each run of rows that share an id, several at a time, unless the range must be divided first.
+void forEachId(Walk& walk, TableReader& table, RelistTask kind, const KeyRange& range, Step& step,
+               const std::function<void(ObjectId, std::span<const OwnedRow>)>& body);
+// The latest comes last.
+std::vector<DirectoryVisit> visitsOf(Walk& walk, ObjectId directory);
+// A name for a directory whose own is taken or unknown.
+Bytes withIdSuffix(ByteView name, ObjectId id);
+
+// revisit.cpp
+void runPassRoot(Walk& walk, const RootTask& task, Step& step);
+void runPassById(Walk& walk, const KeyRange& range, Step& step);
+void runRevisit(Walk& walk, const DirectoryVisit& task, Step& step);
+void runDescend(Walk& walk, const NamesTask& task, Step& step);
+void runOldNames(Walk& walk, const NamesTask& task, Step& step);
+
+// losses.cpp
+void runOwedFiles(Walk& walk, const KeyRange& range, Step& step);
+void runJudge(Walk& walk, const KeyRange& range, Step& step);
+void runReport(Walk& walk, const KeyRange& range, Step& step);
+
+// strays.cpp
+void runFindStrays(Walk& walk, const KeyRange& range, Step& step);
+void runTakeStrays(Walk& walk, const KeyRange& range, Step& step);
+
+// settle.cpp
+void runSettle(Walk& walk, const KeyRange& range, Step& step);
+void runClaims(Walk& walk, const KeyRange& range, Step& step);
+
+}  // namespace sheaf

@@ -1,0 +1,32 @@
+#pragma once
+
+// The entries of one open directory, from their listing to their rows.
+
+#include <set>
+
+#include "backup/walk/observe.h"
+
+namespace sheaf {
+
+// Any number of fibers may share it.
+class EntryTaker {
+ public:
+  EntryTaker(Walk& walk, Directory& directory, const Node& parent, Step& step)
+      : walk_(walk), directory_(directory), parent_(parent), step_(step) {}
+
+  // Observes until decide() has enough, and writes. Returns the bytes of rows and contents that it cost.
+  size_t take(const Entry& entry, const Prefetched& prefetched = {});
+  // After the last entry. Where there is no log, looks for the subdirectories that had left their names.
+  void chase();
+
+ private:
+  std::set<uint64_t> catchSome(const std::set<uint64_t>& wanted);
+
+  Walk& walk_;
+  Directory& directory_;
+  const Node& parent_;
+  Step& step_;
+  std::set<uint64_t> missed_;  // DirectoryEntry::number
+};
+
+}  // namespace sheaf

@@ -1,0 +1,46 @@
+// The task that captures one object by its handle.
+
+#include <algorithm>
+
+#include "backup/walk/observe.h"
+#include "backup/walk/write.h"
+
+namespace sheaf {
+namespace {
+
+// A try follows the one before by a stage at least. The last ones also give the writer some time.
+constexpr Duration kRetryPause = 100ms;
+
+}  // namespace
+
+void spawnFile(Walk& walk, const FileTask& file, Step& step) {
+  step.spawn(makeTask(WalkTask::kFile, file, walk.weighBytes(2 * file.size + walk.entry_bytes)));
+}
+
+void runFile(Walk& walk, FileTask file, Step& step) {
+  if (file.tries > 1) sleepFor(kRetryPause * (file.tries - 1));
+  const Handle& handle = file.node.handle;
+  const std::optional<Previous> previous =
+      file.known ? walk.asPrevious(handle.id, std::move(*file.known)) : walk.previous(file.node);
+  file.known.reset();
+  // One that has outgrown its weight comes back as a heavier task.
+  const uint64_t limit = std::clamp(2 * file.size, kInlineFileBytes, kChunkBytes);
+  CaptureRequest request = requestFor(previous, limit);
+  request.skip_linked = !file.alone;
+  Capture capture;
+  Outcome outcome = walk.source.capture(handle, file.type, request, capture);
+  if (capture.handle.id && capture.handle.id != handle.id) outcome = {Outcome::kAbsent};
+  if (outcome.gone()) return skipObject(walk, file, outcome, {}, step);
+  const uint64_t size = capture.attributes.size;
+  const bool withheld = !capture.contents && size > 0 && size <= limit && (file.alone || capture.attributes.links <= 1);
+  // A source that keeps withholding contents, as for a version that hides a new size, must not loop.
+  if (outcome.ok() && withheld && !hasSameContents(capture, previous)) {
+    capture = {};
+    outcome = walk.source.capture(handle, file.type, {.read_limit = limit}, capture);
+    if (outcome.gone()) return skipObject(walk, file, outcome, {}, step);
+    if (outcome.ok() && !capture.contents) outcome = {Outcome::kBusy};
+  }
+  takeObject(walk, std::move(file), outcome, capture, previous, step);
+}
+
+}  // namespace sheaf

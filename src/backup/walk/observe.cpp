@@ -1,0 +1,156 @@
+#include "backup/walk/observe.h"
+
+#include <xxhash.h>
+
+namespace sheaf {
+namespace {
+
+constexpr int kCaptureTries = 2;
+
+// One filesystem can be mounted in many places, each of which is an empty directory of its own.
+ObjectId mountPointId(ObjectId parent, ByteView name) {
+  const Bytes key = nameKey(parent, name);
+  const XXH128_hash_t hash = XXH3_128bits(key.data(), key.size());
+  return {hash.high64, hash.low64};
+}
+
+// The rules are applied again whenever more is known.
+void identify(const Filter& filter, const Node& parent, ObjectId id, FileType type, Facts& facts) {
+  const bool judged = facts.type == type && (facts.id == id || type != FileType::kDirectory);
+  facts.id = id;
+  facts.type = type;
+  if (judged || type == FileType::kUnknown) return;
+  const std::optional<size_t> rule = filter.match(parent, facts.entry->listed.name, type, id);
+  facts.excluded = !rule ? Facts::kIncluded : filter.isCacheRule(*rule) ? Facts::kByCacheTag : Facts::kByRule;
+}
+
+bool showsHeldObject(const Source& source, const Entry& entry) {
+  const DirectoryEntry& listed = entry.listed;
+  if (!entry.held || entry.held->excluded) return false;
+  if (listed.id) return listed.id == entry.held->id;
+  if (listed.type != entry.held->type) return false;
+  // An equal number means that object, or one that was born since.
+  return source.info().trust.ids == Trust::Ids::kByPath ||
+         (listed.number != 0 && listed.number == source.numberOf(entry.held->id));
+}
+
+void lookUp(Walk& walk, Directory& directory, const Node& parent, Facts& facts) {
+  facts.looked_up = true;
+  Handle handle;
+  FileType type = FileType::kUnknown;
+  // If this fails, the capture decides what that means.
+  if (!directory.lookUp(facts.entry->listed.name, handle, type).ok() || (facts.id && facts.id != handle.id)) return;
+  identify(walk.filter, parent, handle.id, type, facts);
+}
+
+void recall(Walk& walk, const Node& parent, const Prefetched& prefetched, Facts& facts) {
+  const ObjectId id = facts.recalled = facts.guess();
+  if (!prefetched.record || id != facts.entry->guess()) {
+    facts.previous = walk.previous(id);
+  } else if (prefetched.record->empty()) {
+    facts.previous = walk.detachedRecord(id);
+  } else {
+    facts.previous = walk.asPrevious(id, decodeRecord(*prefetched.record));
+  }
+  // What will not be captured has its type from the record.
+  if (facts.previous && facts.id && facts.type == FileType::kUnknown && !parent.policy.visit_known) {
+    identify(walk.filter, parent, id, facts.previous->record.attributes.type, facts);
+  }
+}
+
+bool isUnchanged(Directory& directory, Facts& facts) {
+  const DirectoryEntry entry{facts.entry->listed.name, facts.type, facts.previous->id};
+  const CaptureRequest request{.known_version = facts.previous->record.version, .known_attributes = true};
+  return directory.capture(entry, request, facts.capture).ok() && facts.capture.unchanged;
+}
+
+Outcome captureEntry(Directory& directory, const Prefetched& prefetched, Facts& facts) {
+  const Entry& entry = *facts.entry;
+  CaptureRequest request = requestFor(facts.previous, kInlineFileBytes);
+  if (!request.known_id && entry.held && entry.held->type == FileType::kDirectory) request.known_id = entry.held->id;
+  for (int tries = 1;; ++tries) {
+    const bool ahead = tries == 1 && prefetched.capture != nullptr;
+    facts.capture = ahead ? std::move(prefetched.capture->capture) : Capture{};
+    const Outcome outcome =
+        ahead ? prefetched.capture->outcome : directory.capture(entry.listed, request, facts.capture);
+    if (outcome.code != Outcome::kFailed || facts.capture.handle.id || tries == kCaptureTries) return outcome;
+  }
+}
+
+bool coversSaved(Walk& walk, const Facts& facts) {
+  const std::optional<NameRow>& held = facts.entry->held;
+  const bool covers = facts.captured->code == Outcome::kMountPoint || facts.captured->code == Outcome::kHidden;
+  if (!covers || !held || held->excluded || held->type != facts.type) return false;
+  return held->type != FileType::kDirectory || walk.catalog.names.scan(prefixRange(idKey(held->id))).row() != nullptr;
+}
+
+void capture(Walk& walk, Directory& directory, const Node& parent, const Prefetched& prefetched, Facts& facts) {
+  learnFromCapture(walk.filter, parent, captureEntry(directory, prefetched, facts), facts);
+  if (facts.captured->gone() || !facts.id || facts.excluded != Facts::kIncluded) return;
+  facts.covers_saved = coversSaved(walk, facts);
+  if (parent.policy == kAddNew && facts.captured->ok()) {
+    facts.may_have_moved = walk.mayBeKnown(facts.id, facts.capture.attributes);
+  }
+  // The listing shows the number of what a mount covers, so only a rename can explain another.
+  const uint64_t listed = facts.entry->listed.number;
+  if (listed != 0 && walk.relists && facts.captured->code != Outcome::kMountPoint) {
+    const uint64_t found = walk.source.numberOf(facts.id);
+    facts.other_number = found != 0 && found != listed;
+  }
+}
+
+}  // namespace
+
+Facts listedFacts(const Source& source, const Filter& filter, const Node& parent, const Entry& entry) {
+  Facts facts{.entry = &entry,
+              .rules_need_type = parent.cache || !filter.rules().empty(),
+              .parent_filled = parent.filled,
+              .same_as_held = !parent.policy.replace_names && showsHeldObject(source, entry)};
+  identify(filter, parent, entry.listed.id, entry.listed.type, facts);
+  return facts;
+}
+
+void learnFromCapture(const Filter& filter, const Node& parent, Outcome outcome, Facts& facts) {
+  facts.captured = outcome;
+  if (outcome.gone()) return;
+  Capture& capture = facts.capture;
+  if (outcome.code == Outcome::kMountPoint)
+    capture.handle.id = mountPointId(parent.handle.id, facts.entry->listed.name);
+  if (!capture.handle.id) capture.handle.id = facts.id;
+  const FileType type = capture.attributes.type;
+  identify(filter, parent, capture.handle.id, type != FileType::kUnknown ? type : facts.type, facts);
+}
+
+void observe(Need need, Walk& walk, Directory& directory, const Node& parent, const Prefetched& prefetched,
+             Facts& facts) {
+  switch (need) {
+    case Need::kLookUp:
+      return lookUp(walk, directory, parent, facts);
+    case Need::kArrival: {
+      const std::optional<FileType> type = walk.surelyKnown(facts.id);
+      facts.arrived_known = type.has_value();
+      if (type) identify(walk.filter, parent, facts.id, *type, facts);
+      return;
+    }
+    case Need::kRecord:
+      return recall(walk, parent, prefetched, facts);
+    case Need::kStatus:
+      facts.unchanged = isUnchanged(directory, facts);
+      return;
+    case Need::kCapture:
+      return capture(walk, directory, parent, prefetched, facts);
+  }
+}
+
+CaptureRequest requestFor(const std::optional<Previous>& previous, uint64_t read_limit) {
+  CaptureRequest request{.read_limit = read_limit, .skip_linked = true};
+  if (!previous) return request;
+  const ObjectRecord& record = previous->record;
+  if (previous->contents_valid) request.known_version = record.version;
+  if (record.attributes.type != FileType::kDirectory) return request;
+  request.known_id = previous->id;
+  if (previous->attributes_valid && record.settled && !record.old) request.known_directory = &record.attributes;
+  return request;
+}
+
+}  // namespace sheaf

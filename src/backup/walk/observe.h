@@ -1,0 +1,27 @@
+#pragma once
+
+// Finding out what decide() asks for. Nothing here writes a row.
+
+#include "backup/walk/decide.h"
+#include "backup/walk/walk.h"
+
+namespace sheaf {
+
+// Answers that were fetched ahead, for many entries at once.
+struct Prefetched {
+  std::optional<ByteView> record;   // of Entry::guess(); empty if the catalog has none
+  EntryCapture* capture = nullptr;  // stands for the first try
+};
+
+// What the listing tells.
+Facts listedFacts(const Source& source, const Filter& filter, const Node& parent, const Entry& entry);
+// Adds what `facts.capture` tells.
+void learnFromCapture(const Filter& filter, const Node& parent, Outcome outcome, Facts& facts);
+
+void observe(Need need, Walk& walk, Directory& directory, const Node& parent, const Prefetched& prefetched,
+             Facts& facts);
+
+// The request points into `previous`.
+CaptureRequest requestFor(const std::optional<Previous>& previous, uint64_t read_limit);
+
+}  // namespace sheaf

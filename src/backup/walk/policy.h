@@ -1,0 +1,31 @@
+#pragma once
+
+// There is one walk. A first backup, a rescan, the catch-up and the passes differ only in where it starts, and in
+// this policy.
+
+namespace sheaf {
+
+// How a task treats what the catalog already holds. A subdirectory inherits it, unless policyBelow() says otherwise.
+struct Policy {
+  bool catalog_empty = false;   // the catalog is taken to have no rows for this directory or file
+  bool visit_known = false;     // an object that the catalog has is captured again, and not only given its name
+  bool enter_known = false;     // a directory that the catalog has is listed again once it has been captured
+  bool remove_missing = false;  // a name that a whole listing lacks is removed
+  bool replace_names = true;    // if not, an object that loses a name keeps its claim to it (backup/relist/settle.h)
+
+  bool operator==(const Policy&) const = default;
+};
+
+constexpr Policy kFirstWalk{.catalog_empty = true, .visit_known = true, .enter_known = true};
+// Makes the catalog match the source, reading and writing only what has changed.
+constexpr Policy kRescan{.visit_known = true, .enter_known = true, .remove_missing = true};
+// The same, where other tasks visit every catalogued object by its id.
+constexpr Policy kRescanById{.enter_known = true, .remove_missing = true};
+// A change log covers what the catalog has, so only what it lacks is captured.
+constexpr Policy kAddUnknown{};
+// The same in a directory that the catalog lacks: only what may have moved there is worth a lookup.
+constexpr Policy kAddNew{.catalog_empty = true};
+// A pass where there is no log. It adds what the walk missed, and drops nothing.
+constexpr Policy kPass{.enter_known = true, .remove_missing = true, .replace_names = false};
+
+}  // namespace sheaf

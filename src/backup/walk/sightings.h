@@ -1,0 +1,69 @@
+#pragma once
+
+// What a walk writes down where there is no change log, for the passes that follow it (backup/relist/passes.h).
+
+#include "backup/walk/walk.h"
+
+namespace sheaf {
+
+// Grows with every sign that the source has changed since it was listed.
+constexpr std::string_view kChangesCounter = "relist_changes";
+
+// The times that any later change of a directory's entries would move.
+struct DirectoryStamp {
+  Time ctime;
+  Time mtime;
+  bool operator==(const DirectoryStamp&) const = default;
+};
+
+// A row of kVisitsTable: the directory was listed after this stamp was taken. One that was met twice as it moved may
+// have several. It is also the state of a task that has come to a directory of the catalog in a pass.
+struct DirectoryVisit {
+  Node node;
+  std::optional<DirectoryStamp> stamp;  // unset if it could not be read, or if the listing was cut short
+  bool settled = false;                 // the stamp was older than the server's clock, so it would show a change
+};
+
+// What follows the id in a key of kLossesTable.
+enum class LossRow : char {
+  kOwedListing,  // the directory left its path before it had been listed whole
+  kOwedFile,     // the file left its path before it was read
+  kLost,         // then the pass in which the directory left its path
+  kParent,       // -> the directory whose last listing showed this one; empty once a listing has lacked it
+  kUncaught,     // after the id {0, number} -> Uncaught
+};
+
+// A subdirectory that listing after listing showed, and that was never there when it was looked up.
+struct Uncaught {
+  ObjectId parent;
+  uint32_t pass = 0;
+};
+
+// What follows the id in a key of kUnsettledTable.
+enum class UnsettledRow : char {
+  kLinks,       // then as many as it was seen to have
+  kLaterPlace,  // then the key of a row of the names table that has no backlink
+};
+
+Bytes lossKey(ObjectId id, LossRow row);
+Bytes visitKey(const DirectoryVisit& visit);
+DirectoryVisit visitOf(Node node, const Capture& capture);
+
+void noteVisit(Walk& walk, const DirectoryVisit& visit, Step& step);
+void spawnRevisit(Walk& walk, const DirectoryVisit& met, Step& step);
+// The directory is not where its handle says, so some of its entries have not been taken.
+void loseListing(Walk& walk, const Node& directory, Outcome outcome, Step& step);
+void noteLoss(const Walk& walk, ObjectId directory, Step& step);
+void oweFile(ObjectId id, Step& step);
+void noteUncaught(const Walk& walk, ObjectId parent, uint64_t number, Step& step);
+// A directory that has been opened is no longer uncaught, but its escape counts as one loss.
+void noteCaught(Walk& walk, ObjectId directory, Step& step);
+// `parent` is zero for a directory that has left its place.
+void noteParent(ObjectId directory, ObjectId parent, Step& step);
+
+// The object's names must be settled once the passes are over.
+void markUnsettled(ObjectId id, uint32_t links, Step& step);
+// A directory stays where it was first met, so this name is only a way for the passes to reach it.
+void noteLaterPlace(ObjectId directory, const Place& place, Step& step);
+
+}  // namespace sheaf

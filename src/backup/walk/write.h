@@ -1,0 +1,30 @@
+#pragma once
+
+// Carrying out the decisions of decide.h: rows, notes, and further tasks.
+
+#include "backup/walk/decide.h"
+#include "backup/walk/walk.h"
+
+namespace sheaf {
+
+// Returns the bytes of rows and contents that it cost.
+size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decision, Step& step);
+
+// The source no longer has `held` at that place.
+void removeName(const Policy& policy, const Place& place, const NameRow& held, Step& step);
+// An entry of which not even the id or the type could be learnt.
+void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outcome, Step& step);
+
+// Does what follows from a capture of `file`, whose outcome is not gone(): writes its record, or leaves
+// that to later tasks. Returns the bytes that it cost.
+size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, const std::optional<Previous>& previous,
+                  Step& step);
+// Gives up on the object for this run. It keeps its last good version, if it has one.
+void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attributes& attributes, Step& step);
+// In the step that writes its record, or finds that it stands.
+void countSaved(const FileTask& file, Step& step);
+size_t putRecord(ObjectId id, const ObjectRecord& record, const std::optional<Previous>& previous, Step& step);
+// The spans as a record or a chunk holds them.
+std::vector<Span> storedSpans(std::vector<Span> spans, Span whole);
+
+}  // namespace sheaf

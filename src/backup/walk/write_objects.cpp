@@ -1,0 +1,198 @@
+// From a capture to a record.
+
+#include <algorithm>
+
+#include "backup/tidy.h"
+#include "backup/walk/deferred.h"
+#include "backup/walk/sightings.h"
+#include "backup/walk/write.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMostLinks = 65536;
+constexpr ByteView kRootsXattrs = "trusted.";
+
+void revisitNextRun(ObjectId id, FileType type, Step& step) { step.put(kRevisitTable, idKey(id), encode(type)); }
+
+// `capture` is null if the directory's attributes could not be read.
+void enterDirectory(Walk& walk, Node node, const Capture* capture, std::optional<Previous> previous, Step& step) {
+  const ObjectId id = node.handle.id;
+  if (!node.policy.enter_known && previous && !previous->detached && !previous->record.old && !previous->listed) {
+    previous->listed = walk.catalog.fullyListed(id);
+  }
+  const std::optional<Policy> below = policyBelow(node.policy, previous);
+  if (!below) return;
+  node.policy = *below;
+  step.count("directories");
+  if (walk.relists) noteVisit(walk, capture != nullptr ? visitOf(node, *capture) : DirectoryVisit{node}, step);
+  ListTask listing{std::move(node)};
+  if (capture != nullptr && id != walk.catalog.root) listing.changed = capture->attributes.ctime.seconds;
+  spawnListing(walk, listing, step);
+}
+
+// Writes a record whose contents are those of `previous`.
+size_t keepContents(Walk& walk, const FileTask& file, ObjectRecord record, const std::optional<Previous>& previous,
+                    Step& step) {
+  if (!previous->detached || record.data != ObjectRecord::kChunked) {
+    countSaved(file, step);
+    return putRecord(file.node.handle.id, record, previous, step);
+  }
+  adoptDetachedChunks(walk, file, std::move(record), step);
+  return 0;
+}
+
+// A plain user is not shown these, which does not mean that they are gone.
+void keepHiddenXattrs(const ObjectRecord& previous, Attributes& attributes) {
+  const size_t shown = attributes.xattrs.size();
+  for (const Xattr& xattr : previous.attributes.xattrs) {
+    if (xattr.name.starts_with(kRootsXattrs) && std::ranges::count(attributes.xattrs, xattr.name, &Xattr::name) == 0) {
+      attributes.xattrs.push_back(xattr);
+    }
+  }
+  if (attributes.xattrs.size() != shown) std::ranges::sort(attributes.xattrs);
+}
+
+ObjectRecord recordOf(const FileTask& file, Capture& capture) {
+  if (file.type != FileType::kRegular) return {.attributes = std::move(capture.attributes)};
+  return {.attributes = std::move(capture.attributes),
+          .data = ObjectRecord::kWhole,
+          .settled = capture.settled,
+          .version = capture.version};
+}
+
+size_t store(Walk& walk, const FileTask& file, Capture& capture, const std::optional<Previous>& previous, Step& step) {
+  ObjectRecord record = recordOf(file, capture);
+  countSaved(file, step);
+  size_t bytes = 0;
+  if (capture.contents) {
+    bytes = capture.contents->bytes.size();
+    if (bytes > 0) record.content = walk.contents.add(capture.contents->bytes);
+    record.spans = storedSpans(std::move(capture.contents->spans), {0, file.size});
+    step.count("files_read");
+    step.count("bytes_read", bytes);
+  }
+  return bytes + putRecord(file.node.handle.id, record, previous, step);
+}
+
+size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome, Capture& capture,
+                const std::optional<Previous>& previous, Step& step) {
+  const ObjectId id = file.node.handle.id;
+  switch (action) {
+    case ObjectAction::kKeep:
+      if (!capture.settled) revisitNextRun(id, file.type, step);
+      countSaved(file, step);
+      return 0;
+    case ObjectAction::kReuse: {
+      if (!capture.settled) revisitNextRun(id, file.type, step);
+      ObjectRecord record = previous->record;
+      record.attributes = std::move(capture.attributes);
+      record.old = false;
+      return keepContents(walk, file, std::move(record), previous, step);
+    }
+    case ObjectAction::kStore:
+      return store(walk, file, capture, previous, step);
+    case ObjectAction::kReadLater:
+    case ObjectAction::kRetry:
+      deferFile(file, step);
+      return 0;
+    case ObjectAction::kRead:
+      if (previous && !previous->detached) file.known = previous->record;
+      spawnFile(walk, file, step);
+      return 0;
+    case ObjectAction::kReadInChunks:
+      step.count("files_read");
+      readLargeFile(walk, file, recordOf(file, capture), capture, previous, step);
+      return 0;
+    case ObjectAction::kStoreAndList:
+      enterDirectory(walk, std::move(file.node), &capture, previous, step);
+      return putRecord(id, {.attributes = std::move(capture.attributes), .settled = capture.settled}, previous, step);
+    case ObjectAction::kStoreEmpty:
+      putNote(step, {.reason = Note::kMountPoint, .id = id});
+      spawnListing(walk, {std::move(file.node), ListTask::kNothing}, step);
+      return putRecord(id, {.attributes = std::move(capture.attributes), .settled = capture.settled}, previous, step);
+    case ObjectAction::kSkip:
+      skipObject(walk, file, outcome, capture.attributes, step);
+      return 0;
+  }
+  return 0;
+}
+
+}  // namespace
+
+std::vector<Span> storedSpans(std::vector<Span> spans, Span whole) {
+  if (spans.size() == 1 && spans[0] == whole) return {};
+  return spans;
+}
+
+void countSaved(const FileTask& file, Step& step) {
+  if (file.counts && file.type != FileType::kDirectory) step.count("files");
+}
+
+size_t putRecord(ObjectId id, const ObjectRecord& record, const std::optional<Previous>& previous, Step& step) {
+  if (!record.settled && record.attributes.type == FileType::kRegular) revisitNextRun(id, FileType::kRegular, step);
+  if (previous && !previous->detached) {
+    if (previous->record == record) return 0;
+    if (previous->record.data == ObjectRecord::kChunked && previous->record.attempt != record.attempt) {
+      dropUnusedChunks(step, id);
+    }
+  }
+  const Bytes value = encodeRecord(record);
+  step.put(kObjectsTable, recordKey(id), value);
+  return value.size();
+}
+
+void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attributes& attributes, Step& step) {
+  const ObjectId id = file.node.handle.id;
+  const std::optional<Previous> previous = walk.previous(id);
+  const bool directory = file.type == FileType::kDirectory;
+  if (previous && previous->record.data != ObjectRecord::kMissing) {
+    ObjectRecord record = previous->record;
+    record.old = true;
+    keepContents(walk, file, std::move(record), previous, step);
+  } else {
+    ObjectRecord record{attributes, directory ? ObjectRecord::kNone : ObjectRecord::kMissing, directory};
+    if (attributes.type == FileType::kUnknown) record.attributes = {.type = file.type, .mode = 0700, .links = 0};
+    putRecord(id, record, previous, step);
+    countSaved(file, step);
+  }
+  putNote(step, {.reason = reasonFor(outcome), .id = id, .error = outcome.error});
+  revisitNextRun(id, file.type, step);
+  if (!directory) {
+    if (walk.relists && outcome.code == Outcome::kAbsent) oweFile(id, step);
+  } else if (outcome.code != Outcome::kHidden) {
+    // Its entries may be readable where its attributes are not.
+    enterDirectory(walk, file.node, nullptr, previous, step);
+  } else if (previous && !previous->detached) {
+    keepUnseenEntries(id, step);
+  } else {
+    spawnListing(walk, {file.node, ListTask::kNothing}, step);
+  }
+}
+
+size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, const std::optional<Previous>& previous,
+                  Step& step) {
+  const ObjectId id = file.node.handle.id;
+  Attributes& attributes = capture.attributes;
+  if (file.type == FileType::kUnknown && attributes.type != FileType::kUnknown) {
+    // It may have been given names while it could not be read.
+    for (const Place& place : walk.catalog.places(id, kMostLinks)) putName(step, place, {id, attributes.type});
+  }
+  if (attributes.type != FileType::kUnknown) file.type = attributes.type;
+  file.size = attributes.size;
+  if (!outcome.ok()) ++file.tries;
+  if (!file.node.policy.enter_known) {
+    file.node.policy = kAddUnknown;
+    if (!previous && outcome.ok()) walk.takeForNew(file.node, attributes);
+  }
+  if (previous && !walk.source.info().trust.all_xattrs) keepHiddenXattrs(previous->record, attributes);
+  if (capture.lacks != 0) {
+    putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = capture.lacks});
+    revisitNextRun(id, file.type, step);
+  }
+  if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
+  const ObjectAction action = decideObject(file, outcome, capture, previous);
+  return carryOut(action, walk, std::move(file), outcome, capture, previous, step);
+}
+
+}  // namespace sheaf
