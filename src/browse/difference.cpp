@@ -2,15 +2,31 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <tuple>
+
+#include "target/xattrs.h"
 
 namespace sheaf {
 namespace {
 
-bool sameShape(const Layout& a, const Layout& b) {
+bool sameLayout(const Attributes& saved, const Attributes& copy) {
+  const Layout& a = saved.layout;
+  const Layout& b = copy.layout;
+  if (saved.type != FileType::kDirectory && a == Layout{}) return true;
   const auto shape = [](const LayoutExtent& e) { return std::tie(e.end, e.stripe_size, e.stripe_count, e.pool); };
+  // The particulars of one kind of filesystem are no loss where the saved layout had none.
   return a.directory_stripes == b.directory_stripes && a.default_directory_stripes == b.default_directory_stripes &&
-         std::ranges::equal(a.extents, b.extents, {}, shape, shape);
+         std::ranges::equal(a.extents, b.extents, {}, shape, shape) && (a.native.empty() || a.native == b.native);
+}
+
+bool sameXattrs(const Attributes& saved, const Attributes& copy) {
+  if (saved.xattrs == copy.xattrs) return true;
+  const auto counts = std::views::filter([&](const Xattr& xattr) {
+    const bool was_saved = std::ranges::binary_search(saved.xattrs, xattr.name, {}, &Xattr::name);
+    return !onlyRestatesMode(xattr) && (was_saved || !isSecurityLabel(xattr.name));
+  });
+  return std::ranges::equal(saved.xattrs | counts, copy.xattrs | counts);
 }
 
 }  // namespace
@@ -31,22 +47,31 @@ Likeness compareUnread(const ObjectRecord& before, const Attributes& after, uint
   return one_object && before.settled && before.version == after_version ? Likeness::kSame : Likeness::kUnknown;
 }
 
-std::optional<Difference> compareAttributes(const Attributes& before, const Attributes& after, bool same_contents) {
-  const bool timed = before.type != FileType::kDirectory;
-  const std::array<std::pair<const char*, bool>, 8> fields{{
-      {"size", before.size != after.size},
-      {"mtime", timed && before.mtime != after.mtime},
-      {"mode", before.mode != after.mode},
-      {"owner", before.uid != after.uid},
-      {"group", before.gid != after.gid},
-      {"project", before.project != after.project},
-      {"xattrs", before.xattrs != after.xattrs},
-      {"layout", !sameShape(before.layout, after.layout)},
+std::vector<std::string> differingFields(const Attributes& saved, const Attributes& copy) {
+  if (saved.type != copy.type) return {"type"};
+  const std::array<std::pair<const char*, bool>, 10> fields{{
+      {"size", saved.size != copy.size},
+      {"target", saved.link_target != copy.link_target},
+      {"device", saved.device != copy.device},
+      {"mtime", saved.mtime != copy.mtime},
+      {"mode", saved.mode != copy.mode && saved.type != FileType::kSymlink},
+      {"owner", saved.uid != copy.uid},
+      {"group", saved.gid != copy.gid},
+      {"project", saved.project != copy.project},
+      {"xattrs", !sameXattrs(saved, copy)},
+      {"layout", !sameLayout(saved, copy)},
   }};
-  Difference difference{same_contents ? Difference::kAttributes : Difference::kModified, after.type};
+  std::vector<std::string> names;
   for (const auto& [name, differs] : fields) {
-    if (differs) difference.detail.emplace_back(name);
+    if (differs) names.emplace_back(name);
   }
+  return names;
+}
+
+std::optional<Difference> compareAttributes(const Attributes& before, const Attributes& after, bool same_contents) {
+  Difference difference{same_contents ? Difference::kAttributes : Difference::kModified, after.type};
+  difference.detail = differingFields(before, after);
+  if (before.type == FileType::kDirectory) std::erase(difference.detail, "mtime");
   if (same_contents && difference.detail.empty()) return std::nullopt;
   return difference;
 }

@@ -31,8 +31,12 @@ enum class Likeness : uint8_t { kSame, kDifferent, kUnknown };
 // `one_object` says that their ids are equal, so that their versions can be compared.
 Likeness compareUnread(const ObjectRecord& before, const Attributes& after, uint64_t after_version, bool one_object);
 
-// Of kind kModified or kAttributes, with its type and detail. Left out are what a restore cannot set
-// (ctime, the link count, the servers that hold the stripes) and the times of directories.
+// The attributes in which a copy differs from what was saved, by name. Left out are what a restore cannot set (ctime,
+// the link count, the servers that hold the stripes), and what a filesystem adds of its own accord: a security label,
+// an ACL that only restates the mode, and the layout of a file that had none.
+std::vector<std::string> differingFields(const Attributes& saved, const Attributes& copy);
+
+// Of kind kModified or kAttributes, with its type and detail. The times of directories are left out.
 std::optional<Difference> compareAttributes(const Attributes& before, const Attributes& after, bool same_contents);
 
 }  // namespace sheaf

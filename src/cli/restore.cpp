@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/retry.h"
 #include "browse/tree_walk.h"
@@ -27,6 +28,7 @@ struct RestoreOptions {
   bool any_servers = false;
   bool no_layouts = false;
   RunnerOptions runner;
+  LimitOptions limits;
 };
 
 const std::map<std::string, Overwrite> kOverwriteNames{{"never", Overwrite::kNever},
@@ -37,8 +39,8 @@ const std::map<std::string, Overwrite> kOverwriteNames{{"never", Overwrite::kNev
 constexpr std::array<const char*, RestoreRemark::kKinds> kRemarkTexts{
     "restored from an earlier version, since the snapshot's run could not read it",
     "not restored, since no run could read it",
-    "not restored, since the target holds something else under that name",
-    "restored without some of its attributes or its layout",
+    "left as the target has it, which differs in",
+    "restored, but differs in",
     "not in the snapshot",
     "damaged in the repository",
     "could not be restored",
@@ -68,19 +70,11 @@ bool isSmall(Repository& repository, const SnapshotInfo& info, PathList& paths) 
   return ScratchRun::isSmall(entries, bytes);
 }
 
-Layout rootLayout(Repository& repository, const SnapshotInfo& info) {
-  Layout layout;
-  // The restore itself finds out what can be saved.
-  tolerate(Fault::kDamaged,
-           [&] { layout = OpenSnapshot(repository, info).reader.resolve("").record.attributes.layout; });
-  return layout;
-}
-
 // The same for the same command, even once "latest" has come to mean another snapshot.
-std::string restoreName(Session& session, const RestoreOptions& options, const TargetOptions& target,
+std::string restoreName(Session& session, const RestoreOptions& options, const RestoreParameters& parameters,
                         const PathList& paths) {
   const Bytes command =
-      encode(options.snapshot) + encode(target) + encode(options.no_layouts) + encode(paths.fingerprint());
+      encode(options.snapshot) + encode(parameters.target) + encode(parameters.overwrite) + encode(paths.fingerprint());
   return "restore-" + toHex(session.repository().sealer().digest(command).substr(0, 8));
 }
 
@@ -94,11 +88,29 @@ Bytes remarkPath(SnapshotReader& snapshot, const Place& place) {
   }
 }
 
-void printRemarks(Session& session, const SnapshotInfo& info, SegmentCache& scratch, const Run& run) {
+// What would help, said once however many remarks call for it.
+void noteAdvice(const RestoreRemark& remark, const RestoreOptions& options, std::set<std::string_view>& advice) {
+  const auto names = [&](const char* field) { return remark.cause.find(field) != std::string::npos; };
+  if (remark.kind == RestoreRemark::kKept && options.overwrite.empty()) {
+    advice.insert("nothing is replaced without --overwrite");
+  }
+  if (remark.kind != RestoreRemark::kInexact) return;
+  if (::geteuid() != 0 && (names("owner") || names("group"))) {
+    advice.insert("only root can give files to other users and groups");
+  }
+  if (names("layout") || names("project")) {
+    advice.insert("for a target without striping or project ids, there is --no-layouts");
+  }
+}
+
+void printRemarks(Session& session, const RestoreOptions& options, const SnapshotInfo& info, SegmentCache& scratch,
+                  const Run& run) {
   std::optional<OpenSnapshot> open;
   LinePrinter out;
   std::array<uint64_t, RestoreRemark::kKinds> counts{};
+  std::set<std::string_view> advice;
   forEachRemark(scratch, run.result, [&](const RestoreRemark& remark) {
+    noteAdvice(remark, options, advice);
     if (++counts.at(remark.kind) > kRemarksShown && !session.json) return;
     if (!open) open.emplace(session.repository(), info);
     const Bytes path = remarkPath(open->reader, remark.place);
@@ -114,15 +126,17 @@ void printRemarks(Session& session, const SnapshotInfo& info, SegmentCache& scra
   out.flush();
   for (size_t kind = 0; kind < counts.size() && !session.json; ++kind) {
     if (counts[kind] <= kRemarksShown) continue;
-    warn(fmt::format("{} more (--json lists them all): {}", counts[kind] - kRemarksShown, kRemarkTexts[kind]));
+    warn(fmt::format("{} more of the kind '{}' (--json lists them all)", counts[kind] - kRemarksShown,
+                     remarkName(static_cast<RestoreRemark::Kind>(kind))));
   }
+  for (const std::string_view each : advice) warn(std::string(each));
 }
 
 // Success means that the target now holds what was asked for.
-Exit exitOf(const Counters& counters, const RestoreOptions& options, bool everything) {
+Exit exitOf(const Counters& counters, const RestoreOptions& options) {
   const auto any = [&](RestoreRemark::Kind kind) { return counter(counters, remarkName(kind)) > 0; };
   const bool lacking = any(RestoreRemark::kFailed) || any(RestoreRemark::kDamaged) || any(RestoreRemark::kNotFound) ||
-                       any(RestoreRemark::kInexact) || (any(RestoreRemark::kMissing) && !everything) ||
+                       any(RestoreRemark::kInexact) || any(RestoreRemark::kMissing) ||
                        (any(RestoreRemark::kKept) && options.overwrite != "never" && options.overwrite != "if-newer");
   return lacking ? Exit::kPartial : Exit::kComplete;
 }
@@ -132,18 +146,17 @@ void printSummary(Session& session, const RestoreParameters& parameters, const R
   const char* verdict = exit == Exit::kComplete ? "complete" : (exit == Exit::kPartial ? "partial" : "incomplete");
   if (session.json) {
     Json line{{"type", "summary"}, {"verdict", verdict}, {"snapshot", parameters.snapshot.id}};
-    for (const char* name : {"files", "directories", "placed_anew"}) line[name] = total(name);
-    line["bytes"] = total("bytes_read");
+    for (const char* name : {"files", "directories", "bytes", "placed_anew"}) line[name] = total(name);
     for (uint8_t kind = 0; kind < RestoreRemark::kKinds; ++kind) {
       const std::string_view name = remarkName(RestoreRemark::Kind{kind});
       line[std::string(name)] = total(name);
     }
-    line.update({{"files_written", counter(report.counters, "files")}, {"seconds", report.seconds}});
+    line.update({{"files_written", counter(report.counters, "files_written")}, {"seconds", report.seconds}});
     return printJson(line);
   }
   if (session.quiet) return;
   std::string text = fmt::format("{}: {} files, {} directories and {} of snapshot {} restored to {} in {:.1f} s\n",
-                                 verdict, total("files"), total("directories"), formatBytes(total("bytes_read")),
+                                 verdict, total("files"), total("directories"), formatBytes(total("bytes")),
                                  parameters.snapshot.id, shownPath(parameters.target.location), report.seconds);
   if (total("placed_anew") > 0) {
     text += fmt::format("{} files have their saved striping, but on data servers that the target chose\n",
@@ -160,7 +173,7 @@ void checkChoice(Session& session, const RestoreOptions& options, const RestoreP
   if (options.snapshot.name != "latest" || !options.snapshot.source.empty() || session.sourceNames().size() < 2) return;
   const std::string doubt = fmt::format("there are several sources, and the latest snapshot is of {} ({})",
                                         parameters.snapshot.source, sheaf::quoted(parameters.snapshot.location));
-  if (parameters.target.overwrite != Overwrite::kNever)
+  if (parameters.overwrite != Overwrite::kNever)
     fail(Fault::kUsage, "{}. With --overwrite, give --source or an id", doubt);
   warn(doubt + "; --source chooses another");
 }
@@ -172,47 +185,42 @@ Exit restore(Session& session, const RestoreOptions& options) {
     paths.add(path);
   }
   for (const std::string& file : options.path_files) paths.addFrom(file);
-  RestoreParameters parameters{.snapshot = options.snapshot.find(session), .layouts = !options.no_layouts};
-  parameters.target = {
-      .location = absoluteLocation(options.target),
+  RestoreParameters parameters{
+      .snapshot = options.snapshot.find(session),
+      .target = {resolveTarget(options.target), /*layouts=*/!options.no_layouts, options.any_servers},
       .overwrite = options.overwrite.empty() ? Overwrite::kNever : kOverwriteNames.at(options.overwrite),
-      .any_servers = options.any_servers};
+      .selective = !paths.everything()};
   checkChoice(session, options, parameters);
-  const std::string name = restoreName(session, options, parameters.target, paths);
-  parameters.target.restore = name;
-  const bool small = isSmall(session.repository(), parameters.snapshot, paths);
-  if (parameters.layouts) parameters.target.root_layout = rootLayout(session.repository(), parameters.snapshot);
-  const std::unique_ptr<Target> target = openTarget(parameters.target);
-  parameters.root = target->root();
+  const std::string name = restoreName(session, options, parameters, paths);
+  parameters.staging.restore = name;
+  Repository& repository = session.repository();
+  const bool capped = options.limits.operations || options.limits.bytes;
+  const bool small = isSmall(repository, parameters.snapshot, paths) && !capped;
+  const std::unique_ptr<Target> target = openTarget(parameters.target, attributesOfNewRoot(repository, parameters));
+  parameters.root.handle = target->root();
 
   ScratchRun scratch(session, options.runner, small);
   const auto prepare = [&](NewRun& run) {
     RestoreSelection selection(scratch.workspace().sealer, scratch.workspace().store, run.id);
-    if (!paths.everything()) paths.forEach([&](ByteView path) { selection.add(path); });
+    if (parameters.selective) paths.forEach([&](ByteView path) { selection.add(path); });
     run.start = selection.startStage();
-    parameters.target.attempt = target->begin();
+    prepareTarget(repository, *target, parameters);
     run.parameters = encode(parameters);
   };
   parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare}));
-  target->keepOnly(parameters.target.attempt);
+  scratch.limit(options.limits);
+  removeEarlierStaging(*target, parameters);
   const RunReport report = scratch.drive();
   if (report.exit != Exit::kComplete) {
     warn(report.failure + "; the same command resumes the restore");
     printSummary(session, parameters, report, report.exit);
     return report.exit;
   }
-  printRemarks(session, parameters.snapshot, scratch.cache(), report.run);
-  if (options.overwrite.empty() && counter(report.run.counters, remarkName(RestoreRemark::kKept)) > 0) {
-    warn("nothing is replaced without --overwrite");
-  }
-  if (counter(report.run.counters, remarkName(RestoreRemark::kInexact)) > 0) {
-    if (::geteuid() != 0) warn("only root can give files to other users and groups");
-    if (!options.no_layouts) warn("for a target without striping or project ids, there is --no-layouts");
-  }
+  printRemarks(session, options, parameters.snapshot, scratch.cache(), report.run);
   if (parameters.snapshot.verdict == Verdict::kPartial) {
     warn(fmt::format("the snapshot is partial: `sheaf skipped {}` lists what it lacks", parameters.snapshot.id));
   }
-  const Exit exit = exitOf(report.run.counters, options, paths.everything());
+  const Exit exit = exitOf(report.run.counters, options);
   printSummary(session, parameters, report, exit);
   return exit;
 }
@@ -233,6 +241,7 @@ const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](
   app.add_flag("--no-layouts", options->no_layouts,
                "Restore no layouts and project ids, as for a target that has none");
   addScratchOptions(app, options->runner);
+  addLimitOptions(app, options->limits);
   return [options](Session& session) { return restore(session, *options); };
 });
 

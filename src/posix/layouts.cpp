@@ -1,5 +1,9 @@
 #include "posix/layouts.h"
 
+#include <xxhash.h>
+
+#include <cstdio>
+
 #include "model/layout_text.h"
 
 namespace sheaf::posix {
@@ -60,9 +64,42 @@ class SimfsLayouts : public LayoutFormat {
     return node.setXattr(kSimfsLayoutXattr, formatLayout(layout));
   }
   bool owns(ByteView xattr) const override { return xattr == kSimfsLayoutXattr; }
+
+  // A directory's striping comes from its parent's default. Others may be making directories in the same parent, so it
+  // is made in a temporary one and then moved. That one's name is the same in a repeat, which so removes it.
+  int makeDirectory(const Node& parent, const Bytes& name, uint32_t mode, const Layout& layout) const override {
+    Layout above;
+    read(parent, FileType::kDirectory, above);
+    if (layout.directory_stripes == 0 && above.default_directory_stripes == 0) {
+      return LayoutFormat::makeDirectory(parent, name, mode, layout);
+    }
+    const Bytes temporary = fmt::format(".sheaf-{:016x}", XXH3_64bits(name.data(), name.size()));
+    const int error = parent.open(name.c_str(), O_PATH) ? EEXIST : makeIn(parent, temporary, name, mode, layout);
+    if (const Node left = parent.open(temporary.c_str(), O_PATH | O_DIRECTORY)) {
+      ::unlinkat(left.fd(), name.c_str(), AT_REMOVEDIR);
+      ::unlinkat(parent.fd(), temporary.c_str(), AT_REMOVEDIR);
+    }
+    return error != 0 && parent.open(name.c_str(), O_PATH) ? EEXIST : error;
+  }
+
+ private:
+  int makeIn(const Node& parent, const Bytes& temporary, const Bytes& name, uint32_t mode, const Layout& layout) const {
+    if (::mkdirat(parent.fd(), temporary.c_str(), S_IRWXU) != 0 && errno != EEXIST) return errno;
+    const Node outer = parent.open(temporary.c_str(), O_RDONLY | O_DIRECTORY);
+    if (!outer) return errno;
+    write(outer, FileType::kDirectory, {.default_directory_stripes = layout.directory_stripes});
+    if (::mkdirat(outer.fd(), name.c_str(), mode) != 0 && errno != EEXIST) return errno;
+    // Its own subdirectories are not to inherit that.
+    if (const Node made = outer.open(name.c_str(), O_RDONLY | O_DIRECTORY)) write(made, FileType::kDirectory, {});
+    return ::renameat2(outer.fd(), name.c_str(), parent.fd(), name.c_str(), RENAME_NOREPLACE) == 0 ? 0 : errno;
+  }
 };
 
 }  // namespace
+
+int LayoutFormat::makeDirectory(const Node& parent, const Bytes& name, uint32_t mode, const Layout& /*layout*/) const {
+  return ::mkdirat(parent.fd(), name.c_str(), mode) == 0 ? 0 : errno;
+}
 
 const LayoutFormat& cephLayouts() {
   static const CephLayouts format;

@@ -13,6 +13,8 @@ class LayoutFormat {
   virtual bool read(const Node& node, FileType type, Layout& layout) const = 0;
   // For a file that was never opened, or a directory's defaults. Returns 0 or an errno; 0 proves nothing.
   virtual int write(const Node& node, FileType type, const Layout& layout) const = 0;
+  // Its own striping is fixed when it is made. If that is refused, it is made without. Returns 0 or an errno.
+  virtual int makeDirectory(const Node& parent, const Bytes& name, uint32_t mode, const Layout& layout) const;
   // Whether the xattr is the filesystem's own bookkeeping, which is neither saved nor restored.
   virtual bool owns(ByteView xattr) const = 0;
   // Whether a directory without a default shows that of the mount's root.

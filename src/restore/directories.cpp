@@ -1,9 +1,8 @@
-// The first and the last work on the target: making its directories, and giving them their attributes.
+// The first work on the target: making or entering its directories, and sorting out the names in them.
 
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <ranges>
 #include <span>
 
 #include "restore/worker.h"
@@ -14,15 +13,10 @@ namespace {
 // The most names of one directory that a task lists. Once it has handed on kBatchBytes, it takes only a few of each.
 constexpr size_t kListedNames = 16 * kBatchRows;
 constexpr size_t kLeastListedNames = 16;
-constexpr size_t kHeightBytes = 4;
-
-TableReader& namesOf(Context& context, const DirectoryTask& directory) {
-  return directory.whole ? context.snapshot.names() : context.table(kChosen);
-}
 
 // Each name carries its directory's handle, which may hold a long path.
 size_t namesAtOnce(const DirectoryTask& directory) {
-  return std::clamp(kBatchBytes / (directory.handle.hint.size() + 1), kLeastListedNames, kListedNames);
+  return std::clamp(kBatchBytes / (directory.target.handle.hint.size() + 1), kLeastListedNames, kListedNames);
 }
 
 // Sorts names out to the stages that make them.
@@ -32,11 +26,14 @@ class NameSorter {
 
   // The names of `range`, from where `names` stands. What is beyond `most` of them is left to other tasks.
   void take(const DirectoryTask& directory, const KeyRange& range, JoinCursor& names, size_t most) {
-    const Bytes handle = encode(directory.handle);
+    const Bytes target = encode(directory.target);
     const auto damage = names.at(range.from, directory.place, [&](Cursor& cursor) {
       for (; cursor.row() != nullptr && range.contains(cursor.row()->key); cursor.next()) {
-        if (most-- == 0) return spawnRest(directory, {Bytes(cursor.row()->key), range.to});
-        handOn(directory, handle, *cursor.row());
+        if (most-- == 0) {
+          return spawnNames(context_, TaskKind::kList, directory, {Bytes(cursor.row()->key), range.to}, kListedNames,
+                            step_);
+        }
+        handOn(directory, target, *cursor.row());
       }
     });
     if (damage) remark(step_, *damage);
@@ -44,12 +41,12 @@ class NameSorter {
 
   size_t bytes() const { return bytes_; }
 
-  // With `may_go_on`, a few subdirectories are made within this stage.
-  void finish(bool may_go_on) {
+  // A few subdirectories are made within this stage, up to `most` of them, and so are all that lie deep.
+  void finish(size_t most) {
     std::ranges::sort(below_, {}, &DirectoryTask::id);
     if (below_.empty()) return;
-    if (!(may_go_on && below_.size() <= kFewRows) && below_.front().depth < kSortedLevels) {
-      for (const DirectoryTask& directory : below_) step_.put(kDeeperLevel, idKey(directory.id), encode(directory));
+    if (below_.size() > most && below_.front().depth < kSortedLevels) {
+      for (const DirectoryTask& directory : below_) step_.put(kLevel, idKey(directory.id), encode(directory));
       return;
     }
     for (size_t i = 0; i < below_.size(); i += kFewRows) {
@@ -59,21 +56,14 @@ class NameSorter {
   }
 
  private:
-  void handOn(const DirectoryTask& directory, const Bytes& handle, const Row& row) {
-    const ChosenName name = directory.whole ? ChosenName{true, decodeName(row.value)} : decode<ChosenName>(row.value);
-    if (name.row.excluded) return;
-    bytes_ += kIdBytes + row.key.size() + handle.size();
-    if (name.row.type == FileType::kDirectory) {
-      below_.push_back({name.row.id, parseNameKey(row.key), directory.handle, directory.depth + 1, name.whole});
+  void handOn(const DirectoryTask& directory, const Bytes& target, const Row& row) {
+    const std::optional<ChosenName> name = wantedName(directory, row);
+    if (!name) return;
+    bytes_ += kIdBytes + row.key.size() + target.size();
+    if (name->row.type == FileType::kDirectory) {
+      below_.push_back({name->row.id, parseNameKey(row.key), directory.target, directory.depth + 1, name->whole});
     } else {
-      step_.put(kWanted, idKey(name.row.id).append(row.key), handle);
-    }
-  }
-
-  void spawnRest(const DirectoryTask& directory, const KeyRange& rest) {
-    const std::vector<KeyRange> pieces = namesOf(context_, directory).divide(rest, kListedNames / 2, kFanOut, 0);
-    for (const KeyRange& piece : pieces | std::views::reverse) {
-      step_.spawn(makeTask(TaskKind::kList, ListTask{directory, piece}, kBatchWeight));
+      step_.put(kWanted, idKey(name->row.id).append(row.key), target);
     }
   }
 
@@ -83,58 +73,82 @@ class NameSorter {
   size_t bytes_ = 0;
 };
 
-void rememberToFinish(const DirectoryTask& directory, const ObjectRecord& record, Step& step) {
-  const Bytes made = encode(MadeDirectory{directory.place, directory.handle, directory.whole, encodeRecord(record)});
-  constexpr uint32_t kEnterable = S_IRUSR | S_IXUSR;
-  if ((record.attributes.mode & kEnterable) == kEnterable) {
-    step.put(kOpen, idKey(directory.id), made);
-    return;
-  }
-  Bytes key;
-  Encoder(key).fixed32(~directory.depth);
-  step.put(kClosed, key + idKey(directory.id), made);
+// Removing it could come late, and hit the directory that has taken its name. A move onto a file cannot.
+void removeFile(OpenDirectory& parent, const Bytes& name) {
+  const Staging::Slot slot = parent.stage(name);
+  slot.directory().create(slot.name(), {.type = FileType::kRegular}, parent.destination(name));
+  parent.requireInTime();
+  const int error = parent.object().move(name, slot.directory(), slot.name(), TargetObject::IfTaken::kReplace);
+  slot.discard();
+  // Only a mounted target has such borders, and there removing a file leaves a directory alone.
+  if (error == EXDEV) parent.object().remove(name, FileType::kRegular);
+  if (error != EXDEV && error != ENOENT && error != ENOTDIR) requireSuccess(error);
 }
 
-void finishAll(Context& context, const std::vector<Batch::Entry>& rows, Step& step) {
-  parallelFor(rows.size(), context.lanes(), [&](size_t i) {
-    const auto made = decode<MadeDirectory>(rows[i].value);
-    OpenDirectory opener(context.target);
-    TargetDirectory* directory = opener.open(made.handle, step, made.place);
-    if (directory == nullptr) return;
-    const bool only_if_made = !made.whole || context.parameters.target.overwrite == Overwrite::kNever;
-    const Outcome outcome = directory->finish(context.wanted(made.record).attributes, only_if_made);
-    if (outcome.code != Outcome::kExists) settle(step, outcome, made.place);
-  });
+// Nothing, with a remark, if there is no directory to restore into.
+std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask& task, const Attributes& saved,
+                                           Step& step) {
+  const RestoreParameters& parameters = context.parameters;
+  const Bytes& name = task.place.name;
+  OpenDirectory parent(context, Area::kFiles);
+  parent.at(task.target);
+  const auto give_up = [&](RestoreRemark::Kind kind, std::string cause) {
+    remark(step, {kind, task.place, std::move(cause)});
+    return std::nullopt;
+  };
+  // The further looks are for another process that replaces the same file.
+  for (int look = 0; look < 3; ++look) {
+    const Attributes unfinished{.type = FileType::kDirectory, .mode = kUnfinishedMode, .layout = saved.layout};
+    std::unique_ptr<TargetObject> directory = parent.object().create(name, unfinished, {});
+    if (directory && directory->mayBeOwn()) return {{directory->handle(), Origin::kNew, task.target.stages_locally}};
+    if (!directory) directory = parent.object().lookUp(name);
+    if (!directory) continue;
+    const Attributes found = directory->status();
+    if (found.type != FileType::kDirectory) {
+      if (!mayReplace(parameters.overwrite, saved, found)) return give_up(RestoreRemark::kKept, "type");
+      removeFile(parent, name);
+      continue;
+    }
+    const Entering entering = decideOnDirectory(parameters.overwrite, saved, found, {parameters.own_user, task.whole});
+    if (entering == Entering::kReopen || entering == Entering::kTakeOver) {
+      context.staging.requireUncleared({context.moment.pass, Area::kFiles});
+    }
+    const std::optional<Origin> origin = enter(*directory, found, entering, parameters.own_user);
+    if (!origin) {
+      return give_up(RestoreRemark::kFailed,
+                     fmt::format("a directory of user {} has the name, who could read what is put there", found.uid));
+    }
+    const bool may_be_beyond_border = entering != Entering::kAsUnfinished && context.target.habits().has_borders;
+    return {{directory->handle(), *origin, task.target.stages_locally || may_be_beyond_border}};
+  }
+  throw TargetError{EBUSY};
 }
 
 // False if there is no directory to restore into.
-bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<ObjectRecord>& record, Step& step) {
+bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<Bytes>& record, Step& step) {
   if (task.depth > 0) {
-    OpenDirectory opener(context.target);
-    TargetDirectory* parent = opener.open(task.handle, step, task.place);
     // What lies below a damaged record may be sound. It gets a private directory.
-    const Attributes attributes =
-        record ? record->attributes : Attributes{.type = FileType::kDirectory, .mode = S_IRWXU};
-    Handle made;
-    if (parent == nullptr || !settle(step, parent->makeDirectory(task.place.name, attributes, made), task.place))
-      return false;
-    task.handle = std::move(made);
+    const Attributes saved = record ? context.wanted(*record).attributes
+                                    : Attributes{.type = FileType::kDirectory, .uid = context.parameters.own_user};
+    std::optional<TargetDirectory> made;
+    attempt(step, task.place, [&] { made = makeOrEnter(context, task, saved, step); });
+    if (!made) return false;
+    task.target = std::move(*made);
     step.count("directories");
   }
-  if (record) rememberToFinish(task, *record, step);
+  step.put(kDirectories, idKey(task.id), encode(MadeDirectory{task, record.value_or("")}));
   return true;
 }
 
-void makeAndList(Context& context, std::vector<DirectoryTask> directories, bool may_go_on, Step& step) {
+void makeAndList(Context& context, std::vector<DirectoryTask> directories, size_t most_within_stage, Step& step) {
   if (directories.empty()) return;
   const ObjectId last = directories.back().id;
-  std::vector<std::optional<ObjectRecord>> records;
+  std::vector<std::optional<Bytes>> records;
   JoinCursor objects(context.snapshot.objects(), last);
   for (const DirectoryTask& directory : directories) {
-    ByteView encoded;
-    records.push_back(joinRecord(context, objects, directory.id, directory.place, encoded, step));
+    records.push_back(joinRecord(objects, directory.id, directory.place, step));
   }
-  parallelFor(directories.size(), context.lanes(), [&](size_t i) {
+  parallelFor(directories.size(), context.callsAtOnce(), [&](size_t i) {
     if (!makeDirectory(context, directories[i], records[i], step)) directories[i].id = {};
   });
   JoinCursor names(context.snapshot.names(), last);
@@ -145,44 +159,63 @@ void makeAndList(Context& context, std::vector<DirectoryTask> directories, bool 
     sorter.take(directory, prefixRange(idKey(directory.id)), directory.whole ? names : chosen,
                 sorter.bytes() < kBatchBytes ? namesAtOnce(directory) : kLeastListedNames);
   }
-  sorter.finish(may_go_on);
+  sorter.finish(most_within_stage);
 }
 
 }  // namespace
 
+TableReader& namesOf(Context& context, const DirectoryTask& directory) {
+  return directory.whole ? context.snapshot.names() : context.table(kChosen);
+}
+
+std::optional<ChosenName> wantedName(const DirectoryTask& directory, const Row& row) {
+  const ChosenName name = directory.whole ? ChosenName{true, decodeName(row.value)} : decode<ChosenName>(row.value);
+  return name.row.excluded ? std::nullopt : std::optional(name);
+}
+
+void spawnNames(Context& context, TaskKind kind, const DirectoryTask& directory, const KeyRange& range, size_t most,
+                Step& step) {
+  Partitioning how = batchesOf(kind);
+  how.rows = most / 2;
+  how.state = [&](const KeyRange& part) { return encode(ListTask{directory, part}); };
+  for (Task& task : partition(namesOf(context, directory), range, how)) step.spawn(std::move(task));
+}
+
+bool takeOver(TargetObject& directory, const Attributes& found, uint32_t own_user) {
+  try {
+    directory.adjust({.mode = kUnfinishedMode});
+    // Until now its owner could have opened it again.
+    if (found.uid != own_user) directory.adjust({.owner = own_user, .mode = kUnfinishedMode});
+    return true;
+  } catch (const TargetError&) {
+    return false;
+  }
+}
+
+std::optional<Origin> enter(TargetObject& directory, const Attributes& found, Entering entering, uint32_t own_user) {
+  if (entering == Entering::kAsForeign) return Origin::kForeign;
+  if (entering == Entering::kStayOut) return std::nullopt;
+  if (entering == Entering::kAsUnfinished || takeOver(directory, found, own_user)) return Origin::kUnfinished;
+  return entering == Entering::kReopen ? std::optional(Origin::kForeign) : std::nullopt;
+}
+
 void makeLevel(Context& context, const RangeTask& task, Step& step) {
   std::vector<DirectoryTask> directories;
-  for (const Batch::Entry& row : takeBatch(context.table(kLevel), TaskKind::kMakeLevel, task, step)) {
+  for (const Batch::Entry& row : takeBatch(context.table(inputOf(kLevel)), TaskKind::kMakeLevel, task, step)) {
     directories.push_back(decode<DirectoryTask>(row.value));
   }
-  makeAndList(context, std::move(directories), /*may_go_on=*/false, step);
+  makeAndList(context, std::move(directories), /*most_within_stage=*/0, step);
 }
 
 void makeDirectories(Context& context, std::vector<DirectoryTask> directories, Step& step) {
-  makeAndList(context, std::move(directories), /*may_go_on=*/true, step);
+  makeAndList(context, std::move(directories), kFewRows, step);
 }
 
 void listDirectory(Context& context, const ListTask& task, Step& step) {
   JoinCursor names(namesOf(context, task.directory), task.directory.id);
   NameSorter sorter(context, step);
   sorter.take(task.directory, task.range, names, namesAtOnce(task.directory));
-  sorter.finish(/*may_go_on=*/false);
-}
-
-void finishDirectories(Context& context, const RangeTask& task, Step& step) {
-  finishAll(context, takeBatch(context.table(kOpen), TaskKind::kFinish, task, step), step);
-}
-
-// One chain of tasks, each of one depth, from the deepest up.
-void closeDirectories(Context& context, const RangeTask& task, Step& step) {
-  Batch batch = readBatch(context.table(kClosed), task.range);
-  const auto higher = std::ranges::find_if(batch.rows, [&](const Batch::Entry& row) {
-    return row.key.compare(0, kHeightBytes, batch.rows.front().key, 0, kHeightBytes) != 0;
-  });
-  if (higher != batch.rows.end()) batch.rest = {higher->key, task.range.to};
-  batch.rows.erase(higher, batch.rows.end());
-  finishAll(context, batch.rows, step);
-  if (batch.rest) spawnRanges(step, TaskKind::kClose, {*batch.rest}, /*divided=*/true);
+  sorter.finish(/*most=*/0);
 }
 
 }  // namespace sheaf::restoring

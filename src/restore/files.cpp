@@ -1,14 +1,16 @@
-// Making files. A small one is read and verified before its name appears. A large one is filled in
-// the workshop by many tasks, and published by a later stage if none of them met trouble.
+// The tasks that make files. A small one is read and verified before its name appears. A large one is filled in the
+// staging area by many tasks, or compared with the one that is there, and a later stage draws the conclusion.
+
+#include <algorithm>
 
 #include "browse/file_reader.h"
-#include "restore/worker.h"
+#include "restore/placement.h"
 
 namespace sheaf::restoring {
 namespace {
 
 constexpr uint64_t kContentBytesPerTask = 8 * kMiB;
-// The most files that one lane makes in one directory without opening it again.
+// The most files that one fiber makes in one directory without opening it again.
 constexpr size_t kRunFiles = 64;
 
 struct File {
@@ -16,102 +18,104 @@ struct File {
   ObjectRecord record;
 };
 
-void keepForLinks(const FileWork& work, const std::optional<Handle>& made, Step& step) {
-  if (made && work.linked) step.put(kMade, idKey(work.id), encode(MadeFile{*made, work.directory, work.place.name}));
-}
-
-std::optional<Handle> makeSmall(Context& context, TargetDirectory& directory, const Place& place,
-                                const ObjectRecord& record, Step& step) {
-  const Budget::Lease lease = context.content_bytes.take(record.content.size);
-  Contents contents;
-  if (const auto damage = catchDamage(place, [&] { contents = readWhole(context.contents, record); })) {
-    remark(step, *damage);
-    return std::nullopt;
-  }
-  Handle made;
-  if (!settle(step, directory.makeFile(place.name, record.attributes, contents, made), place)) return std::nullopt;
-  step.count("bytes_read", contents.bytes.size());
-  countFile(step, place, record);
-  return made;
-}
-
-std::optional<RestoreRemark> writePiece(Context& context, const Handle& staged, Time mtime, const FilePiece& piece,
-                                        Step& step) {
-  const Budget::Lease lease = context.content_bytes.take(piece.chunk.content.size);
-  Contents contents;
-  if (auto damage = catchDamage({}, [&] { contents = readPiece(context.contents, piece); })) return damage;
-  step.count("bytes_read", contents.bytes.size());
-  return judge(context.target.write(staged, contents, mtime), {});
-}
-
-std::optional<Handle> publish(TargetDirectory& directory, const Place& place, const ObjectRecord& record,
-                              const Handle& staged, std::optional<RestoreRemark> trouble, Step& step) {
-  Handle made;
-  if (trouble) {
-    trouble->place = place;
-    remark(step, *trouble);
-  } else if (settle(step, directory.publish(place.name, record.attributes, staged, made), place)) {
-    countFile(step, place, record);
-    return made;
-  }
-  return std::nullopt;
-}
-
-void stageLarge(TargetDirectory& directory, const File& file, Step& step) {
-  const FileWork& work = file.work;
-  const uint64_t size = file.record.attributes.size;
-  Handle staged;
-  if (!settle(step, directory.stage(work.place.name, file.record.attributes, staged), work.place)) return;
-  step.put(kStaged, idKey(work.id), encode(StagedFile{work, staged}));
-  if (!staged.id) return;  // an earlier restore has published it
-  step.spawn(makeTask(TaskKind::kFill,
-                      FillTask{work.id, staged, file.record.attempt, size, {0, size}, file.record.attributes.mtime},
-                      kFillWeight));
-}
-
 // This task's share of the rows. Other tasks get the rest, in shares of about equal bytes.
 std::vector<File> takeFiles(Context& context, const RangeTask& task, Step& step) {
-  if (divideTask(context.table(kWork), TaskKind::kMakeFiles, task, step)) return {};
-  const Batch batch = readBatch(context.table(kWork), task.range);
+  TableReader& table = context.table(inputOf(kWork));
+  if (!task.divided && spawnPartitions(table, task.range, batchesOf(TaskKind::kMakeFiles), step)) return {};
+  const Batch batch = readBatch(table, task.range);
   std::vector<File> files;
-  std::vector<KeyRange> others;
+  std::vector<Bytes> others;
   uint64_t bytes = 0;
   for (const auto& [key, value] : batch.rows) {
     File file{decode<FileWork>(value)};
     file.record = context.wanted(file.work.record);
     if (bytes >= kContentBytesPerTask) {
-      others.push_back({key});
+      others.push_back(key);
       bytes = 0;
     }
     bytes += file.record.content.size;
     if (others.empty()) files.push_back(std::move(file));
   }
-  if (batch.rest) others.push_back(*batch.rest);
-  for (size_t i = 0; i < others.size(); ++i) others[i].to = i + 1 < others.size() ? others[i + 1].from : task.range.to;
-  spawnRanges(step, TaskKind::kMakeFiles, others, /*divided=*/true);
+  if (batch.rest) others.push_back(batch.rest->from);
+  for (size_t i = others.size(); i-- > 0;) {
+    spawnRest(step, TaskKind::kMakeFiles, {others[i], i + 1 < others.size() ? others[i + 1] : task.range.to});
+  }
   return files;
 }
 
-void splitFill(const FillTask& task, Step& step) {
+// The pieces that start in the task's range. Nothing if they are too many, and other tasks have got them. So only a
+// range with much data is split, and holes cost nothing however long they are.
+std::optional<std::vector<FilePiece>> takePieces(Context& context, TaskKind kind, const PartTask& task, Step& step) {
+  std::vector<FilePiece> pieces;
+  bool too_many = false;
+  forEachPiece(context.snapshot, task.id, task.record(), task.range, [&](FilePiece piece) {
+    if (piece.offset >= task.range.offset) pieces.push_back(std::move(piece));
+    too_many = task.range.size > kContentBytesPerTask && pieces.size() * kChunkBytes > kContentBytesPerTask;
+    return !too_many;
+  });
+  if (!too_many) return pieces;
   const uint64_t chunks = (task.range.size - 1) / kChunkBytes + 1;
   const uint64_t part = std::max((chunks + kFanOut - 1) / kFanOut * kChunkBytes, kContentBytesPerTask);
   for (uint64_t left = (task.range.size - 1) / part + 1; left-- > 0;) {
-    FillTask piece = task;
-    piece.range = {task.range.offset + left * part, std::min(part, task.range.size - left * part)};
-    step.spawn(makeTask(TaskKind::kFill, piece, kFillWeight));
+    PartTask smaller = task;
+    smaller.range = {task.range.offset + left * part, std::min(part, task.range.size - left * part)};
+    step.spawn(makeTask(kind, smaller, kPartWeight));
   }
+  return std::nullopt;
+}
+
+void writePiece(Context& context, const PartTask& task, const FilePiece& piece, Step& step) {
+  const Budget::Lease lease = context.admit(piece.chunk.content.size, step);
+  const Contents contents = readPiece(context.contents, piece);
+  const std::unique_ptr<TargetObject> file = openObject(context.target, task.file, FileType::kRegular);
+  file->write(contents, 0);
+  // If it has been published meanwhile, this write has come late, and has moved its time.
+  if (!context.target.open(task.file, FileType::kRegular)) file->adjust({.mtime = task.mtime});
+  file->close();
+}
+
+// A name that is not selected gets no remark.
+void attemptOn(Step& step, const FileWork& work, const std::function<void()>& call) {
+  const std::optional<RestoreRemark> trouble = catchTrouble(work.place, call);
+  if (trouble && work.mode != FileWork::kAdopt) remark(step, *trouble);
+}
+
+void spoilOnTrouble(ObjectId id, Step& step, const std::function<void()>& work) {
+  if (const auto trouble = catchTrouble({}, work)) step.put(kSpoiled, idKey(id), encode(*trouble));
 }
 
 }  // namespace
 
-void countFile(Step& step, const Place& place, const ObjectRecord& record) {
-  step.count("files");
-  if (record.old) remark(step, {RestoreRemark::kOld, place});
+Match compareContents(Context& context, ObjectId id, const ObjectRecord& record, TargetObject& file, Span& range,
+                      uint64_t most_bytes, Step& step) try {
+  Match match = file.status().size == record.attributes.size ? Match::kSame : Match::kTorn;
+  const uint64_t end = range.offset + range.size;
+  for (uint64_t at = range.offset, compared = 0; at < end && compared < most_bytes; range = {at, end - at}) {
+    // Where both have a hole there is nothing to read.
+    const std::optional<FilePiece> piece = nextPiece(context.snapshot, id, record, at);
+    if (!piece || piece->offset > at) at = std::min({file.nextData(at), piece ? piece->offset : end, end});
+    const Span window{at, std::min<uint64_t>(kChunkBytes - at % kChunkBytes, end - at)};
+    if (window.size == 0) continue;
+    const Budget::Lease lease = context.admit(window.size, step);
+    const Bytes saved = readRange(context.snapshot, context.contents, id, record, window);
+    const Bytes found = file.read(window);
+    if (found != saved) {
+      if (!std::ranges::equal(found, saved, [](char is, char was) { return is == was || is == 0; })) {
+        return Match::kDifferent;
+      }
+      match = Match::kTorn;
+    }
+    at += window.size;
+    compared += window.size;
+  }
+  return match;
+} catch (const TargetError&) {
+  return Match::kUnreadable;
 }
 
 void makeFiles(Context& context, const RangeTask& task, Step& step) {
   const std::vector<File> files = takeFiles(context, task, step);
-  const size_t run_files = std::clamp<size_t>(files.size() / context.lanes(), 1, kRunFiles);
+  const size_t run_files = std::clamp<size_t>(files.size() / context.callsAtOnce(), 1, kRunFiles);
   std::vector<size_t> starts;
   for (size_t i = 0; i < files.size(); ++i) {
     if (i == 0 || i - starts.back() == run_files || files[i].work.place.parent != files[i - 1].work.place.parent) {
@@ -119,70 +123,57 @@ void makeFiles(Context& context, const RangeTask& task, Step& step) {
     }
   }
   starts.push_back(files.size());
-  parallelFor(starts.size() - 1, context.lanes(), [&](size_t run) {
-    OpenDirectory opener(context.target);
+  parallelFor(starts.size() - 1, context.callsAtOnce(), [&](size_t run) {
+    OpenDirectory directory(context, Area::kFiles);
     for (size_t i = starts[run]; i < starts[run + 1]; ++i) {
-      const auto& [work, record] = files[i];
-      TargetDirectory* directory = opener.open(work.directory, step, work.place);
-      if (directory == nullptr) continue;
-      if (record.data == ObjectRecord::kChunked) {
-        stageLarge(*directory, files[i], step);
-      } else {
-        keepForLinks(work, makeSmall(context, *directory, work.place, record, step), step);
-      }
+      const File& file = files[i];
+      attemptOn(step, file.work,
+                [&] { Placement(context, directory.at(file.work.directory), file.work, file.record, step).begin(); });
     }
   });
 }
 
-void fillFile(Context& context, const FillTask& task, Step& step) {
-  const ObjectRecord record{.attributes = {.size = task.size}, .data = ObjectRecord::kChunked, .attempt = task.attempt};
-  // Only a range with much data is split, so that holes cost nothing however long they are.
-  std::vector<FilePiece> pieces;
-  bool too_much = false;
-  std::optional<RestoreRemark> trouble = catchDamage({}, [&] {
-    forEachPiece(context.snapshot, task.id, record, task.range, [&](FilePiece piece) {
-      if (piece.offset >= task.range.offset) pieces.push_back(std::move(piece));
-      too_much = task.range.size > kContentBytesPerTask && pieces.size() * kChunkBytes > kContentBytesPerTask;
-      return !too_much;
-    });
+void fillPart(Context& context, const PartTask& task, Step& step) {
+  spoilOnTrouble(task.id, step, [&] {
+    const auto pieces = takePieces(context, TaskKind::kFill, task, step).value_or(std::vector<FilePiece>());
+    parallelFor(pieces.size(), kFanOut,
+                [&](size_t i) { spoilOnTrouble(task.id, step, [&] { writePiece(context, task, pieces[i], step); }); });
   });
-  if (too_much) return splitFill(task, step);
-  if (trouble) pieces.clear();
-  parallelFor(pieces.size(), kFanOut, [&](size_t i) {
-    if (auto met = writePiece(context, task.staged, task.mtime, pieces[i], step)) trouble = std::move(met);
+}
+
+void comparePart(Context& context, const PartTask& task, Step& step) {
+  spoilOnTrouble(task.id, step, [&] {
+    if (!takePieces(context, TaskKind::kCompare, task, step)) return;
+    const std::unique_ptr<TargetObject> file = context.target.open(task.file, FileType::kRegular);
+    PartTask rest = task;
+    // The target may have data, if only zeros, all through a hole of the snapshot.
+    const Match match =
+        !file ? Match::kDifferent
+              : compareContents(context, task.id, task.record(), *file, rest.range, 4 * kContentBytesPerTask, step);
+    // Of several rows the greatest counts, which is the worst.
+    if (match != Match::kSame) step.put(kMismatched, idKey(task.id), encode(match));
+    if (match <= Match::kTorn && rest.range.size > 0) step.spawn(makeTask(TaskKind::kCompare, rest, kPartWeight));
   });
-  if (trouble) step.put(kSpoiled, idKey(task.id), encode(*trouble));
 }
 
 void publishFiles(Context& context, const RangeTask& task, Step& step) {
-  const std::vector<Batch::Entry> rows = takeBatch(context.table(kStaged), TaskKind::kPublish, task, step);
-  parallelFor(rows.size(), context.lanes(), [&](size_t i) {
-    const auto [work, staged] = decode<StagedFile>(rows[i].value);
-    std::optional<RestoreRemark> trouble;
-    if (const auto spoiled = context.table(kSpoiled).get(rows[i].key)) trouble = decode<RestoreRemark>(*spoiled);
-    OpenDirectory opener(context.target);
-    TargetDirectory* directory = opener.open(work.directory, step, work.place);
-    if (directory == nullptr) return;
-    keepForLinks(work, publish(*directory, work.place, context.wanted(work.record), staged, std::move(trouble), step),
-                 step);
+  const std::vector<Batch::Entry> rows = takeBatch(context.table(inputOf(kLarge)), TaskKind::kPublish, task, step);
+  parallelFor(rows.size(), context.callsAtOnce(), [&](size_t i) {
+    const auto large = decode<LargeFile>(rows[i].value);
+    const FileWork& work = large.work;
+    if (const auto spoiled = context.table(inputOf(kSpoiled)).get(rows[i].key)) {
+      const auto trouble = decode<RestoreRemark>(*spoiled);
+      if (work.mode != FileWork::kAdopt) remark(step, {trouble.kind, work.place, trouble.cause});
+      return;
+    }
+    const auto mismatch = context.table(inputOf(kMismatched)).get(rows[i].key);
+    const ObjectRecord record = context.wanted(work.record);
+    OpenDirectory directory(context, Area::kFiles);
+    attemptOn(step, work, [&] {
+      Placement(context, directory.at(work.directory), work, record, step)
+          .publish(large, mismatch ? decode<Match>(*mismatch) : Match::kSame);
+    });
   });
-}
-
-std::optional<Handle> makeFileNow(Context& context, TargetDirectory& directory, ObjectId id, const Place& place,
-                                  const ObjectRecord& record, Step& step) {
-  if (record.data != ObjectRecord::kChunked) return makeSmall(context, directory, place, record, step);
-  Handle staged;
-  if (!settle(step, directory.stage(place.name, record.attributes, staged), place)) return std::nullopt;
-  std::optional<RestoreRemark> trouble;
-  const auto damage = catchDamage(place, [&] {
-    forEachPiece(context.snapshot, id, record, {0, staged.id ? record.attributes.size : 0},
-                 [&](const FilePiece& piece) {
-                   trouble = writePiece(context, staged, record.attributes.mtime, piece, step);
-                   return !trouble;
-                 });
-  });
-  context.target.sync();
-  return publish(directory, place, record, staged, damage ? damage : trouble, step);
 }
 
 }  // namespace sheaf::restoring

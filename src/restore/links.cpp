@@ -1,129 +1,206 @@
-// The passes over names in id order: choosing the first name of each file, choosing another where that one
-// could not be restored, and linking the others to it.
+// The passes over names in id order: picking the name of each file that gets its contents, picking another where that
+// one could not be restored, and linking the rest to it.
 
-#include <span>
+#include <algorithm>
 
-#include "restore/worker.h"
+#include "browse/difference.h"
+#include "restore/placement.h"
 
 namespace sheaf::restoring {
 namespace {
 
-Place placeOf(ByteView key) { return parseNameKey(key.substr(kIdBytes)); }
+// Each costs lookups in the catalog and in the target.
+constexpr size_t kMostUnselectedNames = 16;
 
-bool restContinues(const Batch& batch) { return batch.rest && keyId(batch.rest->from) == keyId(batch.rows.back().key); }
-
-void spawnRest(TaskKind kind, const KeyRange& rest, std::optional<Handle> continued, Step& step) {
-  step.spawn(makeTask(kind, RangeTask{rest, /*divided=*/true, std::move(continued)}, kBatchWeight));
+FileWork workOf(const Batch::Entry& row, Bytes record = {}) {
+  return {keyId(row.key), parseNameKey(ByteView(row.key).substr(kIdBytes)), decode<TargetDirectory>(row.value),
+          std::move(record)};
 }
 
-// Files of one block are neighbours, so that it is read once, and within it those of one directory.
-Bytes workKey(const ContentRef& content, ObjectId parent, ObjectId id) {
-  Bytes key;
-  Encoder out(key);
-  out.fixed64(content.pack.run);
-  out.fixed64(content.pack.writer);
-  out.fixed32(content.pack.number);
-  out.fixed32(content.block);
-  for (const uint64_t part : {parent.high, parent.low, id.high, id.low}) out.fixed64(part);
-  return key;
+// Whether the name is likely to hold the file already.
+bool seemsPresent(Context& context, const FileWork& work, const Attributes& saved) {
+  if (work.directory.origin == Origin::kNew) return false;
+  bool present = false;
+  std::ignore = catchTrouble({}, [&] {
+    const auto holder =
+        openObject(context.target, work.directory.handle, FileType::kDirectory)->lookUp(work.place.name);
+    if (!holder) return;
+    const Attributes found = holder->status();
+    present =
+        std::tie(found.type, found.size, found.mtime.seconds) == std::tie(saved.type, saved.size, saved.mtime.seconds);
+  });
+  return present;
+}
+
+// The directory of the target that stands where the snapshot has `id`.
+std::optional<TargetDirectory> findInTarget(Context& context, ObjectId id) {
+  std::unique_ptr<TargetObject> directory = openObject(context.target, context.target.root(), FileType::kDirectory);
+  const Bytes path = context.snapshot.pathOf(id);
+  for (const ByteView name : splitPath(path)) {
+    directory = directory->lookUp(name);
+    if (!directory || directory->type() != FileType::kDirectory) return std::nullopt;
+  }
+  return TargetDirectory{directory->handle(), Origin::kForeign, /*stages_locally=*/true};
+}
+
+// A name of the file that is not selected, but that the target has, as from an earlier restore of another path.
+std::optional<FileWork> findUnselectedName(Context& context, const FileWork& first, const RowGroup& group,
+                                           const Attributes& saved) {
+  std::optional<FileWork> found;
+  std::ignore = catchTrouble({}, [&] {
+    std::vector<Place> places;
+    context.snapshot.forEachPlace(first.id, [&](const Place& place) {
+      const Bytes key = idKey(first.id) + nameKey(place.parent, place.name);
+      if (!std::ranges::binary_search(group.rows, key, {}, &Batch::Entry::key)) places.push_back(place);
+      return places.size() < kMostUnselectedNames;
+    });
+    for (size_t i = 0; i < places.size() && !found; ++i) {
+      const std::optional<TargetDirectory> directory = findInTarget(context, places[i].parent);
+      if (!directory) continue;
+      FileWork work{first.id, places[i], *directory, first.record, /*linked=*/true, FileWork::kAdopt};
+      if (seemsPresent(context, work, saved)) found = std::move(work);
+    }
+  });
+  return found;
+}
+
+// A name that holds the file already keeps it, so that a lost name comes back as a link to it.
+FileWork pickName(Context& context, const RowGroup& group, const Bytes& record, const Attributes& saved) {
+  const bool several = group.rows.size() > 1 || group.goes_on;
+  const RestoreParameters& parameters = context.parameters;
+  const bool has_unselected = parameters.selective && parameters.root.origin != Origin::kNew && !group.goes_on &&
+                              saved.links > group.rows.size();
+  FileWork work = workOf(group.rows.front(), record);
+  if (!several && !has_unselected) return work;
+  for (const Batch::Entry& row : group.rows) {
+    FileWork other = workOf(row, record);
+    other.linked = several;
+    if (seemsPresent(context, other, saved)) return other;
+  }
+  work.linked = several;
+  return (has_unselected ? findUnselectedName(context, work, group, saved) : std::nullopt).value_or(work);
 }
 
 // Two walkers that overwrite one name each make a file, and the one that was committed may not be the last.
-bool findAgain(Context& context, const MadeFile& first, const Attributes& attributes, Handle& file) {
-  std::unique_ptr<TargetDirectory> directory;
-  Handle found;
-  if (!context.target.openDirectory(first.directory, Workshop::kLinks, directory).ok() ||
-      !directory->publish(first.name, attributes, {}, found).ok()) {
-    return false;
+std::unique_ptr<TargetObject> openMadeFile(Context& context, const RestoredFile& made, const Attributes& saved) {
+  const FileWork& work = made.work;
+  const auto directory = openObject(context.target, work.directory.handle, FileType::kDirectory);
+  // From there a late walker could replace the file by a copy, which would lack the new names.
+  if (work.directory.stages_locally && work.mode != FileWork::kAdopt) {
+    context.staging.removeLocal(Area::kFiles, *directory);
   }
-  file = std::move(found);
-  return true;
+  std::unique_ptr<TargetObject> file = directory->lookUp(work.place.name);
+  const bool is_it =
+      file && (file->handle().id == made.target_id || differingFields(saved, file->attributes()) == made.differences);
+  requireSuccess(is_it ? 0 : ENOENT);
+  return file;
 }
 
-// If a file's first name was not restored, the next one that can be takes the contents. That must not wait for
-// the links: a walker that came late could replace the file once it had further names.
-void substituteName(Context& context, std::span<const Batch::Entry> names, std::optional<Handle>& file, Step& step) {
-  const ObjectId id = keyId(names.front().key);
-  if (file || context.table(kMade).get(idKey(id))) return;
-  JoinCursor objects(context.snapshot.objects(), id);
-  OpenDirectory opener(context.target, Workshop::kFiles);
-  for (const auto& [key, value] : names) {
-    step.erase(kLinks, key);
-    const Place place = placeOf(key);
-    const auto parent = decode<Handle>(value);
-    ByteView encoded;
-    const std::optional<ObjectRecord> record = joinRecord(context, objects, id, place, encoded, step);
-    TargetDirectory* directory = record ? opener.open(parent, step, place) : nullptr;
-    if (directory != nullptr) file = makeFileNow(context, *directory, id, place, *record, step);
-    if (file) return step.put(kMade, idKey(id), encode(MadeFile{*file, parent, place.name}));
+void linkGroup(Context& context, const RowGroup& group, Step& step) {
+  const std::optional<Bytes> row = context.table(inputOf(kMade)).get(idKey(keyId(group.rows.front().key)));
+  SHEAF_ASSERT(row.has_value());
+  const auto made = decode<RestoredFile>(*row);
+  const ObjectRecord record = context.wanted(made.work.record);
+  std::unique_ptr<TargetObject> file;
+  OpenDirectory directory(context, Area::kLinks);
+  for (const Batch::Entry& name : group.rows) {
+    const FileWork work = workOf(name);
+    attempt(step, work.place, [&] {
+      if (!file) file = openMadeFile(context, made, record.attributes);
+      Placement(context, directory.at(work.directory), work, record, step).link(*file);
+    });
   }
+  // A walker may have died while the file had the project of a directory.
+  const bool had_project = std::ranges::find(made.differences, "project") == made.differences.end();
+  if (!file || !had_project || !context.target.habits().has_borders || record.data == ObjectRecord::kNone) return;
+  attempt(step, made.work.place, [&] {
+    if (file->attributes().project == record.attributes.project) return;
+    file->adjust({.project = record.attributes.project});
+    file->close();
+  });
 }
 
-void linkNames(Context& context, std::span<const Batch::Entry> names, std::optional<Handle>& file, Step& step) {
-  const ObjectId id = keyId(names.front().key);
-  const std::optional<Bytes> made = context.table(kMade).get(idKey(id));
-  SHEAF_ASSERT(made.has_value());
-  const auto first = decode<MadeFile>(*made);
-  if (!file) file = first.file;
+// That must not wait for the links: a walker that came late could replace the file once it had further names.
+void substituteInGroup(Context& context, RowGroup& group, Step& step) {
+  const ObjectId id = keyId(group.rows.front().key);
+  if (group.continued || context.table(kMade).get(idKey(id))) return;
   JoinCursor objects(context.snapshot.objects(), id);
-  OpenDirectory opener(context.target, Workshop::kLinks);
-  for (const auto& [key, value] : names) {
-    const Place place = placeOf(key);
-    ByteView encoded;
-    const std::optional<ObjectRecord> record = joinRecord(context, objects, id, place, encoded, step);
-    TargetDirectory* directory = record ? opener.open(decode<Handle>(value), step, place) : nullptr;
-    if (directory == nullptr) continue;
-    Outcome outcome = directory->link(place.name, *file, record->attributes);
-    if (outcome.gone() && findAgain(context, first, record->attributes, *file)) {
-      outcome = directory->link(place.name, *file, record->attributes);
-    }
-    if (settle(step, outcome, place)) countFile(step, place, *record);
+  OpenDirectory directory(context, Area::kFiles);
+  for (size_t i = 0; i < group.rows.size() && !group.continued; ++i) {
+    step.erase(kLinks, group.rows[i].key);
+    FileWork work = workOf(group.rows[i]);
+    const std::optional<Bytes> encoded = joinRecord(objects, id, work.place, step);
+    if (!encoded) continue;
+    work.record = *encoded;
+    work.linked = true;
+    const ObjectRecord record = context.wanted(*encoded);
+    attempt(step, work.place, [&] {
+      group.continued = Placement(context, directory.at(work.directory), work, record, step).restoreNow();
+    });
   }
 }
 
 }  // namespace
 
 void planFiles(Context& context, const RangeTask& task, Step& step) {
-  if (divideTask(context.table(kWanted), TaskKind::kPlan, task, step, kIdBytes)) return;
-  const Batch batch = readBatch(context.table(kWanted), task.range);
-  if (batch.rows.empty()) return;
-  JoinCursor objects(context.snapshot.objects(), keyId(batch.rows.back().key));
-  ObjectId previous = task.continued ? keyId(task.range.from) : ObjectId{};
-  for (size_t i = 0; i < batch.rows.size(); ++i) {
-    const auto& [key, value] = batch.rows[i];
-    const ObjectId id = keyId(key);
-    if (id == std::exchange(previous, id)) {
-      step.put(kLinks, key, value);
-      continue;
+  takeGroups(context.table(inputOf(kWanted)), TaskKind::kPlan, task, step, [&](std::span<RowGroup> groups) {
+    JoinCursor objects(context.snapshot.objects(), keyId(groups.back().rows.front().key));
+    std::vector<std::optional<Bytes>> records;
+    for (const RowGroup& group : groups) {
+      const ByteView key = group.rows.front().key;
+      const Place place = parseNameKey(key.substr(kIdBytes));
+      records.push_back(group.continued ? std::nullopt : joinRecord(objects, keyId(key), place, step));
     }
-    FileWork work{id, placeOf(key), decode<Handle>(value)};
-    ByteView encoded;
-    const std::optional<ObjectRecord> record = joinRecord(context, objects, id, work.place, encoded, step);
-    if (!record) continue;
-    work.record = encoded;
-    work.linked = i + 1 < batch.rows.size() ? keyId(batch.rows[i + 1].key) == id : restContinues(batch);
-    step.put(kWork, workKey(record->content, work.place.parent, id), encode(work));
-  }
-  if (!batch.rest) return;
-  spawnRest(TaskKind::kPlan, *batch.rest, restContinues(batch) ? std::optional(Handle{}) : std::nullopt, step);
+    parallelFor(groups.size(), context.callsAtOnce(), [&](size_t i) {
+      RowGroup& group = groups[i];
+      // Without a record, the first name has its remark, and the others get theirs when they are to stand in.
+      Bytes picked = group.continued ? Bytes() : group.rows.front().key;
+      if (records[i]) {
+        const ObjectRecord record = decodeRecord(*records[i]);
+        const FileWork work = pickName(context, group, *records[i], record.attributes);
+        step.put(kWork, workKey(work, record.content), encode(work));
+        picked = idKey(work.id) + nameKey(work.place.parent, work.place.name);
+      }
+      for (const auto& [key, value] : group.rows) {
+        if (key != picked) step.put(kLinks, key, value);
+      }
+      group.continued = true;
+    });
+  });
 }
 
-void linkFiles(Context& context, TaskKind kind, const RangeTask& task, Step& step) {
-  if (divideTask(context.table(kLinks), kind, task, step, kIdBytes)) return;
-  const Batch batch = readBatch(context.table(kLinks), task.range);
-  if (batch.rows.empty()) return;
-  std::vector<size_t> starts;
-  for (size_t i = 0; i < batch.rows.size(); ++i) {
-    if (i == 0 || keyId(batch.rows[i].key) != keyId(batch.rows[i - 1].key)) starts.push_back(i);
-  }
-  std::vector<std::optional<Handle>> files(starts.size());
-  files.front() = task.continued;
-  starts.push_back(batch.rows.size());
-  const auto take = kind == TaskKind::kSubstitute ? substituteName : linkNames;
-  parallelFor(files.size(), context.lanes(), [&](size_t i) {
-    take(context, std::span(batch.rows).subspan(starts[i], starts[i + 1] - starts[i]), files[i], step);
+void separateFiles(Context& context, const RangeTask& task, Step& step) {
+  takeGroups(context.table(inputOf(kShared)), TaskKind::kSeparate, task, step, [&](std::span<RowGroup> groups) {
+    for (RowGroup& group : groups) {
+      for (const Batch::Entry& row : group.rows) {
+        const auto file = decode<RestoredFile>(row.value);
+        const FileWork& work = file.work;
+        const ObjectRecord record = context.wanted(work.record);
+        if (!group.continued) {
+          attempt(step, work.place, [&] { countRestored(context, file, record, step); });
+        } else if (work.mode == FileWork::kAdopt) {
+          continue;
+        } else if (mayReplace(context.parameters.overwrite, record.attributes, record.attributes)) {
+          replaceLater(work, record, step);
+        } else {
+          remark(step, {RestoreRemark::kKept, work.place, "link"});
+        }
+        group.continued = true;
+      }
+    }
   });
-  if (batch.rest) spawnRest(kind, *batch.rest, restContinues(batch) ? files.back() : std::nullopt, step);
+}
+
+void substituteNames(Context& context, const RangeTask& task, Step& step) {
+  takeGroups(context.table(kLinks), TaskKind::kSubstitute, task, step, [&](std::span<RowGroup> groups) {
+    parallelFor(groups.size(), context.callsAtOnce(), [&](size_t i) { substituteInGroup(context, groups[i], step); });
+  });
+}
+
+void linkNames(Context& context, const RangeTask& task, Step& step) {
+  takeGroups(context.table(inputOf(kLinks)), TaskKind::kLink, task, step, [&](std::span<RowGroup> groups) {
+    parallelFor(groups.size(), context.callsAtOnce(), [&](size_t i) { linkGroup(context, groups[i], step); });
+  });
 }
 
 }  // namespace sheaf::restoring

@@ -1,40 +1,30 @@
 #pragma once
 
-// The tables and tasks of a restore. Each stage reads one table in key order, and so sorts the work
-// for the next. So the catalog is only ever read in key order, which is cheap in requests. The first
-// two go down the tree in a stage for each level.
-//
-//   selecting     kPaths      parent, names to go     -> FollowedPath
-//   directories   kLevel      id                      -> DirectoryTask, with kChosen: parent, name -> ChosenName
-//   planning      kWanted     id, parent, name        -> Handle of the target's directory
-//   files         kWork       block, parent, id       -> FileWork
-//   publishing    kStaged     id                      -> StagedFile, with kSpoiled: id -> RestoreRemark
-//   substituting  kLinks      as for the links; it takes out the names that it tries, and adds to kMade
-//   clearing                                             one task, for the workshop of the stages so far
-//   links         kLinks      id, parent, name        -> as kWanted, with kMade: id -> MadeFile
-//   clearing                                             and for that of the links
-//   attributes    kOpen       id                      -> MadeDirectory
-//   closing       kClosed     height, id              -> MadeDirectory
+// The tables and tasks of a restore. Each stage (stages.cpp) reads one table in key order, and so sorts the work for
+// the next. So the catalog is only ever read in key order, which is cheap in requests.
 
+#include "engine/stage_table.h"
 #include "restore/restore.h"
 
 namespace sheaf::restoring {
 
 enum ScratchTable : TableId {
-  kPaths = kFirstScratchTable,
-  kDeeperPaths,
-  kChosen,
-  kLevel,
-  kDeeperLevel,
-  kWanted,
-  kWork,
-  kStaged,
-  kSpoiled,
-  kLinks,
-  kMade,
-  kOpen,
-  kClosed,  // directories that their owner may not enter, which must come after all below them
-  kRemarks,
+  kSelection = kFirstScratchTable,  // as kPaths is at first
+  kPaths,                           // parent, names to go   -> FollowedPath
+  kChosen,                          // parent, name          -> ChosenName
+  kLevel,                           // id                    -> DirectoryTask
+  kWanted,                          // id, parent, name      -> TargetDirectory
+  kWork,                            // block, parent, id     -> FileWork
+  kLarge,                           // id                    -> LargeFile
+  kSpoiled,                         // id                    -> RestoreRemark: filling it failed
+  kMismatched,                      // id                    -> Match: comparing it showed a difference
+  kShared,                          // id in the target, id  -> RestoredFile that was there, with several names
+  kLinks,                           // as kWanted: all names but the first
+  kMade,                            // id                    -> RestoredFile
+  kDirectories,                     // id                    -> MadeDirectory
+  kClosed,                          // height, id            -> MadeDirectory that its owner may not enter
+  kRemarks,                         // kind, parent, name    -> RestoreRemark
+  kEarlierRemarks,                  // those of the pass before
 };
 
 enum class TaskKind : uint8_t {
@@ -45,19 +35,36 @@ enum class TaskKind : uint8_t {
   kList,             // ListTask
   kPlan,             // RangeTask
   kMakeFiles,        // RangeTask
-  kFill,             // FillTask
+  kFill,             // PartTask
+  kCompare,          // PartTask
   kPublish,          // RangeTask
+  kSeparate,         // RangeTask
+  kSubstitute,       // RangeTask
   kLink,             // RangeTask
+  kCheck,            // RangeTask
+  kCheckNames,       // ListTask
+  kClear,            // an optional Area; none for all
   kFinish,           // RangeTask
   kClose,            // RangeTask
-  kClear,            // Workshop
-  kSubstitute,       // RangeTask
 };
+
+// What the lead keeps between stages.
+struct Progress {
+  StageCursor cursor;
+  uint32_t pass = 0;   // a second pass brings back what was removed from the target during the first
+  uint32_t level = 0;  // of the selected paths
+  uint64_t lead = 0;   // a number that the process has drawn which planned the last stage
+  bool interrupted = false;
+};
+
+constexpr uint32_t kPasses = 2;
+// The counter of names that the target has lost.
+constexpr std::string_view kRemoved = "removed";
 
 // A weight is a share of kWidth. A batch runs the same share of the target's calls at once.
 constexpr uint32_t kWidth = 256;
 constexpr uint32_t kBatchWeight = kWidth / 4;
-constexpr uint32_t kFillWeight = kWidth / 8;
+constexpr uint32_t kPartWeight = kWidth / 8;
 
 // A running task cannot be stolen, so on a slow target larger batches leave walkers idle.
 constexpr size_t kBatchRows = 1024;
@@ -87,14 +94,13 @@ struct ChosenName {
 struct RangeTask {
   KeyRange range;
   bool divided = false;
-  // Where the range starts among the names of one id: the file to link them to, if it is known yet.
-  std::optional<Handle> continued;
+  bool continued = false;  // it starts among the rows of one id, and an earlier one has been chosen of those
 };
 
 struct DirectoryTask {
   ObjectId id;
-  Place place;    // zero for the root
-  Handle handle;  // in the target: the parent's until it is made, and then its own
+  Place place;             // zero for the root
+  TargetDirectory target;  // the parent until it is made, and then itself
   uint32_t depth = 0;
   bool whole = true;  // or only the chosen names in it
 };
@@ -105,39 +111,56 @@ struct ListTask {
 };
 
 struct MadeDirectory {
-  Place place;
-  Handle handle;
-  bool whole = true;
-  Bytes record;
+  DirectoryTask directory;
+  Bytes record;  // empty if it is damaged
 };
 
-// The first name of a file.
+// The name of a file that gets its contents.
 struct FileWork {
+  enum Mode : uint8_t {
+    kRestore,
+    kReplace,  // what holds the name has been judged
+    kAdopt,    // the name is not selected: if the file is there, its other names become links to it
+  };
   ObjectId id;
   Place place;
-  Handle directory;
+  TargetDirectory directory;
   Bytes record;
   bool linked = false;  // more names follow
+  Mode mode = kRestore;
 };
 
-struct StagedFile {
+struct LargeFile {
   FileWork work;
-  Handle staged;
-};
-
-struct MadeFile {
   Handle file;
-  Handle directory;
-  Bytes name;
+  Handle staging;   // the directory that it is filled in; zero if it holds the name, and is being compared
+  Bytes temporary;  // its name there
 };
 
-struct FillTask {
+struct RestoredFile {
+  FileWork work;
+  ObjectId target_id;
+  std::vector<std::string> differences;
+  int error = 0;
+  bool placed_anew = false;
+};
+
+// Fills or compares a part of a large file.
+struct PartTask {
   ObjectId id;
-  Handle staged;
+  Handle file;
   uint64_t attempt = 0;
   uint64_t size = 0;
   Span range;
   Time mtime;
+
+  // All that it takes to read its chunks.
+  ObjectRecord record() const {
+    return {.attributes = {.size = size}, .data = ObjectRecord::kChunked, .attempt = attempt};
+  }
 };
+
+// Rows whose first `group_bytes` are equal stay together.
+Partitioning batchesOf(TaskKind kind, size_t group_bytes = 0, size_t most_parts = kFanOut);
 
 }  // namespace sheaf::restoring

@@ -6,29 +6,42 @@
 #include "browse/snapshot_reader.h"
 #include "engine/program.h"
 #include "repository/repository.h"
+#include "restore/rules.h"
+#include "restore/staging.h"
 #include "table/buffered_sink.h"
-#include "target/target.h"
 
 namespace sheaf {
+
+constexpr const char* kRestoreKind = "restore";
+
+// A directory of the target, as any process reaches it.
+struct TargetDirectory {
+  Handle handle;
+  restoring::Origin origin = restoring::Origin::kNew;
+  bool stages_locally = false;
+};
 
 struct RestoreParameters {
   SnapshotInfo snapshot;
   TargetOptions target;
-  bool layouts = true;  // and project ids
-  Handle root;          // the target's, when the restore began
+  Overwrite overwrite = Overwrite::kNever;
+  bool selective = false;  // the start stage is a RestoreSelection's
+  // These are set by prepareTarget(), but for the restore's name and the root's handle.
+  restoring::StagingNames staging;
+  TargetDirectory root;
+  uint32_t own_user = 0;
 };
 
-// The target is opened on first use, and begin() has been called on it. An empty start stage restores everything.
+// What a missing root is made with, for openTarget().
+Attributes attributesOfNewRoot(Repository& repository, const RestoreParameters& parameters);
+// Once, before a run opens: decides on the root and makes the staging areas. Throws if the root is another user's.
+void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters);
+// Once a run is open: removes the staging areas of earlier runs of the same restore.
+void removeEarlierStaging(Target& target, const RestoreParameters& parameters);
+
+// The target is opened on first use.
 std::unique_ptr<Program> makeRestoreProgram(Repository& repository, const RestoreParameters& parameters,
                                             Services& services, std::function<std::shared_ptr<Target>()> open_target);
-
-constexpr const char* kRestoreKind = "restore";
-
-// Program::mayResume() of a restore: it goes on unless its target has been deleted or emptied since.
-Resumption mayResumeRestore(const RestoreParameters& begun, const RestoreParameters& wanted, const Stage& stage);
-
-// Whether a restore that stands at `stage` cannot go on, since someone has deleted its temporary files.
-bool hasLostWorkshop(const Stage& stage, Target& target);
 
 // Any number of paths to restore, in bounded memory. They keep their places below the target.
 class RestoreSelection {
@@ -55,21 +68,21 @@ class RestoreSelection {
 struct RestoreRemark {
   enum Kind : uint8_t {
     kOld,       // restored, from an earlier night than the snapshot's
-    kMissing,   // the snapshot never read it
+    kMissing,   // the snapshot never read it, or not all of this directory
     kKept,      // the target holds something else under the name
-    kInexact,   // the target would not take all attributes or the layout
+    kInexact,   // the target does not hold all of its attributes, its layout or its links
     kNotFound,  // a selected path that the snapshot does not hold
     kDamaged,   // in the repository
     kFailed,    // in the target
     kKinds,
   };
   Kind kind = kFailed;
-  Place place;  // with kNotFound, the name is the whole path
+  Place place;  // zero for the root; with kNotFound, the name is the whole path
   std::string cause;
 };
 
-// The name of the run's counter of that kind. The others are "files", "directories", "bytes_read"
-// and "placed_anew".
+// The name of the run's counter of that kind. The others are "files", "directories", "bytes", "files_written",
+// "bytes_read" and "placed_anew".
 std::string_view remarkName(RestoreRemark::Kind kind);
 
 // The remarks of a restore that has ended with `result`. `cache` is the workspace's.

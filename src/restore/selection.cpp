@@ -27,7 +27,7 @@ void RestoreSelection::spill() {
 Stage RestoreSelection::startStage() {
   spill();
   Stage start;
-  if (!table_.empty()) start.tables[restoring::kPaths] = table_;
+  if (!table_.empty()) start.tables[restoring::kSelection] = table_;
   return start;
 }
 
@@ -85,7 +85,7 @@ void followOneName(Context& context, std::vector<Selected>& paths, Step& step) {
 }  // namespace
 
 void selectPaths(Context& context, TaskKind kind, const RangeTask& task, Step& step) {
-  const std::vector<Batch::Entry> rows = takeBatch(context.table(kPaths), kind, task, step);
+  const std::vector<Batch::Entry> rows = takeBatch(context.table(inputOf(kPaths)), kind, task, step);
   std::vector<Selected> paths;
   for (const auto& [key, value] : rows) {
     const ObjectId parent = keyId(key);
@@ -100,7 +100,7 @@ void selectPaths(Context& context, TaskKind kind, const RangeTask& task, Step& s
        first = false) {
     followOneName(context, paths, step);
   }
-  for (const Selected& path : paths) step.put(kDeeperPaths, nameKey(path.parent, path.rest), encode(path.followed));
+  for (const Selected& path : paths) step.put(kPaths, nameKey(path.parent, path.rest), encode(path.followed));
 }
 
 }  // namespace restoring

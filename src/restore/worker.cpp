@@ -1,26 +1,20 @@
 #include "restore/worker.h"
 
-#include <ranges>
-#include <system_error>
+#include <algorithm>
 
 namespace sheaf::restoring {
 namespace {
 
 class RestoreWorker final : public Worker {
  public:
-  RestoreWorker(Repository& repository, const Snapshot& snapshot, Target& target, const RestoreParameters& parameters,
-                SegmentCache& scratch, Tables tables)
-      : context_{repository, snapshot, target, parameters}, placed_anew_(target.filesPlacedAnew()) {
-    for (TableId id = kPaths; id <= kRemarks; ++id) {
-      context_.tables[id] = std::make_unique<TableReader>(scratch, std::move(tables[id]));
-    }
-  }
+  explicit RestoreWorker(const WorkerSetting& setting) : context_{setting} {}
 
   size_t width() const override { return kWidth; }
+  Throttle* throttle() override { return &context_.target.throttle(); }
 
   void run(const Task& task, Step& step) override {
     const auto kind = static_cast<TaskKind>(task.kind);
-    touched_target_ |= kind != TaskKind::kSelect && kind != TaskKind::kSelectAll && kind != TaskKind::kPlan;
+    changed_target_ |= !onlyReads(kind);
     const auto range = [&] { return decode<RangeTask>(task.state); };
     switch (kind) {
       case TaskKind::kSelect:
@@ -37,60 +31,85 @@ class RestoreWorker final : public Worker {
       case TaskKind::kMakeFiles:
         return makeFiles(context_, range(), step);
       case TaskKind::kFill:
-        return fillFile(context_, decode<FillTask>(task.state), step);
+        return fillPart(context_, decode<PartTask>(task.state), step);
+      case TaskKind::kCompare:
+        return comparePart(context_, decode<PartTask>(task.state), step);
       case TaskKind::kPublish:
         return publishFiles(context_, range(), step);
+      case TaskKind::kSeparate:
+        return separateFiles(context_, range(), step);
       case TaskKind::kSubstitute:
+        return substituteNames(context_, range(), step);
       case TaskKind::kLink:
-        return linkFiles(context_, static_cast<TaskKind>(task.kind), range(), step);
+        return linkNames(context_, range(), step);
+      case TaskKind::kCheck:
+        return checkDirectories(context_, range(), step);
+      case TaskKind::kCheckNames:
+        return checkNames(context_, decode<ListTask>(task.state), step);
+      case TaskKind::kClear:
+        return clear(decode<std::optional<Area>>(task.state));
       case TaskKind::kFinish:
         return finishDirectories(context_, range(), step);
       case TaskKind::kClose:
         return closeDirectories(context_, range(), step);
-      case TaskKind::kClear:
-        return context_.target.clear(decode<Workshop>(task.state));
     }
     fail(Fault::kFailed, "this restore was started by a newer release");
   }
 
-  void flush(Step& step) override {
-    const uint64_t placed_anew = context_.target.filesPlacedAnew();
-    if (placed_anew != placed_anew_) step.count("placed_anew", placed_anew - placed_anew_);
-    placed_anew_ = placed_anew;
-  }
-
   void sync() override {
-    if (touched_target_) context_.target.sync();
+    if (changed_target_) context_.target.sync();
   }
 
  private:
+  static bool onlyReads(TaskKind kind) {
+    constexpr TaskKind kReaders[] = {TaskKind::kSelect,   TaskKind::kSelectAll, TaskKind::kPlan,
+                                     TaskKind::kSeparate, TaskKind::kCheck,     TaskKind::kCheckNames};
+    return std::ranges::find(kReaders, kind) != std::end(kReaders);
+  }
+
+  void clear(std::optional<Area> area) {
+    insist(context_.parameters, "remove the temporary files from",
+           [&] { area ? context_.staging.clear(*area) : context_.staging.clearAll(); });
+  }
+
   Context context_;
-  uint64_t placed_anew_;
-  bool touched_target_ = false;
+  bool changed_target_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<Worker> makeWorker(Repository& repository, const Snapshot& snapshot, Target& target,
-                                   const RestoreParameters& parameters, SegmentCache& scratch, const Tables& tables) {
-  return std::make_unique<RestoreWorker>(repository, snapshot, target, parameters, scratch, tables);
-}
+std::unique_ptr<Worker> makeWorker(const WorkerSetting& setting) { return std::make_unique<RestoreWorker>(setting); }
 
 ObjectRecord Context::wanted(ByteView encoded) const {
   ObjectRecord record = decodeRecord(encoded);
-  if (!parameters.layouts) {
+  if (!parameters.target.layouts) {
     record.attributes.layout = {};
     record.attributes.project = 0;
   }
   return record;
 }
 
-Batch readBatch(TableReader& table, const KeyRange& range, size_t most_rows) {
+Budget::Lease Context::admit(uint64_t bytes, Step& step) {
+  target.throttle().take(kByteMeter, bytes);
+  step.count("bytes_read", bytes);
+  return content_bytes.take(bytes);
+}
+
+Partitioning batchesOf(TaskKind kind, size_t group_bytes, size_t most_parts) {
+  return {.kind = kind,
+          .rows = kBatchRows / 2,
+          .group_bytes = group_bytes,
+          .weight = kBatchWeight,
+          .most_parts = most_parts,
+          .state = [](const KeyRange& part) { return encode(RangeTask{part}); }};
+}
+
+Batch readBatch(TableReader& table, const KeyRange& range) {
   Batch batch;
   size_t bytes = 0;
   for (Cursor cursor = table.scan(range); cursor.row() != nullptr; cursor.next()) {
     const Row& row = *cursor.row();
-    if (batch.rows.size() == most_rows || bytes >= kBatchBytes) {
+    if (batch.rows.size() == kBatchRows || bytes >= kBatchBytes) {
       batch.rest = {Bytes(row.key), range.to};
       break;
     }
@@ -100,61 +119,40 @@ Batch readBatch(TableReader& table, const KeyRange& range, size_t most_rows) {
   return batch;
 }
 
-void spawnRanges(Step& step, TaskKind kind, const std::vector<KeyRange>& ranges, bool divided) {
-  for (const KeyRange& range : ranges | std::views::reverse) {
-    step.spawn(makeTask(kind, RangeTask{range, divided}, kBatchWeight));
-  }
-}
-
-bool divideTask(TableReader& table, TaskKind kind, const RangeTask& task, Step& step, size_t group_bytes) {
-  if (task.divided) return false;
-  const std::vector<KeyRange> pieces = table.divide(task.range, kBatchRows / 2, kFanOut, group_bytes);
-  if (pieces.size() < 2) return false;
-  spawnRanges(step, kind, pieces, /*divided=*/false);
-  return true;
+void spawnRest(Step& step, TaskKind kind, const KeyRange& rest, bool continued) {
+  step.spawn(makeTask(kind, RangeTask{rest, /*divided=*/true, continued}, kBatchWeight));
 }
 
 std::vector<Batch::Entry> takeBatch(TableReader& table, TaskKind kind, const RangeTask& task, Step& step) {
-  if (divideTask(table, kind, task, step)) return {};
+  if (!task.divided && spawnPartitions(table, task.range, batchesOf(kind), step)) return {};
   Batch batch = readBatch(table, task.range);
-  if (batch.rest) spawnRanges(step, kind, {*batch.rest}, /*divided=*/true);
+  if (batch.rest) spawnRest(step, kind, *batch.rest);
   return std::move(batch.rows);
 }
 
-void remark(Step& step, const RestoreRemark& remark) {
-  Bytes key(1, static_cast<char>(RestoreRemark::kKinds - remark.kind));  // the gravest first
-  step.put(kRemarks, key + nameKey(remark.place.parent, remark.place.name), encode(remark));
-  step.count(remarkName(remark.kind));
-}
-
-std::optional<RestoreRemark> judge(Outcome outcome, const Place& place) {
-  if (outcome.ok()) return std::nullopt;
-  if (outcome.code == Outcome::kExists) return RestoreRemark{RestoreRemark::kKept, place};
-  if (outcome.code == Outcome::kFailed && outcome.error == ENOSPC) fail(Fault::kNoSpace, "the target is full");
-  const int error = outcome.gone() ? ENOENT : outcome.error;
-  return RestoreRemark{outcome.code == Outcome::kInexact ? RestoreRemark::kInexact : RestoreRemark::kFailed, place,
-                       error == 0 ? "" : std::generic_category().message(error)};
-}
-
-bool settle(Step& step, Outcome outcome, const Place& place) {
-  const std::optional<RestoreRemark> trouble = judge(outcome, place);
-  if (trouble) remark(step, *trouble);
-  return !trouble || trouble->kind == RestoreRemark::kInexact;
-}
-
-std::optional<RestoreRemark> catchDamage(const Place& place, const std::function<void()>& read) {
-  try {
-    read();
-    return std::nullopt;
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
-    return RestoreRemark{RestoreRemark::kDamaged, place, error.what()};
+void takeGroups(TableReader& table, TaskKind kind, const RangeTask& task, Step& step,
+                const std::function<void(std::span<RowGroup>)>& visit) {
+  if (!task.divided && spawnPartitions(table, task.range, batchesOf(kind, kIdBytes), step)) return;
+  Batch batch = readBatch(table, task.range);
+  std::vector<RowGroup> groups;
+  for (std::span<const Batch::Entry> left = batch.rows; !left.empty(); left = left.subspan(groups.back().rows.size())) {
+    const ObjectId id = keyId(left.front().key);
+    const auto end = std::ranges::find_if(left, [&](const Batch::Entry& row) { return keyId(row.key) != id; });
+    groups.push_back({.rows = {left.begin(), end}, .goes_on = batch.rest && keyId(batch.rest->from) == id});
   }
+  if (groups.empty()) return;
+  if (groups.size() > 1 && groups.back().goes_on) {
+    batch.rest->from = groups.back().rows.front().key;
+    groups.pop_back();
+  }
+  groups.front().continued = task.continued;
+  visit(groups);
+  if (batch.rest) spawnRest(step, kind, *batch.rest, groups.back().goes_on && groups.back().continued);
 }
 
 std::optional<RestoreRemark> JoinCursor::at(const Bytes& key, const Place& place,
                                             const std::function<void(Cursor&)>& read) {
-  std::optional<RestoreRemark> damage = catchDamage(place, [&] {
+  std::optional<RestoreRemark> damage = catchTrouble(place, [&] {
     if (!cursor_) cursor_ = table_.scan({key, end_});
     cursor_->seek(key);
     read(*cursor_);
@@ -163,32 +161,47 @@ std::optional<RestoreRemark> JoinCursor::at(const Bytes& key, const Place& place
   return damage;
 }
 
-std::optional<ObjectRecord> joinRecord(Context& context, JoinCursor& objects, ObjectId id, const Place& place,
-                                       ByteView& encoded, Step& step) {
-  std::optional<ObjectRecord> record;
+std::optional<Bytes> joinRecord(JoinCursor& objects, ObjectId id, const Place& place, Step& step) {
+  std::optional<Bytes> encoded;
   const Bytes key = recordKey(id);
   const auto damage = objects.at(key, place, [&](Cursor& cursor) {
     const Row* row = cursor.row();
     if (row == nullptr || row->key != key)
       fail(Fault::kDamaged, "the catalog has no record of object {}", formatId(id));
-    encoded = row->value;
-    record = context.wanted(encoded);
+    if (decodeRecord(row->value).data != ObjectRecord::kMissing) encoded = Bytes(row->value);
   });
-  if (damage) {
-    remark(step, *damage);
-  } else if (record->data == ObjectRecord::kMissing) {
-    record.reset();
-    remark(step, {RestoreRemark::kMissing, place});
-  }
-  return record;
+  if (!encoded) remark(step, damage.value_or(RestoreRemark{RestoreRemark::kMissing, place}));
+  return encoded;
 }
 
-TargetDirectory* OpenDirectory::open(const Handle& handle, Step& step, const Place& place) {
-  if (directory_ && id_ == handle.id) return directory_.get();
-  id_ = handle.id;
-  directory_.reset();
-  if (!settle(step, target_.openDirectory(handle, workshop_, directory_), place)) directory_.reset();
-  return directory_.get();
+std::unique_ptr<TargetObject> openObject(Target& target, const Handle& handle, FileType type) {
+  std::unique_ptr<TargetObject> object = target.open(handle, type);
+  requireSuccess(object ? 0 : ENOENT);
+  return object;
+}
+
+OpenDirectory& OpenDirectory::at(const TargetDirectory& directory) {
+  if (object_ && directory_.handle.id == directory.handle.id) return *this;
+  local_.reset();
+  object_.reset();
+  object_ = openObject(context_.target, directory.handle, FileType::kDirectory);
+  directory_ = directory;
+  return *this;
+}
+
+Destination OpenDirectory::destination(ByteView name) const {
+  const bool is_root = directory_.handle.id == context_.parameters.root.handle.id;
+  return {object_.get(), name, is_root || directory_.origin == Origin::kForeign};
+}
+
+Staging::Slot OpenDirectory::stage(ByteView name) {
+  if (!directory_.stages_locally) return context_.staging.take(area_, destination(name));
+  if (!local_) local_ = context_.staging.makeLocal(area_, *object_);
+  return context_.staging.takeIn(local_);
+}
+
+void OpenDirectory::requireInTime() {
+  if (directory_.stages_locally) context_.staging.requireUncleared(area_);
 }
 
 }  // namespace sheaf::restoring

@@ -7,26 +7,45 @@
 
 namespace sheaf::restoring {
 
-struct Context {
-  static constexpr size_t kContentBytesInFlight = 48 * kMiB;
+// Where in its run a worker is.
+struct Moment {
+  uint32_t pass = 0;
+  bool interrupted = false;  // the run has been, at some time
+  bool new_process = false;  // it has started since the names were checked, so that may be long ago
+};
 
-  static constexpr size_t kCatalogCacheBytes = 64 * kMiB;
-
+struct WorkerSetting {
   Repository& repository;
   const Snapshot& manifest;
   Target& target;
   const RestoreParameters& parameters;
-  std::map<TableId, std::unique_ptr<TableReader>> tables;
+  SegmentCache& scratch;
+  const Tables& tables;
+  Moment moment;
+};
+
+Staging stagingOf(Target& target, const RestoreParameters& parameters);
+// For calls on the target that concern no one name. A TargetError ends the command.
+void insist(const RestoreParameters& parameters, std::string_view verb, const std::function<void()>& call);
+
+struct Context : WorkerSetting {
+  static constexpr size_t kContentBytesInFlight = 48 * kMiB;
+  static constexpr size_t kCatalogCacheBytes = 64 * kMiB;
+
+  std::map<TableId, TableReader> readers;
   SegmentCache catalog{repository.store(), repository.sealer(), kCatalogCacheBytes};
   SnapshotReader snapshot{catalog, manifest};
   ContentReader contents{repository.store(), repository.sealer()};
   Budget content_bytes{kContentBytesInFlight};
+  Staging staging = stagingOf(target, parameters);
 
-  TableReader& table(TableId id) const { return *tables.at(id); }
+  TableReader& table(TableId id) { return readers.try_emplace(id, scratch, tableOf(tables, id)).first->second; }
   // A record as it is to be restored.
   ObjectRecord wanted(ByteView encoded) const;
   // How many calls on the target one batch may have in flight.
-  size_t lanes() const { return std::max<size_t>(1, target.width() * kBatchWeight / kWidth); }
+  size_t callsAtOnce() const { return std::max<size_t>(1, target.habits().width * kBatchWeight / kWidth); }
+  // Waits until so many bytes may be read from the repository and held in memory.
+  Budget::Lease admit(uint64_t bytes, Step& step);
 };
 
 struct Batch {
@@ -38,42 +57,66 @@ struct Batch {
   std::optional<KeyRange> rest;
 };
 
-Batch readBatch(TableReader& table, const KeyRange& range, size_t most_rows = kBatchRows);
-// Spawns a task for each range, so that they run in order.
-void spawnRanges(Step& step, TaskKind kind, const std::vector<KeyRange>& ranges, bool divided);
-// Cuts a large task into pieces and returns true. Rows whose first `group_bytes` are equal stay together.
-bool divideTask(TableReader& table, TaskKind kind, const RangeTask& task, Step& step, size_t group_bytes = 0);
+Batch readBatch(TableReader& table, const KeyRange& range);
+void spawnRest(Step& step, TaskKind kind, const KeyRange& rest, bool continued = false);
 // The rows that this task should do now, with the rest left to others.
 std::vector<Batch::Entry> takeBatch(TableReader& table, TaskKind kind, const RangeTask& task, Step& step);
 
-void remark(Step& step, const RestoreRemark& remark);
-// What a call on the target came to: nothing if all went well. A full target throws Error(kNoSpace),
-// which leaves the restore to be resumed.
-std::optional<RestoreRemark> judge(Outcome outcome, const Place& place);
-// Remarks on the outcome. True if the name was restored, exactly or not.
-bool settle(Step& step, Outcome outcome, const Place& place);
-// Runs a read of the repository. Damage costs only the name that needed it.
-std::optional<RestoreRemark> catchDamage(const Place& place, const std::function<void()>& read);
+// The rows of one id.
+struct RowGroup {
+  std::span<const Batch::Entry> rows;
+  bool continued = false;  // one of its rows has been chosen; the visitor sets it if it chooses one
+  bool goes_on = false;    // in the next batch
+};
+// As takeBatch(), for a table whose keys start with an id. The rows of one id are visited in order, and a batch ends
+// among them only if they fill it.
+void takeGroups(TableReader& table, TaskKind kind, const RangeTask& task, Step& step,
+                const std::function<void(std::span<RowGroup>)>& visit);
 
-// Opens a directory of the target again only if the one before was another.
+Bytes remarkKey(RestoreRemark::Kind kind, const Place& place);
+void remark(Step& step, const RestoreRemark& remark);
+// `differences` are names of attributes, and `error` is the errno that explains some, if any does.
+void remarkIfInexact(Step& step, const Place& place, const std::vector<std::string>& differences, int error);
+std::string listOf(const std::vector<std::string>& differences);
+// Whether a remark in `remarks` says that the name was not restored.
+bool isRemarkedAsLacking(TableReader& remarks, const Place& place);
+// Runs work on one name. Damage in the repository and errors of the target cost only that name, and give a remark. A
+// full target throws Error(kNoSpace), which leaves the restore to be resumed.
+std::optional<RestoreRemark> catchTrouble(const Place& place, const std::function<void()>& work);
+// The same, and it makes the remark. True if all went well.
+bool attempt(Step& step, const Place& place, const std::function<void()>& work);
+
+// A directory of the target that is opened on first use, and again only if the one before was another. For one fiber.
 class OpenDirectory {
  public:
-  explicit OpenDirectory(Target& target, Workshop workshop = Workshop::kFiles) : target_(target), workshop_(workshop) {}
-  // Null, with a remark on `place`, if it cannot be opened.
-  TargetDirectory* open(const Handle& handle, Step& step, const Place& place);
+  OpenDirectory(Context& context, Area::Use use) : context_(context), area_{context.moment.pass, use} {}
+
+  // Throws TargetError.
+  OpenDirectory& at(const TargetDirectory& directory);
+  TargetObject& object() const { return *object_; }
+  const TargetDirectory& directory() const { return directory_; }
+  Destination destination(ByteView name) const;
+  // Where to make something that is to get `name`.
+  Staging::Slot stage(ByteView name);
+  // A local staging directory outlasts its area, so a late walker must look before it replaces anything.
+  void requireInTime();
 
  private:
-  Target& target_;
-  Workshop workshop_;
-  ObjectId id_;
-  std::unique_ptr<TargetDirectory> directory_;
+  Context& context_;
+  Area area_;
+  TargetDirectory directory_;
+  std::unique_ptr<TargetObject> object_;
+  std::shared_ptr<TargetObject> local_;
 };
+
+// Throws TargetError if it is not there any more.
+std::unique_ptr<TargetObject> openObject(Target& target, const Handle& handle, FileType type);
 
 // A cursor for ascending keys that opens on first use, and again after damage.
 class JoinCursor {
  public:
   JoinCursor(TableReader& table, ObjectId last) : table_(table), end_(prefixRange(idKey(last)).to) {}
-  // Runs `read` with the cursor at the first row from `key` on. As catchDamage().
+  // Runs `read` with the cursor at the first row from `key` on. As catchTrouble().
   std::optional<RestoreRemark> at(const Bytes& key, const Place& place, const std::function<void(Cursor&)>& read);
 
  private:
@@ -82,31 +125,45 @@ class JoinCursor {
   std::optional<Cursor> cursor_;
 };
 
-// Nothing, with a remark, unless there is something to restore. `encoded` lasts until the cursor moves.
-std::optional<ObjectRecord> joinRecord(Context& context, JoinCursor& objects, ObjectId id, const Place& place,
-                                       ByteView& encoded, Step& step);
+// The encoded record; or nothing, with a remark on `place`, if there is nothing to restore.
+std::optional<Bytes> joinRecord(JoinCursor& objects, ObjectId id, const Place& place, Step& step);
+
+// The names of a directory that are to be restored are in namesOf(). This decodes one, unless it is to be left out.
+TableReader& namesOf(Context& context, const DirectoryTask& directory);
+std::optional<ChosenName> wantedName(const DirectoryTask& directory, const Row& row);
+// Spawns ListTasks for a range of those, of about `most` names each.
+void spawnNames(Context& context, TaskKind kind, const DirectoryTask& directory, const KeyRange& range, size_t most,
+                Step& step);
+
+// Makes a directory this restore's own and private. False if this user may not.
+bool takeOver(TargetObject& directory, const Attributes& found, uint32_t own_user);
+// Carries out a decision on a directory. Nothing if the restore must stay out of it.
+std::optional<Origin> enter(TargetObject& directory, const Attributes& found, Entering entering, uint32_t own_user);
 
 void selectPaths(Context& context, TaskKind kind, const RangeTask& task, Step& step);
 
 void makeLevel(Context& context, const RangeTask& task, Step& step);
 void makeDirectories(Context& context, std::vector<DirectoryTask> directories, Step& step);
 void listDirectory(Context& context, const ListTask& task, Step& step);
-void finishDirectories(Context& context, const RangeTask& task, Step& step);
-void closeDirectories(Context& context, const RangeTask& task, Step& step);
 
 void planFiles(Context& context, const RangeTask& task, Step& step);
 
 void makeFiles(Context& context, const RangeTask& task, Step& step);
-void fillFile(Context& context, const FillTask& task, Step& step);
+void fillPart(Context& context, const PartTask& task, Step& step);
+void comparePart(Context& context, const PartTask& task, Step& step);
 void publishFiles(Context& context, const RangeTask& task, Step& step);
-// One file of any size, within this task. Returns it if it was restored.
-std::optional<Handle> makeFileNow(Context& context, TargetDirectory& directory, ObjectId id, const Place& place,
-                                  const ObjectRecord& record, Step& step);
-void countFile(Step& step, const Place& place, const ObjectRecord& record);
 
-void linkFiles(Context& context, TaskKind kind, const RangeTask& task, Step& step);
+void separateFiles(Context& context, const RangeTask& task, Step& step);
+void substituteNames(Context& context, const RangeTask& task, Step& step);
+void linkNames(Context& context, const RangeTask& task, Step& step);
 
-std::unique_ptr<Worker> makeWorker(Repository& repository, const Snapshot& snapshot, Target& target,
-                                   const RestoreParameters& parameters, SegmentCache& scratch, const Tables& tables);
+void checkDirectories(Context& context, const RangeTask& task, Step& step);
+void checkNames(Context& context, const ListTask& task, Step& step);
+// Remarks on the names that these directories, in id order, have lost since they were checked.
+void checkAgain(Context& context, const std::vector<DirectoryTask>& directories, Step& step);
+void finishDirectories(Context& context, const RangeTask& task, Step& step);
+void closeDirectories(Context& context, const RangeTask& task, Step& step);
+
+std::unique_ptr<Worker> makeWorker(const WorkerSetting& setting);
 
 }  // namespace sheaf::restoring

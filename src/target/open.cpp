@@ -1,10 +1,21 @@
+#include "base/location.h"
+#include "target/posix/path.h"
 #include "target/posix/posix.h"
 #include "target/simfs/simfs.h"
 
 namespace sheaf {
+namespace {
 
-std::unique_ptr<Target> openTarget(const TargetOptions& options) {
-  return options.location.starts_with("simfs://") ? openSimfsTarget(options) : openPosixTarget(options);
+bool isPath(const std::string& location) {
+  return parseLocation(location, "a target", {Location::kPath, Location::kSimfs}).isPath();
+}
+
+}  // namespace
+
+std::string resolveTarget(const std::string& typed) { return isPath(typed) ? posix::followPath(typed).text() : typed; }
+
+std::unique_ptr<Target> openTarget(const TargetOptions& options, const std::optional<Attributes>& if_missing) {
+  return isPath(options.location) ? openPosixTarget(options, if_missing) : openSimfsTarget(options, if_missing);
 }
 
 }  // namespace sheaf

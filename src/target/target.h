@@ -1,113 +1,129 @@
 #pragma once
 
-// The filesystem that is restored to. Calls wait as fibers, and many run at once. Any call may be
-// repeated after a crash, by any process. Nothing is ever written outside the root.
+// The filesystem that is restored to, as a few primitives. What to do with them is decided in restore/.
 //
-// A process whose work was taken over may go on with it at any later time, and no filesystem lets one
-// client evict another. So files are made in a workshop, a private directory below the root, and moved
-// from there. Once it is cleared, the filesystem itself refuses whatever comes late (docs/restore.md).
+// Calls wait as fibers, and many run at once. None follows a symlink or leaves the root. Trouble with one object
+// throws TargetError, and a server that is out of reach throws Error(kUnavailable).
 
-#include <algorithm>
+#include <functional>
 #include <memory>
 #include <string>
 
+#include "base/throttle.h"
 #include "model/attributes.h"
 
 namespace sheaf {
 
-// What to do where a name is taken. A directory is never replaced, only entered.
-enum class Overwrite : uint8_t { kNever, kIfNewer, kIfChanged, kAlways };
-
-struct Rivalry {
-  Time saved;  // the two mtimes
-  Time found;
-  bool alike = false;  // as far as was looked
+struct TargetError {
+  int error = 0;  // an errno
 };
-// Whether the rule lets a saved object take the name of one that is no directory.
-bool replaces(Overwrite rule, const Rivalry& rivalry);
 
-// Links have their own, since a file must not be made anew once it has further names.
-enum class Workshop : uint8_t { kFiles, kLinks };
+inline void requireSuccess(int error) {
+  if (error != 0) throw TargetError{error};
+}
 
-// A name that is taken and stays gives kExists, unless it is what the call would have made.
-// A layout is set before the first byte, then read back; a difference gives kInexact.
-class TargetDirectory {
+// Whatever is set changes.
+struct Adjustment {
+  std::optional<uint32_t> owner;
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> project;
+  std::optional<Time> mtime;
+};
+
+struct ReadBack {
+  Attributes attributes;  // what the target holds now
+  int error = 0;          // the errno of the first thing that it refused. Other things it drops without a word.
+};
+
+class TargetObject;
+
+// Where a file is going to be moved. It may decide the file's server and its default layout.
+struct Destination {
+  TargetObject* directory = nullptr;
+  ByteView name;
+  bool may_have_defaults = false;
+};
+
+// An open object of any type. One fiber at a time may use a file; a directory may be shared.
+class TargetObject {
  public:
-  virtual ~TargetDirectory() = default;
+  virtual ~TargetObject() = default;
 
-  // Makes or enters a directory that the restore can write to. Its attributes come last, in finish().
-  virtual Outcome makeDirectory(ByteView name, const Attributes& attributes, Handle& made) = 0;
-  // Anything but a directory, whole. The name appears only with all contents and attributes.
-  virtual Outcome makeFile(ByteView name, const Attributes& attributes, const Contents& contents, Handle& made) = 0;
-  // A new regular file of the right size and layout, in the workshop. Target::write() fills it.
-  // If the name already is that file, `staged.id` is zero.
-  virtual Outcome stage(ByteView name, const Attributes& attributes, Handle& staged) = 0;
-  // With a zero `staged.id` it only finds the file that has the name.
-  virtual Outcome publish(ByteView name, const Attributes& attributes, const Handle& staged, Handle& made) = 0;
-  virtual Outcome link(ByteView name, const Handle& existing, const Attributes& attributes) = 0;
-  // Gives this directory its own attributes, once the workshops are cleared. With `only_if_made`, one
-  // that no restore made keeps its own, and gives kExists if they differ.
-  virtual Outcome finish(const Attributes& attributes, bool only_if_made) = 0;
+  // It leads to this object until it, or a directory above it, is moved.
+  virtual const Handle& handle() const = 0;
+  virtual FileType type() const = 0;
+  // False if this user cannot have made it. Some mounts show all that is made as another user's.
+  virtual bool mayBeOwn() const = 0;
+
+  // At least the type, mode, owner, size, mtime and link count, for one request at most.
+  virtual Attributes status() = 0;
+  virtual Attributes attributes() = 0;
+  // Sets as much as the target takes, and removes what `wanted` lacks. It comes after the last write.
+  virtual ReadBack setAttributes(const Attributes& wanted) = 0;
+  virtual void adjust(const Adjustment& change) = 0;
+
+  // For regular files. Holes, and all past the end, read as zeros.
+  virtual Bytes read(Span range) = 0;
+  // The first offset from `offset` on that may hold data, or UINT64_MAX.
+  virtual uint64_t nextData(uint64_t offset) = 0;
+  // Writes the contents, and makes the file at least `size` long.
+  virtual void write(const Contents& contents, uint64_t size) = 0;
+  // Ends all changes to a file. Only then are they sure to have worked, and to be covered by Target::sync().
+  virtual void close() = 0;
+
+  // For directories. Null if there is no such name.
+  virtual std::unique_ptr<TargetObject> lookUp(ByteView name) = 0;
+  // The names as the target spells them, until `visit` returns false.
+  virtual void list(const std::function<bool(ByteView)>& visit) = 0;
+  // An empty object of any type, with its layout as far as the target takes it, since that cannot be set later. A
+  // directory also gets its mode. The rest is for setAttributes(). Null if the name is taken.
+  virtual std::unique_ptr<TargetObject> create(ByteView name, const Attributes& attributes,
+                                               const Destination& destination) = 0;
+  // What a name in this directory must start with, for a move from it to `destination` to be cheap.
+  virtual Bytes prefixNear(const Destination& /*destination*/) const { return {}; }
+  // These three return 0 or an errno. A name that is taken, and not to be replaced, gives EEXIST.
+  enum class IfTaken : uint8_t { kFail, kReplace };
+  virtual int link(TargetObject& file, ByteView name) = 0;
+  virtual int move(ByteView name, TargetObject& directory, ByteView new_name, IfTaken if_taken) = 0;
+  // A file, or an empty directory.
+  virtual int remove(ByteView name, FileType type) = 0;
 };
 
 class Target {
  public:
+  // How to use it well.
+  struct Habits {
+    size_t width = 16;  // calls in flight in one process
+    // The stripes of a directory that all processes can make files in at once. With 0, making a file locks its
+    // directory, so each maker needs its own.
+    uint32_t shared_directory_stripes = 0;
+    // A directory may be on another mount, or under another quota or key than the root.
+    bool has_borders = true;
+  };
+
   virtual ~Target() = default;
+  virtual Habits habits() const = 0;
   virtual Handle root() const = 0;
-  // How many calls one process should have in flight.
-  virtual size_t width() const = 0;
-
-  // Once, before anything is restored: durably makes the workshops of a new attempt. Nothing else makes
-  // one. Returns what TargetOptions::attempt is from now on.
-  virtual std::string begin() = 0;
-  // Removes those of every attempt but this one.
-  virtual void keepOnly(const std::string& attempt) = 0;
-  // Whether it is gone.
-  virtual bool cleared(Workshop workshop) = 0;
-  // Removes it, with all that it holds. kFiles goes first.
-  virtual void clear(Workshop workshop) = 0;
-
-  virtual Outcome openDirectory(const Handle& handle, Workshop workshop,
-                                std::unique_ptr<TargetDirectory>& directory) = 0;
-  // `mtime` is the saved one, which a write that was overtaken by publish() must leave behind.
-  virtual Outcome write(const Handle& staged, const Contents& contents, Time mtime) = 0;
+  // Null if the object is not there any more.
+  virtual std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) = 0;
   // Makes durable whatever this process has done so far.
   virtual void sync() = 0;
-  // How many files so far have their stripes on other servers than the saved ones.
-  virtual uint64_t filesPlacedAnew() const = 0;
+  // The target pays for its own requests. Bytes are the caller's to pay for.
+  virtual Throttle& throttle() = 0;
 };
 
 struct TargetOptions {
-  std::string location;  // an absolute path, or simfs://host:port/path; made if it is missing
-  std::string restore;   // a name for this restore, the same when it resumes or starts anew
-  Overwrite overwrite = Overwrite::kNever;
+  std::string location;  // from resolveTarget()
+  bool layouts = true;   // or layouts and project ids are neither set nor read
   bool any_servers = false;
-  Layout root_layout;   // for the directory, if it is made: its own striping cannot be set later
-  std::string attempt;  // from Target::begin(); empty where the root has no room for workshops
 };
 
-// A directory that a restore made has this mode until it is finished. It keeps other users out, and
-// tells a resumed restore which directories are its own.
-constexpr uint32_t kUnfinishedMode = 01700;
+// A location as every process can use it: a URL, or an absolute path without links. It need not exist. A link on
+// the way that belongs to neither this user nor root is refused.
+std::string resolveTarget(const std::string& typed);
 
-// The workshops are `<yardName>/<workshopName>` below the root.
-constexpr ByteView kYardPrefix = ".sheaf-";
-Bytes yardName(const TargetOptions& options);
-Bytes workshopName(const TargetOptions& options, Workshop workshop);
-bool isWorkshopOf(const std::string& attempt, ByteView name);
-// Whether the yard's coming and going must be hidden from the root's mtime, which finish() will not set.
-bool keepsOwnTime(const TargetOptions& options, uint32_t root_mode);
-
-// Whether a root holds nothing but what a new filesystem does, and yards. It takes its first entries.
-constexpr size_t kEntriesToTellEmpty = 16;
-template <typename Entries>
-bool countsAsEmpty(const Entries& entries) {
-  return entries.size() < kEntriesToTellEmpty &&
-         std::ranges::all_of(
-             entries,
-             [](const auto& entry) { return entry.name == "lost+found" || entry.name.starts_with(kYardPrefix); });
-}
-
-std::unique_ptr<Target> openTarget(const TargetOptions& options);
+// If the root is missing, it is made with the mode and the layout of `if_missing`; without that, it throws
+// Error(kNotFound).
+std::unique_ptr<Target> openTarget(const TargetOptions& options, const std::optional<Attributes>& if_missing = {});
 
 }  // namespace sheaf

@@ -63,11 +63,9 @@ class Lustre : public InDirectory {
   // What a restore of the last capture asks the filesystem for.
   Bytes requested(bool any_servers) {
     std::filesystem::remove_all(root_ / "out");
-    const auto target = openPosixTarget({root_ / "out", "restore", Overwrite::kNever, any_servers}, &traits_);
-    std::unique_ptr<TargetDirectory> directory;
-    EXPECT_TRUE(target->openDirectory(target->root(), Workshop::kFiles, directory).ok());
-    Handle made;
-    EXPECT_EQ(directory->makeFile("file", found_.attributes, *found_.contents, made).code, Outcome::kOk);
+    const Attributes directory{.type = FileType::kDirectory, .mode = 0700};
+    const auto target = openPosixTarget({root_ / "out", /*layouts=*/true, any_servers}, directory, &traits_);
+    EXPECT_TRUE(target->open(target->root(), FileType::kDirectory)->create("file", found_.attributes, {}));
     Bytes lov(4096, '\0');
     lov.resize(::getxattr((root_ / "out/file").c_str(), kLov, lov.data(), lov.size()));
     return lov;
@@ -84,13 +82,6 @@ POSIX_TEST(Lustre, AsksForTheSavedServersOrAnyButNeverTheFirst) {
   EXPECT_TRUE(found_.attributes.xattrs.empty());
   EXPECT_EQ(requested(false), plain(0x0BD50BD0, 1, kMiB, 2, 7, "flash") + stripe(7) + stripe(3));
   EXPECT_EQ(requested(true), plain(0x0BD30BD0, 1, kMiB, 2, 0xffff, "flash"));
-}
-
-POSIX_TEST(Lustre, MakesAStripedRootInANurseryThatItRemoves) {
-  const auto target =
-      openPosixTarget({.location = root_ / "new/out", .root_layout = {.directory_stripes = 4}}, &traits_);
-  EXPECT_TRUE(std::filesystem::is_directory(root_ / "new/out"));
-  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(root_ / "new"), {}), 1);
 }
 
 POSIX_TEST(Lustre, KeepsEveryComponent) {

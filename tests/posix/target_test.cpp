@@ -1,214 +1,99 @@
+#include <sys/xattr.h>
+
 #include "posix/fixture.h"
+#include "target/xattrs.h"
 
 namespace sheaf {
 namespace {
 
 namespace fs = std::filesystem;
+using IfTaken = TargetObject::IfTaken;
 
 class Restoring : public InDirectory {
  protected:
-  void openTarget(Overwrite overwrite = Overwrite::kNever) {
-    out_.reset();
-    target_ = openPosixTarget({root_ / "out", "restore", overwrite});
-    target_->keepOnly(target_->begin());
-    out_ = enter(target_->root());
+  void openTarget() {
+    target_ = openPosixTarget({root_ / "out"}, attributesOf(FileType::kDirectory));
+    out_ = target_->open(target_->root(), FileType::kDirectory);
   }
-  std::unique_ptr<TargetDirectory> enter(const Handle& handle, Workshop workshop = Workshop::kFiles) {
-    std::unique_ptr<TargetDirectory> directory;
-    EXPECT_TRUE(target_->openDirectory(handle, workshop, directory).ok());
-    return directory;
+  static Attributes attributesOf(FileType type) {
+    return {.type = type, .mode = 0750, .uid = ::geteuid(), .gid = ::getegid(), .mtime = {1000}};
   }
-  void clearWorkshops() {
-    for (const Workshop workshop : {Workshop::kFiles, Workshop::kLinks}) target_->clear(workshop);
+  std::unique_ptr<TargetObject> make(const Bytes& name, const Bytes& bytes) {
+    std::unique_ptr<TargetObject> file = out_->create(name, attributesOf(FileType::kRegular), {});
+    if (file) file->write({{{0, bytes.size()}}, bytes}, bytes.size());
+    return file;
   }
-  static Attributes attributesOf(FileType type, uint64_t size = 0, int64_t mtime = 1000) {
-    return {.type = type, .mode = 0750, .uid = ::geteuid(), .gid = ::getegid(), .size = size, .mtime = {mtime}};
-  }
-  Outcome::Code make(const Bytes& name, const Bytes& bytes, int64_t mtime = 1000) {
-    return out_
-        ->makeFile(name, attributesOf(FileType::kRegular, bytes.size(), mtime), {{{0, bytes.size()}}, bytes}, made_)
-        .code;
-  }
-  size_t entries(const std::string& name) const { return std::distance(fs::directory_iterator(root_ / name), {}); }
 
   std::unique_ptr<Target> target_;
-  std::unique_ptr<TargetDirectory> out_;
-  Handle made_;
+  std::unique_ptr<TargetObject> out_;
 };
 
-POSIX_TEST(Restoring, OverwritesOnlyAsAsked) {
-  fs::create_directories(root_ / "out/directory");
+POSIX_TEST(Restoring, ReplacesOnlyAsAsked) {
   openTarget();
-  ASSERT_EQ(make("a", "one"), Outcome::kOk);
-  EXPECT_EQ(make("a", "one"), Outcome::kOk);
-  EXPECT_EQ(make("a", "two"), Outcome::kExists);
-  EXPECT_EQ(out_->makeDirectory("a", attributesOf(FileType::kDirectory), made_).code, Outcome::kExists);
-  EXPECT_EQ(out_->finish(attributesOf(FileType::kDirectory), true).code, Outcome::kExists);
-  openTarget(Overwrite::kIfNewer);
-  EXPECT_EQ(make("a", "two", 999), Outcome::kExists);
+  make("a", "one");
+  EXPECT_FALSE(make("a", "two"));
+  const ObjectId id = make("b", "two")->handle().id;
+  EXPECT_EQ(out_->move("b", *out_, "a", IfTaken::kFail), EEXIST);
   EXPECT_EQ(get("out/a"), "one");
-  EXPECT_EQ(make("a", "two", 1001), Outcome::kOk);
-  EXPECT_EQ(get("out/a"), "two");
-  openTarget(Overwrite::kAlways);
-  EXPECT_EQ(make("a", "six", 1001), Outcome::kOk);
-  EXPECT_EQ(get("out/a"), "six");
-  EXPECT_EQ(make("directory", "one"), Outcome::kExists);
-  clearWorkshops();
-  EXPECT_EQ(entries("out"), 2);
-}
-
-POSIX_TEST(Restoring, MendsItsOwnFileAfterAPowerLoss) {
-  openTarget();
-  ASSERT_EQ(make("a", "one"), Outcome::kOk);
-  const auto mtime = fs::last_write_time(root_ / "out/a");
-  put("out/a");
-  fs::last_write_time(root_ / "out/a", mtime);
-  put("out/b", "the user's");
-  openTarget();
-  EXPECT_EQ(make("a", "one"), Outcome::kOk);
-  EXPECT_EQ(make("b", "one"), Outcome::kExists);
-  EXPECT_EQ(get("out/a") + get("out/b"), "onethe user's");
-}
-
-POSIX_TEST(Restoring, EveryStepOfALargeFileCanBeRepeated) {
-  openTarget();
-  const Attributes attributes = attributesOf(FileType::kRegular, 6);
-  Handle staged;
-  ASSERT_TRUE(out_->stage("a", attributes, staged).ok());
-  ASSERT_TRUE(target_->write(staged, {{{3, 3}}, "old"}, attributes.mtime).ok());
-  ASSERT_TRUE(out_->stage("a", attributes, staged).ok());
-  for (int i = 0; i < 2; ++i) ASSERT_TRUE(target_->write(staged, {{{0, 6}}, "onetwo"}, attributes.mtime).ok());
-  EXPECT_FALSE(fs::exists(root_ / "out/a"));
-  for (int i = 0; i < 2; ++i) {
-    ASSERT_TRUE(out_->publish("a", attributes, staged, made_).ok());
-    ASSERT_TRUE(out_->link("b", made_, attributes).ok());
-  }
-  ASSERT_TRUE(out_->stage("a", attributes, staged).ok());
-  EXPECT_FALSE(staged.id);
-  clearWorkshops();
-  for (int i = 0; i < 2; ++i) EXPECT_TRUE(out_->finish(attributesOf(FileType::kDirectory), true).ok());
+  EXPECT_EQ(out_->move("b", *out_, "a", IfTaken::kReplace), 0);
+  EXPECT_EQ(out_->move("a", *out_, "c", IfTaken::kFail), 0);
+  EXPECT_FALSE(out_->lookUp("a"));
+  EXPECT_EQ(out_->lookUp("c")->handle().id, id);
+  EXPECT_EQ(out_->lookUp("c")->read({1, 4}), Bytes("wo\0\0", 4));
   target_->sync();
-  EXPECT_EQ(get("out/b"), "onetwo");
-  EXPECT_EQ(entries("out"), 2);
 }
 
-POSIX_TEST(Restoring, WhatComesLateChangesNothing) {
-  const Attributes folder = attributesOf(FileType::kDirectory);
-  const Attributes file = attributesOf(FileType::kRegular, 3);
-  fs::create_directories(root_ / "out/theirs");
-  for (const std::string name : {"ours", "theirs"}) {
-    openTarget(Overwrite::kAlways);
-    Handle directory;
-    Handle staged;
-    ASSERT_TRUE(out_->makeDirectory(name, folder, directory).ok());
-    const auto late = enter(directory);
-    ASSERT_TRUE(late->makeFile("a", file, {{{0, 3}}, "one"}, made_).ok());
-    ASSERT_TRUE(late->stage("a", file, staged).ok());
-    clearWorkshops();
-    ASSERT_TRUE(enter(directory)->finish(folder, false).ok());
-    const auto finished = fs::last_write_time(root_ / "out" / name);
-
-    const auto later = enter(directory);
-    for (TargetDirectory* walker : {late.get(), later.get()}) {
-      Handle unused;
-      for (const char* wanted : {"a", "b"}) {
-        EXPECT_FALSE(walker->makeFile(wanted, file, {{{0, 3}}, "two"}, unused).ok());
-        EXPECT_FALSE(walker->stage(wanted, file, unused).ok());
-        std::ignore = walker->publish(wanted, file, staged, unused);
-      }
-    }
-    EXPECT_FALSE(target_->write(staged, {{{0, 3}}, "two"}, {}).ok());
-    EXPECT_EQ(get("out/" + name + "/a"), "one");
-    EXPECT_EQ(entries("out/" + name), 1);
-    EXPECT_EQ(fs::last_write_time(root_ / "out" / name), finished);
-  }
-  EXPECT_EQ(entries("out"), 2);
-}
-
-POSIX_TEST(Restoring, ALinkThatComesLateIsNotMade) {
-  const Attributes folder = attributesOf(FileType::kDirectory);
-  const Attributes file = attributesOf(FileType::kRegular, 3);
-  fs::create_directories(root_ / "out/theirs");
-  for (const std::string name : {"ours", "theirs"}) {
-    openTarget();
-    Handle directory;
-    ASSERT_TRUE(out_->makeDirectory(name, folder, directory).ok());
-    ASSERT_TRUE(enter(directory)->makeFile("a", file, {{{0, 3}}, "one"}, made_).ok());
-    const auto late = enter(directory, Workshop::kLinks);
-    for (int repeat = 0; repeat < 2; ++repeat) ASSERT_TRUE(late->link("b", made_, file).ok());
-    clearWorkshops();
-    ASSERT_TRUE(enter(directory)->finish(folder, false).ok());
-    EXPECT_EQ(fs::hard_link_count(root_ / "out" / name / "b"), 2);
-    fs::remove(root_ / "out" / name / "b");
-    EXPECT_FALSE(late->link("b", made_, file).ok());
-    EXPECT_FALSE(enter(directory, Workshop::kLinks)->link("b", made_, file).ok());
-    EXPECT_EQ(entries("out/" + name), 1);
-  }
-}
-
-POSIX_TEST(Restoring, NoCopyWaitsToReplaceAFileOnceItHasLinks) {
-  const Attributes file = attributesOf(FileType::kRegular, 3);
-  fs::create_directories(root_ / "out/theirs");
-  openTarget(Overwrite::kAlways);
-  Handle directory;
-  Handle staged;
-  ASSERT_TRUE(out_->makeDirectory("theirs", attributesOf(FileType::kDirectory), directory).ok());
-  ASSERT_TRUE(enter(directory)->makeFile("a", file, {{{0, 3}}, "one"}, made_).ok());
-  ASSERT_TRUE(enter(directory)->stage("a", file, staged).ok());
-  target_->clear(Workshop::kFiles);
-  ASSERT_TRUE(enter(target_->root(), Workshop::kLinks)->link("b", made_, file).ok());
-  // All that a late walker may have left to do is this rename.
-  std::error_code refused;
-  fs::rename(root_ / "out" / staged.hint, root_ / "out/theirs/a", refused);
-  EXPECT_TRUE(fs::equivalent(root_ / "out/theirs/a", root_ / "out/b"));
-}
-
-POSIX_TEST(Restoring, ARootThatIsNotRestoredKeepsItsTime) {
-  fs::create_directories(root_ / "out/theirs");
-  const auto before = fs::last_write_time(root_ / "out") - 1h;
-  fs::last_write_time(root_ / "out", before);
+POSIX_TEST(Restoring, ReadsBackWhatItHoldsAndDropsWhatWasNotSaved) {
   openTarget();
-  clearWorkshops();
-  EXPECT_EQ(fs::last_write_time(root_ / "out"), before);
+  const std::unique_ptr<TargetObject> file = make("a", "one");
+  if (::setxattr((root_ / "out/a").c_str(), "user.extra", "", 0, 0) != 0) GTEST_SKIP() << "no user xattrs here";
+  Attributes wanted = attributesOf(FileType::kRegular);
+  wanted.xattrs = {{"no-such-kind.b", "2"}, {"user.a", "1"}};
+  const ReadBack read_back = file->setAttributes(wanted);
+  EXPECT_EQ(read_back.error, ENOTSUP);
+  EXPECT_EQ(read_back.attributes.xattrs, (std::vector<Xattr>{{"user.a", "1"}}));
+  EXPECT_EQ(read_back.attributes, out_->lookUp("a")->attributes());
 }
 
 POSIX_TEST(Restoring, FollowsNoSymlinkAndNoOddName) {
   fs::create_directories(root_ / "outside/below");
   put("outside/victim", "safe");
-  openTarget(Overwrite::kAlways);
-  for (const char* name : {"../outside/x", "..", ".", ""}) EXPECT_EQ(make(name, "x"), Outcome::kFailed) << name;
+  openTarget();
+  for (const char* name : {"../outside/x", "..", ".", ""}) EXPECT_THROW(make(name, "x"), TargetError) << name;
 
   fs::create_symlink("../outside/victim", root_ / "out/a");
-  EXPECT_EQ(make("a", "x"), Outcome::kOk);
+  EXPECT_FALSE(make("a", "x"));
+  EXPECT_THROW(out_->lookUp("a")->write({{{0, 4}}, "evil"}, 4), TargetError);
 
-  Handle directory;
-  ASSERT_TRUE(out_->makeDirectory("d", attributesOf(FileType::kDirectory), directory).ok());
-  fs::remove(root_ / "out/d");
+  const auto directory = out_->create("d", attributesOf(FileType::kDirectory), {});
+  const Handle below = directory->create("below", attributesOf(FileType::kDirectory), {})->handle();
+  fs::remove_all(root_ / "out/d");
   fs::create_symlink("../outside", root_ / "out/d");
-  std::unique_ptr<TargetDirectory> opened;
-  EXPECT_EQ(target_->openDirectory(directory, Workshop::kFiles, opened).code, Outcome::kAbsent);
+  for (const Handle& handle : {directory->handle(), below}) EXPECT_FALSE(target_->open(handle, FileType::kDirectory));
 
-  const Attributes attributes = attributesOf(FileType::kRegular, 4);
-  Handle staged;
-  ASSERT_TRUE(out_->stage("big", attributes, staged).ok());
+  const Handle staged = make("big", "good")->handle();
   for (const bool hard : {false, true}) {
-    const fs::path temporary = root_ / "out" / staged.hint;
-    fs::remove(temporary);
-    hard ? fs::create_hard_link(root_ / "outside/victim", temporary)
-         : fs::create_symlink("../outside/victim", temporary);
-    EXPECT_FALSE(target_->write(staged, {{{0, 4}}, "evil"}, {}).ok());
-    EXPECT_FALSE(out_->publish("big", attributes, staged, made_).ok());
+    fs::remove(root_ / "out/big");
+    hard ? fs::create_hard_link(root_ / "outside/victim", root_ / "out/big")
+         : fs::create_symlink("../outside/victim", root_ / "out/big");
+    EXPECT_FALSE(target_->open(staged, FileType::kRegular));
   }
   EXPECT_EQ(get("outside/victim"), "safe");
-  EXPECT_EQ(entries("outside"), 2);
 }
 
-POSIX_TEST(Restoring, ReportsALayoutThatItCannotTake) {
-  openTarget();
-  Attributes attributes = attributesOf(FileType::kRegular);
-  attributes.layout.extents = {{UINT64_MAX, kMiB, 3, "no-such-pool", {}}, {UINT64_MAX, kMiB, 1}};
-  EXPECT_EQ(out_->makeFile("a", attributes, {}, made_).code, Outcome::kInexact);
-  EXPECT_TRUE(fs::exists(root_ / "out/a"));
+TEST(Nfs4Acl, OnlyOneWithoutNamesOrInheritanceRestatesTheMode) {
+  const auto word = [](uint32_t value) { return Bytes{0, 0, 0, static_cast<char>(value)}; };
+  const auto entry = [&](uint32_t flags, Bytes who) {
+    const Bytes head = word(0) + word(flags) + word(1) + word(who.size());
+    who.resize((who.size() + 3) / 4 * 4);
+    return head + who;
+  };
+  const Bytes plain = word(3) + entry(0, "OWNER@") + entry(0x40, "GROUP@");
+  EXPECT_TRUE(onlyRestatesMode({kNfs4Acl, plain + entry(0, "EVERYONE@")}));
+  EXPECT_FALSE(onlyRestatesMode({kNfs4Acl, plain + entry(0, "5003")}));
+  EXPECT_FALSE(onlyRestatesMode({kNfs4Acl, plain + entry(2, "EVERYONE@")}));
+  EXPECT_FALSE(onlyRestatesMode({kNfs4Acl, plain + "cut"}));
+  EXPECT_FALSE(onlyRestatesMode({"user.other", plain}));
 }
 
 }  // namespace

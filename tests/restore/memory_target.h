@@ -1,123 +1,221 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
-#include <set>
 
-#include "base/fiber.h"
 #include "browse/file_reader.h"
 #include "target/target.h"
 
 namespace sheaf {
 
-// A target in memory that never overwrites. Its calls take random times, so they end in any order.
+// A filesystem in memory to restore into. Like a real one it cannot tell a late walker from any other, and it forgets
+// in a loss of power whatever was not synced.
 class MemoryTarget final : public Target {
  public:
-  static constexpr ObjectId kRoot{0, 1};
+  static constexpr ObjectId kRoot{2, 1};
 
-  using Data = std::map<uint64_t, char>;  // the bytes that are not holes
+  using Data = std::map<uint64_t, Bytes>;  // the spans that are not holes; none overlap or touch
 
   struct Object {
     Attributes attributes;
     Data data;
     std::map<Bytes, ObjectId, std::less<>> children;
-    bool finished = false;
+    uint32_t names = 1;
+    bool operator==(const Object&) const = default;
   };
 
   static void addData(const Contents& contents, Data& data) {
     forEachSpan(contents, [&](uint64_t offset, ByteView bytes) {
-      for (size_t i = 0; i < bytes.size(); ++i) data[offset + i] = bytes[i];
+      uint64_t from = offset;
+      uint64_t to = offset + bytes.size();
+      auto first = data.lower_bound(from);
+      if (first != data.begin() && std::prev(first)->first + std::prev(first)->second.size() >= from) --first;
+      const auto last = data.upper_bound(to);
+      if (first != last) from = std::min(from, first->first);
+      if (first != last) to = std::max(to, std::prev(last)->first + std::prev(last)->second.size());
+      Bytes joined(to - from, '\0');
+      for (auto span = first; span != last; ++span)
+        joined.replace(span->first - from, span->second.size(), span->second);
+      joined.replace(offset - from, bytes.size(), bytes);
+      data.erase(first, last);
+      if (!joined.empty()) data[from] = std::move(joined);
     });
   }
 
+  Habits habits() const override { return how; }
   Handle root() const override { return {kRoot}; }
-  size_t width() const override { return 16; }
-  uint64_t filesPlacedAnew() const override { return 0; }
-  void sync() override {}
-
-  std::string begin() override { return "attempt"; }
-  void keepOnly(const std::string& /*attempt*/) override {}
-  bool cleared(Workshop workshop) override { return cleared_workshops.contains(workshop); }
-  void clear(Workshop workshop) override { cleared_workshops.insert(workshop); }
-
-  Outcome openDirectory(const Handle& handle, Workshop /*workshop*/,
-                        std::unique_ptr<TargetDirectory>& directory) override {
-    directory = std::make_unique<Opened>(*this, objects.at(handle.id));
-    return {};
+  Throttle& throttle() override { return throttle_; }
+  void sync() override {
+    before_call();
+    synced_ = objects;
+  }
+  std::unique_ptr<TargetObject> open(const Handle& handle, FileType /*type*/) override {
+    return objects.contains(handle.id) ? std::make_unique<Opened>(*this, handle.id) : nullptr;
   }
 
-  Outcome write(const Handle& staged, const Contents& contents, Time /*mtime*/) override {
-    pause();
-    if (write_error != 0) return {Outcome::kFailed, write_error};
-    addData(contents, objects.at(staged.id).data);
-    return {};
-  }
-
-  ObjectId add(Object object) {
-    const ObjectId id{0, objects.size() + 1};
+  void losePower() { objects = synced_; }
+  ObjectId add(ObjectId parent, const Bytes& name, Object object) {
+    const ObjectId id{kRoot.high, ++last_id_};
     objects[id] = std::move(object);
-    made_among_links |= cleared(Workshop::kFiles);
+    objects.at(parent).children[name] = id;
     return id;
   }
+  // As a user would.
+  void erase(ObjectId parent, ByteView name) {
+    Object& directory = objects.at(parent);
+    const ObjectId id = directory.children.extract(Bytes(name)).mapped();
+    ++directory.attributes.mtime.seconds;
+    if (--objects.at(id).names == 0) objects.erase(id);
+  }
 
-  std::map<ObjectId, Object> objects{{kRoot, {}}};
-  std::set<Workshop> cleared_workshops;
+  std::map<ObjectId, Object> objects{{kRoot, {.attributes = {.type = FileType::kDirectory, .mode = 0755}}}};
+  Habits how;
+  std::function<void()> before_call = [] { sleepFor(Duration(randomNumber() % 1000)); };
+  std::function<void(Attributes&)> distort = [](Attributes&) {};  // what it makes of the attributes that it is given
+  bool folds_case = false;
   int write_error = 0;
-  bool made_in_finished = false;
-  bool made_among_links = false;
+  int link_error = 0;
 
  private:
-  static void pause() { sleepFor(Duration(randomNumber() % 1000)); }
-
-  class Opened final : public TargetDirectory {
+  class Opened final : public TargetObject {
    public:
-    Opened(MemoryTarget& target, Object& self) : target_(target), self_(self) {}
+    Opened(MemoryTarget& target, ObjectId id)
+        : target_(target), handle_{id}, type_(target.objects.at(id).attributes.type) {}
 
-    Outcome makeDirectory(ByteView name, const Attributes& attributes, Handle& made) override {
-      return place(name, target_.add({{.type = attributes.type}}), made);
+    const Handle& handle() const override { return handle_; }
+    FileType type() const override { return type_; }
+    bool mayBeOwn() const override { return true; }
+    Attributes status() override { return attributes(); }
+    Attributes attributes() override { return shown(reach()); }
+    void close() override {}
+
+    ReadBack setAttributes(const Attributes& wanted) override {
+      Object& self = reach();
+      const uint64_t size = self.attributes.size;
+      self.attributes = wanted;
+      self.attributes.size = size;
+      target_.distort(self.attributes);
+      return {shown(self)};
     }
 
-    Outcome makeFile(ByteView name, const Attributes& attributes, const Contents& contents, Handle& made) override {
-      Object file{attributes};
-      addData(contents, file.data);
-      return place(name, target_.add(std::move(file)), made);
+    void adjust(const Adjustment& change) override {
+      Attributes& now = reach().attributes;
+      now.uid = change.owner.value_or(now.uid);
+      now.mode = change.mode.value_or(now.mode);
+      now.project = change.project.value_or(now.project);
+      now.mtime = change.mtime.value_or(now.mtime);
+      target_.distort(now);
     }
 
-    Outcome stage(ByteView /*name*/, const Attributes& attributes, Handle& staged) override {
-      pause();
-      staged = {target_.add({attributes})};
-      return {};
+    Bytes read(Span range) override {
+      Bytes bytes(range.size, '\0');
+      for (const auto& [offset, data] : reach().data) overlay({{{offset, data.size()}}, data}, range.offset, bytes);
+      return bytes;
     }
 
-    Outcome publish(ByteView name, const Attributes& /*attributes*/, const Handle& staged, Handle& made) override {
-      return place(name, staged.id, made);
+    uint64_t nextData(uint64_t offset) override {
+      for (const auto& [start, data] : reach().data) {
+        if (start + data.size() > offset) return std::max(start, offset);
+      }
+      return UINT64_MAX;
     }
 
-    Outcome link(ByteView name, const Handle& existing, const Attributes& /*attributes*/) override {
-      Handle made;
-      const Outcome outcome = place(name, existing.id, made);
-      return made.id == existing.id ? outcome : Outcome{Outcome::kExists};
+    void write(const Contents& contents, uint64_t size) override {
+      Object& self = reach();
+      if (!contents.spans.empty()) requireSuccess(target_.write_error);
+      addData(contents, self.data);
+      self.attributes.size = std::max(self.attributes.size, size);
     }
 
-    Outcome finish(const Attributes& attributes, bool /*only_if_made*/) override {
-      pause();
-      self_.attributes = attributes;
-      self_.finished = true;
-      return {};
+    std::unique_ptr<TargetObject> lookUp(ByteView name) override {
+      const Object& self = reach();
+      const auto found = self.children.find(spelling(self, name));
+      return found == self.children.end() ? nullptr : target_.open({found->second}, {});
+    }
+
+    void list(const std::function<bool(ByteView)>& visit) override {
+      for (const auto& [name, id] : reach().children) {
+        if (!visit(name)) return;
+      }
+    }
+
+    std::unique_ptr<TargetObject> create(ByteView name, const Attributes& attributes, const Destination&) override {
+      Object& self = reach();
+      if (self.children.contains(spelling(self, name))) return nullptr;
+      ++self.attributes.mtime.seconds;
+      return target_.open({target_.add(handle_.id, Bytes(name), {{.type = attributes.type, .mode = attributes.mode}})},
+                          {});
+    }
+
+    int link(TargetObject& file, ByteView name) override {
+      Object& self = reach();
+      if (target_.link_error != 0) return target_.link_error;
+      if (!target_.objects.contains(file.handle().id)) return ENOENT;
+      if (!self.children.emplace(name, file.handle().id).second) return EEXIST;
+      ++target_.objects.at(file.handle().id).names;
+      return 0;
+    }
+
+    int move(ByteView name, TargetObject& directory, ByteView new_name, IfTaken if_taken) override {
+      target_.before_call();
+      Object* from = find(handle_.id);
+      Object* to = find(directory.handle().id);
+      if (from == nullptr || to == nullptr || !from->children.contains(name)) return ENOENT;
+      const ObjectId id = from->children.find(name)->second;
+      const Bytes taken = spelling(*to, new_name);
+      if (const auto holder = to->children.find(taken); holder != to->children.end()) {
+        if (if_taken == IfTaken::kFail) return EEXIST;
+        if (isDirectory(holder->second) != isDirectory(id)) return isDirectory(id) ? ENOTDIR : EISDIR;
+        target_.erase(directory.handle().id, taken);
+      }
+      from->children.erase(Bytes(name));
+      to->children[taken] = id;
+      for (Object* changed : {from, to}) ++changed->attributes.mtime.seconds;
+      return 0;
+    }
+
+    int remove(ByteView name, FileType /*type*/) override {
+      target_.before_call();
+      const Object* self = find(handle_.id);
+      if (self == nullptr || !self->children.contains(name)) return ENOENT;
+      if (!find(self->children.find(name)->second)->children.empty()) return ENOTEMPTY;
+      target_.erase(handle_.id, name);
+      return 0;
     }
 
    private:
-    Outcome place(ByteView name, ObjectId id, Handle& made) {
-      pause();
-      target_.made_in_finished |= self_.finished;
-      made = {self_.children.emplace(name, id).first->second};
-      const Object& holder = target_.objects.at(made.id);
-      const Object& wanted = target_.objects.at(id);
-      return {holder.attributes == wanted.attributes && holder.data == wanted.data ? Outcome::kOk : Outcome::kExists};
+    Object* find(ObjectId id) const { return target_.objects.contains(id) ? &target_.objects.at(id) : nullptr; }
+    bool isDirectory(ObjectId id) const { return find(id)->attributes.type == FileType::kDirectory; }
+
+    Object& reach() const {
+      target_.before_call();
+      requireSuccess(find(handle_.id) == nullptr ? ENOENT : 0);
+      return *find(handle_.id);
+    }
+
+    static Attributes shown(const Object& object) {
+      Attributes attributes = object.attributes;
+      attributes.links = object.names;
+      return attributes;
+    }
+
+    Bytes spelling(const Object& directory, ByteView name) const {
+      if (!target_.folds_case) return Bytes(name);
+      const auto lower = [](char c) { return std::tolower(c); };
+      for (const auto& [held, id] : directory.children) {
+        if (std::ranges::equal(held, name, {}, lower, lower)) return held;
+      }
+      return Bytes(name);
     }
 
     MemoryTarget& target_;
-    Object& self_;
+    Handle handle_;
+    FileType type_;
   };
+
+  Throttle throttle_;
+  uint64_t last_id_ = kRoot.low;
+  std::map<ObjectId, Object> synced_ = objects;
 };
 
 }  // namespace sheaf

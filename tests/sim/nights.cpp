@@ -31,8 +31,7 @@ class Site {
       : world_(simulation.world),
         cluster_(simulation.cluster),
         nemesis_(simulation.nemesis),
-        filesystem_(world_.below(UINT64_MAX), drawFilesystem(world_)),
-        target_(world_) {
+        filesystem_(world_.below(UINT64_MAX), drawFilesystem(world_)) {
     for (uint64_t left = world_.between(10, 120); left > 0; --left) filesystem_.change(kGrowingMix);
     filesystem_.before_call = [this, longest = world_.spread(5ms, 200ms)](std::string_view) {
       sleepFor(world_.spread(longest / 10, longest));
@@ -159,17 +158,22 @@ class Site {
   }
 
   void restore() {
-    const RestoreParameters parameters{.snapshot = world_.pick(cluster_.truth.snapshots()), .root = target_.root()};
+    RestoreParameters parameters{.snapshot = world_.pick(cluster_.truth.snapshots()),
+                                 .overwrite = world_.chance(0.3) ? Overwrite::kAlways : Overwrite::kNever};
+    target_.how = {.width = world_.between(1, 64), .shared_directory_stripes = world_.chance(0.5) ? 1U : 0U};
+    target_.before_call = [] {};
+    prepareTarget(cluster_.truth, target_, parameters);
+    target_.before_call = [this] { visit(world_, kSource); };
     cluster_.drive(jobs_, kRestoreKind, encode(parameters),
                    [this, parameters](auto& repository, ByteView, auto& services) {
                      return makeRestoreProgram(repository, parameters, services,
                                                [this] { return std::shared_ptr<Target>(&target_, [](Target*) {}); });
                    });
     target_.losePower();
-    target_.compare(snapshots_.at(parameters.snapshot.sequence));
+    compare(target_, snapshots_.at(parameters.snapshot.sequence));
     // Paused walkers wake.
     sleepFor(kLongestFault);
-    target_.compare(snapshots_.at(parameters.snapshot.sequence));
+    compare(target_, snapshots_.at(parameters.snapshot.sequence));
     ++world_.seen["restore"];
   }
 
@@ -178,7 +182,7 @@ class Site {
   Nemesis& nemesis_;
   MemoryFilesystem filesystem_;
   std::vector<std::unique_ptr<Source>> sources_;
-  SimTarget target_;
+  MemoryTarget target_;
   uint64_t changes_left_ = 0;
   std::map<uint64_t, SnapshotRows> snapshots_;  // by sequence
   Group jobs_;

@@ -74,7 +74,7 @@ def test_nothing_is_destroyed_unless_asked(repo, source, tmp_path):
     for name in ("large", "docs/a.txt", "empty"):
         (out / name).write_text("mine")
     result = repo("restore", "latest", out, "--json", code=3)
-    assert remarks(result) == [("kept", "docs/a.txt"), ("kept", "empty"), ("kept", "large")]
+    assert remarks(result) == [("kept", "docs"), ("kept", "docs/a.txt"), ("kept", "empty"), ("kept", "large")]
     assert {(out / name).read_text() for name in ("large", "docs/a.txt", "empty")} == {"mine"}
     assert (out / "twin").read_text() == "alpha\n"
     assert (out / "docs").stat().st_mode & 0o7777 == 0o710

@@ -6,6 +6,7 @@
 namespace sheaf {
 
 // With `traits`, which must outlive the result, the filesystem is taken for another kind than it is.
-std::unique_ptr<Target> openPosixTarget(const TargetOptions& options, const posix::Traits* traits = nullptr);
+std::unique_ptr<Target> openPosixTarget(const TargetOptions& options, const std::optional<Attributes>& if_missing = {},
+                                        const posix::Traits* traits = nullptr);
 
 }  // namespace sheaf

@@ -5,6 +5,7 @@
 
 namespace sheaf {
 
-std::unique_ptr<Target> openSimfsTarget(const TargetOptions& options, Network& network = tcpNetwork());
+std::unique_ptr<Target> openSimfsTarget(const TargetOptions& options, const std::optional<Attributes>& if_missing = {},
+                                        Network& network = tcpNetwork());
 
 }  // namespace sheaf

@@ -4,7 +4,6 @@
 #include "simfs/client/protocol.h"
 #include "source/simfs/connection.h"
 #include "target/simfs/simfs.h"
-#include "target/simfs/workshops.h"
 
 namespace sheaf {
 namespace {
@@ -16,349 +15,277 @@ using simfs::Id;
 
 // Far more than the servers have slots for: requests that wait together share a system call.
 constexpr size_t kCallsInFlight = 2048;
-// The hint of a directory that may have been there before. Its names are likely to be taken, so they
-// are looked up before anything is made for them.
-constexpr const char* kMayBeInUse = "in use";
+constexpr size_t kListedAtOnce = 4096;
 
-bool sameShape(const LayoutExtent& a, const LayoutExtent& b) {
-  return a.end == b.end && a.stripe_size == b.stripe_size && a.stripe_count == b.stripe_count && a.pool == b.pool;
-}
+struct Shared {
+  TargetOptions options;
+  SimfsConnection connection;
+};
 
-// Whether `made` is the saved layout but for its servers. Where nothing was saved, anything is.
-bool takesLayout(const Layout& saved, const Layout& made) {
-  return saved.native.empty() && saved.directory_stripes == made.directory_stripes &&
-         saved.default_directory_stripes == made.default_directory_stripes &&
-         (saved.extents.empty() || std::ranges::equal(saved.extents, made.extents, sameShape));
-}
-
-Outcome exactIf(bool exact) { return exact ? Outcome{} : Outcome{Outcome::kInexact, EINVAL}; }
-
-// Whether `found` is what a restore of `saved` leaves, as far as a stat can tell. simfs keeps whole seconds.
-bool looksRestored(const Attributes& saved, const Attributes& found) {
-  const auto facts = [](const Attributes& a) {
-    return std::tie(a.type, a.mode, a.uid, a.gid, a.project, a.size, a.device, a.mtime.seconds, a.link_target,
-                    a.xattrs);
+// A layout that simfs refuses is left out, which reading back shows.
+Errno createLaidOut(Shared& shared, Id parent, ByteView name, const Attributes& attributes, Access access,
+                    simfs::File& made) {
+  const auto create = [&](const Attributes& with) {
+    return shared.connection.create(parent, name, with, /*set_mtime=*/true, access, made);
   };
-  return facts(saved) == facts(found);
+  Errno error = shared.options.any_servers ? EINVAL : create(attributes);
+  if (error != EINVAL) return error;
+  Attributes looser = attributes;
+  for (LayoutExtent& extent : looser.layout.extents) extent.servers.clear();
+  error = create(looser);
+  looser.layout = {};
+  return error != EINVAL ? error : create(looser);
 }
+
+class SimfsObject final : public TargetObject {
+ public:
+  SimfsObject(Shared& shared, Id id, FileType type)
+      : shared_(shared), connection_(shared.connection), id_(id), type_(type), handle_{connection_.objectId(id)} {}
+
+  const Handle& handle() const override { return handle_; }
+  FileType type() const override { return type_; }
+  bool mayBeOwn() const override { return true; }
+
+  Attributes status() override {
+    if (type_ == FileType::kRegular) return attributes();
+    return inode().attributes;
+  }
+
+  Attributes attributes() override {
+    Attributes attributes;
+    requireSuccess(connection_.stat(id_, attributes));
+    return shown(std::move(attributes));
+  }
+
+  ReadBack setAttributes(const Attributes& wanted) override {
+    // A create sets everything, and its answer tells what came of that. No write moves the mtime.
+    if (created_) return {shown(*std::exchange(created_, std::nullopt))};
+    ReadBack result{attributes()};
+    const Attributes& now = result.attributes;
+    const auto note = [&](Errno error) { result.error = result.error != 0 ? result.error : error; };
+    const bool layouts = shared_.options.layouts;
+    if (layouts && type_ == FileType::kDirectory && now.layout != wanted.layout) {
+      note(connection_.setAttributes(id_, {.layout = wanted.layout}));
+    }
+    for (const Xattr& xattr : now.xattrs) {
+      if (std::ranges::binary_search(wanted.xattrs, xattr.name, {}, &Xattr::name)) continue;
+      note(connection_.setXattr(id_, xattr.name, std::nullopt));
+    }
+    for (const Xattr& xattr : wanted.xattrs) {
+      if (!std::ranges::binary_search(now.xattrs, xattr)) note(connection_.setXattr(id_, xattr.name, xattr.value));
+    }
+    const auto basics = [](const Attributes& a) { return std::tie(a.mode, a.uid, a.gid, a.project, a.mtime.seconds); };
+    const bool unchanged = now.xattrs == wanted.xattrs && now.layout == wanted.layout;
+    if (basics(now) != basics(wanted)) {
+      const auto project = layouts ? std::optional(wanted.project) : std::nullopt;
+      requireSuccess(
+          connection_.setAttributes(id_, {wanted.mode, wanted.uid, wanted.gid, project, wanted.mtime.seconds}));
+    }
+    if (!unchanged) return {attributes(), result.error};
+    Attributes& set = result.attributes;
+    std::tie(set.mode, set.uid, set.gid, set.project, set.mtime.seconds) = basics(wanted);
+    return result;
+  }
+
+  void adjust(const Adjustment& change) override {
+    const auto mtime = change.mtime ? std::optional(change.mtime->seconds) : std::nullopt;
+    requireSuccess(connection_.setAttributes(id_, {change.mode, change.owner, {}, change.project, mtime}));
+  }
+
+  Bytes read(Span range) override {
+    Contents contents;
+    withFile([&](const simfs::File& file) { return connection_.read(file, range, contents); });
+    Bytes bytes(range.size, '\0');
+    ByteView rest = contents.bytes;
+    for (const Span& span : contents.spans)
+      rest.remove_prefix(rest.copy(&bytes[span.offset - range.offset], span.size));
+    return bytes;
+  }
+
+  uint64_t nextData(uint64_t offset) override {
+    uint64_t next = UINT64_MAX;
+    withFile([&](const simfs::File& file) {
+      Batch batch(connection_);
+      batch.seekData(file, offset, next);
+      return batch.wait();
+    });
+    return next;
+  }
+
+  void write(const Contents& contents, uint64_t size) override {
+    if (size == 0 && contents.spans.empty()) return;
+    if (!writing_) {
+      simfs::File file;
+      requireSuccess(connection_.open(id_, Access::kWrite, file));
+      writing_ = std::move(file);
+    }
+    Batch batch(connection_);
+    ByteView rest = contents.bytes;
+    uint64_t end = 0;
+    for (const Span& span : contents.spans) {
+      batch.write(*writing_, span.offset, rest.substr(0, span.size), /*keep_mtime=*/true);
+      rest.remove_prefix(span.size);
+      if (span.size > 0) end = span.offset + span.size;
+    }
+    if (end < size) batch.truncate(*writing_, size, /*keep_mtime=*/true);
+    if (const Errno error = batch.wait()) {
+      close();
+      throw TargetError{error};
+    }
+    if (created_) created_->size = std::max({created_->size, end, size});
+  }
+
+  void close() override {
+    if (writing_) requireSuccess(connection_.close(*std::exchange(writing_, std::nullopt)));
+  }
+
+  std::unique_ptr<TargetObject> lookUp(ByteView name) override {
+    simfs::Entry entry;
+    const Errno error = connection_.lookUp(id_, name, entry);
+    if (error == ENOENT) return nullptr;
+    requireSuccess(error);
+    return std::make_unique<SimfsObject>(shared_, entry.id, entry.type);
+  }
+
+  void list(const std::function<bool(ByteView)>& visit) override {
+    for (uint64_t cookie = 0; cookie != simfs::kEndCookie;) {
+      simfs::Page page;
+      requireSuccess(connection_.list(id_, cookie, kListedAtOnce, page));
+      for (const simfs::ListedEntry& entry : page.entries) {
+        if (!visit(entry.name)) return;
+      }
+      cookie = page.resume;
+    }
+  }
+
+  std::unique_ptr<TargetObject> create(ByteView name, const Attributes& attributes,
+                                       const Destination& destination) override {
+    const bool regular = attributes.type == FileType::kRegular;
+    std::optional<Attributes> inheriting;
+    if (regular && attributes.layout.extents.empty() && destination.may_have_defaults) {
+      inheriting = attributes;
+      inheriting->layout.extents = static_cast<SimfsObject*>(destination.directory)->inode().attributes.layout.extents;
+    }
+    const Access access = regular && attributes.size > 0 ? Access::kWrite : Access::kRead;
+    simfs::File file;
+    const Errno error = createLaidOut(shared_, id_, name, inheriting ? *inheriting : attributes, access, file);
+    if (error == EEXIST) return nullptr;
+    requireSuccess(error);
+    auto made = std::make_unique<SimfsObject>(shared_, file.id, attributes.type);
+    if (attributes.type != FileType::kDirectory) {
+      made->created_ = file.attributes;
+      made->created_->link_target = attributes.link_target;
+      made->created_->xattrs = attributes.xattrs;
+    }
+    if (access == Access::kWrite) made->writing_ = std::move(file);
+    return made;
+  }
+
+  // The first number in a name picks its stripe. So the file is made where it will stay, and the move needs one server.
+  Bytes prefixNear(const Destination& destination) const override {
+    const Id directory = static_cast<SimfsObject*>(destination.directory)->id_;
+    const uint32_t servers = simfs::stripesOf(id_);
+    return fmt::format("{}-",
+                       simfs::serverOfName(directory, destination.name, servers) + servers - simfs::serverOf(id_));
+  }
+
+  int link(TargetObject& file, ByteView name) override {
+    return connection_.link(static_cast<SimfsObject&>(file).id_, id_, name);
+  }
+
+  int move(ByteView name, TargetObject& directory, ByteView new_name, IfTaken if_taken) override {
+    return connection_.rename(id_, name, static_cast<SimfsObject&>(directory).id_, new_name,
+                              if_taken == IfTaken::kReplace);
+  }
+
+  int remove(ByteView name, FileType /*type*/) override { return connection_.unlink(id_, name); }
+
+ private:
+  simfs::Inode inode() {
+    simfs::Inode inode;
+    requireSuccess(connection_.getAttributes(id_, inode));
+    return inode;
+  }
+
+  Attributes shown(Attributes attributes) const {
+    if (shared_.options.layouts) return attributes;
+    attributes.layout = {};
+    attributes.project = 0;
+    return attributes;
+  }
+
+  template <typename Call>
+  void withFile(const Call& call) {
+    simfs::File file;
+    requireSuccess(connection_.open(id_, Access::kRead, file));
+    const Errno error = call(file);
+    std::ignore = connection_.close(file);
+    requireSuccess(error);
+  }
+
+  Shared& shared_;
+  SimfsConnection& connection_;
+  Id id_;
+  FileType type_;
+  Handle handle_;
+  std::optional<Attributes> created_;
+  std::optional<simfs::File> writing_;
+};
 
 class SimfsTarget final : public Target {
  public:
-  SimfsTarget(const TargetOptions& options, const simfs::Url& url, Network& network)
-      : options_(options), connection_(url.address, {.network = &network}), workshops_(connection_, options_, root_) {
-    if (const Errno error = makeRoot(url.path)) failSystem("cannot open the target " + options.location, error);
+  SimfsTarget(const TargetOptions& options, const simfs::Url& url, const std::optional<Attributes>& if_missing,
+              Network& network)
+      : shared_{options, SimfsConnection(url.address, {.network = &network})} {
+    const Errno error = findRoot(url.path, if_missing);
+    if (error == ENOENT) fail(Fault::kNotFound, "the target {} does not exist", options.location);
+    if (error != 0) failSystem("cannot open the target " + options.location, error);
   }
 
-  Handle root() const override { return {connection_.objectId(root_), kMayBeInUse}; }
-  size_t width() const override { return kCallsInFlight; }
-  Outcome openDirectory(const Handle& handle, Workshop workshop, std::unique_ptr<TargetDirectory>& directory) override;
-  void keepOnly(const std::string& attempt) override { workshops_.keepOnly(attempt); }
-  bool cleared(Workshop workshop) override { return workshops_.find(workshop) == 0; }
-  void clear(Workshop workshop) override { workshops_.clear(workshop); }
-  void sync() override { connection_.sync(); }
-  uint64_t filesPlacedAnew() const override { return placed_anew_; }
-
-  std::string begin() override {
-    simfs::Page page;
-    Errno error = connection_.list(root_, 0, kEntriesToTellEmpty, page);
-    const bool empty = countsAsEmpty(page.entries) && page.resume == simfs::kEndCookie;
-    if (error == 0 && empty) error = connection_.setAttributes(root_, {.mode = kUnfinishedMode});
-    if (error != 0) failSystem("cannot prepare the target " + options_.location, error);
-    options_.attempt = randomName();
-    workshops_.make();
-    sync();
-    return options_.attempt;
+  Habits habits() const override {
+    return {.width = kCallsInFlight, .shared_directory_stripes = simfs::kMaxServers, .has_borders = false};
   }
+  Handle root() const override { return {shared_.connection.objectId(root_)}; }
+  void sync() override { shared_.connection.sync(); }
+  Throttle& throttle() override { return shared_.connection.throttle(); }
 
-  // No write moves the mtime.
-  Outcome write(const Handle& staged, const Contents& contents, Time /*mtime*/) override {
-    simfs::File file;
-    const Errno error = connection_.open(connection_.localId(staged.id), Access::kWrite, file);
-    return outcomeOf(error != 0 ? error : fillAndClose(file, contents, 0));
+  // If it is gone, the first call on it tells.
+  std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) override {
+    return std::make_unique<SimfsObject>(shared_, shared_.connection.localId(handle.id), type);
   }
 
  private:
-  friend class SimfsTargetDirectory;
-
-  Errno makeRoot(ByteView path) {
-    root_ = connection_.cluster().root;
+  Errno findRoot(ByteView path, const std::optional<Attributes>& if_missing) {
+    root_ = shared_.connection.cluster().root;
     while (!path.empty()) {
       path.remove_prefix(1);
       const ByteView name = path.substr(0, path.find('/'));
       path.remove_prefix(name.size());
       if (name.empty()) continue;
-      simfs::File made;
-      Attributes attributes{.type = FileType::kDirectory, .mode = 0755};
-      if (path.find_first_not_of('/') == ByteView::npos) attributes.layout = options_.root_layout;
-      Errno error = connection_.create(root_, name, attributes, false, Access::kRead, made);
-      // Finishing the directory reports what it lacks.
-      if (error == EINVAL) {
-        attributes.layout = {};
-        error = connection_.create(root_, name, attributes, false, Access::kRead, made);
+      if (if_missing) {
+        const bool last = path.find_first_not_of('/') == ByteView::npos;
+        const Attributes on_the_way{.type = FileType::kDirectory, .mode = 0755};
+        simfs::File made;
+        const Errno error = createLaidOut(shared_, root_, name, last ? *if_missing : on_the_way, Access::kRead, made);
+        if (error != 0 && error != EEXIST) return error;
       }
-      if (error != 0 && error != EEXIST) return error;
       simfs::Entry entry;
-      if (error = connection_.lookUp(root_, name, entry); error != 0) return error;
+      if (const Errno error = shared_.connection.lookUp(root_, name, entry)) return error;
       if (entry.type != FileType::kDirectory) return ENOTDIR;
       root_ = entry.id;
     }
     return 0;
   }
 
-  // Writes the contents, and makes the file at least `size` long.
-  Errno fillAndClose(const simfs::File& file, const Contents& contents, uint64_t size) {
-    Batch batch(connection_);
-    ByteView rest = contents.bytes;
-    uint64_t end = 0;
-    for (const Span& span : contents.spans) {
-      batch.write(file, span.offset, rest.substr(0, span.size), true);
-      rest.remove_prefix(span.size);
-      if (span.size > 0) end = span.offset + span.size;
-    }
-    if (end < size) batch.truncate(file, size, true);
-    const Errno error = batch.wait();
-    // The close is what the change log shows of the writes, so it must follow them.
-    batch.close(file);
-    const Errno closed = batch.wait();
-    return error != 0 ? error : closed;
-  }
-
-  TargetOptions options_;
-  SimfsConnection connection_;
+  Shared shared_;
   Id root_ = 0;
-  SimfsWorkshops workshops_;
-  uint64_t placed_anew_ = 0;
 };
-
-class SimfsTargetDirectory final : public TargetDirectory {
- public:
-  SimfsTargetDirectory(SimfsTarget& target, const Handle& handle, Id workshop)
-      : target_(target),
-        connection_(target.connection_),
-        id_(connection_.localId(handle.id)),
-        workshop_(workshop),
-        in_use_(!handle.hint.empty()) {}
-
-  Outcome makeDirectory(ByteView name, const Attributes& attributes, Handle& made) override {
-    const Attributes unfinished{.type = FileType::kDirectory, .mode = kUnfinishedMode, .layout = attributes.layout};
-    simfs::File directory;
-    Errno error = create(id_, name, unfinished, directory);
-    // The second look is for another process that replaces the same file.
-    for (int look = 0; error == EEXIST && look < 2; ++look) {
-      const Occupant occupant = inspect(name, attributes);
-      made = {connection_.objectId(occupant.entry.id), kMayBeInUse};
-      if (occupant.error == 0 && occupant.entry.type == FileType::kDirectory) return {};
-      if (occupant.error == 0 && !occupant.replace) return {Outcome::kExists};
-      error = occupant.error != 0 ? occupant.error : removeFile(name);
-      if (error == 0 || error == ENOENT || error == ENOTDIR) error = create(id_, name, unfinished, directory);
-    }
-    made = {connection_.objectId(directory.id)};
-    return outcomeOf(error);
-  }
-
-  Outcome makeFile(ByteView name, const Attributes& attributes, const Contents& contents, Handle& made) override {
-    if (in_use_) {
-      const Occupant occupant = inspect(name, attributes);
-      if (occupant.error != ENOENT && !occupant.replace) return accept(occupant, attributes, made);
-    }
-    simfs::File file;
-    const Bytes temporary = temporaryName(name);
-    Errno error = prepare(temporary, attributes, contents, file);
-    if (error == 0) return giveName(temporary, name, attributes, file, made);
-    connection_.unlink(workshop_, temporary);
-    return outcomeOf(error);
-  }
-
-  Outcome stage(ByteView name, const Attributes& attributes, Handle& staged) override {
-    staged = {};
-    const Occupant occupant = inspect(name, attributes);
-    if (occupant.error != ENOENT && !occupant.replace) return occupant.outcome();
-    simfs::File file;
-    const Bytes temporary = temporaryName(name);
-    const Errno error = prepare(temporary, attributes, {}, file);
-    staged = {connection_.objectId(file.id), temporary};
-    return outcomeOf(error);
-  }
-
-  Outcome publish(ByteView name, const Attributes& attributes, const Handle& staged, Handle& made) override {
-    simfs::Inode file;
-    const Errno error = staged.id ? connection_.getAttributes(connection_.localId(staged.id), file) : ENOENT;
-    if (error == ENOENT) return accept(inspect(name, attributes), attributes, made);
-    return error == 0 ? giveName(staged.hint, name, attributes, file, made) : outcomeOf(error);
-  }
-
-  Outcome link(ByteView name, const Handle& existing, const Attributes& attributes) override {
-    const Id file = connection_.localId(existing.id);
-    const Bytes temporary = temporaryName(name);
-    if (const Errno error = connection_.link(file, workshop_, temporary)) return outcomeOf(error);
-    const Errno error = connection_.rename(workshop_, temporary, id_, name, false);
-    if (error == 0) return {};
-    const Outcome outcome = error == EEXIST ? linkOver(temporary, name, file, attributes) : outcomeOf(error);
-    connection_.unlink(workshop_, temporary);
-    return outcome;
-  }
-
-  Outcome finish(const Attributes& attributes, bool only_if_made) override {
-    simfs::Inode before;
-    Errno error = connection_.getAttributes(id_, before);
-    if (error == 0 && before.more_xattrs) error = connection_.getXattrs(id_, before.attributes.xattrs);
-    if (error != 0) return outcomeOf(error);
-    if (only_if_made && before.attributes.mode != kUnfinishedMode && !looksRestored(attributes, before.attributes)) {
-      return {Outcome::kExists};
-    }
-    Layout layout = before.attributes.layout;
-    if (layout != attributes.layout) {
-      simfs::Inode after;
-      error = connection_.setAttributes(id_, {.layout = attributes.layout});
-      if (error == 0 || error == EINVAL) error = connection_.getAttributes(id_, after);
-      layout = after.attributes.layout;
-    }
-    if (error == 0) error = setAttributes(before, attributes);
-    return error == 0 ? exactIf(takesLayout(attributes.layout, layout)) : outcomeOf(error);
-  }
-
- private:
-  // What holds a name that the restore wants.
-  struct Occupant {
-    Errno error = 0;
-    simfs::Entry entry;
-    Layout layout;
-    Time mtime;
-    bool restored = false;
-    bool replace = false;
-
-    // Of leaving it as it is.
-    Outcome outcome() const { return error == 0 && !restored ? Outcome{Outcome::kExists} : outcomeOf(error); }
-  };
-
-  Occupant inspect(ByteView name, const Attributes& saved) {
-    Occupant occupant;
-    Attributes found;
-    occupant.error = connection_.lookUp(id_, name, occupant.entry);
-    if (occupant.error != 0 || occupant.entry.type == FileType::kDirectory) return occupant;
-    occupant.error = connection_.stat(occupant.entry.id, found);
-    if (occupant.error != 0) return occupant;
-    occupant.restored = looksRestored(saved, found);
-    occupant.layout = std::move(found.layout);
-    occupant.mtime = found.mtime;
-    occupant.replace = mayReplace(saved, found.mtime, occupant.restored);
-    return occupant;
-  }
-
-  Outcome linkOver(ByteView temporary, ByteView name, Id file, const Attributes& saved) {
-    const Occupant occupant = inspect(name, saved);
-    if (occupant.error != 0 || occupant.entry.id == file) return outcomeOf(occupant.error);
-    // A separate copy is not what was saved, however alike it looks.
-    if (occupant.entry.type == FileType::kDirectory || !mayReplace(saved, occupant.mtime, false)) {
-      return {Outcome::kExists};
-    }
-    return outcomeOf(connection_.rename(workshop_, temporary, id_, name));
-  }
-
-  bool mayReplace(const Attributes& saved, Time found, bool alike) const {
-    return replaces(target_.options_.overwrite, {{saved.mtime.seconds}, found, alike});
-  }
-
-  Bytes temporaryName(ByteView name) { return target_.workshops_.freshName(workshop_, id_, name); }
-
-  // An unlink that came late would remove the directory that has taken the name. A rename onto a file cannot.
-  Errno removeFile(ByteView name) {
-    const Bytes temporary = temporaryName(name);
-    simfs::File unused;
-    Errno error = create(workshop_, temporary, {.type = FileType::kFifo}, unused);
-    if (error == 0) error = connection_.rename(id_, name, workshop_, temporary);
-    connection_.unlink(workshop_, temporary);
-    return error;
-  }
-
-  // A layout that simfs refuses is left out, which the comparison afterwards notices.
-  Errno create(Id parent, ByteView name, const Attributes& attributes, simfs::File& made,
-               Access access = Access::kRead) {
-    const bool any_servers = target_.options_.any_servers;
-    Errno error = any_servers ? EINVAL : connection_.create(parent, name, attributes, true, access, made);
-    if (error != EINVAL) return error;
-    Attributes looser = attributes;
-    for (LayoutExtent& extent : looser.layout.extents) extent.servers.clear();
-    error = connection_.create(parent, name, looser, true, access, made);
-    looser.layout = {};
-    return error != EINVAL ? error : connection_.create(parent, name, looser, true, access, made);
-  }
-
-  Errno prepare(ByteView temporary, const Attributes& attributes, const Contents& contents, simfs::File& file) {
-    if (attributes.type != FileType::kRegular) return create(workshop_, temporary, attributes, file);
-    std::optional<Attributes> inheriting;
-    if (attributes.layout.extents.empty() && in_use_) {
-      simfs::Inode directory;
-      if (const Errno error = connection_.getAttributes(id_, directory)) return error;
-      inheriting.emplace(attributes).layout.extents = directory.attributes.layout.extents;
-    }
-    const bool empty = attributes.size == 0;
-    const Errno error = create(workshop_, temporary, inheriting ? *inheriting : attributes, file,
-                               empty ? Access::kRead : Access::kWrite);
-    return error == 0 && !empty ? target_.fillAndClose(file, contents, attributes.size) : error;
-  }
-
-  // The mode comes last, since it ends a directory's time as unfinished.
-  Errno setAttributes(const simfs::Inode& inode, const Attributes& saved) {
-    const std::vector<Xattr>& present = inode.attributes.xattrs;
-    for (const Xattr& xattr : present) {
-      if (std::ranges::binary_search(saved.xattrs, xattr.name, {}, &Xattr::name)) continue;
-      const Errno error = connection_.setXattr(inode.id, xattr.name, std::nullopt);
-      if (error != 0 && error != ENODATA) return error;
-    }
-    for (const Xattr& xattr : saved.xattrs) {
-      if (std::ranges::binary_search(present, xattr)) continue;
-      if (const Errno error = connection_.setXattr(inode.id, xattr.name, xattr.value)) return error;
-    }
-    return connection_.setAttributes(inode.id, {saved.mode, saved.uid, saved.gid, saved.project, saved.mtime.seconds});
-  }
-
-  Outcome giveName(ByteView temporary, ByteView name, const Attributes& saved, const simfs::Inode& file, Handle& made) {
-    Errno error = connection_.rename(workshop_, temporary, id_, name, false);
-    if (error == EEXIST || error == ENOENT) {
-      const Occupant occupant = inspect(name, saved);
-      if (error == ENOENT || !occupant.replace) {
-        connection_.unlink(workshop_, temporary);
-        return accept(occupant, saved, made);
-      }
-      error = connection_.rename(workshop_, temporary, id_, name);
-    }
-    if (error == 0) return report(saved, file, made);
-    connection_.unlink(workshop_, temporary);
-    return outcomeOf(error);
-  }
-
-  Outcome accept(const Occupant& occupant, const Attributes& saved, Handle& made) {
-    if (!occupant.outcome().ok()) return occupant.outcome();
-    return report(saved, {occupant.entry.id, {.layout = occupant.layout}}, made);
-  }
-
-  // `file` is what a server told of the object, so its layout has been read back.
-  Outcome report(const Attributes& saved, const simfs::Inode& file, Handle& made) {
-    made = {connection_.objectId(file.id)};
-    const Layout& layout = file.attributes.layout;
-    if (!takesLayout(saved.layout, layout)) return exactIf(false);
-    if (!saved.layout.extents.empty() && saved.layout.extents != layout.extents) ++target_.placed_anew_;
-    return {};
-  }
-
-  SimfsTarget& target_;
-  SimfsConnection& connection_;
-  Id id_;
-  Id workshop_;  // zero if it has been cleared
-  bool in_use_;
-};
-
-Outcome SimfsTarget::openDirectory(const Handle& handle, Workshop workshop,
-                                   std::unique_ptr<TargetDirectory>& directory) {
-  directory = std::make_unique<SimfsTargetDirectory>(*this, handle, workshops_.recall(workshop));
-  return {};
-}
 
 }  // namespace
 
-std::unique_ptr<Target> openSimfsTarget(const TargetOptions& options, Network& network) {
-  return std::make_unique<SimfsTarget>(options, simfs::parseUrl(options.location), network);
+std::unique_ptr<Target> openSimfsTarget(const TargetOptions& options, const std::optional<Attributes>& if_missing,
+                                        Network& network) {
+  return std::make_unique<SimfsTarget>(options, simfs::parseUrl(options.location), if_missing, network);
 }
 
 }  // namespace sheaf

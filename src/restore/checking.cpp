@@ -1,0 +1,164 @@
+// Reading the names back. A name that a directory does not list, and that no remark accounts for, has been removed
+// since it was restored, or the target has taken it for another that it spells alike.
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "restore/worker.h"
+
+namespace sheaf::restoring {
+namespace {
+
+// A directory is listed within one task. In a larger one the names are looked up, and only after an interruption.
+constexpr size_t kMostListed = 200'000;
+// A few names are not worth listing many others for.
+constexpr size_t kMostOtherNames = 10'000;
+
+uint64_t hashOf(ByteView name) { return XXH3_64bits(name.data(), name.size()); }
+
+class NameCheck {
+ public:
+  enum class Chance : uint8_t { kAnotherPass, kLast };
+
+  NameCheck(Context& context, Chance chance, Step& step) : context_(context), chance_(chance), step_(step) {}
+
+  // They are in id order.
+  void checkAll(const std::vector<DirectoryTask>& directories) {
+    if (directories.empty()) return;
+    JoinCursor names(context_.snapshot.names(), directories.back().id);
+    JoinCursor chosen(context_.table(kChosen), directories.back().id);
+    std::vector<std::vector<Bytes>> wanted;
+    for (size_t first = 0; first < directories.size(); first += wanted.size()) {
+      wanted.clear();
+      for (size_t held = 0; held <= kMostListed && first + wanted.size() < directories.size();
+           held += wanted.back().size()) {
+        const DirectoryTask& directory = directories[first + wanted.size()];
+        wanted.push_back(read(directory, prefixRange(idKey(directory.id)), directory.whole ? names : chosen));
+      }
+      parallelFor(wanted.size(), context_.callsAtOnce(), [&](size_t i) { check(directories[first + i], wanted[i]); });
+    }
+  }
+
+  void lookUp(const ListTask& task) {
+    const DirectoryTask& directory = task.directory;
+    JoinCursor cursor(namesOf(context_, directory), directory.id);
+    const std::vector<Bytes> names = read(directory, task.range, cursor, 2 * kBatchRows);
+    if (names.size() > 2 * kBatchRows) {
+      const Bytes rest = nameKey(directory.id, names.back());
+      spawnNames(context_, TaskKind::kCheckNames, directory, {rest, task.range.to}, kBatchRows, step_);
+    }
+    const size_t count = std::min(names.size(), 2 * kBatchRows);
+    withDirectory(directory, [&](TargetObject& object) {
+      parallelFor(count, context_.callsAtOnce(), [&](size_t i) {
+        if (!object.lookUp(names[i])) lose({directory.id, names[i]});
+      });
+    });
+  }
+
+ private:
+  // At most one more than `most`. Damage has had its remark.
+  static std::vector<Bytes> read(const DirectoryTask& directory, const KeyRange& range, JoinCursor& cursor,
+                                 size_t most = kMostListed) {
+    std::vector<Bytes> names;
+    std::ignore = cursor.at(range.from, {}, [&](Cursor& rows) {
+      for (; rows.row() != nullptr && range.contains(rows.row()->key) && names.size() <= most; rows.next()) {
+        if (wantedName(directory, *rows.row())) names.emplace_back(rows.row()->key.substr(kIdBytes));
+      }
+    });
+    return names;
+  }
+
+  void withDirectory(const DirectoryTask& directory, const std::function<void(TargetObject&)>& work) {
+    try {
+      work(*openObject(context_.target, directory.target.handle, FileType::kDirectory));
+    } catch (const TargetError& failure) {
+      // Finishing it remarks on whatever is wrong with it.
+      if (failure.error == ENOENT && chance_ == Chance::kAnotherPass) step_.count(kRemoved);
+    }
+  }
+
+  void check(const DirectoryTask& directory, const std::vector<Bytes>& names) {
+    bool listed_all = names.size() <= kMostListed;
+    withDirectory(directory, [&](TargetObject& object) {
+      if (!listed_all || names.empty()) return;
+      std::vector<uint64_t> listed;
+      object.list([&](ByteView name) {
+        listed.push_back(hashOf(name));
+        return listed_all = listed.size() <= names.size() + kMostOtherNames;
+      });
+      std::ranges::sort(listed);
+      for (size_t i = 0; listed_all && i < names.size(); ++i) {
+        if (!std::ranges::binary_search(listed, hashOf(names[i]))) lose({directory.id, names[i]});
+      }
+    });
+    if (!listed_all && context_.moment.interrupted && !context_.moment.new_process) {
+      spawnNames(context_, TaskKind::kCheckNames, directory, prefixRange(idKey(directory.id)), kBatchRows, step_);
+    }
+  }
+
+  void lose(const Place& place) {
+    if (isRemarkedAsLacking(context_.table(kRemarks), place)) return;
+    if (chance_ == Chance::kAnotherPass) return step_.count(kRemoved);
+    remark(step_,
+           {RestoreRemark::kFailed, place, "it has been removed since, or the target takes it for another name"});
+  }
+
+  Context& context_;
+  Chance chance_;
+  Step& step_;
+};
+
+NameCheck::Chance chanceOf(const Context& context) {
+  return context.moment.pass + 1 < kPasses ? NameCheck::Chance::kAnotherPass : NameCheck::Chance::kLast;
+}
+
+// What the snapshot's run could not list or look up has no name in the catalog, only a note.
+void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directories, Step& step) {
+  if (directories.empty()) return;
+  JoinCursor of_objects(context.snapshot.notes(), directories.back().id);
+  JoinCursor of_names(context.snapshot.notes(), {});
+  const auto any = [&](JoinCursor& notes, const Bytes& prefix, const std::function<void(const Note&)>& visit) {
+    std::ignore = notes.at(prefix, {}, [&](Cursor& rows) {
+      for (; rows.row() != nullptr && rows.row()->key.starts_with(prefix); rows.next()) {
+        visit(decode<Note>(rows.row()->value));
+      }
+    });
+  };
+  for (const DirectoryTask& directory : directories) {
+    if (!directory.whole) continue;
+    bool unlisted = false;
+    any(of_objects, idKey(directory.id), [&](const Note& note) {
+      unlisted |= note.reason == Note::kUnlisted || note.reason == Note::kUnreadable || note.reason == Note::kPending;
+    });
+    if (unlisted) remark(step, {RestoreRemark::kMissing, directory.place, "some of what is in this directory"});
+    any(of_names, idKey({}) + idKey(directory.id), [&](const Note& note) {
+      const bool never_got = note.reason == Note::kLookupFailed || note.reason == Note::kUnreadable ||
+                             note.reason == Note::kBusy || note.reason == Note::kPending;
+      if (never_got && !context.snapshot.lookUp(directory.id, note.place.name)) {
+        remark(step, {RestoreRemark::kMissing, note.place});
+      }
+    });
+  }
+}
+
+}  // namespace
+
+void checkDirectories(Context& context, const RangeTask& task, Step& step) {
+  std::vector<DirectoryTask> directories;
+  for (const Batch::Entry& row : takeBatch(context.table(kDirectories), TaskKind::kCheck, task, step)) {
+    directories.push_back(decode<MadeDirectory>(row.value).directory);
+  }
+  NameCheck(context, chanceOf(context), step).checkAll(directories);
+  remarkOnGaps(context, directories, step);
+}
+
+void checkNames(Context& context, const ListTask& task, Step& step) {
+  NameCheck(context, chanceOf(context), step).lookUp(task);
+}
+
+void checkAgain(Context& context, const std::vector<DirectoryTask>& directories, Step& step) {
+  NameCheck(context, NameCheck::Chance::kLast, step).checkAll(directories);
+}
+
+}  // namespace sheaf::restoring

@@ -1,0 +1,96 @@
+// The last work on the target: giving its directories their attributes, which hands them over to their users.
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "browse/difference.h"
+#include "restore/worker.h"
+
+namespace sheaf::restoring {
+namespace {
+
+constexpr size_t kHeightBytes = 4;
+
+void finish(Context& context, const MadeDirectory& made, Step& step) {
+  const DirectoryTask& task = made.directory;
+  const std::unique_ptr<TargetObject> directory = openObject(context.target, task.target.handle, FileType::kDirectory);
+  if (task.target.stages_locally || task.target.origin != Origin::kNew) {
+    for (const Area::Use use : {Area::kFiles, Area::kLinks}) context.staging.removeLocal(use, *directory);
+  }
+  const bool foreign = task.target.origin == Origin::kForeign;
+  if (made.record.empty() || (foreign && !task.whole)) return;
+  const Attributes saved = context.wanted(made.record).attributes;
+  if (!foreign || context.parameters.overwrite != Overwrite::kNever) {
+    const ReadBack read_back = directory->setAttributes(saved);
+    return remarkIfInexact(step, task.place, differingFields(saved, read_back.attributes), read_back.error);
+  }
+  // It keeps its own attributes. Its time is none of those, since the restore itself moves it.
+  std::vector<std::string> differences = differingFields(saved, directory->attributes());
+  const bool other_time = std::erase(differences, "mtime") > 0;
+  if (!differences.empty()) return remark(step, {RestoreRemark::kKept, task.place, listOf(differences)});
+  if (!other_time) return;
+  int error = 0;
+  try {
+    directory->adjust({.mtime = saved.mtime});
+  } catch (const TargetError& failure) {
+    error = failure.error;
+  }
+  if (directory->status().mtime != saved.mtime) remarkIfInexact(step, task.place, {"mtime"}, error);
+}
+
+void finishAll(Context& context, const std::vector<MadeDirectory>& directories, Step& step) {
+  parallelFor(directories.size(), context.callsAtOnce(), [&](size_t i) {
+    attempt(step, directories[i].directory.place, [&] { finish(context, directories[i], step); });
+  });
+}
+
+// An earlier run of this task may have handed some over, and what their users do then is their own affair.
+std::vector<DirectoryTask> stillUnfinished(Context& context, const std::vector<MadeDirectory>& directories) {
+  std::vector<DirectoryTask> left(directories.size());
+  parallelFor(directories.size(), context.callsAtOnce(), [&](size_t i) {
+    const DirectoryTask& task = directories[i].directory;
+    std::ignore = catchTrouble({}, [&] {
+      const uint32_t mode = openObject(context.target, task.target.handle, FileType::kDirectory)->status().mode;
+      if (task.target.origin != Origin::kForeign && (mode & ~S_ISGID) == kUnfinishedMode) left[i] = task;
+    });
+  });
+  std::erase_if(left, [](const DirectoryTask& task) { return !task.id; });
+  return left;
+}
+
+}  // namespace
+
+void finishDirectories(Context& context, const RangeTask& task, Step& step) {
+  std::vector<MadeDirectory> directories;
+  for (const Batch::Entry& row : takeBatch(context.table(inputOf(kDirectories)), TaskKind::kFinish, task, step)) {
+    directories.push_back(decode<MadeDirectory>(row.value));
+  }
+  if (context.moment.new_process) checkAgain(context, stillUnfinished(context, directories), step);
+  std::erase_if(directories, [&](const MadeDirectory& made) {
+    constexpr uint32_t kEnterable = S_IRUSR | S_IXUSR;
+    if (made.record.empty() || (decodeRecord(made.record).attributes.mode & kEnterable) == kEnterable) return false;
+    Bytes key;
+    Encoder(key).fixed32(~made.directory.depth);
+    step.put(kClosed, key + idKey(made.directory.id), encode(made));
+    return true;
+  });
+  finishAll(context, directories, step);
+}
+
+// One chain of tasks, each of one depth, from the deepest up.
+void closeDirectories(Context& context, const RangeTask& task, Step& step) {
+  Batch batch = readBatch(context.table(inputOf(kClosed)), task.range);
+  std::vector<MadeDirectory> directories;
+  for (const Batch::Entry& row : batch.rows) {
+    if (row.key.compare(0, kHeightBytes, batch.rows.front().key, 0, kHeightBytes) != 0) {
+      batch.rest = {row.key, task.range.to};
+      break;
+    }
+    directories.push_back(decode<MadeDirectory>(row.value));
+  }
+  finishAll(context, directories, step);
+  if (batch.rest) spawnRest(step, TaskKind::kClose, *batch.rest);
+}
+
+}  // namespace sheaf::restoring

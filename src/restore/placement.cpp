@@ -1,0 +1,317 @@
+#include "restore/placement.h"
+
+#include <algorithm>
+
+#include "browse/difference.h"
+#include "browse/file_reader.h"
+
+namespace sheaf::restoring {
+namespace {
+
+using IfTaken = TargetObject::IfTaken;
+
+bool isPlacedAnew(const Attributes& saved, const Attributes& found) {
+  const auto as_saved = [](const LayoutExtent& was, const LayoutExtent& now) {
+    return was.servers.empty() || was.servers == now.servers;
+  };
+  return !saved.layout.extents.empty() && !std::ranges::equal(saved.layout.extents, found.layout.extents, as_saved);
+}
+
+// The target has no hard links, no more for this file, or none across this border.
+bool cannotLink(int error) {
+  return error == EPERM || error == EMLINK || error == ENOTSUP || error == ENOSYS || error == EXDEV;
+}
+
+}  // namespace
+
+Bytes workKey(const FileWork& work, const ContentRef& content) {
+  Bytes key;
+  Encoder out(key);
+  out.fixed64(content.pack.run);
+  out.fixed64(content.pack.writer);
+  out.fixed32(content.pack.number);
+  out.fixed32(content.block);
+  for (const uint64_t part : {work.place.parent.high, work.place.parent.low, work.id.high, work.id.low}) {
+    out.fixed64(part);
+  }
+  return key;
+}
+
+void replaceLater(FileWork work, const ObjectRecord& record, Step& step) {
+  work.mode = FileWork::kReplace;
+  step.put(kWork, workKey(work, record.content), encode(work));
+}
+
+void Placement::begin() {
+  if (work_.mode == FileWork::kReplace) return isLarge() ? stage() : make(IfTaken::kReplace);
+  // Asking costs a request, which is worth it only if the name may well be taken or the file is dear to make.
+  const bool looks = work_.directory.origin != Origin::kNew || isLarge();
+  const std::optional<Occupant> occupant = examine(looks ? directory_.object().lookUp(name()) : nullptr);
+  if (occupant && occupant->decision == Decision::kCompare) {
+    step_.put(kLarge, idKey(work_.id), encode(LargeFile{work_, occupant->object->handle()}));
+    return spawnParts(TaskKind::kCompare, occupant->object->handle());
+  }
+  if ((occupant && settle(*occupant)) || work_.mode == FileWork::kAdopt) return;
+  isLarge() ? stage() : make(occupant ? IfTaken::kReplace : IfTaken::kFail);
+}
+
+bool Placement::restoreNow(std::vector<std::string> known_differences) {
+  at_once_ = true;
+  known_differences_ = std::move(known_differences);
+  const std::optional<Occupant> occupant = examine(directory_.object().lookUp(name()));
+  if (!occupant || !settle(*occupant)) make(occupant ? IfTaken::kReplace : IfTaken::kFail);
+  return restored_;
+}
+
+void Placement::publish(const LargeFile& large, std::optional<Match> compared) {
+  std::unique_ptr<TargetObject> holder = directory_.object().lookUp(name());
+  const bool holds = holder && holder->handle().id == large.file.id;
+  if (!large.staging.id) {
+    const std::optional<Occupant> occupant = examine(std::move(holder), holds ? compared : Match::kDifferent);
+    if ((!occupant || !settle(*occupant)) && work_.mode != FileWork::kAdopt) replaceLater(work_, record_, step_);
+    return;
+  }
+  if (!holds) {
+    const std::unique_ptr<TargetObject> staging = openObject(context_.target, large.staging, FileType::kDirectory);
+    const std::unique_ptr<TargetObject> file = context_.target.open(large.file, FileType::kRegular);
+    const bool replaces = holder && (work_.mode == FileWork::kReplace ||
+                                     mayReplace(context_.parameters.overwrite, saved_, holder->status()));
+    // An earlier run of this task may have got as far as a mode that shuts its owner out.
+    if (file && context_.parameters.own_user != 0) file->adjust({.mode = 0600});
+    if (file) return complete(*file, *staging, large.temporary, replaces ? IfTaken::kReplace : IfTaken::kFail);
+    holder = directory_.object().lookUp(name());
+    requireSuccess(holder && holder->handle().id == large.file.id ? 0 : ENOENT);
+  }
+  // Another run of this task has moved it in. A late write may have come between its attributes and its name.
+  ReadBack read_back{holder->attributes()};
+  if (!differingFields(saved_, read_back.attributes).empty()) read_back = holder->setAttributes(saved_);
+  holder->close();
+  count(describe(*holder, read_back));
+}
+
+void Placement::link(TargetObject& file) {
+  const auto is_file = [&](const auto& object) { return object && object->handle().id == file.handle().id; };
+  const auto linked = [&] {
+    step_.count("files");
+    if (record_.old) remark(step_, {RestoreRemark::kOld, work_.place});
+  };
+  if (work_.directory.origin != Origin::kNew && is_file(directory_.object().lookUp(name()))) return linked();
+  // By way of the staging area, so that a late walker cannot bring back a name that a user has removed.
+  const Staging::Slot slot = directory_.stage(name());
+  int error = acrossProjects(file, slot.directory(), [&] { return slot.directory().link(file, slot.name()); });
+  if (cannotLink(error)) {
+    if (is_file(directory_.object().lookUp(name()))) return linked();
+    restoreNow({"link"});
+    return;
+  }
+  requireSuccess(error);
+  error = moveIn(file, slot.directory(), slot.name(), IfTaken::kFail);
+  if (error == EEXIST) {
+    at_once_ = true;
+    std::unique_ptr<TargetObject> holder = directory_.object().lookUp(name());
+    if (is_file(holder)) {
+      slot.discard();
+      return linked();
+    }
+    // A separate copy is not what was saved, however alike it looks. In a directory of our own, it is our own.
+    const bool foreign = work_.directory.origin == Origin::kForeign;
+    const std::optional<Occupant> occupant =
+        examine(std::move(holder), foreign ? std::optional(Match::kDifferent) : std::nullopt);
+    if (occupant && occupant->decision == Decision::kKeep) {
+      slot.discard();
+      return keep(occupant->evidence.looks_restored ? "link" : listOf(occupant->differences));
+    }
+    error = moveIn(file, slot.directory(), slot.name(), IfTaken::kReplace);
+  }
+  requireSuccess(error);
+  step_.count("files_written");
+  linked();
+}
+
+std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObject> object,
+                                                      std::optional<Match> compared) {
+  if (!object) return std::nullopt;
+  Occupant occupant{.found = object->attributes()};
+  occupant.object = std::move(object);
+  occupant.differences = differingFields(saved_, occupant.found);
+  Evidence& evidence = occupant.evidence;
+  evidence = {.directory = work_.directory.origin,
+              .looks_restored = occupant.differences.empty() || isAsGoodAsNew(occupant.found),
+              .dear_to_read = isLarge() && context_.moment.pass == 0 && work_.mode != FileWork::kAdopt,
+              .contents = compared};
+  if (!compared && evidence.looks_restored && wasSeenInEarlierPass()) evidence.contents = Match::kSame;
+  const auto decide = [&] { return decideOnFile(context_.parameters.overwrite, saved_, occupant.found, evidence); };
+  if (decide() == Decision::kCompare && (!isLarge() || at_once_)) {
+    Span all{0, saved_.size};
+    evidence.contents = compareContents(context_, work_.id, record_, *occupant.object, all, UINT64_MAX, step_);
+  }
+  occupant.decision = decide();
+  return occupant;
+}
+
+// Learns what this target makes of the saved attributes, by giving them to an empty file.
+bool Placement::isAsGoodAsNew(const Attributes& found) {
+  const auto substance = [](const Attributes& a) { return std::tie(a.type, a.size, a.link_target); };
+  if (substance(found) != substance(saved_) || work_.mode == FileWork::kAdopt) return false;
+  try {
+    const Staging::Slot slot = directory_.stage(name());
+    const std::unique_ptr<TargetObject> probe = create(slot);
+    Attributes made = probe->setAttributes(saved_).attributes;
+    probe->close();
+    slot.discard();
+    made.size = found.size;
+    if (saved_.layout == Layout{}) made.layout = {};
+    return differingFields(made, found).empty();
+  } catch (const TargetError&) {
+    return false;  // nothing can be made here, so what is there stays or fails to be replaced
+  }
+}
+
+// Nobody else can have written to it since.
+bool Placement::wasSeenInEarlierPass() {
+  return context_.moment.pass > 0 && work_.directory.origin != Origin::kForeign &&
+         !isRemarkedAsLacking(context_.table(kEarlierRemarks), work_.place);
+}
+
+// False if the occupant is to be replaced.
+bool Placement::settle(const Occupant& occupant) {
+  if (occupant.decision == Decision::kReplace) return false;
+  if (occupant.decision != Decision::kAccept) {
+    const bool unreadable = occupant.evidence.contents == Match::kUnreadable;
+    keep(!occupant.evidence.looks_restored ? listOf(occupant.differences)
+         : unreadable                      ? "contents, which cannot be read"
+                                           : "contents");
+    return true;
+  }
+  const RestoredFile file = describe(*occupant.object, {occupant.found});
+  if (occupant.found.links > 1 && !at_once_) {
+    step_.put(kShared, idKey(file.target_id) + idKey(work_.id), encode(file));
+  } else if (occupant.found.links > std::max(saved_.links, 1U) && work_.directory.origin == Origin::kForeign) {
+    // It is too late to find out whose its other names are.
+    if (mayReplace(context_.parameters.overwrite, saved_, occupant.found)) return false;
+    keep("link");
+  } else {
+    count(file);
+  }
+  return true;
+}
+
+void Placement::keep(std::string cause) {
+  if (work_.mode != FileWork::kAdopt) remark(step_, {RestoreRemark::kKept, work_.place, std::move(cause)});
+}
+
+std::unique_ptr<TargetObject> Placement::create(const Staging::Slot& slot) {
+  std::unique_ptr<TargetObject> file = slot.directory().create(slot.name(), saved_, directory_.destination(name()));
+  requireSuccess(file ? 0 : EEXIST);
+  return file;
+}
+
+void Placement::stage() {
+  const Staging::Slot slot = directory_.stage(name());
+  const std::unique_ptr<TargetObject> file = create(slot);
+  file->write({}, saved_.size);
+  file->close();
+  step_.put(kLarge, idKey(work_.id), encode(LargeFile{work_, file->handle(), slot.directory().handle(), slot.name()}));
+  spawnParts(TaskKind::kFill, file->handle());
+}
+
+void Placement::spawnParts(TaskKind kind, const Handle& file) {
+  const PartTask whole{work_.id, file, record_.attempt, saved_.size, {0, saved_.size}, saved_.mtime};
+  step_.spawn(makeTask(kind, whole, kPartWeight));
+}
+
+void Placement::make(IfTaken if_taken) {
+  Budget::Lease lease = context_.admit(record_.content.size, step_);
+  Contents whole = isLarge() ? Contents{} : readWhole(context_.contents, record_);
+  const Staging::Slot slot = directory_.stage(name());
+  const std::unique_ptr<TargetObject> file = create(slot);
+  if (saved_.type == FileType::kRegular) file->write(std::exchange(whole, {}), saved_.size);
+  lease.release();
+  if (isLarge()) {
+    forEachPiece(context_.snapshot, work_.id, record_, {0, saved_.size}, [&](const FilePiece& piece) {
+      const Budget::Lease held = context_.admit(piece.chunk.content.size, step_);
+      file->write(readPiece(context_.contents, piece), 0);
+      return true;
+    });
+    context_.target.sync();
+  }
+  complete(*file, slot.directory(), slot.name(), if_taken);
+}
+
+void Placement::complete(TargetObject& file, TargetObject& staging, const Bytes& temporary, IfTaken if_taken) {
+  const ReadBack read_back = file.setAttributes(saved_);
+  file.close();
+  // A file that the target has cut short must not get its name.
+  requireSuccess(read_back.attributes.size == saved_.size ? 0 : EIO);
+  int error = moveIn(file, staging, temporary, if_taken);
+  if (error == EEXIST || error == ENOENT || error == EISDIR) {
+    at_once_ |= isLarge();
+    const std::optional<Occupant> occupant = examine(directory_.object().lookUp(name()));
+    if (occupant && settle(*occupant)) {
+      staging.remove(temporary, FileType::kRegular);
+      return;
+    }
+    error = moveIn(file, staging, temporary, occupant ? IfTaken::kReplace : IfTaken::kFail);
+  }
+  requireSuccess(error);
+  // A late write may have come between its attributes and its name.
+  const std::unique_ptr<TargetObject> named = isLarge() ? directory_.object().lookUp(name()) : nullptr;
+  if (named && named->handle().id == file.handle().id && named->status().mtime != read_back.attributes.mtime) {
+    named->adjust({.mtime = saved_.mtime});
+  }
+  step_.count("files_written");
+  count(describe(file, read_back));
+}
+
+int Placement::moveIn(TargetObject& file, TargetObject& staging, const Bytes& temporary, IfTaken if_taken) {
+  if (if_taken == IfTaken::kReplace) directory_.requireInTime();
+  TargetObject& directory = directory_.object();
+  return acrossProjects(file, directory, [&] { return staging.move(temporary, directory, name(), if_taken); });
+}
+
+// A directory that passes its project on takes no file of another, so the file has that project for the moment.
+int Placement::acrossProjects(TargetObject& file, TargetObject& directory, const std::function<int()>& call) {
+  const bool has_project = context_.parameters.target.layouts && saved_.type == FileType::kRegular;
+  int error = call();
+  if (error != EXDEV || !has_project) return error;
+  const uint32_t project = directory.attributes().project;
+  if (project == saved_.project) return error;
+  file.adjust({.project = project});
+  error = call();
+  file.adjust({.project = saved_.project});
+  file.close();
+  return error;
+}
+
+RestoredFile Placement::describe(const TargetObject& file, const ReadBack& read_back) const {
+  RestoredFile restored{work_, file.handle().id, differingFields(saved_, read_back.attributes), read_back.error};
+  const auto& differences = restored.differences;
+  restored.placed_anew =
+      std::ranges::find(differences, "layout") == differences.end() && isPlacedAnew(saved_, read_back.attributes);
+  restored.differences.insert(differences.end(), known_differences_.begin(), known_differences_.end());
+  return restored;
+}
+
+void Placement::count(const RestoredFile& file) {
+  countRestored(context_, file, record_, step_);
+  restored_ = true;
+}
+
+void countRestored(Context& context, const RestoredFile& file, const ObjectRecord& record, Step& step) {
+  const FileWork& work = file.work;
+  if (work.mode != FileWork::kAdopt) {
+    uint64_t bytes = 0;
+    forEachPiece(context.snapshot, work.id, record, {0, record.attributes.size}, [&](const FilePiece& piece) {
+      bytes += piece.chunk.content.size;
+      return true;
+    });
+    step.count("files");
+    step.count("bytes", bytes);
+    if (file.placed_anew) step.count("placed_anew");
+    if (record.old) remark(step, {RestoreRemark::kOld, work.place});
+    remarkIfInexact(step, work.place, file.differences, file.error);
+  }
+  if (work.linked) step.put(kMade, idKey(work.id), encode(file));
+}
+
+}  // namespace sheaf::restoring

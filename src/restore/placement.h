@@ -1,0 +1,77 @@
+#pragma once
+
+// Bringing one file to one name: looking at what holds the name, making the file in a staging directory, reading it
+// back and moving it in. The decisions are in rules.h. Calls throw TargetError, and Error for damage.
+
+#include "restore/worker.h"
+
+namespace sheaf::restoring {
+
+// How `range` of a file compares with the saved one. It looks at no more than about `most_bytes` of data, and leaves
+// the rest in `range`.
+Match compareContents(Context& context, ObjectId id, const ObjectRecord& record, TargetObject& file, Span& range,
+                      uint64_t most_bytes, Step& step);
+
+// Counts a restored name, remarks on what it lacks, and keeps it for the file's other names.
+void countRestored(Context& context, const RestoredFile& file, const ObjectRecord& record, Step& step);
+
+class Placement {
+ public:
+  // The arguments must outlive it, and `directory` must be that of `work`.
+  Placement(Context& context, OpenDirectory& directory, const FileWork& work, const ObjectRecord& record, Step& step)
+      : context_(context), directory_(directory), work_(work), record_(record), step_(step) {}
+
+  // For the files stage. It leaves a large file to further tasks and to publish(), and one that was there with several
+  // names to the stage that separates.
+  void begin();
+  void publish(const LargeFile& large, std::optional<Match> compared);
+  // All at once, for a file of any size. Returns whether the name was restored.
+  bool restoreNow(std::vector<std::string> known_differences = {});
+  // Makes the name a link to `file`, or failing that a copy.
+  void link(TargetObject& file);
+
+ private:
+  struct Occupant {
+    std::unique_ptr<TargetObject> object;
+    Attributes found;
+    std::vector<std::string> differences;
+    Evidence evidence;
+    Decision decision = Decision::kKeep;
+  };
+
+  const Bytes& name() const { return work_.place.name; }
+  bool isLarge() const { return record_.data == ObjectRecord::kChunked; }
+
+  std::optional<Occupant> examine(std::unique_ptr<TargetObject> object, std::optional<Match> compared = {});
+  bool isAsGoodAsNew(const Attributes& found);
+  bool wasSeenInEarlierPass();
+  bool settle(const Occupant& occupant);
+  void keep(std::string cause);
+
+  std::unique_ptr<TargetObject> create(const Staging::Slot& slot);
+  void stage();
+  void spawnParts(TaskKind kind, const Handle& file);
+  void make(TargetObject::IfTaken if_taken);
+  void complete(TargetObject& file, TargetObject& staging, const Bytes& temporary, TargetObject::IfTaken if_taken);
+  int moveIn(TargetObject& file, TargetObject& staging, const Bytes& temporary, TargetObject::IfTaken if_taken);
+  int acrossProjects(TargetObject& file, TargetObject& directory, const std::function<int()>& call);
+  RestoredFile describe(const TargetObject& file, const ReadBack& read_back) const;
+  void count(const RestoredFile& file);
+
+  Context& context_;
+  OpenDirectory& directory_;
+  const FileWork& work_;
+  const ObjectRecord& record_;
+  const Attributes& saved_ = record_.attributes;
+  Step& step_;
+  bool at_once_ = false;
+  bool restored_ = false;
+  std::vector<std::string> known_differences_;
+};
+
+// The key of kWork. Files of one block are neighbours, so that it is read once, and within it those of one directory.
+Bytes workKey(const FileWork& work, const ContentRef& content);
+// Has the next files stage replace what holds the name.
+void replaceLater(FileWork work, const ObjectRecord& record, Step& step);
+
+}  // namespace sheaf::restoring

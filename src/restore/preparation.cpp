@@ -1,0 +1,89 @@
+// What the command does to the target before any task runs.
+
+#include <unistd.h>
+
+#include "base/retry.h"
+#include "restore/worker.h"
+
+namespace sheaf {
+namespace restoring {
+namespace {
+
+// Whether it holds nothing but what a new filesystem does, and staging areas.
+bool isEmpty(TargetObject& directory) {
+  bool empty = true;
+  directory.list([&](ByteView name) { return empty = name == "lost+found" || name.starts_with(kStagingPrefix); });
+  return empty;
+}
+
+// A damaged record is for the restore itself to find.
+Attributes savedRoot(Repository& repository, const RestoreParameters& parameters) {
+  Attributes saved;
+  tolerate(Fault::kDamaged, [&] {
+    SegmentCache cache(repository.store(), repository.sealer());
+    SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
+    saved = snapshot.requireRecord(snapshot.root()).attributes;
+  });
+  return saved;
+}
+
+// Nothing if the restore must stay out of it.
+std::optional<Origin> enterRoot(TargetObject& root, const Attributes& saved, const RestoreParameters& parameters) {
+  const Attributes found = root.status();
+  const Entering entering =
+      decideOnDirectory(parameters.overwrite, saved, found, {parameters.own_user, /*whole=*/!parameters.selective});
+  if (entering == Entering::kAsUnfinished) return isEmpty(root) ? Origin::kNew : Origin::kUnfinished;
+  // A place for chosen paths stays as it is, unless it is as plain as a new filesystem's root.
+  const bool plain = found.uid == parameters.own_user && found.mode == 0755;
+  if ((plain || !parameters.selective) && isEmpty(root) && takeOver(root, found, parameters.own_user)) {
+    return Origin::kNew;
+  }
+  if (parameters.selective) return Origin::kForeign;
+  return enter(root, found, entering, parameters.own_user);
+}
+
+}  // namespace
+
+Staging stagingOf(Target& target, const RestoreParameters& parameters) {
+  const bool left_alone = parameters.selective && parameters.root.origin == Origin::kForeign;
+  return {target, parameters.staging, left_alone ? Staging::RootTime::kKept : Staging::RootTime::kSetLater};
+}
+
+}  // namespace restoring
+
+Attributes attributesOfNewRoot(Repository& repository, const RestoreParameters& parameters) {
+  const Layout layout = parameters.target.layouts ? restoring::savedRoot(repository, parameters).layout : Layout{};
+  return {.type = FileType::kDirectory, .mode = restoring::kUnfinishedMode, .layout = layout};
+}
+
+void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters) {
+  using namespace restoring;  // NOLINT(google-build-using-namespace)
+  const Attributes saved = savedRoot(repository, parameters);
+  parameters.staging.attempt = randomName();
+  parameters.root = {target.root(), Origin::kForeign};
+  insist(parameters, "prepare", [&] {
+    Staging staging(target, parameters.staging, Staging::RootTime::kKept);
+    std::optional<uint32_t> owner = staging.make(kPasses);
+    parameters.own_user = owner.value_or(::geteuid());
+    const std::unique_ptr<TargetObject> root = openObject(target, target.root(), FileType::kDirectory);
+    const std::optional<Origin> origin = enterRoot(*root, saved, parameters);
+    if (!origin) {
+      staging.clearAll();
+      fail(Fault::kUsage,
+           "the target {} belongs to user {}, who could read what is restored. --overwrite takes it over",
+           parameters.target.location, root->status().uid);
+    }
+    if (!owner && origin != Origin::kForeign) owner = staging.make(kPasses);
+    // Chosen paths may go below a root that this user cannot write to.
+    if (!owner) parameters.staging.attempt.clear();
+    parameters.root = {target.root(), *origin, /*stages_locally=*/!owner};
+    target.sync();
+  });
+}
+
+void removeEarlierStaging(Target& target, const RestoreParameters& parameters) {
+  restoring::insist(parameters, "remove old temporary files from",
+                    [&] { restoring::stagingOf(target, parameters).removeOtherAttempts(); });
+}
+
+}  // namespace sheaf

@@ -1,0 +1,80 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <system_error>
+
+#include "restore/worker.h"
+
+namespace sheaf {
+
+std::string_view remarkName(RestoreRemark::Kind kind) {
+  constexpr std::array<std::string_view, RestoreRemark::kKinds> kNames{"old",       "missing", "kept",  "inexact",
+                                                                       "not_found", "damaged", "failed"};
+  return kNames.at(kind);
+}
+
+void forEachRemark(SegmentCache& cache, ByteView result, const std::function<void(const RestoreRemark&)>& visit) {
+  TableReader remarks(cache, decode<Table>(result));
+  for (Cursor cursor = remarks.scan({}); cursor.row() != nullptr; cursor.next()) {
+    visit(decode<RestoreRemark>(cursor.row()->value));
+  }
+}
+
+namespace restoring {
+
+// The gravest come first.
+Bytes remarkKey(RestoreRemark::Kind kind, const Place& place) {
+  return static_cast<char>(RestoreRemark::kKinds - kind) + nameKey(place.parent, place.name);
+}
+
+void remark(Step& step, const RestoreRemark& remark) {
+  step.put(kRemarks, remarkKey(remark.kind, remark.place), encode(remark));
+  step.count(remarkName(remark.kind));
+}
+
+std::string listOf(const std::vector<std::string>& differences) {
+  return fmt::format("{}", fmt::join(differences, ", "));
+}
+
+void remarkIfInexact(Step& step, const Place& place, const std::vector<std::string>& differences, int error) {
+  if (differences.empty()) return;
+  const std::string why = error == 0 ? "" : fmt::format(" ({})", std::generic_category().message(error));
+  remark(step, {RestoreRemark::kInexact, place, listOf(differences) + why});
+}
+
+bool isRemarkedAsLacking(TableReader& remarks, const Place& place) {
+  constexpr RestoreRemark::Kind kLacking[] = {RestoreRemark::kMissing, RestoreRemark::kDamaged, RestoreRemark::kFailed,
+                                              RestoreRemark::kKept};
+  return std::ranges::any_of(kLacking, [&](auto kind) { return remarks.get(remarkKey(kind, place)).has_value(); });
+}
+
+std::optional<RestoreRemark> catchTrouble(const Place& place, const std::function<void()>& work) {
+  try {
+    work();
+    return std::nullopt;
+  } catch (const TargetError& failure) {
+    if (failure.error == ENOSPC) fail(Fault::kNoSpace, "the target is full");
+    return RestoreRemark{RestoreRemark::kFailed, place, std::generic_category().message(failure.error)};
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
+    return RestoreRemark{RestoreRemark::kDamaged, place, error.what()};
+  }
+}
+
+bool attempt(Step& step, const Place& place, const std::function<void()>& work) {
+  const std::optional<RestoreRemark> trouble = catchTrouble(place, work);
+  if (trouble) remark(step, *trouble);
+  return !trouble;
+}
+
+void insist(const RestoreParameters& parameters, std::string_view verb, const std::function<void()>& call) {
+  try {
+    call();
+  } catch (const TargetError& failure) {
+    failSystem(fmt::format("cannot {} the target {}", verb, parameters.target.location), failure.error);
+  }
+}
+
+}  // namespace restoring
+}  // namespace sheaf

@@ -1,0 +1,58 @@
+#include "restore/rules.h"
+
+#include <sys/stat.h>
+
+namespace sheaf::restoring {
+namespace {
+
+// A name and a time can outlast a loss of power that the contents do not. Replacing such a file loses nothing.
+bool mayBeTorn(const Attributes& saved, const Attributes& found, Origin directory) {
+  return directory != Origin::kForeign && saved.type == FileType::kRegular && found.type == FileType::kRegular &&
+         found.size <= saved.size && found.mtime.seconds == saved.mtime.seconds;
+}
+
+bool isUnfinished(const Attributes& saved, const Attributes& found) {
+  // It may have inherited the setgid bit.
+  const uint32_t mode = found.mode & ~S_ISGID;
+  // Finishing may have got as far as the ACL, which sets all of the mode but for the sticky bit.
+  const bool half_finished = mode == ((saved.mode & ACCESSPERMS) | S_ISVTX) && found.mode != saved.mode &&
+                             found.mtime == saved.mtime && !saved.xattrs.empty();
+  return mode == kUnfinishedMode || half_finished;
+}
+
+}  // namespace
+
+bool mayReplace(Overwrite rule, const Attributes& saved, const Attributes& found) {
+  if (found.type == FileType::kDirectory || rule == Overwrite::kNever) return false;
+  return rule != Overwrite::kIfNewer || saved.mtime > found.mtime;
+}
+
+Decision decideOnFile(Overwrite rule, const Attributes& saved, const Attributes& found, const Evidence& evidence) {
+  const bool torn = mayBeTorn(saved, found, evidence.directory);
+  if (evidence.looks_restored && saved.size == 0) return Decision::kAccept;
+  if (!evidence.contents) {
+    if (evidence.dear_to_read && rule == Overwrite::kAlways && mayReplace(rule, saved, found))
+      return Decision::kReplace;
+    if (evidence.looks_restored || torn) return Decision::kCompare;
+  } else {
+    const Match contents = *evidence.contents;
+    if (evidence.looks_restored && contents == Match::kSame) return Decision::kAccept;
+    // Unless it is root, a restore cannot read back a file that it has closed to its owner.
+    if (torn && (contents == Match::kUnreadable ? evidence.looks_restored : contents != Match::kDifferent)) {
+      return Decision::kReplace;
+    }
+  }
+  return mayReplace(rule, saved, found) ? Decision::kReplace : Decision::kKeep;
+}
+
+Entering decideOnDirectory(Overwrite rule, const Attributes& saved, const Attributes& found, DirectoryFacts facts) {
+  const bool rightful = found.uid == saved.uid || found.uid == facts.own_user;
+  if (!rightful && found.uid != 0) {
+    return facts.whole && rule != Overwrite::kNever ? Entering::kTakeOver : Entering::kStayOut;
+  }
+  if (rightful && isUnfinished(saved, found)) return Entering::kAsUnfinished;
+  const bool closed = facts.own_user != 0 && found.uid == facts.own_user && (found.mode & S_IRWXU) != S_IRWXU;
+  return closed && found.mode == saved.mode ? Entering::kReopen : Entering::kAsForeign;
+}
+
+}  // namespace sheaf::restoring

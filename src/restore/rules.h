@@ -1,0 +1,69 @@
+#pragma once
+
+// What a restore does about whatever the target already holds. These are pure functions, the same for every target.
+
+#include "model/attributes.h"
+
+namespace sheaf {
+
+// What to do where a name is taken. A directory is never replaced, only entered.
+enum class Overwrite : uint8_t { kNever, kIfNewer, kIfChanged, kAlways };
+
+namespace restoring {
+
+// A directory that a restore made has this mode until it is finished. It keeps other users out, and tells a restore
+// that starts anew which directories to finish.
+constexpr uint32_t kUnfinishedMode = 01700;
+
+// Whose a directory of the target is.
+enum class Origin : uint8_t {
+  kNew,         // just made, so its names are nearly always free
+  kUnfinished,  // made or taken over by a restore
+  kForeign,     // it was there before, and may be in use
+};
+
+// How a file's bytes compare with the saved ones.
+enum class Match : uint8_t {
+  kSame,
+  kTorn,  // they differ only by zeros and by ending early, as after a loss of power
+  kDifferent,
+  kUnreadable,
+};
+
+// What is known of the object that holds a name which the restore wants for a file.
+struct Evidence {
+  Origin directory = Origin::kForeign;
+  bool looks_restored = false;  // its attributes are the saved ones, or what this target makes of those
+  bool dear_to_read = false;    // and may be replaced instead, if the rule allows it anyway
+  std::optional<Match> contents;
+};
+
+enum class Decision : uint8_t {
+  kAccept,   // it is the saved file
+  kReplace,  //
+  kKeep,     // and remark on it
+  kCompare,  // ask again with its contents
+};
+
+// Whether the rule lets a saved object take the name of one that differs from it.
+bool mayReplace(Overwrite rule, const Attributes& saved, const Attributes& found);
+Decision decideOnFile(Overwrite rule, const Attributes& saved, const Attributes& found, const Evidence& evidence);
+
+struct DirectoryFacts {
+  uint32_t own_user = 0;  // as the target shows what this restore makes
+  bool whole = true;      // it is itself restored, and not just on the way to a chosen path
+};
+
+enum class Entering : uint8_t {
+  kAsUnfinished,
+  kAsForeign,
+  kReopen,    // an earlier restore has closed it to its own user
+  kTakeOver,  // first: its owner could read what is put there
+  kStayOut,
+};
+
+// For a directory that is there already.
+Entering decideOnDirectory(Overwrite rule, const Attributes& saved, const Attributes& found, DirectoryFacts facts);
+
+}  // namespace restoring
+}  // namespace sheaf

@@ -1,0 +1,224 @@
+// The order of a restore's stages.
+
+#include <algorithm>
+
+#include "engine/merge.h"
+#include "restore/worker.h"
+
+namespace sheaf {
+namespace restoring {
+namespace {
+
+// How many segments a scan may have to follow at once. A page of each must fit in the cache.
+constexpr size_t kSortedDepth = 6;
+constexpr size_t kFirstTasks = 256;
+
+struct Planner {
+  const RestoreParameters& parameters;
+  SegmentCache& cache;
+  std::function<ObjectId()> snapshot_root;
+  Stage& stage;
+  Progress& progress;
+  StageCursor& cursor = progress.cursor;
+
+  bool merge(std::span<const TableId> tables) const {
+    return std::ranges::any_of(tables, [&](TableId id) { return planMerges(stage, {id}, kSortedDepth); });
+  }
+  bool has(TableId table) const { return hasRows(stage.tables, table); }
+  void cover(TableId table, TaskKind kind, size_t group_bytes = 0, size_t most_parts = kFirstTasks) const {
+    planPartitions(cache, tableOf(stage.tables, table), batchesOf(kind, group_bytes, most_parts), stage.tasks);
+  }
+  void clear(std::optional<Area> area) const { stage.tasks.push_back(makeTask(TaskKind::kClear, area)); }
+  bool repeatsPass() const { return progress.pass + 1 < kPasses && counter(stage.counters, kRemoved) > 0; }
+};
+
+void beginPass(Planner& run) {
+  run.stage.tables[kPaths] = tableOf(run.stage.tables, kSelection);
+  run.progress.level = 0;
+}
+
+void planSelection(Planner& run) {
+  const bool few = rowCount(tableOf(run.stage.tables, inputOf(kPaths))) <= kFewRows;
+  run.cover(inputOf(kPaths), few || run.progress.level++ >= kSortedLevels ? TaskKind::kSelectAll : TaskKind::kSelect);
+}
+
+void planRoot(Planner& run) {
+  DirectoryTask root{.id = run.snapshot_root(), .target = run.parameters.root, .whole = !run.parameters.selective};
+  if (run.progress.pass > 0) root.target.origin = std::max(root.target.origin, Origin::kUnfinished);
+  if (root.whole || run.has(kChosen)) {
+    run.stage.tasks.push_back(makeTask(TaskKind::kMakeDirectories, std::vector{root}, kBatchWeight));
+  }
+}
+
+// The next pass finds every remark again, and counts every name again.
+void forgetPass(Planner& run) {
+  ++run.progress.pass;
+  moveTable(run.stage.tables, kRemarks, kEarlierRemarks);
+  for (const TableId table : {kChosen, kDirectories}) run.stage.tables.erase(table);
+  for (const std::string_view name : {"files", "directories", "bytes", "placed_anew"}) {
+    run.stage.counters.erase(std::string(name));
+  }
+  for (uint8_t kind = 0; kind < RestoreRemark::kKinds; ++kind) {
+    run.stage.counters.erase(std::string(remarkName(RestoreRemark::Kind{kind})));
+  }
+}
+
+template <TableId kTable, TaskKind kKind, size_t kGroupBytes = 0>
+void cover(Planner& run) {
+  run.cover(kTable, kKind, kGroupBytes);
+}
+
+const std::vector<StageRow<Planner>> kStages{
+    {.id = "begin", .finish = beginPass},
+    // The next three go down the tree, in a stage for each level.
+    {.id = "select", .shown = "selecting", .drains = {kPaths}, .plan = planSelection, .repeats = true},
+    {.id = "root", .shown = "directories", .reads = {kChosen}, .plan = planRoot},
+    {.id = "directories",
+     .shown = "directories",
+     .drains = {kLevel},
+     .plan = cover<inputOf(kLevel), TaskKind::kMakeLevel>,
+     .repeats = true},
+    // Picks the name of each file that gets the contents.
+    {.id = "plan",
+     .shown = "planning",
+     .drains = {kWanted},
+     .plan = cover<inputOf(kWanted), TaskKind::kPlan, kIdBytes>},
+    // Makes small files, and fills or compares large ones.
+    {.id = "files",
+     .shown = "files",
+     .reads = {kEarlierRemarks},
+     .drains = {kWork},
+     .plan = cover<inputOf(kWork), TaskKind::kMakeFiles>},
+    {.id = "publish",
+     .shown = "publishing",
+     .drains = {kLarge, kSpoiled, kMismatched},
+     .plan = cover<inputOf(kLarge), TaskKind::kPublish>},
+    // Finds files that are one in the target and several in the snapshot. Like comparing, it may leave some to replace.
+    {.id = "separate",
+     .shown = "separating",
+     .drains = {kShared},
+     .plan = cover<inputOf(kShared), TaskKind::kSeparate, kIdBytes>,
+     .jumps = {{[](Planner& run) { return run.has(kWork); }, "files"}}},
+    // Where the picked name could not be restored, the next takes the contents.
+    {.id = "substitute",
+     .shown = "substituting",
+     .reads = {kLinks, kMade},
+     .plan = cover<kLinks, TaskKind::kSubstitute, kIdBytes>},
+    {.id = "clear files", .shown = "clearing", .plan = [](Planner& run) { run.clear(Area{run.progress.pass}); }},
+    {.id = "links",
+     .shown = "links",
+     .drains = {kLinks, kMade},
+     .plan = cover<inputOf(kLinks), TaskKind::kLink, kIdBytes>},
+    // Reads the names back.
+    {.id = "check",
+     .shown = "checking",
+     .reads = {kDirectories, kRemarks},
+     .plan = cover<kDirectories, TaskKind::kCheck>},
+    {.id = "repeat",
+     .shown = "clearing",
+     .due = [](Planner& run) { return run.repeatsPass(); },
+     .plan = [](Planner& run) { run.clear(Area{run.progress.pass, Area::kLinks}); },
+     .jumps = {{[](Planner& run) { return !run.repeatsPass(); }, "clear all"}}},
+    {.id = "forget", .finish = forgetPass, .jumps = {{nullptr, "begin"}}},
+    {.id = "clear all", .shown = "clearing", .plan = [](Planner& run) { run.clear(std::nullopt); }},
+    // Hands the directories over. Those that their owner may not enter come last, in one chain of tasks.
+    {.id = "finish",
+     .shown = "attributes",
+     .reads = {kRemarks},
+     .drains = {kDirectories},
+     .plan = cover<inputOf(kDirectories), TaskKind::kFinish>},
+    {.id = "close",
+     .shown = "closing",
+     .drains = {kClosed},
+     .plan = [](Planner& run) { run.cover(inputOf(kClosed), TaskKind::kClose, 0, 1); }},
+    {.id = "end", .shown = "sorting", .reads = {kRemarks}, .plan = [](Planner& run) { run.stage.last = true; }},
+};
+
+bool isBefore(const StageCursor& cursor, std::string_view row) {
+  const auto position = [](std::string_view id) { return std::ranges::find(kStages, id, &StageRow<Planner>::id); };
+  return cursor.row.empty() || position(cursor.row) < position(row);
+}
+
+Progress progressOf(const Stage& stage) { return stage.state.empty() ? Progress{} : decode<Progress>(stage.state); }
+
+// Whether someone has deleted the temporary files that the run still needs.
+bool hasLostStaging(const RestoreParameters& begun, const Stage& stage, Target& target) {
+  if (stage.last) return false;
+  const Progress progress = progressOf(stage);
+  Staging staging = stagingOf(target, begun);
+  return (isBefore(progress.cursor, "clear files") && staging.isCleared({progress.pass, Area::kFiles})) ||
+         (isBefore(progress.cursor, "repeat") && staging.isCleared({progress.pass, Area::kLinks}));
+}
+
+class RestoreProgram final : public Program {
+ public:
+  RestoreProgram(Repository& repository, RestoreParameters parameters, Services& services,
+                 std::function<std::shared_ptr<Target>()> open_target)
+      : repository_(repository),
+        parameters_(std::move(parameters)),
+        services_(services),
+        open_target_(std::move(open_target)) {}
+
+  Resumption mayResume(ByteView encoded, const Stage& stage) override {
+    const auto begun = decode<RestoreParameters>(encoded);
+    bool lost = begun.root.handle.id != parameters_.root.handle.id;
+    if (!lost) insist(begun, "examine", [&] { lost = hasLostStaging(begun, stage, target()); });
+    if (lost) return {Resumption::kReplace};
+    if (begun.snapshot.id == parameters_.snapshot.id) return {};
+    return {Resumption::kResume,
+            fmt::format("resuming the restore of snapshot {}, which was the latest when it began", begun.snapshot.id)};
+  }
+
+  void advance(Stage& stage) override {
+    Progress progress = progressOf(stage);
+    progress.interrupted |= progress.lead != 0 && progress.lead != lead_;
+    progress.lead = lead_;
+    Planner planner{parameters_, services_.cache, [this] { return snapshot().root; }, stage, progress};
+    StageDriver<Planner>(kStages, planner).advance();
+    stage.state = stage.last ? encode(tableOf(stage.tables, kRemarks)) : encode(progress);
+  }
+
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
+    Progress progress = progressOf(stage);
+    if (first_row_.empty()) first_row_ = progress.cursor.row;
+    const Moment moment{progress.pass, progress.interrupted, /*new_process=*/!isBefore({first_row_}, "finish")};
+    return restoring::makeWorker(
+        {repository_, snapshot(), target(), parameters_, services_.cache, stage.tables, moment});
+  }
+
+ private:
+  const Snapshot& snapshot() {
+    if (!snapshot_) {
+      Snapshot loaded = repository_.load(parameters_.snapshot);
+      if (!snapshot_) snapshot_ = std::move(loaded);
+    }
+    return *snapshot_;
+  }
+
+  Target& target() {
+    if (!target_) target_ = open_target_();
+    if (target_->root().id != parameters_.root.handle.id) {
+      fail(Fault::kFailed, "{} is not the directory that this restore began in", parameters_.target.location);
+    }
+    return *target_;
+  }
+
+  Repository& repository_;
+  RestoreParameters parameters_;
+  Services& services_;
+  std::function<std::shared_ptr<Target>()> open_target_;
+  std::optional<Snapshot> snapshot_;
+  std::shared_ptr<Target> target_;
+  uint64_t lead_ = randomNumber() | 1;
+  std::string first_row_;  // that this process has worked on
+};
+
+}  // namespace
+}  // namespace restoring
+
+std::unique_ptr<Program> makeRestoreProgram(Repository& repository, const RestoreParameters& parameters,
+                                            Services& services, std::function<std::shared_ptr<Target>()> open_target) {
+  return std::make_unique<restoring::RestoreProgram>(repository, parameters, services, std::move(open_target));
+}
+
+}  // namespace sheaf

@@ -1,0 +1,181 @@
+#include "restore/staging.h"
+
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include "base/error.h"
+
+namespace sheaf::restoring {
+namespace {
+
+constexpr size_t kRemovedAtOnce = 1024;
+// An area, a process's subdirectory, and a file.
+constexpr int kMaxDepth = 3;
+// A late process can only put things in as fast as they are taken out.
+constexpr int kMaxRounds = 10'000;
+
+bool isGone(int error) { return error == ENOENT || error == ESTALE; }
+
+// Runs `call`. False if what it works on has been removed, as another process may do at any time.
+bool unlessGone(const std::function<void()>& call) {
+  try {
+    call();
+    return true;
+  } catch (const TargetError& failure) {
+    if (!isGone(failure.error)) throw;
+    return false;
+  }
+}
+
+// Whoever can write to the parent could have put a directory of their own there, to swap files in it.
+std::unique_ptr<TargetObject> requireOwn(std::unique_ptr<TargetObject> directory) {
+  requireSuccess(!directory ? ENOENT : directory->type() != FileType::kDirectory || !directory->mayBeOwn() ? EPERM : 0);
+  return directory;
+}
+
+std::unique_ptr<TargetObject> makePrivate(TargetObject& parent, ByteView name, uint32_t stripes = 0) {
+  const Attributes attributes{.type = FileType::kDirectory, .mode = S_IRWXU, .layout = {.directory_stripes = stripes}};
+  std::unique_ptr<TargetObject> made = parent.create(name, attributes, {});
+  return requireOwn(made ? std::move(made) : parent.lookUp(name));
+}
+
+}  // namespace
+
+Staging::Staging(Target& target, const StagingNames& names, RootTime root_time)
+    : target_(target),
+      top_name_(fmt::format("{}{:016x}", kStagingPrefix, XXH3_64bits(names.restore.data(), names.restore.size()))),
+      attempt_(names.attempt),
+      root_time_(root_time) {}
+
+Bytes Staging::nameOf(Area area) const {
+  return fmt::format("{}-{}-{}", attempt_, area.pass, area.use == Area::kFiles ? "files" : "links");
+}
+
+Bytes Staging::freshName() { return fmt::format("{}-{:x}", process_, next_name_++); }
+
+std::unique_ptr<TargetObject> Staging::openRoot() {
+  std::unique_ptr<TargetObject> root = target_.open(target_.root(), FileType::kDirectory);
+  requireSuccess(root ? 0 : ENOENT);
+  return root;
+}
+
+std::unique_ptr<TargetObject> Staging::find(Area area) {
+  std::unique_ptr<TargetObject> top = openRoot()->lookUp(top_name_);
+  return top ? requireOwn(std::move(top))->lookUp(nameOf(area)) : nullptr;
+}
+
+void Staging::restoreTime(TargetObject& root, Time mtime) const {
+  try {
+    if (root_time_ == RootTime::kKept) root.adjust({.mtime = mtime});
+  } catch (const TargetError& failure) {
+    // Only its owner may, and the root is not among what is restored.
+    if (failure.error != EPERM && failure.error != EACCES) throw;
+  }
+}
+
+std::optional<uint32_t> Staging::make(uint32_t passes) {
+  const std::unique_ptr<TargetObject> root = openRoot();
+  const Time mtime = root->status().mtime;
+  std::unique_ptr<TargetObject> top;
+  try {
+    top = makePrivate(*root, top_name_);
+  } catch (const TargetError& failure) {
+    if (failure.error != EACCES && failure.error != EROFS) throw;
+    return std::nullopt;
+  }
+  restoreTime(*root, mtime);
+  const Target::Habits habits = target_.habits();
+  parallelFor(size_t{2} * passes, habits.width, [&](size_t i) {
+    const Area area{static_cast<uint32_t>(i / 2), i % 2 == 0 ? Area::kFiles : Area::kLinks};
+    makePrivate(*top, nameOf(area), habits.shared_directory_stripes);
+  });
+  return top->status().uid;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): at most kMaxDepth deep
+void Staging::removeTree(TargetObject& parent, ByteView name, int depth) {
+  for (int round = 0; round < kMaxRounds; ++round) {
+    int error = parent.remove(name, FileType::kRegular);
+    if (error == EISDIR || error == EPERM) error = parent.remove(name, FileType::kDirectory);
+    if (error == 0 || isGone(error)) return;
+    if ((error != ENOTEMPTY && error != EEXIST) || depth >= kMaxDepth) throw TargetError{error};
+    unlessGone([&] {
+      const std::unique_ptr<TargetObject> directory = requireOwn(parent.lookUp(name));
+      std::vector<Bytes> names;
+      directory->list([&](ByteView each) {
+        names.emplace_back(each);
+        return names.size() < kRemovedAtOnce;
+      });
+      parallelFor(names.size(), target_.habits().width, [&](size_t i) { removeTree(*directory, names[i], depth + 1); });
+    });
+  }
+  throw TargetError{ENOTEMPTY};
+}
+
+void Staging::removeAreas(const std::function<bool(ByteView)>& doomed) {
+  const std::unique_ptr<TargetObject> root = openRoot();
+  const Time mtime = root->status().mtime;
+  unlessGone([&] {
+    const std::unique_ptr<TargetObject> top = requireOwn(root->lookUp(top_name_));
+    std::vector<Bytes> names;
+    top->list([&](ByteView name) {
+      if (doomed(name)) names.emplace_back(name);
+      return true;
+    });
+    parallelFor(names.size(), target_.habits().width, [&](size_t i) { removeTree(*top, names[i], 1); });
+    const int error = root->remove(top_name_, FileType::kDirectory);
+    if (error == 0) return restoreTime(*root, mtime);
+    if (error != ENOTEMPTY && error != EEXIST) throw TargetError{error};
+  });
+}
+
+void Staging::removeOtherAttempts() {
+  if (!attempt_.empty()) removeAreas([&](ByteView name) { return !name.starts_with(attempt_); });
+}
+
+void Staging::clear(Area area) {
+  if (!attempt_.empty()) removeAreas([&](ByteView name) { return name == nameOf(area); });
+}
+
+void Staging::clearAll() {
+  if (!attempt_.empty()) removeAreas([&](ByteView name) { return name.starts_with(attempt_); });
+}
+
+bool Staging::isCleared(Area area) {
+  // A lookup may be answered from a network filesystem's cache, and a listing is not.
+  return !attempt_.empty() && !unlessGone([&] { requireOwn(find(area))->list([](ByteView) { return false; }); });
+}
+
+Staging::Slot Staging::take(Area area, const Destination& destination) {
+  OpenArea& open = open_[area];
+  if (!open.directory) {
+    const Budget::Lease turn = opening_.take();
+    if (!open.directory) open.directory = requireOwn(find(area));
+  }
+  if (target_.habits().shared_directory_stripes > 0) {
+    return {open.directory, open.directory->prefixNear(destination) + freshName(), nullptr};
+  }
+  // The one used last is taken first. Files from one directory lie together, and so take fewer writes.
+  if (open.idle.empty()) return {makePrivate(*open.directory, freshName()), freshName(), &open.idle};
+  std::shared_ptr<TargetObject> own = std::move(open.idle.back());
+  open.idle.pop_back();
+  return {std::move(own), freshName(), &open.idle};
+}
+
+// One that was open while its area still stood is one that the restore will remove.
+std::shared_ptr<TargetObject> Staging::makeLocal(Area area, TargetObject& directory) {
+  requireUncleared(area);
+  const Time mtime = directory.status().mtime;
+  std::shared_ptr<TargetObject> local = makePrivate(directory, localName(area.use));
+  if (!isCleared(area)) return local;
+  if (isCleared({area.pass, Area::kLinks}) && directory.remove(localName(area.use), FileType::kDirectory) == 0) {
+    directory.adjust({.mtime = mtime});
+  }
+  throw TargetError{ENOENT};
+}
+
+void Staging::removeLocal(Area::Use use, TargetObject& directory) {
+  if (target_.habits().has_borders && directory.lookUp(localName(use))) removeTree(directory, localName(use), 2);
+}
+
+}  // namespace sheaf::restoring

@@ -1,0 +1,103 @@
+#pragma once
+
+// Where files are made before they get their names.
+//
+// A process whose work was taken over may go on with it at any later time, and no filesystem lets one client evict
+// another. So files are made in a staging area, a private directory below the root, and moved from there. Only the
+// command makes areas. Once one is cleared, the filesystem itself refuses whatever comes late.
+//
+// A directory that was there before may lie beyond a border that no file can be moved across. It, and each one below
+// it, stages locally, in a subdirectory that counts only while the area of the same use stands.
+
+#include <map>
+
+#include "target/target.h"
+
+namespace sheaf::restoring {
+
+// The areas lie in ROOT/<prefix><16 digits>, and the names of local ones start the same.
+constexpr ByteView kStagingPrefix = ".sheaf-";
+
+struct StagingNames {
+  std::string restore;  // the same when a restore resumes or starts anew
+  std::string attempt;  // new when it starts anew; empty where the root has no room for areas
+};
+
+struct Area {
+  // Links have their own, since a file must not be made anew once it has further names.
+  enum Use : uint8_t { kFiles, kLinks };
+  uint32_t pass = 0;
+  Use use = kFiles;
+  auto operator<=>(const Area&) const = default;
+};
+
+// Calls throw TargetError.
+class Staging {
+ public:
+  enum class RootTime : uint8_t { kSetLater, kKept };
+
+  Staging(Target& target, const StagingNames& names, RootTime root_time);
+
+  // Makes the areas of so many passes, and returns the owner that the target shows for them. Nothing if this user
+  // cannot write to the root.
+  std::optional<uint32_t> make(uint32_t passes);
+  void removeOtherAttempts();
+  bool isCleared(Area area);
+  void requireUncleared(Area area) { requireSuccess(isCleared(area) ? ENOENT : 0); }
+  void clear(Area area);
+  // Leaves nothing of this attempt in the root.
+  void clearAll();
+
+  // A name that nobody else will use, in a directory that only this user can enter.
+  class Slot {
+   public:
+    Slot(std::shared_ptr<TargetObject> directory, Bytes name, std::vector<std::shared_ptr<TargetObject>>* pool)
+        : directory_(std::move(directory)), name_(std::move(name)), pool_(pool) {}
+    Slot(const Slot&) = delete;
+    Slot& operator=(const Slot&) = delete;
+    ~Slot() {
+      if (pool_ != nullptr) pool_->push_back(std::move(directory_));
+    }
+
+    TargetObject& directory() const { return *directory_; }
+    const Bytes& name() const { return name_; }
+    // What a failure leaves behind goes with the area.
+    void discard() const { directory_->remove(name_, FileType::kRegular); }
+
+   private:
+    std::shared_ptr<TargetObject> directory_;
+    Bytes name_;
+    std::vector<std::shared_ptr<TargetObject>>* pool_;
+  };
+
+  Slot take(Area area, const Destination& destination);
+  Slot takeIn(std::shared_ptr<TargetObject> local) { return {std::move(local), freshName(), nullptr}; }
+  std::shared_ptr<TargetObject> makeLocal(Area area, TargetObject& directory);
+  void removeLocal(Area::Use use, TargetObject& directory);
+
+ private:
+  struct OpenArea {
+    std::shared_ptr<TargetObject> directory;
+    std::vector<std::shared_ptr<TargetObject>> idle;  // subdirectories of this process
+  };
+
+  Bytes nameOf(Area area) const;
+  Bytes localName(Area::Use use) const { return top_name_ + (use == Area::kFiles ? "-here" : "-links"); }
+  Bytes freshName();
+  std::unique_ptr<TargetObject> openRoot();
+  std::unique_ptr<TargetObject> find(Area area);
+  void removeTree(TargetObject& parent, ByteView name, int depth);
+  void removeAreas(const std::function<bool(ByteView)>& doomed);
+  void restoreTime(TargetObject& root, Time mtime) const;
+
+  Target& target_;
+  Bytes top_name_;
+  std::string attempt_;
+  RootTime root_time_;
+  std::string process_ = randomName();
+  uint64_t next_name_ = 0;
+  std::map<Area, OpenArea> open_;
+  Budget opening_{1};
+};
+
+}  // namespace sheaf::restoring

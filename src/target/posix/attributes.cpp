@@ -1,0 +1,165 @@
+#include "target/posix/attributes.h"
+
+#include <linux/fs.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+
+#include "posix/layouts.h"
+#include "target/xattrs.h"
+
+namespace sheaf::posix {
+namespace {
+
+const Xattr* findXattr(const Attributes& attributes, ByteView name) {
+  const auto found = std::ranges::find(attributes.xattrs, name, &Xattr::name);
+  return found == attributes.xattrs.end() ? nullptr : &*found;
+}
+
+class Applier {
+ public:
+  Applier(const Node& node, const Status& status, const Volume& volume, const Attributes& wanted)
+      : node_(node), status_(status), volume_(volume), wanted_(wanted) {}
+
+  // It comes first, since it clears setuid and capabilities.
+  void setOwner() {
+    if (status_.stx_uid == wanted_.uid && status_.stx_gid == wanted_.gid) return;
+    if (::fchownat(node_.fd(), "", wanted_.uid, wanted_.gid, AT_EMPTY_PATH) == 0) return;
+    note(errno);
+    // These would lend the rights of someone else than they did.
+    if (status_.stx_uid != wanted_.uid) mode_ &= ~S_ISUID;
+    if (::fchownat(node_.fd(), "", -1, wanted_.gid, AT_EMPTY_PATH) != 0) mode_ &= ~S_ISGID;
+  }
+
+  void setLayoutAndProject(const TargetOptions& options) {
+    Attributes& now = result_.attributes;
+    if (wanted_.type != FileType::kRegular && wanted_.type != FileType::kDirectory) return;
+    volume_.readLayout(node_, wanted_.type, now.layout);
+    if (wanted_.type == FileType::kDirectory && now.layout != wanted_.layout) {
+      note(requestLayout(node_, volume_, wanted_, options));
+      volume_.readLayout(node_, wanted_.type, now.layout = {});
+    }
+    if (!volume_.traits().projects || node_.pathOnly()) return;
+    now.project = node_.project();
+    if (now.project == 0 && wanted_.project == 0) return;
+    if (now.project == wanted_.project && wanted_.type == FileType::kRegular) return;
+    note(setProject(node_, wanted_.type, wanted_.project));
+    now.project = node_.project();
+  }
+
+  // All but the ACLs that govern access.
+  void setXattrs() {
+    for (const Bytes& name : node_.xattrNames()) {
+      if (findXattr(wanted_, name) != nullptr || isBookkeeping(name) || isSecurityLabel(name)) continue;
+      // An NFSv4 ACL cannot be removed, though setting the mode may.
+      if (name == kNfs4Acl) {
+        shows_nfs4_acl_ = true;
+        continue;
+      }
+      note(node_.removeXattr(name.c_str()));
+      readBack(name.c_str());
+    }
+    for (const Xattr& xattr : wanted_.xattrs) {
+      if (xattr.name == kAccessAcl || xattr.name == kNfs4Acl) continue;
+      // Another kind of filesystem has let a user set it, and here it would be an order.
+      note(isBookkeeping(xattr.name) ? EPERM : node_.setXattr(xattr.name.c_str(), xattr.value));
+      readBack(xattr.name.c_str());
+    }
+  }
+
+  // These may take away the right to do the rest. The mode follows a POSIX ACL, which would change it, and precedes an
+  // NFSv4 one, which it would discard.
+  void setPermissions() {
+    const Xattr* posix_acl = findXattr(wanted_, kAccessAcl);
+    const Xattr* nfs4_acl = findXattr(wanted_, kNfs4Acl);
+    // The group's bits were only the ACL's mask, and without it might grant more.
+    if (posix_acl != nullptr && note(node_.setXattr(kAccessAcl, posix_acl->value)) != 0) mode_ &= ~S_IRWXG;
+    const bool has_mode = (status_.stx_mode & ALLPERMS) == mode_ && (mode_ & (S_ISUID | S_ISGID)) == 0;
+    if (!has_mode || posix_acl != nullptr || shows_nfs4_acl_) note(node_.setMode(mode_));
+    const int refused = nfs4_acl != nullptr ? node_.setXattr(kNfs4Acl, nfs4_acl->value) : 0;
+    if (refused != 0 && !onlyRestatesMode(*nfs4_acl)) {
+      note(refused);
+      // It may have denied what the mode grants.
+      note(node_.setMode(mode_ & ~(S_IRWXG | S_IRWXO)));
+    }
+    if (posix_acl != nullptr) readBack(kAccessAcl);
+    if (nfs4_acl != nullptr || shows_nfs4_acl_) readBack(kNfs4Acl);
+  }
+
+  int note(int error) {
+    if (result_.error == 0) result_.error = error;
+    return error;
+  }
+
+  ReadBack result() && {
+    Attributes& now = result_.attributes;
+    copyStatus(node_.status(), now);
+    if (now.type == FileType::kSymlink) now.link_target = node_.linkTarget();
+    std::ranges::sort(now.xattrs);
+    return std::move(result_);
+  }
+
+ private:
+  bool isBookkeeping(ByteView name) const {
+    const LayoutFormat* layouts = volume_.traits().layouts;
+    return (layouts != nullptr && layouts->owns(name)) || name.starts_with("trusted.SGI_ACL_");
+  }
+
+  void readBack(const char* name) {
+    try {
+      if (std::optional<Bytes> value = node_.xattr(name)) result_.attributes.xattrs.push_back({name, *value});
+    } catch (const Refusal& refusal) {
+      note(refusal.outcome.error);
+    }
+  }
+
+  const Node& node_;
+  const Status& status_;
+  const Volume& volume_;
+  const Attributes& wanted_;
+  uint32_t mode_ = wanted_.mode;
+  bool shows_nfs4_acl_ = false;
+  ReadBack result_;
+};
+
+}  // namespace
+
+int setTime(const Node& node, Time mtime) {
+  const timespec times[] = {{.tv_nsec = UTIME_OMIT}, {mtime.seconds, mtime.nanoseconds}};
+  return (node.pathOnly() ? ::utimensat(node.fd(), "", times, AT_EMPTY_PATH) : ::futimens(node.fd(), times)) == 0
+             ? 0
+             : errno;
+}
+
+// A directory passes its project on, as the quota tools set it up.
+int setProject(const Node& node, FileType type, uint32_t project) {
+  fsxattr extended{};
+  if (node.pathOnly()) return ENOTSUP;
+  if (::ioctl(node.fd(), FS_IOC_FSGETXATTR, &extended) != 0) return errno == ENOTTY ? ENOTSUP : errno;
+  extended.fsx_projid = project;
+  extended.fsx_xflags &= ~FS_XFLAG_PROJINHERIT;
+  if (type == FileType::kDirectory && project != 0) extended.fsx_xflags |= FS_XFLAG_PROJINHERIT;
+  return ::ioctl(node.fd(), FS_IOC_FSSETXATTR, &extended) == 0 ? 0 : errno;
+}
+
+int requestLayout(const Node& node, const Volume& volume, const Attributes& attributes, const TargetOptions& options) {
+  const LayoutFormat* format = volume.traits().layouts;
+  if (format == nullptr) return ENOTSUP;
+  const Layout unplaced = withoutServers(attributes.layout);
+  const bool tries_saved = !options.any_servers && unplaced != attributes.layout;
+  if (tries_saved && format->write(node, attributes.type, attributes.layout) == 0) return 0;
+  return format->write(node, attributes.type, unplaced);
+}
+
+ReadBack applyAttributes(const Node& node, const Status& status, const Volume& volume, const Attributes& wanted,
+                         const TargetOptions& options) {
+  Applier applier(node, status, volume, wanted);
+  applier.setOwner();
+  if (options.layouts) applier.setLayoutAndProject(options);
+  applier.setXattrs();
+  applier.note(setTime(node, wanted.mtime));
+  if (wanted.type != FileType::kSymlink) applier.setPermissions();
+  return std::move(applier).result();
+}
+
+}  // namespace sheaf::posix

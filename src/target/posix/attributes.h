@@ -1,0 +1,19 @@
+#pragma once
+
+// Giving an object on a mount its attributes. Calls block. Those that return an int give 0 or an errno.
+
+#include "posix/volume.h"
+#include "target/target.h"
+
+namespace sheaf::posix {
+
+int setTime(const Node& node, Time mtime);
+int setProject(const Node& node, FileType type, uint32_t project);
+// Asks for the saved servers, and then for any.
+int requestLayout(const Node& node, const Volume& volume, const Attributes& attributes, const TargetOptions& options);
+
+// All but a file's layout, in the one order in which nothing undoes what came before. `status` is from before.
+ReadBack applyAttributes(const Node& node, const Status& status, const Volume& volume, const Attributes& wanted,
+                         const TargetOptions& options);
+
+}  // namespace sheaf::posix

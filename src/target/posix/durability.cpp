@@ -1,0 +1,99 @@
+#include "target/posix/durability.h"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+
+namespace sheaf::posix {
+namespace {
+
+// syncfs(2) succeeds everywhere, but does nothing for FUSE, and commits nothing on Lustre's servers.
+constexpr std::string_view kHonourSyncfs[] = {"btrfs", "ceph", "ext2",    "ext3",  "ext4", "f2fs",
+                                              "nfs",   "nfs4", "overlay", "tmpfs", "xfs",  "zfs"};
+
+Node openForSync(const Node& directory) {
+  return directory.pathOnly() ? checked(directory.reopen(O_RDONLY))
+                              : Node(checked(::fcntl(directory.fd(), F_DUPFD_CLOEXEC, 0)), O_RDONLY);
+}
+
+class WholeFilesystem final : public Durability {
+ public:
+  void file(const Node& node) override { remember(node); }
+  void directory(const Node& node, ObjectId /*id*/) override { remember(node); }
+
+  void all() override {
+    std::unique_lock lock(mutex_);
+    if (!any_) return;
+    lock.unlock();
+    checked(::syncfs(any_.fd()));
+  }
+
+ private:
+  void remember(const Node& node) {
+    const std::lock_guard lock(mutex_);
+    if (!any_) any_ = openForSync(node);
+  }
+
+  std::mutex mutex_;
+  Node any_;  // set once
+};
+
+class EachObject final : public Durability {
+ public:
+  void file(const Node& node) override { sync(node); }
+
+  void directory(const Node& node, ObjectId id) override {
+    std::unique_lock lock(mutex_);
+    if (changed_.contains(id)) return;
+    lock.unlock();
+    Node opened = openForSync(node);
+    lock.lock();
+    if (changed_.size() < kMostHeld) {
+      changed_.emplace(id, std::move(opened));
+      return;
+    }
+    lock.unlock();
+    all();
+    sync(opened);
+  }
+
+  void all() override {
+    // A caller must also wait for the directories that another has taken out.
+    const std::lock_guard turn(syncing_);
+    std::unique_lock lock(mutex_);
+    const std::map<ObjectId, Node> changed = std::exchange(changed_, {});
+    lock.unlock();
+    for (const auto& [id, node] : changed) {
+      try {
+        sync(node);
+      } catch (const Refusal& refusal) {
+        // A staging directory may have been removed since.
+        if (refusal.outcome.error != ENOENT && refusal.outcome.error != ESTALE) error_ = refusal.outcome.error;
+      }
+    }
+    // The kernel reports a failed write once, and what it lost may be any task's.
+    if (error_ != 0) refuseErrno(error_);
+  }
+
+ private:
+  static constexpr size_t kMostHeld = 128;  // each takes a descriptor
+
+  // EINVAL: the filesystem has no such call for this kind of object.
+  static void sync(const Node& node) {
+    if (::fsync(node.fd()) != 0 && errno != EINVAL) refuseErrno();
+  }
+
+  std::mutex syncing_;
+  int error_ = 0;
+  std::mutex mutex_;
+  std::map<ObjectId, Node> changed_;
+};
+
+}  // namespace
+
+std::unique_ptr<Durability> makeDurability(std::string_view type) {
+  if (std::ranges::find(kHonourSyncfs, type) != std::end(kHonourSyncfs)) return std::make_unique<WholeFilesystem>();
+  return std::make_unique<EachObject>();
+}
+
+}  // namespace sheaf::posix

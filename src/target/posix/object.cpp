@@ -1,0 +1,343 @@
+#include "target/posix/object.h"
+
+#include <cstdio>
+
+#include "posix/layouts.h"
+#include "posix/listing.h"
+#include "target/posix/attributes.h"
+
+namespace sheaf::posix {
+namespace {
+
+constexpr uint32_t kSquashedRoot = 65534;
+constexpr size_t kListedAtOnce = 4096;
+
+Bytes plainName(ByteView name) {
+  if (!isPlainName(name)) throw TargetError{EINVAL};
+  return Bytes(name);
+}
+
+mode_t formatOf(FileType type) {
+  for (const mode_t format : {S_IFREG, S_IFIFO, S_IFSOCK, S_IFCHR, S_IFBLK}) {
+    if (typeOf(format) == type) return format;
+  }
+  refuseErrno(EINVAL);
+}
+
+int errorOf(int result) { return result == 0 ? 0 : errno; }
+
+void insist(int error) {
+  if (error != 0) refuseErrno(error);
+}
+
+// Whether the filesystem lacks the call, or will not do it for this file.
+bool cannotDo(int error) {
+  return error == EPERM || error == EMLINK || error == ENOTSUP || error == ENOSYS || error == EINVAL;
+}
+
+// A rename between two directories takes a lock on the whole filesystem, and a link does not. Some filesystems have
+// no links, and some take no flags for a rename either.
+int moveIfFree(const Node& from, const char* name, const Node& to, const char* new_name) {
+  int error = errorOf(::linkat(from.fd(), name, to.fd(), new_name, 0));
+  if (error == 0) ::unlinkat(from.fd(), name, 0);
+  if (cannotDo(error)) error = errorOf(::renameat2(from.fd(), name, to.fd(), new_name, RENAME_NOREPLACE));
+  if (!cannotDo(error)) return error;
+  if (to.open(new_name, O_PATH)) return EEXIST;
+  return errno != ENOENT ? errno : errorOf(::renameat(from.fd(), name, to.fd(), new_name));
+}
+
+class PosixObject final : public TargetObject {
+ public:
+  PosixObject(TargetMounts& mounts, Node node, Bytes path)
+      : mounts_(mounts),
+        node_(std::move(node)),
+        status_(node_.status(AT_STATX_DONT_SYNC)),
+        mounted_(mounts.of(node_, status_)),
+        volume_(mounted_.volume) {
+    FileHandle unused;
+    handle_ = {volume_.identify(node_, status_, unused), std::move(path)};
+  }
+
+  const Handle& handle() const override { return handle_; }
+  FileType type() const override { return typeOf(status_.stx_mode); }
+
+  bool mayBeOwn() const override {
+    const uint32_t owner = status_.stx_uid;
+    if (owner == mounts_.user || volume_.traits().type == "fuse") return true;
+    // Only root can give a file away, and so be misled into it.
+    return mounts_.user == 0 ? owner == kSquashedRoot && !volume_.traits().local : !volume_.traits().local;
+  }
+
+  Attributes status() override {
+    Attributes attributes;
+    mounts_.run(1, [&] { copyStatus(node_.status(), attributes); });
+    return attributes;
+  }
+
+  Attributes attributes() override {
+    Attributes attributes;
+    mounts_.run(2, [&] {
+      copyStatus(node_.status(), attributes);
+      const bool asks_project = mounts_.options.layouts && volume_.traits().projects;
+      const Node opened = asks_project ? tryToOpen() : Node();
+      offline_ = !volume_.readExtras(opened ? opened : node_, attributes);
+    });
+    if (!mounts_.options.layouts) {
+      attributes.layout = {};
+      attributes.project = 0;
+    }
+    return attributes;
+  }
+
+  ReadBack setAttributes(const Attributes& wanted) override {
+    ReadBack result;
+    mounts_.run(3 + wanted.xattrs.size(), [&] {
+      change([&](const Node& node) {
+        result = applyAttributes(node, node.status(AT_STATX_DONT_SYNC), volume_, wanted, mounts_.options);
+      });
+    });
+    if (result.error == 0) result.error = layout_error_;
+    return result;
+  }
+
+  void adjust(const Adjustment& wanted) override {
+    mounts_.run(1, [&] {
+      change([&](const Node& node) {
+        if (wanted.owner) checked(::fchownat(node.fd(), "", *wanted.owner, -1, AT_EMPTY_PATH));
+        if (wanted.mode) insist(node.setMode(*wanted.mode));
+        if (wanted.project) insist(setProject(node, type(), *wanted.project));
+        if (wanted.mtime) insist(setTime(node, *wanted.mtime));
+      });
+    });
+  }
+
+  Bytes read(Span range) override {
+    Bytes bytes(range.size, '\0');
+    mounts_.run(1, [&] { std::ignore = readable().readAt(range.offset, bytes.data(), bytes.size()); });
+    return bytes;
+  }
+
+  uint64_t nextData(uint64_t offset) override {
+    mounts_.run(1, [&] { offset = posix::nextData(readable(), offset); });
+    return offset;
+  }
+
+  void write(const Contents& contents, uint64_t size) override {
+    if (size == 0 && contents.spans.empty()) return;
+    mounts_.run(1, [&] {
+      if (!writable_) node_ = checked(regular().reopen(O_WRONLY));
+      writable_ = changed_ = true;
+      node_.write(contents);
+      if (endOf(contents) < size) checked(::ftruncate(node_.fd(), static_cast<off_t>(size)));
+    });
+  }
+
+  void close() override {
+    if (!changed_ || node_.pathOnly()) return;
+    mounts_.run(1, [&] {
+      mounted_.durability->file(node_);
+      // Network filesystems report failed writes at each close. The object stays in use.
+      if (!volume_.traits().local) Node(checked(::fcntl(node_.fd(), F_DUPFD_CLOEXEC, 0)), O_RDONLY).close();
+    });
+    changed_ = false;
+  }
+
+  std::unique_ptr<TargetObject> lookUp(ByteView name) override {
+    const Bytes plain = plainName(name);
+    std::unique_ptr<TargetObject> found;
+    mounts_.run(1, [&] {
+      Node node = node_.open(plain.c_str(), O_PATH);
+      if (!node && errno != ENOENT) refuseErrno();
+      if (node) found = child(std::move(node), name);
+    });
+    return found;
+  }
+
+  void list(const std::function<bool(ByteView)>& visit) override {
+    Node opened;
+    std::optional<Listing> listing;
+    for (std::optional<uint64_t> cookie = 0; cookie;) {
+      DirectoryPage page;
+      mounts_.run(1, [&] {
+        if (!listing) {
+          opened = checked(openQuietly(O_RDONLY, [&](int flags) { return node_.reopen(flags); }));
+          listing.emplace(opened, status_, traitsOf(""));
+        }
+        listing->list(*cookie, kListedAtOnce, page);
+      });
+      for (const DirectoryEntry& entry : page.entries) {
+        if (!visit(entry.name)) return;
+      }
+      cookie = page.resume;
+    }
+  }
+
+  std::unique_ptr<TargetObject> create(ByteView name, const Attributes& attributes,
+                                       const Destination& /*destination*/) override {
+    const Bytes plain = plainName(name);
+    std::unique_ptr<PosixObject> made;
+    mounts_.run(1, [&] {
+      made =
+          attributes.type == FileType::kDirectory ? createDirectory(plain, attributes) : createFile(plain, attributes);
+      // Also if the name is taken: a walker that died before its sync may have made it.
+      noteChange();
+    });
+    return made;
+  }
+
+  int link(TargetObject& file, ByteView name) override {
+    const Bytes plain = plainName(name);
+    return changeNames([&] {
+      const std::string from = static_cast<PosixObject&>(file).node_.procPath();
+      return errorOf(::linkat(AT_FDCWD, from.c_str(), node_.fd(), plain.c_str(), AT_SYMLINK_FOLLOW));
+    });
+  }
+
+  int move(ByteView name, TargetObject& directory, ByteView new_name, IfTaken if_taken) override {
+    const Bytes from = plainName(name);
+    const Bytes to = plainName(new_name);
+    auto& other = static_cast<PosixObject&>(directory);
+    return other.changeNames([&] {
+      if (if_taken == IfTaken::kFail) return moveIfFree(node_, from.c_str(), other.node_, to.c_str());
+      return errorOf(::renameat(node_.fd(), from.c_str(), other.node_.fd(), to.c_str()));
+    });
+  }
+
+  int remove(ByteView name, FileType type) override {
+    const Bytes plain = plainName(name);
+    const int flags = type == FileType::kDirectory ? AT_REMOVEDIR : 0;
+    return changeNames([&] { return errorOf(::unlinkat(node_.fd(), plain.c_str(), flags)); });
+  }
+
+ private:
+  std::unique_ptr<PosixObject> child(Node node, ByteView name) const {
+    return std::make_unique<PosixObject>(mounts_, std::move(node), joinPath(handle_.hint, name));
+  }
+
+  // Opening anything else could set off a device.
+  const Node& regular() const {
+    if (type() != FileType::kRegular) refuseErrno(EINVAL);
+    return node_;
+  }
+
+  const Node& readable() {
+    // Reading would recall it from tape.
+    if (offline_) refuseErrno(ENOMEDIUM);
+    if (node_.pathOnly()) node_ = checked(openQuietly(O_RDONLY, [&](int flags) { return regular().reopen(flags); }));
+    return node_;
+  }
+
+  // Empty if it is open already, or cannot be opened.
+  Node tryToOpen() const {
+    const bool opens = type() == FileType::kRegular || type() == FileType::kDirectory;
+    return opens && node_.pathOnly() ? node_.reopen(O_RDONLY) : Node();
+  }
+
+  // The node that `call` gets was opened before it could take away the right to.
+  template <typename Call>
+  void change(const Call& call) {
+    Node opened = tryToOpen();
+    if (type() == FileType::kDirectory) {
+      call(opened ? opened : node_);
+      return mounted_.durability->directory(opened ? opened : node_, handle_.id);
+    }
+    if (opened) node_ = std::move(opened);
+    changed_ = true;
+    call(node_);
+  }
+
+  // One that this user can write to but not read cannot be synced by itself.
+  void noteChange() const {
+    const Outcome outcome = Dispatcher::guarded([&] { mounted_.durability->directory(node_, handle_.id); });
+    if (outcome.error != EACCES && outcome.error != ENOENT && outcome.error != ESTALE) insist(outcome.error);
+  }
+
+  template <typename Call>
+  int changeNames(const Call& call) {
+    int error = 0;
+    mounts_.run(1, [&] {
+      error = call();
+      if (error == 0 || error == EEXIST) noteChange();
+    });
+    return error;
+  }
+
+  std::unique_ptr<PosixObject> createDirectory(const Bytes& name, const Attributes& attributes) const {
+    const int error = makeDirectory(mounts_, node_, volume_, name, attributes);
+    if (error == EEXIST) return nullptr;
+    insist(error);
+    return child(checked(node_.open(name.c_str(), O_PATH | O_DIRECTORY)), name);
+  }
+
+  std::unique_ptr<PosixObject> createFile(const Bytes& name, const Attributes& attributes) const {
+    const bool is_regular = attributes.type == FileType::kRegular;
+    const bool laid_out = is_regular && !attributes.layout.extents.empty() && volume_.traits().layouts != nullptr;
+    // It is made where nobody else can reach it, and the right mode at once saves a request.
+    const mode_t mode = (attributes.mode & ACCESSPERMS) | S_IRUSR | S_IWUSR;
+    Node node;
+    if (is_regular && !laid_out) {
+      node = node_.open(name.c_str(), O_WRONLY | O_CREAT | O_EXCL, mode);
+    } else if ((attributes.type == FileType::kSymlink
+                    ? ::symlinkat(attributes.link_target.c_str(), node_.fd(), name.c_str())
+                    : ::mknodat(node_.fd(), name.c_str(), formatOf(attributes.type) | mode, attributes.device)) == 0) {
+      node = node_.open(name.c_str(), O_PATH);
+    }
+    if (!node && errno == EEXIST) return nullptr;
+    node = checked(std::move(node));
+    // Opening a file first would give it a layout for good.
+    const int layout_error = laid_out ? requestLayout(node, volume_, attributes, mounts_.options) : 0;
+    std::unique_ptr<PosixObject> made =
+        child(laid_out ? checked(node_.open(name.c_str(), O_WRONLY)) : std::move(node), name);
+    made->writable_ = made->changed_ = is_regular;
+    made->layout_error_ = layout_error;
+    return made;
+  }
+
+  TargetMounts& mounts_;
+  Node node_;      // a directory's never changes, since threads share it
+  Status status_;  // as it was opened
+  const TargetMounts::Mounted& mounted_;
+  const Volume& volume_;
+  Handle handle_;
+  bool writable_ = false;
+  bool changed_ = false;
+  bool offline_ = false;
+  int layout_error_ = 0;
+};
+
+}  // namespace
+
+TargetMounts::TargetMounts(TargetOptions options, const Node& root, const Traits* traits)
+    : options(std::move(options)), traits_(traits), dispatcher_(of(root, root.status()).volume.traits().local) {}
+
+const TargetMounts::Mounted& TargetMounts::of(const Node& node, const Status& status) {
+  const std::lock_guard lock(mutex_);
+  if (const auto known = mounted_.find(status.stx_mnt_id); known != mounted_.end()) return known->second;
+  const Mount mount = mountOf(status);
+  Mounted mounted{Volume(node, mount, traits_ != nullptr ? *traits_ : traitsOf(mount.type)),
+                  makeDurability(mount.type)};
+  // What this process merely finds there may be a dead walker's, and not synced yet.
+  if (S_ISDIR(status.stx_mode)) std::ignore = Dispatcher::guarded([&] { mounted.durability->directory(node, {}); });
+  return mounted_.emplace(status.stx_mnt_id, std::move(mounted)).first->second;
+}
+
+void TargetMounts::syncAll() {
+  std::vector<Durability*> all;
+  std::unique_lock lock(mutex_);
+  for (const auto& [id, mounted] : mounted_) all.push_back(mounted.durability.get());
+  lock.unlock();
+  for (Durability* durability : all) durability->all();
+}
+
+std::unique_ptr<TargetObject> makeObject(TargetMounts& mounts, Node node, Bytes path) {
+  return std::make_unique<PosixObject>(mounts, std::move(node), std::move(path));
+}
+
+int makeDirectory(TargetMounts& mounts, const Node& parent, const Volume& volume, const Bytes& name,
+                  const Attributes& attributes) {
+  const LayoutFormat* format = mounts.options.layouts ? volume.traits().layouts : nullptr;
+  if (format == nullptr) return errorOf(::mkdirat(parent.fd(), name.c_str(), attributes.mode));
+  return format->makeDirectory(parent, name, attributes.mode, attributes.layout);
+}
+
+}  // namespace sheaf::posix

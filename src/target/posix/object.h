@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "posix/dispatcher.h"
+#include "posix/volume.h"
+#include "target/posix/durability.h"
+#include "target/target.h"
+
+namespace sheaf::posix {
+
+// What the objects of one target share.
+class TargetMounts {
+ public:
+  struct Mounted {
+    Volume volume;
+    std::unique_ptr<Durability> durability;
+  };
+
+  // It blocks. `traits`, if any, are those of every mount.
+  TargetMounts(TargetOptions options, const Node& root, const Traits* traits);
+
+  // These two block, and may come from any thread.
+  const Mounted& of(const Node& node, const Status& status);
+  void syncAll();
+
+  // Runs blocking calls that cost about so many requests. A Refusal becomes a TargetError.
+  template <typename Call>
+  void run(uint64_t requests, Call&& call) {
+    throttle.take(meterOfServer(0), requests);
+    if (const Outcome outcome = dispatcher_.run(call); !outcome.ok()) throw TargetError{outcome.error};
+  }
+  size_t width() const { return dispatcher_.width(); }
+
+  const TargetOptions options;
+  const uint32_t user = ::geteuid();
+  Throttle throttle;
+
+ private:
+  const Traits* traits_;
+  std::mutex mutex_;
+  std::map<uint64_t, Mounted> mounted_;
+  Dispatcher dispatcher_;
+};
+
+// It blocks. The handle's hint is `path`, which leads to it from the root.
+std::unique_ptr<TargetObject> makeObject(TargetMounts& mounts, Node node, Bytes path);
+
+// It blocks, and returns 0 or an errno.
+int makeDirectory(TargetMounts& mounts, const Node& parent, const Volume& volume, const Bytes& name,
+                  const Attributes& attributes);
+
+}  // namespace sheaf::posix

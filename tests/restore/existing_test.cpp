@@ -1,0 +1,260 @@
+// Restores into targets that hold something, lose something, or cannot hold everything.
+
+#include "restore/scene.h"
+
+namespace sheaf {
+namespace {
+
+using restoring::Decision;
+using restoring::Entering;
+using restoring::Match;
+using restoring::Origin;
+
+constexpr auto kKept = RestoreRemark::kKept;
+constexpr auto kInexact = RestoreRemark::kInexact;
+
+TEST(RestoreRules, OnAFile) {
+  struct Row {
+    Overwrite rule;
+    int64_t found_mtime;
+    restoring::Evidence evidence;
+    Decision decision;
+  };
+  constexpr Origin kForeign = Origin::kForeign;
+  constexpr Origin kOwn = Origin::kUnfinished;
+  const std::vector<Row> rows{
+      {Overwrite::kNever, 5, {kForeign, true}, Decision::kCompare},
+      {Overwrite::kNever, 5, {kForeign, true, true}, Decision::kCompare},
+      {Overwrite::kAlways, 5, {kForeign, true}, Decision::kCompare},
+      {Overwrite::kAlways, 5, {kForeign, true, true}, Decision::kReplace},
+      {Overwrite::kNever, 5, {kForeign, true, false, Match::kSame}, Decision::kAccept},
+      {Overwrite::kNever, 5, {kForeign, true, false, Match::kTorn}, Decision::kKeep},
+      {Overwrite::kNever, 5, {kForeign, true, false, Match::kUnreadable}, Decision::kKeep},
+      {Overwrite::kIfNewer, 5, {kForeign, true, false, Match::kDifferent}, Decision::kKeep},
+      {Overwrite::kIfChanged, 5, {kForeign, true, false, Match::kDifferent}, Decision::kReplace},
+      {Overwrite::kIfNewer, 4, {kForeign}, Decision::kReplace},
+      {Overwrite::kIfNewer, 6, {kForeign}, Decision::kKeep},
+      {Overwrite::kNever, 5, {kOwn}, Decision::kCompare},
+      {Overwrite::kNever, 6, {kOwn}, Decision::kKeep},
+      {Overwrite::kNever, 5, {kOwn, false, false, Match::kTorn}, Decision::kReplace},
+      {Overwrite::kNever, 5, {kOwn, true, false, Match::kDifferent}, Decision::kKeep},
+      {Overwrite::kNever, 5, {kOwn, true, false, Match::kUnreadable}, Decision::kReplace},
+      {Overwrite::kNever, 5, {kOwn, false, false, Match::kUnreadable}, Decision::kKeep},
+  };
+  const Attributes saved{.type = FileType::kRegular, .size = 9, .mtime = {5}};
+  for (const Row& row : rows) {
+    const Attributes found{.type = FileType::kRegular, .size = 9, .mtime = {row.found_mtime}};
+    EXPECT_EQ(decideOnFile(row.rule, saved, found, row.evidence), row.decision) << "row " << &row - rows.data();
+  }
+  EXPECT_EQ(restoring::decideOnFile(Overwrite::kAlways, saved, {.type = FileType::kDirectory}, {.dear_to_read = true}),
+            Decision::kKeep);
+}
+
+TEST(RestoreRules, OnADirectory) {
+  struct Row {
+    Overwrite rule;
+    uint32_t owner, mode;
+    restoring::DirectoryFacts facts;
+    Entering entering;
+  };
+  const std::vector<Row> rows{
+      {Overwrite::kNever, 7, 0755, {0}, Entering::kAsForeign},
+      {Overwrite::kNever, 0, 0755, {9}, Entering::kAsForeign},
+      {Overwrite::kNever, 0, 01700, {0}, Entering::kAsUnfinished},
+      {Overwrite::kNever, 0, 03700, {0}, Entering::kAsUnfinished},
+      {Overwrite::kNever, 8, 01700, {0}, Entering::kStayOut},
+      {Overwrite::kAlways, 8, 0755, {0}, Entering::kTakeOver},
+      {Overwrite::kAlways, 8, 0755, {0, /*whole=*/false}, Entering::kStayOut},
+      {Overwrite::kNever, 7, 0500, {7}, Entering::kReopen},
+      {Overwrite::kNever, 7, 0500, {0}, Entering::kAsForeign},
+  };
+  for (const Row& row : rows) {
+    EXPECT_EQ(decideOnDirectory(row.rule, {.mode = 0500, .uid = 7}, {.mode = row.mode, .uid = row.owner}, row.facts),
+              row.entering)
+        << "row " << &row - rows.data();
+  }
+}
+
+// The file "d/a", whose other name is "d/b", and the file "d/c". It is restored once.
+void withRestoredFiles(const std::function<void(Scene&)>& body, const std::function<void(Scene&)>& arrange = {}) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    simulate(
+        [&] {
+          Scene scene;
+          const ObjectId directory = scene.make(kRoot, "d", FileType::kDirectory);
+          scene.site.filesystem.link(scene.make(directory, "a", FileType::kRegular, seed % 2 == 0), {directory, "b"});
+          scene.make(directory, "c", FileType::kRegular, seed % 2 == 0);
+          scene.backUp();
+          if (arrange) arrange(scene);
+          scene.restore();
+          body(scene);
+        },
+        seed);
+  }
+}
+
+TEST(RestoreOver, ItsOwnResultWritesNothing) {
+  withRestoredFiles([](Scene& scene) {
+    const auto before = scene.target->objects;
+    scene.restore();
+    EXPECT_THAT(scene.remarks, IsEmpty());
+    EXPECT_EQ(counter(scene.counters, "files"), 3);
+    EXPECT_EQ(counter(scene.counters, "files_written"), 0);
+    EXPECT_TRUE(scene.target->objects == before);
+  });
+}
+
+TEST(RestoreOver, RottenBytesOrDataInAHoleAreKeptOrReplaced) {
+  for (const bool last_byte : {false, true}) {
+    withRestoredFiles([&](Scene& scene) {
+      MemoryTarget::Object& file = scene.at({"d", "c"});
+      MemoryTarget::addData({{{last_byte ? file.attributes.size - 1 : file.attributes.size / 2, 1}}, "?"}, file.data);
+      scene.restore();
+      EXPECT_THAT(scene.remarks, ElementsAre(Pair(kKept, "c")));
+      EXPECT_EQ(scene.causes["c"], "contents");
+      scene.overwrite = Overwrite::kIfChanged;
+      scene.restore();
+      EXPECT_THAT(scene.remarks, IsEmpty());
+      scene.expectEqual();
+    });
+  }
+}
+
+TEST(RestoreOver, ALostNameComesBackAsALink) {
+  for (const char* lost : {"a", "b"}) {
+    for (const bool selected : {false, true}) {
+      withRestoredFiles([&](Scene& scene) {
+        const ObjectId file = scene.idOf({"d", "a"});
+        scene.target->erase(scene.idOf({"d"}), lost);
+        scene.restore(selected ? std::vector{Bytes("d/") + lost} : std::vector<Bytes>());
+        EXPECT_THAT(scene.remarks, IsEmpty());
+        EXPECT_EQ(scene.idOf({"d", lost}), file);
+        EXPECT_THAT(scene.namesIn({"d"}), ElementsAre("a", "b", "c"));
+        EXPECT_EQ(counter(scene.counters, "files"), selected ? 1 : 3);
+      });
+    }
+  }
+}
+
+TEST(RestoreOver, ASplitLinkIsRemarkedOnOrMended) {
+  withRestoredFiles([](Scene& scene) {
+    MemoryTarget::Object copy = scene.at({"d", "b"});
+    copy.names = 1;
+    scene.target->erase(scene.idOf({"d"}), "b");
+    scene.target->add(scene.idOf({"d"}), "b", copy);
+    scene.restore();
+    EXPECT_THAT(scene.remarks, ElementsAre(Pair(kKept, "b")));
+    EXPECT_EQ(scene.causes["b"], "link");
+    scene.overwrite = Overwrite::kIfChanged;
+    scene.restore();
+    scene.expectEqual();
+  });
+}
+
+TEST(RestoreOver, WhatComesLateChangesNothing) {
+  for (const Overwrite rule : {Overwrite::kNever, Overwrite::kAlways}) {
+    withRestoredFiles([&](Scene& scene) {
+      // Into directories of its own, and then into those that are there.
+      for (const bool anew : {true, false}) {
+        if (anew) scene.target = std::make_shared<MemoryTarget>();
+        scene.overwrite = rule;
+        int late_runs = 0;
+        scene.before_stage = [&](Repeating& program, const std::string& name) {
+          if (name != "checking" && name != "end") return;
+          if (name == "end") scene.target->erase(scene.idOf({"d"}), "b");
+          if (name == "end") scene.target->erase(scene.idOf({"d"}), "c");
+          const auto before = scene.target->objects;
+          for (const char* stage : {"files", "publishing", "substituting", "links"}) program.repeatLate(stage);
+          if (name == "end") EXPECT_TRUE(scene.target->objects == before);
+          if (name == "checking") EXPECT_EQ(scene.idOf({"d", "a"}), scene.idOf({"d", "b"}));
+          ++late_runs;
+        };
+        scene.restore();
+        EXPECT_THAT(scene.remarks, IsEmpty());
+        EXPECT_EQ(late_runs, 2);
+      }
+    });
+  }
+}
+
+TEST(RestoreInto, WhatIsRemovedMeanwhileIsBroughtBack) {
+  for (const std::vector<Bytes>& path : {std::vector<Bytes>{"d"}, {"d", "a"}, {"d", "c"}}) {
+    int removals = 0;
+    withRestoredFiles(
+        [](Scene& scene) {
+          EXPECT_THAT(scene.remarks, IsEmpty());
+          EXPECT_EQ(counter(scene.counters, "files"), 3);
+          scene.expectEqual();
+        },
+        [&](Scene& scene) {
+          scene.before_stage = [&, done = false](Repeating&, const std::string& name) mutable {
+            if (name != "links" || done) return;
+            scene.target->erase(scene.idOf({path.begin(), path.end() - 1}), path.back());
+            done = true;
+            ++removals;
+          };
+        });
+    EXPECT_EQ(removals, 8);
+  }
+}
+
+TEST(RestoreInto, ATargetThatDistortsSaysSoOnceAndKnowsItsOwnFiles) {
+  withRestoredFiles(
+      [](Scene& scene) {
+        for (int turn = 0; turn < 2; ++turn) {
+          EXPECT_THAT(scene.remarks, ElementsAre(Pair(kInexact, "a"), Pair(kInexact, "c")));
+          EXPECT_EQ(scene.causes["a"], "mtime, xattrs");
+          scene.restore();
+        }
+      },
+      [](Scene& scene) {
+        scene.target->distort = [](Attributes& attributes) {
+          if (attributes.type != FileType::kRegular) return;
+          attributes.mtime = {1};
+          attributes.xattrs = {{"user.added", ""}};
+        };
+      });
+}
+
+TEST(RestoreInto, ATargetWithoutLinksGetsCopies) {
+  withRestoredFiles(
+      [](Scene& scene) {
+        for (int turn = 0; turn < 2; ++turn) {
+          EXPECT_THAT(scene.remarks, ElementsAre(Pair(kInexact, "b")));
+          EXPECT_EQ(scene.causes["b"], "link");
+          EXPECT_EQ(scene.at({"d", "a"}).data, scene.at({"d", "b"}).data);
+          scene.restore();
+        }
+      },
+      [](Scene& scene) { scene.target->link_error = EPERM; });
+}
+
+TEST(RestoreInto, ATargetThatFoldsNamesIsNoSuccess) {
+  for (const FileType type : {FileType::kRegular, FileType::kDirectory}) {
+    simulate([&] {
+      Scene scene;
+      for (const char* name : {"same", "SAME"}) scene.make(kRoot, name, type);
+      scene.backUp();
+      scene.target->folds_case = true;
+      scene.overwrite = Overwrite::kAlways;
+      scene.restore();
+      EXPECT_THAT(scene.remarks, testing::Contains(testing::Key(RestoreRemark::kFailed)));
+    });
+  }
+}
+
+TEST(RestoreInto, AFileThatALossOfPowerHasTornIsMadeAgain) {
+  withRestoredFiles([](Scene& scene) {
+    scene.at({"d"}).attributes.mode = restoring::kUnfinishedMode;
+    scene.at({"d", "c"}).data.clear();
+    scene.at({"d", "a"}).data.clear();
+    scene.at({"d", "a"}).attributes.size = 0;
+    scene.restore();
+    EXPECT_THAT(scene.remarks, IsEmpty());
+    scene.expectEqual();
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
