@@ -140,7 +140,19 @@ def oversleep(recorder: Recorder, pid: int, command: list[str]) -> None:
     signal_all([*jobs, pid], signal.SIGCONT)
 
 
-FAULTS = {"kill-walkers": kill_walkers, "stop-walker": stop_walker, "kill-lead": kill_lead, "oversleep": oversleep}
+def lose_mount(recorder: Recorder, pid: int, command: list[str]) -> None:
+    """Once the run has saved LOSE_MOUNT_AT files and this machine has work, its FUSE mount at MOUNT dies and goes."""
+    for status in statuses(command):
+        working = set(children(pid, "job").values()) & set(status["shards"].values())
+        if working and status.get("saved", 0) >= int(os.environ["LOSE_MOUNT_AT"]):
+            break
+    strike(recorder, int(os.environ["MOUNT_PID"]), signal.SIGKILL, "lose-mount", saved=str(status["saved"]))
+    time.sleep(5)
+    subprocess.run(["umount", "--lazy", os.environ["MOUNT"]], check=True)
+
+
+FAULTS = {"kill-walkers": kill_walkers, "stop-walker": stop_walker, "kill-lead": kill_lead, "oversleep": oversleep,
+          "lose-mount": lose_mount}
 
 
 def run(recorder: Recorder, options: argparse.Namespace) -> None:

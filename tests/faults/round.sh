@@ -16,6 +16,9 @@
 # With SOURCE_OF=M the round uses round M's source. With NIGHT_OF=M it uses its repository too, and so is an incremental
 # from the change log, without a restore; `serve` then changes CHANGES files. Only these rounds may have an N over 19.
 #
+# With MOUNTED=1 the source is a FUSE mount without a log, on every machine. tests/mounts/witness.py fills it, changes it
+# and judges each night; start a round when backupM.judge ends in "ready". The fault lose-mount strikes at half of FILES.
+#
 # It needs site.sh's variables; TARGET_HOSTS, BACKUP_HOSTS, RESTORE_HOSTS and WATCH_HOSTS, which take no faults and one
 # round each in turn; HOST, this machine's name; and the folders WORK, and RECORDS for check.py.
 set -euo pipefail
@@ -27,14 +30,15 @@ work=$WORK/round$n
 source_round=${NIGHT_OF:-${SOURCE_OF:-$n}}
 source_port=$((7000 + 400 * source_round)) target_port=$((7200 + 400 * n))
 read -ra watchers <<<"$WATCH_HOSTS"
-watcher=${watchers[n % ${#watchers[@]}]}
+watcher=${watchers[(${MOUNTED:-0} ? source_round : n) % ${#watchers[@]}]}
 read -ra job <<<"${JOB:-}"
 read -ra restore_options <<<"${RESTORE:-}"
 read -ra judge_options <<<"${JUDGE:-}"
 read -ra check_options <<<"${CHECK---read-data}"
 read -ra shape <<<"${SHAPE:-}"
 
-[[ -z ${NIGHT_OF:-} ]] || ONLY=backup
+[[ -z ${NIGHT_OF:-}${MOUNTED:-} ]] || ONLY=backup
+export MOUNT=$WORK/round$source_round/mount
 eval "$(PORT=$((7000 + 400 * ${BASE:-0})) "$site" env "round${BASE:-0}")"
 base_repository=$SHEAF_REPOSITORY base_source=$SOURCE
 variables=$(PORT=$source_port "$site" env "round${NIGHT_OF:-$n}")
@@ -103,6 +107,33 @@ note() { # KIND HOSTS
   done
 }
 
+mount_source() {
+  if ! among "$BACKUP_HOSTS $watcher" || mountpoint -q "$MOUNT"; then return; fi
+  mkdir -p "$MOUNT"
+  until simfs stats "$SOURCE" >/dev/null; do sleep 1; done
+  simfs mount --foreground "$SOURCE" "$MOUNT" &
+  echo $! >"$MOUNT.pid"
+  until mountpoint -q "$MOUNT"; do sleep 0.2; done
+}
+
+serve_mounted() {
+  if ((source_round == n)) && among "$SIMFS_HOSTS"; then
+    PORT=$source_port "$site" simfs "$HOST" "$work/source" --preset empty --change-log off
+  fi
+  mount_source
+  if ((source_round == n)) && among "$watcher" && [[ ! -e $work/made ]]; then
+    sheaf init && touch "$work/made"
+    python3 -B "$here/../mounts/witness.py" "$SOURCE" "$MOUNT" --files "$FILES" --rate "${RATE:-200}" \
+      >>"$RECORDS/backup$n.judge" 2>&1 &
+  fi
+}
+
+start_mounted() {
+  among "$watcher" && record backup watch &
+  among "$BACKUP_HOSTS" && MOUNT_PID=$(cat "$MOUNT.pid") LOSE_MOUNT_AT=$((FILES / 2)) \
+    take_part backup "$BACKUP_HOSTS" $((3000 + 20 * n)) backup "$MOUNT/source" -- &
+}
+
 serve() {
   if [[ -n ${NIGHT_OF:-} ]]; then
     if among "$watcher"; then simfs churn "$SOURCE" --files "$CHANGES" --seed "$n" & fi
@@ -132,7 +163,7 @@ start() {
 
 mkdir -p "$work"
 case $1 in
-  serve | start) setsid "$0" "in-session" "$n" "$1" >>"$RECORDS/round$n.$HOST.log" 2>&1 </dev/null ;;
+  serve | start) setsid "$0" "in-session" "$n" "$1${MOUNTED:+_mounted}" >>"$RECORDS/round$n.$HOST.log" 2>&1 </dev/null ;;
   in-session) echo $$ >>"$work/sessions" && "$3" ;;
   judge) for kind in backup restore; do if among "$watcher" && wanted $kind; then judge $kind; fi; done ;;
   note) if among "$watcher"; then note backup "$BACKUP_HOSTS" && note restore "$RESTORE_HOSTS"; fi ;;

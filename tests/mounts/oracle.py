@@ -30,9 +30,10 @@ PASSES = 3
 
 
 class Ids(enum.Enum):
-    OPENED = "ids that can be opened"
-    COMPARED = "ids that can only be compared"
-    NONE = "no ids"
+    """As the summary names them."""
+    OPENED = "openable"
+    COMPARED = "stable"
+    NONE = "by-path"
 
 
 @dataclass(frozen=True)

@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from oracle import Fault
-from trial import ACCOUNTS, FAULTS, Failure, Plan, Trial, draw_plan
+from trial import ACCOUNTS, FAULTS, Failure, Folders, Plan, Trial, draw_plan
 from users import HARSH, ORDINARY
 from volumes import KINDS, keep_mounts_private, volume
 
@@ -44,6 +44,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--repeat", type=int, default=1, help="run each seed so often")
     parser.add_argument("--processes", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
     parser.add_argument("--filesystem", help=f"one of {', '.join(KINDS)}, or the path of any directory")
+    parser.add_argument("--users-at", type=Path, help="the same directory through another mount, where users work")
     parser.add_argument("--account", choices=ACCOUNTS)
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="these, or none, in place of the seed's")
     parser.add_argument("--without", nargs="+", default=[], choices=HARSH, help="leave these programs out")
@@ -79,7 +80,9 @@ def run_seed(options: argparse.Namespace, programs: Path, seed: int) -> Outcome:
     with contextlib.ExitStack() as stack:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="sheaf-", dir="/dev/shm")))
         scratch.chmod(0o755)
-        trial = Trial(seed, plan, programs, stack.enter_context(volume(plan.filesystem, scratch, programs)), scratch)
+        folder = stack.enter_context(volume(str(options.users_at or plan.filesystem), scratch, programs))
+        seen = Path(plan.filesystem, folder.name) if options.users_at else folder
+        trial = Trial(seed, plan, Folders(programs, folder, seen / "source", scratch))
         try:
             trial.run()
         except Failure as failure:

@@ -11,7 +11,7 @@ import subprocess
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, NamedTuple
 
 from lockstep import Call, Lockstep, kill_session
 from oracle import Conditions, Fault, Ids, Judgement
@@ -65,16 +65,28 @@ def draw_plan(seed: int) -> Plan:
         faults=tuple(chance.sample(FAULTS, chance.choices([0, 1, 2], [5, 3, 2])[0])))
 
 
+def is_walker(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return b"\0walker\0" in Path(f"/proc/{pid}/cmdline").read_bytes()
+    return False
+
+
 class Failure(Exception):
     def __init__(self, *faults: Fault) -> None:
         self.faults = list(faults)
 
 
-class Trial:
-    """`folder` is empty and on the filesystem under test, and `scratch` is on another."""
+class Folders(NamedTuple):
+    programs: Path
+    tree: Path  # empty, on the filesystem under test
+    source: Path  # tree/source, as Sheaf is to reach it
+    scratch: Path  # on another filesystem
 
-    def __init__(self, seed: int, plan: Plan, programs: Path, folder: Path, scratch: Path) -> None:
-        self.plan, self.programs, self.scratch = plan, programs, scratch
+
+class Trial:
+    def __init__(self, seed: int, plan: Plan, folders: Folders) -> None:
+        self.plan = plan
+        self.programs, folder, self.source, self.scratch = folders
         self.chance = random.Random(f"trial {seed}")
         self.tree = Tree(folder)
         self.users = Users(self.tree, random.Random(f"users {seed}"))
@@ -83,13 +95,13 @@ class Trial:
         self.last: Judgement | None = None
         self.calls_last_night = 6 * (plan.files + plan.crowd + plan.directories)
         self.account: dict[str, Any] = {}
-        self.home = scratch / "home"
+        self.home = self.scratch / "home"
         self.home.mkdir()
         if plan.account == "user" and os.geteuid() == 0:
             self.account = {"user": NOBODY, "group": NOBODY, "extra_groups": []}
             os.chown(self.home, NOBODY, NOBODY)
         self.environment = {"SHEAF_REPOSITORY": str(self.home / "repository"), "HOME": str(self.home)}
-        self.lockstep = Lockstep(scratch / "socket")
+        self.lockstep = Lockstep(self.scratch / "socket")
 
     def note(self, text: str) -> None:
         self.tree.trace.append(text)
@@ -106,12 +118,12 @@ class Trial:
         plan, environment = self.plan, dict(self.environment)
         if not plan.steps_per_second:
             environment |= {"LOCKSTEP_SOCKET": str(self.lockstep.path), "LOCKSTEP_DAYS": " ".join(map(str, self.days)),
-                            "LOCKSTEP_DEVICE": str(self.tree.source.stat().st_dev)}
+                            "LOCKSTEP_DEVICE": str(self.source.stat().st_dev)}
         if plan.account == "root-without-log":
             environment["LOCKSTEP_NO_FANOTIFY"] = "1"
         if environment != self.environment:
             environment["LD_PRELOAD"] = str(self.programs / "lockstep.so")
-        command = [self.programs / "sheaf", "backup", self.tree.source, "--json", "--jobs", plan.jobs,
+        command = [self.programs / "sheaf", "backup", self.source, "--json", "--jobs", plan.jobs,
                    "--walkers", plan.walkers, "--max-ops", plan.max_ops]
         command += ["--checkpoint-interval", 0.02] if plan.faults else []
         return subprocess.Popen(list(map(str, command)), env=environment, cwd=self.home, stdin=subprocess.DEVNULL,
@@ -140,7 +152,11 @@ class Trial:
         self.restore()
 
     def conditions(self, summary: Line, errors: bool) -> Conditions:
-        ids = Ids.OPENED if self.plan.account != "user" and self.plan.filesystem in LOCAL else Ids.COMPARED
+        """Only where the ids of a filesystem are in doubt is Sheaf's word taken for them."""
+        if self.plan.filesystem in LOCAL:
+            ids = Ids.COMPARED if self.plan.account == "user" else Ids.OPENED
+        else:
+            ids = Ids(summary.get("ids", "stable"))
         return Conditions(ids, errors, listings_miss_saves=self.plan.filesystem not in ("ext4", "simfs"))
 
     def judge(self, run: "Run") -> None:
@@ -260,7 +276,7 @@ class Run:
     def strike(self, fault: str, call: Call, near: Node | None) -> int:
         users = self.trial.users
         if fault == "kill-walker":
-            if b"\0walker\0" not in Path(f"/proc/{call.pid}/cmdline").read_bytes():
+            if not is_walker(call.pid):
                 return 0
             os.kill(call.pid, signal.SIGKILL)
         elif fault in ("kill", "interrupt", "outage") and self.stopped:
@@ -276,8 +292,8 @@ class Run:
             self.outage = (self.chance.choice([errno.ENOTCONN, errno.ESTALE, errno.EIO]),
                            time.monotonic() + OUTAGE_SECONDS)
         elif fault == "hiccup":
-            # The command's own first look at its source may fail it, and is then repeated.
-            self.errors, self.stopped = True, self.stopped or call.pid == self.process.pid
+            # A command that cannot open its source may stop, and is then repeated.
+            self.errors, self.stopped = True, self.stopped or not is_walker(call.pid)
         elif fault == "bad-file":
             self.broken |= {("read", users.pick_file().inode) for _ in range(3)}
         elif fault == "bad-directory":

@@ -6,6 +6,7 @@ Files are made of records that name the file and the write, so stored bytes show
 
 import collections
 import ctypes
+import errno
 import os
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,6 +14,7 @@ from typing import Iterator, Literal, NamedTuple
 
 RECORD_BYTES = 32
 RENAME_EXCHANGE = 2
+MOST_TRACE_LINES = 200_000
 Kind = Literal["directory", "file", "symlink"]
 
 
@@ -126,7 +128,7 @@ class Tree:
         self.top = Node(0, "directory", 0o755)
         self.nodes = [self.top]
         self.by_inode: dict[int, Node] = {}
-        self.trace: list[str] = []
+        self.trace: collections.deque[str] = collections.deque(maxlen=MOST_TRACE_LINES)
         self.root = self.top
         self.night = Night(self)
         self.root, self.outside = (self.add(Place(self.top, name), "directory") for name in ("source", "outside"))
@@ -219,8 +221,13 @@ class Tree:
 
     def remove(self, place: Place) -> None:
         if (node := place.holder()) and not node.children:
+            try:
+                (os.rmdir if node.kind == "directory" else os.unlink)(self.path(place))
+            except OSError as error:
+                if error.errno == errno.ENOTEMPTY:  # NFS keeps a removed file that Sheaf has open, as .nfsNNNN
+                    return
+                raise
             self.log("remove", node, place)
-            (os.rmdir if node.kind == "directory" else os.unlink)(self.path(place))
             self.night.move(self.detach(place))
             self.night.not_always_filled.add(place)
             self.night.removed_directories += node.kind == "directory"

@@ -11,6 +11,7 @@ CHUNK_BYTES = 4 << 20
 MOST_DEPTH = 8
 MOST_PROGRAMS = 4
 MOST_FILE_BYTES = 6 * CHUNK_BYTES
+SIZES: dict[int, float] = {0: 5, 1: 30, 9: 40, 300: 20, 2100: 4, 9000: 1}  # in records, and how often
 
 # How often each program starts.
 ORDINARY = {"create": 10, "delete": 10, "save": 20, "append": 25, "rewrite": 10, "rotate": 2, "scratch": 3, "link": 3,
@@ -27,6 +28,7 @@ class Users:
         self.mix = ORDINARY
         self.near: Node | None = None  # what Sheaf is about to look at, which the next program then prefers
         self.most_moves: int | None = None  # of any directory in one night, counting those above it
+        self.sizes = SIZES
         self.numbers = itertools.count()
         self.directories = [tree.root]
         self.files: list[Node] = []
@@ -87,7 +89,7 @@ class Users:
         return Place(directory, f"{stem}{next(self.numbers)}")
 
     def any_size(self) -> int:
-        return RECORD_BYTES * self.chance.choices([0, 1, 9, 300, 2100, 9000], [5, 30, 40, 20, 4, 1])[0]
+        return RECORD_BYTES * self.chance.choices(list(self.sizes), list(self.sizes.values()))[0]
 
     def new_file(self, place: Place) -> Node | None:
         node = self.tree.make(place, "symlink" if self.chance.random() < 0.04 else "file", self.any_size())
