@@ -22,9 +22,11 @@ from volumes import LOCAL
 
 NOBODY = 65534
 ACCOUNTS = ("root", "root-without-log", "user")
-FAULTS = ("kill-walker", "kill", "interrupt", "outage", "hiccup", "bad-file", "bad-directory", "forbidden")
+FAULTS = ("kill-walker", "kill", "interrupt", "outage", "hiccup", "bad-file", "bad-directory", "forbidden",
+          "deadline")
 EXIT_CODES = {"complete": 0, "partial": 3, "incomplete": 4}
 OUTAGE_SECONDS = 0.3
+DEADLINE_SECONDS = 2
 MOST_STEPS = 2500  # of the users in one night in lockstep
 
 
@@ -93,6 +95,7 @@ class Trial:
         self.tally: collections.Counter[str] = collections.Counter()
         self.days: list[int] = []
         self.last: Judgement | None = None
+        self.judged: set[str] = set()
         self.calls_last_night = 6 * (plan.files + plan.crowd + plan.directories)
         self.account: dict[str, Any] = {}
         self.home = self.scratch / "home"
@@ -114,7 +117,7 @@ class Trial:
             raise Failure(Fault("failed", f"{arguments[0]} exits {done.returncode}: {done.stderr[-600:]!r}"))
         return bytes(done.stdout)
 
-    def start_backup(self, output: IO[bytes], errors: IO[bytes]) -> "subprocess.Popen[bytes]":
+    def start_backup(self, options: list[str], output: IO[bytes], errors: IO[bytes]) -> "subprocess.Popen[bytes]":
         plan, environment = self.plan, dict(self.environment)
         if not plan.steps_per_second:
             environment |= {"LOCKSTEP_SOCKET": str(self.lockstep.path), "LOCKSTEP_DAYS": " ".join(map(str, self.days)),
@@ -124,7 +127,7 @@ class Trial:
         if environment != self.environment:
             environment["LD_PRELOAD"] = str(self.programs / "lockstep.so")
         command = [self.programs / "sheaf", "backup", self.source, "--json", "--jobs", plan.jobs,
-                   "--walkers", plan.walkers, "--max-ops", plan.max_ops]
+                   "--walkers", plan.walkers, "--max-ops", plan.max_ops, *options]
         command += ["--checkpoint-interval", 0.02] if plan.faults else []
         return subprocess.Popen(list(map(str, command)), env=environment, cwd=self.home, stdin=subprocess.DEVNULL,
                                 stdout=output, stderr=errors, start_new_session=True, **self.account)
@@ -162,16 +165,28 @@ class Trial:
     def judge(self, run: "Run") -> None:
         summary = run.finish()
         self.note(json.dumps(summary))
-        skipped = [json.loads(line) for line in self.sheaf("skipped", summary["snapshot"], "--json").splitlines()]
-        entries = read_archive(self.sheaf("dump", summary["snapshot"], codes=(0, 3)))
-        self.tree.trace += [f"stored {path} {entry.data[:31].decode(errors='replace')}" for path, entry in
-                            entries.items()] + [f"listed {json.dumps(line)}" for line in skipped]
-        snapshot = Snapshot(entries, summary, [line for line in skipped if line["type"] == "skipped"])
-        self.last = Judgement(run.night, snapshot, self.conditions(summary, run.errors), self.last)
+        # A run that was stopped may have been published, before the one that gave the summary.
+        earlier = [{**summary, **line, "snapshot": line["id"]} for line in self.lines("snapshot", "snapshots")
+                   if line["id"] not in (*self.judged, summary["snapshot"])] if self.plan.faults else []
+        for each in [*earlier, summary]:
+            self.judge_snapshot(run, each)
         if not run.quiet:
-            self.tally += self.last.tally + collections.Counter(
+            self.tally += collections.Counter(
                 {"runs": 1, f"runs {summary['verdict']}": 1, f"proof {summary['proof']}": 1, "calls": run.calls,
                  "changes": run.night.changes, "milliseconds of runs": int(1000 * (run.ended - run.began))})
+
+    def lines(self, kind: str, *arguments: object) -> list[Line]:
+        return [line for line in map(json.loads, self.sheaf(*arguments, "--json").splitlines()) if line["type"] == kind]
+
+    def judge_snapshot(self, run: "Run", summary: Line) -> None:
+        self.judged.add(name := summary["snapshot"])
+        entries, skipped = read_archive(self.sheaf("dump", name, codes=(0, 3))), self.lines("skipped", "skipped", name)
+        self.note(f"== snapshot {name}, {summary['verdict']}")
+        self.tree.trace += [f"stored {path} {entry.data[:31]!r}" for path, entry in entries.items()]
+        self.tree.trace += [f"listed {json.dumps(line)}" for line in skipped]
+        snapshot = Snapshot(entries, summary, skipped)
+        self.last = Judgement(run.night, snapshot, self.conditions(summary, run.errors), self.last)
+        self.tally += self.last.tally
         if self.last.faults:
             raise Failure(*self.last.faults)
 
@@ -193,7 +208,9 @@ class Run:
         faults = [] if quiet else [fault for fault in trial.plan.faults if self.chance.random() < 0.7]
         self.due = {self.chance.randrange(trial.calls_last_night): fault for fault in faults}
         self.calls = self.steps = 0
-        self.errors = self.stopped = False
+        self.errors = False
+        self.has_deadline = "deadline" in self.due.values()
+        self.stopped = False  # whether this command has been given a reason to end without a verdict
         self.broken: set[tuple[str, int]] = set()  # the verbs that fail, each on one inode
         self.forbidden: dict[Node, int] = {}
         self.outage: tuple[int, float] | None = None  # its errno, and when the operator stops the command
@@ -203,16 +220,17 @@ class Run:
     def finish(self) -> Line:
         while True:
             code, summary, complaints = self.invoke()
-            if summary and summary["verdict"] != "incomplete" and code == EXIT_CODES[summary["verdict"]]:
+            may_stop = self.stopped or self.has_deadline
+            if summary and summary["snapshot"] and code == EXIT_CODES[summary["verdict"]] and (code != 4 or may_stop):
                 break
-            if not self.stopped or code == 0:
+            if not may_stop or code == 0:
                 kind = "audit" if "audit" in complaints else "failed"
                 raise Failure(Fault(kind, f"backup exits {code} with {summary}: {complaints[-600:]}"))
-            self.stopped, self.outage = False, None
+            self.stopped, self.has_deadline, self.outage = False, False, None
             for _ in range(self.chance.choice([0, 10])):
                 self.step(None)
         self.ended = time.monotonic()
-        if not self.calls and not self.trial.plan.steps_per_second:
+        if not self.calls and not self.trial.plan.steps_per_second and code != 4:
             raise Failure(Fault("failed", "the preloaded library saw no call"))
         self.trial.calls_last_night = max(self.calls, 1)
         for node, mode in self.forbidden.items():
@@ -222,7 +240,8 @@ class Run:
     def invoke(self) -> tuple[int, Line | None, str]:
         output, errors = self.trial.scratch / "output", self.trial.scratch / "errors"
         with output.open("wb") as out, errors.open("wb") as err:
-            self.process = self.trial.start_backup(out, err)
+            options = ["--stop-at", f"{DEADLINE_SECONDS}s"] if self.has_deadline else []
+            self.process = self.trial.start_backup(options, out, err)
         try:
             self.trial.lockstep.serve(self.process, self.on_call, self.on_time)
         finally:
@@ -291,6 +310,8 @@ class Run:
             self.stopped = True
             self.outage = (self.chance.choice([errno.ENOTCONN, errno.ESTALE, errno.EIO]),
                            time.monotonic() + OUTAGE_SECONDS)
+        elif fault == "deadline":  # this call takes until then, or nearly
+            time.sleep(max(0.0, self.began + self.chance.uniform(0.5, 1.05) * DEADLINE_SECONDS - time.monotonic()))
         elif fault == "hiccup":
             # A command that cannot open its source may stop, and is then repeated.
             self.errors, self.stopped = True, self.stopped or not is_walker(call.pid)
