@@ -147,3 +147,102 @@ The check's own mistakes:
   names it as the owner, which it does only after a commit. The limit is unchanged.
 - `times.py` passed a round whose summary was missing from a record that had been copied too early. That is now a finding.
 - A round was expected to take 22 s and took 40 to 60, much of it in `check --read-data`. Timed series now leave the data unread.
+
+## The rounds for release 0.2.0
+
+`tests/faults/record.py` records `backup`, `join`, `restore`, `status` and `snapshots` on every machine, and `check.py`
+checks that record: acknowledged counts never fall, and nothing claims success while work is left. "Passed" means that
+it and the judge found nothing, and that `sheaf check --read-data` found each backup sound. No answer was wrong, and nothing
+had to be unlocked or cleaned up, but there were [misses](#misses).
+
+The check ran on virtual machines with AMD EPYC cores: 4 of 8 cores for jobs of 8 walkers, 4 of 8 for simfs, 6 of 4 for MinIO
+with 2 parity drives, 3 of 2 for etcd, and 2 that watched. Their network is tunnelled, slow and uneven, and their speed drifts.
+
+Each row is one round, run once, on commit 891fa5b unless it says otherwise. A round is three runs side by side on the same machines: a full
+backup of 3 million tiny files; an incremental from the change log of another such source, with 300,000 files changed; and a restore
+of 2.5 million files. Both sources have churn set to 5,000 changes a second. Throughout, the job machines' clocks were from 5 minutes behind
+to 5 minutes ahead, and one MinIO and one etcd machine were 3 minutes ahead.
+
+```sh
+# On every machine, with MinIO and etcd from bench/site.sh. The script's header names the variables.
+FILES=3000000 tests/faults/round.sh serve 10
+tests/faults/round.sh start 10                 # then strike; FAULTS="kill-walkers kill-lead" does so from within
+CHANGES=300000 NIGHT_OF=2 tests/faults/round.sh serve 31     # the incremental; start it likewise
+tests/faults/check.py */backup10.*.json        # likewise restore10; the judge writes backup10.judge
+```
+
+| Fault | Full | Incremental | Restore |
+|---|---|---|---|
+| Walkers killed at random, and the lead as phases began | passed (74 and 11 kills) | passed (59 and 7) | passed (55 and 9) |
+| Job machines cut off for 12 s from the source or target, then from the store: both ways, and each way alone | passed | passed | passed |
+| The same from the ledger, then from their peers | passed | passed | passed |
+| One job machine paused for 12 s and woken, one killed, and one paused until the end | passed | passed, without the last | passed |
+| A machine's metadata and data servers down for 7 s; then power lost on all job, store and etcd machines, and the same command | passed | passed | passed |
+| A MinIO and an etcd machine destroyed | passed, after [a stall](#misses) | the same | the same |
+| New, empty machines join in their places | passed | passed | passed |
+| The machine that runs `backup` and `restore` destroyed | passed | passed | right, but [without a verdict](#misses) |
+| Another MinIO machine destroyed, with 3 job machines left | passed, after [a stall](#misses) | not run | passed |
+| On 2e1c7fc, still without that machine: walkers and leads killed, a machine paused, and one cut off from the store. An etcd machine ran the fourth job. | passed | passed | passed |
+| On e0d363b, likewise, with 3 job machines: walkers and leads killed. Churn began before the full backup, and went on through its own incremental. | passed | passed | not run |
+| On e0d363b: the ledger put back by one snapshot | | `backup`, `forget` and `prune` refuse | |
+| On e0d363b: the ledger and all job machines destroyed | | | passed: the 3,010,253 files of that incremental, from the store and the password alone |
+
+Small runs on a slowed source or target, with one MinIO and one etcd, added the short phases, and passed. In all, the lead was killed in every
+phase of a backup and of a restore but a restore's `open`, which passed on 32085da, and `selecting`. No round had a mounted filesystem. simfs kept its
+state through every fault, so a target that loses unsynced writes is left to the simulator.
+
+### Misses
+
+- **A destroyed MinIO machine stalled a full backup for 91 s, and another for 112 s**, with [the setting](../docs/storage.md#a-lost-member-of-minio)
+  in place. Sheaf warned after 10 s, and went on by itself. The store served the other runs meanwhile, though two of them then waited at their ends for
+  the same moment. The likely cause is locks that the lost member held, which MinIO's source lets expire after one to two minutes.
+- While a MinIO machine was missing, `backup` and `restore` called healthy jobs slow, and `status` took 1.6 s instead of 0.4. No timed round below called a healthy job slow.
+- If the machine that runs `restore` is destroyed, the others finish, but none prints the verdict. So `check.py` flags that record. The judge found every byte right.
+- A slow machine often costs a few seconds more than its share, above all when it is the lead.
+
+### Times
+
+| Over all rounds | Measured | Aim |
+|---|---|---|
+| Replacing a stopped walker, 3 times | 4.8 to 5.1 s | 10 s |
+| From a killed lead to its successor, 97 times | 1.5 to 9.2 s | 10 s |
+| From a killed, paused or destroyed machine until others had its shards and role, 20 times | 1.6 to 8.3 s | 10 s |
+
+A successor commits at once, so its first checkpoint holds no new work. These times include the wait for `status`, and all above 7.3 s are from rounds without
+the MinIO machine.
+
+One machine of N may cost its *share*: N/(N-1) of the fault-free time. A lost one may cost 15 s more. The tables give the seconds **beyond
+that share**, as the median of three rounds, with the worst in brackets. Each round is compared with the fault-free round next to it. The rounds had no churn and no restore
+beside them, and all passed, with `sheaf check` in place of `--read-data`. They ran on other machines: 2 cores and one walker for each job, 2 of 8 cores for simfs,
+and one each for MinIO and etcd. A slow machine was slow from the start, and a slow lead began the run.
+
+```sh
+SOURCE_OF=0 tests/faults/series.sh 30 slow:a none slow-lead:a lost none stuck     # on every machine; a is slowed from outside
+tests/faults/times.py */backup3?.*
+```
+
+| Jobs and files | Commit | No fault | 5 Mbit/s | 1 Mbit/s | 200 ms of delay | The lead at 5 Mbit/s | The lead at 1 Mbit/s | The lead delayed |
+|---|---|---|---|---|---|---|---|---|
+| 4 jobs, 4 million tiny | 891fa5b | 20.2 to 23.1 s | -2.1 (-0.8) | -0.9 (4.9) | -1.4 (-0.6) | 0.6 (2.5) | 1.6 (2.6) | 3.3 (5.5) |
+| 8 jobs, 6 million tiny | 891fa5b | 19.0 to 24.0 s | 2.3 (2.5) | 2.7 (4.6) | 4.8 (6.6) | 2.6 (2.9) | 7.1 (10.4) | 2.3 (3.0) |
+| 4 jobs, 300,000 `small` | 891fa5b | 11.5 to 13.1 s | -0.3 (0.9) | 0.0 (1.0) | -0.1 (1.8) | 1.4 (5.7) | 3.1 (4.2) | 0.8 (4.5) |
+| 8 jobs, 450,000 `small` | 891fa5b | 11.5 to 14.6 s | 1.2 (1.5) | -1.4 (1.4) | 0.7 (4.0) | 0.7 (1.2) | 3.0 (3.5) | 0.4 (1.3) |
+| 4 jobs, 4 million tiny | 2e1c7fc | 19.3 to 30.7 s | 0.8 (1.5) | 3.4 (5.3) | 2.0 (3.0) | -1.1 (2.7) | -2.1 (7.2) | -2.7 (1.0) |
+| 8 jobs, 6 million tiny | 2e1c7fc | 21.1 to 31.5 s | -1.5 (-1.1) | -4.8 (-4.3) | 1.1 (1.8) | -0.8 (2.1) | -3.6 (-0.5) | 2.3 (4.3) |
+
+On 2e1c7fc the series were cut short: the last column, and five of the six faults with 8 jobs, have two rounds. The fault-free time also drifted
+by half, so those two rows can show only large costs.
+
+| One job of 8, 6 million tiny files, on 891fa5b | Without the fault | With it | Beyond the share |
+|---|---|---|---|
+| Its machine destroyed after 10 s | 18.3 to 18.5 s | 19.3 to 20.5 s | -1.3 (-0.5) |
+| Frozen once it has work | 19.3 to 20.9 s | 20.1 to 21.1 s | -2.8 (-2.0) |
+| Its walker stopped after 6 s | the same | 19.6 to 21.4 s | -2.6 (-2.5) |
+
+The four machines of 8 walkers ran these, on 891fa5b: a full backup of 3 million tiny files under churn, beside a restore of 800,000. All passed.
+
+| Three rounds each, in turn | Backup | Restore |
+|---|---|---|
+| No fault | 28.3, 31.2, 28.2 s | 14.4, 16.1, 14.1 s |
+| One machine at 5 Mbit/s | 36.3, 33.2, 35.6 s | 16.6, 16.1, 16.1 s |
+| The machine that began both drops to 5 Mbit/s after 4 s | 36.9, 32.9, 37.4 s | 20.0, 19.0, 22.0 s |
