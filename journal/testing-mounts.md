@@ -21,7 +21,7 @@ seconds old, and the rules that trust settled times would never run.
 
 Seeds repeat less well than hoped. The changes follow the calls, and one walker still has several threads. Two calls
 that swap places can send all later changes elsewhere. Faults that many orders show come back every time. Of nine seeds
-that failed an audit, one did so again in 8 of 10 tries, and most of the others in none. So a failure leaves a trace of every call and
+that failed an audit, the best did so again in 8 of 10 tries on an idle machine, and in 1 of 6 on a busy one. So a failure leaves a trace of every call and
 change, and is read rather than replayed.
 
 ## What the oracle may know
@@ -48,7 +48,7 @@ made runs `partial`, with the files blamed.
 |---|---|---|
 | doubled | `--seed 29 --faults` | A renamed link kept both names |
 | dropped | `--seed 6 --faults` | A file was read, and then gained a link |
-| dropped, with fanotify | `--seed 4 --faults` | A name was saved over again and again |
+| dropped, with fanotify | `--seed 23 --account root --filesystem tmpfs --faults` | A name was saved over again and again |
 | lost | `--seed 140 --faults` | Reading of a linked file was put off, and the one name that was kept for it moved |
 | failed audit | `--seed 10667 --account root --filesystem tmpfs --faults` | "has too many names", after a catch-up |
 
@@ -57,6 +57,5 @@ file under `complete`.
 
 ## Wrong guesses
 
-- Spite was expected to be needed for most faults. It is needed for the rare ones only.
-- A failed audit was expected without a log, where it had first been seen. There it needs long runs and hundreds of
-  directories, and no seed showed it. All that did had fanotify.
+- A failed audit was expected without a log, where it had first been seen. No seed showed it there: all nine had
+  fanotify.
