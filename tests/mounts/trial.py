@@ -318,7 +318,9 @@ class Run:
         elif fault == "bad-file":
             self.broken |= {("read", users.pick_file().inode) for _ in range(3)}
         elif fault == "bad-directory":
-            self.broken.add(("list", users.any_directory().inode))
+            if (node := users.any_directory()) is self.tree.root:  # that would be an outage without an end
+                return 0
+            self.broken.add(("list", node.inode))
         elif fault == "forbidden":
             node = self.chance.choice([users.any_directory(), users.pick_file()])
             if not self.trial.account or node is self.tree.root:
