@@ -18,6 +18,9 @@ enum class Fault : uint8_t {
   kUnavailable,  // a server cannot be reached, or the machine has run short; trying again later is right
   kNoSpace,      // the disk or the quota is full
   kNewer,        // sound, but written by a newer Sheaf
+  kDenied,       // the store does not allow it to these credentials
+  kExpired,      // the credentials have run out, and no new ones are to be had
+  kArchived,     // the object must be recalled before it can be read
 };
 
 // An operating error. The message is a sentence fragment for the user that names the cause.

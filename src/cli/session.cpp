@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/location.h"
 #include "cli/output.h"
 #include "cli/progress.h"
 
@@ -22,16 +23,7 @@ Bytes prompt(const char* question) {
   return answer;
 }
 
-// Without links, dots or a slash at the end. A URL only loses the slash.
-std::string resolved(std::string location) {
-  std::error_code error;
-  if (location.find("://") == std::string::npos) {
-    const std::string path = std::filesystem::weakly_canonical(std::filesystem::absolute(location, error), error);
-    if (!error) location = path;
-  }
-  while (location.size() > 1 && location.ends_with('/')) location.pop_back();
-  return location;
-}
+std::string resolved(const std::string& location) { return parseLocation(location).canonical(); }
 
 }  // namespace
 

@@ -1,11 +1,12 @@
 #include "cli/source_name.h"
 
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "base/error.h"
+#include "base/location.h"
 #include "cli/output.h"
 
 namespace sheaf {
@@ -17,18 +18,13 @@ bool fitsName(char c) { return (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') 
 
 }  // namespace
 
-bool isUrl(const std::string& location) { return location.find("://") != std::string::npos; }
-
-std::string normalLocation(std::string location) {
-  if (location.empty()) fail(Fault::kUsage, "the source is empty: give a path, or simfs://host:port/path");
-  if (!isUrl(location)) {
-    std::error_code error;
-    const std::filesystem::path path = std::filesystem::canonical(location, error);
-    if (error) failSystem(fmt::format("cannot back up {}", sheaf::quoted(location)), error.value());
-    return path;
+std::string normalLocation(const std::string& typed) {
+  const Location location = parseLocation(typed, "a source", {Location::kPath, Location::kSimfs});
+  if (location.isPath() && ::access(typed.c_str(), F_OK) != 0) {
+    const int code = errno;
+    failSystem(fmt::format("cannot back up {}", sheaf::quoted(typed)), code);
   }
-  while (location.ends_with('/')) location.pop_back();
-  return location;
+  return location.canonical();
 }
 
 std::string defaultName(const std::string& location) {

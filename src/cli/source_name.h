@@ -6,9 +6,8 @@
 
 namespace sheaf {
 
-bool isUrl(const std::string& location);
 // Without links, dots or a slash at the end. Throws if a path leads nowhere.
-std::string normalLocation(std::string location);
+std::string normalLocation(const std::string& typed);
 // The last part of a normal location, for people, and a hash of all of it, to tell sources apart.
 std::string defaultName(const std::string& location);
 // Throws Error(kUsage) unless --name may be that.

@@ -9,7 +9,6 @@
 // So either the paused writer sees the newer version, or its draft is gone before the name is free.
 
 #include <charconv>
-#include <cstdio>
 
 #include "base/fiber.h"
 #include "ledger/backends.h"
@@ -26,6 +25,10 @@ constexpr int kMaxAttempts = 1000;
 // The path ends in the ledger's folder and the repository's id. Both may be made anew in a user's repository.
 constexpr int kOwnLevels = 2;
 constexpr char kKeySuffix = '@';
+// A key whose folder stays empty has lost its value. It reads as this version with no bytes, which its reader finds
+// damaged and can replace, and never as absent.
+constexpr Version kLost = 1;
+constexpr int kLooksAtEmptyFolder = 20;
 
 std::string versionPath(const std::string& folder, Version version) { return fmt::format("{}/{}", folder, version); }
 
@@ -44,7 +47,10 @@ struct Versions {
     }
   }
 
-  Version newest() const { return linked.empty() ? Ledger::kAbsent : *linked.rbegin(); }
+  Version newest() const { 
+    if (!exists) return Ledger::kAbsent;
+    return linked.empty() ? kLost : *linked.rbegin();
+  }
 
   bool exists = false;
   std::set<Version> linked;
@@ -73,7 +79,7 @@ class DirectoryLedger final : public Ledger {
     checkKey(key);
     const std::string folder = key + kKeySuffix;
     const std::string token = randomName();
-    const Version next = expected == kAbsent ? (randomNumber() >> 2) + 1 : expected + 1;
+    const Version next = expected == kAbsent ? (randomNumber() >> 2) + kLost + 1 : expected + 1;
     std::optional<Version> result;
     offload([&] {
       for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
@@ -98,10 +104,7 @@ class DirectoryLedger final : public Ledger {
     offload([&] {
       const std::string doomed = fmt::format("{}/{}", FileTree::kDrafts, token);
       tree_.makeFolder(FileTree::kDrafts, true);
-      if (::rename(tree_.absolute(key + kKeySuffix).c_str(), tree_.absolute(doomed).c_str()) != 0) {
-        if (isGone()) return;
-        failSystem("cannot remove " + tree_.absolute(key + kKeySuffix));
-      }
+      if (!tree_.rename(key + kKeySuffix, doomed)) return;
       tree_.syncFolder(parentOf(key));
       discard(doomed);
       tree_.trimFolders(parentOf(key));
@@ -111,13 +114,15 @@ class DirectoryLedger final : public Ledger {
 
  private:
   [[noreturn]] void failUnsettled(const std::string& folder) const {
-    fail(Fault::kUnavailable, "the ledger's key {} keeps changing, or has lost its value", tree_.absolute(folder));
+    fail(Fault::kUnavailable, "the ledger's key {} keeps changing", tree_.absolute(folder));
   }
 
   Value read(const std::string& folder) const {
-    for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    for (int attempt = 0, empty_looks = 0; attempt < kMaxAttempts; ++attempt) {
       const Versions versions(tree_, folder);
       if (!versions.exists) return {};
+      empty_looks = versions.linked.empty() ? empty_looks + 1 : 0;
+      if (empty_looks == kLooksAtEmptyFolder) return {{}, kLost};
       // If the listing missed a newer version, that one was removed meanwhile, and so this one is.
       const Version newest = versions.newest();
       std::optional<Bytes> bytes = tree_.readFile(versionPath(folder, newest));
@@ -144,30 +149,18 @@ class DirectoryLedger final : public Ledger {
     }
   }
 
-  // False if the name is taken or the draft has gone.
-  bool link(const std::string& draft, const std::string& path) const {
-    if (::link(tree_.absolute(draft).c_str(), tree_.absolute(path).c_str()) == 0) return true;
-    if (errno != EEXIST && !isGone()) failSystem("cannot write " + tree_.absolute(path));
-    return false;
-  }
-
   bool create(const std::string& folder, Version first, const std::string& token, ByteView bytes, bool again) {
     const std::string staged = fmt::format("{}/{}", FileTree::kDrafts, token);
     const std::string draft = fmt::format("/{}~{}", first, token);
     tree_.makeFolder(FileTree::kDrafts, again);
     tree_.makeFolder(parentOf(folder), again);
-    if (!makeOneFolder(tree_.absolute(staged)) && !isGone()) {
-      failSystem("cannot write " + tree_.absolute(staged));
-    }
-    if (tree_.writeFile(staged + draft, bytes) && link(staged + draft, versionPath(staged, first)) &&
-        tree_.syncFolder(staged)) {
-      // This fails on a folder that holds anything, as a key's always does.
-      if (::rename(tree_.absolute(staged).c_str(), tree_.absolute(folder).c_str()) == 0) {
-        tree_.syncFolder(parentOf(folder));
-        tree_.removeFile(folder + draft);
-        return true;
-      }
-      if (errno != ENOTEMPTY && errno != EEXIST && !isGone()) failSystem("cannot write " + tree_.absolute(folder));
+    // The rename fails on a folder that holds anything, as a key's always does.
+    if (tree_.makeOneFolder(staged) && tree_.writeFile(staged + draft, bytes) &&
+        tree_.link(staged + draft, versionPath(staged, first)) && tree_.syncFolder(staged) &&
+        tree_.rename(staged, folder)) {
+      tree_.syncFolder(parentOf(folder));
+      tree_.removeFile(folder + draft);
+      return true;
     }
     discard(staged);
     return false;
@@ -176,7 +169,7 @@ class DirectoryLedger final : public Ledger {
   bool append(const std::string& folder, Version next, const std::string& token, ByteView bytes) const {
     const std::string draft = fmt::format("{}/{}~{}", folder, next, token);
     if (!tree_.writeFile(draft, bytes)) return false;
-    if (Versions(tree_, folder).newest() != next - 1 || !link(draft, versionPath(folder, next))) {
+    if (Versions(tree_, folder).newest() != next - 1 || !tree_.link(draft, versionPath(folder, next))) {
       tree_.removeFile(draft);
       return false;
     }
@@ -198,7 +191,7 @@ class DirectoryLedger final : public Ledger {
   // Drafts go first here too: a link(2) that began before the rename may still reach the folder.
   void discard(const std::string& folder) const {
     cleanBelow(folder, Versions(tree_, folder), UINT64_MAX);
-    ::rmdir(tree_.absolute(folder).c_str());
+    tree_.removeFolder(folder);
   }
 
   FileTree tree_;

@@ -1,5 +1,9 @@
 // etcd through its JSON gateway. A key's version is its mod_revision, and a swap is one transaction.
+//
+// A member that has lost its disk can come back as a cluster of its own, and then says of every key that it is absent.
+// So the endpoints vote once on which cluster is meant, and whatever another cluster answers is ignored.
 
+#include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 #include <nlohmann/json.hpp>
 
@@ -30,16 +34,34 @@ uint64_t number(const Json& object, const char* field) {
   return value;
 }
 
-Ledger::Value valueOf(const Json& pair) { return {fromBase64(pair.value("value", "")), number(pair, "mod_revision")}; }
+[[noreturn]] void failNotEtcd() {
+  fail(Fault::kFailed, "the ledger's server does not answer as etcd 3.4 or later does");
+}
+
+Ledger::Value valueOf(const Json& pair) {
+  Ledger::Value value{fromBase64(pair.value("value", "")), number(pair, "mod_revision")};
+  if (value.version == Ledger::kAbsent) failNotEtcd();
+  return value;
+}
 
 Ledger::Value firstValueOf(const Json& range) {
   return range.contains("kvs") ? valueOf(range.at("kvs").at(0)) : Ledger::Value{};
 }
 
-std::string complaint(const HttpResponse& response) {
+std::string reasonOf(const HttpResponse& response) {
   const Json body = Json::parse(response.body, nullptr, false);
-  const bool explained = body.contains("message") && body["message"].is_string();
-  return explained ? printable(body["message"].get<std::string>()) : fmt::format("HTTP status {}", response.status);
+  if (body.contains("message") && body["message"].is_string()) return printable(body["message"].get<std::string>());
+  const std::string words = printable(boost::trim_copy(response.body));
+  return fmt::format("HTTP status {}{}{}", response.status, words.empty() ? "" : ": ", words);
+}
+
+// Empty if the response does not tell. Every answer starts with its header, so this need not parse the rest.
+std::string clusterOf(const HttpResponse& response) {
+  const std::string_view field = R"("cluster_id":")";
+  const size_t found = response.status == 200 ? response.body.find(field) : std::string::npos;
+  if (found == std::string::npos) return "";
+  const size_t start = found + field.size();
+  return printable(response.body.substr(start, response.body.find('"', start) - start));
 }
 
 bool mentions(const HttpResponse& response, std::string_view words) {
@@ -53,24 +75,42 @@ bool wantsLogin(const HttpResponse& response) {
          mentions(response, "revision of auth store is old") || mentions(response, "revision in header is old");
 }
 
-std::optional<std::string> refusal(const HttpResponse& response) {
-  const bool passing = response.status >= 500 || response.status == 408 || response.status == 429;
-  if (!passing || isFull(response) || wantsLogin(response)) return std::nullopt;
-  return complaint(response);
+bool isPassing(const HttpResponse& response) {
+  // 499 is a request that was cancelled. From etcd 3.6 on, a learner refuses with 400.
+  const bool passing = response.status >= 500 || response.status == 408 || response.status == 429 ||
+                       response.status == 499 || mentions(response, "not supported for learner");
+  return passing && !isFull(response) && !wantsLogin(response);
+}
+
+[[noreturn]] void failFull() {
+  fail(Fault::kNoSpace,
+       "the etcd ledger refuses: database space exceeded. Make room with `etcdctl compact` and `etcdctl defrag`, and "
+       "then run `etcdctl alarm disarm`");
+}
+
+[[noreturn]] void failRefused(const HttpResponse& response) {
+  if (isFull(response)) failFull();
+  const char* advice = "";
+  if (response.status == 404) advice = " (Sheaf needs etcd's JSON gateway: is enable-grpc-gateway true?)";
+  if (mentions(response, "CommonName"))
+    advice = " (use a client certificate without a common name, and SHEAF_ETCD_USER)";
+  fail(Fault::kFailed, "the etcd ledger refuses: {}{}", reasonOf(response), advice);
 }
 
 class EtcdLedger final : public Ledger {
  public:
   EtcdLedger(std::vector<std::string> urls, const std::string& scope)
       : prefix_(scope.empty() ? "sheaf/" : "sheaf/" + scope + '/'),
+        endpoints_(urls.size()),
         service_({.name = "the etcd ledger",
                   .endpoints = std::move(urls),
-                  .credentials = {.ca_file = environmentVariable("SHEAF_ETCD_CACERT"),
-                                  .certificate_file = environmentVariable("SHEAF_ETCD_CERT"),
-                                  .key_file = environmentVariable("SHEAF_ETCD_KEY")},
+                  .connection = {.ca_file = environmentVariable("SHEAF_ETCD_CACERT"),
+                                 .certificate_file = environmentVariable("SHEAF_ETCD_CERT"),
+                                 .key_file = environmentVariable("SHEAF_ETCD_KEY"),
+                                 .direct = true},
                   .probe = {"GET", "/health"},
                   .stall_limit = kStallLimit,
-                  .refusal = refusal}) {}
+                  .refusal = [this](const HttpRequest&, const HttpResponse& response) { return refusal(response); }}) {}
 
   Value get(const std::string& key) override { return call("kv/range", {{"key", wireKey(key)}}, firstValueOf); }
 
@@ -80,11 +120,15 @@ class EtcdLedger final : public Ledger {
     std::map<std::string, Value> values;
     const auto takePage = [&](const Json& page) {
       const size_t before = values.size();
-      for (const Json& pair : page.value("kvs", Json::array())) {
+      // No copy, which would recurse as deep as the server has nested its answer.
+      static const Json kNone = Json::array();
+      for (const Json& pair : page.contains("kvs") ? page.at("kvs") : kNone) {
         const Bytes key = fromBase64(pair.value("key", ""));
         if (key.starts_with(start)) values[key.substr(prefix_.size())] = valueOf(pair);
       }
-      return page.value("more", false) && values.size() > before;
+      const bool more = page.value("more", false);
+      if (more && values.size() == before) failNotEtcd();
+      return more;
     };
     for (bool more = true; more;) {
       const Bytes from = values.empty() ? start : prefix_ + values.rbegin()->first + '\0';
@@ -117,41 +161,92 @@ class EtcdLedger final : public Ledger {
     }));
   }
 
+  void requireRoom() override {
+    call("maintenance/alarm", {{"action", "GET"}}, [](const Json& answer) {
+      if (!answer.contains("alarms")) return;
+      for (const Json& alarm : answer.at("alarms")) {
+        if (alarm.value("alarm", "") == "NOSPACE") failFull();
+      }
+    });
+  }
+
  private:
+  std::optional<std::string> refusal(const HttpResponse& response) const {
+    if (isForeign(response))
+      return fmt::format("it belongs to the cluster {}, and not to {}", clusterOf(response), cluster_);
+    if (!isPassing(response)) return std::nullopt;
+    // The gateway is itself a client of etcd, with the server's certificate.
+    const bool own_connection = mentions(response, "connection reset") || mentions(response, "bad certificate");
+    return reasonOf(response) + (own_connection ? " (does the server's certificate allow clientAuth?)" : "");
+  }
+
+  bool isForeign(const HttpResponse& response) const {
+    const std::string cluster = clusterOf(response);
+    return !cluster_.empty() && !cluster.empty() && cluster != cluster_;
+  }
+
+  // Settles on the cluster of most endpoints. `first` is that of the first answer.
+  void chooseCluster(const std::string& first) {
+    const Budget::Lease turn = choosing_.take();
+    if (!cluster_.empty()) return;
+    std::map<std::string, size_t> votes{{first, 0}};
+    const std::string body = Json{{"key", wireKey("any")}, {"serializable", true}}.dump();
+    Signal majority;
+    const auto vote = [&](const HttpService::Ask& ask) {
+      const std::string cluster = clusterOf(ask(request("kv/range", body, token_)));
+      if (!cluster.empty() && 2 * ++votes[cluster] > endpoints_) majority.notifyAll();
+    };
+    race({[&] { majority.wait(); }, [&] { service_.askEach(vote); }});
+    const auto count = &decltype(votes)::value_type::second;
+    const auto best = std::ranges::max_element(votes, {}, count);
+    if (std::ranges::count(votes, best->second, count) > 1) {
+      fail(Fault::kUnavailable,
+           "the ledger's endpoints belong to different etcd clusters: has a member lost its disk?");
+    }
+    cluster_ = best->first;
+  }
+
   std::string wireKey(const std::string& key) const {
     checkKey(key);
     return toBase64(prefix_ + key);
   }
 
+  static HttpRequest request(const char* method, ByteView body, const std::string& token) {
+    HttpRequest made{"POST", fmt::format("/v3/{}", method), {"Content-Type: application/json"}, body};
+    if (!token.empty()) made.headers.push_back("Authorization: " + token);
+    return made;
+  }
+
   HttpResponse post(const char* method, const Json& arguments, const std::string& token) {
     const std::string body = arguments.dump(-1, ' ', false, Json::error_handler_t::replace);
-    HttpRequest request{"POST", fmt::format("/v3/{}", method), {"Content-Type: application/json"}, body};
-    if (!token.empty()) request.headers.push_back("Authorization: " + token);
-    return service_.send(request);
+    return service_.send(request(method, body, token));
   }
 
   template <typename Read>
   static auto interpret(const HttpResponse& response, const Read& read) {
-    if (response.status != 200) {
-      fail(isFull(response) ? Fault::kNoSpace : Fault::kFailed, "the etcd ledger refuses: {}", complaint(response));
-    }
+    if (response.status != 200) failRefused(response);
     try {
       const Json answer = Json::parse(response.body);
       if (answer.contains("header")) return read(answer);
     } catch (const Json::exception&) {  // NOLINT(bugprone-empty-catch): reported below
     }
-    fail(Fault::kFailed, "the ledger's server does not answer as etcd 3.4 or later does");
+    failNotEtcd();
   }
 
   template <typename Read>
   std::invoke_result_t<Read, const Json&> call(const char* method, const Json& arguments, const Read& read) {
+    HttpResponse response = postLoggedIn(method, arguments);
+    if (cluster_.empty() && !clusterOf(response).empty()) chooseCluster(clusterOf(response));
+    if (isForeign(response)) response = postLoggedIn(method, arguments);
+    return interpret(response, read);
+  }
+
+  HttpResponse postLoggedIn(const char* method, const Json& arguments) {
     const std::string token = token_;
     HttpResponse response = post(method, arguments, token);
-    if (wantsLogin(response)) {
-      logIn(token);
-      response = post(method, arguments, token_);
-    }
-    return interpret(response, read);
+    if (!wantsLogin(response)) return response;
+    logIn(token);
+    return post(method, arguments, token_);
   }
 
   // Checking a password is slow on purpose, so one fiber does it for all.
@@ -176,6 +271,9 @@ class EtcdLedger final : public Ledger {
   }
 
   std::string prefix_;
+  size_t endpoints_;
+  std::string cluster_;  // empty until the first answer
+  Budget choosing_{1};
   std::string token_;
   Budget login_{1};
   HttpService service_;

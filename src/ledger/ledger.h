@@ -36,6 +36,8 @@ class Ledger {
   virtual std::optional<Version> swap(const std::string& key, Version expected, ByteView bytes) = 0;
   // For keys that have served their purpose. No swap that expects one of their versions can follow.
   virtual void remove(const std::string& key) = 0;
+  // Throws Error(kNoSpace) if the ledger itself says that it takes no writes. It writes nothing.
+  virtual void requireRoom() {}
 };
 
 // A directory, or "etcd://HOST:PORT,..." ("etcds://" for TLS). `scope` keeps repositories apart on shared servers.

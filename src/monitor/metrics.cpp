@@ -101,7 +101,10 @@ std::vector<prometheus::MetricFamily> collectMetrics(const RepositoryAccess& acc
   attempt("store", "", [&] {
     for (const SnapshotInfo& info : repository.snapshots()) sources[info.source].push_back(info);
   });
-  attempt("ledger", "", [&] { describeRuns(gauges, {repository.store(), repository.ledger(), repository.sealer()}); });
+  attempt("ledger", "", [&] {
+    describeRuns(gauges, {repository.store(), repository.ledger(), repository.sealer()});
+    repository.ledger().requireRoom();
+  });
   for (const auto& [source, snapshots] : sources) {
     describeSource(gauges, snapshots);
     attempt("log", source, [&] { describeLogs(gauges, source, logLag(repository, access.id, snapshots.back())); });

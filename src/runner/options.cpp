@@ -3,14 +3,14 @@
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
-#include <boost/algorithm/string/classification.hpp>
-#include <boost/algorithm/string/split.hpp>
 #include <boost/lexical_cast/try_lexical_convert.hpp>
 #include <ctime>
 #include <filesystem>
 
 #include "base/fiber.h"
+#include "base/location.h"
 #include "base/process.h"
+#include "store/http/message.h"
 
 namespace sheaf {
 namespace {
@@ -20,12 +20,8 @@ constexpr size_t kWatchers = 2;
 
 // Whether another machine could use this ledger, and so join a run.
 bool isShared(const std::string& ledger) {
-  if (const size_t scheme = ledger.find("://"); scheme != std::string::npos) {
-    std::vector<std::string> endpoints;
-    boost::split(endpoints, ledger.substr(scheme + 3), boost::is_any_of(","));
-    return !std::ranges::all_of(endpoints, [](const std::string& endpoint) {
-      return endpoint.starts_with("127.") || endpoint.starts_with("localhost:") || endpoint.starts_with("[::1]");
-    });
+  if (const Location location = parseLocation(ledger); !location.isPath()) {
+    return !std::ranges::all_of(parseEndpoints(location.rest, "http://"), isLoopback);
   }
   struct statfs filesystem{};
   for (auto path = std::filesystem::absolute(ledger);

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/location.h"
 #include "engine/survey.h"
 #include "repository/run_folders.h"
 #include "runner/supervisor.h"
@@ -35,7 +36,7 @@ class Interruption {
 
 enum class Role : uint8_t { kDrives, kJoins };
 
-bool isDirectory(const std::string& location) { return !location.empty() && !location.starts_with("s3:"); }
+bool isDirectory(const std::string& location) { return !location.empty() && parseLocation(location).isPath(); }
 
 SiteAddress siteAddress(Caller& caller, const std::string& scratch) {
   return {caller.access(), scratch, isDirectory(scratch) ? scratch + "/ledger" : caller.access().ledger};
@@ -107,7 +108,7 @@ RunReport Runner::State::work(const Run& run, Role role) {
     if (last.failure) {
       report.failure = last.failure->message;
       const Fault fault = last.failure->fault;
-      if (fault != Fault::kNoSpace && fault != Fault::kUnavailable) report.exit = Exit::kFailed;
+      if (!isResumable(fault)) report.exit = Exit::kFailed;
     }
     report.run.counters = before;
     // The store may be why the run has stopped.

@@ -11,6 +11,11 @@ namespace sheaf {
 // A directory under the user's cache for this repository's runs, the same each time.
 std::string defaultScratch(Caller& caller);
 
+// Whether a command that met this fault is `incomplete`: repeating it is right, once the cause has been mended.
+inline bool isResumable(Fault fault) {
+  return fault == Fault::kNoSpace || fault == Fault::kUnavailable || fault == Fault::kExpired;
+}
+
 struct RunReport {
   Run run;            // closed if it finished; then `run.result` is the last stage's state
   Counters counters;  // the part of `run.counters` that this invocation added

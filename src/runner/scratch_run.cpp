@@ -1,7 +1,6 @@
 #include "runner/scratch_run.h"
 
-#include <filesystem>
-
+#include "base/location.h"
 #include "engine/local.h"
 #include "runner/programs.h"
 
@@ -81,11 +80,7 @@ bool isSmallRepository(Repository& repository) {
 }
 
 std::string absoluteLocation(const std::string& typed) {
-  if (typed.empty()) fail(Fault::kUsage, "a location may not be empty");
-  if (typed.find("://") != std::string::npos) return typed;
-  std::string path = std::filesystem::weakly_canonical(std::filesystem::absolute(typed));
-  if (path.size() > 1 && path.ends_with('/')) path.pop_back();
-  return path;
+  return parseLocation(typed, "a filesystem", {Location::kPath, Location::kSimfs}).canonical();
 }
 
 }  // namespace sheaf

@@ -2,7 +2,9 @@
 
 #include <filesystem>
 
+#include "base/location.h"
 #include "runner/programs.h"
+#include "store/s3/address.h"
 
 namespace sheaf {
 namespace {
@@ -11,11 +13,9 @@ namespace {
 // not count, as machines may list different ones.
 std::string scratchScope(const SiteAddress& address, Sealer& sealer) {
   std::string scope = address.access.id + "-scratch";
-  const std::string& place = address.scratch;
-  if (!place.starts_with("s3:")) return scope;
-  const size_t scheme = place.rfind("://");
-  const size_t slash = std::min(place.find('/', scheme == std::string::npos ? 0 : scheme + 3), place.size());
-  const std::string path = std::filesystem::path(place.substr(slash) + "/").lexically_normal();
+  const Location place = parseLocation(address.scratch);
+  if (place.isPath()) return scope;
+  const std::string path = std::filesystem::path(splitS3Location(place.rest).second + "/").lexically_normal();
   return scope + "-" + toHex(sealer.digest(path).substr(0, 8));
 }
 

@@ -1,9 +1,6 @@
 // An object is a file. It is written as a draft, synced, and linked to its key. The draft goes once
 // the key's folder is synced too, so a file with a second link may not be durable yet.
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include "base/fiber.h"
 #include "store/backends.h"
 #include "store/file_tree.h"
@@ -25,7 +22,8 @@ class Listing {
 
   // Empty at the end.
   std::vector<Store::Entry> nextBatch() {
-    if (start_) enter(*std::exchange(start_, std::nullopt));
+    if (start_) enter(*start_);
+    start_.reset();
     std::vector<Store::Entry> batch;
     while (!open_.empty() && batch.size() < kListBatch) {
       const char* name = open_.back().reader.next();
@@ -49,9 +47,8 @@ class Listing {
 
   void add(const char* name, std::string key, std::vector<Store::Entry>& batch) {
     struct stat status{};
-    if (fstatat(open_.back().reader.descriptor(), name, &status, 0) != 0) {
-      if (!isGone()) failSystem("cannot list " + tree_.absolute(key));
-    } else if (S_ISDIR(status.st_mode)) {
+    if (!open_.back().reader.status(name, status)) return;
+    if (S_ISDIR(status.st_mode)) {
       enter(key + '/');
     } else if (S_ISREG(status.st_mode)) {
       if (status.st_nlink > 1) unsynced_.insert(open_.back().folder);
@@ -134,7 +131,7 @@ class DirectoryStore final : public Store {
     bool placed = false;
     try {
       tree_.makeFolder(folder, again);
-      placed = place(tree_.absolute(draft), key) && tree_.syncFolder(folder);
+      placed = place(draft, key) && tree_.syncFolder(folder);
     } catch (const Error&) {
       tree_.removeFile(draft);
       throw;
@@ -145,12 +142,9 @@ class DirectoryStore final : public Store {
 
   // False if the draft or the folder has gone.
   bool place(const std::string& draft, const std::string& key) const {
-    const std::string path = tree_.absolute(key);
-    if (::link(draft.c_str(), path.c_str()) == 0) return true;
+    if (tree_.link(draft, key)) return true;
     // A put that is repeated. The earlier one may have ended before its sync.
-    if (errno == EEXIST && tree_.syncFolder(parentOf(key)) && ::rename(draft.c_str(), path.c_str()) == 0) return true;
-    if (!isGone()) failSystem("cannot write " + path);
-    return false;
+    return tree_.syncFolder(parentOf(key)) && tree_.rename(draft, key);
   }
 
   Bytes read(const std::string& key, uint64_t offset, uint64_t size) {

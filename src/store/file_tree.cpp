@@ -1,12 +1,12 @@
 #include "store/file_tree.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/fsuid.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <chrono>
 #include <cstring>
 #include <filesystem>
 #include <memory>
@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 // A repository holds other people's files, perhaps unencrypted.
 constexpr mode_t kFileMode = 0600;
 constexpr mode_t kFolderMode = 0700;
+constexpr mode_t kSharedFileMode = 0660;
+constexpr mode_t kSharedFolderMode = S_ISGID | 0770;
 
 // Large objects bypass the page cache (journal/directory-store.md). Small ones are soon read again.
 constexpr size_t kDirectFromBytes = 4 * kMiB;
@@ -28,12 +30,14 @@ constexpr size_t kDirectAlignment = 64 * kKiB;
 // A read up to this size trusts the caller's figure; a larger one first asks how long the file is.
 constexpr uint64_t kTrustedReadBytes = 4 * kMiB;
 constexpr size_t kMaxRememberedFolders = 4096;
-constexpr auto kDraftLifetime = std::chrono::minutes(10);
+constexpr time_t kDraftLifetimeSeconds = 600;
+// A folder of drafts holds only files.
+constexpr int kDraftLevels = 1;
 
 void writeAll(int file, ByteView bytes, const std::string& path) {
   while (!bytes.empty()) {
     const ssize_t written = ::write(file, bytes.data(), bytes.size());
-    if (written < 0 && errno != EINTR) failSystem("cannot write " + path);
+    if (written < 0 && errno != EINTR) failFile("cannot write " + path);
     bytes.remove_prefix(std::max<ssize_t>(written, 0));
   }
 }
@@ -44,8 +48,8 @@ ByteView writeDirectly(int file, ByteView bytes, const std::string& path) {
   // Not from the heap, where aligned buffers among the objects left more in gaps than in use.
   size_t mapped = 2 * kDirectWriteBytes;
   void* buffer = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (buffer == MAP_FAILED) failSystem("cannot write " + path);
-  const std::shared_ptr<void> mapping(buffer, [mapped](void* start) { munmap(start, mapped); });
+  if (buffer == MAP_FAILED) failFile("cannot write " + path);
+  const absl::Cleanup unmap = [buffer, mapped] { munmap(buffer, mapped); };
   std::align(kDirectWriteBytes, kDirectWriteBytes, buffer, mapped);
   // One huge page is one segment of a request to the disk, where small pages are 512.
   madvise(buffer, kDirectWriteBytes, MADV_HUGEPAGE);
@@ -54,48 +58,89 @@ ByteView writeDirectly(int file, ByteView bytes, const std::string& path) {
     std::memcpy(buffer, bytes.data(), size);
     const ssize_t written = ::write(file, buffer, size);
     // EINVAL: this filesystem wants another alignment.
-    if (written < 0 && errno != EINTR && errno != EINVAL) failSystem("cannot write " + path);
+    if (written < 0 && errno != EINTR && errno != EINVAL) failFile("cannot write " + path);
     bytes.remove_prefix(std::max<ssize_t>(written, 0));
     if (written != static_cast<ssize_t>(size)) break;
   }
-  if (fcntl(file, F_SETFL, 0) != 0) failSystem("cannot write " + path);
+  if (fcntl(file, F_SETFL, 0) != 0) failFile("cannot write " + path);
   return bytes;
 }
 
 bool syncPath(const std::string& path) {
-  const Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (folder && fsync(folder.get()) == 0) return true;
-  if (!isGone()) failSystem("cannot sync " + path);
-  return false;
+  for (int tries = 1;; ++tries) {
+    const Descriptor folder = openPath(path, O_RDONLY | O_DIRECTORY);
+    if (!folder) return false;
+    if (fsync(folder.get()) == 0) return true;
+    if ((errno != ESTALE && errno != ENOENT) || tries == kMaxStaleTries) failFile("cannot sync " + path);
+  }
 }
 
-// Calls `make(folder, name)`, which sets errno if it fails. Root does so as the folder's owner: what it
-// made in its own name would lock a user out of their repository, and a chown afterwards could be cut
-// short, or led astray by a link.
-template <typename Make>
-int makeAsOwner(const std::string& path, const Make& make) {
-  if (geteuid() != 0) return make(AT_FDCWD, path.c_str());
-  const size_t name = path.rfind('/') + 1;
-  const Descriptor folder(::open(path.substr(0, name).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-  struct stat status{};
-  if (!folder || fstat(folder.get(), &status) != 0) return -1;
-  if (status.st_uid == 0) return make(folder.get(), &path[name]);
-  // These change the calling thread alone.
-  const int group = setfsgid(status.st_gid);
-  setfsuid(status.st_uid);
-  const int result = make(folder.get(), &path[name]);
-  setfsuid(0);
-  setfsgid(group);
-  return result;
+// Makes a file or a folder, and opens it. Returns 0 or the error.
+//
+// Root does so as the folder's owner: what it made in its own name would lock a user out of their repository, and a
+// chown afterwards could be cut short. What another account makes does the same unless the folder is shared, so
+// that is undone and refused, except at the top, where a user may simply have been lent a directory.
+enum class Place : uint8_t { kTop, kInside };
+int create(const std::string& path, mode_t type, Place place, Descriptor& made) {
+  struct stat parent{};
+  const int code = callInFolder(path, [&](int folder, const char* name) {
+    if (fstat(folder, &parent) != 0) return -1;
+    // These change the calling thread alone.
+    const bool as_owner = geteuid() == 0 && parent.st_uid != 0;
+    const int group = as_owner ? setfsgid(parent.st_gid) : 0;
+    if (as_owner) setfsuid(parent.st_uid);
+    const absl::Cleanup back = [&] {
+      if (!as_owner) return;
+      setfsuid(0);
+      setfsgid(group);
+    };
+    if (type == S_IFDIR && mkdirat(folder, name, kFolderMode) != 0) return -1;
+    const int how = type == S_IFDIR ? O_RDONLY | O_DIRECTORY | O_NOFOLLOW : O_WRONLY | O_CREAT | O_EXCL;
+    const int opened = openat(folder, name, how | O_CLOEXEC, kFileMode);
+    if (opened >= 0) made = Descriptor(opened);
+    if (opened < 0 || (parent.st_mode & kSharedFolderMode) != kSharedFolderMode) return opened;
+    return fchmod(opened, type == S_IFDIR ? kSharedFolderMode : kSharedFileMode);
+  });
+  const bool may_lock_out = code == 0 && place == Place::kInside && geteuid() != 0 && parent.st_uid != 0 &&
+                            parent.st_uid != geteuid() && (parent.st_mode & kSharedFolderMode) != kSharedFolderMode;
+  // Some filesystems show one owner for everything.
+  if (struct stat own{}; may_lock_out && fstat(made.get(), &own) == 0 && own.st_uid != parent.st_uid) {
+    std::remove(path.c_str());
+    fail(Fault::kFailed,
+         "{} belongs to user {}, who could not read what this account writes there. To share a repository with its "
+         "group: chmod -R g+rwX REPOSITORY; find REPOSITORY -type d -exec chmod g+s {{}} +",
+         parentOf(path), parent.st_uid);
+  }
+  return code;
 }
 
-// Makes the root and whatever is missing above it. Folders that were there are not ours to sync.
-void makeRoot(const fs::path& path, int given_levels) {
-  if (::access(path.c_str(), F_OK) == 0) return;
-  if (errno == ENOENT && path.has_relative_path()) makeRoot(path.parent_path(), given_levels - 1);
-  const bool made = given_levels > 0 ? makeOneFolder(path) : ::mkdir(path.c_str(), kFolderMode) == 0;
-  if (!made && errno != EEXIST) failSystem("cannot make " + path.string());
-  syncPath(path.parent_path());
+// For link(2) and rename(2).
+bool placeAt(const std::string& from, const std::string& to,
+             const std::function<int(int, const char*, int, const char*)>& call) {
+  const int code = callInFolder(from, [&](int from_folder, const char* from_name) {
+    errno = callInFolder(to, [&](int folder, const char* name) { return call(from_folder, from_name, folder, name); });
+    return errno == 0 ? 0 : -1;
+  });
+  if (code != 0 && code != ENOENT && code != EEXIST && code != ENOTEMPTY) failFile("cannot write " + to, code);
+  return code == 0;
+}
+
+// Returns 0 or the error.
+int readAll(int file, uint64_t offset, uint64_t size, Bytes& bytes) {
+  if (size > kTrustedReadBytes || offset > INT64_MAX - kTrustedReadBytes) {
+    struct stat status{};
+    if (fstat(file, &status) != 0) return errno;
+    const auto length = static_cast<uint64_t>(status.st_size);
+    size = std::min(size, length - std::min(length, offset));
+  }
+  bytes.resize(size);
+  for (size_t filled = 0; filled < bytes.size();) {
+    const ssize_t got = pread(file, bytes.data() + filled, size - filled, static_cast<off_t>(offset + filled));
+    if (got < 0 && errno != EINTR) return errno;
+    if (got == 0) bytes.resize(filled);
+    filled += std::max<ssize_t>(got, 0);
+  }
+  return 0;
 }
 
 }  // namespace
@@ -105,23 +150,39 @@ std::string parentOf(const std::string& path) {
   return slash == std::string::npos ? std::string() : path.substr(0, slash);
 }
 
-bool makeOneFolder(const std::string& path) {
-  return makeAsOwner(path, [](int folder, const char* name) { return mkdirat(folder, name, kFolderMode); }) == 0;
-}
+FolderReader::FolderReader(std::string path) : path_(std::move(path)) { open(); }
 
-FolderReader::FolderReader(std::string path) : path_(std::move(path)), folder_(opendir(path_.c_str()), closedir) {
-  if (!folder_ && !isGone()) failSystem("cannot list " + path_);
+void FolderReader::open() {
+  Descriptor folder = openPath(path_, O_RDONLY | O_DIRECTORY);
+  folder_.reset(folder ? fdopendir(folder.get()) : nullptr);
+  if (folder && !folder_) failFile("cannot list " + path_);
+  folder.release();
 }
 
 const char* FolderReader::next() {
-  while (folder_) {
+  for (int tries = 1; folder_;) {
     errno = 0;
     const dirent* entry = readdir(folder_.get());
-    if (entry == nullptr && errno != 0 && !isGone()) failSystem("cannot list " + path_);
-    if (entry == nullptr) break;
-    if (const std::string_view name = entry->d_name; name != "." && name != "..") return entry->d_name;
+    if (entry != nullptr) {
+      position_ = telldir(folder_.get());
+      if (const std::string_view name = entry->d_name; name != "." && name != "..") return entry->d_name;
+      continue;
+    }
+    if (errno == 0) break;
+    if (errno != ESTALE || tries++ == kMaxStaleTries) failFile("cannot list " + path_);
+    // It is the same folder, and the listing goes on; or it was empty and has been removed, and nothing was missed.
+    open();
+    if (folder_) seekdir(folder_.get(), position_);
   }
   return nullptr;
+}
+
+bool FolderReader::status(const char* name, struct stat& status) const {
+  if (fstatat(dirfd(folder_.get()), name, &status, AT_SYMLINK_NOFOLLOW) == 0 && !S_ISLNK(status.st_mode)) return true;
+  const std::string path = path_ + '/' + name;
+  const Descriptor found = openPath(path, O_PATH);
+  if (!found || fstat(found.get(), &status) == 0) return static_cast<bool>(found);
+  failFile("cannot list " + path);
 }
 
 FileTree::FileTree(const std::string& root, int given_levels) : given_levels_(given_levels) {
@@ -132,16 +193,15 @@ FileTree::FileTree(const std::string& root, int given_levels) : given_levels_(gi
 
 bool FileTree::writeFile(const std::string& path, ByteView bytes) const {
   const std::string name = absolute(path);
-  const Descriptor file(makeAsOwner(name, [](int folder, const char* last) {
-    return openat(folder, last, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kFileMode);
-  }));
-  if (!file && isGone()) return false;
-  if (!file) failSystem("cannot create " + name);
+  Descriptor file;
+  const int code = create(name, S_IFREG, Place::kInside, file);
+  if (code == ENOENT) return false;
+  if (code != 0) failFile("cannot create " + name, code);
   try {
     writeAll(file.get(), writeDirectly(file.get(), bytes, name), name);
-    if (fsync(file.get()) != 0) failSystem("cannot write " + name);
+    if (fsync(file.get()) != 0) failFile("cannot write " + name);
   } catch (const Error&) {
-    ::unlink(name.c_str());
+    callInFolder(name, [](int folder, const char* last) { return unlinkat(folder, last, 0); });
     throw;
   }
   return true;
@@ -149,31 +209,48 @@ bool FileTree::writeFile(const std::string& path, ByteView bytes) const {
 
 std::optional<Bytes> FileTree::readFile(const std::string& path, uint64_t offset, uint64_t size) const {
   const std::string name = absolute(path);
-  const Descriptor file(::open(name.c_str(), O_RDONLY | O_CLOEXEC));
-  const auto failed = [&name] {
-    if (!isGone()) failSystem("cannot read " + name);
-    return std::nullopt;
-  };
-  if (!file) return failed();
-  if (size > kTrustedReadBytes || offset > INT64_MAX - kTrustedReadBytes) {
-    struct stat status{};
-    if (fstat(file.get(), &status) != 0) return failed();
-    const auto length = static_cast<uint64_t>(status.st_size);
-    size = std::min(size, length - std::min(length, offset));
+  for (int tries = 1;; ++tries) {
+    // Somebody may have put a pipe there.
+    const Descriptor file = openPath(name, O_RDONLY | O_NONBLOCK);
+    if (!file) return std::nullopt;
+    Bytes bytes;
+    const int code = readAll(file.get(), offset, size, bytes);
+    if (code == 0) return bytes;
+    if ((code != ESTALE && code != ENOENT) || tries == kMaxStaleTries) failFile("cannot read " + name, code);
   }
-  Bytes bytes(size, '\0');
-  for (size_t filled = 0; filled < bytes.size();) {
-    const ssize_t got = pread(file.get(), bytes.data() + filled, size - filled, static_cast<off_t>(offset + filled));
-    if (got < 0 && errno != EINTR) return failed();
-    if (got == 0) bytes.resize(filled);
-    filled += std::max<ssize_t>(got, 0);
-  }
-  return bytes;
 }
 
 void FileTree::removeFile(const std::string& path) const {
-  const std::string name = absolute(path);
-  if (::unlink(name.c_str()) != 0 && !isGone()) failSystem("cannot remove " + name);
+  const int code = callInFolder(absolute(path), [](int folder, const char* name) { return unlinkat(folder, name, 0); });
+  if (code != 0 && code != ENOENT) failFile("cannot remove " + absolute(path), code);
+}
+
+bool FileTree::link(const std::string& from, const std::string& to) const {
+  return placeAt(absolute(from), absolute(to), [](int old_folder, const char* old_name, int folder, const char* name) {
+    return linkat(old_folder, old_name, folder, name, 0);
+  });
+}
+
+bool FileTree::rename(const std::string& from, const std::string& to) const {
+  return placeAt(absolute(from), absolute(to), renameat);
+}
+
+bool FileTree::makeOneFolder(const std::string& path) const {
+  Descriptor made;
+  const int code = create(absolute(path), S_IFDIR, parentOf(path).empty() ? Place::kTop : Place::kInside, made);
+  if (code != 0 && code != EEXIST && code != ENOENT) failFile("cannot make " + absolute(path), code);
+  return code != ENOENT;
+}
+
+// Also makes whatever is missing above it. Folders that were there are not ours to sync.
+void FileTree::makeRoot(const std::string& path, int given_levels) const {
+  if (path.empty() || openPath(path, O_PATH)) return;
+  makeRoot(parentOf(path), given_levels - 1);
+  Descriptor made;
+  const auto makeOwn = [](int folder, const char* name) { return mkdirat(folder, name, kFolderMode); };
+  const int code = given_levels > 0 ? create(path, S_IFDIR, Place::kTop, made) : callInFolder(path, makeOwn);
+  if (code != 0 && code != EEXIST) failFile("cannot make " + path, code);
+  syncPath(parentOf(path) + '/');
 }
 
 void FileTree::makeFolder(const std::string& path, bool may_be_gone) {
@@ -182,11 +259,7 @@ void FileTree::makeFolder(const std::string& path, bool may_be_gone) {
     makeRoot(root_, given_levels_);
   } else {
     makeFolder(parentOf(path), may_be_gone);
-    const std::string name = absolute(path);
-    if (!makeOneFolder(name) && errno != EEXIST) {
-      if (isGone()) return;  // The caller's next step fails too, and it asks again.
-      failSystem("cannot make " + name);
-    }
+    if (!makeOneFolder(path)) return;  // The caller's next step fails too, and it asks again.
     // Also if it was there: whoever made it may not have synced it yet.
     if (!path.starts_with(kDrafts)) syncFolder(parentOf(path));
   }
@@ -197,23 +270,36 @@ void FileTree::makeFolder(const std::string& path, bool may_be_gone) {
 
 bool FileTree::syncFolder(const std::string& path) const { return syncPath(absolute(path)); }
 
+bool FileTree::removeFolder(const std::string& path) const {
+  return callInFolder(absolute(path),
+                      [](int folder, const char* name) { return unlinkat(folder, name, AT_REMOVEDIR); }) == 0;
+}
+
 void FileTree::trimFolders(std::string path) const {
-  while (!path.empty() && ::rmdir(absolute(path).c_str()) == 0) path = parentOf(path);
+  while (!path.empty() && removeFolder(path)) path = parentOf(path);
+}
+
+// Follows no link, and leaves what it cannot remove.
+void FileTree::removeTree(const std::string& path, int levels) const {
+  const int code = callInFolder(absolute(path), [](int folder, const char* name) { return unlinkat(folder, name, 0); });
+  if (code != EISDIR || levels == 0) return;
+  FolderReader reader(absolute(path));
+  while (const char* name = reader.next()) removeTree(path + '/' + name, levels - 1);
+  removeFolder(path);
 }
 
 void FileTree::sweepDrafts(const std::string& token) {
   if (swept_.exchange(true)) return;
-  const fs::path drafts = absolute(kDrafts);
-  const fs::path doomed = drafts / ("swept-" + token);
-  FolderReader reader(drafts);
+  const std::string doomed = fmt::format("{}/swept-{}", kDrafts, token);
+  FolderReader reader(absolute(kDrafts));
   while (const char* name = reader.next()) {
-    // Others sweep too, and a draft that stays only takes space.
-    std::error_code error;
-    const auto written = fs::last_write_time(drafts / name, error);
-    if (error || fs::file_time_type::clock::now() - written < kDraftLifetime) continue;
-    // Renamed first, so that its writer can't commit a folder that is half removed.
-    fs::rename(drafts / name, doomed, error);
-    fs::remove_all(doomed, error);
+    try {
+      struct stat status{};
+      if (!reader.status(name, status) || time(nullptr) - status.st_mtime < kDraftLifetimeSeconds) continue;
+      // Renamed first, so that its writer can't commit a folder that is half removed.
+      if (rename(fmt::format("{}/{}", kDrafts, name), doomed)) removeTree(doomed, kDraftLevels);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a draft that stays only takes space
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 // blocks, so it belongs inside offload(), and any number of threads may call at once.
 
 #include <dirent.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <memory>
@@ -14,19 +15,12 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/descriptor.h"
-#include "base/error.h"
+#include "store/paths.h"
 
 namespace sheaf {
 
-// Whether errno means that the path names nothing, or no longer does.
-inline bool isGone(int code = errno) { return code == ENOENT || code == ESTALE; }
-
 // Up to the last '/', which is left out; empty if there is none.
 std::string parentOf(const std::string& path);
-
-// One mkdir(2), with FileTree's mode and owner. False leaves errno set.
-bool makeOneFolder(const std::string& path);
 
 class FolderReader {
  public:
@@ -34,17 +28,22 @@ class FolderReader {
   explicit FolderReader(std::string path);
 
   bool exists() const { return folder_ != nullptr; }
-  int descriptor() const { return dirfd(folder_.get()); }
   // Null at the end. It leaves out "." and "..".
   const char* next();
+  // Of what a name that next() gave leads to. False if it has gone.
+  bool status(const char* name, struct stat& status) const;
 
  private:
+  void open();
+
   std::string path_;
-  std::unique_ptr<DIR, int (*)(DIR*)> folder_;
+  std::unique_ptr<DIR, int (*)(DIR*)> folder_{nullptr, closedir};
+  long position_ = 0;  // after the last name
 };
 
 // Paths are relative to the root, which is made when the first file is. What the superuser makes
-// belongs to the owner of the folder that it is made in.
+// belongs to the owner of the folder that it is made in. Files are private, but in a folder that is shared with its
+// group: one that has the set-group-ID bit and gives the group all rights. See store/paths.h for what "missing" means.
 class FileTree {
  public:
   // Holds what is not yet, or no longer, under its real name. Whatever a crash leaves there is
@@ -63,11 +62,19 @@ class FileTree {
   // A missing file is no error.
   void removeFile(const std::string& path) const;
 
+  // These return false if `to` is taken, or if `from` or the folder of `to` is missing. A rename replaces a file.
+  bool link(const std::string& from, const std::string& to) const;
+  bool rename(const std::string& from, const std::string& to) const;
+
+  // One mkdir(2), not synced. False if the folder above it is missing.
+  bool makeOneFolder(const std::string& path) const;
   // Makes the folder and those above it, durably. It remembers having done so, and asks the
   // filesystem only if told that the folder may have gone since.
   void makeFolder(const std::string& path, bool may_be_gone);
   // False if it is missing.
   bool syncFolder(const std::string& path) const;
+  // False if it is not empty, or missing.
+  bool removeFolder(const std::string& path) const;
   // Removes the folder and those above it for as long as they are empty. The root stays.
   void trimFolders(std::string path) const;
 
@@ -75,6 +82,9 @@ class FileTree {
   void sweepDrafts(const std::string& token);
 
  private:
+  void makeRoot(const std::string& path, int given_levels) const;
+  void removeTree(const std::string& path, int levels) const;
+
   std::string root_;
   int given_levels_;
   std::atomic<bool> swept_ = false;

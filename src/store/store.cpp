@@ -1,5 +1,7 @@
 #include "base/error.h"
 #include "base/fiber.h"
+#include "base/location.h"
+#include "base/retry.h"
 #include "store/backends.h"
 
 namespace sheaf {
@@ -34,11 +36,13 @@ void Store::warn(const std::string& message) {
   listener_ ? listener_(message) : fmt::print(stderr, "sheaf: {}\n", message);
 }
 
+void discard(Store& store, const std::vector<std::string>& keys) {
+  tolerate(Fault::kDenied, [&] { store.remove(keys); });
+}
+
 std::unique_ptr<Store> openStore(const std::string& location) {
-  if (location.starts_with("s3://")) fail(Fault::kUsage, "an S3 location names its server: write s3:URL/BUCKET/PREFIX");
-  if (location.starts_with("s3:")) return makeS3Store(std::string_view(location).substr(3));
-  if (location.find("://") != std::string::npos) fail(Fault::kUsage, "a store is a directory or s3:URL/BUCKET/PREFIX");
-  return makeDirectoryStore(location);
+  const Location parsed = parseLocation(location, "a store", {Location::kPath, Location::kS3});
+  return parsed.isPath() ? makeDirectoryStore(location) : makeS3Store(parsed.rest);
 }
 
 void failMissingObject(const std::string& key) { fail(Fault::kNotFound, "object {} is missing from the store", key); }

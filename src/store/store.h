@@ -51,6 +51,13 @@ class Store {
   virtual Duration listingLag() const { return {}; }
   // Missing keys are no error.
   virtual void remove(const std::vector<std::string>& keys) = 0;
+  // Removes the object with all the old versions that the store keeps of it. False if one may be left.
+  virtual bool purge(const std::string& key) {
+    remove({key});
+    return true;
+  }
+  // Whether what remove() removes still takes space, as in a versioned bucket. False if the store does not tell.
+  virtual bool keepsVersions() { return false; }
   // The bytes that are as cheap to read along as a second request would be.
   virtual size_t requestCostBytes() const = 0;
 
@@ -70,6 +77,9 @@ class Store {
   RepeatFilter warnings_;
   Instant believed_until_;
 };
+
+// remove(), of what only takes space. Credentials that may not delete leave it for a prune.
+void discard(Store& store, const std::vector<std::string>& keys);
 
 // A directory, or "s3:URL/bucket/prefix". It touches nothing until it is used.
 std::unique_ptr<Store> openStore(const std::string& location);

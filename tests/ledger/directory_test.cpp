@@ -1,4 +1,6 @@
-#include <fcntl.h>
+#include <dlfcn.h>
+#include <dirent.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "base/driver.h"
@@ -12,9 +14,19 @@ thread_local std::function<void()> while_paused;
 
 }  // namespace
 
-extern "C" int link(const char* from, const char* to) noexcept {
+extern "C" int linkat(int from_folder, const char* from, int folder, const char* to, int flags) noexcept {
   if (while_paused) std::exchange(while_paused, nullptr)();
-  return linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
+  return static_cast<int>(syscall(SYS_linkat, from_folder, from, folder, to, flags));
+}
+
+// So many of the next calls meet a stale handle.
+thread_local int stale_listings = 0;
+
+extern "C" dirent* readdir(DIR* folder) {
+  if (stale_listings == 0) return reinterpret_cast<dirent* (*)(DIR*)>(dlsym(RTLD_NEXT, "readdir"))(folder);
+  --stale_listings;
+  errno = ESTALE;
+  return nullptr;
 }
 
 namespace sheaf {
@@ -56,6 +68,31 @@ TEST_F(DirectoryLedger, APausedWriterCannotReachAKeyThatWasMadeAgain) {
     while_paused = [&] { advance(3); };
     EXPECT_FALSE(ledger_->swap("a/b", Ledger::kAbsent, "stale"));
     EXPECT_NE(ledger_->get("a/b").bytes, "stale");
+  });
+}
+
+TEST_F(DirectoryLedger, AStaleHandleIsNoAbsence) {
+  run([&] {
+    advance(1);
+    stale_listings = 2;
+    EXPECT_EQ(ledger_->list("a/").size(), 1);
+    EXPECT_EQ(stale_listings, 0);
+    stale_listings = 100;
+    EXPECT_EQ(faultOf([&] { ledger_->list("a/"); }), Fault::kUnavailable);
+    EXPECT_EQ(faultOf([&] { ledger_->get("a/b"); }), Fault::kUnavailable);
+    stale_listings = 0;
+  });
+}
+
+TEST_F(DirectoryLedger, AKeyThatLostItsFileIsPresentAndCanBeReplaced) {
+  run([&] {
+    advance(2);
+    ASSERT_TRUE(std::filesystem::remove(fmt::format("{}/a/b@/{}", scratch_.path, ledger_->get("a/b").version)));
+    const Ledger::Value lost = ledger_->list("a/").at("a/b");
+    EXPECT_EQ(lost.bytes, "");
+    EXPECT_TRUE(ledger_->swap("a/b", lost.version, "mended"));
+    EXPECT_FALSE(ledger_->swap("a/b", lost.version, "late"));
+    EXPECT_EQ(ledger_->get("a/b").bytes, "mended");
   });
 }
 

@@ -58,6 +58,14 @@ TEST_P(StoreContract, BearsARepeatedPut) {
   });
 }
 
+TEST_P(StoreContract, PurgesOneObject) {
+  runFibers([&] {
+    for (const char* key : {"a", "a", "ab"}) store_->put(key, "same");
+    EXPECT_TRUE(store_->purge("a"));
+    EXPECT_EQ(listed(""), (Sizes{{"ab", 4}}));
+  });
+}
+
 TEST_P(StoreContract, CallsAShortObjectDamaged) {
   runFibers([&] {
     store_->put("a", "0123456789");

@@ -1,14 +1,17 @@
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <cstdarg>
 #include <fstream>
 #include <set>
 
 #include "base/driver.h"
 #include "store/fixtures.h"
 #include "store/store.h"
+#include "store/paths.h"
 
 namespace {
 
@@ -21,6 +24,23 @@ extern "C" int fsync(int file) {
   struct stat status{};
   if (fstat(file, &status) == 0) synced.insert(status.st_ino);
   return static_cast<int>(syscall(SYS_fsync, file));
+}
+
+// As NFS does, this denies the name `absent` until a folder that holds it is opened for reading.
+thread_local std::string absent;
+
+extern "C" int openat(int folder, const char* name, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const mode_t mode = va_arg(rest, mode_t);
+  va_end(rest);
+  errno = ENOENT;
+  if (name == absent) return -1;
+  const auto opened = static_cast<int>(syscall(SYS_openat, folder, name, flags, mode));
+  if (opened >= 0 && !absent.empty() && (flags & O_PATH) == 0 && faccessat(opened, absent.c_str(), F_OK, 0) == 0) {
+    absent.clear();
+  }
+  return opened;
 }
 
 namespace sheaf {
@@ -122,6 +142,40 @@ TEST(DirectoryStore, EachWriterHasAFolderOfDraftsAndOutlivesItsSweeping) {
     EXPECT_TRUE(fs::is_empty(scratch.path + "/~drafts"));
     first->put("d", "y");
     EXPECT_EQ(first->get("d"), "y");
+  });
+}
+
+TEST(Paths, AbsenceIsBelievedOnlyOfAFolderThatWasJustOpened) {
+  const ScratchPath scratch;
+  fs::create_directories(scratch.path + "/hidden");
+  absent = "hidden";
+  int calls = 0;
+  const auto open = [&](int folder, const char* name) {
+    ++calls;
+    return Descriptor(openat(folder, name, O_PATH)) ? 0 : -1;
+  };
+  EXPECT_EQ(callInFolder(scratch.path + "/hidden", open), 0);
+  EXPECT_EQ(calls, 2);
+  EXPECT_EQ(callInFolder(scratch.path + "/missing", open), ENOENT);
+}
+
+TEST(DirectoryStore, RootFollowsOnlyItsOwnLinks) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root";
+  const ScratchPath scratch;
+  runFibers([&] {
+    openStore(scratch.path + "/elsewhere")->put("x", "precious");
+    const auto store = openStore(scratch.path + "/store");
+    store->put("first", "x");
+    const std::string link = scratch.path + "/store/packs";
+    fs::create_symlink("../elsewhere", link);
+    EXPECT_EQ(store->get("packs/x"), "precious");
+    ASSERT_EQ(lchown(link.c_str(), 4321, 4321), 0);
+    EXPECT_EQ(faultOf([&] { store->get("packs/x"); }), Fault::kFailed);
+    EXPECT_EQ(faultOf([&] { store->list("", [](const Store::Entry&) {}); }), Fault::kFailed);
+    EXPECT_EQ(faultOf([&] { store->put("packs/y", "y"); }), Fault::kFailed);
+    EXPECT_EQ(faultOf([&] { store->remove({"packs/x"}); }), Fault::kFailed);
+    EXPECT_EQ(faultOf([&] { openStore(link)->remove({"x"}); }), Fault::kFailed);
+    EXPECT_TRUE(fs::exists(scratch.path + "/elsewhere/x") && !fs::exists(scratch.path + "/elsewhere/y"));
   });
 }
 

@@ -5,10 +5,12 @@ import itertools
 import os
 import shutil
 import signal
+import tempfile
+from pathlib import Path
 
 import pytest
 
-from programs import Sheaf, Simfs, run
+from programs import Background, Sheaf, Simfs, run, wait_until
 from servers import Etcd, Minio
 
 CLONE_NEWNS = 0x20000
@@ -72,6 +74,27 @@ def repo(sheaf):
 def simfs_up(owned):
     """simfs_up("--files", 1000, ...) starts a cluster."""
     return lambda *options: owned(Simfs, *options)
+
+
+@pytest.fixture
+def open_folder():
+    """A folder that other accounts can reach, as they cannot reach tmp_path."""
+    with tempfile.TemporaryDirectory() as name:
+        os.chmod(name, 0o755)
+        yield Path(name)
+
+
+@pytest.fixture
+def private_network(tmp_path):
+    """A command under which others run with loopback alone, and with mounts and a host name of their own."""
+    if os.geteuid() != 0:
+        pytest.skip("needs root")
+    holder = Background(["unshare", "-mnu", "sh", "-ec", "ip link set lo up; echo up; exec sleep 1h"], tmp_path / "net")
+    try:
+        wait_until(holder.out.read_text, "the namespaces")
+        yield ["nsenter", "-mnu", "-t", holder.process.pid]
+    finally:
+        holder.kill()
 
 
 @pytest.fixture

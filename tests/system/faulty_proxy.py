@@ -12,8 +12,10 @@ from pathlib import Path
 from typing import Callable
 
 # Given a request's number and method: None passes it on. "lose" and "cut" pass it on too, and then
-# send none or half of the answer. A status and an S3 error code answer in the server's place.
+# send none or half of the answer. A status and an S3 error code answer in the server's place,
+# and so does "page", with a web page and status 200.
 Spoil = Callable[[int, str], str | tuple[int, str] | None]
+Headers = dict[str, str]  # by their names in lower case
 
 
 class FaultyProxy(ThreadingHTTPServer):
@@ -28,6 +30,11 @@ class FaultyProxy(ThreadingHTTPServer):
         self.hidden: list[str] = []
         # Requests wait for as long as their paths hold any of these.
         self.held: list[str] = []
+        self.ever_held = 0
+        # May change the status and the headers of the server's answers.
+        self.rewrite: Callable[[int, Headers], tuple[int, Headers]] = lambda status, headers: (status, headers)
+        # The method, the path and the headers of each request.
+        self.requests: list[tuple[str, str, Headers]] = []
         self.numbers = itertools.count()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -48,27 +55,71 @@ class Handler(BaseHTTPRequestHandler):
 
     def relay(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.ever_held += any(part in self.path for part in self.server.held)
         while any(part in self.path for part in self.server.held):
             time.sleep(0.05)
+        self.server.requests.append((self.command, self.path, {k.lower(): v for k, v in self.headers.items()}))
         fault = self.server.spoil(next(self.server.numbers), self.command)
-        if isinstance(fault, tuple):
+        headers: Headers = {}
+        if fault == "page":
+            status, answer = 200, b"<html>Sorry, that is not allowed.</html>"
+        elif isinstance(fault, tuple):
             status, answer = fault[0], f"<Error><Code>{fault[1]}</Code><Message>planted</Message></Error>".encode()
         else:
             upstream = http.client.HTTPConnection(self.server.upstream)
             upstream.request(self.command, self.path, body, dict(self.headers))
             response = upstream.getresponse()
             status, answer = response.status, response.read()
+            status, headers = self.server.rewrite(status, {
+                name.lower(): value for name, value in response.getheaders()
+                if name.lower().startswith(("etag", "content-range", "x-amz-"))})
             upstream.close()
             for part in self.server.hidden if "list-type=2" in self.path else []:
                 answer = re.sub(f"<Contents><Key>[^<]*{re.escape(part)}.*?</Contents>".encode(), b"", answer)
         if fault != "lose":
             self.send_response(status)
+            for header in headers.items():
+                self.send_header(*header)
             self.send_header("Content-Length", str(len(answer)))
             self.end_headers()
             self.wfile.write(answer[:len(answer) // 2] if fault == "cut" else answer)
         self.close_connection = fault in ("lose", "cut")
 
     do_GET = do_PUT = do_POST = relay
+
+    def log_message(self, format: str, *arguments: object) -> None:
+        pass
+
+
+class ScriptedServer(ThreadingHTTPServer):
+    """Answers each request with what `answer` makes of its method, its path and its headers."""
+
+    def __init__(self, folder: Path, answer: Callable[[str, str, Headers], tuple[int, str]]) -> None:
+        super().__init__(("127.0.0.1", 0), ScriptedHandler)
+        self.address = f"127.0.0.1:{self.server_port}"
+        self.answer = answer
+        self.paths: list[str] = []
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def stop(self) -> None:
+        self.shutdown()
+        self.server_close()
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    server: ScriptedServer
+
+    def reply(self) -> None:
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.paths.append(self.path)
+        status, text = self.server.answer(self.command, self.path, {k.lower(): v for k, v in self.headers.items()})
+        with contextlib.suppress(ConnectionError):
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(text.encode())))
+            self.end_headers()
+            self.wfile.write(text.encode())
+
+    do_GET = do_PUT = do_POST = reply
 
     def log_message(self, format: str, *arguments: object) -> None:
         pass

@@ -44,6 +44,7 @@ def environment(extra: Environment | None = None) -> dict[str, str]:
         for name, value in os.environ.items()
         if not name.startswith(("SHEAF_", "AWS_")) and not name.lower().endswith("_proxy")
     }
+    ours |= {"AWS_CONFIG_FILE": os.devnull, "AWS_SHARED_CREDENTIALS_FILE": os.devnull}
     return {name: value for name, value in {**ours, **(extra or {})}.items() if value is not None}
 
 

@@ -1,5 +1,6 @@
 """Real MinIO and etcd servers for tests."""
 
+import json
 import random
 import socket
 from pathlib import Path
@@ -58,7 +59,8 @@ class Minio(Server):
 
     USER, SECRET = "sheaf-test", "sheaf-test-secret"
 
-    def __init__(self, folder: Path, host: str = "127.0.0.1", tls: bool = False, prefix: Sequence[object] = ()) -> None:
+    def __init__(self, folder: Path, host: str = "127.0.0.1", tls: bool = False, prefix: Sequence[object] = (),
+                 extra: Environment | None = None) -> None:
         self.address = f"{host}:{free_port()}"
         self.url = f"{'https' if tls else 'http'}://{self.address}"
         self.env = {"AWS_ACCESS_KEY_ID": self.USER, "AWS_SECRET_ACCESS_KEY": self.SECRET}
@@ -69,7 +71,7 @@ class Minio(Server):
                    folder / "data"]
         settings = {"MINIO_ROOT_USER": self.USER, "MINIO_ROOT_PASSWORD": self.SECRET, "MINIO_UPDATE": "off",
                     "MINIO_BROWSER": "off", "MINIO_CI_CD": "on", "HOME": str(folder)}
-        super().__init__(folder, command, settings, prefix)
+        super().__init__(folder, command, {**settings, **(extra or {})}, prefix)
         self.wait_ready()
 
     def wait_ready(self) -> None:
@@ -77,6 +79,33 @@ class Minio(Server):
 
     def location(self, prefix: str = "repo") -> str:
         return f"s3:{self.url}/sheaf/{prefix}"
+
+
+class SeaweedFs(Server):
+    """A second S3 server, with all of its parts in one process. It has no bucket yet. `env` is what a client needs."""
+
+    def __init__(self, folder: Path) -> None:
+        self.env = {"AWS_ACCESS_KEY_ID": Minio.USER, "AWS_SECRET_ACCESS_KEY": Minio.SECRET}
+        (folder / "data").mkdir(parents=True)
+        keys = [{"accessKey": Minio.USER, "secretKey": Minio.SECRET}]
+        (folder / "s3.json").write_text(json.dumps({"identities": [
+            {"name": "test", "credentials": keys, "actions": ["Admin", "Read", "Write", "List"]}]}))
+        ports = {f"-{part}.port{kind}": free_port() for part in ("master", "volume", "filer", "s3")
+                 for kind in ("", ".grpc")}
+        self.url = f"http://127.0.0.1:{ports['-s3.port']}"
+        command = ["weed", "server", "-s3", f"-dir={folder / 'data'}", f"-s3.config={folder / 's3.json'}",
+                   "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0",
+                   "-master.volumeSizeLimitMB=256", "-volume.max=30", "-volume.minFreeSpace=10MiB",
+                   *(f"{option}={port}" for option, port in ports.items())]
+        super().__init__(folder, command, {"HOME": str(folder), "TMPDIR": str(folder)}, ())
+        self._sockets = [Path(f"/tmp/seaweedfs-{part}-{port}.sock") for port in ports.values()
+                         for part in ("filer", "s3", "master-grpc", "volume-grpc", "filer-grpc", "s3-grpc")]
+        self.wait_for_answer(f"{self.url}/healthz")
+
+    def stop(self) -> None:
+        super().stop()
+        for path in self._sockets:
+            path.unlink(missing_ok=True)
 
 
 class Etcd:

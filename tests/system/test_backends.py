@@ -1,4 +1,4 @@
-"""The C++ contract tests of stores and ledgers, on real MinIO and etcd, well and unwell."""
+"""The C++ contract tests of stores and ledgers, on real MinIO, SeaweedFS and etcd, well and unwell."""
 
 import itertools
 import json
@@ -7,9 +7,10 @@ import time
 
 import pytest
 
+from conftest import require
 from faulty_proxy import FaultyProxy, SilentServer
 from programs import BIN, Sheaf, run
-from servers import Etcd, Minio, free_port
+from servers import Etcd, Minio, SeaweedFs, free_port
 from trees import write
 
 pytestmark = pytest.mark.sanitized
@@ -30,6 +31,12 @@ def test_store_with_an_odd_prefix_and_a_new_bucket(minio):
     contract("store", f"s3:{minio.url}/new-bucket/Odd prefix+&<é>%41/", minio.env)
 
 
+def test_store_on_seaweedfs(owned):
+    require("weed", "./dev installs it from conda-forge if micromamba, mamba or conda is installed")
+    server = owned(SeaweedFs)
+    contract("store", f"s3:{server.url}/sheaf", server.env)
+
+
 def test_store_over_tls(owned, needs_minio):
     minio = owned(Minio, tls=True)
     contract("store", minio.location(), minio.env, "*EverySize*")
@@ -40,6 +47,7 @@ def test_store_retries_what_s3_says_to_retry(owned, minio):
     faults = [(503, "SlowDown"), "lose", (500, "InternalError"), "cut", (400, "RequestTimeout"), (429, "")]
     proxy = owned(FaultyProxy, minio.address, lambda n, _: faults[n // 7 % len(faults)] if n % 7 == 0 else None)
     contract("store", f"s3:http://{proxy.address}/sheaf", minio.env)
+    assert next(proxy.numbers) > 7 * len(faults)
 
 
 @pytest.mark.parametrize("status, code", [(403, "AccessDenied"), (507, "XMinioStorageFull"), (501, "NotImplemented")])
@@ -58,6 +66,7 @@ def test_store_repeats_a_write_whose_folder_a_removal_took(owned, minio, fault):
 
     proxy = owned(FaultyProxy, minio.address, spoil)
     contract("store", f"s3:http://{proxy.address}/sheaf", minio.env, "WritesIntoAFolder*")
+    assert next(puts) >= 103  # the hundred writes, and the three that were spoilt
 
 
 def test_store_gives_up_on_a_right_to_write_that_was_withdrawn(owned, minio):
@@ -99,6 +108,7 @@ def test_store_sends_a_write_again_that_later_ones_have_overtaken(owned, minio):
     stuck = owned(FaultyProxy, minio.address, lambda *_: None)
     stuck.held = ["/slow/"]
     contract("store", f"s3:http://{stuck.address},{minio.address}/sheaf", minio.env, "EndsEveryWrite*")
+    assert stuck.ever_held > 0
 
 
 def test_a_store_that_stands_still_gets_a_warning_from_jobs_and_walkers(owned, minio, tmp_path):
@@ -132,6 +142,7 @@ def test_ledger_over_tls_with_a_client_certificate(owned, needs_etcd):
 def test_ledger_decides_swaps_whose_answers_are_lost(owned, etcd):
     proxy = owned(FaultyProxy, etcd.addresses[0], lambda n, _: "cut" if n % 7 == 0 else None)
     contract("ledger", f"etcd://{proxy.address}", {}, "*:-*MoreThanAPage*")
+    assert next(proxy.numbers) > 70
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])

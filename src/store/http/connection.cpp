@@ -1,6 +1,7 @@
 #include "store/http/connection.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/error.h"
 
@@ -36,10 +37,12 @@ void HttpConnection::set(CURLoption option, T value) {
   if (code != CURLE_OK) fail(Fault::kFailed, "libcurl: {}", curl_easy_strerror(code));
 }
 
-HttpConnection::HttpConnection(const HttpCredentials& credentials)
+HttpConnection::HttpConnection(const ConnectionOptions& options)
     : easy_(curl_easy_init(), curl_easy_cleanup), multi_(curl_multi_init(), curl_multi_cleanup) {
   if (!easy_ || !multi_) fail(Fault::kFailed, "libcurl cannot start");
   set(CURLOPT_NOSIGNAL, 1L);
+  // Otherwise giving up a request waits for the name server, on the thread of all fibers.
+  set(CURLOPT_QUICK_EXIT, 1L);
   set(CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
   set(CURLOPT_USERAGENT, "sheaf/" SHEAF_VERSION);
   set(CURLOPT_BUFFERSIZE, kBufferBytes);
@@ -51,12 +54,11 @@ HttpConnection::HttpConnection(const HttpCredentials& credentials)
   const auto setIfGiven = [this](CURLoption option, const std::string& value) {
     if (!value.empty()) set(option, value.c_str());
   };
-  setIfGiven(CURLOPT_CAINFO, credentials.ca_file);
-  setIfGiven(CURLOPT_SSLCERT, credentials.certificate_file);
-  setIfGiven(CURLOPT_SSLKEY, credentials.key_file);
-  setIfGiven(CURLOPT_AWS_SIGV4, credentials.aws_scope);
-  setIfGiven(CURLOPT_USERNAME, credentials.aws_key_id);
-  setIfGiven(CURLOPT_PASSWORD, credentials.aws_secret);
+  setIfGiven(CURLOPT_CAINFO, options.ca_file);
+  setIfGiven(CURLOPT_SSLCERT, options.certificate_file);
+  setIfGiven(CURLOPT_SSLKEY, options.key_file);
+  setIfGiven(CURLOPT_AWS_SIGV4, options.aws_scope);
+  if (options.direct) set(CURLOPT_PROXY, "");
 }
 
 HttpConnection::~HttpConnection() { curl_multi_remove_handle(multi_.get(), easy_.get()); }
@@ -66,8 +68,15 @@ void HttpConnection::start(const std::string& endpoint, const HttpRequest& reque
   error_[0] = '\0';
   // "Expect:" can't be among them to turn off "100 Continue": libcurl 7.88 would sign it and not send it.
   headers_.reset();
-  for (const std::string& header : request.headers)
+  const auto addHeader = [this](const std::string& header) {
     headers_.reset(curl_slist_append(headers_.release(), header.c_str()));
+  };
+  std::ranges::for_each(request.headers, addHeader);
+  if (!request.keys.token.empty()) addHeader("x-amz-security-token: " + request.keys.token);
+  if (!request.keys.id.empty()) {
+    set(CURLOPT_USERNAME, request.keys.id.c_str());
+    set(CURLOPT_PASSWORD, request.keys.secret.c_str());
+  }
   set(CURLOPT_HTTPHEADER, headers_.get());
   set(CURLOPT_URL, (endpoint + request.target).c_str());
   set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
@@ -115,6 +124,9 @@ size_t HttpConnection::receive(char* bytes, size_t /*unit*/, size_t size, void* 
 void HttpConnection::finish(CURLcode code) {
   if (code == CURLE_OK) {
     curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &response_.status);
+    for (curl_header* header = nullptr; (header = curl_easy_nextheader(easy_.get(), CURLH_HEADER, -1, header));) {
+      response_.headers[boost::to_lower_copy(std::string(header->name))] = header->value;
+    }
   } else {
     response_ = {.failure = printable(error_[0] != '\0' ? error_.data() : curl_easy_strerror(code)),
                  .lasting = isLasting(code)};

@@ -14,7 +14,7 @@ namespace sheaf {
 // only inside pump(), which any thread may call. Destroying it abandons the request.
 class HttpConnection {
  public:
-  explicit HttpConnection(const HttpCredentials& credentials);
+  explicit HttpConnection(const ConnectionOptions& options);
   HttpConnection(const HttpConnection&) = delete;
   HttpConnection& operator=(const HttpConnection&) = delete;
   ~HttpConnection();

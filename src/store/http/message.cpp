@@ -1,5 +1,7 @@
 #include "store/http/message.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <curl/curl.h>
 #include <openssl/evp.h>
 
 #include <algorithm>
@@ -41,11 +43,19 @@ std::vector<std::string> parseEndpoints(std::string_view list, std::string_view 
   return urls;
 }
 
+bool isLoopback(std::string_view url) {
+  if (const size_t scheme = url.find("://"); scheme != std::string_view::npos) url.remove_prefix(scheme + 3);
+  const std::string_view host = url.substr(0, url.find(':'));
+  const bool numeric = host.find_first_not_of("0123456789.") == std::string_view::npos;
+  return (numeric && host.starts_with("127.")) || host == "localhost" || host.ends_with(".localhost") ||
+         url.starts_with("[::1]");
+}
+
 std::string escapeUrlPart(std::string_view text) {
-  std::string escaped;
-  for (const char c : text) {
-    escaped += isAlphanumericOr(c, "-._~") ? std::string(1, c) : fmt::format("%{:02X}", static_cast<unsigned char>(c));
-  }
+  if (text.empty()) return "";
+  char* escaped = curl_easy_escape(nullptr, text.data(), static_cast<int>(text.size()));
+  if (escaped == nullptr) throw std::bad_alloc();
+  const absl::Cleanup release = [escaped] { curl_free(escaped); };
   return escaped;
 }
 

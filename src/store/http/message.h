@@ -2,12 +2,21 @@
 
 // What the S3 store and the etcd ledger say over HTTP, and the encodings that they share.
 
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
 
 namespace sheaf {
+
+struct AwsKeys {
+  std::string id;
+  std::string secret;
+  std::string token;
+  std::optional<int64_t> expiry_seconds;  // since 1970
+};
 
 struct HttpRequest {
   std::string method;
@@ -16,28 +25,36 @@ struct HttpRequest {
   ByteView body;
   // The bytes that it moves, if those decide how long it should take. Otherwise 0.
   uint64_t weight = 0;
+  bool of_object = false;  // it reads or writes an object in S3
+  AwsKeys keys;            // that sign it, if any
 };
 
 struct HttpResponse {
   long status = 0;
   Bytes body;
-  std::string failure;   // why there is no status
-  bool lasting = false;  // whether that will not mend by itself, as a wrong certificate won't
+  std::string failure;                         // why there is no status
+  bool lasting = false;                        // whether that will not mend by itself, as a wrong certificate won't
+  std::map<std::string, std::string> headers;  // by their names in lower case
+
+  // Empty if there is none.
+  std::string header(const std::string& name) const { return headers.contains(name) ? headers.at(name) : ""; }
 };
 
 // All optional.
-struct HttpCredentials {
+struct ConnectionOptions {
   std::string ca_file;
   std::string certificate_file;
   std::string key_file;
   std::string aws_scope;  // for CURLOPT_AWS_SIGV4
-  std::string aws_key_id;
-  std::string aws_secret;
+  bool direct = false;    // whatever http_proxy and its like say
 };
 
 // "a:1,b:2" or "http://a:1,b:2" as URLs. A host without a scheme has that of the one before it.
 // Throws Error(kUsage) unless each is a host and an optional port.
 std::vector<std::string> parseEndpoints(std::string_view list, std::string_view first_scheme);
+
+// Whether the host of a URL, or of "host:port", is this machine by its name alone.
+bool isLoopback(std::string_view url);
 
 // Leaves only the unreserved characters of RFC 3986 as they are.
 std::string escapeUrlPart(std::string_view text);

@@ -1,5 +1,7 @@
 #include "store/http/service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -44,20 +46,21 @@ HttpService::HttpService(Options options)
 HttpResponse HttpService::send(const HttpRequest& request) {
   const Budget::Lease lease = requests_.take();
   const Instant began = now();
-  Errand errand{request};
+  Call call{request};
   Duration backoff = kFirstBackoff;
   for (size_t attempts = 1;; ++attempts) {
-    Endpoint& endpoint = errand.better != nullptr ? *std::exchange(errand.better, nullptr) : choose();
+    Endpoint& endpoint = call.better != nullptr ? *std::exchange(call.better, nullptr) : choose();
     const Instant sent = now();
-    HttpResponse response = attempt(endpoint, errand);
-    if (errand.better != nullptr) continue;
-    const std::optional<std::string> failure = response.status == 0 ? response.failure : options_.refusal(response);
+    HttpResponse response = attempt(endpoint, call);
+    if (call.better != nullptr) continue;
+    const std::optional<std::string> failure =
+        response.status == 0 ? response.failure : options_.refusal(request, response);
     endpoint.down = failure.has_value();
     if (!failure) {
       endpoint.heard = served_ = now();
       return response;
     }
-    if (now() - sent >= kLeastSilence) errand.stalls = std::min(errand.stalls + 1, kMaxDoublings);
+    if (now() - sent >= kLeastSilence) call.stalls = std::min(call.stalls + 1, kMaxDoublings);
     if (attempts < endpoints_.size() && anyWell()) continue;
     if (response.lasting || now() - std::max(began, served_) > kPatience ||
         now() - began > kPatienceWhileOthersAreServed) {
@@ -75,10 +78,10 @@ void HttpService::askEach(const std::function<void(const Ask&)>& body) {
     Endpoint& endpoint = endpoints_[i];
     const Ask ask = [&](const HttpRequest& request) {
       const Budget::Lease lease = requests_.take();
-      Errand errand{request};
-      HttpResponse response = attempt(endpoint, errand);
-      endpoint.down = response.status == 0 && errand.better == nullptr;
-      if (response.status == 0 || options_.refusal(response))
+      Call call{request};
+      HttpResponse response = attempt(endpoint, call);
+      endpoint.down = response.status == 0 && call.better == nullptr;
+      if (response.status == 0 || options_.refusal(request, response))
         fail(Fault::kUnavailable, "{} does not answer", endpoint.url);
       endpoint.heard = now();
       return response;
@@ -101,12 +104,13 @@ HttpService::Endpoint& HttpService::choose() {
   return *best;
 }
 
-HttpResponse HttpService::attempt(Endpoint& endpoint, Errand& errand) {
-  const HttpRequest& request = errand.request;
-  if (endpoint.idle.empty()) endpoint.idle.push_back(std::make_unique<HttpConnection>(options_.credentials));
+HttpResponse HttpService::attempt(Endpoint& endpoint, Call& call) {
+  const HttpRequest& request = call.request;
+  if (endpoint.idle.empty()) endpoint.idle.push_back(std::make_unique<HttpConnection>(options_.connection));
   std::unique_ptr<HttpConnection> connection = std::move(endpoint.idle.back());
   endpoint.idle.pop_back();
-  const std::unique_ptr<size_t, decltype([](size_t* count) { --*count; })> counted(&++endpoint.busy);
+  ++endpoint.busy;
+  const absl::Cleanup uncount = [&endpoint] { --endpoint.busy; };
 
   connection->start(endpoint.url, request);
   const Instant sent = now();
@@ -116,14 +120,16 @@ HttpResponse HttpService::attempt(Endpoint& endpoint, Errand& errand) {
     bool ended = false;
     offload([&] { ended = connection->pump(kSlice); });
     if (ended) break;
-    if (std::exchange(moved, connection->bytesMoved()) != connection->bytesMoved()) moved_at = now();
-    if (moved > std::exchange(errand.furthest, std::max(errand.furthest, moved))) errand.advanced = now();
-    if (now() - errand.advanced >= kWarnAfter && options_.warn) {
+    if (connection->bytesMoved() != moved) moved_at = now();
+    moved = connection->bytesMoved();
+    if (moved > call.furthest) call.advanced = now();
+    call.furthest = std::max(call.furthest, moved);
+    if (now() - call.advanced >= kWarnAfter && options_.warn) {
       options_.warn(
           fmt::format("{} has left a request unanswered for over {} s; still waiting", options_.name, kWarnAfter / 1s));
     }
     longest_quiet = std::max(longest_quiet, now() - moved_at);
-    if (shouldLeave(endpoint, errand, moved_at)) {
+    if (shouldLeave(endpoint, call, moved_at)) {
       return {.failure = fmt::format("no answer for {:.1f} s", toSeconds(now() - moved_at))};
     }
   }
@@ -140,20 +146,20 @@ HttpResponse HttpService::attempt(Endpoint& endpoint, Errand& errand) {
   return response;
 }
 
-bool HttpService::shouldLeave(Endpoint& endpoint, Errand& errand, Instant quiet_since) {
+bool HttpService::shouldLeave(Endpoint& endpoint, Call& call, Instant quiet_since) {
   const Duration quiet = now() - quiet_since;
   if (quiet < kProbeAfterQuiet) return false;
   for (Endpoint& other : endpoints_) {
     if (other.down || (&other == &endpoint && now() - other.heard >= kProbeAfterQuiet)) advanceProbe(other);
   }
-  if (errand.moves < kMaxDoublings && quiet >= kOvertakenSilence * (1 << errand.moves)) {
-    errand.better = overtaker(errand.request, quiet_since);
-    if (errand.better != nullptr) {
-      ++errand.moves;
+  if (call.moves < kMaxDoublings && quiet >= kOvertakenSilence * (1 << call.moves)) {
+    call.better = overtaker(call.request, quiet_since);
+    if (call.better != nullptr) {
+      ++call.moves;
       return true;
     }
   }
-  const int doubling = 1 << errand.stalls;
+  const int doubling = 1 << call.stalls;
   const Duration tolerated = kSilenceInUsualDelays * usual_delay_.value();
   const Duration silence = std::max(tolerated, anyWell() ? kLeastSilence * doubling : kLastResortSilence);
   return quiet >= std::max(tolerated, options_.stall_limit * doubling) ||
@@ -179,7 +185,7 @@ void HttpService::advanceProbe(Endpoint& endpoint) {
   if (endpoint.probed < endpoint.heard || now() - endpoint.probed > kProbeLifetime) endpoint.probe.reset();
   if (!endpoint.probe) {
     if (endpoint.down && now() - endpoint.probed < kProbeInterval) return;
-    endpoint.probe = std::make_unique<HttpConnection>(options_.credentials);
+    endpoint.probe = std::make_unique<HttpConnection>(options_.connection);
     endpoint.probe->start(endpoint.url, options_.probe);
     endpoint.probed = now();
   }

@@ -25,13 +25,13 @@ class HttpService {
   struct Options {
     std::string name;  // for messages, as "the S3 store"
     std::vector<std::string> endpoints;
-    HttpCredentials credentials;
+    ConnectionOptions connection;
     // Needs as much of the server as real requests do. Any status below 500 means that it is well.
     HttpRequest probe;
     // How long an endpoint that is well may leave a request quiet. It doubles with each repeat.
     Duration stall_limit;
     // The server's reason, if a response means "try again".
-    std::function<std::optional<std::string>(const HttpResponse&)> refusal;
+    std::function<std::optional<std::string>(const HttpRequest&, const HttpResponse&)> refusal;
     // Hears of requests that have stood still for long. Optional.
     std::function<void(const std::string&)> warn;
   };
@@ -41,6 +41,8 @@ class HttpService {
   // Waits as a fiber, and can be cancelled. Throws Error(kUnavailable) once no endpoint has answered
   // any request for some seconds, or this one has been refused for a minute.
   HttpResponse send(const HttpRequest& request);
+  // For keys that have been renewed.
+  void signProbesWith(const AwsKeys& keys) { options_.probe.keys = keys; }
   // For an answer that one endpoint may give wrongly: runs `body` for each that is well, side by side. Its `ask`
   // tries that endpoint once, and throws Error(kUnavailable) if it fails, which ends that call of `body`.
   // With a single endpoint there is nobody else to ask, and `body` is not called.
@@ -59,7 +61,7 @@ class HttpService {
   };
 
   // One request, over all of its attempts.
-  struct Errand {
+  struct Call {
     const HttpRequest& request;
     unsigned stalls = 0;
     unsigned moves = 0;        // after being overtaken
@@ -77,8 +79,8 @@ class HttpService {
   using Kind = std::pair<std::string, int>;  // the method, and the bits of the weight
 
   Endpoint& choose();
-  HttpResponse attempt(Endpoint& endpoint, Errand& errand);
-  bool shouldLeave(Endpoint& endpoint, Errand& errand, Instant quiet_since);
+  HttpResponse attempt(Endpoint& endpoint, Call& call);
+  bool shouldLeave(Endpoint& endpoint, Call& call, Instant quiet_since);
   Endpoint* overtaker(const HttpRequest& request, Instant quiet_since) const;
   void advanceProbe(Endpoint& endpoint);
   bool anyWell() const;

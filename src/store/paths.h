@@ -1,0 +1,32 @@
+#pragma once
+
+// Opening paths in a repository, which may be on a network filesystem and may belong to somebody else.
+//
+// 1. "Absent" is believed only of a lookup in a folder that has just been opened. NFS answers from a cache of failed
+//    lookups until then, and a stale handle (ESTALE) may as well mean that access was lost for a moment.
+// 2. The superuser follows no symbolic link that another user owns.
+//
+// Every call blocks. Paths are absolute.
+
+#include <functional>
+#include <string>
+
+#include "base/descriptor.h"
+#include "base/error.h"
+
+namespace sheaf {
+
+// How often a call is tried while it meets stale handles.
+constexpr int kMaxStaleTries = 5;
+
+// Empty only if the path names nothing.
+Descriptor openPath(const std::string& path, int flags);
+
+// Makes a system call, which returns -1 and sets errno if it fails, on the last name of `path` in its open folder.
+// Returns 0 or the error, which is ENOENT only by rule 1, and never ESTALE.
+int callInFolder(const std::string& path, const std::function<int(int folder, const char* name)>& call);
+
+// failSystem(), for which a stale handle is trouble that may pass.
+[[noreturn]] void failFile(const std::string& what, int code = errno);
+
+}  // namespace sheaf

@@ -1,0 +1,214 @@
+#include "store/s3/credentials.h"
+
+#include <absl/time/time.h>
+
+#include <array>
+#include <boost/algorithm/string/trim.hpp>
+#include <boost/property_tree/ini_parser.hpp>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "base/error.h"
+#include "store/http/service.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kMaxTextBytes = kMiB;
+constexpr Duration kRenewBeforeExpiry = 5min;
+// Between two attempts to renew keys that are still good.
+constexpr Duration kLeastRenewalPause = 10s;
+constexpr Duration kServiceStallLimit = 2s;
+
+// Nothing if there is no such file, or it is another user's.
+std::optional<std::string> readText(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) return std::nullopt;
+  std::string text(kMaxTextBytes + 1, '\0');
+  text.resize(file.read(text.data(), static_cast<std::streamsize>(text.size())).gcount());
+  if (text.size() > kMaxTextBytes) fail(Fault::kUsage, "{} is over 1 MiB", path);
+  if (text.find('\0') != std::string::npos) fail(Fault::kUsage, "{} holds NUL bytes; save it as UTF-8", path);
+  if (text.starts_with("\xef\xbb\xbf")) text.erase(0, 3);
+  return text;
+}
+
+AwsKeys checked(AwsKeys keys, std::string_view origin) {
+  if (keys.id.empty() || keys.secret.empty()) fail(Fault::kUsage, "{} lacks the access key's id or its secret", origin);
+  if ((keys.id + keys.secret + keys.token).find_first_of("\r\n") != std::string::npos) {
+    fail(Fault::kUsage, "a key in {} holds a line break; was it read from a file with CRLF line ends?", origin);
+  }
+  return keys;
+}
+
+// What a credential_process prints, and a credentials service answers. No message may quote it.
+AwsKeys parseKeys(const std::string& text, std::string_view origin) {
+  const auto answer = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  const auto field = [&](const char* name) {
+    return answer.contains(name) && answer[name].is_string() ? answer[name].get<std::string>() : "";
+  };
+  AwsKeys keys{field("AccessKeyId"), field("SecretAccessKey"), field("SessionToken") + field("Token")};
+  if (absl::Time expiry; absl::ParseTime(absl::RFC3339_full, field("Expiration"), &expiry, nullptr)) {
+    keys.expiry_seconds = absl::ToUnixSeconds(expiry);
+  }
+  return checked(keys, origin);
+}
+
+AwsKeys runCredentialProcess(const std::string& command) {
+  std::string output(kMaxTextBytes, '\0');
+  int status = -1;
+  offload([&] {
+    FILE* pipe = popen(command.c_str(), "re");  // NOLINT(cert-env33-c): the user's own command line
+    if (pipe == nullptr) failSystem("cannot start the credential_process");
+    output.resize(std::fread(output.data(), 1, output.size(), pipe));
+    status = pclose(pipe);
+  });
+  if (status != 0) fail(Fault::kExpired, "the AWS profile's credential_process has failed");
+  return parseKeys(output, "the output of the credential_process");
+}
+
+// Never through a proxy. `url` may have a path, which the request's target continues.
+Bytes askService(const std::string& url, const HttpRequest& request) {
+  HttpService service({.name = "the credentials service",
+                       .endpoints = {url},
+                       .connection = {.direct = true},
+                       .probe = {"GET"},
+                       .stall_limit = kServiceStallLimit,
+                       .refusal = [](const HttpRequest&, const HttpResponse& response) {
+                         const bool passing = response.status >= 500 || response.status == 429;
+                         return passing ? std::optional(fmt::format("HTTP status {}", response.status)) : std::nullopt;
+                       }});
+  HttpResponse response = service.send(request);
+  if (response.status != 200)
+    fail(Fault::kExpired, "the credentials service at {} says HTTP status {}", url, response.status);
+  return std::move(response.body);
+}
+
+AwsKeys askContainerService(const std::string& url) {
+  const std::string token_file = environmentVariable("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE");
+  const std::string token =
+      boost::trim_copy(token_file.empty() ? environmentVariable("AWS_CONTAINER_AUTHORIZATION_TOKEN")
+                                          : readText(token_file).value_or(""));
+  HttpRequest request{"GET"};
+  if (!token.empty()) request.headers.push_back("Authorization: " + token);
+  return parseKeys(askService(url, request), "the answer of " + url);
+}
+
+// Version 2 of the instance metadata service: a session first, then the role's name, then its keys.
+AwsKeys askInstanceService(std::string url) {
+  if (url.ends_with('/')) url.pop_back();
+  const Bytes session = askService(url, {"PUT", "/latest/api/token", {"X-aws-ec2-metadata-token-ttl-seconds: 60"}});
+  HttpRequest request{
+      "GET", "/latest/meta-data/iam/security-credentials/", {"X-aws-ec2-metadata-token: " + printable(session)}};
+  request.target += escapeUrlPart(boost::trim_copy(askService(url, request)));
+  return parseKeys(askService(url, request), "the answer of " + url);
+}
+
+AwsKeys keysOfEnvironment() {
+  return checked({environmentVariable("AWS_ACCESS_KEY_ID"), environmentVariable("AWS_SECRET_ACCESS_KEY"),
+                  environmentVariable("AWS_SESSION_TOKEN")},
+                 "the environment (AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)");
+}
+
+AwsKeys keysOfFiles() {
+  const AwsProfile profile;
+  return checked({profile["aws_access_key_id"], profile["aws_secret_access_key"], profile["aws_session_token"]},
+                 "the AWS profile " + profile.name());
+}
+
+// In the order of the AWS command line.
+std::function<AwsKeys()> chooseSource() {
+  if (!environmentVariable("AWS_ACCESS_KEY_ID").empty()) return keysOfEnvironment;
+  const AwsProfile profile;
+  for (const char* key : {"role_arn", "sso_session", "sso_start_url"}) {
+    if (profile[key].empty()) continue;
+    fail(Fault::kUsage,
+         "the AWS profile {0} has {1}, which Sheaf leaves to the AWS command line. Use a second profile with: "
+         "credential_process = aws configure export-credentials --profile {0} --format process",
+         profile.name(), key);
+  }
+  if (!profile["aws_access_key_id"].empty()) return keysOfFiles;
+  if (std::string command = profile["credential_process"]; !command.empty()) {
+    return [command] { return runCredentialProcess(command); };
+  }
+  if (std::string url = environmentVariable("AWS_CONTAINER_CREDENTIALS_FULL_URI"); !url.empty()) {
+    return [url] { return askContainerService(url); };
+  }
+  if (std::string url = profile.setting({"AWS_EC2_METADATA_SERVICE_ENDPOINT"}, "ec2_metadata_service_endpoint");
+      !url.empty()) {
+    return [url] { return askInstanceService(url); };
+  }
+  fail(Fault::kUsage,
+       "an S3 store needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or a profile in ~/.aws/credentials. A machine's "
+       "role is used only if AWS_EC2_METADATA_SERVICE_ENDPOINT is set");
+}
+
+}  // namespace
+
+AwsProfile::AwsProfile() : name_(environmentVariable("AWS_PROFILE")) {
+  const bool named = !name_.empty();
+  if (!named) name_ = "default";
+  const bool configured = read("AWS_CONFIG_FILE", "config", name_ == "default" ? name_ : "profile " + name_);
+  const bool has_credentials = read("AWS_SHARED_CREDENTIALS_FILE", "credentials", name_);
+  if (named && !configured && !has_credentials && environmentVariable("AWS_ACCESS_KEY_ID").empty()) {
+    fail(Fault::kUsage, "AWS_PROFILE is {}, but neither ~/.aws/config nor ~/.aws/credentials has that profile", name_);
+  }
+}
+
+bool AwsProfile::read(const char* variable, const char* file, const std::string& section) {
+  std::string path = environmentVariable(variable);
+  if (path.empty()) path = fmt::format("{}/.aws/{}", environmentVariable("HOME"), file);
+  std::istringstream text(readText(path).value_or(""));
+  boost::property_tree::ptree sections;
+  try {
+    boost::property_tree::read_ini(text, sections);
+  } catch (const boost::property_tree::ini_parser_error& error) {
+    fail(Fault::kUsage, "{}:{}: {}", path, error.line(), error.message());
+  }
+  const auto found = sections.find(section);
+  if (found == sections.not_found()) return false;
+  for (const auto& [key, value] : found->second) values_[key] = value.data();
+  return true;
+}
+
+std::string AwsProfile::operator[](const std::string& key) const {
+  return values_.contains(key) ? values_.at(key) : "";
+}
+
+std::string AwsProfile::setting(std::initializer_list<const char*> variables, const std::string& key) const {
+  for (const char* variable : variables) {
+    if (std::string value = environmentVariable(variable); !value.empty()) return value;
+  }
+  return (*this)[key];
+}
+
+AwsKeySource::AwsKeySource() : fetch_(chooseSource()) {}
+
+AwsKeys AwsKeySource::current() {
+  if (!keys_.id.empty() && now() < renew_at_) return keys_;
+  const Budget::Lease turn = loading_.take();
+  if (!keys_.id.empty() && now() < renew_at_) return keys_;
+  try {
+    load();
+  } catch (const Error&) {
+    if (keys_.expiry_seconds.value_or(0) <= wallClock().seconds) throw;
+    renew_at_ = now() + kLeastRenewalPause;
+  }
+  return keys_;
+}
+
+bool AwsKeySource::renew(const AwsKeys& refused) {
+  const Budget::Lease turn = loading_.take();
+  if (keys_.id == refused.id && keys_.token == refused.token) load();
+  return keys_.id != refused.id || keys_.token != refused.token;
+}
+
+void AwsKeySource::load() {
+  keys_ = fetch_();
+  renew_at_ = Instant::max();
+  if (!keys_.expiry_seconds) return;
+  const Duration left = std::clamp<int64_t>(*keys_.expiry_seconds - wallClock().seconds, 0, 24h / 1s) * 1s;
+  renew_at_ = now() + std::max({left - kRenewBeforeExpiry, left / 2, Duration(1s)});
+}
+
+}  // namespace sheaf

@@ -1,0 +1,52 @@
+#pragma once
+
+// What the environment and the AWS configuration files say about an S3 store (docs/storage.md).
+
+#include <map>
+
+#include "base/budget.h"
+#include "store/http/message.h"
+
+namespace sheaf {
+
+// The chosen profile, from the `config` and `credentials` files as they are now.
+class AwsProfile {
+ public:
+  // Throws Error(kUsage) if a file does not parse, or AWS_PROFILE names a profile that neither has.
+  AwsProfile();
+
+  const std::string& name() const { return name_; }
+  // Empty if it is not set.
+  std::string operator[](const std::string& key) const;
+  // The first of the environment's `variables` that is set, or else the profile's `key`.
+  std::string setting(std::initializer_list<const char*> variables, const std::string& key) const;
+
+ private:
+  bool read(const char* variable, const char* file, const std::string& section);
+
+  std::string name_;
+  std::map<std::string, std::string> values_;
+};
+
+// The keys that sign requests. Temporary ones are renewed before they expire. A metadata service is asked only at
+// an address that the user has given.
+class AwsKeySource {
+ public:
+  // Throws Error(kUsage) if nothing says where keys come from.
+  AwsKeySource();
+
+  // May wait.
+  AwsKeys current();
+  // After the server has called `refused` expired. False if there are no others to be had.
+  bool renew(const AwsKeys& refused);
+
+ private:
+  void load();
+
+  std::function<AwsKeys()> fetch_;
+  AwsKeys keys_;
+  Instant renew_at_;
+  Budget loading_{1};
+};
+
+}  // namespace sheaf

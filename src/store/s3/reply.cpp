@@ -1,0 +1,119 @@
+#include "store/s3/reply.h"
+
+#include <algorithm>
+#include <cinttypes>
+#include <cstdio>
+
+#include "base/error.h"
+
+namespace sheaf {
+namespace {
+
+bool isFull(const S3Error& error) {
+  return error.status == 507 || error.code == "QuotaExceeded" || error.code == "XMinioAdminBucketQuotaExceeded";
+}
+
+Fault faultOf(const S3Error& error) {
+  if (isFull(error)) return Fault::kNoSpace;
+  if (error.passing()) return Fault::kUnavailable;
+  if (error.expired()) return Fault::kExpired;
+  if (error.code == "InvalidObjectState") return Fault::kArchived;
+  return error.code == "AccessDenied" ? Fault::kDenied : Fault::kFailed;
+}
+
+std::string adviceFor(const S3Error& error) {
+  if (error.expired()) return "Renew the credentials";
+  if (error.code == "InvalidObjectState") {
+    return "The object is in an archive storage class, and must be recalled (RestoreObject) before Sheaf can read it. "
+           "Is there a lifecycle rule on the bucket?";
+  }
+  if (error.code == "RequestTimeTooSkewed") return "This machine's clock must be within 15 minutes of the server's";
+  if (!error.endpoint.empty()) return "The bucket is served at " + error.endpoint;
+  if (!error.region.empty()) return fmt::format("The bucket's region is {0}: is AWS_REGION={0}?", error.region);
+  if (error.status >= 400 && error.message.find("x-amz-checksum") != std::string::npos) {
+    return "For a server that knows no CRC32C, set SHEAF_S3_CHECKSUM=md5";
+  }
+  return "";
+}
+
+// S3 answers every read and write of an object with its ETag, and a write with no body.
+std::optional<std::string> whyNotTheStores(const HttpRequest& request, const HttpResponse& response) {
+  if (response.header("etag").empty() || (request.method == "PUT" && !response.body.empty())) {
+    return fmt::format("something answered with status {} in the store's place", response.status);
+  }
+  if (request.method == "GET" && !contentRange(response)) return "its Content-Range does not fit what it sent";
+  const std::string echo = response.header("x-amz-checksum-crc32c");
+  const auto differs = [&](const std::string& header) {
+    return header.starts_with("x-amz-checksum-crc32c: ") && !header.ends_with(echo);
+  };
+  if (std::ranges::any_of(request.headers, differs)) return "it has stored other bytes than were sent";
+  return std::nullopt;
+}
+
+}  // namespace
+
+S3Error::S3Error(pugi::xml_node error)
+    : code(error.child_value("Code")),
+      message(error.child_value("Message")),
+      endpoint(error.child_value("Endpoint")),
+      region(code == "AuthorizationHeaderMalformed" ? error.child_value("Region") : "") {}
+
+S3Error::S3Error(const HttpResponse& response) {
+  if (response.status >= 300) {
+    pugi::xml_document document;
+    document.load_buffer(response.body.data(), response.body.size());
+    *this = S3Error(document.child("Error"));
+  }
+  status = response.status;
+  if (status == 301 && region.empty()) region = response.header("x-amz-bucket-region");
+}
+
+bool S3Error::passing() const {
+  for (const char* known :
+       {"InternalError", "SlowDown", "ServiceUnavailable", "RequestTimeout", "OperationAborted", "IncompleteBody",
+        "BadDigest", "XAmzContentSHA256Mismatch", "XAmzContentChecksumMismatch"}) {
+    if (code.starts_with(known)) return true;
+  }
+  return status == 408 || status == 429 || (status >= 500 && status != 501 && !isFull(*this));
+}
+
+bool S3Error::expired() const { return code == "ExpiredToken" || code == "TokenRefreshRequired"; }
+
+std::string S3Error::text() const {
+  return code.empty() ? fmt::format("HTTP status {}", status) : printable(code + ": " + message);
+}
+
+void S3Error::raise(const std::string& action) const {
+  const std::string advice = printable(adviceFor(*this));
+  fail(faultOf(*this), "cannot {} in the S3 store: {}{}", action, text(), advice.empty() ? "" : " (" + advice + ")");
+}
+
+std::optional<std::string> s3Refusal(const HttpRequest& request, const HttpResponse& response) {
+  if (response.status < 300) return request.of_object ? whyNotTheStores(request, response) : std::nullopt;
+  const S3Error error(response);
+  return error.passing() ? std::optional(error.text()) : std::nullopt;
+}
+
+pugi::xml_node parseS3Answer(pugi::xml_document& document, const HttpResponse& response, const char* root,
+                             const std::string& action) {
+  if (response.status != 200) S3Error(response).raise(action);
+  const bool parsed = document.load_buffer(response.body.data(), response.body.size());
+  if (const pugi::xml_node error = document.child("Error")) S3Error(error).raise(action);
+  if (!parsed || !document.child(root)) fail(Fault::kFailed, "cannot {}: the server's answer is not S3's", action);
+  return document.child(root);
+}
+
+std::optional<ContentRange> contentRange(const HttpResponse& response) {
+  const std::string header = response.header("content-range");
+  if (header.empty() && response.status == 200) return ContentRange{0, response.body.size()};
+  ContentRange range;
+  uint64_t last = 0;
+  // NOLINTNEXTLINE(cert-err34-c): the numbers are checked against the body
+  const int fields =
+      std::sscanf(header.c_str(), "bytes %" SCNu64 "-%" SCNu64 "/%" SCNu64, &range.offset, &last, &range.object_size);
+  if (fields == 2) range.object_size = last + 1;  // "*"
+  const bool fits = fields >= 2 && last - range.offset + 1 == response.body.size();
+  return fits ? std::optional(range) : std::nullopt;
+}
+
+}  // namespace sheaf

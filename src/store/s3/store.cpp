@@ -1,0 +1,373 @@
+// Plain S3: no conditional writes, and no multipart uploads.
+
+#include <fmt/format.h>
+#include <isa-l/crc.h>
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <charconv>
+#include <map>
+#include <set>
+#include <span>
+#include <sstream>
+
+#include "base/codec.h"
+#include "base/retry.h"
+#include "store/backends.h"
+#include "store/http/service.h"
+#include "store/key.h"
+#include "store/s3/address.h"
+#include "store/s3/reply.h"
+
+namespace sheaf {
+namespace {
+
+// S3's own limit for one PutObject.
+constexpr uint64_t kMaxObjectBytes = 5 * kGiB;
+
+// S3 takes 1,000 keys in a request, but MinIO removes them one after another.
+constexpr size_t kMaxDeletedKeys = 50;
+constexpr size_t kDeletesAtOnce = 32;
+constexpr size_t kOffloadHashFromBytes = 64 * kKiB;
+constexpr Duration kStallLimit = 30s;
+constexpr int kRepeatsOfDeniedWrite = 8;
+constexpr Duration kPauseAfterDeniedWrite = 10ms;
+// MinIO's listings were seen to be short for up to 16 s after its members restarted.
+constexpr Duration kListingLag = 30s;
+constexpr unsigned kMostLagSeconds = 600;
+
+struct ObjectVersion {
+  std::string key;
+  std::string version;  // empty for the current one
+};
+
+std::string regionOf(const AwsProfile& profile) {
+  const std::string region = profile.setting({"AWS_REGION", "AWS_DEFAULT_REGION"}, "region");
+  if (region != escapeUrlPart(region))
+    fail(Fault::kUsage, "{:?} is not a region; is there a line break in it?", region);
+  return region.empty() ? "us-east-1" : region;
+}
+
+Duration configuredListingLag() {
+  const std::string text = environmentVariable("SHEAF_S3_LISTING_LAG");
+  if (text.empty()) return kListingLag;
+  unsigned seconds = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), seconds);
+  if (error != std::errc() || *end != '\0' || seconds > kMostLagSeconds) {
+    fail(Fault::kUsage, "SHEAF_S3_LISTING_LAG is {:?}: give whole seconds, from 0 to {}", text, kMostLagSeconds);
+  }
+  return seconds * 1s;
+}
+
+bool configuredMd5() {
+  const std::string kind = environmentVariable("SHEAF_S3_CHECKSUM");
+  if (!kind.empty() && kind != "crc32c" && kind != "md5") {
+    fail(Fault::kUsage, "SHEAF_S3_CHECKSUM is {:?}: give crc32c or md5", kind);
+  }
+  return kind == "md5";
+}
+
+Bytes digest(const EVP_MD* kind, ByteView bytes) {
+  Bytes out(EVP_MD_get_size(kind), '\0');
+  if (EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(out.data()), nullptr, kind, nullptr) !=
+      1) {
+    fail(Fault::kFailed, "OpenSSL cannot compute {}", EVP_MD_get0_name(kind));
+  }
+  return out;
+}
+
+std::string md5Header(ByteView body) { return "Content-MD5: " + toBase64(digest(EVP_md5(), body)); }
+
+std::string crc32cHeader(ByteView body) {
+  uint32_t crc = UINT32_MAX;
+  for (size_t at = 0; at < body.size(); at += kGiB) {
+    auto* bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(body.data() + at));
+    crc = crc32_iscsi(bytes, static_cast<int>(std::min<size_t>(body.size() - at, kGiB)), crc);
+  }
+  Bytes sum;
+  Encoder(sum).fixed32(~crc);
+  return "x-amz-checksum-crc32c: " + toBase64(sum);
+}
+
+// Runs a computation over `bytes`, on the pool if they are many.
+void compute(ByteView bytes, const std::function<void()>& call) {
+  bytes.size() < kOffloadHashFromBytes ? call() : offload(call);
+}
+
+class S3Store final : public Store {
+ public:
+  S3Store(std::string_view location, const AwsProfile& profile)
+      : address_(parseS3Address(location, profile)),
+        region_(regionOf(profile)),
+        tls_(std::ranges::all_of(address_.endpoints, [](const auto& url) { return url.starts_with("https:"); })),
+        service_({.name = "the S3 store",
+                  .endpoints = address_.endpoints,
+                  .connection = {.ca_file = profile.setting({"AWS_CA_BUNDLE"}, "ca_bundle"),
+                                 .aws_scope = fmt::format("aws:amz:{}:s3", region_),
+                                 .direct = std::ranges::all_of(address_.endpoints, isLoopback)},
+                  .probe = objectRequest("GET", "probe"),
+                  .stall_limit = kStallLimit,
+                  .refusal = s3Refusal,
+                  .warn = [this](const std::string& message) { warn(message); }}) {}
+
+  void put(const std::string& key, ByteView bytes) override {
+    if (bytes.size() > kMaxObjectBytes) fail(Fault::kFailed, "object {} is larger than S3's limit of 5 GiB", key);
+    HttpRequest upload = objectRequest("PUT", key, bytes);
+    compute(bytes, [&] { upload.headers.push_back(md5_ ? md5Header(bytes) : crc32cHeader(bytes)); });
+    upload.weight = bytes.size() + 1;
+    HttpResponse response = send(upload);
+    // A new repository gets its bucket, as it would its directory. One that was lost must be noticed.
+    if (!bucket_seen_ && S3Error(response).code == "NoSuchBucket") {
+      makeBucket();
+      response = send(upload);
+    }
+    for (int repeats = 1; bucket_seen_ && repeats <= kRepeatsOfDeniedWrite && S3Error(response).lostFolder();
+         ++repeats) {
+      sleepFor(repeats * kPauseAfterDeniedWrite);
+      response = send(upload);
+    }
+    if (response.status != 200) S3Error(response).raise("write " + key);
+  }
+
+  Bytes get(const std::string& key) override {
+    HttpResponse response = fetch(objectRequest("GET", key));
+    if (response.status != 200) failRead(response, key);
+    return cut(response, key, 0, contentRange(response).value().object_size);
+  }
+
+  Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
+    if (offset > kMaxObjectBytes || size > kMaxObjectBytes) failShortObject(key);
+    // HTTP has no empty range.
+    if (size == 0) return (offset == 0 ? get(key) : getRange(key, offset - 1, 1)).substr(0, 0);
+    HttpRequest read = objectRequest("GET", key);
+    read.weight = size;
+    read.headers.push_back(fmt::format("Range: bytes={}-{}", offset, offset + size - 1));
+    HttpResponse response = fetch(read);
+    if (response.status != 200 && response.status != 206) failRead(response, key);
+    return cut(response, key, offset, size);
+  }
+
+  void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
+    listSome(folder, {}, SIZE_MAX, visit);
+  }
+
+  std::optional<std::string> listSome(const std::string& folder, const std::string& after, size_t most,
+                                      const std::function<void(const Entry&)>& visit) override {
+    return listThrough([&](const HttpRequest& page) { return send(page); }, folder, after, most, visit);
+  }
+
+  // A member of MinIO lists what half of the members that it sees hold. The one that took a write saw enough.
+  void listThoroughly(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
+    std::map<std::string, uint64_t> sizes;
+    bool answered = false;
+    service_.askEach([&](const HttpService::Ask& ask) {
+      try {
+        listThrough(signing(ask), folder, {}, SIZE_MAX, [&](const Entry& entry) { sizes[entry.key] = entry.size; });
+        answered = true;
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): if none answers, list() says why
+      }
+    });
+    if (!answered) return list(folder, visit);
+    for (const auto& [key, size] : sizes) visit({key, size});
+  }
+
+  Duration listingLag() const override { return listing_lag_; }
+
+  void remove(const std::vector<std::string>& keys) override {
+    for (const std::string& key : keys) checkKey(key);
+    parallelFor((keys.size() + kMaxDeletedKeys - 1) / kMaxDeletedKeys, kDeletesAtOnce, [&](size_t batch) {
+      const std::span rest = std::span(keys).subspan(batch * kMaxDeletedKeys);
+      std::vector<ObjectVersion> objects;
+      for (const std::string& key : rest.first(std::min(rest.size(), kMaxDeletedKeys))) objects.push_back({key});
+      removeBatch(objects);
+    });
+  }
+
+  bool purge(const std::string& key) override {
+    remove({key});
+    if (!keepsVersions()) return true;
+    try {
+      removeBatch(versionsOf(key));
+      return versionsOf(key).empty();
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kUnavailable) throw;
+      return false;
+    }
+  }
+
+  // Credentials that may not ask still see the version ids of what they read and write.
+  bool keepsVersions() override {
+    const HttpResponse response = send(request("GET", address_.bucketTarget() + "?versioning="));
+    pugi::xml_document document;
+    document.load_buffer(response.body.data(), response.body.size());
+    return versioned_ || *document.child("VersioningConfiguration").child_value("Status") != '\0';
+  }
+
+  size_t requestCostBytes() const override { return kMiB; }
+
+ private:
+  std::optional<std::string> listThrough(const HttpService::Ask& ask, const std::string& folder,
+                                         const std::string& after, size_t most,
+                                         const std::function<void(const Entry&)>& visit) {
+    checkFolder(folder);
+    const std::string prefix = address_.prefix + folder;
+    const std::string start = after.empty() ? "" : "&start-after=" + escapeUrlPart(address_.prefix + after);
+    std::string last;
+    size_t listed = 0;
+    std::set<size_t> tokens;  // their hashes
+    // libcurl signs the parameters in the order given, and S3 in sorted order.
+    for (std::string resume;;) {
+      const HttpResponse response =
+          ask(request("GET", fmt::format("{}?{}list-type=2&prefix={}{}", address_.bucketTarget(), resume,
+                                         escapeUrlPart(prefix), start)));
+      if (!bucket_seen_ && S3Error(response).code == "NoSuchBucket") return std::nullopt;
+      pugi::xml_document document;
+      const pugi::xml_node page = parseS3Answer(document, response, "ListBucketResult", "list " + folder);
+      for (const pugi::xml_node object : page.children("Contents")) {
+        const std::string_view name = object.child_value("Key");
+        if (!name.starts_with(prefix) || !isKey(name.substr(address_.prefix.size()))) continue;
+        last = name.substr(address_.prefix.size());
+        ++listed;
+        visit({last, object.child("Size").text().as_ullong()});
+      }
+      if (page.child("IsTruncated") && !page.child("IsTruncated").text().as_bool()) return std::nullopt;
+      if (listed >= most && last > after) return last;
+      const std::string token = escapeUrlPart(page.child_value("NextContinuationToken"));
+      if (token.empty() || !tokens.insert(std::hash<std::string>()(token)).second) {
+        fail(Fault::kFailed, "the S3 store broke off its list of {}, or goes round in it", folder);
+      }
+      resume = fmt::format("continuation-token={}&", token);
+    }
+  }
+
+  // A server may send more than was asked for, as one does that ignores ranges.
+  static Bytes cut(HttpResponse& response, const std::string& key, uint64_t offset, uint64_t size) {
+    const ContentRange range = contentRange(response).value();
+    if (offset + size > range.object_size) failShortObject(key);
+    if (range.offset > offset || range.offset + response.body.size() < offset + size) {
+      fail(Fault::kFailed, "the S3 store has sent another part of {} than was asked for", key);
+    }
+    return response.body.size() == size ? std::move(response.body) : response.body.substr(offset - range.offset, size);
+  }
+
+  HttpRequest objectRequest(const char* method, const std::string& key, ByteView body = {}) const {
+    HttpRequest made = request(method, address_.objectTarget(key), body);
+    made.of_object = true;
+    return made;
+  }
+
+  HttpRequest request(const char* method, std::string target, ByteView body = {}) const {
+    // Without TLS only the signed hash keeps somebody on the way from changing the body.
+    std::string hash = "UNSIGNED-PAYLOAD";
+    if (!tls_ || body.size() < kOffloadHashFromBytes) compute(body, [&] { hash = toHex(digest(EVP_sha256(), body)); });
+    HttpRequest made{method, std::move(target), {"x-amz-content-sha256: " + hash}, body};
+    if (made.method != "GET") made.headers.emplace_back("Content-Type: application/octet-stream");
+    return made;
+  }
+
+  // Signs what goes through `ask`, and tries once more with new keys if the server refuses those.
+  HttpService::Ask signing(HttpService::Ask ask) {
+    return [this, ask = std::move(ask)](HttpRequest request) {
+      const auto attempt = [&] {
+        request.keys = keys_.current();
+        service_.signProbesWith(request.keys);
+        return ask(request);
+      };
+      HttpResponse response = attempt();
+      // MinIO no longer knows keys that have expired.
+      const S3Error error(response);
+      const bool refused = error.expired() || error.code == "InvalidAccessKeyId" || error.code == "InvalidTokenId";
+      if (refused && keys_.renew(request.keys)) response = attempt();
+      bucket_seen_ |= response.status < 300;
+      const std::string version = response.header("x-amz-version-id");
+      versioned_ |= !version.empty() && version != "null";
+      return response;
+    };
+  }
+
+  HttpResponse send(const HttpRequest& request) {
+    return signing([this](const HttpRequest& signed_request) { return service_.send(signed_request); })(request);
+  }
+
+  // A member of MinIO that has just started, and sees too few of the others, denies objects that they hold.
+  HttpResponse fetch(const HttpRequest& read) {
+    HttpResponse response = send(read);
+    if (response.status != 404) return response;
+    service_.askEach([&](const HttpService::Ask& ask) {
+      if (HttpResponse other = signing(ask)(read); other.status < 300) response = std::move(other);
+    });
+    return response;
+  }
+
+  [[noreturn]] void failRead(const HttpResponse& response, const std::string& key) const {
+    const S3Error error(response);
+    if (error.code == "NoSuchKey" || (error.code == "NoSuchBucket" && !bucket_seen_)) failMissingObject(key);
+    if (response.status == 416) failShortObject(key);
+    error.raise("read " + key);
+  }
+
+  void makeBucket() {
+    // The first region is the only one that must not be named.
+    const std::string body = region_ == "us-east-1"
+                                 ? ""
+                                 : fmt::format(
+                                       "<CreateBucketConfiguration><LocationConstraint>{}</LocationConstraint>"
+                                       "</CreateBucketConfiguration>",
+                                       escapeUrlPart(region_));
+    const S3Error error(send(request("PUT", address_.bucketTarget(), body)));
+    if (error.status != 200 && error.code != "BucketAlreadyOwnedByYou") error.raise("make the bucket");
+  }
+
+  // The first page of them, delete markers included.
+  std::vector<ObjectVersion> versionsOf(const std::string& key) {
+    const std::string name = address_.prefix + key;
+    const std::string target = fmt::format("{}?prefix={}&versions=", address_.bucketTarget(), escapeUrlPart(name));
+    pugi::xml_document document;
+    std::vector<ObjectVersion> versions;
+    for (const pugi::xml_node entry : parseS3Answer(document, send(request("GET", target)), "ListVersionsResult", "list the versions of " + key)) {
+      if (entry.child_value("Key") == name) versions.push_back({key, entry.child_value("VersionId")});
+    }
+    return versions;
+  }
+
+  void removeBatch(const std::vector<ObjectVersion>& objects) {
+    if (objects.empty()) return;
+    pugi::xml_document document;
+    pugi::xml_node batch = document.append_child("Delete");
+    batch.append_child("Quiet").text() = true;
+    for (const auto& [key, version] : objects) {
+      pugi::xml_node object = batch.append_child("Object");
+      object.append_child("Key").text() = (address_.prefix + key).c_str();
+      if (!version.empty()) object.append_child("VersionId").text() = version.c_str();
+    }
+    std::ostringstream text;
+    document.save(text, "", pugi::format_raw);
+    const std::string body = std::move(text).str();
+    HttpRequest deletion = request("POST", address_.bucketTarget() + "?delete=", body);
+    deletion.headers.push_back(md5Header(body));
+    // The status is 200 even if some keys failed.
+    for (const pugi::xml_node failed :
+         parseS3Answer(document, send(deletion), "DeleteResult", "remove objects").children("Error")) {
+      const S3Error error(failed);
+      if (error.code != "NoSuchKey") error.raise("remove " + printable(failed.child_value("Key")));
+    }
+  }
+
+  S3Address address_;
+  std::string region_;
+  AwsKeySource keys_;
+  bool md5_ = configuredMd5();
+  Duration listing_lag_ = configuredListingLag();
+  bool tls_;
+  bool bucket_seen_ = false;
+  bool versioned_ = false;
+  HttpService service_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> makeS3Store(std::string_view location) {
+  return std::make_unique<S3Store>(location, AwsProfile());
+}
+
+}  // namespace sheaf
