@@ -28,6 +28,7 @@ Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
     tolerate(Fault::kNotFound,
              [&] { backup = decode<BackupParameters>(withParameters(runner.workspace(), run).parameters); });
   }
+  runner.workspace().store.ignoreDeniedRemovals();
   if (!runner.abandon(run)) {
     fail(Fault::kFailed, "{} has done all of its work; 'sheaf join' finishes it", run.name);
   }

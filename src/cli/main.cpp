@@ -52,6 +52,10 @@ Exit runCommand(int argc, char** argv) {
     const std::string cause = unknown ? "unknown command or option " + app.remaining().front() : error.what();
     return report(session, (cause + "; see 'sheaf --help'").c_str(), Exit::kUsage);
   } catch (const Error& error) {
+    // A backup that cannot even open its run for want of room or of keys is as resumable as one that meets that later.
+    const bool waits = (error.fault() == Fault::kNoSpace || error.fault() == Fault::kExpired) &&
+                       app.got_subcommand("backup") && std::ferror(stdout) == 0;
+    if (waits) return report(session, error.what(), Exit::kIncomplete);
     return report(session, error.what(), error.fault() == Fault::kUsage ? Exit::kUsage : Exit::kFailed);
   } catch (const std::system_error& error) {
     // The standard library says no more than EAGAIN of a thread that it cannot start.

@@ -20,7 +20,7 @@ bool swapWithLongParameters(Workspace& workspace, Run run, Ledger::Version versi
   workspace.store.put(run.parameters_object, workspace.sealer.seal(run.parameters_object, run.parameters));
   run.parameters.clear();
   if (!prepareSwap(workspace, runKey(run.name), version, run)()) return false;
-  tolerate(Fault::kUnavailable, [&] { discard(workspace.store, older); });
+  tolerate(Fault::kDenied, [&] { workspace.store.remove(older); });
   return true;
 }
 

@@ -47,7 +47,7 @@ struct Versions {
     }
   }
 
-  Version newest() const { 
+  Version newest() const {
     if (!exists) return Ledger::kAbsent;
     return linked.empty() ? kLost : *linked.rbegin();
   }

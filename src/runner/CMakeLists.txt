@@ -1,1 +1,2 @@
-sheaf_library(runner sheaf_backup sheaf_restore sheaf_upkeep)
+pkg_check_modules(RUNNER REQUIRED IMPORTED_TARGET mount)
+sheaf_library(runner sheaf_backup sheaf_restore sheaf_upkeep PkgConfig::RUNNER)

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <deque>
 
+#include "backup/state.h"
 #include "base/retry.h"
 #include "engine/frame.h"
 #include "engine/walker.h"
@@ -105,6 +106,8 @@ JobMessage runJob(FrameStream& parent, const JobLaunch& launch, ProcessHost& hos
   try {
     Site site(launch.site);
     site.onWarning([&](const std::string& message) { host.warn(message); });
+    // Backup machines may have credentials that cannot delete. A prune removes what they leave.
+    if (launch.run.kind == kBackupKind) site.workspace().store.ignoreDeniedRemovals();
     host.startFirstWalker();
     Job job(site.workspace(), launch.run, launch.options, host, site.factory());
     race({[&] { last.ended = job.run(); },

@@ -179,7 +179,7 @@ const char* FolderReader::next() {
 
 bool FolderReader::status(const char* name, struct stat& status) const {
   if (fstatat(dirfd(folder_.get()), name, &status, AT_SYMLINK_NOFOLLOW) == 0 && !S_ISLNK(status.st_mode)) return true;
-  const std::string path = path_ + '/' + name;
+  const std::string path = fs::path(path_) / name;
   const Descriptor found = openPath(path, O_PATH);
   if (!found || fstat(found.get(), &status) == 0) return static_cast<bool>(found);
   failFile("cannot list " + path);

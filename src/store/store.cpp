@@ -1,7 +1,6 @@
 #include "base/error.h"
 #include "base/fiber.h"
 #include "base/location.h"
-#include "base/retry.h"
 #include "store/backends.h"
 
 namespace sheaf {
@@ -34,10 +33,6 @@ void Store::outwaitListingLag(std::string_view why) {
 void Store::warn(const std::string& message) {
   if (!warnings_.passes(message)) return;
   listener_ ? listener_(message) : fmt::print(stderr, "sheaf: {}\n", message);
-}
-
-void discard(Store& store, const std::vector<std::string>& keys) {
-  tolerate(Fault::kDenied, [&] { store.remove(keys); });
 }
 
 std::unique_ptr<Store> openStore(const std::string& location) {

@@ -51,6 +51,8 @@ class Store {
   virtual Duration listingLag() const { return {}; }
   // Missing keys are no error.
   virtual void remove(const std::vector<std::string>& keys) = 0;
+  // For a user that removes only what takes space: from now on, what its credentials may not remove simply stays.
+  virtual void ignoreDeniedRemovals() {}
   // Removes the object with all the old versions that the store keeps of it. False if one may be left.
   virtual bool purge(const std::string& key) {
     remove({key});
@@ -77,9 +79,6 @@ class Store {
   RepeatFilter warnings_;
   Instant believed_until_;
 };
-
-// remove(), of what only takes space. Credentials that may not delete leave it for a prune.
-void discard(Store& store, const std::vector<std::string>& keys);
 
 // A directory, or "s3:URL/bucket/prefix". It touches nothing until it is used.
 std::unique_ptr<Store> openStore(const std::string& location);

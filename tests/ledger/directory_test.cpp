@@ -1,5 +1,5 @@
-#include <dlfcn.h>
 #include <dirent.h>
+#include <dlfcn.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 

@@ -4,14 +4,13 @@
 #include <sys/syscall.h>
 
 #include <csignal>
-#include <cstdarg>
 #include <fstream>
 #include <set>
 
 #include "base/driver.h"
 #include "store/fixtures.h"
-#include "store/store.h"
 #include "store/paths.h"
+#include "store/store.h"
 
 namespace {
 
@@ -24,23 +23,6 @@ extern "C" int fsync(int file) {
   struct stat status{};
   if (fstat(file, &status) == 0) synced.insert(status.st_ino);
   return static_cast<int>(syscall(SYS_fsync, file));
-}
-
-// As NFS does, this denies the name `absent` until a folder that holds it is opened for reading.
-thread_local std::string absent;
-
-extern "C" int openat(int folder, const char* name, int flags, ...) {
-  va_list rest;
-  va_start(rest, flags);
-  const mode_t mode = va_arg(rest, mode_t);
-  va_end(rest);
-  errno = ENOENT;
-  if (name == absent) return -1;
-  const auto opened = static_cast<int>(syscall(SYS_openat, folder, name, flags, mode));
-  if (opened >= 0 && !absent.empty() && (flags & O_PATH) == 0 && faccessat(opened, absent.c_str(), F_OK, 0) == 0) {
-    absent.clear();
-  }
-  return opened;
 }
 
 namespace sheaf {
@@ -148,11 +130,12 @@ TEST(DirectoryStore, EachWriterHasAFolderOfDraftsAndOutlivesItsSweeping) {
 TEST(Paths, AbsenceIsBelievedOnlyOfAFolderThatWasJustOpened) {
   const ScratchPath scratch;
   fs::create_directories(scratch.path + "/hidden");
-  absent = "hidden";
   int calls = 0;
+  // As on NFS, a lookup is answered from the cache until the folder is really opened.
   const auto open = [&](int folder, const char* name) {
     ++calls;
-    return Descriptor(openat(folder, name, O_PATH)) ? 0 : -1;
+    errno = ENOENT;
+    return (fcntl(folder, F_GETFL) & O_PATH) != 0 ? -1 : faccessat(folder, name, F_OK, 0);
   };
   EXPECT_EQ(callInFolder(scratch.path + "/hidden", open), 0);
   EXPECT_EQ(calls, 2);

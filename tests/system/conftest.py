@@ -92,7 +92,7 @@ def private_network(tmp_path):
     holder = Background(["unshare", "-mnu", "sh", "-ec", "ip link set lo up; echo up; exec sleep 1h"], tmp_path / "net")
     try:
         wait_until(holder.out.read_text, "the namespaces")
-        yield ["nsenter", "-mnu", "-t", holder.process.pid]
+        yield ["nsenter", "-m", "-n", "-u", "-t", holder.process.pid]
     finally:
         holder.kill()
 

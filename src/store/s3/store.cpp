@@ -179,9 +179,12 @@ class S3Store final : public Store {
       const std::span rest = std::span(keys).subspan(batch * kMaxDeletedKeys);
       std::vector<ObjectVersion> objects;
       for (const std::string& key : rest.first(std::min(rest.size(), kMaxDeletedKeys))) objects.push_back({key});
-      removeBatch(objects);
+      if (!ignores_denials_) return removeBatch(objects);
+      tolerate(Fault::kDenied, [&] { removeBatch(objects); });
     });
   }
+
+  void ignoreDeniedRemovals() override { ignores_denials_ = true; }
 
   bool purge(const std::string& key) override {
     remove({key});
@@ -324,7 +327,8 @@ class S3Store final : public Store {
     const std::string target = fmt::format("{}?prefix={}&versions=", address_.bucketTarget(), escapeUrlPart(name));
     pugi::xml_document document;
     std::vector<ObjectVersion> versions;
-    for (const pugi::xml_node entry : parseS3Answer(document, send(request("GET", target)), "ListVersionsResult", "list the versions of " + key)) {
+    for (const pugi::xml_node entry :
+         parseS3Answer(document, send(request("GET", target)), "ListVersionsResult", "list the versions of " + key)) {
       if (entry.child_value("Key") == name) versions.push_back({key, entry.child_value("VersionId")});
     }
     return versions;
@@ -361,6 +365,7 @@ class S3Store final : public Store {
   bool tls_;
   bool bucket_seen_ = false;
   bool versioned_ = false;
+  bool ignores_denials_ = false;
   HttpService service_;
 };
 
