@@ -1,6 +1,5 @@
 #include "source/posix/tree.h"
 
-#include <dirent.h>
 #include <linux/openat2.h>
 #include <sys/mount.h>
 #include <sys/statfs.h>
@@ -236,8 +235,6 @@ void Tree::probeFully() const {
   struct statfs about;
   checked(::fstatfs(root_.node.fd(), &about));
   const Node own = checked(openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return root_.node.open(".", flags); }));
-  alignas(dirent64) char entries[2 * sizeof(dirent64)];
-  checked(::getdents64(own.fd(), entries, sizeof entries));
   // An ext4 that has shut down still shows what it has cached, but no xattr.
   if (own_->traits().local) own.xattr(kDefaultAcl);
 }

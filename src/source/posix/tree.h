@@ -42,7 +42,7 @@ class Tree {
   // The same symlink, where reading it leaves its atime alone; empty if that can't be had.
   Node quietSymlink(const Found& found) const;
 
-  // These refuse unless the root answers: the first with its status, the second with its entries too.
+  // These refuse unless the root answers: the first asks only for its status, the second also opens it.
   void probe() const;
   void probeFully() const;
 
