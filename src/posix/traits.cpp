@@ -41,7 +41,6 @@ const Traits& traitsOf(std::string_view type) {
        .handles = Traits::kFuse,
        .listing = Traits::kCephHash,
        .hides_holes = true,
-       .syncs_as_whole = false,
        .layouts = &cephLayouts()},
       // Its cookies are computable only on a good day, and the mount does not tell.
       {.type = "fuse.simfs",
@@ -51,14 +50,13 @@ const Traits& traitsOf(std::string_view type) {
        .projects = true,
        .fresh_lookups = true,
        .layouts = &simfsLayouts()},
-      {.type = "fuse.glusterfs", .handles = Traits::kFuse, .hides_holes = true, .syncs_as_whole = false},
+      {.type = "fuse.glusterfs", .handles = Traits::kFuse, .hides_holes = true},
   };
   // Of these it is only known that their inode numbers and sizes can be believed.
   constexpr std::string_view kPlain[] = {"nfs",  "nfs4", "gpfs", "beegfs",   "panfs", "wekafs", "gfs2",     "ocfs2",
                                          "ext2", "ext3", "f2fs", "bcachefs", "jfs",   "erofs",  "squashfs", "iso9660"};
   static const Traits plain{.hides_holes = true};
-  static const Traits fuse{
-      .type = "fuse", .handles = Traits::kFuse, .known = false, .hides_holes = true, .syncs_as_whole = false};
+  static const Traits fuse{.type = "fuse", .handles = Traits::kFuse, .known = false, .hides_holes = true};
   static const Traits unknown{.known = false, .hides_holes = true};
   if (std::ranges::find(kPlain, type) != std::end(kPlain)) return plain;
   for (const Traits& traits : known) {

@@ -30,7 +30,6 @@ struct Traits {
   bool shows_dirty_pages = true;
   bool hides_holes = false;
   bool fresh_lookups = false;  // looking a name up always fetches its attributes
-  bool syncs_as_whole = true;  // syncfs(2) reaches the server
   const LayoutFormat* layouts = nullptr;
 
   bool rebuildsHandles() const { return handles < kFuse; }

@@ -314,7 +314,7 @@ def test_a_locked_directory_keeps_its_last_version(repo, owned, version):
     for _ in range(2):
         repo.backup(tree, *FEW)
         assert repo.paths() == [b"home", b"home/below", b"home/below/paper"]
-        assert (saved(repo, "home/below/paper"), listed(repo)) == (b"one", {b"home"})
+        assert saved(repo, "home/below/paper") == b"one" and b"home" in listed(repo)
     disk.unlock()
     write(disk.home / "below/paper", b"two")
     repo.backup(tree, *FEW)

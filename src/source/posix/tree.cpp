@@ -89,13 +89,17 @@ Found Tree::findById(const Handle& handle, FileType type) const {
   // To open a directory by id, the kernel searches all of its parent for the name, unless it has that in its cache.
   if (place && type == FileType::kDirectory && findAt(*place, handle.id, type, found).ok()) return found;
 
-  if (Node node = openAs(type, ESTALE, [&](int flags) { return identity.open(handle.id, flags); })) {
+  const auto open = [&] { return openAs(type, ESTALE, [&](int flags) { return identity.open(handle.id, flags); }); };
+  Node node = open();
+  // A passing error is stale too.
+  if (!node && errno == ESTALE) node = open();
+  if (node) {
     found = describe(std::move(node), {}, /*by_name=*/false);
     if (found.handle.id != handle.id) refuse(Outcome::kAbsent);
     return found;
   }
   if (errno != ESTALE && errno != ENOENT) refuseErrno();
-  // An inode that cannot be read is stale too. It is dead only if its name has gone with it.
+  // And so is an inode that cannot be read. It is dead only if its name has gone with it.
   if (!place) refuse(Outcome::kAbsent);
   const Outcome outcome = findAt(*place, handle.id, type, found);
   if (outcome.ok()) return found;
