@@ -34,7 +34,8 @@ def survey(root):
         contents = os.readlink(path) if kind == stat.S_IFLNK else None
         if kind == stat.S_IFREG:
             contents = hashlib.md5(path.read_bytes()).hexdigest()
-        xattrs = {key: os.getxattr(path, key, follow_symlinks=False) for key in os.listxattr(path, follow_symlinks=False)}
+        keys = os.listxattr(path, follow_symlinks=False)
+        xattrs = {key: os.getxattr(path, key, follow_symlinks=False) for key in keys}
         entries[name] = Entry(kind, stat.S_IMODE(status.st_mode), (status.st_uid, status.st_gid), status.st_mtime_ns,
                               contents, xattrs)
         inodes[name] = status.st_ino
@@ -52,7 +53,8 @@ def decorate(path, chance):
         if chance.random() < 0.2:
             os.setxattr(path, f"user.{chance.randrange(3)}", chance.randbytes(9))
         if chance.random() < 0.08:
-            run("setfacl", "-m", f"{chance.choice(['', 'd:'] if path.is_dir() else [''])}u:{chance.randint(1, 9)}:r", path)
+            kind = chance.choice(["", "d:"] if path.is_dir() else [""])
+            run("setfacl", "-m", f"{kind}u:{chance.randint(1, 9)}:r", path)
         path.chmod(chance.choice([0o755, 0o700, 0o1700, 0o2775] if path.is_dir() else [0o644, 0o600, 0o4755, 0o660]))
 
 
@@ -102,8 +104,8 @@ def same_time(path):
 def harm(path, others, chance):
     """Changes one entry, mostly in ways that a glance at its size and time does not show."""
     is_file = is_plain(path) and path.is_file()
-    how = chance.choice(["remove", "remove", "rot", "rot", "cut", "split", "merge", "decorate", "strip", "touch", "retype",
-                         "extra"])
+    how = chance.choice(["remove", "remove", "rot", "rot", "cut", "split", "merge", "decorate", "strip", "touch",
+                         "retype", "extra"])
     if how == "remove":
         remove(path)
     elif how in ("rot", "cut") and is_file and path.stat().st_size > 0:
@@ -127,7 +129,8 @@ def harm(path, others, chance):
         for key in os.listxattr(path, follow_symlinks=False):
             os.removexattr(path, key, follow_symlinks=False)
     elif how == "touch":
-        os.utime(path, ns=(0, path.lstat().st_mtime_ns + chance.choice([-1, 1, -10**10, 10**10])), follow_symlinks=False)
+        shift = chance.choice([-1, 1, -10**10, 10**10])
+        os.utime(path, ns=(0, path.lstat().st_mtime_ns + shift), follow_symlinks=False)
     elif how == "retype":
         remove(path)
         chance.choice([path.mkdir, path.touch, lambda: path.symlink_to("elsewhere")])()

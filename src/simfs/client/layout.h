@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "simfs/client/protocol.h"
 
 namespace sheaf::simfs {
@@ -14,6 +15,10 @@ void forEachPart(const Layout& layout, Span range, const Visit& visit) {
   uint64_t at = range.offset;
   uint32_t first_object = 0;
   for (const LayoutExtent& extent : layout.extents) {
+    const bool has_units = extent.stripe_count == 1 || (extent.stripe_size > 0 && extent.stripe_size <= kMaxFileBytes);
+    if (extent.stripe_count == 0 || extent.servers.size() != extent.stripe_count || !has_units) {
+      fail(Fault::kFailed, "a simfs server has sent a layout that no file can have");
+    }
     while (at < std::min(end, extent.end)) {
       uint64_t stop = std::min({end, extent.end, at + kMaxTransferBytes});
       uint32_t stripe = 0;
