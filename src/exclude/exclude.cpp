@@ -1,10 +1,10 @@
 #include "exclude/exclude.h"
 
 #include <fcntl.h>
-#include <fnmatch.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <set>
 
 #include "base/codec.h"
 #include "base/descriptor.h"
@@ -14,7 +14,6 @@ namespace {
 
 constexpr size_t kMostRules = 100'000;
 constexpr size_t kLargestFile = 16 * kMiB;
-constexpr const char* kWildcards = "*?[]\\";
 
 Bytes readWhole(const std::string& path) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -30,21 +29,43 @@ Bytes readWhole(const std::string& path) {
   return text;
 }
 
-bool endsInEscape(ByteView text) { return (text.size() - (text.find_last_not_of('\\') + 1)) % 2 == 1; }
-
-ByteView withoutTrailingBlanks(ByteView line) {
-  while ((line.ends_with(' ') || line.ends_with('\t')) && !endsInEscape(line.substr(0, line.size() - 1))) {
-    line.remove_suffix(1);
-  }
+ByteView withoutTrailingSpaces(ByteView line) {
+  while (line.ends_with(' ') && !endsInEscape(line.substr(0, line.size() - 1))) line.remove_suffix(1);
   return line;
 }
 
-Bytes encodeState(std::vector<uint32_t>& segments) {
-  std::sort(segments.begin(), segments.end());
-  segments.erase(std::unique(segments.begin(), segments.end()), segments.end());
-  Bytes state;
-  for (const uint32_t segment : segments) Encoder(state).varint(segment);
-  return state;
+// Git takes tabs and carriage returns for parts of a name, which is seldom what was meant. macOS does have "Icon\r".
+void refuseInvisible(ByteView line, const std::string& path, size_t number) {
+  if (line.ends_with('\t') && !endsInEscape(line.substr(0, line.size() - 1))) {
+    fail(Fault::kUsage, "line {} of the exclude file {} ends in a tab: remove it, or put a backslash before it", number,
+         path);
+  }
+  const size_t inside = line.find('\r');
+  if (inside == ByteView::npos || inside + 1 == line.size() || line[inside + 1] == ']') return;
+  fail(Fault::kUsage, "line {} of the exclude file {} holds a carriage return: save it with LF or CRLF line ends",
+       number, path);
+}
+
+// The parts between the slashes, with "**" where the pattern allows any number of directories.
+std::vector<std::string> globsOf(ByteView text, ByteView pattern) {
+  const auto refuse = [&](std::string_view why) { fail(Fault::kUsage, "the exclude pattern '{}' {}", pattern, why); };
+  const bool anchored = text.find('/') != ByteView::npos;
+  if (text.starts_with('/')) text.remove_prefix(1);
+  if (text.empty()) refuse("names nothing");
+  std::vector<std::string> globs;
+  boost::split(globs, text, boost::is_any_of("/"));
+  for (std::string& glob : globs) {
+    if (glob.empty()) refuse("has two slashes in a row, so it matches nothing");
+    if (glob == "." || glob == "..") refuse("has '.' or '..', so it matches nothing; a slash in front means the root");
+    const bool stars = glob.size() > 1 && glob.find_first_not_of('*') == std::string::npos;
+    if (stars) glob = "**";
+    if (!stars && glob.ends_with("**") && &glob != &globs.back()) {
+      refuse("has '**/' right after a name, on which the releases of git disagree; write '*/' or '/**/'");
+    }
+  }
+  if (!anchored) globs.insert(globs.begin(), "**");
+  if (globs.back() == "**") globs.emplace_back("*");
+  return globs;
 }
 
 }  // namespace
@@ -55,111 +76,105 @@ std::vector<std::string> readExcludeFile(const std::string& path) {
     fail(Fault::kUsage, "the exclude file {} holds NUL bytes, as UTF-16 does; save it as UTF-8", path);
   }
   std::vector<std::string> lines;
-  boost::split(lines, text, boost::is_any_of("\r\n"));
+  boost::split(lines, text, boost::is_any_of("\n"));
   std::vector<std::string> patterns;
+  size_t number = 0;
   for (ByteView line : lines) {
+    ++number;
     // Files that were joined with cat have a mark on a later line too.
     if (line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
-    line = withoutTrailingBlanks(line);
-    if (!line.empty() && !line.starts_with('#')) patterns.emplace_back(line);
+    if (line.ends_with('\r')) line.remove_suffix(1);
+    const bool comment = line.starts_with('#') && line.find('\r') == ByteView::npos;
+    if (comment || line.find_first_not_of(" \t") == ByteView::npos) continue;
+    line = withoutTrailingSpaces(line);
+    refuseInvisible(line, path, number);
+    if (!line.starts_with('#')) patterns.emplace_back(line);
   }
   return patterns;
 }
 
-bool ExcludeRules::Segment::matches(ByteView name) const {
-  if (literal) return name == glob;
-  return name.starts_with(prefix) && name.ends_with(suffix) && ::fnmatch(glob.c_str(), Bytes(name).c_str(), 0) == 0;
-}
-
 ExcludeRules::ExcludeRules(const std::vector<std::string>& patterns) {
   if (patterns.size() > kMostRules) fail(Fault::kUsage, "there are more than {} exclude patterns", kMostRules);
-  std::vector<uint32_t> at_root;
-  for (uint32_t rule = 0; rule < patterns.size(); ++rule) {
-    const auto first = static_cast<uint32_t>(segments_.size());
-    add(rule, patterns[rule]);
-    const bool floating = segments_[first].any_depth && !segments_[first].last;
-    if (floating) {
-      everywhere_.push_back(first + 1);
-    } else {
-      reach(first, at_root);
-    }
-    if (!floating || !segments_[first + 1].last) path_ends_.push_back(segments_.size() - 1);
-  }
-  root_state_ = encodeState(at_root);
+  nodes_[kRoot].any_depth = kEverywhere;
+  nodes_[kEverywhere].loops = true;
+  Edges edges;
+  for (const std::string& pattern : patterns) add(pattern, edges);
+  root_state_ = encodeState({kRoot});
 }
 
-void ExcludeRules::add(uint32_t rule, const std::string& pattern) {
+void ExcludeRules::add(const std::string& pattern, Edges& edges) {
   ByteView text = pattern;
-  Segment segment{.rule = rule, .negated = text.starts_with('!'), .directories_only = text.ends_with('/')};
-  if (segment.negated) text.remove_prefix(1);
-  text = text.substr(0, text.find_last_not_of('/') + 1);
+  const auto rule = static_cast<uint32_t>(rules_.size());
+  rules_.push_back(!text.starts_with('!'));
+  if (text.starts_with('!')) text.remove_prefix(1);
+  const bool directories_only = text.ends_with('/');
+  if (directories_only) text.remove_suffix(1);
+  const std::vector<std::string> globs = globsOf(text, pattern);
+  uint32_t node = kRoot;
+  for (size_t i = 0; i + 1 < globs.size(); ++i) node = follow(node, globs[i], pattern, edges);
+  if (node != kEverywhere) follow(kPathEnds, globs.back(), pattern, edges);
+  node = follow(node, globs.back(), pattern, edges);
+  nodes_[node].directories_rule = rule;
+  if (!directories_only) nodes_[node].rule = rule;
+}
 
-  std::vector<std::string> globs;
-  boost::split(globs, text, boost::is_any_of("/"));
-  if (globs.size() == 1) globs.insert(globs.begin(), "**");
-  std::erase_if(globs, [](const std::string& glob) { return glob.empty() || glob == "."; });
-  const auto both_any_depth = [](const std::string& a, const std::string& b) { return a == "**" && b == "**"; };
-  globs.erase(std::unique(globs.begin(), globs.end(), both_any_depth), globs.end());
-  if (text.empty() || text == "." || globs.empty())
-    fail(Fault::kUsage, "the exclude pattern '{}' names nothing", pattern);
-
-  for (const std::string& glob : globs) {
-    if (glob == "..") fail(Fault::kUsage, "the exclude pattern '{}' has '..', which no entry is called", pattern);
-    if (endsInEscape(glob))
-      fail(Fault::kUsage, "the exclude pattern '{}' has a backslash that escapes nothing", pattern);
-    segment.last = &glob == &globs.back();
-    segment.any_depth = glob == "**";
-    segment.literal = glob.find_first_of(kWildcards) == std::string::npos;
-    segment.glob = glob;
-    segment.prefix = glob.substr(0, glob.find_first_of(kWildcards));
-    segment.suffix = glob.substr(glob.find_last_of(kWildcards) + 1);
-    segments_.push_back(segment);
+uint32_t ExcludeRules::follow(uint32_t node, const std::string& glob, ByteView pattern, Edges& edges) {
+  const auto next = static_cast<uint32_t>(nodes_.size());
+  if (glob == "**") {
+    if (nodes_[node].loops) return node;
+    if (!nodes_[node].any_depth) {
+      nodes_[node].any_depth = next;
+      nodes_.push_back({.loops = true});
+    }
+    return *nodes_[node].any_depth;
   }
+  const auto [edge, added] = edges.try_emplace({node, glob}, next);
+  if (added) {
+    nodes_.emplace_back();
+    globs_.add(node, Glob(glob, pattern), next);
+  }
+  return edge->second;
 }
 
-// "**" may stand for no directory at all, so whoever reaches it has also reached what follows.
-void ExcludeRules::reach(uint32_t segment, std::vector<uint32_t>& reached) const {
-  reached.push_back(segment);
-  if (segments_[segment].any_depth && !segments_[segment].last) reached.push_back(segment + 1);
+// "**" may stand for no directory at all, so whoever reaches a node has also reached its "**".
+Bytes ExcludeRules::encodeState(const std::vector<uint32_t>& reached) const {
+  std::set<uint32_t> nodes(reached.begin(), reached.end());
+  for (const uint32_t node : reached) nodes.insert(nodes_[node].any_depth.value_or(kEverywhere));
+  Bytes state;
+  for (const uint32_t node : nodes) {
+    if (node != kEverywhere && !globs_.isEmpty(node)) Encoder(state).varint(node);
+  }
+  return state;
 }
 
-template <typename Visit>
-void ExcludeRules::forEachActive(ByteView state, Visit visit) const {
-  for (const uint32_t segment : everywhere_) visit(segment);
+std::vector<uint32_t> ExcludeRules::step(ByteView state, ByteView name) const {
+  std::vector<uint32_t> reached;
+  globs_.match(kEverywhere, name, reached);
   for (Decoder in(state); !in.done();) {
-    const uint64_t segment = in.varint();
-    if (segment >= segments_.size()) Decoder::malformed();
-    visit(static_cast<uint32_t>(segment));
+    const auto node = static_cast<uint32_t>(in.varint());
+    if (node >= nodes_.size()) Decoder::malformed();
+    if (nodes_[node].loops) reached.push_back(node);
+    globs_.match(node, name, reached);
   }
+  return reached;
 }
 
 bool ExcludeRules::dependsOnPath(ByteView name) const {
-  return std::ranges::any_of(path_ends_, [&](uint32_t index) { return segments_[index].matches(name); });
+  std::vector<uint32_t> matching;
+  globs_.match(kPathEnds, name, matching);
+  return !matching.empty();
 }
 
 Bytes ExcludeRules::descend(ByteView state, ByteView name) const {
-  if (!dependsOnPath()) return {};
-  std::vector<uint32_t> reached;
-  forEachActive(state, [&](uint32_t index) {
-    const Segment& segment = segments_[index];
-    if (segment.any_depth) {
-      reach(index, reached);
-    } else if (!segment.last && segment.matches(name)) {
-      reach(index + 1, reached);
-    }
-  });
-  return encodeState(reached);
+  return dependsOnPath() ? encodeState(step(state, name)) : Bytes();
 }
 
 std::optional<size_t> ExcludeRules::match(ByteView state, ByteView name, bool is_directory) const {
-  const Segment* winner = nullptr;
-  forEachActive(state, [&](uint32_t index) {
-    const Segment& segment = segments_[index];
-    if (!segment.last || (segment.directories_only && !is_directory)) return;
-    if ((winner == nullptr || segment.rule > winner->rule) && segment.matches(name)) winner = &segment;
-  });
-  if (winner == nullptr || winner->negated) return std::nullopt;
-  return winner->rule;
+  std::optional<uint32_t> last;
+  for (const uint32_t node : step(state, name)) {
+    last = std::max(last, is_directory ? nodes_[node].directories_rule : nodes_[node].rule);
+  }
+  return last && rules_[*last] ? last : std::nullopt;
 }
 
 }  // namespace sheaf

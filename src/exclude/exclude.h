@@ -7,11 +7,12 @@
 // directory's path has come in each rule with a slash. Directories with equal states exclude the same
 // things below them. The state is empty wherever no such rule is under way.
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
+#include "exclude/glob.h"
 
 namespace sheaf {
 
@@ -29,12 +30,12 @@ inline bool isCacheTag(ByteView contents) {
 class ExcludeRules {
  public:
   ExcludeRules() = default;
-  // Throws Error(kUsage) for a pattern that could never match.
+  // Throws Error(kUsage) for a pattern that could never match, or that might mean something else to git.
   explicit ExcludeRules(const std::vector<std::string>& patterns);
 
-  bool empty() const { return segments_.empty(); }
+  bool empty() const { return rules_.empty(); }
   // If not, every state is empty, and moving a directory changes nothing below it.
-  bool dependsOnPath() const { return !path_ends_.empty(); }
+  bool dependsOnPath() const { return !globs_.isEmpty(kPathEnds); }
   // If not, an entry of this name is judged alike in every directory.
   bool dependsOnPath(ByteView name) const;
 
@@ -45,29 +46,28 @@ class ExcludeRules {
   std::optional<size_t> match(ByteView state, ByteView name, bool is_directory) const;
 
  private:
-  // What lies between two slashes of a pattern. A state is a sorted list of indexes of these.
-  struct Segment {
-    uint32_t rule = 0;
-    bool last = false;
-    bool any_depth = false;  // "**"
-    bool negated = false;
-    bool directories_only = false;
-    bool literal = false;
-    std::string glob;
-    std::string prefix;  // what every matching name starts with
-    std::string suffix;
-
-    bool matches(ByteView name) const;
+  // The patterns form a tree, whose edges are the globs between their slashes. A state is a sorted list of its nodes.
+  struct Node {
+    bool loops = false;                        // it stands for "**", so every subdirectory is at it too
+    std::optional<uint32_t> any_depth;         // the node that "**" leads to from here
+    std::optional<uint32_t> rule;              // the last that ends here
+    std::optional<uint32_t> directories_rule;  // the same, also of those that end in a slash
   };
+  using Edges = std::map<std::pair<uint32_t, std::string>, uint32_t>;
 
-  void add(uint32_t rule, const std::string& pattern);
-  void reach(uint32_t segment, std::vector<uint32_t>& reached) const;
-  template <typename Visit>
-  void forEachActive(ByteView state, Visit visit) const;
+  // Every directory is at kEverywhere, so states leave it out. The globs of kPathEnds are the last ones of all rules
+  // that depend on the path.
+  enum : uint32_t { kRoot, kEverywhere, kPathEnds, kFixedNodes };
 
-  std::vector<Segment> segments_;
-  std::vector<uint32_t> everywhere_;  // the first segments of rules that match at any depth
-  std::vector<uint32_t> path_ends_;   // the last segments of rules that depend on the path
+  void add(const std::string& pattern, Edges& edges);
+  uint32_t follow(uint32_t node, const std::string& glob, ByteView pattern, Edges& edges);
+  Bytes encodeState(const std::vector<uint32_t>& reached) const;
+  // Where the name leads from a directory in that state.
+  std::vector<uint32_t> step(ByteView state, ByteView name) const;
+
+  std::vector<bool> rules_;  // whether each excludes, and is no exception
+  std::vector<Node> nodes_ = std::vector<Node>(kFixedNodes);
+  GlobSets globs_;  // a set for each node, whose numbers are nodes
   Bytes root_state_;
 };
 

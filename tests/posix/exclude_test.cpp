@@ -33,7 +33,7 @@ TEST(Exclude, FollowsGitignore) {
   } cases[] = {
       {"*.o", "a/b/x.o", true},    {"*.o", "x.os", false},       {"*.o", ".o", true},
       {"core", "a/core/x", true},  {"/core", "a/core", false},   {"/core", "core", true},
-      {"./core", "core", true},    {"./core", "a/core", false},  {"tmp/", "a/tmp", false},
+      {"a/***/b", "a/x/y/b", true},    {"[]a-]", "-", true},  {"tmp/", "a/tmp", false},
       {"tmp/", "a/tmp/", true},    {"a/b", "x/a/b", false},      {"a/*/c", "a/b/c", true},
       {"a/*/c", "a/b/b/c", false}, {"**/a/b", "x/a/a/b", true},  {"a/**/b", "a/b", true},
       {"a/**/b", "a/x/y/b", true}, {"a/**", "a/", false},        {"a/**", "a/x", true},
@@ -65,15 +65,37 @@ TEST(Exclude, StateIsEmptyWhereNoRuleIsUnderWay) {
 }
 
 TEST(Exclude, RefusesWhatCouldNeverMatch) {
-  for (const char* pattern : {"", "/", "!", ".", "a/../b", "a\\"})
+  for (const char* pattern : {"", "/", "!", ".", "a/../b", "a\\", "./a", "a//b", "a//", "//*", "ab[", "[]", "[a/b]", "[[:typo:]]", "[[.a.]]", "[z-a]", "a**/b"})
     EXPECT_THROW(ExcludeRules({pattern}), Error) << pattern;
+}
+
+TEST(Exclude, ManyPatternsAgreeWithEachByItself) {
+  std::vector<std::string> patterns;
+  for (int i = 0; i < 300; ++i) {
+    for (const char* shape : {"*.e{}", "a_long_common_start{}*", "*mid{}dle*", "n{}", "/home/u{}/tmp", "?[0-9]\\*{}"}) {
+      patterns.push_back(fmt::format(fmt::runtime(shape), i));
+    }
+  }
+  for (const char* path : {"x.e123", "x.e1234", "d/a_long_common_start77x", "amid250dle", "n299", "n2999",
+                           "home/u200/tmp", "home/u200/x", "a1*42"}) {
+    int last = -1;
+    for (size_t i = 0; i < patterns.size(); ++i) last = ruleFor({patterns[i]}, path) == 0 ? static_cast<int>(i) : last;
+    EXPECT_EQ(ruleFor(patterns, path), last) << path;
+  }
+  // Tasks carry states, so rules with a common start share it.
+  const ExcludeRules rules(patterns);
+  EXPECT_LT(rules.descend(rules.rootState(), "home").size(), 4);
 }
 
 using ExcludeFile = InDirectory;
 
 POSIX_TEST(ExcludeFile, IsReadAsUsersSaveIt) {
-  put("rules", "\xEF\xBB\xBF*.o  \r\n\r\n# note\r\n \t\r\nblank\\ \rlast");
-  EXPECT_EQ(readExcludeFile(root_ / "rules"), (std::vector<std::string>{"*.o", "blank\\ ", "last"}));
+  put("rules", "\xEF\xBB\xBF*.o  \r\n\r\n# note\r\n \t\r\nblank\\ \nIcon\r\r\nlast");
+  EXPECT_EQ(readExcludeFile(root_ / "rules"), (std::vector<std::string>{"*.o", "blank\\ ", "Icon\r", "last"}));
+  for (const char* invisible : {"a\t\n", "# old Mac\ra\r"}) {
+    put("odd", invisible);
+    EXPECT_THROW(readExcludeFile(root_ / "odd"), Error) << invisible;
+  }
   put("wide", Bytes("\xFF\xFE*\0.\0o\0", 8));
   EXPECT_THROW(readExcludeFile(root_ / "wide"), Error);
   EXPECT_THROW(readExcludeFile(root_), Error);

@@ -1,0 +1,86 @@
+"""What a backup leaves out, and what it says of things that were saved and are hidden now."""
+
+import os
+import random
+
+from programs import run
+
+CACHE_TAG = "Signature: 8a477f597d28d172789f06886806bc55\n"
+NAMES = ["a", "b", "ab", "a-", "1", "[", "*"]
+PIECES = ["a", "b", "1", "*", "*", "**", "***", "?", "/", "/", "/", "[ab]", "[!a]", "[a-]", "[[:digit:]]", "\\*", "[", "."]
+
+
+def files_of(repo):
+    return sorted(repo("find", "latest", "--type", "f").out.splitlines())
+
+
+def reasons(repo):
+    return {line["path"]: line["reason"] for line in repo.json("skipped", "latest")}
+
+
+def test_patterns_mean_what_they_mean_to_git_or_are_refused(repo, tmp_path):
+    source = tmp_path / "source"
+    for folder in ("", "ba", "ba/a1", "ba/a1/bb", "b1/ba"):
+        (source / folder).mkdir(parents=True)
+        for name in NAMES:
+            (source / folder / name).touch()
+    run("git", "init", "-q", "--bare", tmp_path / "git")
+    rules = tmp_path / "rules"
+    draw = random.Random(1)
+    codes = []
+    for _ in range(int(os.environ.get("SHEAF_SEEDS", 40))):
+        patterns = [prefix + "".join(draw.choices(PIECES, k=draw.randint(1, 4))) for prefix in ("", "!", "")]
+        rules.write_text("\n".join(patterns))
+        result = repo("backup", source, "--exclude-file", rules, "--walkers", 1, code=None)
+        codes.append(result.code)
+        if result.code != 0:
+            assert b"the exclude pattern" in result.err, patterns
+            continue
+        kept = run("git", "--git-dir", tmp_path / "git", "--work-tree", ".", "ls-files", "--others", "--exclude-from",
+                   rules, cwd=source).out.splitlines()
+        assert files_of(repo) == sorted(kept), patterns
+    assert codes.count(0) > len(codes) / 4
+
+
+def test_a_cache_tag_counts_only_from_the_owner_and_is_listed_when_it_hides_saved_files(repo, tmp_path):
+    source = tmp_path / "source"
+    for name, owner in (("shared", 0), ("own", 5002)):
+        (source / name).mkdir(parents=True)
+        (source / name / "data").touch()
+        os.chown(source / name, owner, owner)
+    repo.backup(source, "--exclude-caches")
+    for name in ("shared", "own"):
+        (source / name / "CACHEDIR.TAG").write_text(CACHE_TAG)
+        os.chown(source / name / "CACHEDIR.TAG", 5002, 5002)
+    repo.backup(source, "--exclude-caches")
+    assert files_of(repo) == [b"own/CACHEDIR.TAG", b"shared/CACHEDIR.TAG", b"shared/data"]
+    assert reasons(repo) == {"own": "hidden"}
+    assert repo.backup(source, "--exclude-caches")["skipped"] == 0
+
+
+def test_what_a_mount_covers_keeps_its_last_version(repo, own_mounts, tmp_path):
+    source = tmp_path / "source"
+    for name in ("full", "empty"):
+        (source / name).mkdir(parents=True)
+    (source / "full" / "data").write_text("saved")
+    repo.backup(source)
+    for name in ("full", "empty"):
+        run("mount", "-t", "tmpfs", "cover", source / name)
+    try:
+        for _ in range(2):
+            repo.backup(source)
+            assert reasons(repo) == {"full": "hidden", "empty": "mount_point"}
+            assert repo("dump", "latest", "full/data").out == b"saved"
+    finally:
+        run("umount", source / "full", source / "empty")
+    (source / "full" / "data").rename(source / "full" / "renamed")
+    assert repo.backup(source)["skipped"] == 0
+    assert files_of(repo) == [b"full/renamed"]
+
+
+def test_the_unfinished_files_of_a_restore_are_left_out(repo, tmp_path):
+    for name in (".sheaf-0123456789abcdef", ".sheaf-notes"):
+        (tmp_path / "source" / name).mkdir(parents=True)
+        (tmp_path / "source" / name / "file").touch()
+    repo.backup(tmp_path / "source")
+    assert files_of(repo) == [b".sheaf-notes/file"]
