@@ -12,6 +12,13 @@ struct SkippedOptions {
   bool zero = false;
 };
 
+std::string causeOf(const Note& note) {
+  if (note.error == 0) return {};
+  const bool owner = note.reason == Note::kLacksAttributes && note.error == EOVERFLOW;
+  return owner ? " (its owner is not mapped in this user namespace)"
+               : " (" + std::generic_category().message(note.error) + ")";
+}
+
 void printSkipped(LinePrinter& out, const EntryStyle& style, const SkippedName& skipped) {
   const auto& [note, place, path, reason, meaning, kept] = skipped;
   if (style.json) {
@@ -24,8 +31,7 @@ void printSkipped(LinePrinter& out, const EntryStyle& style, const SkippedName& 
   } else if (style.zero) {
     out.print(path, '\0');
   } else {
-    out.print(fmt::format("{}: {}{}{}", shownPath(path), meaning,
-                          note.error == 0 ? "" : " (" + std::generic_category().message(note.error) + ")",
+    out.print(fmt::format("{}: {}{}{}", shownPath(path), meaning, causeOf(note),
                           kept == "old" ? "; an earlier version is kept" : ""));
   }
 }

@@ -28,8 +28,8 @@ class Glob {
   std::vector<Bytes> literals_;
 };
 
-// Many sets of globs, each glob with a number. A glob is filed under a few of its literal bytes, and a name is looked up
-// by each of its substrings of those lengths. So a name costs about the same however many globs there are.
+// Many sets of globs, each glob with a number. A glob is filed under a few of its literal bytes, and a name is looked
+// up by each of its substrings of those lengths. So a name costs about the same however many globs there are.
 class GlobSets {
  public:
   void add(uint32_t set, Glob glob, uint32_t number);

@@ -31,17 +31,17 @@ TEST(Exclude, FollowsGitignore) {
     const char *pattern, *path;
     bool excluded;
   } cases[] = {
-      {"*.o", "a/b/x.o", true},    {"*.o", "x.os", false},       {"*.o", ".o", true},
-      {"core", "a/core/x", true},  {"/core", "a/core", false},   {"/core", "core", true},
-      {"a/***/b", "a/x/y/b", true},    {"[]a-]", "-", true},  {"tmp/", "a/tmp", false},
-      {"tmp/", "a/tmp/", true},    {"a/b", "x/a/b", false},      {"a/*/c", "a/b/c", true},
-      {"a/*/c", "a/b/b/c", false}, {"**/a/b", "x/a/a/b", true},  {"a/**/b", "a/b", true},
-      {"a/**/b", "a/x/y/b", true}, {"a/**", "a/", false},        {"a/**", "a/x", true},
-      {"a/**/", "a/x", false},     {"a/**/", "a/x/", true},      {"**", "x", true},
-      {"a**b", "axb", true},       {"a**b", "a/b", false},       {"[a-c]?", "bz", true},
-      {"[!a-c]?", "bz", false},    {"\\#x", "#x", true},         {"\\!x", "!x", true},
-      {"a\\*", "ab", false},       {"[[:digit:]]x", "7x", true}, {"?", "\xff", true},
-      {"a*a", "a", false},         {"**/**/x", "x", true},
+      {"*.o", "a/b/x.o", true},     {"*.o", "x.os", false},       {"*.o", ".o", true},
+      {"core", "a/core/x", true},   {"/core", "a/core", false},   {"/core", "core", true},
+      {"a/***/b", "a/x/y/b", true}, {"[]a-]", "-", true},         {"tmp/", "a/tmp", false},
+      {"tmp/", "a/tmp/", true},     {"a/b", "x/a/b", false},      {"a/*/c", "a/b/c", true},
+      {"a/*/c", "a/b/b/c", false},  {"**/a/b", "x/a/a/b", true},  {"a/**/b", "a/b", true},
+      {"a/**/b", "a/x/y/b", true},  {"a/**", "a/", false},        {"a/**", "a/x", true},
+      {"a/**/", "a/x", false},      {"a/**/", "a/x/", true},      {"**", "x", true},
+      {"a**b", "axb", true},        {"a**b", "a/b", false},       {"[a-c]?", "bz", true},
+      {"[!a-c]?", "bz", false},     {"\\#x", "#x", true},         {"\\!x", "!x", true},
+      {"a\\*", "ab", false},        {"[[:digit:]]x", "7x", true}, {"?", "\xff", true},
+      {"a*a", "a", false},          {"**/**/x", "x", true},
   };
   for (const auto& [pattern, path, excluded] : cases) {
     EXPECT_EQ(ruleFor({pattern}, path) == 0, excluded) << pattern << " on " << path;
@@ -65,7 +65,8 @@ TEST(Exclude, StateIsEmptyWhereNoRuleIsUnderWay) {
 }
 
 TEST(Exclude, RefusesWhatCouldNeverMatch) {
-  for (const char* pattern : {"", "/", "!", ".", "a/../b", "a\\", "./a", "a//b", "a//", "//*", "ab[", "[]", "[a/b]", "[[:typo:]]", "[[.a.]]", "[z-a]", "a**/b"})
+  for (const char* pattern : {"", "/", "!", ".", "a/../b", "a\\", "./a", "a//b", "a//", "//*", "ab[", "[]", "[a/b]",
+                              "[[:typo:]]", "[[.a.]]", "[z-a]", "a**/b"})
     EXPECT_THROW(ExcludeRules({pattern}), Error) << pattern;
 }
 

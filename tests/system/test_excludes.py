@@ -3,11 +3,12 @@
 import os
 import random
 
+from mounts import needs_root
 from programs import run
 
 CACHE_TAG = "Signature: 8a477f597d28d172789f06886806bc55\n"
 NAMES = ["a", "b", "ab", "a-", "1", "[", "*"]
-PIECES = ["a", "b", "1", "*", "*", "**", "***", "?", "/", "/", "/", "[ab]", "[!a]", "[a-]", "[[:digit:]]", "\\*", "[", "."]
+PIECES = r"a b 1 * * ** *** ? / / / [ab] [!a] [a-] [[:digit:]] \* [ .".split()
 
 
 def files_of(repo):
@@ -34,7 +35,7 @@ def test_patterns_mean_what_they_mean_to_git_or_are_refused(repo, tmp_path):
         result = repo("backup", source, "--exclude-file", rules, "--walkers", 1, code=None)
         codes.append(result.code)
         if result.code != 0:
-            assert b"the exclude pattern" in result.err, patterns
+            assert "the exclude pattern" in result.stderr, patterns
             continue
         kept = run("git", "--git-dir", tmp_path / "git", "--work-tree", ".", "ls-files", "--others", "--exclude-from",
                    rules, cwd=source).out.splitlines()
@@ -42,6 +43,7 @@ def test_patterns_mean_what_they_mean_to_git_or_are_refused(repo, tmp_path):
     assert codes.count(0) > len(codes) / 4
 
 
+@needs_root
 def test_a_cache_tag_counts_only_from_the_owner_and_is_listed_when_it_hides_saved_files(repo, tmp_path):
     source = tmp_path / "source"
     for name, owner in (("shared", 0), ("own", 5002)):
@@ -58,7 +60,8 @@ def test_a_cache_tag_counts_only_from_the_owner_and_is_listed_when_it_hides_save
     assert repo.backup(source, "--exclude-caches")["skipped"] == 0
 
 
-def test_what_a_mount_covers_keeps_its_last_version(repo, own_mounts, tmp_path):
+@needs_root
+def test_what_a_mount_covers_keeps_its_last_version(repo, tmp_path):
     source = tmp_path / "source"
     for name in ("full", "empty"):
         (source / name).mkdir(parents=True)

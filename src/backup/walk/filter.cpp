@@ -7,6 +7,14 @@ namespace {
 
 constexpr uint64_t kLargestCacheTag = 64 * kKiB;
 
+// Where an open restore keeps its unfinished files (restore/staging.h).
+bool isRestoreStaging(ByteView name) {
+  constexpr ByteView kPrefix = ".sheaf-";
+  constexpr size_t kDigits = 16;
+  return name.starts_with(kPrefix) && name.size() >= kPrefix.size() + kDigits &&
+         name.substr(kPrefix.size(), kDigits).find_first_not_of("0123456789abcdef") == ByteView::npos;
+}
+
 }  // namespace
 
 Filter::Filter(const BackupParameters& parameters) : parameters_(parameters), rules_(parameters.excludes) {}
@@ -53,12 +61,13 @@ std::optional<size_t> Filter::match(const Node& parent, ByteView name, FileType 
   if (parent.cache && name != kCacheTagName) return parameters_.excludes.size();
   const auto& own = parameters_.own_directories;
   if (directory && std::ranges::find(own, id) != own.end()) return parameters_.excludes.size() + 1;
+  if (directory && isRestoreStaging(name)) return parameters_.excludes.size() + 2;
   return std::nullopt;
 }
 
 std::vector<Bytes> Filter::ruleNames() const {
   std::vector<Bytes> names = parameters_.excludes;
-  names.insert(names.end(), {"--exclude-caches", "(the repository)"});
+  names.insert(names.end(), {"--exclude-caches", "(the repository)", "(an open restore)"});
   return names;
 }
 
