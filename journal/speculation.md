@@ -29,3 +29,16 @@ The first version failed 2 of 6,000 seeds, at 68 and 85 s.
 - A slow job with 70 tasks in flight gave away one or two a second, which kept the only thief 94% "busy". We had hoped to drop the old rule
   for such crumbs, and could not. The 2 s after a steal count as waiting, if the holder has nothing more to give.
 
+
+The next 30,000 seeds had four failures, of up to 98 s.
+
+- A holder whose commits took 7 s always had one on its way, and the lead took that for a win, in step with the trials. Now the holder
+  says whether its commit came after the quota. If not, the next copy starts at once.
+- A slow job that had tasks to spare, and gave them in crumbs, was never counted as late. The 2 s now always count, at two thirds.
+- A lead that is slow to the store alone cost 7 s at each change of stage. It now resigns if that happens twice in a row.
+
+| Cost of one slow machine beyond its share | Heats (ecaf501) | Speculation |
+|---|---|---|
+| Mean | 0.5 s | 5.5 s |
+| Worst | 22 s | Under 60 s |
+| Seeds that call a healthy job slow | 10 of 100,000 | None |

@@ -61,7 +61,7 @@ class Lead {
       version = *renewed;
       const Duration round_trip = std::min(answered - asked, now() - answered);
       readCaps();
-      resigning_ = jobs_.isSlow(record.job, round_trip);
+      resigning_ = jobs_.isSlow(record.job, round_trip, std::ranges::min(put_times_));
     }
   }
 
@@ -206,7 +206,13 @@ class Lead {
       puts.emplace_back(records_.preparePut(plan_.shards.back(), Checkpoint{takeEvery(tasks, shards)}));
     }
     puts.emplace_back(records_.preparePut(next.stage_object, plan_));
-    parallelFor(puts.size(), kTransfersAtOnce, [&](size_t i) { puts[i](); });
+    Duration quickest = Duration::max();
+    parallelFor(puts.size(), kTransfersAtOnce, [&](size_t i) {
+      const Instant began = now();
+      puts[i]();
+      quickest = std::min(quickest, now() - began);
+    });
+    put_times_ = {put_times_.back(), quickest};
     return commit(next);
   }
 
@@ -230,6 +236,7 @@ class Lead {
   CreditIssuer credit_;
   StageScheduler* scheduler_ = nullptr;  // during a stage
   Notice progress_;                      // at the end of the last one
+  std::array<Duration, 2> put_times_{};  // of the last two stages
   bool resigning_ = false;
   std::unique_ptr<Program> program_;
   Versioned<Run> run_;

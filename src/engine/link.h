@@ -18,6 +18,7 @@ struct SlotStatus {
   std::string shard;         // empty while it is idle
   uint64_t generation = 0;   // of the shard's record that it builds on
   bool speculative = false;  // it is a copy, and has not committed yet (engine/speculation.h)
+  bool met_quota = false;    // its last commit came after it had run its quota
   uint64_t spare_tasks = 0;
   uint64_t tasks_run = 0;  // over all shards
 };

@@ -107,15 +107,18 @@ std::vector<Member*> Membership::available() const {
   return able;
 }
 
-bool Membership::isSlow(const std::string& job, Duration ledger_round_trip) const {
-  std::optional<Duration> others;
+bool Membership::isSlow(const std::string& job, Duration ledger, Duration store) const {
+  std::optional<uint32_t> ledger_ms;
+  uint32_t commit_ms = 0;
   for (const Member* member : available()) {
     if (member->status.job == job || member->status.backing_off) continue;
-    others = std::max<Duration>(others.value_or(0s), member->status.ledger_ms * 1ms);
+    ledger_ms = std::max(ledger_ms.value_or(0), member->status.ledger_ms);
+    commit_ms = std::max(commit_ms, member->status.commit_ms);
   }
-  if (!others) return false;
+  if (!ledger_ms) return false;
   const auto backs_off = [&](const Member* member) { return member->status.job == job && member->status.backing_off; };
-  return ledger_round_trip > kSlowLead + kSlowLeadFactor * *others || std::ranges::any_of(members_, backs_off);
+  return ledger > kSlowLedger + kSlowLeadFactor * *ledger_ms * 1ms ||
+         store > kSlowStore + kSlowLeadFactor * commit_ms * 1ms || std::ranges::any_of(members_, backs_off);
 }
 
 void Membership::announce(Notice notice) {

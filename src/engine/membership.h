@@ -67,7 +67,8 @@ class Membership {
   // Those that may be given work. Impaired ones may if none is healthy, and those that back off if they are most.
   std::vector<Member*> available() const;
   // Whether `job` is slow, and another is not. As the lead it would hold all up at every steal, and between stages.
-  bool isSlow(const std::string& job, Duration ledger_round_trip) const;
+  // `ledger` and `store` are how long each has last taken to answer it.
+  bool isSlow(const std::string& job, Duration ledger, Duration store) const;
 
   // To the jobs that watch.
   void announce(Notice notice);

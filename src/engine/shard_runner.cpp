@@ -165,7 +165,7 @@ bool ShardRunner::swapTo(Checkpoint checkpoint, std::vector<Task> stolen, uint64
   committed_ = std::move(checkpoint);
   state_.version = *version;
   state_.record = std::move(record);
-  if (trial_) order_.quota = 0;
+  met_quota_ = trial_.has_value();
   trial_.reset();
   speculative_ = false;
   // The lead renews the request if it still has idle jobs.

@@ -38,6 +38,7 @@ class ShardRunner {
   uint64_t generation() const { return state_.record.generation; }
   // Whether another job holds the shard, and this one has not committed on it yet.
   bool speculative() const { return speculative_; }
+  bool metQuota() const { return met_quota_; }
 
  private:
   // From when the order has a quota.
@@ -75,6 +76,7 @@ class ShardRunner {
   Checkpoint committed_;
   FadingPeak commit_duration_{kCommitHalfLife};
   bool speculative_ = false;
+  bool met_quota_ = false;
   std::optional<Trial> trial_;
   Instant commit_at_;
   Instant keep_until_;

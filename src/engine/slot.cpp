@@ -7,7 +7,12 @@ Slot::Slot(const Job& job, size_t walkers)
 
 SlotStatus Slot::status() const {
   if (!assignment_) return {.ticket = ticket_};
-  return {ticket_,         assignment_->shard.id, runner_.generation(), runner_.speculative(), pool_.spareTasks(),
+  return {ticket_,
+          assignment_->shard.id,
+          runner_.generation(),
+          runner_.speculative(),
+          runner_.metQuota(),
+          pool_.spareTasks(),
           pool_.tasksRun()};
 }
 

@@ -6,7 +6,7 @@ namespace sheaf {
 namespace {
 
 // A slow holder gives its tasks away in ones and twos, and each keeps a thief half busy for a moment. So that moment
-// counts as waiting if the holder has nothing more, and waiting is forgiven more slowly than it adds up.
+// counts as waiting too, at a discount, and waiting is forgiven more slowly than it adds up.
 constexpr Duration kSmallSteal = 2s;
 constexpr int kForgiveness = 16;
 
@@ -27,8 +27,8 @@ void Speculation::update(const Holders& holders, size_t jobs, bool may_begin) {
     if (found == watches_.end()) continue;
     Watch& watch = found->second;
     if (asked) watch.last_asked = now();
-    const bool awaited = asked || (now() - watch.last_asked < kSmallSteal && slot->status().spare_tasks == 0);
-    if (!watch.trial) watch.waited += awaited ? elapsed : -elapsed / kForgiveness;
+    const bool asked_lately = now() - watch.last_asked < kSmallSteal;
+    if (!watch.trial) watch.waited += asked ? elapsed : (asked_lately ? elapsed * 2 / 3 : -elapsed / kForgiveness);
     late += watch.waited > kSpeculationPatience / 2 ? 1 : 0;
   }
   // If most jobs are late, they wait for a server, and so would their copies.
@@ -50,13 +50,13 @@ void Speculation::update(const Holders& holders, size_t jobs, bool may_begin) {
 void Speculation::begin(Watch& watch, const SlotStatus& holder) {
   const double pace = static_cast<double>(holder.tasks_run - watch.holder_tasks) / toSeconds(now() - watch.since);
   const auto quota = static_cast<uint64_t>(pace * toSeconds(kUsualTrial)) + 1;
-  watch.trial = {quota, holder.tasks_run, holder.generation, now() + kLongestTrial};
+  watch.trial = {quota, holder.generation, now() + kLongestTrial};
 }
 
 void Speculation::endIfDecided(Watch& watch, const SlotStatus& holder) {
   Trial& trial = *watch.trial;
   // A commit that was on its way already proves nothing, and the next copy starts from it.
-  const bool holder_won = holder.generation > trial.generation && holder.tasks_run - trial.holder_tasks >= trial.quota;
+  const bool holder_won = holder.generation > trial.generation && holder.met_quota;
   trial.generation = holder.generation;
   if (!holder_won && now() < trial.deadline) return;
   watch = {watch.holder, now(), holder.tasks_run, std::min(2 * watch.patience, kLongestSpeculationPatience)};

@@ -20,7 +20,6 @@ class Speculation {
  private:
   struct Trial {
     uint64_t quota = 0;
-    uint64_t holder_tasks = 0;  // when it began
     uint64_t generation = 0;
     Instant deadline;
   };

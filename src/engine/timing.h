@@ -24,8 +24,10 @@ constexpr Duration kLeadRenewal = 500ms;
 constexpr Duration kLeadLapse = 1500ms;
 // A new lead waits this long for jobs to say which shards they hold.
 constexpr Duration kRollCall = 1500ms;
-// A lead is slow if the ledger takes this much longer to answer it than so many times what it takes for the others.
-constexpr Duration kSlowLead = 100ms;
+// A lead is slow if the ledger, or the store for two stages in a row, takes this much longer to answer it than so many
+// times what it takes for the others.
+constexpr Duration kSlowLedger = 100ms;
+constexpr Duration kSlowStore = 1s;
 constexpr int kSlowLeadFactor = 4;
 // A job that cannot reach a living lead for this long replaces it, if nobody else can either.
 constexpr Duration kLonelyLead = 5s;
