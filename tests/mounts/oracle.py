@@ -113,8 +113,9 @@ class Judgement:
             empty = [node for node in now if held(node, b"", self.first_version(node))]
             return empty or [node for node in before if held(node, b"", 0)] or now
         candidates = list(dict.fromkeys(now + before))
-        if not candidates:  # it may have been found by its id, and named after that
-            candidates = [node for node in self.night.nodes if node.kind == kind and self.fit(node, path)]
+        if not candidates or "~" in split(path)[1]:  # it may have been found by its id, and be anywhere
+            candidates += [node for node in self.night.nodes
+                           if node.kind == kind and node not in candidates and self.fit(node, path)]
         if len(candidates) < 2:
             return candidates
         scores = [(self.fit(node, path), node in now) for node in candidates]
@@ -278,12 +279,17 @@ class Judgement:
                                   if above.places and above is not self.night.root)]
         return not self.moments(node) and all(place.holder() in self.last_rows.get(place, ()) for place in places)
 
+    def is_certain(self, path: str) -> bool:
+        """An empty directory with a made-up name could be any."""
+        return len(self.owners[path]) == 1 and bool(
+            "~" not in split(path)[1] or self.snapshot.entries[path].data or self.below.get(path))
+
     def check_objects(self) -> Iterator[Fault]:
         """Every object that lived throughout is accounted for, and none is there too often."""
         night, has_ids = self.night, self.conditions.ids is not Ids.NONE
         for node, places in night.places.items():
             paths = self.paths.get(node, [])
-            certain = [path for path in paths if len(self.owners[path]) == 1]
+            certain = [path for path in paths if self.is_certain(path)]
             if len(certain) > night.most_links.get(node, len(node.places)) and (has_ids or not self.moments(node)):
                 if self.complete or not any(map(self.may_be_old, certain)):
                     yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")
