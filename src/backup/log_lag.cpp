@@ -3,6 +3,23 @@
 #include "backup/context.h"
 
 namespace sheaf {
+namespace {
+
+std::vector<LogLag> lagSince(const std::string& location, ByteView identity, const std::string& reader,
+                             const LogsResume& last) {
+  const std::unique_ptr<Source> source = openSource({location});
+  ChangeLog* log = source->changeLog();
+  const bool same = log != nullptr && source->kinship(identity) == Kinship::kSame && log->logs() == last.logs;
+  std::vector<LogLag> lags;
+  for (size_t index = 0; index < last.logs.size(); ++index) {
+    LogLag& lag = lags.emplace_back(LogLag{last.logs[index]});
+    const std::optional<LogPosition> end = same ? log->end(reader, index) : std::nullopt;
+    if (end && end->index >= last.position[index].index) lag.records = end->index - last.position[index].index;
+  }
+  return lags;
+}
+
+}  // namespace
 
 std::string logReader(const std::string& repository_id, const std::string& source) {
   return fmt::format("sheaf-{}-{}", repository_id, source);
@@ -19,18 +36,14 @@ bool releaseLog(const std::string& location, const std::string& reader) {
 std::vector<LogLag> logLag(Repository& repository, const std::string& repository_id, const SnapshotInfo& head) {
   const auto resume = decode<BackupResume>(repository.load(head).resume);
   if (resume.logs.empty()) return {};
-  const auto last = decode<LogsResume>(resume.logs);
-  const std::unique_ptr<Source> source = openSource({head.location});
-  ChangeLog* log = source->changeLog();
-  const bool same = log != nullptr && source->info().identity == resume.identity && log->logs() == last.logs;
-  const std::string reader = logReader(repository_id, head.source);
-  std::vector<LogLag> lags;
-  for (size_t index = 0; index < last.logs.size(); ++index) {
-    LogLag& lag = lags.emplace_back(LogLag{last.logs[index]});
-    const std::optional<LogPosition> end = same ? log->end(reader, index) : std::nullopt;
-    if (end && end->index >= last.position[index].index) lag.records = end->index - last.position[index].index;
-  }
-  return lags;
+  return lagSince(head.location, resume.identity, logReader(repository_id, head.source),
+                  decode<LogsResume>(resume.logs));
+}
+
+std::vector<LogLag> logLag(const BackupParameters& parameters, const BackupState& state) {
+  const CatchUpState& own = state.catch_up;
+  if (!state.logged || !own.persistent) return {};
+  return lagSince(parameters.location, parameters.identity, own.reader, {own.logs, own.opened});
 }
 
 }  // namespace sheaf

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "backup/state.h"
 #include "repository/repository.h"
 
 namespace sheaf {
@@ -19,5 +20,7 @@ bool releaseLog(const std::string& location, const std::string& reader);
 // What each change log has gathered since the source's newest snapshot. It opens the source, and is
 // empty if that snapshot was not made with a persistent log.
 std::vector<LogLag> logLag(Repository& repository, const std::string& repository_id, const SnapshotInfo& head);
+// The same since an open run began.
+std::vector<LogLag> logLag(const BackupParameters& parameters, const BackupState& state);
 
 }  // namespace sheaf

@@ -7,8 +7,14 @@
 namespace sheaf {
 namespace {
 
-// After so many gaps in one run, the log is not worth trusting.
-constexpr uint32_t kMostGaps = 3;
+// After so many, the log is not worth trusting.
+constexpr uint32_t kMostRestartsWithLog = 3;
+
+std::optional<std::string> reasonToWalk(const BackupParameters& parameters, const BackupResume& resume) {
+  if (parameters.rescan) return "--rescan was given";
+  if (resume.rules != describeRules(parameters)) return "the rules for what is left out have changed";
+  return std::nullopt;
+}
 
 void startFromBase(Planner& run) {
   std::erase_if(run.stage.tables,
@@ -35,29 +41,45 @@ void openBackupRun(Planner& run) {
   state.base = head;
   BackupResume resume;
   if (head) {
-    resume = resumeOf(context.repository, parameters, *head).value_or(BackupResume{});
-    if (parameters.full || catalog_damaged || resume.identity != parameters.identity) state.base.reset();
+    resume = resumeOf(context.repository, context.source, parameters, *head).value_or(BackupResume{});
+    const bool same_ids = context.source.kinship(resume.identity) == Kinship::kSame;
+    if (parameters.full || catalog_damaged || !same_ids) state.base.reset();
   }
   const Snapshot& base = context.base(state);
   state.base_stamp = base.stamp;
   run.stage.stamp = std::max(run.stage.stamp, base.stamp + 1);
 
-  state.logged = context.source.changeLog() != nullptr;
-  const bool may_continue = state.base && !parameters.rescan && resume.rules == describeRules(parameters);
-  const bool continues = state.logged && openLogs(context, state, may_continue ? resume.logs : Bytes());
-  state.mode = !state.base ? BackupMode::kFull : continues ? BackupMode::kLog : BackupMode::kRescan;
+  const std::optional<std::string> no_log = openLogs(context, state);
+  std::optional<std::string> reason = reasonToWalk(parameters, resume);
+  if (!reason) reason = no_log;
+  state.mode = !state.base ? BackupMode::kFull : reason ? BackupMode::kRescan : BackupMode::kLog;
+  // A first run has nothing to explain, unless a log that is there cannot be used.
+  if (state.base || (!state.logged && context.source.changeLog() != nullptr))
+    state.rescan_reason = (state.base ? reason : no_log).value_or("");
   if (state.mode != BackupMode::kLog) tables[kReusableTable] = tableOf(base.tables, kObjectsTable);
   startFromBase(run);
 }
 
-void startOver(Planner& run) {
+void startOver(Planner& run, const std::string& reason) {
   BackupState& state = run.state;
   // The rows cannot be trusted, but the contents that they refer to need not be read again.
   moveTable(run.stage.tables, kObjectsTable, kReusableTable);
-  state.logged = ++state.gaps < kMostGaps;
-  if (state.logged) openLogs(run.context, state, {});
+  // The walk counts them all again.
+  for (const char* name : {"files", "directories"}) run.stage.counters.erase(name);
+  state.rescan_reason = reason;
+  state.relist = {};
+  state.repairs = 0;
+  ++state.restarts;
   if (state.base) state.mode = BackupMode::kRescan;
+  if (state.logged) closeLogs(run.context, state);
+  state.logged = state.logged && state.restarts < kMostRestartsWithLog;
+  if (state.logged) {
+    const std::optional<std::string> no_log = openLogs(run.context, state);
+    if (!state.logged) state.rescan_reason += ", and " + no_log.value_or("");
+  }
   startFromBase(run);
 }
+
+void startOverAfterGap(Planner& run) { startOver(run, "the change log had a gap during the run"); }
 
 }  // namespace sheaf

@@ -7,7 +7,8 @@
 namespace sheaf {
 
 void openBackupRun(Planner& run);
-// After a gap in a log, the run starts over as a rescan.
-void startOver(Planner& run);
+// Goes back to the last snapshot, for a rescan that finds the contents which the run has stored so far.
+void startOver(Planner& run, const std::string& reason);
+void startOverAfterGap(Planner& run);
 
 }  // namespace sheaf

@@ -40,7 +40,7 @@ class Backup final : public Program {
   void conclude(const Stage& last) override {
     const auto state = decode<BackupState>(last.state);
     repository_.publish(state.result);
-    if (state.logged) concludeLogs(context(state), state);
+    if (!state.catch_up.logs.empty()) concludeLogs(context(state), state);
     repository_.removeUnusedSegments(repository_.load(state.result));
     if (hasRows(last.tables, kDamagedTable)) repository_.clearDamage(parameters_.name, last.tables.at(kDamagedTable));
   }
@@ -48,7 +48,8 @@ class Backup final : public Program {
  private:
   BackupContext& context(const BackupState& state) {
     BackupContext& opened = open();
-    if (!state.logged || opened.source.changeLog() != nullptr) return opened;
+    // A log that is gone is a gap. But the tasks of a run that has one name objects by their ids alone.
+    if (!state.logged || state.in("publish") || opened.source.info().trust.opensById()) return opened;
     fail(Fault::kFailed,
          "the run follows the change log of {}, which this process cannot read: go on as the user who began it, or "
          "give it up with `sheaf abort`",
@@ -60,7 +61,8 @@ class Backup final : public Program {
     if (context_) return *context_;
     source_ = openSource({parameters_.location, parameters_.cross_mounts});
     if (source_->info().identity != parameters_.identity) {
-      fail(Fault::kFailed, "{} is not the filesystem that the run began on: is it mounted here?", parameters_.location);
+      fail(Fault::kUnavailable, "{} is not the filesystem that the run began on: is it mounted here?",
+           parameters_.location);
     }
     return context_.emplace(repository_, *source_, services_, parameters_);
   }
@@ -75,7 +77,7 @@ class Backup final : public Program {
 
 }  // namespace
 
-std::optional<BackupResume> resumeOf(Repository& repository, const BackupParameters& parameters,
+std::optional<BackupResume> resumeOf(Repository& repository, const Source& source, const BackupParameters& parameters,
                                      const SnapshotInfo& last) {
   BackupResume resume;
   try {
@@ -86,7 +88,7 @@ std::optional<BackupResume> resumeOf(Repository& repository, const BackupParamet
     fail(Fault::kDamaged, "cannot build on snapshot {}: {}. --full makes a backup that needs nothing of it", last.id,
          error.what());
   }
-  if (resume.identity == parameters.identity || parameters.accept_change) return resume;
+  if (source.kinship(resume.identity) != Kinship::kOther || parameters.accept_change) return resume;
   fail(Fault::kFailed,
        "{} is not the same filesystem and root as in snapshot {}: is it mounted? If it has really been replaced, "
        "run once with --accept-new-filesystem, which makes a full backup",

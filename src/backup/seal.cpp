@@ -15,6 +15,7 @@ enum class SealTask : uint8_t { kSweepNotes = kFirstSealKind };
 
 constexpr std::string_view kSkipped = "audit_skipped";
 constexpr std::string_view kSkippedBytes = "audit_skipped_bytes";
+constexpr std::string_view kSkippedBytesHigh = "audit_skipped_bytes_high";
 constexpr std::string_view kErrors = "audit_errors";
 constexpr uint32_t kMostRepairs = 4;
 // Each note costs lookups at random places of the catalog.
@@ -100,6 +101,9 @@ void stageSnapshot(Planner& run) {
     return counter(stage.counters, name) - counter(state.before_audit, name);
   };
   const SnapshotInfo base = state.base.value_or(SnapshotInfo{});
+  const std::optional<ByteSum> summed =
+      state.base ? decode<BackupResume>(context.base(state).resume).bytes : std::nullopt;
+  const ByteSum bytes = summed.value_or(ByteSum::of(base.bytes)) + totals.bytes;
   Snapshot snapshot{.root = context.source.info().root.id, .stamp = stage.stamp};
   snapshot.info = {.id = context.services.run,
                    .source = parameters.name,
@@ -112,12 +116,18 @@ void stageSnapshot(Planner& run) {
                    .proof = state.logged ? Proof::kLog : Proof::kRelisting,
                    .files = base.files + totals.files,
                    .directories = base.directories + totals.directories,
-                   .bytes = base.bytes + totals.bytes,
+                   .bytes = bytes.value(),
                    .skipped = swept(kSkipped),
-                   .skipped_bytes = swept(kSkippedBytes),
+                   .skipped_bytes = ByteSum{swept(kSkippedBytes), swept(kSkippedBytesHigh)}.value(),
                    .errors = swept(kErrors)};
-  const Bytes logs = state.logged ? resumeLogs(context, state) : Bytes();
-  snapshot.resume = encode(BackupResume{parameters.identity, describeRules(parameters), logs});
+  if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;
+  if (state.logged && !parameters.dated) snapshot.info.contents_time = state.catch_up_began;
+  snapshot.facts = {.trust = context.source.info().trust,
+                    .release = SHEAF_VERSION,
+                    .rescan_reason = state.rescan_reason,
+                    .bytes_added = counter(stage.counters, "bytes_stored")};
+  const Bytes logs = resumeLogs(state);
+  snapshot.resume = encode(BackupResume{parameters.identity, describeRules(parameters), logs, bytes});
   // What is carried over serves only a run that starts from the log.
   const TableId end = logs.empty() ? kRevisitTable : kFirstScratchTable;
   for (TableId id = 0; id < end; ++id) {
@@ -190,7 +200,10 @@ void Sealing::sweepNotes(const KeyRange& range, Step& step) {
     if (!holds(note, stamp, record)) return;
     putNote(step, note);
     step.count(note.isError() ? kErrors : kSkipped);
-    if (record && explainsSkip(note.reason)) step.count(kSkippedBytes, record->attributes.size);
+    if (!record || !explainsSkip(note.reason)) return;
+    const ByteSum size = ByteSum::of(record->attributes.size);
+    step.count(kSkippedBytes, size.low);
+    step.count(kSkippedBytesHigh, size.high);
   });
 }
 

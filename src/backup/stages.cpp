@@ -55,7 +55,7 @@ const std::span<const Row> kReadingAndTidying(kChores);
 
 const Row kStages[] = {
   {.id = "open",                .shown = "open", .plan = openBackupRun, .jumps = {{nullptr, "walk/tree"}}},
-  {.id = "open/after a gap",    .shown = "open", .plan = startOver},
+  {.id = "open/after a gap",    .shown = "open", .plan = startOverAfterGap},
 
   // A full run or a rescan walks. A run from the log only reads again what was found damaged.
   {.id = "walk/tree",           .shown = "walk", .due = walks, .plan = planWalk, .chores = kRounds},

@@ -5,6 +5,7 @@
 #include "backup/catchup/state.h"
 #include "backup/relist/state.h"
 #include "backup/walk/state.h"
+#include "catalog/byte_sum.h"
 #include "engine/stage_table.h"
 #include "repository/catalog.h"
 #include "repository/snapshot.h"
@@ -26,23 +27,27 @@ struct BackupParameters {
   bool rescan = false;
   std::string reader;  // the name of the change log registration
   Time started;
+  bool dated = false;          // `started` was given by the user, and is the snapshot's time
   bool accept_change = false;  // of identity
 };
 
-// Snapshot::resume.
+// Snapshot::resume. Snapshots store it, so fields may only be appended.
 struct BackupResume {
   Bytes identity;
-  Bytes rules;  // a digest of the parameters that decide what is left out
-  Bytes logs;   // the catch-up's own; empty if the next run cannot start from the log
+  Bytes rules;                   // a digest of the parameters that decide what is left out
+  Bytes logs;                    // the catch-up's own; empty if the next run cannot start from the log
+  std::optional<ByteSum> bytes;  // of which SnapshotInfo::bytes is the value
 };
 
 struct BackupState {
   StageCursor cursor;
   BackupMode mode = BackupMode::kFull;
   std::optional<SnapshotInfo> base;
-  uint64_t base_stamp = 0;       // rows with a higher stamp are this run's
-  bool logged = false;           // a change log covers the run
-  uint32_t gaps = 0;             // in the log, during this run
+  uint64_t base_stamp = 0;  // rows with a higher stamp are this run's
+  bool logged = false;      // a change log covers the run
+  uint32_t restarts = 0;    // of the walk, after a gap in the log or a failed audit
+  uint32_t failed_audits = 0;
+  std::string rescan_reason;     // why the run walks, or walks again
   bool has_more_rights = false;  // than the last run, so attributes that look unchanged may not be
   Time walk_began;
   Time stage_began;
@@ -57,7 +62,7 @@ struct BackupState {
   // Whether the row's id starts with `part`: "walk", "catch-up", "relist" or "seal".
   bool in(std::string_view part) const { return cursor.row.starts_with(part); }
   // Whether the run is walking, with nothing to compare the tree with.
-  bool firstWalk() const { return in("walk") && !base && gaps == 0; }
+  bool firstWalk() const { return in("walk") && !base && restarts == 0; }
 };
 
 // Each part numbers its kinds of task from here on. The walk and the passes start at zero, and the audit at 56.

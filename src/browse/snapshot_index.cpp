@@ -13,14 +13,14 @@ void SnapshotIndex::refresh() {
   refreshed_ = now();
   directories_ = {{"", {{"ids", {}}, {"sources", {}}}}};
   for (const SnapshotInfo& info : snapshots) {
-    const Entry link{FileType::kSymlink, "../../ids/" + info.id, {}, info.finished};
+    const Entry link{FileType::kSymlink, "../../ids/" + info.id, {}, info.time()};
     Listing& source = directories_["sources/" + info.source];
-    const std::string time = format_time_(info.finished);
+    const std::string time = format_time_(info.time());
     source[source.contains(time) ? time + '-' + info.id : time] = link;
     source["latest"] = link;
     directories_["ids"][info.id] = {.snapshot = info};
-    directories_["sources"][info.source] = {.time = info.finished};
-    directories_[""]["latest"] = {FileType::kSymlink, "ids/" + info.id, {}, info.finished};
+    directories_["sources"][info.source] = {.time = info.time()};
+    directories_[""]["latest"] = {FileType::kSymlink, "ids/" + info.id, {}, info.time()};
   }
 }
 

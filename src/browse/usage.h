@@ -19,7 +19,8 @@ struct Usage {
   uint64_t directories = 0;
 
   void add(const Usage& more) {
-    bytes += more.bytes;
+    // Two sparse files can overflow 64 bits.
+    bytes = std::min<uint64_t>(bytes + more.bytes, INT64_MAX);
     files += more.files;
     directories += more.directories;
   }

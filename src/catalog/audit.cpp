@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kFiles = "audit_files";
 constexpr std::string_view kDirectories = "audit_directories";
 constexpr std::string_view kBytes = "audit_bytes";
+constexpr std::string_view kBytesHigh = "audit_bytes_high";
 constexpr std::string_view kRoots = "audit_roots";
 constexpr std::string_view kNameSum = "audit_name_sum";
 
@@ -171,7 +172,7 @@ std::pair<Object, Object> readChanged(Changes& changes, Cursor& base, const Audi
 struct Sums {
   uint64_t files = 0;
   uint64_t directories = 0;
-  uint64_t bytes = 0;
+  ByteSum bytes;
   uint64_t roots = 0;
   uint64_t names = 0;
 
@@ -179,7 +180,7 @@ struct Sums {
     names += object.name_sum;
     if (!object.record || object.record->data == ObjectRecord::kMissing) return;
     (object.type() == FileType::kDirectory ? directories : files) += object.names;
-    bytes += object.record->attributes.size;
+    bytes = bytes + ByteSum::of(object.record->attributes.size);
     roots += object.id == root && object.type() == FileType::kDirectory ? 1 : 0;
   }
 };
@@ -221,7 +222,7 @@ std::optional<Defect> judge(const Object& object, ObjectId root, TableReader& no
 
 AuditTotals auditTotals(const Counters& counters, const Counters& before) {
   const auto added = [&](std::string_view name) { return counter(counters, name) - counter(before, name); };
-  return {added(kFiles), added(kDirectories),  added(kBytes),
+  return {added(kFiles), added(kDirectories),  {added(kBytes), added(kBytesHigh)},
           added(kRoots), added(kNameSum) == 0, added(kCutOffCounter) == 0};
 }
 
@@ -330,7 +331,8 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
   lookups.finish();
   step.count(kFiles, now.files - then.files);
   step.count(kDirectories, now.directories - then.directories);
-  step.count(kBytes, now.bytes - then.bytes);
+  step.count(kBytes, (now.bytes - then.bytes).low);
+  step.count(kBytesHigh, (now.bytes - then.bytes).high);
   step.count(kRoots, now.roots - then.roots);
   step.count(kNameSum, then.names - now.names);
 }

@@ -4,6 +4,7 @@
 // and no gap in its listing; each file has whole contents or a note; no file with one link has two
 // names; every name has its object and its directory; and the root reaches every directory.
 
+#include "catalog/byte_sum.h"
 #include "catalog/reach.h"
 #include "catalog/view.h"
 #include "engine/partition.h"
@@ -31,7 +32,7 @@ struct AuditHooks {
 struct AuditTotals {
   uint64_t files = 0;
   uint64_t directories = 0;  // without the root
-  uint64_t bytes = 0;
+  ByteSum bytes;
   uint64_t roots = 0;
   // Names and backlinks are sorted differently, so they are compared by the sums of their hashes.
   bool names_match = false;

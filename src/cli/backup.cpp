@@ -55,6 +55,18 @@ void printRule(const Session& session, const char* type, const DryRun::Rule& rul
   printJson(whole);
 }
 
+Json trustJson(const Trust& trust) {
+  return {{"ids", std::array{"by-path", "stable", "openable"}.at(static_cast<size_t>(trust.ids))},
+          {"versions", std::array{"times", "exact", "frozen"}.at(static_cast<size_t>(trust.versions))},
+          {"changes", std::array{"none", "list", "this-run", "lasting"}.at(static_cast<size_t>(trust.changes))}};
+}
+
+void printTrust(const Trust& trust) {
+  const Json parts = trustJson(trust);
+  fmt::print("the source's ids: {}; versions: {}; record of changes: {}\n", parts["ids"].get<std::string>(),
+             parts["versions"].get<std::string>(), parts["changes"].get<std::string>());
+}
+
 Exit runDry(const Session& session, Source& source, const BackupParameters& parameters) {
   const DryRun result = dryRun(source, parameters, [&](ByteView path, ByteView rule) {
     if (session.quiet) return;
@@ -68,7 +80,10 @@ Exit runDry(const Session& session, Source& source, const BackupParameters& para
     const DryRun::Rule& rule = result.rules[index];
     if (index < parameters.excludes.size() || rule.files + rule.directories > 0) printRule(session, "rule", rule);
   }
-  printRule(session, "summary", result.kept, {{"dry_run", true}, {"errors", result.errors}});
+  Json more = trustJson(source.info().trust);
+  more.update({{"dry_run", true}, {"errors", result.errors}});
+  if (!session.json && !session.quiet) printTrust(source.info().trust);
+  printRule(session, "summary", result.kept, more);
   if (result.errors == 0) return Exit::kComplete;
   warn(fmt::format("{} entries could not be read", result.errors));
   return Exit::kPartial;
@@ -86,12 +101,11 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report) {
   }
 }
 
-Exit printSummary(const Session& session, const RunReport& report, const std::string& source, BackupMode mode) {
+Exit printSummary(const Session& session, const RunReport& report, const std::string& source, const BackupState& state,
+                  const Trust& trust) {
   const bool finished = report.exit == Exit::kComplete;
-  SnapshotInfo info{.mode = mode};
-  if (finished) {
-    info = decode<BackupState>(report.run.result).result;
-  } else {
+  SnapshotInfo info = finished ? state.result : SnapshotInfo{.mode = state.mode};
+  if (!finished) {
     info.files = counter(report.run.counters, "files");
     info.directories = counter(report.run.counters, "directories");
     warn(report.run.live() ? fmt::format("incomplete: {}. The same command resumes the run", report.failure)
@@ -112,10 +126,16 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
     for (const char* name : {"files_read", "bytes_read", "bytes_stored", "source_operations"}) {
       line[name] = counter(report.counters, name);
     }
+    if (!state.rescan_reason.empty()) line["rescan_reason"] = state.rescan_reason;
+    line.update(trustJson(trust));
     line["seconds"] = report.seconds;
     printJson(line);
   } else if (finished && (!session.quiet || info.verdict == Verdict::kPartial)) {
     printForPeople(info, report);
+  }
+  if (!session.json && !session.quiet) {
+    if (!state.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", state.rescan_reason);
+    printTrust(trust);
   }
   if (!finished) return report.exit;
   return info.verdict == Verdict::kComplete ? Exit::kComplete : Exit::kPartial;
@@ -125,6 +145,7 @@ Exit backUp(Session& session, Options options) {
   BackupParameters& parameters = options.parameters;
   checkName(parameters.name);
   parameters.started = options.time.empty() ? wallClock() : parsePastTime(options.time);
+  parameters.dated = !options.time.empty();
   if (parameters.started > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
   std::vector<Bytes> patterns;
   for (const std::string& file : options.exclude_files)
@@ -150,7 +171,8 @@ Exit backUp(Session& session, Options options) {
     if (limits != options.limits.over({})) warn("the run keeps its caps; `sheaf limit` shows and changes them");
   }
   const RunReport report = runner.drive(opened.run);
-  return printSummary(session, report, parameters.name, modeOf(session, runner, report.run, parameters));
+  return printSummary(session, report, parameters.name, stateOf(session, runner, report.run, parameters),
+                      source->info().trust);
 }
 
 Exit release(Session& session, BackupParameters parameters) {

@@ -14,6 +14,7 @@ Json snapshotJson(const SnapshotInfo& info) {
                {"id", info.id},
                {"source", info.source},
                {"sequence", info.sequence},
+               {"time", formatTime(info.time(), true)},
                {"started", formatTime(info.started, true)},
                {"finished", formatTime(info.finished, true)},
                {"verdict", verdictName(info.verdict)},
@@ -30,12 +31,12 @@ Json snapshotJson(const SnapshotInfo& info) {
 }
 
 std::string snapshotHeading() {
-  return fmt::format(kColumns, "ID", "Started", "Verdict", "Mode", "Files", "Directories", "Size", "Skipped", "Errors",
+  return fmt::format(kColumns, "ID", "Time", "Verdict", "Mode", "Files", "Directories", "Size", "Skipped", "Errors",
                      "Source");
 }
 
 std::string snapshotRow(const SnapshotInfo& info) {
-  return fmt::format(kColumns, info.id, formatTime(info.started), verdictName(info.verdict), modeName(info.mode),
+  return fmt::format(kColumns, info.id, formatTime(info.time()), verdictName(info.verdict), modeName(info.mode),
                      info.files, info.directories, formatBytes(info.bytes), info.skipped, info.errors, info.source);
 }
 

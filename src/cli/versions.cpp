@@ -79,7 +79,7 @@ std::vector<Version> groupVersions(History& history, const std::vector<Sighting>
     if (!changes[i].empty()) versions.push_back({.first = &sightings[i], .change = changes[i]});
     if (versions.empty() || versions.back().first->info.source != sightings[i].info.source) continue;
     versions.back().snapshots.push_back(sightings[i].info.id);
-    versions.back().until = sightings[i].info.finished;
+    versions.back().until = sightings[i].info.time();
   }
   return versions;
 }
@@ -87,12 +87,12 @@ std::vector<Version> groupVersions(History& history, const std::vector<Sighting>
 void printVersion(LinePrinter& out, bool json, const Version& version) {
   const auto& [info, entry, failure] = *version.first;
   if (!json) {
-    return out.print(fmt::format("{}  {}  {:>5}  {:<10}  {}", info.id, formatTime(info.finished),
+    return out.print(fmt::format("{}  {}  {:>5}  {:<10}  {}", info.id, formatTime(info.time()),
                                  version.snapshots.size(), version.change,
                                  entry ? formatDetails(entry->record.attributes) : ""));
   }
   Json line{{"type", "version"}, {"source", info.source}, {"change", version.change}, {"snapshots", version.snapshots}};
-  line.update({{"from", formatTime(info.finished)}, {"until", formatTime(version.until)}});
+  line.update({{"from", formatTime(info.time())}, {"until", formatTime(version.until)}});
   if (entry) {
     const Attributes& a = entry->record.attributes;
     line.update({{"id", formatId(entry->id)}, {"kind", kindName(a.type)}, {"mode", a.mode}, {"uid", a.uid}});

@@ -51,10 +51,10 @@ void describeSource(Gauges& gauges, const std::vector<SnapshotInfo>& snapshots) 
   const auto complete =
       std::ranges::find(snapshots.rbegin(), snapshots.rend(), Verdict::kComplete, &SnapshotInfo::verdict);
   if (complete == snapshots.rend()) return;
-  gauges.set("last_complete_snapshot_timestamp_seconds", "When the newest complete snapshot was finished", source,
-             complete->finished.seconds);
+  gauges.set("last_complete_snapshot_timestamp_seconds", "The time of the newest complete snapshot's contents", source,
+             complete->time().seconds);
   gauges.set("last_complete_snapshot_age_seconds", "The time since then", source,
-             wallClock().seconds - complete->finished.seconds);
+             wallClock().seconds - complete->time().seconds);
 }
 
 void describeLogs(Gauges& gauges, const std::string& source, const std::vector<LogLag>& logs) {
@@ -65,11 +65,14 @@ void describeLogs(Gauges& gauges, const std::string& source, const std::vector<L
   }
 }
 
-void describeRuns(Gauges& gauges, Workspace workspace) {
+// Returns the open backups.
+std::vector<Run> describeRuns(Gauges& gauges, Workspace workspace) {
+  std::vector<Run> backups;
   for (const Run& run : listRuns(workspace)) {
     const Labels labels{{"run", run.name}};
     gauges.set("run_open", "1 while the run is incomplete", labels, run.live());
     if (!run.live()) continue;
+    if (run.kind == kBackupKind && run.revision == kRunRevision) backups.push_back(run);
     const RunSurvey survey = surveyRun(workspace, run);
     gauges.set("run_phase", "1 for the open run's phase", {labels.front(), {"phase", survey.phase}}, 1);
     gauges.set("run_start_timestamp_seconds", "When the open run began", labels, run.started.seconds);
@@ -78,6 +81,7 @@ void describeRuns(Gauges& gauges, Workspace workspace) {
     gauges.set("run_read_bytes", "The bytes that it has read", labels, counter(survey.counters, "bytes_read"));
     gauges.set("run_stored_bytes", "The bytes that it has stored", labels, counter(survey.counters, "bytes_stored"));
   }
+  return backups;
 }
 
 }  // namespace
@@ -101,13 +105,25 @@ std::vector<prometheus::MetricFamily> collectMetrics(const RepositoryAccess& acc
   attempt("store", "", [&] {
     for (const SnapshotInfo& info : repository.snapshots()) sources[info.source].push_back(info);
   });
+  std::vector<Run> open_backups;
   attempt("ledger", "", [&] {
-    describeRuns(gauges, {repository.store(), repository.ledger(), repository.sealer()});
+    open_backups = describeRuns(gauges, {repository.store(), repository.ledger(), repository.sealer()});
     repository.ledger().requireRoom();
   });
   for (const auto& [source, snapshots] : sources) {
     describeSource(gauges, snapshots);
     attempt("log", source, [&] { describeLogs(gauges, source, logLag(repository, access.id, snapshots.back())); });
+  }
+  // A first run can take weeks, and has no snapshot to speak for its log.
+  for (const Run& run : open_backups) {
+    const std::string source = run.name.substr(run.name.find('-') + 1);
+    if (sources.contains(source)) continue;
+    attempt("log", source, [&] {
+      Workspace workspace{repository.store(), repository.ledger(), repository.sealer()};
+      const Bytes state = loadStage(workspace, run).state;
+      const auto parameters = decode<BackupParameters>(withParameters(workspace, run).parameters);
+      if (!state.empty()) describeLogs(gauges, source, logLag(parameters, decode<BackupState>(state)));
+    });
   }
   return gauges.take();
 }

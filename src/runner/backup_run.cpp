@@ -26,7 +26,7 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   parameters.reader = logReader(access.id, parameters.name);
   const std::optional<SnapshotInfo> head = caller.repository().head(parameters.name);
   const auto prepare = [&](NewRun& run) {
-    if (head) resumeOf(caller.repository(), parameters, *head);
+    if (head) resumeOf(caller.repository(), source, parameters, *head);
     // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.
     if (ChangeLog* log = source.changeLog(); log && !log->persistent()) {
       parameters.reader = "sheaf-" + randomName();
@@ -37,16 +37,18 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   return runner.open({backupRunName(parameters.name), kBackupKind, encode(parameters), prepare});
 }
 
-BackupMode modeOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters) {
-  if (run.state == Run::kClosed) return decode<BackupState>(run.result).mode;
-  // Only a label is at stake, and the store may be the reason why the run stopped.
+BackupState stateOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters) {
+  if (run.state == Run::kClosed) return decode<BackupState>(run.result);
+  // Only labels are at stake, and the store may be the reason why the run stopped.
   try {
-    const Stage stage = run.live() ? loadStage(runner.workspace(), run) : Stage();
-    if (!stage.state.empty()) return decode<BackupState>(stage.state).mode;
-    if (!caller.repository().head(parameters.name)) return BackupMode::kFull;
+    const std::optional<Run> latest = findRun(runner.workspace(), run.name);
+    const Stage stage =
+        latest && latest->id == run.id && latest->live() ? loadStage(runner.workspace(), *latest) : Stage();
+    if (!stage.state.empty()) return decode<BackupState>(stage.state);
+    if (!caller.repository().head(parameters.name)) return {.mode = BackupMode::kFull};
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the run's own failure is the one to tell
   }
-  return parameters.full ? BackupMode::kFull : BackupMode::kRescan;
+  return {.mode = parameters.full ? BackupMode::kFull : BackupMode::kRescan};
 }
 
 }  // namespace sheaf

@@ -15,7 +15,7 @@ std::vector<ObjectId> ownDirectories(const std::string& source, std::initializer
 // Opens the source's run, or takes it up. `parameters` holds what the user chose, and the source's identity.
 OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters);
 
-// The mode of a run that has not finished, as far as it can be told.
-BackupMode modeOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters);
+// Of a run that has not finished, as far as it can be told.
+BackupState stateOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters);
 
 }  // namespace sheaf

@@ -63,7 +63,8 @@ TEST(Rescan, AGapDuringAFullRunCostsNoSecondRead) {
     };
     const auto night = backUp(site);
     EXPECT_EQ(night.info.proof, Proof::kLog);
-    EXPECT_EQ(counter(night.counters, "files"), 20);
+    EXPECT_THAT(site.repository.load(night.info).facts.rescan_reason, testing::HasSubstr("gap"));
+    EXPECT_EQ(counter(night.counters, "files"), 10);
     EXPECT_EQ(counter(night.counters, "files_read"), 10);
   });
 }

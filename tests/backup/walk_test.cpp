@@ -217,9 +217,9 @@ TEST(Walk, AnUnreadableFileIsPartialUntilItCanBeRead) {
 }
 
 TEST(Walk, AnotherFilesystemIsRefusedUnlessAccepted) {
-  onSite(8, {}, [](MemorySite& site, MemoryFilesystem&) {
+  onSite(8, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     backUp(site);
-    site.parameters.identity = "another";
+    site.parameters.identity = filesystem.options.identity = "another";
     site.parameters.full = true;
     EXPECT_THROW(site.backUp(), Error);
     site.parameters.accept_change = true;

@@ -406,21 +406,26 @@ TEST(CatchUp, MissesNothingOfAGapInADirectoryThatLeavesAnUnreadableOne) {
   });
 }
 
-TEST(CatchUp, RefusesToGoOnInAProcessThatHasNoLog) {
-  play([](Scene& scene, MemoryFilesystem&) {
-    Stage walk;
-    scene.before_stage = [&](const Stage& stage) {
-      if (stage.name == "walk") walk = stage;
-    };
-    scene.night(BackupMode::kFull);
-    MemoryFilesystem unlogged(1, {.logged = false});
-    const std::unique_ptr<Source> source = makeMemorySource(unlogged);
-    SegmentCache cache(*scene.store, scene.repository.sealer());
-    Services services{randomName(), scene.repository.sealer(), cache};
-    const std::unique_ptr<Program> backup = makeBackup(scene.repository, *source, scene.parameters, services);
-    EXPECT_THROW(backup->accompany(walk), Error);
-    EXPECT_THROW(backup->advance(walk), Error);
-  });
+TEST(CatchUp, GoesOnWithoutALogThatIsSwitchedOff) {
+  for (const char* phase : {"walk", "reading logs", "refreshing"}) {
+    play([&](Scene& scene, MemoryFilesystem& fs) {
+      const ObjectId directory = scene.mkdir(kRoot, "d");
+      scene.night(BackupMode::kFull);
+      scene.fill(directory, 3);
+      scene.parameters.rescan = true;
+      fs.before_call = [&](std::string_view call) {
+        if (call == "list") fs.chgrp(directory);
+      };
+      scene.during(phase, [&] {
+        fs.options.logged = false;
+        fs.before_call = [](std::string_view) {};
+      });
+      const SnapshotInfo info = scene.night(BackupMode::kRescan).info;
+      EXPECT_EQ(info.proof, Proof::kRelisting);
+      EXPECT_EQ(info.files, 3);
+      EXPECT_THAT(scene.repository.load(info).facts.rescan_reason, testing::HasSubstr("gap"));
+    });
+  }
 }
 
 TEST(CatchUp, AGapMeansARescan) {

@@ -16,7 +16,7 @@ void copyInRivalry(uint64_t seed) {
   Services services{randomName(), site.repository.sealer(), cache};
   BackupContext context(site.repository, *source, services, site.parameters);
   source->changeLog()->enroll(site.parameters.reader);
-  Logs logs(context, source->changeLog()->logs());
+  Logs logs(context, {.logs = source->changeLog()->logs(), .reader = context.parameters.reader});
   LogCopies copies(context, logs, "epoch", *logs.cut());
   fs.before_call = [&](std::string_view) {
     sleepFor(1ms * (fs.random() % 2000));

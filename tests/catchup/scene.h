@@ -2,7 +2,7 @@
 
 // A site whose changes a test directs.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/driver.h"
 #include "support/memory_site.h"

@@ -53,10 +53,7 @@ class Trial {
       }
       // Timestamps decide what is worth a lookup.
       if (chance(0.5)) sleepFor(1h);
-      // During a run, no record would tell when the directory became a cache.
-      ChurnMix by_day = mix_;
-      by_day.tags_in_place = true;
-      for (uint64_t left = random_() % 15; left > 0; --left) filesystem.change(by_day);
+      for (uint64_t left = random_() % 15; left > 0; --left) filesystem.change(mix_);
     }
     return {};
   }
@@ -98,6 +95,7 @@ class Trial {
             .hides_ids = mounted,
             .hides_types = hazard(0.1),
             .tag_share = hazard(0.15) ? 0.5 : 0,
+            .hides_victims = mounted && chance(0.5),
             .all_recent = !mounted && hazard(0.3)};
   }
 

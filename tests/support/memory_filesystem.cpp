@@ -58,12 +58,7 @@ void MemoryFilesystem::change(const ChurnMix& mix) {
   if (kind == kChgrp) chgrp(id);
   if (kind == kRename || kind == kRemove || isDirectory(object)) return;
   if (kind == kLink && !at(target)) link(id, target);
-  if (kind == kWrite) {
-    const bool named_tag = std::ranges::count(object.places, kCacheTagName, &Place::name) > 0;
-    const bool may_resize =
-        tags ? !named_tag || mix.tags_in_place || object.attributes.size != kSpanBytes : options.large_share > 0;
-    write(id, may_resize && random() % 2 == 0);
-  }
+  if (kind == kWrite) write(id, (tags || options.large_share > 0) && random() % 2 == 0);
   if (kind == kHold) object.writers > 0 && random() % 3 != 0 ? close(id) : openForWriting(id);
 }
 
@@ -87,6 +82,8 @@ bool MemoryFilesystem::rename(const Place& from, const Place& to) {
   if (victim && (isDirectory(*find(victim)) != isDirectory(*find(id)) || !find(victim)->children.empty())) return false;
   const size_t server = serverOf(victim ? victim : to.parent);
   if (victim) move(server, {Change::kOther, victim, to});
+  // As fanotify has it: the victim's count of links has changed, and nothing says which it has lost.
+  if (victim && options.hides_victims && random() % 2 == 0) logs[server].records.back().from.reset();
   move(server, {Change::kOther, id, from, to});
   if (victim) watch({Change::kOther, victim, to});
   watch({Change::kOther, id, from, to});

@@ -24,7 +24,6 @@ struct ChurnMix {
   double chgrp = 0;
   double hold = 0;  // opens a file for writing and leaves it open, or closes one
   double exchange = 0;
-  bool tags_in_place = false;  // whether a write may turn what has a cache tag's name into one
 };
 
 constexpr ChurnMix kGrowingMix{5, 4, 2, 1};
@@ -50,7 +49,9 @@ class MemoryFilesystem {
     int64_t clock_lag = 0;   // of its timestamps, in seconds
     bool hides_ids = false;  // in listings
     bool hides_types = false;
-    double tag_share = 0;     // of new files, which hold a cache tag. The last of `names` is then that of a tag.
+    double tag_share = 0;        // of new files, which hold a cache tag. The last of `names` is then that of a tag.
+    bool hides_victims = false;  // half of those of renames, from its log
+    std::string_view identity = "memory";
     bool all_recent = false;  // as simfs has it for two days: versions are exact, but no file counts as settled
   };
 
@@ -99,7 +100,7 @@ class MemoryFilesystem {
   // What a file of this size holds in a version. Every span names the file and the version.
   static Contents contents(ObjectId id, uint64_t version, uint64_t size);
 
-  const Options options;
+  Options options;
   std::vector<Log> logs;
   std::mt19937_64 random;
   // Runs at the start of every call of a source, which it names. It may wait, throw, and change things.

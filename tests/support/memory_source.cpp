@@ -23,12 +23,14 @@ class MemoryLog : public ChangeLog {
     return names;
   }
   bool persistent() const override { return filesystem_.options.persistent; }
+  bool namesVictims() const override { return !filesystem_.options.hides_victims; }
 
-  void enroll(const std::string& reader) override {
+  std::optional<std::string> enroll(const std::string& reader) override {
     for (MemoryFilesystem::Log& log : filesystem_.logs) {
       filesystem_.before_call("enroll");
       log.readers.try_emplace(reader, log.records.size());
     }
+    return std::nullopt;
   }
   void withdraw(const std::string& reader) override {
     for (MemoryFilesystem::Log& log : filesystem_.logs) log.readers.erase(reader);
@@ -75,7 +77,7 @@ class MemorySource : public Source {
  public:
   explicit MemorySource(MemoryFilesystem& filesystem)
       : filesystem(filesystem),
-        info_{.identity = "memory",
+        info_{.identity = Bytes(filesystem.options.identity),
               .root = {MemoryFilesystem::kRoot},
               .trust = {Trust::Ids::kOpenable,
                         filesystem.options.all_recent ? Trust::Versions::kExact : Trust::Versions::kTimes},

@@ -112,6 +112,9 @@ Oracle::Oracle(MemoryFilesystem& filesystem, const std::vector<std::string>& exc
     oldest_[id] = newest_[id] = {object.version, object.attributes.gid, object.attributes.mtime};
   }
   lasting_ = always_;
+  for (const auto& [id, places] : always_) {
+    if (filesystem.find(id)->attributes.type != FileType::kDirectory) filled_.insert(places.begin(), places.end());
+  }
   filesystem.watch = [this](const Change& change) { observe(change); };
 }
 
@@ -133,6 +136,10 @@ void Oracle::observe(const Change& change) {
   }
   if (change.from && lasting_[change.id].erase(*change.from) > 0 && change.to) lasting_[change.id].insert(*change.to);
   if (change.from) forgetLeavers(change.id);
+  if (change.from) {
+    const MemoryFilesystem::Object* holder = filesystem_.find(filesystem_.at(*change.from));
+    if (holder == nullptr || holder->attributes.type == FileType::kDirectory) filled_.erase(*change.from);
+  }
   for (const ObjectId directory : caches) forgetLeavers(directory);
 }
 
@@ -212,6 +219,14 @@ std::string Oracle::checkNames(const SnapshotRows& rows) const {
   }
   for (const ObjectId id : named) {
     if (std::string broken = checkLinks(rows, id); !broken.empty()) return broken;
+  }
+  const bool excludes = rules_.dependsOnPath() || filesystem_.options.tag_share > 0;
+  for (const Place& place : filled_) {
+    if (excludes || !filesystem_.options.logged || (place.parent != rows.root && !always_.contains(place.parent)))
+      continue;
+    if (!rows.names.contains(place) && std::ranges::count(rows.notes, place, &Note::place) == 0) {
+      return about(place.parent, "always held a file named {}, which is neither stored nor listed", place.name);
+    }
   }
   for (const auto& [id, places] : always_) {
     if (!rows.backlinks.contains(id)) return about(id, "is missing");

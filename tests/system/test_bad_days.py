@@ -59,14 +59,14 @@ def test_writes_through_a_handle_older_than_the_registration_are_found(skew, rep
             assert repo("dump", "latest", "log").out == b"line\n" * night
 
 
-def test_a_rescan_repairs_a_log_tail_that_was_lost_unread(repo, simfs_up):
-    """No reader can tell such a log from a quiet one."""
+def test_a_log_tail_that_was_lost_unread_is_a_gap(repo, simfs_up):
     filesystem = simfs_up(*SHAPE)
     repo.backup(filesystem, *JOBS)
     simfs("churn", filesystem, "--files", 300, "--seed", 1)
     simfs("set", filesystem, "--lose-log-tail", 1_000_000)
-    assert repo.backup(filesystem, *JOBS)["files_read"] == 0
-    assert 0 < repo.backup(filesystem, *JOBS, "--rescan")["files_read"] <= 300
+    night = repo.backup(filesystem, *JOBS)
+    assert night["mode"] == "rescan" and "gap" in night["rescan_reason"]
+    assert 0 < night["files_read"] <= 300
     judge(repo, filesystem)
 
 

@@ -19,7 +19,7 @@ const Snapshot* predecessor(BackupContext& context, const BackupState& state) {
     for (const Segment& segment : tableOf(snapshot.tables, kCarriedWriters)) {
       verifySegment(context.repository.store(), context.repository.sealer(), segment);
     }
-    if (decode<BackupResume>(snapshot.resume).identity == context.parameters.identity) found = &snapshot;
+    if (context.source.kinship(decode<BackupResume>(snapshot.resume).identity) == Kinship::kSame) found = &snapshot;
   };
   // A full run is the way past a damaged snapshot.
   if (last.base) tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
@@ -37,13 +37,14 @@ void carryIn(Planner& run, const Snapshot& last) {
 // Plans a stage that reads the logs.
 class Reading {
  public:
-  explicit Reading(Planner& run) : logs(run.context, run.state.catch_up.logs), run_(run), state_(run.state.catch_up) {
+  explicit Reading(Planner& run) : logs(run.context, run.state.catch_up), run_(run), state_(run.state.catch_up) {
     state_.records_due = 0;
     state_.to_check.clear();
   }
 
   // Counts a gap if there is none to be had.
   std::optional<Cut> cut() {
+    if (run_.added(kGapsCounter) > 0) return std::nullopt;
     std::optional<Cut> cut = logs.cut();
     if (cut) check(*cut);
     if (!cut) ++run_.stage.counters[std::string(kGapsCounter)];
@@ -72,32 +73,44 @@ class Reading {
 
 }  // namespace
 
-bool openLogs(BackupContext& context, BackupState& state, ByteView resume) {
-  ChangeLog& log = *context.source.changeLog();
+std::optional<std::string> openLogs(BackupContext& context, BackupState& state) {
+  ChangeLog* log = context.source.changeLog();
+  state.logged = false;
+  if (log == nullptr) return "the source has no change log";
   CatchUpState& own = state.catch_up;
-  own = {.logs = log.logs(), .epoch = randomName()};
-  Logs logs(context, own.logs);
-  const Snapshot* before = state.gaps == 0 ? predecessor(context, state) : nullptr;
+  own = {
+      .logs = log->logs(), .reader = context.parameters.reader, .persistent = log->persistent(), .epoch = randomName()};
+  // The process that holds the lost registration may be asleep, so the lead makes one of its own.
+  if (!own.persistent && state.restarts > 0) own.reader += "-" + own.epoch;
+  Logs logs(context, own);
+
+  const Snapshot* before = state.restarts == 0 ? predecessor(context, state) : nullptr;
   const Bytes left = before != nullptr ? decode<BackupResume>(before->resume).logs : Bytes();
   std::optional<Cut> opened;
-  if (!left.empty()) {
-    auto last = decode<LogsResume>(left);
-    if (last.logs == own.logs && logs.continues(last.position)) opened = std::move(last.position);
+  std::optional<std::string> broken;
+  if (left.empty()) {
+    broken = own.persistent ? "the last snapshot has no place in the change log"
+                            : "the source keeps no change log between runs";
+  } else if (auto last = decode<LogsResume>(left); last.logs == own.logs && logs.continues(last.position)) {
+    opened = std::move(last.position);
+  } else {
+    broken = "the change log has a gap since the last snapshot";
   }
-  const bool continues = opened && !resume.empty();
   for (int tries = 0; !opened; ++tries) {
-    if (tries == kMostEnrollments) fail(Fault::kUnavailable, "the change logs keep dropping their new reader");
-    log.enroll(context.parameters.reader);
+    if (tries == kMostEnrollments) return "the change log keeps dropping its new reader";
+    if (std::optional<std::string> refusal = log->enroll(own.reader)) return refusal;
     opened = logs.cut();
   }
+  log->logOpenFiles(own.reader);
   own.opened = *opened;
-  return continues;
+  state.logged = true;
+  return broken;
 }
 
 void copyLogs(BackupContext& context, const BackupState& state) {
   const CatchUpState& own = state.catch_up;
   if (state.mode == BackupMode::kLog) return;
-  Logs logs(context, own.logs);
+  Logs logs(context, own);
   LogCopies(context, logs, own.epoch, own.opened).follow(state.result.sequence);
 }
 
@@ -150,7 +163,7 @@ void readMovesSinceRanking(Planner& run) {
 
 bool foundGap(Planner& run) {
   const CatchUpState& state = run.state.catch_up;
-  Logs logs(run.context, state.logs);
+  Logs logs(run.context, state);
   if (run.added(kGapsCounter) > 0) return true;
   if (!std::ranges::all_of(state.to_check, [&](const Cut& cut) { return logs.continues(cut); })) return true;
   if (run.added(kRecordsCounter) == state.records_due) return false;
@@ -192,19 +205,20 @@ void endCatchUp(Planner& run) {
   tables.erase(tables.lower_bound(kFirstCatchUpTable), tables.lower_bound(kEndOfCatchUpTables));
 }
 
-Bytes resumeLogs(BackupContext& context, const BackupState& state) {
+Bytes resumeLogs(const BackupState& state) {
   const CatchUpState& own = state.catch_up;
-  return context.source.changeLog()->persistent() ? encode(LogsResume{own.logs, own.first}) : Bytes();
+  return state.logged && own.persistent ? encode(LogsResume{own.logs, own.first}) : Bytes();
+}
+
+void closeLogs(BackupContext& context, const BackupState& state) {
+  ChangeLog* log = context.source.changeLog();
+  if (log != nullptr && !state.catch_up.persistent) log->withdraw(state.catch_up.reader);
 }
 
 void concludeLogs(BackupContext& context, const BackupState& state) {
   const CatchUpState& own = state.catch_up;
-  ChangeLog& log = *context.source.changeLog();
-  if (!log.persistent()) {
-    log.withdraw(context.parameters.reader);
-  } else if (Logs logs(context, own.logs); log.logs() == own.logs && logs.continues(own.first)) {
-    logs.clear(own.first);
-  }
+  closeLogs(context, state);
+  if (Logs logs(context, own); state.logged && own.persistent && logs.continues(own.first)) logs.clear(own.first);
   if (state.mode != BackupMode::kLog) LogCopies::removeAll(context);
 }
 

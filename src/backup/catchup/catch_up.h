@@ -1,16 +1,16 @@
 #pragma once
 
 // The change-log side of a backup: its rows in the table of stages, and its dealings with the logs before and after.
-// All of it runs on the lead, only while `state.logged`, and may be repeated.
+// All of it runs on the lead, and may be repeated.
 
 #include "backup/catchup/worker.h"
 #include "backup/planner.h"
 
 namespace sheaf {
 
-// Opens the run, or opens it anew after a gap: registers and notes the positions. `resume` is the
-// base's BackupResume::logs, or empty if the run walks anyway. True if the logs continue from there.
-bool openLogs(BackupContext& context, BackupState& state, ByteView resume);
+// Opens the run, or opens it anew after a gap: registers, notes the positions, and sets `state.logged`. Returns nothing
+// if the logs continue from the last snapshot, and otherwise why not.
+std::optional<std::string> openLogs(BackupContext& context, BackupState& state);
 // Beside the walk: copies the logs into the store, and clears them.
 void copyLogs(BackupContext& context, const BackupState& state);
 
@@ -43,7 +43,9 @@ void planSettlingFiles(Planner& run);
 void endCatchUp(Planner& run);
 
 // BackupResume::logs of the new snapshot.
-Bytes resumeLogs(BackupContext& context, const BackupState& state);
+Bytes resumeLogs(const BackupState& state);
+// Ends a registration that would not outlive the run.
+void closeLogs(BackupContext& context, const BackupState& state);
 // Once the snapshot is published.
 void concludeLogs(BackupContext& context, const BackupState& state);
 

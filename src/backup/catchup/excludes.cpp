@@ -9,10 +9,22 @@ namespace {
 
 // Most hold a few names, and wait for the store.
 constexpr size_t kDirectoriesAtOnce = 32;
+constexpr int64_t kClockSlackSeconds = 3;
 
 void descend(const CatchUpTools& tools, ObjectId directory, Step& step) {
   const uint32_t weight = shareOf(tools.context.source.info().width, kDirectoriesAtOnce);
   step.spawn(makeTask(CatchUpTask::kApplyRules, Slice{prefixRange(idKey(directory))}, weight));
+}
+
+// Whether the file may have become a tag after the first cut, while things moved. A write shows in the log by its
+// handle's open or close. Where opens are not logged, only its time tells until the close.
+bool writtenLate(CatchUpTools& tools, ObjectId tag, const Attributes& live) {
+  const auto mentions = [&](TableId table) {
+    return tools.table(table).scan(prefixRange(idKey(tag))).row() != nullptr;
+  };
+  if (mentions(kLateWrites)) return true;
+  const bool recent = live.ctime.seconds >= tools.walk.state.catch_up_began.seconds - kClockSlackSeconds;
+  return (recent || mentions(kCarriedWriters)) && tools.table(kLateMarks).scan({}).row() != nullptr;
 }
 
 void lookAgain(const CatchUpTools& tools, const Place& place, const NameRow& row, Step& step) {
@@ -32,6 +44,7 @@ std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory) {
   Capture live;
   const std::optional<bool> cache = tools.walk.filter.isCache(tools.context.source, {directory}, *opened, live);
   if (cache != true || row->excluded) return cache;
+  if (writtenLate(tools, row->id, live.attributes)) return std::nullopt;
   const std::optional<ObjectRecord> record = tools.catalog.record(row->id);
   return live.handle.id == row->id && record && record->version == live.version;
 }

@@ -28,18 +28,15 @@ std::vector<Stretch> stretchesBetween(const Cut& from, const Cut& to) {
   return stretches;
 }
 
-Logs::Logs(BackupContext& context, std::vector<Bytes> names)
-    : context_(context),
-      log_(*context.source.changeLog()),
-      reader_(context.parameters.reader),
-      names_(std::move(names)) {}
+Logs::Logs(BackupContext& context, const CatchUpState& state)
+    : context_(context), log_(context.source.changeLog()), reader_(state.reader), names_(state.logs) {}
 
 std::optional<Cut> Logs::cut() {
-  bool whole = log_.logs() == names_;
+  bool whole = log_ != nullptr && log_->logs() == names_;
   if (!whole) return std::nullopt;
   Cut cut(names_.size());
   parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) {
-    const std::optional<LogPosition> end = log_.end(reader_, log);
+    const std::optional<LogPosition> end = log_->end(reader_, log);
     whole = whole && end;
     cut[log] = end.value_or(LogPosition{});
   });
@@ -47,9 +44,10 @@ std::optional<Cut> Logs::cut() {
 }
 
 bool Logs::continues(const Cut& cut) {
+  if (log_ == nullptr || log_->logs() != names_) return false;
   bool whole = true;
   parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) {
-    if (!log_.continues(reader_, log, cut[log])) whole = false;
+    if (!log_->continues(reader_, log, cut[log])) whole = false;
   });
   return whole;
 }
@@ -64,9 +62,10 @@ bool Logs::read(const Stretch& stretch, const std::function<void(const std::vect
     take(changes);
     return true;
   }
+  if (log_ == nullptr) return false;
   std::vector<Change> changes;
   for (uint64_t at = stretch.from; at < stretch.to; changes.clear()) {
-    const std::optional<uint64_t> reached = log_.read(reader_, stretch.log, at, stretch.to, changes);
+    const std::optional<uint64_t> reached = log_->read(reader_, stretch.log, at, stretch.to, changes);
     if (!reached || *reached <= at || *reached > stretch.to) return false;
     take(changes);
     at = *reached;
@@ -75,7 +74,7 @@ bool Logs::read(const Stretch& stretch, const std::function<void(const std::vect
 }
 
 void Logs::clear(const Cut& cut) {
-  parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) { log_.clear(reader_, log, cut[log].index); });
+  parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) { log_->clear(reader_, log, cut[log].index); });
 }
 
 LogCopies::LogCopies(BackupContext& context, Logs& logs, const std::string& epoch, Cut opened)
@@ -173,7 +172,7 @@ void LogCopies::removeAll(BackupContext& context) {
 
 bool logsHaveGrown(BackupContext& context, const BackupState& state) {
   const CatchUpState& own = state.catch_up;
-  return Logs(context, own.logs).cut().value_or(own.opened) != own.opened;
+  return Logs(context, own).cut().value_or(own.opened) != own.opened;
 }
 
 }  // namespace sheaf

@@ -21,8 +21,7 @@ std::vector<Stretch> stretchesBetween(const Cut& from, const Cut& to);
 // there is a gap.
 class Logs {
  public:
-  // `names` is the list of logs that the run started with.
-  Logs(BackupContext& context, std::vector<Bytes> names);
+  Logs(BackupContext& context, const CatchUpState& state);
 
   std::optional<Cut> cut();
   // Whether no log has lost or rewritten what came before its position.
@@ -33,8 +32,8 @@ class Logs {
 
  private:
   BackupContext& context_;
-  ChangeLog& log_;
-  const std::string& reader_;
+  ChangeLog* log_;  // null if it has been switched off
+  std::string reader_;
   std::vector<Bytes> names_;
 };
 

@@ -34,6 +34,8 @@ enum : TableId {
   kUnnamed,
   // idKey(): directories that got or lost a cache tag after the first cut.
   kLateTags,
+  // idKey(): objects that changed in place after the first cut, if cache tags count.
+  kLateWrites,
   kEndOfCatchUpTables,
 };
 

@@ -31,6 +31,7 @@ void noteChanges(const Change& change, bool count_writers, ChangesById& by_objec
   if (!change.from && !change.to) own.flags |= ObjectChanges::kChanged;
   if (count_writers && change.kind == Change::kOpenedForWriting) own.writers.then({1, 0});
   if (count_writers && change.kind == Change::kClosedAfterWriting) own.writers.then({-1, 0});
+  if (count_writers && change.kind == Change::kStillOpen) own.writers.then({0, change.handles});
 }
 
 // The departures and arrivals of one task, so that a name which comes and goes is two rows.
@@ -45,7 +46,17 @@ void noteMoves(const Change& change, Time time, bool counted, MovesById& moves, 
   if (change.from && !change.to) markLate(step, change.id, {LateMark::kUnlinked, *change.from});
 }
 
+// A name that always held a file can end with none, if both its holders get other places. The seal keeps the note then.
+void noteReplacement(const CatchUpTools& tools, const Change& change, const std::optional<Place>& freed, Step& step) {
+  if (!change.from || !change.to) return;
+  const ChangeLog* log = tools.context.source.changeLog();
+  if (change.to == freed || log == nullptr || !log->namesVictims())
+    putNote(step, {.reason = Note::kSlipped, .place = *change.to});
+}
+
 void noteTags(const CatchUpTools& tools, const Change& change, Step& step) {
+  if (!tools.context.parameters.exclude_caches) return;
+  if (!change.from && !change.to) step.put(kLateWrites, idKey(change.id), {});
   if (change.from && tools.isCacheTag(*change.from)) step.put(kLateTags, idKey(change.from->parent), {});
   if (!change.to || !tools.isCacheTag(*change.to)) return;
   // A walk may have heeded it.
@@ -75,14 +86,19 @@ void readLog(CatchUpTools& tools, const LogRead& read, Step& step) {
   }
   ChangesById by_object;
   MovesById moves;
+  std::optional<Place> freed;  // by the change before
   Time order{static_cast<int64_t>(stretch.from)};
-  const bool whole = Logs(tools.context, tools.state.logs).read(stretch, [&](const std::vector<Change>& changes) {
+  const bool whole = Logs(tools.context, tools.state).read(stretch, [&](const std::vector<Change>& changes) {
     for (const Change& change : changes) {
       if (read.uses & LogRead::kChanges) noteChanges(change, read.uses & LogRead::kWriters, by_object, step);
       ++order.nanoseconds;
       const Time time = tools.state.logs.size() == 1 ? order : change.time;
-      if (read.uses & LogRead::kMoves) noteMoves(change, time, read.uses & LogRead::kBirths, moves, step);
-      if (read.uses & LogRead::kMoves) noteTags(tools, change, step);
+      if (read.uses & LogRead::kMoves) {
+        noteMoves(change, time, read.uses & LogRead::kBirths, moves, step);
+        noteReplacement(tools, change, freed, step);
+        noteTags(tools, change, step);
+      }
+      freed = change.to ? std::nullopt : change.from;
       if ((read.uses & LogRead::kBirths) && change.kind == Change::kBorn) markLate(step, change.id, {});
     }
   });

@@ -13,6 +13,8 @@ using Cut = std::vector<LogPosition>;
 
 struct CatchUpState {
   std::vector<Bytes> logs;
+  std::string reader;
+  bool persistent = false;
   std::string epoch;  // names this opening's copies
   Cut opened;
   Cut first;

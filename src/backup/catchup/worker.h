@@ -107,7 +107,7 @@ void followDepartures(CatchUpTools& tools, Rows rows, Step& step);
 void giveUpDepartures(CatchUpTools& tools, Rows rows, Step& step);
 
 // excludes.cpp
-// At the instant between the cuts. Nothing if the tag cannot be read.
+// At the instant between the cuts. Nothing if there is no telling, so that the next run must decide.
 std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory);
 void findMoved(CatchUpTools& tools, Rows rows, Step& step);
 void applyRules(CatchUpTools& tools, Rows rows, Step& step);

@@ -214,6 +214,10 @@ Errno Client::readLog(uint32_t server, ByteView reader, uint64_t from, uint64_t 
   return batch.wait();
 }
 
+Errno Client::logOpenFiles(uint32_t server, ByteView reader) {
+  return logServer(server).call(LogRequest{LogRequest::kLogOpenFiles, reader});
+}
+
 Errno Client::clearLog(uint32_t server, ByteView reader, uint64_t index) {
   return logServer(server).call(LogRequest{LogRequest::kClear, reader, index});
 }

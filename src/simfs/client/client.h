@@ -112,6 +112,8 @@ class Client {
   Errno readLog(uint32_t server, ByteView reader, uint64_t from, uint64_t to, std::vector<Record>& records);
   // This reader is done with the records before `index`.
   Errno clearLog(uint32_t server, ByteView reader, uint64_t index);
+  // Has the server add a record for each file that is open for writing.
+  Errno logOpenFiles(uint32_t server, ByteView reader);
 
   // For simfs's own tools. Metadata servers come first, then data servers.
   size_t serverCount() const { return channels_.size(); }

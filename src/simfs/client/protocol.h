@@ -139,7 +139,7 @@ struct ListHead {
 
 struct LogRequest {
   static constexpr Op kOp = Op::kLog;
-  enum Verb : uint8_t { kRegister, kDeregister, kPoint, kRead, kClear, kLoseTail, kDropReaders };
+  enum Verb : uint8_t { kRegister, kDeregister, kPoint, kRead, kClear, kLoseTail, kDropReaders, kLogOpenFiles };
   Verb verb = kPoint;
   ByteView reader;
   std::optional<uint64_t> index;

@@ -86,6 +86,8 @@ struct Record {
     kAttributes,  // also xattrs: id
     kOpen,        // for writing: id
     kClose,       // after kOpen: id
+    kStillOpen,   // for writing, when a reader asked: id, handles
+    kLost,        // the server has lost some records before this one
   };
   Kind kind = kCreate;
   int64_t time = 0;  // by the server's own clock
@@ -95,6 +97,7 @@ struct Record {
   Id old_parent = 0;
   Bytes old_name;
   Id victim = 0;
+  uint32_t handles = 0;
   bool operator==(const Record&) const = default;
 };
 

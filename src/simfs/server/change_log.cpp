@@ -10,6 +10,15 @@ constexpr size_t kMaxReaders = 1024;
 
 }  // namespace
 
+bool ChangeLog::add(Stamp stamp, const Record& record) {
+  if (record.kind == Record::kOpen) ++writers_[record.id];
+  if (const auto open = writers_.find(record.id); record.kind == Record::kClose && open != writers_.end()) {
+    if (--open->second == 0) writers_.erase(open);
+  }
+  if (!readers_.empty()) append(stamp, record);
+  return !readers_.empty() || record.kind == Record::kOpen || record.kind == Record::kClose;
+}
+
 void ChangeLog::append(Stamp stamp, const Record& record) {
   if (end_ / kChunkRecords == first_chunk_ + chunks_.size()) {
     if (!chunks_.empty()) chunks_.back().records.shrink_to_fit();
@@ -39,6 +48,8 @@ Errno ChangeLog::serve(const LogRequest& request, Bytes& out) {
     return ENOENT;
   } else if (request.verb == LogRequest::kDeregister) {
     readers_.erase(reader);
+  } else if (request.verb == LogRequest::kLogOpenFiles) {
+    for (const auto& [id, handles] : writers_) append(id, {.kind = Record::kStillOpen, .id = id, .handles = handles});
   } else if (const uint64_t index = request.index.value_or(end_); request.verb == LogRequest::kClear && index <= end_) {
     reader->second = std::max(reader->second, index);
   } else if (index < reader->second || index > end_) {
@@ -64,10 +75,12 @@ void ChangeLog::read(uint64_t from, uint64_t to, Bytes& out) const {
   }
 }
 
-// What any reader has cleared stays, as on a real server that commits before it lets a reader clear.
+// What any reader has cleared stays, as on a real server that commits before it lets a reader clear. The changes
+// stay too, as when the write of a record fails on Lustre. That leaves a hole among its indexes, and here a mark.
 void ChangeLog::loseTail(uint64_t records) {
   uint64_t floor = oldestNeeded();
   for (const auto& [name, cleared] : readers_) floor = std::max(floor, cleared);
+  const uint64_t before = end_;
   for (; records > 0 && end_ > floor; --records, --end_) {
     Chunk& chunk = chunks_.back();
     chunk.records.resize(chunk.starts.back());
@@ -75,6 +88,7 @@ void ChangeLog::loseTail(uint64_t records) {
     chunk.stamps.pop_back();
     if (chunk.starts.empty()) chunks_.pop_back();
   }
+  if (end_ < before) append(before, {Record::kLost});
 }
 
 void ChangeLog::adopt(const Settings& settings) {

@@ -42,9 +42,7 @@ Errno MetadataServer::makeChange(Request& request, Bytes& out) {
 Stamp MetadataServer::commit(Request& request, const Plan& plan) {
   const Stamp stamp = nextStamp();
   for (const Record& record : plan.records) {
-    if (!log_.wanted()) break;
-    journal_.add(Note::kRecord, stamp, record);
-    log_.append(stamp, record);
+    if (log_.add(stamp, record)) journal_.add(Note::kRecord, stamp, record);
   }
   apply(plan.local, stamp);
   noteAnswered(request, plan.subject);

@@ -144,7 +144,8 @@ void MetadataServer::recover(Note note, Decoder& body, uint64_t /*end*/) {
       return names_.apply(event);
     }
     case Note::kRecord:
-      return log_.append(stamp, body.get<Record>());
+      log_.add(stamp, body.get<Record>());
+      return;
     case Note::kPrepared:
       return locks_.prepare(body.get<Prepare>(), stamp);
     case Note::kDecided:

@@ -14,12 +14,14 @@ struct Change {
     kBorn,
     kOpenedForWriting,
     kClosedAfterWriting,
+    kStillOpen,  // for writing, through `handles` handles
   };
   Kind kind = kOther;
   ObjectId id;
   std::optional<Place> from;  // the name that it lost
   std::optional<Place> to;    // the name that it took
   Time time;                  // by the logging server's own clock
+  uint32_t handles = 0;
 };
 
 // The place between two records of one log.
@@ -40,10 +42,15 @@ class ChangeLog {
   virtual std::vector<Bytes> logs() = 0;
   // Whether a registration outlives the run, so that the next one can start from the log.
   virtual bool persistent() const = 0;
+  // Whether the object that a rename replaced always gets its change.
+  virtual bool namesVictims() const { return true; }
 
-  // Keeps records for `reader` from now on. An existing registration stays as it is. A log that is
-  // not persistent records only while this object lives.
-  virtual void enroll(const std::string& reader) = 0;
+  // Keeps records for `reader` from now on. An existing registration stays as it is. A log that is not persistent
+  // records only while this object lives, and for its latest reader. Returns nothing, or else why there is no
+  // registration and how to get one.
+  virtual std::optional<std::string> enroll(const std::string& reader) = 0;
+  // Has the servers log the files that are open for writing now, if they can.
+  virtual void logOpenFiles(const std::string& /*reader*/) {}
   virtual void withdraw(const std::string& reader) = 0;
 
   // Nothing means a gap: the registration is lost.

@@ -24,10 +24,12 @@ constexpr size_t kReadBytes = 256 * kKiB;
 constexpr size_t kMostDrainedBytes = 256 * kMiB;
 // Waking for every event would cost more than the events do.
 constexpr int kGatherMilliseconds = 2;
+// A recorder that is silent for so long has been stopped with its process. That costs a rescan, and no more.
+constexpr timeval kPatience{.tv_sec = 8};
 constexpr int kRecorderNiceness = -20;
 
 struct Request {
-  enum Verb : uint8_t { kEnd, kRead, kClear };
+  enum Verb : uint8_t { kEnd, kRead, kClear, kStop };
   Verb verb = kEnd;
   uint64_t from = 0;
   uint64_t to = 0;
@@ -114,6 +116,7 @@ class Recorder {
 
   Reply answer(const Request& request) {
     if (request.verb == Request::kEnd) drain();
+    if (request.verb == Request::kStop) stopWatching();
     if (request.verb == Request::kClear) {
       for (; first_ < request.to && !records_.empty(); ++first_) {
         kept_bytes_ -= records_.front().size() + sizeof(Bytes);
@@ -142,11 +145,13 @@ class Recorder {
                                                            {now.tv_sec, static_cast<uint32_t>(now.tv_nsec)}, changes);
       for (const Change& change : changes) kept_bytes_ += records_.emplace_back(encode(change)).size() + sizeof(Bytes);
       drained += size;
-      if (!whole || kept_bytes_ > kMostKeptBytes) {
-        watch_ = Descriptor();
-        records_.clear();
-      }
+      if (!whole || kept_bytes_ > kMostKeptBytes) stopWatching();
     }
+  }
+
+  void stopWatching() {
+    watch_ = Descriptor();
+    records_.clear();
   }
 
   Descriptor listener_;
@@ -166,18 +171,29 @@ class FanotifyLog : public ChangeLog {
 
   std::vector<Bytes> logs() override { return {"fanotify"}; }
   bool persistent() const override { return false; }
+  // The kernel merges a thread's queued events, and does not name the threads outside a container.
+  bool namesVictims() const override { return false; }
 
-  // Whatever keeps this from working shows as a gap.
-  void enroll(const std::string& reader) override {
-    if (recorders_.contains(reader) && !ask(reader, {}).gap) return;
-    recorders_.erase(reader);
+  std::optional<std::string> enroll(const std::string& reader) override {
+    if (!ask(reader, {}).gap) return std::nullopt;
+    recorder_.reset();
     Descriptor listener = makeSocket(SOCK_NONBLOCK);
+    Descriptor watch = watchFilesystem(root_);
     const sockaddr_un address = addressOf(reader);
-    if (::bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return;
-    if (::listen(listener.get(), SOMAXCONN) != 0) failSystem("cannot listen for readers of the change log");
-    recorders_.try_emplace(reader, std::move(listener), watchFilesystem(root_), volume_);
+    if (!watch || ::bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+        ::listen(listener.get(), SOMAXCONN) != 0) {
+      return fmt::format("fanotify cannot be used: {}", std::generic_category().message(errno));
+    }
+    recorder_.emplace(std::move(listener), std::move(watch), volume_);
+    recorded_for_ = reader;
+    return std::nullopt;
   }
-  void withdraw(const std::string& reader) override { recorders_.erase(reader); }
+
+  // Another process's recorder may be asleep, so this waits for no answer.
+  void withdraw(const std::string& reader) override {
+    if (reader == recorded_for_) recorder_.reset();
+    send(makeSocket(SOCK_NONBLOCK), reader, {Request::kStop});
+  }
 
   std::optional<LogPosition> end(const std::string& reader, size_t /*log*/) override {
     const Reply reply = ask(reader, {});
@@ -204,18 +220,24 @@ class FanotifyLog : public ChangeLog {
   }
 
  private:
-  // A recorder that is not there is a gap. One that hung up on a client that was slow is asked again.
+  static bool send(const Descriptor& socket, const std::string& reader, const Request& request) {
+    const sockaddr_un address = addressOf(reader);
+    return ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+           peerIsUs(socket) && sendPacket(socket, encode(request));
+  }
+
+  // A recorder that is not there, or silent, is a gap. One that hung up on a client that was slow is asked again.
   static Reply ask(const std::string& reader, const Request& request) {
     constexpr int kAttempts = 3;
     Bytes packet;
     offload([&] {
-      const sockaddr_un address = addressOf(reader);
       for (int attempt = 0; attempt < kAttempts && packet.empty(); ++attempt) {
         const Descriptor socket = makeSocket();
-        if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
-            peerIsUs(socket) && sendPacket(socket, encode(request))) {
-          packet = receivePacket(socket, kLargestPacket);
-        }
+        for (const int way : {SO_SNDTIMEO, SO_RCVTIMEO})
+          ::setsockopt(socket.get(), SOL_SOCKET, way, &kPatience, sizeof kPatience);
+        errno = 0;
+        if (send(socket, reader, request)) packet = receivePacket(socket, kLargestPacket);
+        if (errno == EAGAIN) return;
       }
     });
     return packet.empty() ? Reply{} : decode<Reply>(packet);
@@ -223,7 +245,8 @@ class FanotifyLog : public ChangeLog {
 
   const Node& root_;
   const Volume& volume_;
-  std::map<std::string, Recorder> recorders_;
+  std::optional<Recorder> recorder_;
+  std::string recorded_for_;
 };
 
 }  // namespace

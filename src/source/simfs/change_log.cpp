@@ -1,5 +1,7 @@
 #include "source/simfs/change_log.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace sheaf {
@@ -22,6 +24,8 @@ Change::Kind kindOf(Record::Kind kind) {
       return Change::kOpenedForWriting;
     case Record::kClose:
       return Change::kClosedAfterWriting;
+    case Record::kStillOpen:
+      return Change::kStillOpen;
     default:
       return Change::kOther;
   }
@@ -40,8 +44,16 @@ class SimfsChangeLog final : public ChangeLog {
 
   bool persistent() const override { return true; }
 
-  void enroll(const std::string& reader) override {
-    parallelFor(count(), count(), [&](size_t log) { intact(connection_.registerReader(log, reader), log); });
+  std::optional<std::string> enroll(const std::string& reader) override {
+    std::optional<std::string> refusal;
+    parallelFor(count(), count(), [&](size_t log) {
+      if (!intact(connection_.registerReader(log, reader), log)) refusal = "the source's change log is switched off";
+    });
+    return refusal;
+  }
+
+  void logOpenFiles(const std::string& reader) override {
+    parallelFor(count(), count(), [&](size_t log) { intact(connection_.logOpenFiles(log, reader), log); });
   }
 
   void withdraw(const std::string& reader) override {
@@ -56,6 +68,7 @@ class SimfsChangeLog final : public ChangeLog {
                                std::vector<Change>& changes) override {
     std::vector<Record> records;
     if (!intact(connection_.readLog(log, reader, from, to, records), log)) return std::nullopt;
+    if (std::ranges::count(records, Record::kLost, &Record::kind) > 0) return std::nullopt;
     for (Record& record : records) translate(record, changes);
     return from + records.size();
   }
@@ -79,6 +92,7 @@ class SimfsChangeLog final : public ChangeLog {
 
   void translate(Record& record, std::vector<Change>& changes) const {
     Change change{.kind = kindOf(record.kind), .id = connection_.objectId(record.id), .time = {record.time}};
+    change.handles = record.handles;
     if (record.old_parent != 0)
       change.from = Place{connection_.objectId(record.old_parent), std::move(record.old_name)};
     if (record.parent != 0) change.to = Place{connection_.objectId(record.parent), std::move(record.name)};
