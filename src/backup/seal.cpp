@@ -5,6 +5,7 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/tidy.h"
 #include "backup/walk/filter.h"
+#include "backup/walk/sightings.h"
 #include "base/fiber.h"
 #include "engine/partition.h"
 
@@ -31,12 +32,6 @@ Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupStat
   moveTable(tables, inputOf(kNotesTable), kNotesTable);
   const Snapshot& base = context.base(state);
   return {context.services.cache, tables, context.source.info().root.id, base, weightIn(context)};
-}
-
-// With a log, the catch-up leaves a tree. Without, an object that moved may have been met twice, as
-// may one that is mounted twice.
-bool mayTrim(const BackupContext& context, const BackupState& state) {
-  return !state.logged || context.parameters.cross_mounts;
 }
 
 // Such a directory keeps its old names, and after a gap in the log nothing says which have left it.
@@ -72,7 +67,7 @@ void planAudit(Planner& run) {
 bool passedAudit(Planner& run) {
   const AuditTotals totals = totalsOf(run);
   if (totals.roots != (run.state.base ? 0 : 1)) refuse("it has no root directory");
-  return totals.names_match && !run.has(kOrphanTable);
+  return totals.names_match && !run.has(kOrphanTable) && !run.has(kUnsettledTable);
 }
 
 void planRepair(Planner& run) {
@@ -156,12 +151,14 @@ void Sealing::addTasks(TaskKinds& kinds) {
 
 void Sealing::audit(const Task& task, Step& step) {
   const auto defect = [&](const Defect& found) {
-    if (found.surplus_names && (mayTrim(context_, state_) || inUnlistedDirectory(catalog_, found.id)))
+    if (found.surplus_names && !state_.logged) return markUnsettled(found.id, 0, step);
+    // A directory that is mounted twice is met twice.
+    if (found.surplus_names && (context_.parameters.cross_mounts || inUnlistedDirectory(catalog_, found.id)))
       return keepOneName(step, found.id);
     refuse(fmt::format("object {} {}", formatId(found.id), found.what));
   };
   const auto doubtful = [&](ObjectId id) {
-    if (!state_.logged) keepOneName(step, id);
+    if (!state_.logged) markUnsettled(id, 0, step);
   };
   const auto unused_chunks = [&](ObjectId id) { dropUnusedChunks(step, id); };
   auditor_.run(task, step, {.defect = defect, .doubtful = doubtful, .unused_chunks = unused_chunks});

@@ -167,8 +167,7 @@ void Tidier::trimNames(ObjectId id, Step& step) {
   if (id != catalog_.root && !by_depth.empty()) by_depth.erase(by_depth.begin());
   for (const auto& [depth, place] : by_depth) {
     takeName(id, place, step);
-    if (state_.logged) carryPlace(step, place);  // it may be the true one
-    if (!state_.logged) putNote(step, {.reason = Note::kSlipped, .place = place});
+    carryPlace(step, place);  // it may be the true one
   }
 }
 

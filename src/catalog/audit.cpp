@@ -192,6 +192,14 @@ bool hasWholeContents(const Object& object) {
   return record.data == ObjectRecord::kWhole && fits(record.content, record.spans, {0, size});
 }
 
+// A skipped file with several links may have gained more since its record was made.
+bool hasMoreNamesThanLinks(const Object& object) {
+  if (!object.record) return false;
+  const uint32_t links = object.record->attributes.links;
+  const bool skipped = object.record->old || object.record->data == ObjectRecord::kMissing;
+  return links > 0 && object.names > links && (links == 1 || !skipped);
+}
+
 bool hasNote(TableReader& notes, ObjectId id, bool unlisted) {
   for (Cursor rows = notes.scan(prefixRange(idKey(id))); rows.row(); rows.next()) {
     const Note::Reason reason = decode<Note>(rows.row()->value).reason;
@@ -310,8 +318,7 @@ void Auditor::auditObjects(const KeyRange& range, Step& step, const AuditHooks& 
     then.add(old, catalog_.root);
     now.add(object, catalog_.root);
     if (const auto defect = judge(object, catalog_.root, notes_)) hooks.defect(*defect);
-    if (hooks.doubtful && object.names > 1 && object.record && object.record->attributes.links == 1)
-      hooks.doubtful(object.id);
+    if (hooks.doubtful && hasMoreNamesThanLinks(object)) hooks.doubtful(object.id);
     if (hooks.unused_chunks && object.unused_chunks) hooks.unused_chunks(object.id);
     if (object.type() == FileType::kDirectory && object.names == 1 && object.parent != old.parent) {
       if (base_stamp_ == 0) {

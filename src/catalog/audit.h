@@ -21,8 +21,8 @@ struct AuditHooks {
   std::function<void(const Defect&)> defect;
   // Optional: for the contents of each file that is audited.
   std::function<void(ObjectId, const ContentRef&)> content;
-  // Optional: for a skipped file with several names, which had one link when it was last seen. Only a
-  // change log can tell whether it has been linked since, or has moved.
+  // Optional: for a file with more names than it had links when it was last seen. Only a change log can tell whether
+  // it has been linked since, or has moved.
   std::function<void(ObjectId)> doubtful;
   // Optional: for a file with chunks that its record does not refer to. A walk that takes a file for new cannot know.
   std::function<void(ObjectId)> unused_chunks;

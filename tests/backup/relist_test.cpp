@@ -293,6 +293,24 @@ TEST_P(MountsWithIds, AFileIsReadUnderTheNameThatIsLeft) {
   }
 }
 
+// The walk sees a link under two names, and the directory of the first is gone before a pass can correct that.
+TEST(Mounts, ALinkIsNotDoubledByADirectoryThatNoPassReaches) {
+  for (int call = 0; call < 60; ++call) {
+    onSite(call % 2, {.logged = false, .page_entries = 64, .width = 1},
+           [&](MemorySite& site, MemoryFilesystem& filesystem) {
+             const std::array<Bytes, 2> names{call % 2 == 0 ? "a" : "b", call % 2 == 0 ? "b" : "a"};
+             const Place from{makeFiles(filesystem, {kRoot, names[0]}, 2), "link"};
+             const Place to{makeFiles(filesystem, {kRoot, names[1]}, 2), "link"};
+             filesystem.link(filesystem.make({kRoot, "file"}, FileType::kRegular), from);
+             const auto night = backUpWith(site, Ids::kStable, call / 2, [&] {
+               filesystem.rename(from, to);
+               filesystem.rename({kRoot, names[0]}, {MemoryFilesystem::kTop, "gone"});
+             });
+             EXPECT_LE(night.info.files, 6);
+           });
+  }
+}
+
 TEST(Mounts, ADirectoryOfTheLastSnapshotThatDodgesEveryListingIsFoundByItsId) {
   for (const bool excluded : {false, true}) {
     onSite(2, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {

@@ -20,6 +20,7 @@ struct Sighting {
   Place place;
   uint64_t stamp = 0;
   bool current = false;  // the last listing has it there
+  bool recent = true;    // and that listing is of this run
 };
 
 struct Claim {
@@ -85,8 +86,10 @@ void settleFile(Walk& walk, ObjectId id, ObjectRecord record, std::span<const Ow
   uint32_t links = std::max(record.attributes.links, 1U);
   for (const OwnedRow& mark : marks) links = std::max(links, decode<uint32_t>(ByteView(mark.key).substr(kIdBytes + 1)));
   std::vector<Sighting> sightings = sightingsOf(walk, id);
+  for (Sighting& each : sightings)
+    each.recent = sightings.size() <= links || walk.catalog.fullyListed(each.place.parent);
   std::ranges::sort(sightings, std::greater(),
-                    [](const Sighting& each) { return std::pair(each.current, each.stamp); });
+                    [](const Sighting& each) { return std::tuple(each.current, each.recent, each.stamp); });
   const Claim::Rank rank = record.data == ObjectRecord::kMissing ? Claim::kWithoutContents : Claim::kFile;
   for (size_t i = 0; i < sightings.size(); ++i) {
     const Sighting& sighting = sightings[i];
@@ -97,9 +100,10 @@ void settleFile(Walk& walk, ObjectId id, ObjectRecord record, std::span<const Ow
       putClaim({rank, ~sighting.stamp, id, record.attributes.type, sighting.place}, step);
     }
   }
-  // It gained a link after it was read.
+  // It had more links at another time than when it was read. No version goes with that, so the next run reads it.
   if (std::min<size_t>(links, sightings.size()) > std::max(record.attributes.links, 1U)) {
     record.attributes.links = links;
+    record.version = 0;
     step.put(kObjectsTable, recordKey(id), encodeRecord(record));
   }
 }
