@@ -78,3 +78,18 @@ start on time, each as its own fiber, with up to 8,192 in flight.
 10 million files took 66 s on 16 threads, with switches between fibers at the top of the profile. Asking for a
 file's first MiB together with its size saves one round trip of three, but only took the CPU time from 267 s to
 245 s. With a thread for each core it takes 38 s.
+
+## The judge believed the accused
+
+A reading of the code showed three ways to fool it, and each worked. It passed a snapshot with every pack removed, since
+without `--restored` it compared only the data version that Sheaf claimed. It passed an empty `partial` snapshot that called
+the root unreadable, on a healthy filesystem. And Sheaf chose its own standard of proof.
+
+- **Bytes.** `sheaf dump` for each sampled file would derive the key 400 times. One `restore --paths-from` into a temporary
+  directory costs a tenth of a second on small trees, and tries the code that users need.
+- **Excuses.** The first version had `simfs set` keep a list of its faults in the first server's settings. That changed the
+  greeting, so release 0.2.0 could no longer talk to simfs, and no comparison with it could run. It was also only the
+  client's word. Now each server writes its faults into its own journal, with true stamps, beside every other event.
+- **Partial snapshots.** Of 131 under I/O errors the judge had failed 63. Below something that could not be listed, a
+  snapshot rightly keeps old names, old bytes, two names of a file that has since lost one, and a `name~id` of an earlier
+  night. With those four allowed there, and only there, 120 seeds of five nights pass (`test_partial_nights.py`).

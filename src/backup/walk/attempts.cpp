@@ -2,60 +2,127 @@
 
 #include "backup/tidy.h"
 #include "backup/walk/deferred.h"
+#include "backup/walk/growing.h"
 
 namespace sheaf {
 namespace {
 
-// Starts on the chunks of `record`, which is written once they are all there.
-void beginAttempt(Walk& walk, const FileTask& file, ObjectRecord record, RangeTask::Action action, bool verify,
-                  const std::optional<Previous>& previous, Step& step) {
+// A file that has grown, and was written this lately, is likely to grow on. A wrong clock only costs a reading.
+constexpr int64_t kLikelyGrowingSeconds = 600;
+
+Attempt newAttempt(const FileTask& file, ObjectRecord record) {
   record.data = ObjectRecord::kChunked;
   record.attempt = randomNumber();
-  RangeTask ranges{action, file.node.handle, record.version, record.attempt, 0, record.attributes.size};
-  if (previous && previous->record.data == ObjectRecord::kChunked && !previous->damaged) {
-    ranges.previous = previous->record.attempt;
-    ranges.previous_is_detached = previous->detached;
-  }
-  deferAttempt({file, std::move(record), verify}, step);
+  return {.file = file, .record = std::move(record)};
+}
+
+bool writtenLately(const ObjectRecord& record) {
+  return record.attributes.mtime.seconds > wallClock().seconds - kLikelyGrowingSeconds;
+}
+
+void begin(Attempt::Phase phase, Walk& walk, Attempt& attempt, const RangeTask& ranges, Step& step) {
+  attempt.phase = phase;
+  deferAttempt(attempt, step);
   spawnRanges(walk, ranges, step);
 }
 
-void finishAttempt(Walk& walk, Attempt attempt, Step& step) {
-  const ObjectRecord& record = attempt.record;
-  const Handle& handle = attempt.file.node.handle;
-  if (attempt.verify) {
-    attempt.verify = false;
-    deferAttempt(attempt, step);
-    spawnRanges(walk, {RangeTask::kVerify, handle, record.version, record.attempt, 0, record.attributes.size}, step);
-  } else {
-    countSaved(attempt.file, step);
-    putRecord(handle.id, record, walk.previous(attempt.file.node), step);
+void finish(Walk& walk, const Attempt& attempt, Step& step) {
+  const ObjectId id = attempt.file.node.handle.id;
+  if (attempt.prefix) putNote(step, {.reason = Note::kPrefix, .id = id});
+  countSaved(attempt.file, step);
+  putRecord(id, attempt.record, walk.previous(attempt.file.node), step);
+}
+
+bool provedByVersion(const Attempt& attempt) { return !attempt.moved && !attempt.needs_second_read; }
+
+// The first and the last chunk were read again at the instant.
+void confirmOtherChunks(Walk& walk, Attempt attempt, Step& step) {
+  const uint64_t from = std::max(kChunkBytes, attempt.old_digests_end);
+  const uint64_t to = attempt.tail_start;
+  if (from >= to || provedByVersion(attempt)) return finish(walk, attempt, step);
+  begin(Attempt::kOtherChunks, walk, attempt, attempt.range(RangeTask::kConfirm, from, to), step);
+}
+
+void goOn(Walk& walk, Attempt attempt, const Findings& findings, Step& step) {
+  attempt.moved |= findings.grew;
+  switch (attempt.phase) {
+    case Attempt::kFirstReading:
+      if (attempt.moved || attempt.old_digests_end > 0) return spawnInstant(walk, attempt, step);
+      if (provedByVersion(attempt)) return finish(walk, attempt, step);
+      return begin(Attempt::kSecondReading, walk, attempt,
+                   attempt.range(RangeTask::kConfirm, 0, attempt.record.attributes.size), step);
+    case Attempt::kSecondReading:
+      return attempt.moved ? spawnInstant(walk, attempt, step) : finish(walk, attempt, step);
+    case Attempt::kOldChunks:
+      if (!findings.outdated || provedByVersion(attempt)) return confirmOtherChunks(walk, std::move(attempt), step);
+      // Tonight's reading now counts as the first, so it needs an instant that comes after it.
+      attempt.old_digests_end = 0;
+      return spawnInstant(walk, attempt, step);
+    case Attempt::kOtherChunks:
+      return finish(walk, attempt, step);
   }
 }
 
 }  // namespace
 
-void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const Capture& capture,
-                   const std::optional<Previous>& previous, Step& step) {
-  beginAttempt(walk, file, std::move(record), RangeTask::kRead, capture.needs_second_read, previous, step);
+RangeTask Attempt::range(RangeTask::Action action, uint64_t from, uint64_t to) const {
+  const std::optional<uint64_t> version = moved ? std::nullopt : std::optional(record.version);
+  return {action, file.node.handle, chunks(), version, record.attributes.size, from, to};
 }
 
-void adoptDetachedChunks(Walk& walk, const FileTask& file, ObjectRecord record, Step& step) {
-  const Previous detached{.record = record, .id = file.node.handle.id, .detached = true};
-  beginAttempt(walk, file, std::move(record), RangeTask::kCopy, false, detached, step);
+void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const Capture& capture,
+                   const std::optional<Previous>& previous, Step& step) {
+  Attempt attempt = newAttempt(file, std::move(record));
+  attempt.needs_second_read = capture.needs_second_read;
+  const uint64_t size = attempt.record.attributes.size;
+  if (file.grew) {
+    attempt.moved = true;
+    // The instant reads the last chunk in any case.
+    attempt.record.attributes.size = chunkStart(size);
+  }
+  RangeTask ranges = attempt.range(RangeTask::kRead, 0, attempt.record.attributes.size);
+  if (previous && previous->record.data == ObjectRecord::kChunked && !previous->damaged) {
+    ranges.previous = ChunkRows{previous->id, previous->record.attempt, previous->detached};
+    if (!file.attempted && size > previous->record.attributes.size && (file.grew || writtenLately(attempt.record))) {
+      ranges.from = attempt.old_digests_end = chunkStart(previous->record.attributes.size);
+      RangeTask old = attempt.range(RangeTask::kCopy, 0, attempt.old_digests_end);
+      old.previous = ranges.previous;
+      spawnRanges(walk, old, step);
+    }
+  }
+  begin(Attempt::kFirstReading, walk, attempt, ranges, step);
+}
+
+void adoptDetachedChunks(Walk& walk, const FileTask& file, ObjectRecord record, ObjectId owner, Step& step) {
+  const ChunkRows detached{.id = owner, .attempt = record.attempt, .detached = true};
+  Attempt attempt = newAttempt(file, std::move(record));
+  RangeTask ranges = attempt.range(RangeTask::kCopy, 0, attempt.record.attributes.size);
+  ranges.previous = detached;
+  begin(Attempt::kFirstReading, walk, attempt, ranges, step);
+}
+
+void passInstant(Walk& walk, Attempt attempt, Step& step) {
+  if (attempt.old_digests_end <= kChunkBytes) return confirmOtherChunks(walk, std::move(attempt), step);
+  begin(Attempt::kOldChunks, walk, attempt, attempt.range(RangeTask::kRefresh, kChunkBytes, attempt.old_digests_end),
+        step);
 }
 
 void settleFile(Walk& walk, ObjectId id, DeferredFile& open, Step& step) {
-  if (open.attempts.size() > 1 || !open.spoiled.empty()) dropUnusedChunks(step, id);
-  for (auto& [number, attempt] : open.attempts) {
-    if (!open.spoiled.contains(number)) return finishAttempt(walk, std::move(attempt), step);
+  const auto spoiled = [&open](const auto& attempt) { return open.findings[attempt.first].spoiled.has_value(); };
+  if (open.attempts.size() > 1 || std::ranges::any_of(open.attempts, spoiled)) dropUnusedChunks(step, id);
+  if (const auto sound = std::ranges::find_if_not(open.attempts, spoiled); sound != open.attempts.end()) {
+    return goOn(walk, std::move(sound->second), open.findings[sound->first], step);
   }
   if (!open.attempts.empty()) {
     auto& [number, attempt] = *open.attempts.begin();
-    const Outcome outcome = open.spoiled.at(number);
+    const Outcome outcome = *open.findings[number].spoiled;
     ++attempt.file.tries;
-    if (!mayRetry(attempt.file, outcome))
+    attempt.file.attempted = true;
+    // A file whose middle changed between two whole readings would cost two more.
+    const bool rewritten = attempt.phase == Attempt::kOtherChunks && outcome.code == Outcome::kBusy;
+    if (rewritten || !mayRetry(attempt.file, outcome)) {
       return skipObject(walk, attempt.file, outcome, attempt.record.attributes, step);
+    }
     open.file = attempt.file;
   }
   if (!open.file) return;

@@ -1,31 +1,60 @@
 #pragma once
 
-// Files of several chunks: their ranges are read by many tasks, and a later stage writes the record.
+// Files that are stored in chunks. Many tasks read an attempt's ranges, and the next stage decides what follows.
+//
+// A file that stands still needs one reading under one version, and a second one where versions prove too little.
+// A file that grows is saved by another proof. Each byte is read once before some instant and once after it, and the
+// size is taken at that instant (growing.h). If the readings agree, the file held those bytes then. A digest from
+// the last snapshot may serve as a first reading. This assumes that no byte changes and changes back between them.
 
-#include "backup/walk/write.h"
+#include "backup/walk/ranges.h"
 
 namespace sheaf {
 
-// One try at a large file, whose ranges are under way.
 struct Attempt {
+  // What the tasks that are under way do.
+  enum Phase : uint8_t {
+    kFirstReading,
+    kSecondReading,  // of a file that stands still
+    kOldChunks,      // after the instant: those that have only an old digest
+    kOtherChunks,    // after the instant: the rest
+  };
   FileTask file;
-  ObjectRecord record;  // once they have all been read
-  bool verify = false;  // and read again
+  ObjectRecord record;  // to be written in the end. All of its size has had a first reading, or is having it.
+  Phase phase = kFirstReading;
+  bool needs_second_read = false;  // even if the version stands
+  bool moved = false;              // the version has, since the attempt began
+  uint64_t old_digests_end = 0;    // the chunks before this have not been read tonight
+  uint64_t tail_start = 0;         // the chunks from here on were read twice at the instant
+  uint32_t laps = 0;               // stages that were spent on catching up with the file's end
+  bool prefix = false;             // the file was longer at the instant
+
+  ChunkRows chunks() const { return {file.node.handle.id, record.attempt}; }
+  RangeTask range(RangeTask::Action action, uint64_t from, uint64_t to) const;
 };
 
-// What a stage has deferred for one file.
+// What an attempt's tasks have met in one stage.
+struct Findings {
+  std::optional<Outcome> spoiled;
+  bool grew = false;
+  bool outdated = false;  // an old digest was, and tonight's reading has replaced it
+};
+
+// What a stage has deferred for one file. Attempts go by their numbers.
 struct DeferredFile {
   std::optional<FileTask> file;
   std::map<uint64_t, Attempt> attempts;
-  std::map<uint64_t, Outcome> spoiled;
+  std::map<uint64_t, Findings> findings;
 };
 
 // `record` has the attributes and the version of `capture`, and is written once all chunks are there.
 void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const Capture& capture,
                    const std::optional<Previous>& previous, Step& step);
-// The same for a record whose chunks lie in kReusableTable, and need only their rows copied.
-void adoptDetachedChunks(Walk& walk, const FileTask& file, ObjectRecord record, Step& step);
-// Writes the file's record, reads it again, or gives it up.
+// The same for a record whose chunks lie in kReusableTable under `owner`, and need only their rows copied.
+void adoptDetachedChunks(Walk& walk, const FileTask& file, ObjectRecord record, ObjectId owner, Step& step);
+// Goes on with an attempt whose first and last chunks are proved for an instant.
+void passInstant(Walk& walk, Attempt attempt, Step& step);
+// Writes the file's record, reads on, reads it again, or gives it up.
 void settleFile(Walk& walk, ObjectId id, DeferredFile& open, Step& step);
 
 }  // namespace sheaf

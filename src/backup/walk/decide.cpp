@@ -115,6 +115,7 @@ ObjectAction decideObject(const FileTask& file, Outcome outcome, const Capture& 
   const bool directory = file.type == FileType::kDirectory;
   if (directory && outcome.code == Outcome::kMountPoint) return ObjectAction::kStoreEmpty;
   const bool usable = outcome.ok() || (outcome.code == Outcome::kOffline && hasSameContents(capture, previous));
+  if (file.grew && mayRetry(file, outcome)) return ObjectAction::kReadInChunks;
   if (!usable) return mayRetry(file, outcome) ? ObjectAction::kRetry : ObjectAction::kSkip;
   if (file.type == FileType::kRegular) return decideRegular(file, capture, previous);
   return directory ? ObjectAction::kStoreAndList : ObjectAction::kStore;

@@ -6,7 +6,7 @@ namespace sheaf {
 namespace {
 
 // Keys are id, kind, attempt.
-enum class Deferred : uint8_t { kFile, kAttempt, kSpoiled, kStream, kCompare };
+enum class Deferred : uint8_t { kFile, kAttempt, kSpoiled, kGrew, kOutdated, kStream, kCompare };
 
 constexpr uint64_t kRowsPerTask = 512;
 
@@ -33,7 +33,11 @@ void settleObject(Walk& walk, Cursor& rows, Step& step) {
     } else if (kind == Deferred::kAttempt) {
       open.attempts[key.fixed64()] = decode<Attempt>(value);
     } else if (kind == Deferred::kSpoiled) {
-      open.spoiled[key.fixed64()] = decode<Outcome>(value);
+      open.findings[key.fixed64()].spoiled = decode<Outcome>(value);
+    } else if (kind == Deferred::kGrew) {
+      open.findings[key.fixed64()].grew = true;
+    } else if (kind == Deferred::kOutdated) {
+      open.findings[key.fixed64()].outdated = true;
     } else if (kind == Deferred::kStream) {
       spawnListing(walk, {decode<Node>(value), ListTask::kStream}, step);
     } else {
@@ -52,8 +56,16 @@ void deferAttempt(const Attempt& attempt, Step& step) {
   defer(attempt.file.node.handle.id, Deferred::kAttempt, attempt.record.attempt, attempt, step);
 }
 
-void spoilAttempt(const RangeTask& range, Outcome outcome, Step& step) {
-  defer(range.handle.id, Deferred::kSpoiled, range.attempt, outcome, step);
+void spoilAttempt(const ChunkRows& attempt, Outcome outcome, Step& step) {
+  defer(attempt.id, Deferred::kSpoiled, attempt.attempt, outcome, step);
+}
+
+void reportGrowth(const ChunkRows& attempt, Step& step) {
+  defer(attempt.id, Deferred::kGrew, attempt.attempt, true, step);
+}
+
+void reportOutdatedDigest(const ChunkRows& attempt, Step& step) {
+  defer(attempt.id, Deferred::kOutdated, attempt.attempt, true, step);
 }
 
 void deferStream(const Node& directory, Step& step) {

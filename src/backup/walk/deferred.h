@@ -10,7 +10,10 @@ namespace sheaf {
 
 void deferFile(const FileTask& file, Step& step);
 void deferAttempt(const Attempt& attempt, Step& step);
-void spoilAttempt(const RangeTask& range, Outcome outcome, Step& step);
+// What the ranges of an attempt report: see Findings.
+void spoilAttempt(const ChunkRows& attempt, Outcome outcome, Step& step);
+void reportGrowth(const ChunkRows& attempt, Step& step);
+void reportOutdatedDigest(const ChunkRows& attempt, Step& step);
 // Lists the directory again from its start, in one go.
 void deferStream(const Node& directory, Step& step);
 // Takes the directory's entries from kSeenTable.

@@ -1,6 +1,7 @@
 // The walk's kinds of task.
 
 #include "backup/walk/deferred.h"
+#include "backup/walk/growing.h"
 #include "backup/walk/plan.h"
 #include "backup/walk/rounds.h"
 
@@ -18,7 +19,9 @@ void runRoot(Walk& walk, const RootTask& task, Step& step) {
 
 void salvageFile(Walk& walk, const FileTask& file, Step& step) { skipObject(walk, file, kKilledWalker, {}, step); }
 
-void salvageRange(Walk& /*walk*/, const RangeTask& range, Step& step) { spoilAttempt(range, kKilledWalker, step); }
+void salvageRange(Walk& /*walk*/, const RangeTask& range, Step& step) {
+  spoilAttempt(range.chunks, kKilledWalker, step);
+}
 
 }  // namespace
 
@@ -28,6 +31,7 @@ void addWalkTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(WalkTask::kBatch, walk, runBatch, salvageBatch);
   kinds.add(WalkTask::kFile, walk, runFile, salvageFile);
   kinds.add(WalkTask::kRange, walk, runRange, salvageRange);
+  kinds.add(WalkTask::kInstant, walk, runInstant, salvageInstant);
   kinds.add(WalkTask::kDeferred, walk, runDeferred);
   kinds.add(WalkTask::kCompare, walk, runCompare);
   kinds.add(WalkTask::kRemoveNames, walk, runRemoveNames);

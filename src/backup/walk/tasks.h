@@ -24,6 +24,7 @@ enum class WalkTask : uint8_t {
   kRound,
   kFindUnlisted,
   kBelowUnlisted,
+  kInstant,
 };
 constexpr uint8_t kFirstRelistKind = 32;
 
@@ -99,20 +100,9 @@ struct FileTask {
   uint32_t tries = 0;                 // that have failed
   bool alone = false;                 // no other task of this stage reads it, whatever its links
   bool counts = false;                // as a saved file, once its record is written
+  bool grew = false;                  // it is busy, and longer than at the last try
+  bool attempted = false;             // an attempt at its chunks has been spoiled
   std::optional<ObjectRecord> known;  // its record in this stage's catalog, which spares the lookup
-};
-
-// Chunks [from, to) of one attempt at a large file.
-struct RangeTask {
-  enum Action : uint8_t { kRead, kVerify, kCopy };
-  Action action = kRead;
-  Handle handle;
-  uint64_t version = 0;
-  uint64_t attempt = 0;
-  uint64_t from = 0;
-  uint64_t to = 0;
-  std::optional<uint64_t> previous;  // the attempt whose chunks may serve
-  bool previous_is_detached = false;
 };
 
 // Some names of one directory.

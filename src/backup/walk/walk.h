@@ -125,8 +125,4 @@ void runBelowUnlisted(Walk& walk, const NamesTask& task, Step& step);
 void spawnFile(Walk& walk, const FileTask& file, Step& step);
 void runFile(Walk& walk, FileTask file, Step& step);
 
-// large_files.cpp
-void spawnRanges(Walk& walk, const RangeTask& task, Step& step);
-void runRange(Walk& walk, const RangeTask& task, Step& step);
-
 }  // namespace sheaf

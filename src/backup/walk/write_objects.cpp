@@ -38,7 +38,7 @@ size_t keepContents(Walk& walk, const FileTask& file, ObjectRecord record, const
     countSaved(file, step);
     return putRecord(file.node.handle.id, record, previous, step);
   }
-  adoptDetachedChunks(walk, file, std::move(record), step);
+  adoptDetachedChunks(walk, file, std::move(record), previous->id, step);
   return 0;
 }
 
@@ -179,6 +179,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
     for (const Place& place : walk.catalog.places(id, kMostLinks)) putName(step, place, {id, attributes.type});
   }
   if (attributes.type != FileType::kUnknown) file.type = attributes.type;
+  file.grew = outcome.code == Outcome::kBusy && file.tries > 0 && attributes.size > file.size;
   file.size = attributes.size;
   if (!outcome.ok()) ++file.tries;
   if (!file.node.policy.enter_known) {

@@ -41,14 +41,12 @@ void compareCounts(Findings& findings, const char* what, Counts found, const Sna
 }
 
 // Whether the logs served all through the run, so that it had no reason to settle for a weaker proof.
-bool logsWereSound(Client& client, const Circumstances& circumstances) {
+bool logsWereSound(Client& client, const Trial& trial) {
   for (size_t server = 0; server < client.cluster().metadata_servers.size(); ++server) {
     const Settings settings = client.channel(server).ask<Welcome>(Hello{}).settings;
     if (!settings.change_log || settings.log_limit != Settings().log_limit) return false;
   }
-  return std::ranges::none_of(circumstances.injections, [&](const Injection& fault) {
-    return fault.id == 0 && fault.until >= circumstances.window.from;
-  });
+  return !trial.history.logUpsetSince(trial.window.from);
 }
 
 int judge(Options options) {
@@ -68,14 +66,13 @@ int judge(Options options) {
       .root = resolveDirectory(url),
       .window = {options.from.value_or(facts.window.from), options.to.value_or(facts.window.to)},
       .change_log = facts.proved_by_log,
-      .threads = options.threads > 0 ? options.threads : wanted_threads,
-      .injections = client.channel(0).ask<Welcome>(Hello{}).settings.injections};
+      .threads = options.threads > 0 ? options.threads : wanted_threads};
   Findings findings;
   const Trial trial(history, circumstances, skips, findings);
   if (facts.verdict == "complete" && std::ranges::any_of(skips, &Skip::error)) {
     findings.add("verdict", "/", "the snapshot is called complete, and lists errors");
   }
-  if (!facts.proved_by_log && logsWereSound(client, circumstances)) {
+  if (!facts.proved_by_log && logsWereSound(client, trial)) {
     findings.add("proof", "/", "the snapshot is not proved by the change log, though nothing was wrong with that");
   }
 

@@ -30,7 +30,6 @@ class SettingsOptions {
  public:
   void define(CLI::App& app);
   void applyTo(Settings& settings, bool metadata_server) const;
-  bool changesLog() const { return change_log_ || log_limit_; }
 
  private:
   CLI::App* group_ = nullptr;

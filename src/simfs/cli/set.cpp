@@ -3,7 +3,6 @@
 #include "simfs/cli/command.h"
 #include "simfs/cli/options.h"
 #include "simfs/client/channel.h"
-#include "simfs/truth/truth.h"
 
 namespace sheaf::simfs {
 namespace {
@@ -34,34 +33,6 @@ void tell(Channel& channel, const Request& request) {
   if (const Errno error = channel.call(request)) failSystem("simfs server " + channel.address(), error);
 }
 
-void changeInjections(Client& client, const std::function<void(std::vector<Injection>&, Stamp now)>& change) {
-  Channel& first = client.channel(0);
-  Settings settings = first.ask<Welcome>(Hello{}).settings;
-  change(settings.injections, Truth(client).mark());
-  tell(first, SetSettings{settings});
-}
-
-// A fault's record begins before it does, and ends after.
-void recordBeginning(Client& client, const Settings& faults) {
-  if (faults.failed_files.empty() && faults.failed_stripes.empty()) return;
-  changeInjections(client, [&](std::vector<Injection>& injections, Stamp now) {
-    for (const Id file : faults.failed_files) injections.push_back({file, now});
-    for (const FailedStripe& stripe : faults.failed_stripes) injections.push_back({stripe.directory, now});
-  });
-}
-
-void recordEnd(Client& client, const Options& options, size_t new_faults) {
-  const bool upsets_log = options.lost_records > 0 || options.drop_readers || options.settings.changesLog();
-  const bool heals = options.heal && options.servers.empty();
-  if (!upsets_log && !heals) return;
-  changeInjections(client, [&](std::vector<Injection>& injections, Stamp now) {
-    for (size_t at = 0; heals && at + new_faults < injections.size(); ++at) {
-      injections[at].until = std::min(injections[at].until, now);
-    }
-    if (upsets_log) injections.push_back({0, now, now});
-  });
-}
-
 int set(const Options& options) {
   const Url url = parseUrl(options.url);
   Client client(url.address);
@@ -74,7 +45,6 @@ int set(const Options& options) {
     if (options.stripe >= stripesOf(directory)) fail(Fault::kUsage, "{} has no stripe {}", path, options.stripe);
     faults.failed_stripes.push_back({directory, options.stripe});
   }
-  recordBeginning(client, faults);
   for (const size_t server : chooseServers(client.cluster(), options.servers)) {
     Channel& channel = client.channel(server);
     const bool metadata = server < client.cluster().metadata_servers.size();
@@ -92,7 +62,6 @@ int set(const Options& options) {
     if (options.lost_records > 0) tell(channel, LogRequest{.verb = LogRequest::kLoseTail, .to = options.lost_records});
     if (options.drop_readers) tell(channel, LogRequest{LogRequest::kDropReaders});
   }
-  recordEnd(client, options, faults.failed_files.size() + faults.failed_stripes.size());
   return 0;
 }
 

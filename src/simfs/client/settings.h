@@ -10,13 +10,6 @@ struct FailedStripe {
   bool operator==(const FailedStripe&) const = default;
 };
 
-// A fault that `simfs set` caused, by true stamps. The judge holds a run's excuses against these.
-struct Injection {
-  Id id = 0;  // of the file or directory that gave I/O errors; zero for a fault of the log
-  uint64_t from = 0;
-  uint64_t until = UINT64_MAX;
-};
-
 // One server's speed and bad-day switches. All can be changed while it runs, and survive a restart.
 struct Settings {
   uint64_t latency_ns = 0;        // how long an operation holds a slot
@@ -32,7 +25,6 @@ struct Settings {
   uint64_t log_limit = 1'000'000'000;  // a reader that lags by more records loses its registration
   std::vector<Id> failed_files;        // reading their data gives EIO
   std::vector<FailedStripe> failed_stripes;
-  std::vector<Injection> injections;  // all so far; the first server keeps them
 };
 
 constexpr uint64_t kMetadataLatencyNs = 150'000;

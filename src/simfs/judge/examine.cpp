@@ -97,9 +97,10 @@ class Examination {
     const DataState state = file.state();
     mtime_written_ |= state.mtime && claim_.attributes.mtime == Time{*state.mtime};
     mtime_shown_ |= !state.mtime;
-    if (contents_existed_ || state.size != claim_.attributes.size) return;
+    const uint64_t size = claim_.attributes.size;
+    if (contents_existed_ || state.size < size || (state.size > size && !claim_.prefix)) return;
     contents_existed_ =
-        claim_.digest ? digestOf(file, state.size).hash == claim_.digest->hash : claim_.version == state.version;
+        claim_.digest ? digestOf(file, size).hash == claim_.digest->hash : claim_.version == state.version;
   }
 
   const History& history_;

@@ -13,6 +13,7 @@ struct Claim {
   std::optional<uint64_t> version;
   std::optional<Digest> digest;
   bool any_servers = false;
+  bool prefix = false;  // the file may have been longer
 };
 
 struct Objection {

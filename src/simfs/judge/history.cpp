@@ -20,8 +20,10 @@ size_t hashOfPlace(Id directory, ByteView name) { return absl::HashOf(directory,
 
 History::History(const std::string& address, Truth& truth, unsigned threads) : generator_(truth.generator()) {
   const Stamp mark = truth.mark();
-  const EventVisitor visitor{std::bind_front(&History::addName, this), std::bind_front(&History::addInode, this),
-                             std::bind_front(&History::addWrite, this)};
+  const EventVisitor visitor{
+      std::bind_front(&History::addName, this), std::bind_front(&History::addInode, this),
+      std::bind_front(&History::addWrite, this),
+      [this](Stamp stamp, const FaultEvent& event, size_t server) { faults_[server][stamp] = event; }};
   std::atomic<size_t> next_server = 0;
   runOnThreads(threads, [&](unsigned) {
     Client client(address);
@@ -171,6 +173,23 @@ bool History::anyAbove(Id id, Id top, Window window, const std::function<bool(Id
     }
   }
   return false;
+}
+
+bool History::wasFailing(Id id, Window window) const {
+  for (const auto& events : faults_) {
+    for (auto event = events.begin(); event != events.end(); ++event) {
+      const Stamp until = std::next(event) == events.end() ? kForever : std::next(event)->first;
+      if (window.meets(event->first, until) && std::ranges::count(event->second.failing, id) > 0) return true;
+    }
+  }
+  return false;
+}
+
+bool History::logUpsetSince(Stamp stamp) const {
+  return std::ranges::any_of(faults_, [stamp](const auto& events) {
+    return std::any_of(events.lower_bound(stamp), events.end(),
+                       [](const auto& event) { return event.second.upsets_log; });
+  });
 }
 
 Bytes History::pathOf(Id id, Window window) const {

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <map>
 #include <mutex>
 
 #include "simfs/truth/truth.h"
@@ -83,6 +84,10 @@ class History {
   // Whether `test` holds for the object, or for a directory that it was below at some time in the
   // window. Nothing above `top` is tested.
   bool anyAbove(Id id, Id top, Window window, const std::function<bool(Id)>& test) const;
+  // Whether the file or directory gave I/O errors at some time in the window.
+  bool wasFailing(Id id, Window window) const;
+  // Whether anything was done to a change log at or after that time.
+  bool logUpsetSince(Stamp stamp) const;
   // A path that the object had at about that time, for messages.
   Bytes pathOf(Id id, Window window) const;
 
@@ -109,6 +114,7 @@ class History {
 
   const Generator& generator_;
   std::vector<Shard> shards_{kShards};
+  std::vector<std::map<Stamp, FaultEvent>> faults_{2 * kMaxServers};  // by server
 };
 
 }  // namespace sheaf::simfs

@@ -43,12 +43,13 @@ class RestoreCheck {
     const bool directory = seen.attributes.type == FileType::kDirectory;
     (directory ? directories_ : files_).fetch_add(1, std::memory_order_relaxed);
 
-    const Claim claim{.attributes = seen.attributes, .digest = seen.digest, .any_servers = tree_.any_servers};
+    Claim claim{.attributes = seen.attributes, .digest = seen.digest, .any_servers = tree_.any_servers};
     std::optional<Objection> objection;
     bool matched = false;
     for (const Id original : copy.originals) {
       const Window window =
           trial_.skipped(original) || trial_.unseen(original) ? Window{0, trial_.window.to} : trial_.window;
+      claim.prefix = trial_.prefix(original);
       objection = trial_.standIn(original, seen.attributes) ? std::nullopt : examine(history_, original, window, claim);
       matched |= !objection;
       if (!objection || copy.originals.size() == 1) restored_.add(*history_.numberOf(original));

@@ -19,13 +19,15 @@ void Trial::weigh(const Skip& skip) {
     return object(subject, {"stray", "it is listed as skipped, and never existed"});
   if (!wasTrue(skip))
     return object(subject, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
+  if (skip.reason == "prefix") prefixes_.insert(skip.id);
   if (skip.error) failed_.insert(subject);
   if (skip.id == 0 || skip.reason == "still_changing" || skip.reason == "slipped" || skip.reason == "prefix") return;
   (skip.reason == "renamed" ? renamed_ : skipped_).insert(skip.id);
 }
 
 bool Trial::wasTrue(const Skip& skip) const {
-  if (skip.error && skip.error_number == EIO) return wasFailing(skip.id) || wasFailing(skip.parent);
+  if (skip.error && skip.error_number == EIO)
+    return history.wasFailing(skip.id, window) || history.wasFailing(skip.parent, window);
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
   if (skip.reason == "busy" || skip.reason == "prefix") {
@@ -37,12 +39,6 @@ bool Trial::wasTrue(const Skip& skip) const {
   // A record from just before the run may be all that tells of a file, so one that was gone by then counts.
   const Tenures tenures = history.tenures(skip.id, window);
   return tenures.empty() || !unmoved(tenures);
-}
-
-bool Trial::wasFailing(Id id) const {
-  return id != 0 && std::ranges::any_of(injections, [&](const Injection& fault) {
-           return fault.id == id && window.meets(fault.from, fault.until);
-         });
 }
 
 // Whether it, a name in it or a directory above it moved. Clocks are coarse, so the moments before the run count.

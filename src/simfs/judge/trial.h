@@ -33,7 +33,6 @@ struct Circumstances {
   Window window;
   bool change_log = true;
   unsigned threads = 1;
-  std::vector<Injection> injections;
 };
 
 // Safe to use from many threads.
@@ -48,6 +47,8 @@ class Trial : public Circumstances {
   bool unmoved(const Tenures& tenures) const;
   // Whether the run lists the object as not read, for a reason that may be true.
   bool skipped(Id id) const { return skipped_.contains(id); }
+  // Whether the run lists the file as saved only in part, since it kept growing.
+  bool prefix(Id id) const { return prefixes_.contains(id); }
   // Whether it is a directory that was removed before it could be read, and is listed so. A snapshot
   // may keep it, with attributes made up, as the place of children that outlived it.
   bool standIn(Id id, const Attributes& claimed) const;
@@ -69,11 +70,11 @@ class Trial : public Circumstances {
  private:
   void weigh(const Skip& skip);
   bool wasTrue(const Skip& skip) const;
-  bool wasFailing(Id id) const;
   bool stirred(Id directory) const;
 
   absl::flat_hash_set<Id> skipped_;
   absl::flat_hash_set<Id> renamed_;
+  absl::flat_hash_set<Id> prefixes_;
   absl::flat_hash_set<Id> failed_;
 };
 

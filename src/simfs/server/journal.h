@@ -24,6 +24,7 @@ enum class Note : uint8_t {
   kFinished,
   kDecided,
   kForgotten,
+  kFault,  // a stamp and an event
 };
 
 // Calls visit(note, body) for each entry of a block.

@@ -95,6 +95,7 @@ Errno MetadataServer::serveLog(const LogRequest& request, Bytes& out) {
   const Errno error = log_.serve(request, out);
   const bool reads = request.verb == LogRequest::kPoint || request.verb == LogRequest::kRead;
   if (error == 0 && !reads) journal_.add(Note::kLogRequest, request);
+  if (request.verb == LogRequest::kLoseTail || request.verb == LogRequest::kDropReaders) noteFaults(true);
   return error;
 }
 

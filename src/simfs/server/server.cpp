@@ -41,7 +41,7 @@ void Server::run(Listener& listener) {
 void Server::recoverNote(Note note, ByteView body, uint64_t end) {
   Decoder in(body);
   if (note == Note::kSettings) return adopt(in.get<Settings>());
-  if (note == Note::kClock) return witness(in.varint());
+  if (note == Note::kClock || note == Note::kFault) return witness(in.varint());
   if (note != Note::kAnswered) return recover(note, in, end);
   const uint64_t client = in.varint();
   const auto once = in.get<Once>();
@@ -136,6 +136,12 @@ void Server::noteAnswered(const Request& request, Id id) {
   remember(request.client, request.once, id);
 }
 
+void Server::noteFaults(bool upsets_log) {
+  FaultEvent event{settings_.failed_files, upsets_log};
+  for (const FailedStripe& stripe : settings_.failed_stripes) event.failing.push_back(stripe.directory);
+  journal_.add(Note::kFault, nextStamp(), event);
+}
+
 void Server::remember(uint64_t client, Once once, Id id) {
   Answers& answers = answers_[client];
   answers.oldest = std::max(answers.oldest, once.oldest);
@@ -166,7 +172,9 @@ Errno Server::control(Request& request, Bytes& out) {
       if (wanted.slots - 1 >= kMaxSlots || wanted.hash_bits - 1 >= 63 || wanted.latency_ns > kMaxLatencyNs)
         return EINVAL;
       journal_.add(Note::kSettings, wanted);
+      const bool upsets_log = wanted.change_log != settings_.change_log || wanted.log_limit != settings_.log_limit;
       adopt(std::move(wanted));
+      noteFaults(upsets_log);
       return 0;
     }
     case Op::kSync:

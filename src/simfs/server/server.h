@@ -54,6 +54,8 @@ class Server {
   void occupySlot(Request& request);
   // Notes that a change has been made. It belongs in the same block of the journal as the change.
   void noteAnswered(const Request& request, Id id);
+  // Records, for the judge, which faults the settings hold now.
+  void noteFaults(bool upsets_log);
   static void answerLater(const Request& request, Errno error, ByteView body);
 
   // By this server's skewed clock.

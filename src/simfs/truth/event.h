@@ -39,4 +39,10 @@ struct DataEvent {
   ByteView bytes;        // valid only during the call that hands the event over
 };
 
+// A server's bad day begins, changes or ends.
+struct FaultEvent {
+  std::vector<Id> failing;  // the files and directories that give I/O errors there from now on
+  bool upsets_log = false;  // its log was switched, limited or cut, or lost its readers
+};
+
 }  // namespace sheaf::simfs

@@ -20,6 +20,9 @@ void visitNote(const EventVisitor& visitor, size_t server, Note note, ByteView b
   } else if (note == Note::kData && visitor.data) {
     const Stamp stamp = in.varint();
     visitor.data(stamp, in.get<DataEvent>());
+  } else if (note == Note::kFault && visitor.fault) {
+    const Stamp stamp = in.varint();
+    visitor.fault(stamp, in.get<FaultEvent>(), server);
   }
 }
 

@@ -15,6 +15,7 @@ struct EventVisitor {
   std::function<void(Stamp, const NameEvent&)> name;
   std::function<void(Stamp, const InodeEvent&)> inode;
   std::function<void(Stamp, const DataEvent&)> data;
+  std::function<void(Stamp, const FaultEvent&, size_t server)> fault;
 };
 
 class Truth {

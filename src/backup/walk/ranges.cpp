@@ -1,0 +1,138 @@
+#include "backup/walk/ranges.h"
+
+#include "backup/walk/deferred.h"
+
+namespace sheaf {
+namespace {
+
+// The parts that one range is cut into. Each reads one chunk before it is cut again, so a hole of any
+// length costs a few reads.
+constexpr uint64_t kFanOut = 16;
+constexpr uint64_t kChunksPerCopy = 8192;
+
+// The first chunk of a task's range.
+struct Reading {
+  Span range;
+  Contents contents;
+  uint64_t end = 0;  // of the range, or of the hole that it begins
+};
+
+bool hasGrown(Walk& walk, const RangeTask& task) {
+  Capture now;
+  return walk.source.capture(task.handle, FileType::kRegular, {}, now).ok() && now.attributes.size > task.size;
+}
+
+// Nothing if that has spoiled the attempt.
+std::optional<Reading> readFirstChunk(Walk& walk, RangeTask& task, Step& step) {
+  Reading reading{.range = {task.from, std::min(kChunkBytes, task.to - task.from)}};
+  uint64_t next_data = 0;
+  Outcome outcome = walk.source.read(task.handle, task.version, reading.range, reading.contents, next_data);
+  if (outcome.code == Outcome::kBusy && task.version && hasGrown(walk, task)) {
+    reportGrowth(task.chunks, step);
+    task.version.reset();
+    outcome = walk.source.read(task.handle, task.version, reading.range, reading.contents, next_data);
+  }
+  if (!outcome.ok()) {
+    spoilAttempt(task.chunks, outcome, step);
+    return std::nullopt;
+  }
+  step.count("bytes_read", reading.contents.bytes.size());
+  reading.end = task.from + reading.range.size;
+  // The first chunk, and a last one that is not whole, keep rows of their own: they are replaced if the file grows.
+  if (reading.contents.bytes.empty() && task.from > 0) {
+    reading.end = std::max(reading.end, chunkStart(std::min(next_data, task.to)));
+  }
+  return reading;
+}
+
+void spawnFrom(uint64_t from, Walk& walk, RangeTask task, Step& step) {
+  task.from = from;
+  spawnRanges(walk, task, step);
+}
+
+void read(Walk& walk, RangeTask task, Step& step) {
+  const std::optional<Reading> reading = readFirstChunk(walk, task, step);
+  if (!reading) return;
+  const bool comparable = task.previous && !reading->contents.bytes.empty();
+  Chunk chunk = storeChunk(walk, reading->range, reading->contents,
+                           comparable ? task.previous->find(walk, task.from) : std::nullopt);
+  chunk.size = reading->end - task.from;
+  step.put(kObjectsTable, task.chunks.key(task.from), encode(chunk));
+  spawnFrom(reading->end, walk, task, step);
+}
+
+void copy(Walk& walk, const RangeTask& task, Step& step) {
+  Cursor rows = task.previous->scan(walk, task.from, task.to);
+  for (uint64_t copied = 0; rows.row(); rows.next(), ++copied) {
+    const uint64_t offset = parseObjectKey(rows.row()->key).second;
+    if (copied == kChunksPerCopy) return spawnFrom(offset, walk, task, step);
+    auto chunk = decode<Chunk>(rows.row()->value);
+    chunk.size = std::min(chunk.size, task.to - offset);  // only a hole can reach further
+    if (offset == 0 && chunk.size > kChunkBytes) {
+      step.put(kObjectsTable, task.chunks.key(kChunkBytes), encode(Chunk{.size = chunk.size - kChunkBytes}));
+      chunk.size = kChunkBytes;
+    }
+    step.put(kObjectsTable, task.chunks.key(offset), encode(chunk));
+  }
+}
+
+void confirmHole(Walk& walk, RangeTask task, Step& step) {
+  const std::optional<Reading> reading = readFirstChunk(walk, task, step);
+  if (!reading) return;
+  if (!holds(walk, {.size = reading->range.size}, reading->range, reading->contents)) {
+    return spoilAttempt(task.chunks, {Outcome::kBusy}, step);
+  }
+  spawnFrom(reading->end, walk, task, step);
+}
+
+// Takes the first row that starts in the range, wherever that row ends.
+void confirm(Walk& walk, RangeTask task, Step& step) {
+  Cursor rows = task.chunks.scan(walk, task.from, task.to);
+  if (!rows.row()) return;
+  task.from = parseObjectKey(rows.row()->key).second;
+  const auto stored = decode<Chunk>(rows.row()->value);
+  if (stored.content.size == 0) {
+    RangeTask hole = task;
+    hole.action = RangeTask::kConfirmHole;
+    hole.to = task.from + stored.size;
+    confirmHole(walk, hole, step);
+  } else if (const std::optional<Reading> reading = readFirstChunk(walk, task, step); !reading) {
+    return;
+  } else if (!holds(walk, stored, reading->range, reading->contents)) {
+    if (task.action != RangeTask::kRefresh) return spoilAttempt(task.chunks, {Outcome::kBusy}, step);
+    reportOutdatedDigest(task.chunks, step);
+    step.put(kObjectsTable, task.chunks.key(task.from),
+             encode(storeChunk(walk, reading->range, reading->contents, {})));
+  }
+  spawnFrom(task.from + stored.size, walk, task, step);
+}
+
+}  // namespace
+
+void spawnRanges(Walk& walk, const RangeTask& task, Step& step) {
+  if (task.from >= task.to) return;
+  const uint64_t chunks = (task.to - task.from - 1) / kChunkBytes + 1;
+  const uint64_t parts = task.action == RangeTask::kCopy ? 1 : std::min(chunks, kFanOut);
+  // The lowest part is spawned last, and so is read first.
+  RangeTask part = task;
+  for (uint64_t index = parts; index-- > 0; part.to = part.from) {
+    part.from = task.from + chunks * index / parts * kChunkBytes;
+    step.spawn(makeTask(WalkTask::kRange, part, walk.weighBytes(kChunkBytes)));
+  }
+}
+
+void runRange(Walk& walk, RangeTask task, Step& step) {
+  switch (task.action) {
+    case RangeTask::kRead:
+      return read(walk, std::move(task), step);
+    case RangeTask::kCopy:
+      return copy(walk, task, step);
+    case RangeTask::kConfirm:
+    case RangeTask::kRefresh:
+      return confirm(walk, std::move(task), step);
+    case RangeTask::kConfirmHole:
+      return confirmHole(walk, std::move(task), step);
+  }
+}
+
+}  // namespace sheaf
