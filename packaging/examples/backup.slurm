@@ -3,6 +3,7 @@
 #SBATCH --nodes=16
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
+#SBATCH --mem=0
 #SBATCH --time=08:00:00
 #SBATCH --no-kill
 #SBATCH --signal=B:TERM@60

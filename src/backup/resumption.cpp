@@ -36,6 +36,10 @@ std::vector<std::string> differences(const BackupParameters& begun, const Backup
   if (dropped.empty() && added.empty() && begun.excludes != wanted.excludes) {
     found.emplace_back("with the exclude patterns in another order");
   }
+  for (const Bytes& place : wanted.own_directories) {
+    if (std::ranges::count(begun.own_directories, place) == 0)
+      found.push_back("before the repository was moved to " + place);
+  }
   compareFlag("--exclude-caches", begun.exclude_caches, wanted.exclude_caches);
   compareFlag("--cross-mounts", begun.cross_mounts, wanted.cross_mounts);
   // A run that reads more than is asked for will do.

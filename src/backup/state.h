@@ -22,7 +22,7 @@ struct BackupParameters {
   bool cross_mounts = false;
   std::vector<Bytes> excludes;  // gitignore patterns, in order
   bool exclude_caches = false;
-  std::vector<ObjectId> own_directories;  // the repository's, which are never backed up
+  std::vector<Bytes> own_directories;  // patterns for the repository's, which are never backed up
   bool full = false;
   bool rescan = false;
   std::string reader;  // the name of the change log registration

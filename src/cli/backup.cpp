@@ -159,7 +159,7 @@ Exit backUp(Session& session, Options options) {
   const std::unique_ptr<Source> source = openSource({parameters.location, parameters.cross_mounts});
   parameters.identity = source->info().identity;
   if (options.dry_run) {
-    parameters.own_directories = ownDirectories(parameters.location, {session.location});
+    parameters.own_directories = ownDirectoryPatterns(parameters.location, {session.location});
     return runDry(session, *source, parameters);
   }
 

@@ -12,9 +12,7 @@ struct SnapshotChoice {
   std::string name;
   std::string source;
 
-  SnapshotInfo find(Session& session) const {
-    return session.repository().findSnapshot(name, session.sourceNamed(source));
-  }
+  SnapshotInfo find(Session& session) const { return session.findSnapshot(name, source); }
 };
 
 // The SNAPSHOT argument, and --source.

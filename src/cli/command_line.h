@@ -1,23 +1,37 @@
 #pragma once
 
 #include "cli/command.h"
+#include "cli/configuration.h"
 
 namespace sheaf {
 
-// All commands and options of `sheaf`, bound to one session.
+// All commands and options of `sheaf`, bound to one session. Call parse(), then configure(), and then the action.
+// Each throws CLI::ParseError or Error(kUsage).
 class CommandLine {
  public:
   explicit CommandLine(Session& session);
 
   CLI::App& app() { return app_; }
-  // Returns the chosen command. Where the arguments and the environment are silent, the
-  // configuration file speaks. Throws CLI::ParseError or Error(kUsage).
-  const Action& parse(int argc, char** argv);
+  // Reads the arguments and the environment. What is required may still be missing.
+  void parse(std::vector<std::string> arguments);
+  // The sources that the command must be run for, one after another. A null one is no source of the file's.
+  std::vector<const ConfiguredSource*> turns(const Configuration& configuration) const;
+  // Where the arguments and the environment are silent, the source's settings speak, and then the file's. Lists add up.
+  const Action& configure(const Configuration& configuration, const ConfiguredSource* source);
 
  private:
+  void checkValue(const std::string& value) const;
+  std::string given(const char* option) const;
+  void apply(const std::vector<Setting>& settings);
+
   Session& session_;
   CLI::App app_;
   std::map<const CLI::App*, Action> actions_;
+  std::vector<std::string> arguments_;
+  CLI::App* command_ = nullptr;
 };
+
+// Reads the file, and tries every setting, so that a mistake shows today and not on the night that it matters.
+Configuration loadConfiguration(const std::string& path);
 
 }  // namespace sheaf

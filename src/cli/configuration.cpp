@@ -3,14 +3,52 @@
 #include <toml++/toml.h>
 
 #include <fstream>
+#include <set>
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/location.h"
+#include "cli/help.h"
+#include "cli/source_name.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kMaxFileBytes = kMiB;
+// The parser recurses for each part of a dotted key.
+constexpr size_t kMaxDotsInLine = 200;
+
+void refuseDeepKeys(const std::string& path, const std::string& text) {
+  size_t line = 1;
+  size_t dots = 0;
+  char closer = '\0';  // of the string or the comment that is open
+  for (size_t i = 0; i < text.size(); ++i) {
+    const char c = text[i];
+    if (c == '\n') {
+      ++line;
+      dots = 0;
+      closer = '\0';
+    } else if (closer != '\0') {
+      if (c == '\\' && closer == '"' && text[i + 1] != '\n') ++i;
+      if (c == closer) closer = '\0';
+    } else if (c == '"' || c == '\'' || c == '#') {
+      closer = c == '#' ? '\n' : c;
+    } else if (c == '.' && ++dots > kMaxDotsInLine) {
+      fail(Fault::kUsage, "{}:{}: a key has over {} dots", path, line, kMaxDotsInLine);
+    }
+  }
+}
+
+// For a line such as `stop-at = 06:00`, of which the parser says only which character it had expected.
+std::string adviceOnQuotes(const std::string& text, size_t number) {
+  std::istringstream lines(text);
+  std::string line;
+  while (number-- > 0) std::getline(lines, line);
+  const size_t equals = line.find('=');
+  if (equals == std::string::npos || line.find_first_of("\"'[{") != std::string::npos) return "";
+  return fmt::format("; text needs quotes, as in {} = \"{}\"", CLI::detail::trim_copy(line.substr(0, equals)),
+                     CLI::detail::trim_copy(line.substr(equals + 1, line.find('#') - equals - 1)));
+}
 
 toml::table parseFile(const std::string& path) {
   std::ifstream file(path, std::ios::binary);
@@ -19,10 +57,12 @@ toml::table parseFile(const std::string& path) {
   if (text.size() > kMaxFileBytes) fail(Fault::kUsage, "the configuration file {} is over 1 MiB", path);
   if (!file.eof()) fail(Fault::kUsage, "cannot read the configuration file {}: {}", path, std::strerror(errno));
   if (text.find('\0') != std::string::npos) fail(Fault::kUsage, "{} holds NUL bytes; save it as UTF-8", path);
+  refuseDeepKeys(path, text);
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
-    fail(Fault::kUsage, "{}:{}: {}", path, error.source().begin.line, error.description());
+    const size_t line = error.source().begin.line;
+    fail(Fault::kUsage, "{}:{}: {}{}", path, line, error.description(), adviceOnQuotes(text, line));
   }
 }
 
@@ -45,31 +85,84 @@ Setting makeSetting(const std::string& path, std::string_view command, const tom
   return setting;
 }
 
+ConfiguredSource makeSource(const std::string& path, const toml::table& table) {
+  ConfiguredSource source;
+  for (const auto& [key, node] : table) {
+    Setting setting = makeSetting(path, key.str().starts_with("keep-") ? "forget" : "backup", key, node);
+    if (setting.key == "name" || setting.key == "path") {
+      (setting.key == "name" ? source.name : source.path) = asText(node, setting);
+    } else {
+      source.settings.push_back(std::move(setting));
+    }
+  }
+  try {
+    if (source.name.empty() || source.path.empty()) fail(Fault::kUsage, "a [[source]] needs a name and a path");
+    checkName(source.name);
+    parseLocation(source.path, "a source", {Location::kPath, Location::kSimfs});
+  } catch (const Error& error) {
+    fail(Fault::kUsage, "{}:{}: {}", path, table.source().begin.line, error.what());
+  }
+  return source;
+}
+
 }  // namespace
 
-std::vector<Setting> readConfiguration(const std::string& path) {
-  std::vector<Setting> settings;
+Configuration readConfiguration(const std::string& path) {
+  Configuration configuration;
+  auto& [settings, sources] = configuration;
   for (const toml::table file = parseFile(path); const auto& [key, node] : file) {
     if (const toml::table* table = node.as_table()) {
       for (const auto& [inner_key, inner] : *table) settings.push_back(makeSetting(path, key, inner_key, inner));
+    } else if (key.str() == "source" && node.is_array_of_tables()) {
+      for (const toml::node& each : *node.as_array()) sources.push_back(makeSource(path, *each.as_table()));
     } else {
       settings.push_back(makeSetting(path, "", key, node));
     }
   }
-  return settings;
+  std::set<std::string> names;
+  for (const ConfiguredSource& source : sources) {
+    if (!names.insert(source.name).second) fail(Fault::kUsage, "{}: two sources are named {}", path, source.name);
+  }
+  for (const Setting& setting : settings) {
+    const bool names_source = setting.command == "backup"
+                                  ? setting.key == "source" || setting.key == "name"
+                                  : setting.command == "forget" && setting.key.find("source") != std::string::npos;
+    if (names_source && !sources.empty()) {
+      fail(Fault::kUsage, "{}: '{}' cannot stand beside [[source]] tables", setting.where, setting.key);
+    }
+  }
+  return configuration;
+}
+
+std::string Configuration::value(std::string_view command, std::string_view key) const {
+  for (const Setting& setting : settings) {
+    if (setting.command == command && setting.key == key && !setting.values.empty()) return setting.values.front();
+  }
+  return "";
 }
 
 CLI::Option& Setting::findOption(CLI::App& app) const {
-  const auto tables = app.get_subcommands([this](const CLI::App* each) { return each->get_name() == command; });
-  if (!command.empty() && tables.empty()) fail(Fault::kUsage, "{}: [{}] is not a command", where, command);
-  CLI::App& scope = command.empty() ? app : *tables.front();
-  for (CLI::Option* option : scope.get_options()) {
-    const std::string name = CLI::detail::to_lower(option->get_single_name());
-    if (name == key && name != "help" && name != "version" && name != "config") return *option;
+  CLI::App* scope = command.empty() ? &app : nullptr;
+  std::vector<std::string> known;
+  for (CLI::App* each : app.get_subcommands([](CLI::App*) { return true; })) {
+    known.push_back('[' + each->get_name() + ']');
+    if (each->get_name() == command) scope = each;
   }
-  if (command.empty())
-    fail(Fault::kUsage, "{}: '{}' is not an option of every command; is its [table] missing?", where, key);
-  fail(Fault::kUsage, "{}: '{}' is not an option of 'sheaf {}'", where, key, command);
+  if (command == "source") fail(Fault::kUsage, "{}: a source's table is written [[source]]", where);
+  if (scope == nullptr) {
+    fail(Fault::kUsage, "{}: [{}] is not a command{}", where, command, suggestion('[' + command + ']', known));
+  }
+  known.clear();
+  for (CLI::Option* option : scope->get_options()) {
+    const std::string name = CLI::detail::to_lower(option->get_single_name());
+    if (name == "help" || name == "version" || name == "config") continue;
+    if (name == key) return *option;
+    known.push_back(name);
+  }
+  const std::string meant = suggestion(key, known);
+  if (!command.empty()) fail(Fault::kUsage, "{}: '{}' is not an option of 'sheaf {}'{}", where, key, command, meant);
+  fail(Fault::kUsage, "{}: '{}' is not an option of every command{}", where, key,
+       meant.empty() ? "; is its [table] missing?" : meant);
 }
 
 void Setting::apply(CLI::Option& option) const {

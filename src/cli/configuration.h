@@ -1,7 +1,8 @@
 #pragma once
 
 // The configuration file: TOML whose top-level keys are the options of every command, and whose
-// tables hold the options of one. All mistakes throw Error(kUsage) with the file and the line.
+// tables hold the options of one. Each [[source]] table holds a source with its own options of `backup` and `forget`.
+// All mistakes throw Error(kUsage) with the file and the line.
 
 #include <CLI/App.hpp>
 
@@ -17,6 +18,20 @@ struct Setting {
   void apply(CLI::Option& option) const;
 };
 
-std::vector<Setting> readConfiguration(const std::string& path);
+struct ConfiguredSource {
+  std::string name;
+  std::string path;
+  std::vector<Setting> settings;
+};
+
+struct Configuration {
+  std::vector<Setting> settings;
+  std::vector<ConfiguredSource> sources;
+
+  // Empty if it is not set.
+  std::string value(std::string_view command, std::string_view key) const;
+};
+
+Configuration readConfiguration(const std::string& path);
 
 }  // namespace sheaf

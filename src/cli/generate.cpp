@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "cli/command_line.h"
+#include "cli/help.h"
 
 namespace sheaf {
 namespace {
@@ -27,10 +28,10 @@ A SOURCE or TARGET is a path or simfs://host:port/path. A SNAPSHOT is an id, a p
 constexpr const char* kManualTail = R"(.SH ENVIRONMENT
 .TP
 .B SHEAF_PASSWORD
-The password, unless a password file is given.
+The password, unless \-p or SHEAF_PASSWORD_FILE names a file.
 .TP
 .B AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY
-The credentials of an S3 repository.
+The credentials of an S3 repository. Without them, the profile AWS_PROFILE is read from ~/.aws.
 .SH EXIT STATUS
 0 complete; 1 failed; 2 wrong usage; 3 partial; 4 incomplete and resumable.
 .SH SEE ALSO
@@ -68,12 +69,15 @@ std::string roff(std::string text) {
 
 void printManualOptions(const CLI::App& app) {
   for (const CLI::Option* option : optionsOf(app)) {
-    const std::string type = option->get_type_name();
-    const bool takes_value = option->nonpositional() && option->get_expected_max() > 0;
     fmt::print(".TP\n\\fB{}\\fR \\fI{}\\fR\n{}{}\n", roff(option->get_name(!option->nonpositional(), true)),
-               takes_value ? roff(type.substr(0, type.find(':'))) : "", roff(option->get_description()),
+               option->nonpositional() ? roff(valueName(*option)) : "", roff(option->get_description()),
                option->get_envname().empty() ? "" : " ($" + option->get_envname() + ")");
   }
+}
+
+void printManualExamples(std::string_view command) {
+  if (examplesOf(command).empty()) return;
+  fmt::print(".PP\n.nf\n{}\n.fi\n", boost::replace_all_copy(roff(std::string(examplesOf(command))), "'", "\\(aq"));
 }
 
 void printManualCommands(const CLI::App& app, const std::string& prefix) {
@@ -81,6 +85,7 @@ void printManualCommands(const CLI::App& app, const std::string& prefix) {
     const std::string name = prefix + " " + command->get_name();
     fmt::print(".SS {}\n{}.\n", roff(name), roff(command->get_description()));
     printManualOptions(*command);
+    printManualExamples(command->get_name());
     printManualCommands(*command, name);
   }
 }
@@ -90,6 +95,8 @@ void printManual(const CLI::App& app) {
   printManualOptions(app);
   fmt::print(".SH COMMANDS\n");
   printManualCommands(app, "sheaf");
+  fmt::print(".SH EXAMPLES\n");
+  printManualExamples("");
   fmt::print("{}", kManualTail);
 }
 

@@ -7,6 +7,7 @@
 #include "base/fiber.h"
 #include "base/process.h"
 #include "cli/command_line.h"
+#include "cli/help.h"
 #include "cli/output.h"
 
 namespace sheaf {
@@ -34,23 +35,21 @@ Exit report(const Session& session, const char* message, Exit exit) {
   return exit;
 }
 
-Exit runCommand(int argc, char** argv) {
-  Session session;
-  CommandLine command_line(session);
-  const CLI::App& app = command_line.app();
+// Runs `body`, and turns what it throws into a message and an exit code.
+Exit guarded(const Session& session, const CLI::App& app, const std::function<Exit()>& body) {
   try {
-    const Action& action = command_line.parse(argc, argv);
-    Exit exit = Exit::kFailed;
-    runFibers([&] { exit = action(session); });
+    const Exit exit = body();
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) fail(Fault::kFailed, "cannot write the output");
     return exit;
   } catch (const CLI::Success& success) {
     app.exit(success);
     return Exit::kComplete;
   } catch (const CLI::ParseError& error) {
-    const bool unknown = app.get_subcommands().empty() && app.remaining_size() > 0;
-    const std::string cause = unknown ? "unknown command or option " + app.remaining().front() : error.what();
-    return report(session, (cause + "; see 'sheaf --help'").c_str(), Exit::kUsage);
+    std::string cause = describeUnknownWord(app);
+    if (cause.empty()) cause = error.what();
+    const std::string command = app.get_subcommands().empty() ? "" : " " + app.get_subcommands().front()->get_name();
+    if (!cause.ends_with('?')) cause += fmt::format("; see 'sheaf{} --help'", command);
+    return report(session, cause.c_str(), Exit::kUsage);
   } catch (const Error& error) {
     // A backup that cannot even open its run for want of room or of keys is as resumable as one that meets that later.
     const bool waits = (error.fault() == Fault::kNoSpace || error.fault() == Fault::kExpired) &&
@@ -66,10 +65,56 @@ Exit runCommand(int argc, char** argv) {
   }
 }
 
+Exit worseOf(Exit one, Exit other) {
+  constexpr std::array kOrder{Exit::kComplete, Exit::kPartial, Exit::kIncomplete, Exit::kUsage, Exit::kFailed};
+  return *std::max(std::ranges::find(kOrder, one), std::ranges::find(kOrder, other));
+}
+
+// One source's failure holds up no other. An interrupt or --stop-at ends them all.
+Exit runForEach(Session& session, const std::vector<std::string>& arguments, const Configuration& configuration,
+                const std::vector<const ConfiguredSource*>& sources) {
+  Exit worst = Exit::kComplete;
+  for (const ConfiguredSource* source : sources) {
+    if (session.stop_requested) {
+      warn(fmt::format("{} was not reached", source->name));
+      worst = worseOf(worst, Exit::kIncomplete);
+      continue;
+    }
+    if (!session.json && !session.quiet) fmt::print("== {}\n", source->name);
+    std::fflush(stdout);
+    CommandLine command_line(session);
+    const Exit exit = guarded(session, command_line.app(), [&] {
+      command_line.parse(arguments);
+      return command_line.configure(configuration, source)(session);
+    });
+    worst = worseOf(worst, exit);
+  }
+  return worst;
+}
+
+Exit runCommand(const std::vector<std::string>& arguments) {
+  Session session;
+  CommandLine command_line(session);
+  const CLI::App& app = command_line.app();
+  return guarded(session, app, [&] {
+    command_line.parse(arguments);
+    // Jobs and walkers get all that they need from their parent.
+    const bool configured = !session.config_file.empty() && !app.get_subcommands().front()->get_group().empty();
+    const Configuration configuration = configured ? loadConfiguration(session.config_file) : Configuration();
+    const std::vector<const ConfiguredSource*> sources = command_line.turns(configuration);
+    Exit exit = Exit::kFailed;
+    runFibers([&] {
+      exit = sources.size() > 1 ? runForEach(session, arguments, configuration, sources)
+                                : command_line.configure(configuration, sources.front())(session);
+    });
+    return exit;
+  });
+}
+
 }  // namespace
 }  // namespace sheaf
 
 int main(int argc, char** argv) {
   sheaf::prepareProcess();
-  return static_cast<int>(sheaf::runCommand(argc, argv));
+  return static_cast<int>(sheaf::runCommand({argv + 1, argv + argc}));
 }

@@ -52,9 +52,13 @@ std::string escape(ByteView bytes, ByteView also) {
 
 }  // namespace
 
+void writeOrLose(FILE* stream, std::string_view text) {
+  std::fwrite(text.data(), 1, text.size(), stream);
+  std::fflush(stream);
+}
+
 void printJson(const Json& line) {
-  fmt::print("{}\n", line.dump(-1, ' ', false, Json::error_handler_t::replace));
-  std::fflush(stdout);
+  writeOrLose(stdout, line.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n');
 }
 
 void setBytes(Json& line, const std::string& field, ByteView bytes) {
@@ -80,7 +84,7 @@ void replaceFile(const std::string& path, ByteView bytes) {
 
 void warn(std::string_view message) {
   // On a terminal, a progress line may be in the way.
-  fmt::print(stderr, "{}sheaf: {}\n", isatty(STDERR_FILENO) != 0 ? "\r\x1b[K" : "", escape(message, ""));
+  writeOrLose(stderr, fmt::format("{}sheaf: {}\n", isatty(STDERR_FILENO) != 0 ? "\r\x1b[K" : "", escape(message, "")));
 }
 
 std::string quoted(ByteView bytes) {

@@ -11,6 +11,8 @@ namespace sheaf {
 
 using Json = nlohmann::ordered_json;
 
+// Never throws: a log on a full disk must not stop a run. The command fails at its end if output was lost.
+void writeOrLose(FILE* stream, std::string_view text);
 // One line on standard output, flushed.
 void printJson(const Json& line);
 // Sets `line[field]` to the bytes as text, with U+FFFD for what is not UTF-8. In that case it also

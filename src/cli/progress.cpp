@@ -71,7 +71,7 @@ void ProgressDisplay::showProgress(const Notice& notice) {
                                        seconds % 60, notice.phase, last.files, rate(&Reading::files),
                                        formatBytes(rate(&Reading::bytes)), notice.busy_walkers, notice.walkers);
   // Line wrapping is off meanwhile, so that a narrow terminal keeps it to one line.
-  fmt::print(stderr, "{}", terminal_ ? "\r\x1b[K\x1b[?7l" + line + "\x1b[?7h" : line + "\n");
+  writeOrLose(stderr, terminal_ ? "\r\x1b[K\x1b[?7l" + line + "\x1b[?7h" : line + "\n");
 }
 
 }  // namespace sheaf

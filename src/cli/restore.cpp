@@ -170,12 +170,10 @@ void checkChoice(Session& session, const RestoreOptions& options, const RestoreP
   if (session.isInRepository(parameters.target.location)) {
     fail(Fault::kUsage, "the target {} is part of the repository", sheaf::quoted(options.target));
   }
-  if (options.snapshot.name != "latest" || !options.snapshot.source.empty() || session.sourceNames().size() < 2) return;
-  const std::string doubt = fmt::format("there are several sources, and the latest snapshot is of {} ({})",
-                                        parameters.snapshot.source, sheaf::quoted(parameters.snapshot.location));
-  if (parameters.overwrite != Overwrite::kNever)
-    fail(Fault::kUsage, "{}. With --overwrite, give --source or an id", doubt);
-  warn(doubt + "; --source chooses another");
+  if (parameters.overwrite != Overwrite::kNever &&
+      session.isAmbiguous(options.snapshot.name, options.snapshot.source)) {
+    fail(Fault::kUsage, "there are several sources. With --overwrite, give --source or an id");
+  }
 }
 
 Exit restore(Session& session, const RestoreOptions& options) {

@@ -1,10 +1,6 @@
 #include "cli/session.h"
 
 #include <fmt/ranges.h>
-#include <unistd.h>
-
-#include <filesystem>
-#include <fstream>
 
 #include "base/error.h"
 #include "base/location.h"
@@ -14,51 +10,23 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kMaxPasswordBytes = 4096;
-
-Bytes prompt(const char* question) {
-  if (isatty(STDIN_FILENO) == 0) fail(Fault::kUsage, "no password: set SHEAF_PASSWORD, or give --password-file");
-  const char* answer = getpass(question);
-  if (answer == nullptr) failSystem("cannot read the password");
-  return answer;
-}
-
 std::string resolved(const std::string& location) { return parseLocation(location).canonical(); }
 
 }  // namespace
 
-Bytes readPasswordFile(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  if (!file) failSystem("cannot read the password file " + path);
-  Bytes text(kMaxPasswordBytes + 1, '\0');
-  text.resize(file.read(text.data(), static_cast<std::streamsize>(text.size())).gcount());
-  if (text.size() > kMaxPasswordBytes)
-    fail(Fault::kUsage, "the password file {} is over {} bytes", path, kMaxPasswordBytes);
-  if (text.find('\0') != Bytes::npos)
-    fail(Fault::kUsage, "the password file {} holds NUL bytes; save it as UTF-8", path);
-  if (text.starts_with("\xef\xbb\xbf")) text.erase(0, 3);
-  text.erase(0, text.find_first_not_of("\r\n"));
-  text = text.substr(0, text.find_first_of("\r\n"));
-  if (text.empty()) fail(Fault::kUsage, "the password file {} is empty", path);
-  return text;
+Bytes Session::givenPassword() {
+  if (!given_password_) {
+    const char* variable = std::getenv("SHEAF_PASSWORD");
+    given_password_ =
+        password_file.empty() ? Bytes(variable != nullptr ? variable : "") : readOldPasswordFile(password_file);
+  }
+  return *given_password_;
 }
 
-Bytes promptNewPassword() {
-  Bytes password = prompt("New password: ");
-  if (password.empty()) fail(Fault::kUsage, "the password is empty");
-  if (password != prompt("The same again: ")) fail(Fault::kUsage, "the two passwords differ");
-  return password;
-}
-
-Bytes Session::givenPassword() const {
-  if (!password_file.empty()) return readPasswordFile(password_file);
-  const char* given = std::getenv("SHEAF_PASSWORD");
-  return given != nullptr ? given : "";
-}
-
-Bytes Session::password(bool is_new) const {
+Bytes Session::password(bool is_new) {
+  if (is_new && !password_file.empty()) given_password_ = readPasswordFile(password_file);
   if (Bytes given = givenPassword(); !given.empty()) return given;
-  return is_new ? promptNewPassword() : prompt("Password: ");
+  return is_new ? promptNewPassword() : promptPassword();
 }
 
 const std::string& Session::requireLocation() const {
@@ -109,6 +77,22 @@ std::string Session::sourceNamed(const std::string& text) {
   if (!found.empty()) fail(Fault::kUsage, "{} was backed up under several names: {}", text, fmt::join(found, ", "));
   fail(Fault::kNotFound, "there is no snapshot of {}{}{}", text, names.empty() ? "" : "; the sources are ",
        fmt::join(names, ", "));
+}
+
+bool Session::isAmbiguous(const std::string& name, const std::string& source) {
+  return name == "latest" && source.empty() && configured_name.empty() && configured_source.empty() &&
+         sourceNames().size() > 1;
+}
+
+SnapshotInfo Session::findSnapshot(const std::string& name, const std::string& source) {
+  const std::string& configured = configured_name.empty() ? configured_source : configured_name;
+  SnapshotInfo info =
+      repository().findSnapshot(name, sourceNamed(source.empty() && name == "latest" ? configured : source));
+  if (isAmbiguous(name, source)) {
+    warn(fmt::format("there are several sources, and the latest snapshot is of {} ({}); --source chooses another",
+                     info.source, sheaf::quoted(info.location)));
+  }
+  return info;
 }
 
 bool Session::isInRepository(const std::string& path) {

@@ -1,28 +1,12 @@
 #include "runner/backup_run.h"
 
-#include <filesystem>
-
 #include "backup/log_lag.h"
 
 namespace sheaf {
 
-std::vector<ObjectId> ownDirectories(const std::string& source, std::initializer_list<std::string> places) {
-  std::vector<ObjectId> ids;
-  for (const std::string& place : places) {
-    std::error_code error;
-    const std::string path = std::filesystem::canonical(place, error);
-    if (!source.starts_with('/') || error) continue;
-    if (source == path || source.starts_with(path + '/')) {
-      fail(Fault::kUsage, "{} is part of the repository, which cannot be backed up into itself", source);
-    }
-    ids.push_back(openSource({path})->info().root.id);
-  }
-  return ids;
-}
-
 OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters) {
   const RepositoryAccess& access = caller.access();
-  parameters.own_directories = ownDirectories(parameters.location, {access.location, access.ledger});
+  parameters.own_directories = ownDirectoryPatterns(parameters.location, {access.location, access.ledger});
   parameters.reader = logReader(access.id, parameters.name);
   const std::optional<SnapshotInfo> head = caller.repository().head(parameters.name);
   const auto prepare = [&](NewRun& run) {

@@ -3,14 +3,12 @@
 // Opening a backup's run.
 
 #include "backup/program.h"
+#include "runner/own_directories.h"
 #include "runner/runner.h"
 
 namespace sheaf {
 
 inline std::string backupRunName(const std::string& source) { return "backup-" + source; }
-
-// Those of `places` that the backup of `source` must leave out, since it writes to them itself.
-std::vector<ObjectId> ownDirectories(const std::string& source, std::initializer_list<std::string> places);
 
 // Opens the source's run, or takes it up. `parameters` holds what the user chose, and the source's identity.
 OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters);

@@ -18,6 +18,9 @@ class Caller {
   // Returns what shows the notices of one run. It is destroyed when they have ended.
   virtual std::function<void(const Notice&)> watchRun() = 0;
   virtual void tell(const std::string& message) = 0;
+
+  // Set once an interrupt or --stop-at has stopped a run: start no other.
+  bool stop_requested = false;
 };
 
 }  // namespace sheaf

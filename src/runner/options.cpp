@@ -1,6 +1,11 @@
 #include "runner/options.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <arpa/inet.h>
+#include <ifaddrs.h>
 #include <linux/magic.h>
+#include <net/if.h>
+#include <netdb.h>
 #include <sys/vfs.h>
 
 #include <boost/lexical_cast/try_lexical_convert.hpp>
@@ -43,31 +48,29 @@ std::pair<std::string, unsigned> splitAddress(const std::string& address) {
   return {address.substr(0, colon), port};
 }
 
-}  // namespace
-
-std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger) {
-  const unsigned cores = usableCores();
-  const unsigned each = options.walkers != 0 ? options.walkers : kWalkersPerJob;
-  const unsigned jobs = options.jobs != 0 ? options.jobs : (cores + each - 1) / each;
-  auto [host, port] = splitAddress(options.listen);
-  if (host.empty()) host = isShared(ledger) ? "0.0.0.0" : "127.0.0.1";
-
-  std::vector<JobOptions> planned;
-  planned.reserve(jobs);
-  for (unsigned i = 0; i < jobs; ++i) {
-    planned.push_back({.name = hostName(),
-                       .walkers = options.walkers != 0 ? options.walkers : std::max(cores / jobs, 1U),
-                       .listen = fmt::format("{}:{}", host, port == 0 ? 0 : port + i),
-                       .advertised_host = host == "0.0.0.0" || host == "[::]" ? hostName() : host,
-                       .watches = i < kWatchers,
-                       .checkpoint_interval_ms = static_cast<uint64_t>(options.checkpoint_seconds * 1000)});
+// The host's name, or one of its addresses if the name does not resolve. The lead's own jobs dial it too.
+std::string reachableName() {
+  std::string name = hostName();
+  bool resolves = false;
+  offload([&] {
+    addrinfo* found = nullptr;
+    resolves = getaddrinfo(name.c_str(), nullptr, nullptr, &found) == 0;
+    if (resolves) freeaddrinfo(found);
+  });
+  if (resolves) return name;
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) failSystem("the host name " + name + " does not resolve, and no address is known");
+  const absl::Cleanup release = [interfaces] { freeifaddrs(interfaces); };
+  for (const ifaddrs* each = interfaces; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
+    if ((each->ifa_flags & (IFF_LOOPBACK | IFF_RUNNING)) != IFF_RUNNING) continue;
+    return inet_ntoa(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr);
   }
-  return planned;
+  return "127.0.0.1";
 }
 
-Duration timeUntil(const std::string& text) {
+Duration parseStopTime(const std::string& text, time_t present) {
   constexpr int64_t kMaxSeconds = int64_t{10} * 365 * 86400;
-  const time_t present = wallClock().seconds;
   for (const auto& [format, daily] : {std::pair{"%H:%M", true},
                                       {"%H:%M:%S", true},
                                       {"%FT%H:%M", false},
@@ -92,6 +95,36 @@ Duration timeUntil(const std::string& text) {
     fail(Fault::kUsage, "--stop-at takes HH:MM, YYYY-MM-DDTHH:MM[:SS], or a span such as 8h; not '{}'", text);
   }
   return std::chrono::duration_cast<Duration>(std::min<double>(amount * units.at(unit), kMaxSeconds) * 1s);
+}
+
+}  // namespace
+
+std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger) {
+  const unsigned cores = usableCores();
+  const unsigned each = options.walkers != 0 ? options.walkers : kWalkersPerJob;
+  const unsigned jobs = options.jobs != 0 ? options.jobs : (cores + each - 1) / each;
+  auto [host, port] = splitAddress(options.listen);
+  if (host.empty()) host = isShared(ledger) ? "0.0.0.0" : "127.0.0.1";
+
+  const std::string advertised = host == "0.0.0.0" || host == "[::]" ? reachableName() : host;
+
+  std::vector<JobOptions> planned;
+  planned.reserve(jobs);
+  for (unsigned i = 0; i < jobs; ++i) {
+    planned.push_back({.name = hostName(),
+                       .walkers = options.walkers != 0 ? options.walkers : std::max(cores / jobs, 1U),
+                       .listen = fmt::format("{}:{}", host, port == 0 ? 0 : port + i),
+                       .advertised_host = advertised,
+                       .watches = i < kWatchers,
+                       .checkpoint_interval_ms = static_cast<uint64_t>(options.checkpoint_seconds * 1000)});
+  }
+  return planned;
+}
+
+Duration timeUntil(const std::string& text) {
+  static const time_t start = wallClock().seconds;
+  static const Instant started = now();
+  return std::max(Duration(), parseStopTime(text, start) - (now() - started));
 }
 
 }  // namespace sheaf

@@ -17,7 +17,7 @@ struct RunnerOptions {
 
 // This machine's jobs. They listen on loopback alone if no other machine can reach `ledger`.
 std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger);
-// The value of --stop-at.
+// How long it is until the value of --stop-at. That counts from the first call, so all runs of a command share it.
 Duration timeUntil(const std::string& text);
 
 }  // namespace sheaf

@@ -79,12 +79,14 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
   stoppers.spawn([&] {
     Interruption::wait();
     stopped = "interrupted";
+    caller.stop_requested = true;
     jobs.stop(false);
   });
   if (!options.stop_at.empty()) {
     stoppers.spawn([&, wait = timeUntil(options.stop_at)] {
       sleepFor(wait);
       stopped = "stopped at the time that --stop-at gave";
+      caller.stop_requested = true;
       jobs.stop(role == Role::kDrives);
     });
   }

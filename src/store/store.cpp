@@ -32,7 +32,8 @@ void Store::outwaitListingLag(std::string_view why) {
 
 void Store::warn(const std::string& message) {
   if (!warnings_.passes(message)) return;
-  listener_ ? listener_(message) : fmt::print(stderr, "sheaf: {}\n", message);
+  if (listener_) return listener_(message);
+  std::fprintf(stderr, "sheaf: %s\n", message.c_str());
 }
 
 std::unique_ptr<Store> openStore(const std::string& location) {

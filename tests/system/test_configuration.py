@@ -25,7 +25,7 @@ def test_file_supplies_options_and_the_command_line_overrules_it(repo, tmp_path,
     assert repo.paths() == [b"c"]
     assert repo("backup", "--exclude", "c", "--rescan", "--json",
                 env={**UNSET, "SHEAF_CONFIG": str(config)}).summary["mode"] == "rescan"
-    assert repo.paths() == [b"a.tmp", b"b.log"]
+    assert repo.paths() == []  # a list adds to the file's
 
 
 @pytest.mark.parametrize("text, line, cause", [

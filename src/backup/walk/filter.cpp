@@ -15,9 +15,16 @@ bool isRestoreStaging(ByteView name) {
          name.substr(kPrefix.size(), kDigits).find_first_not_of("0123456789abcdef") == ByteView::npos;
 }
 
+// The repository's directories come last, so that no pattern of the user's brings them back.
+std::vector<Bytes> allPatterns(const BackupParameters& parameters) {
+  std::vector<Bytes> patterns = parameters.excludes;
+  patterns.insert(patterns.end(), parameters.own_directories.begin(), parameters.own_directories.end());
+  return patterns;
+}
+
 }  // namespace
 
-Filter::Filter(const BackupParameters& parameters) : parameters_(parameters), rules_(parameters.excludes) {}
+Filter::Filter(const BackupParameters& parameters) : parameters_(parameters), rules_(allPatterns(parameters)) {}
 
 Bytes Filter::stateAt(ByteView path) const {
   Bytes state = rules_.rootState();
@@ -53,14 +60,14 @@ std::optional<bool> Filter::isCache(Source& source, const Handle& handle, Direct
   return own.attributes.uid == capture.attributes.uid;
 }
 
-std::optional<size_t> Filter::match(const Node& parent, ByteView name, FileType type, ObjectId id) const {
+std::optional<size_t> Filter::match(const Node& parent, ByteView name, FileType type, ObjectId /*id*/) const {
   const bool directory = type == FileType::kDirectory;
   if (!rules_.empty()) {
-    if (const auto rule = rules_.match(parent.rules, name, directory)) return rule;
+    if (const auto rule = rules_.match(parent.rules, name, directory)) {
+      return *rule < parameters_.excludes.size() ? *rule : parameters_.excludes.size() + 1;
+    }
   }
   if (parent.cache && name != kCacheTagName) return parameters_.excludes.size();
-  const auto& own = parameters_.own_directories;
-  if (directory && std::ranges::find(own, id) != own.end()) return parameters_.excludes.size() + 1;
   if (directory && isRestoreStaging(name)) return parameters_.excludes.size() + 2;
   return std::nullopt;
 }

@@ -1,0 +1,73 @@
+"""One configuration file with many sources."""
+
+import pytest
+
+from trees import write
+
+
+@pytest.fixture
+def site(repo, tmp_path):
+    for name in ("home", "lab"):
+        for file in ("a.tmp", "b.log", "c"):
+            write(tmp_path / name / file, b"x")
+    (tmp_path / "site.toml").write_text(f"""
+        [backup]
+        exclude = ["*.tmp"]
+        jobs = 1
+        walkers = 2
+        [forget]
+        keep-last = 2
+        [[source]]
+        name = "home"
+        path = "{tmp_path}/home"
+        exclude = ["*.log"]
+        keep-last = 1
+        [[source]]
+        name = "lab"
+        path = "{tmp_path}/lab"
+    """)
+    repo.env["SHEAF_CONFIG"] = str(tmp_path / "site.toml")
+    return repo
+
+
+def sources(repo):
+    return sorted(line["source"] for line in repo.json("snapshots"))
+
+
+def test_each_source_has_its_own_excludes_and_retention(site):
+    for _ in range(3):
+        assert [line["source"] for line in site("backup", "--json").lines("summary")] == ["home", "lab"]
+    assert site("ls", "latest", "--source", "home").stdout.split() == ["c"]
+    assert site("ls", "latest", "--source", "lab").stdout.split() == ["b.log", "c"]
+    assert site("forget", "--prune").stdout.count("Freed") == 1
+    assert sources(site) == ["home", "lab", "lab"]
+
+
+def test_one_source_is_chosen_by_its_name_or_its_path(site, tmp_path):
+    site("backup", "home")
+    site("backup", f"{tmp_path}/home/", "--exclude", "c")
+    assert sources(site) == ["home", "home"] and site.paths() == []
+
+
+def test_a_source_that_fails_holds_up_no_other(site, tmp_path):
+    (tmp_path / "home").rename(tmp_path / "away")
+    assert "cannot back up" in site("backup", code=1).stderr
+    assert sources(site) == ["lab"]
+
+
+def test_the_time_to_stop_is_for_all_sources_together(site):
+    assert "lab was not reached" in site("backup", "--stop-at", "0s", "--max-ops", 1, code=4).stderr
+    assert sources(site) == []
+
+
+@pytest.mark.parametrize("text, cause", [
+    ("[[source]]\nname = 'a'\n", "site.toml:1: a [[source]] needs a name and a path"),
+    ("[[source]]\nname = 'a'\npath = '/a'\nkeep-dayly = 1\n", "site.toml:4: 'keep-dayly' is not an option"),
+    ("[[source]]\nname = 'a'\npath = '/a'\n" * 2, "two sources are named a"),
+    ("[backup]\nname = 'b'\n[[source]]\nname = 'a'\npath = '/a'\n", "cannot stand beside"),
+    ("[source]\nname = 'a'\n", "[[source]]"),
+    ("[backup]\nstop-at = 06:00\n", 'as in stop-at = "06:00"'),
+])
+def test_a_mistake_is_named(sheaf, tmp_path, text, cause):
+    (tmp_path / "site.toml").write_text(text)
+    assert cause in sheaf("-c", tmp_path / "site.toml", "status", code=2).stderr
