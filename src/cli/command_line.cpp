@@ -168,17 +168,19 @@ void CommandLine::apply(const std::vector<Setting>& settings) {
 const Action& CommandLine::configure(const Configuration& configuration, const ConfiguredSource* source) {
   session_.configured_source = source != nullptr ? source->path : configuration.value("backup", "source");
   session_.configured_name = source != nullptr ? source->name : configuration.value("backup", "name");
+  const bool is_last = source == turns(configuration).back();
   if (source != nullptr) {
     if (CLI::Option* path = command_->get_option_no_throw("SOURCE")) {
       if (path->count() == 0 || given("SOURCE") == source->name) replaceValues(*path, {source->path});
       if (given("--name").empty()) replaceValues(*command_->get_option("--name"), {source->name});
     }
+    if (command_->get_name() == "forget") replaceValues(*command_->get_option("--source"), {source->name});
     apply(source->settings);
   }
   apply(configuration.settings);
   // One prune will do, after the last source.
-  CLI::Option* prune = command_->get_option_no_throw("--prune");
-  if (prune != nullptr && source != turns(configuration).back()) replaceValues(*prune, {"false"});
+  if (CLI::Option* prune = command_->get_option_no_throw("--prune"); prune != nullptr && !is_last)
+    replaceValues(*prune, {"false"});
 
   for (const CLI::App* app = &app_; !app->get_subcommands().empty();) {
     app = app->get_subcommands().front();

@@ -31,6 +31,8 @@ Bytes Session::password(bool is_new) {
 
 const std::string& Session::requireLocation() const {
   if (location.empty()) fail(Fault::kUsage, "no repository: give -r, or set SHEAF_REPOSITORY");
+  parseLocation(location, "a repository", {Location::kPath, Location::kS3});
+  if (!ledger.empty()) parseLocation(ledger, "a ledger", {Location::kPath, Location::kEtcd});
   return location;
 }
 

@@ -32,8 +32,8 @@ def test_help_has_no_debris_and_its_examples_parse(sheaf):
     ("backup", "SOURCE is required; see 'sheaf backup --help'"),
     ("-r sftp:localhost:/x init", "not an address that Sheaf knows"),
 ])
-def test_a_typo_gets_a_suggestion(sheaf, typed, told):
-    assert told in sheaf(*typed.split(), code=2).stderr
+def test_a_typo_gets_a_suggestion(sheaf, tmp_path, typed, told):
+    assert told in sheaf(*typed.split(), code=2, cwd=tmp_path).stderr
 
 
 def test_the_manual_page_has_whole_value_names_and_examples(sheaf):
