@@ -34,7 +34,7 @@ void openBackupRun(Planner& run) {
   Tables& tables = run.stage.tables;
   const BackupParameters& parameters = context.parameters;
   const std::optional<SnapshotInfo> head = context.repository.head(parameters.name);
-  state.result.sequence = head ? head->sequence + 1 : 1;
+  state.result.sequence = context.repository.nextSequence(parameters.name);
   tables[kDamagedTable] = context.repository.damagedFiles(parameters.name);
   // The id zero stands for the last snapshot's catalog.
   const bool catalog_damaged = TableReader(run.cache, tables[kDamagedTable]).get(idKey({})).has_value();

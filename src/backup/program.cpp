@@ -41,8 +41,9 @@ class Backup final : public Program {
     const auto state = decode<BackupState>(last.state);
     repository_.publish(state.result);
     if (!state.catch_up.logs.empty()) concludeLogs(context(state), state);
-    repository_.removeUnusedSegments(repository_.load(state.result));
-    if (hasRows(last.tables, kDamagedTable)) repository_.clearDamage(parameters_.name, last.tables.at(kDamagedTable));
+    const Snapshot published = repository_.load(state.result);
+    repository_.removeUnusedSegments(published);
+    if (hasRows(last.tables, kDamagedTable)) repository_.clearDamage(published, last.tables.at(kDamagedTable));
   }
 
  private:

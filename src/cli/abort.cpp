@@ -3,6 +3,10 @@
 #include "base/retry.h"
 #include "cli/output.h"
 #include "cli/run_choice.h"
+#include "repository/holds.h"
+#include "repository/places.h"
+#include "repository/reserve.h"
+#include "restore/restore.h"
 
 namespace sheaf {
 namespace {
@@ -29,10 +33,21 @@ Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
              [&] { backup = decode<BackupParameters>(withParameters(runner.workspace(), run).parameters); });
   }
   runner.workspace().store.ignoreDeniedRemovals();
-  if (!runner.abandon(run)) {
+  Repository& repository = session.repository();
+  bool abandoned = false;
+  if (run.kind == kBackupKind) {
+    withReserve(repository.store(), [&] {
+      requireKnownPlace(repository);
+      abandoned = runner.abandon(run);
+    });
+  } else {
+    abandoned = runner.abandon(run);
+    if (abandoned && run.kind == kRestoreKind) releaseForRestore(repository, run.name);
+  }
+  if (!abandoned) {
     fail(Fault::kFailed, "{} has done all of its work; 'sheaf join' finishes it", run.name);
   }
-  if (backup) releaseUnusedLog(session.repository(), *backup);
+  if (backup) releaseUnusedLog(repository, *backup);
   if (session.json) {
     printJson({{"type", "aborted"}, {"run", run.id}, {"name", run.name}});
   } else {

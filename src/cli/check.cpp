@@ -1,10 +1,11 @@
-#include "upkeep/check.h"
+#include "upkeep/check/check.h"
 
 #include <fmt/format.h>
 
 #include "cli/browsing.h"
 #include "cli/upkeep_run.h"
-#include "upkeep/records.h"
+#include "upkeep/check/notes.h"
+#include "upkeep/check/records.h"
 
 namespace sheaf {
 namespace {
@@ -90,6 +91,16 @@ bool tryWriting(const char* what, const std::function<void()>& write) {
   }
 }
 
+// The damaged packs that this run has found, and those that another has found since this one began.
+std::set<PackId> suspectsAfter(Repository& repository, const RunReport& report, CheckFindings& findings) {
+  std::set<PackId> suspects = findings.damagedPacks();
+  const std::set<PackId> read = decode<CheckParameters>(report.run.parameters).suspects;
+  for (const PackId& pack : loadCheckRecord(repository).value_or(CheckRecord{}).damaged_packs) {
+    if (!read.contains(pack)) suspects.insert(pack);
+  }
+  return suspects;
+}
+
 Exit check(Session& session, const Options& options) {
   Repository& repository = session.repository();
   CheckParameters parameters{0, options.read_data ? kRingSize : 0, session.access().location};
@@ -97,29 +108,54 @@ Exit check(Session& session, const Options& options) {
     parameters.read_from = loadCheckPlace(repository);
     parameters.read_size = (kRingSize + options.instalments - 1) / options.instalments;
   }
+  const CheckRecord last = loadCheckRecord(repository).value_or(CheckRecord{});
+  parameters.suspects.insert(last.damaged_packs.begin(), last.damaged_packs.end());
+  const std::vector<Listed> listing = repository.listing();
   ScratchRun scratch(session, options.runner, isSmallRepository(repository));
   // A quick check leaves a long one that is under way alone.
   const char* name = parameters.read_size > 0 ? "check-data" : "check";
-  const RunReport report = scratch.drive({name, kCheckKind, encode(parameters)});
+  RunReport report = scratch.drive({name, kCheckKind, encode(parameters)});
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
 
-  CheckFindings findings(repository, scratch.cache(), report.run.result);
-  bool noted = tryWriting("the damage", [&] { findings.tellBackups(); });
+  std::optional<CheckFindings> findings(std::in_place, repository, scratch.cache(), report.run.result);
+  std::set<PackId> suspects = suspectsAfter(repository, report, *findings);
+  // A resumed check began before the newest snapshots. So a quick one follows, which reads only what they added.
+  if (std::set<std::string> missed = findings->missed(listing); scratch.resumed() && !missed.empty()) {
+    if (parameters.read_size == 0) missed.clear();
+    const RunReport first = report;
+    report = scratch.drive({name, kCheckKind, encode(CheckParameters{0, 0, parameters.location, suspects, missed})});
+    if (report.exit != Exit::kComplete) {
+      tryWriting("the damage", [&] { findings->tellBackups(); });
+      return reportUnfinished(session, report);
+    }
+    report.seconds += first.seconds;
+    for (const std::string_view counted : {kPacksRead, std::string_view("bytes_read")}) {
+      report.run.counters[std::string(counted)] += counter(first.run.counters, counted);
+    }
+    findings.emplace(repository, scratch.cache(), report.run.result);
+    suspects = suspectsAfter(repository, report, *findings);
+  }
+
+  bool noted = tryWriting("the damage", [&] { findings->tellBackups(); });
   if (noted && options.instalments > 0) {
     noted =
         tryWriting("where to go on", [&] { saveCheckPlace(repository, parameters.read_from + parameters.read_size); });
   }
-  const Totals totals = printFindings(session, findings);
-  printSummary(session, report, findings.snapshots(), totals);
+  const Totals totals = printFindings(session, *findings);
+  tryWriting("the result", [&] {
+    saveCheckRecord(repository, {wallClock(), totals.problems, totals.files, {suspects.begin(), suspects.end()}});
+  });
+  printSummary(session, report, findings->snapshots(), totals);
   return totals.problems == 0 && noted ? Exit::kComplete : Exit::kFailed;
 }
 
 const Command kCommand("check", "Audit the repository, and name what is damaged", [](CLI::App& app) -> Action {
   auto options = std::make_shared<Options>();
-  app.add_flag("--read-data", options->read_data, "Also read and authenticate all contents");
+  CLI::Option* all = app.add_flag("--read-data", options->read_data, "Also read and authenticate all contents");
   app.add_option("--instalments", options->instalments,
                  "Read only the next Nth of the contents; N checks in a row read all")
-      ->check(CLI::Range(uint64_t{1}, kMostInstalments));
+      ->check(CLI::Range(uint64_t{1}, kMostInstalments))
+      ->excludes(all);
   addScratchOptions(app, options->runner);
   return [options](Session& session) { return check(session, *options); };
 });

@@ -1,4 +1,4 @@
-#include "upkeep/forget.h"
+#include "upkeep/forget/forget.h"
 
 #include <fmt/format.h>
 
@@ -6,12 +6,14 @@
 
 #include "cli/snapshot_output.h"
 #include "cli/upkeep_run.h"
+#include "upkeep/writing.h"
 
 namespace sheaf {
 namespace {
 
 struct Options {
   ForgetOptions forget;
+  bool all_sources = false;
   bool prune = false;
   PruneOptions pruning;
 };
@@ -26,7 +28,8 @@ uint64_t parseCount(const std::string& text) {
   return count;
 }
 
-void addRules(CLI::App& app, Policy& policy) {
+// Naming snapshots sets the configuration's rules aside.
+void addRules(CLI::App& app, Policy& policy, CLI::Option* names, CLI::Option* all) {
   constexpr std::array kLetters = {'l', 'H', 'd', 'w', 'm', 'y'};
   constexpr std::array kUnits = {"", "hour", "day", "week", "month", "year"};
   for (size_t i = 0; i < kPeriods; ++i) {
@@ -36,13 +39,15 @@ void addRules(CLI::App& app, Policy& policy) {
            [&policy, i](const std::string& text) { policy.counts.at(i) = parseCount(text); },
            i == 0 ? "Keep the newest N; every N may be \"unlimited\""
                   : fmt::format("Keep the newest of each of the last N {}s that have one", kUnits.at(i)))
-        ->type_name("N");
+        ->type_name("N")
+        ->excludes(names, all);
     app.add_option_function<std::string>(
            i == 0 ? "--keep-within" : fmt::format("--keep-within-{}", name),
            [&policy, i](const std::string& text) { policy.within.at(i) = parseAge(text); },
            i == 0 ? "Keep all that are within AGE of the newest, such as 1y6m or 36h"
                   : fmt::format("Keep the newest of each {} within AGE", kUnits.at(i)))
-        ->type_name("AGE");
+        ->type_name("AGE")
+        ->excludes(names, all);
   }
 }
 
@@ -75,7 +80,18 @@ void print(const Session& session, const ForgetReport& report, bool dry_run) {
   for (const std::string& problem : report.problems) warn(problem);
 }
 
+// A configuration's policy is for its own source.
+std::string chosenSource(const Session& session, const Options& options) {
+  const ForgetOptions& forget = options.forget;
+  if (!forget.source.empty() || options.all_sources || forget.policy == Policy{}) return forget.source;
+  return session.configured_name.empty() ? session.configured_source : session.configured_name;
+}
+
 Exit run(Session& session, const Options& options) {
+  if (!options.forget.dry_run) {
+    session.repository().heads();
+    beginWriting(session.repository(), Use::kDelete);
+  }
   const ForgetReport report = forget(session.repository(), options.forget);
   print(session, report, options.forget.dry_run);
   const Exit pruned = options.prune && !options.forget.dry_run ? runPrune(session, options.pruning) : Exit::kComplete;
@@ -84,15 +100,20 @@ Exit run(Session& session, const Options& options) {
 
 const Command kCommand("forget", "Take snapshots off the list, by name or by a policy", [](CLI::App& app) -> Action {
   auto options = std::make_shared<Options>();
-  app.add_option("snapshots", options->forget.names, "Ids, or prefixes of ids");
-  addRules(app, options->forget.policy);
-  app.add_option("--source", options->forget.source, "Only those of the source with this name or location");
+  CLI::Option* names = app.add_option("snapshots", options->forget.names, "Ids, or prefixes of ids");
+  CLI::Option* all =
+      app.add_flag("--all", options->forget.all, "Remove the source that --source names, with every snapshot");
+  addRules(app, options->forget.policy, names, all);
+  CLI::Option* source =
+      app.add_option("--source", options->forget.source, "Only those of the source with this name or location");
+  app.add_flag("--all-sources", options->all_sources, "Apply the policy to every source, not just the configuration's")
+      ->excludes(source, all);
   app.add_flag("-n,--dry-run", options->forget.dry_run, "Only show what would be forgotten");
   app.add_flag("--force", options->forget.force, "Accept a sharp fall in the number of files");
   app.add_flag("--prune", options->prune, "Then prune");
   addPruneOptions(app, options->pruning);
   return [options](Session& session) {
-    options->forget.source = session.sourceNamed(options->forget.source);
+    options->forget.source = session.sourceNamed(chosenSource(session, *options));
     return run(session, *options);
   };
 });

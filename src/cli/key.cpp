@@ -26,6 +26,8 @@ class Keyring {
   void list() {
     if (!session_.json) fmt::print("  {:<16}  {:<20}  Host\n", "ID", "Created");
     for (const KeyInfo& key : listPasswordKeys(*store_)) {
+      if (key.weak)
+        warn(fmt::format("key {} resists guessing less than a new one: `sheaf key passwd` renews it", key.id));
       if (!session_.json) {
         fmt::print("{} {:<16}  {:<20}  {}\n", isOwn(key.id) ? '*' : ' ', key.id,
                    key.damaged ? "damaged" : formatTime(key.created), sheaf::quoted(key.host));
@@ -45,37 +47,15 @@ class Keyring {
     return id;
   }
 
-  // The new key is durable and listed before the old ones go, and none of those is overlooked.
   void change(const std::string& password_file) {
     const std::string added = add(password_file);
-    store_->outwaitListingLag("before the old password's keys are removed");
-    for (const std::string& id : keysOpenedBy(*store_, access_.id, password_)) {
-      if (id != added) drop(id);
-    }
+    for (const std::string& id : removeReplacedKeys(*store_, access_.id, password_, added)) report("removed", id);
   }
 
-  void remove(const std::string& prefix) {
-    std::vector<KeyInfo> keys;
-    store_->awaitListed("such a key", [&] {
-      keys = listPasswordKeys(*store_);
-      std::erase_if(keys, [&](const KeyInfo& key) { return prefix.empty() || !key.id.starts_with(prefix); });
-      return !keys.empty();
-    });
-    if (keys.empty()) fail(Fault::kNotFound, "there is no key {}", sheaf::quoted(prefix));
-    if (keys.size() > 1) fail(Fault::kUsage, "{} could be key {} or {}", prefix, keys[0].id, keys[1].id);
-    if (own_ == std::vector{keys[0].id}) {
-      fail(Fault::kFailed, "key {} is the one in use: remove it with another password", keys[0].id);
-    }
-    drop(keys[0].id);
-  }
+  void remove(const std::string& prefix) { report("removed", removeKeyByPrefix(*store_, prefix, own_)); }
 
  private:
   bool isOwn(const std::string& id) const { return std::ranges::count(own_, id) > 0; }
-
-  void drop(const std::string& id) {
-    removeKey(*store_, id);
-    report("removed", id);
-  }
 
   void report(const char* action, const std::string& id) const {
     if (session_.json) return printJson({{"type", "key"}, {"id", id}, {"action", action}});

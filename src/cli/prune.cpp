@@ -1,5 +1,6 @@
 #include "cli/output.h"
 #include "cli/upkeep_run.h"
+#include "upkeep/writing.h"
 
 namespace sheaf {
 namespace {
@@ -41,6 +42,7 @@ void addPruneOptions(CLI::App& app, PruneOptions& options) {
 Exit runPrune(Session& session, PruneOptions options) {
   Repository& repository = session.repository();
   repository.heads();
+  if (!options.parameters.dry_run) beginWriting(repository, Use::kDelete);
   options.parameters.location = session.access().location;
   const bool dry_run = options.parameters.dry_run;
   ScratchRun scratch(session, options.runner, isSmallRepository(repository));
@@ -62,7 +64,8 @@ Exit runPrune(Session& session, PruneOptions options) {
     warn(fmt::format("damaged packs were left alone, such as {}; run `sheaf check --read-data`", result.damage));
   if (without_room > 0)
     warn(fmt::format("there was no space to rewrite {} packs; prune again once there is", without_room));
-  const bool complete = result.damage.empty() && without_room == 0;
+  if (!result.doubt.empty()) warn(result.doubt);
+  const bool complete = result.damage.empty() && result.doubt.empty() && without_room == 0;
   printSummary(session, options.parameters, report, complete);
   return complete ? Exit::kComplete : Exit::kPartial;
 }

@@ -62,7 +62,9 @@ void Session::tell(const std::string& message) { warn(message); }
 
 std::set<std::string> Session::sourceNames() {
   std::set<std::string> names;
-  for (const Listed& listed : repository().listing()) names.insert(listed.source);
+  for (const Listed& listed : repository().listing()) {
+    if (!listed.forgotten()) names.insert(listed.source);
+  }
   return names;
 }
 

@@ -5,7 +5,7 @@
 #include "cli/command.h"
 #include "cli/runner_options.h"
 #include "runner/scratch_run.h"
-#include "upkeep/prune.h"
+#include "upkeep/prune/prune.h"
 
 namespace sheaf {
 

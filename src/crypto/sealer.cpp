@@ -23,8 +23,6 @@ constexpr uint64_t kMostBytesPerSalt = 16 * kGiB;
 constexpr size_t kMostPlainBytes = kGiB;
 constexpr size_t kLeastCompressedBytes = 64;
 constexpr int kCompressionLevel = 1;
-constexpr uint64_t kMostPasswordMemory = kGiB;
-constexpr uint64_t kMostPasswordLanes = 16;
 
 template <auto Free>
 struct Freeing {
@@ -226,7 +224,7 @@ Bytes Sealer::open(ByteView context, ByteView sealed) {
   if (!state.opening.matchesTag(in.rest())) failAuthentication();
   // Only now, so that a flipped bit counts as damage. Later versions keep this envelope.
   if (version != kVersion || flags > kCompressed) {
-    fail(Fault::kFailed, "a block has format version {}, which needs a newer Sheaf", version);
+    fail(Fault::kNewer, "a block has format version {}, which needs a newer Sheaf", version);
   }
   if (flags == kCompressed) return state.decompress(state.encrypt ? ByteView(decrypted, payload.size()) : payload);
   if (!state.encrypt) plain = payload;
@@ -236,15 +234,5 @@ Bytes Sealer::open(ByteView context, ByteView sealed) {
 Bytes Sealer::digest(ByteView bytes) { return state_->mac.of(Mac::kDigest, bytes); }
 
 MasterKey Sealer::derive(ByteView purpose) const { return {state_->mac.of(Mac::kDerivedKey, purpose), true}; }
-
-MasterKey keyFromPassword(ByteView password, ByteView salt, const PasswordCost& cost) {
-  MasterKey key{Bytes(kKeyBytes, '\0'), true};
-  if (cost.p > kMostPasswordLanes ||
-      EVP_PBE_scrypt(password.data(), password.size(), unsignedData(salt), salt.size(), cost.n, cost.r, cost.p,
-                     kMostPasswordMemory, unsignedData(key.secret.data()), key.secret.size()) != 1) {
-    fail(Fault::kDamaged, "scrypt cannot run with n={}, r={}, p={}", cost.n, cost.r, cost.p);
-  }
-  return key;
-}
 
 }  // namespace sheaf

@@ -24,7 +24,7 @@ class Sealer {
   // block belongs, such as its object's key and its number: it opens under no other.
   void seal(ByteView context, ByteView plain, Bytes& out);
   Bytes seal(ByteView context, ByteView plain);
-  // Throws Error(kDamaged), or kFailed for a newer format.
+  // Throws Error(kDamaged), or kNewer for a newer format.
   Bytes open(ByteView context, ByteView sealed);
 
   // A keyed cryptographic hash, which decides whether two chunks are equal.
@@ -36,15 +36,5 @@ class Sealer {
   struct State;
   std::unique_ptr<State> state_;
 };
-
-// The cost of scrypt, which turns a password into a key.
-struct PasswordCost {
-  uint64_t n = 1 << 15;
-  uint64_t r = 8;
-  uint64_t p = 1;
-};
-
-// Throws Error(kDamaged) for a cost that is absurd.
-MasterKey keyFromPassword(ByteView password, ByteView salt, const PasswordCost& cost);
 
 }  // namespace sheaf

@@ -1,5 +1,7 @@
 #include "engine/run.h"
 
+#include <set>
+
 #include "base/retry.h"
 #include "engine/records.h"
 
@@ -8,6 +10,32 @@ namespace {
 
 // Every stage writes the run's record again, and etcd takes no value much over a megabyte.
 constexpr size_t kMaxParameterBytesInLedger = 16 * kKiB;
+
+const std::string kRunNames = "run-names";
+using RunNames = std::set<std::string>;
+
+std::optional<RunNames> openRunNames(Workspace& workspace, const Ledger::Value& value) {
+  std::optional<RunNames> names;
+  tolerate(Fault::kDamaged, [&] { names = decode<RunNames>(workspace.sealer.open(kRunNames, value.bytes)); });
+  return names;
+}
+
+RunNames listRunNames(Ledger& ledger) {
+  RunNames names;
+  for (const auto& [key, value] : ledger.list(runKey(""))) names.insert(key.substr(runKey("").size()));
+  return names;
+}
+
+void noteRunName(Workspace& workspace, const std::string& name) {
+  while (true) {
+    const Ledger::Value value = workspace.ledger.get(kRunNames);
+    std::optional<RunNames> names = openRunNames(workspace, value);
+    if (names && names->contains(name)) return;
+    if (!names) names = listRunNames(workspace.ledger);
+    names->insert(name);
+    if (prepareSwap(workspace, kRunNames, value.version, *names)()) return;
+  }
+}
 
 // Swaps in a run whose parameters go to the store. They lie where prune does not look, since nothing pins an object
 // of a run that is not open yet. So each such run removes those of its predecessors: whatever was there before the
@@ -40,6 +68,26 @@ std::vector<Run> listRuns(Workspace& workspace) {
   return runs;
 }
 
+std::optional<std::vector<Run>> listRunsForCertain(Workspace& workspace) {
+  std::optional<RunNames> names = openRunNames(workspace, workspace.ledger.get(kRunNames));
+  if (!names) return std::nullopt;
+  std::vector<Run> runs = listRuns(workspace);
+  for (const Run& run : runs) names->erase(run.name);
+  for (const std::string& name : *names) {
+    std::optional<Run> run = findRun(workspace, name);
+    if (!run) return std::nullopt;
+    runs.push_back(std::move(*run));
+  }
+  return runs;
+}
+
+void rebuildRunNames(Workspace& workspace) {
+  while (true) {
+    const Ledger::Version version = workspace.ledger.get(kRunNames).version;
+    if (prepareSwap(workspace, kRunNames, version, listRunNames(workspace.ledger))()) return;
+  }
+}
+
 Run openRun(Workspace& workspace, const std::string& name, const std::string& kind, Bytes parameters,
             const Stage& start, const std::string& id) {
   // Nothing pins an object of a run that is not open yet, so one that starts from nothing stores nothing.
@@ -53,6 +101,7 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
           .stamp = start.stamp,
           .revision = kRunRevision,
           .release = SHEAF_VERSION};
+  noteRunName(workspace, name);
   for (bool stored = plain;; stored = true) {
     const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
     if (version != Ledger::kAbsent && latest.live()) return latest;
@@ -90,7 +139,9 @@ size_t abortDamagedRuns(Workspace& workspace) {
 bool abortRun(Workspace& workspace, const std::string& name, const std::string& id) {
   while (true) {
     auto [run, version] = readRecord<Run>(workspace, runKey(name));
-    if (version == Ledger::kAbsent || run.state != Run::kOpen || (!id.empty() && run.id != id)) return false;
+    // This release could not finish another's run that has done all of its work.
+    const bool abortable = run.revision == kRunRevision ? run.state == Run::kOpen : run.live();
+    if (version == Ledger::kAbsent || !abortable || (!id.empty() && run.id != id)) return false;
     run.state = Run::kAborted;
     if (!prepareSwap(workspace, runKey(name), version, run)()) continue;
     RunRecords(workspace, run.id).removeAll();

@@ -50,6 +50,12 @@ struct Run {
 std::optional<Run> findRun(Workspace& workspace, const std::string& name);
 std::vector<Run> listRuns(Workspace& workspace);
 
+// A listing that lacks a run proves nothing, so the ledger also has one key with the name of every run that was ever
+// opened. Nothing unless that key and the record of each of those names have answered.
+std::optional<std::vector<Run>> listRunsForCertain(Workspace& workspace);
+// Makes that key anew, from a listing.
+void rebuildRunNames(Workspace& workspace);
+
 // Opens a run, whose program is first asked to advance() from `start`, and returns it. If one of
 // that name is live, returns that one instead. Another may open and close just before, so choose
 // what to build on (a base snapshot, say) in the first advance(), not here.

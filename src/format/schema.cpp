@@ -6,6 +6,7 @@
 #include "format/catalog.h"
 #include "format/snapshot.h"
 #include "format/tagged.h"
+#include "format/upkeep.h"
 #include "format/v1.h"
 
 namespace sheaf {
@@ -123,6 +124,7 @@ struct Schema<SnapshotInfo> {
     visit(optional(18), &SnapshotInfo::pending);
     visit(optional(19), &SnapshotInfo::pending_bytes);
     visit(optional(20), &SnapshotInfo::oldest_pending);
+    visit(required(21), &SnapshotInfo::removed);
   }
 };
 
@@ -135,6 +137,26 @@ struct Schema<Snapshot> {
     visit(required(4), &Snapshot::stamp);
     visit(optional(5), &Snapshot::resume);
     visit(optional(6), &Snapshot::facts);
+  }
+};
+
+template <>
+struct Schema<Hold> {
+  static void fields(const auto& visit) {
+    visit(required(1), &Hold::snapshot);
+    visit(optional(2), &Hold::reason);
+    visit(optional(3), &Hold::since);
+    visit(optional(4), &Hold::host);
+  }
+};
+
+template <>
+struct Schema<CheckRecord> {
+  static void fields(const auto& visit) {
+    visit(optional(1), &CheckRecord::finished);
+    visit(optional(2), &CheckRecord::problems);
+    visit(optional(3), &CheckRecord::damaged_files);
+    visit(optional(4), &CheckRecord::damaged_packs);
   }
 };
 
@@ -235,5 +257,11 @@ void Note::encodeTo(Encoder& out) const {
   tagged::put(out, stored);
 }
 void Note::decodeFrom(Decoder& in) { getEitherFormat<v1::Note>(in, *this); }
+
+void Hold::encodeTo(Encoder& out) const { tagged::put(out, *this); }
+void Hold::decodeFrom(Decoder& in) { tagged::get(in, *this); }
+
+void CheckRecord::encodeTo(Encoder& out) const { tagged::put(out, *this); }
+void CheckRecord::decodeFrom(Decoder& in) { tagged::get(in, *this); }
 
 }  // namespace sheaf

@@ -98,4 +98,20 @@ struct Note {
   Bytes path;
 };
 
+// Format 2 writes its keys in this form too.
+struct Key {
+  struct Cost {
+    uint64_t n = 0;
+    uint64_t r = 0;
+    uint64_t p = 0;
+  };
+  uint64_t format = 1;
+  Time created;
+  std::string host;
+  Cost cost;
+  Bytes salt;
+  Bytes sealed_secret;
+  std::optional<uint64_t> checksum;  // tells damage from a wrong password; the first keys had none
+};
+
 }  // namespace sheaf::v1

@@ -1,6 +1,7 @@
 #include "repository/contents.h"
 
 #include "base/codec.h"
+#include "base/retry.h"
 #include "repository/pack.h"
 #include "table/loading_cache.h"
 
@@ -84,6 +85,7 @@ struct ContentReader::State {
   Sealer& sealer;
   LoadingCache<PackCopy> copies;
   LoadingCache<ContentBlock> blocks;
+  LoadingCache<PackCopy> whole_copies{kMiB};
 };
 
 ContentReader::ContentReader(Store& store, Sealer& sealer, size_t cache_bytes)
@@ -100,6 +102,19 @@ Bytes ContentReader::read(const ContentRef& ref) {
   const std::optional<ByteView> bytes = block->find({ref.offset, ref.size});
   if (!bytes) fail(Fault::kDamaged, "{}: block {} lacks the bytes at {}", packKey(ref.pack), ref.block, ref.offset);
   return Bytes(*bytes);
+}
+
+bool ContentReader::holds(const ContentRef& ref) {
+  if (ref.size == 0) return true;
+  State& state = *state_;
+  std::shared_ptr<const PackCopy> copy;
+  const auto find = [&] {
+    copy = state.whole_copies.get(packKey(ref.pack), [&] {
+      return std::make_shared<const PackCopy>(findWholeCopy(state.store, state.sealer, ref.pack));
+    });
+    copy->header.slot(ref.block);
+  };
+  return tolerate(Fault::kDamaged, find);
 }
 
 }  // namespace sheaf

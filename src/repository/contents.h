@@ -38,6 +38,8 @@ class ContentReader {
   ~ContentReader();
   // Throws Error(kDamaged) if the bytes are missing or do not authenticate.
   Bytes read(const ContentRef& ref);
+  // Whether the store has a pack that is long enough, and whose header names the block. It reads no block.
+  bool holds(const ContentRef& ref);
 
  private:
   struct State;

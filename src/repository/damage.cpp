@@ -5,7 +5,8 @@
 #include <algorithm>
 
 #include "base/fiber.h"
-#include "repository/catalog.h"
+#include "base/retry.h"
+#include "format/catalog.h"
 #include "repository/sealed_object.h"
 #include "table/buffered_sink.h"
 #include "table/reader.h"
@@ -34,6 +35,19 @@ void forEachReport(Repository& repository, const std::string& source,
     }
     visit(key, rows);
   }
+}
+
+// As a file does that the run could not read, or did not get to.
+bool keepsOlderContents(TableReader& objects, ObjectId id, const std::string& run) {
+  const auto isOlder = [&](const ContentRef& content) {
+    return content.size > 0 && fmt::format("{:016x}", content.pack.run) != run;
+  };
+  for (Cursor rows = objects.scan(prefixRange(idKey(id))); rows.row() != nullptr; rows.next()) {
+    const ObjectPart part = parseObjectKey(rows.row()->key).part;
+    if (part == ObjectPart::kRecord && isOlder(decodeRecord(rows.row()->value).content)) return true;
+    if (part == ObjectPart::kChunk && isOlder(decode<Chunk>(rows.row()->value).content)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -65,15 +79,31 @@ Table Repository::damagedFiles(const std::string& source) {
   return all;
 }
 
-void Repository::clearDamage(const std::string& source, const Table& seen) {
+void Repository::clearDamage(const Snapshot& published, const Table& seen) {
+  const std::string& source = published.info.source;
+  SegmentCache cache(store_, sealer_);
+  TableReader objects(cache, published.tables.at(kObjectsTable));
+  TableReader reported(cache, seen);
+  // A repeated call has reported them already, before it removed the first of these rows.
+  tolerate(Fault::kDamaged, [&] {
+    Cursor ids = reported.scan({});
+    reportDamage(*this, source, [&]() -> std::optional<ObjectId> {
+      while (ids.row() != nullptr) {
+        const ObjectId id = keyId(ids.row()->key);
+        ids.next();
+        if (keepsOlderContents(objects, id, published.info.id)) return id;
+      }
+      return std::nullopt;
+    });
+  });
   forEachReport(*this, source, [&](const std::string& key, const Table& rows) {
-    std::vector<std::string> objects;
+    std::vector<std::string> keys;
     for (const Segment& segment : rows) {
       if (std::ranges::count(seen, segment) == 0) return;
-      if (!segment.object.empty()) objects.push_back(segment.object);
+      if (!segment.object.empty()) keys.push_back(segment.object);
     }
     store_.remove({key});
-    store_.remove(objects);
+    store_.remove(keys);
   });
 }
 

@@ -1,5 +1,6 @@
 #include "repository/keys.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -7,6 +8,8 @@
 #include "base/fiber.h"
 #include "base/process.h"
 #include "base/retry.h"
+#include "crypto/password.h"
+#include "format/v1.h"
 #include "repository/sealed_object.h"
 
 namespace sheaf {
@@ -14,24 +17,19 @@ namespace {
 
 const std::string kKeys = "keys/";
 constexpr size_t kSaltBytes = 16;
-// Each one that is tried costs a tenth of a second.
+// Each one that is tried costs a quarter of a second.
 constexpr size_t kMostKeys = 64;
 
-struct KeyFile {
-  uint64_t format = kRepositoryFormat;
-  Time created;
-  std::string host;
-  PasswordCost cost;
-  Bytes salt;
-  Bytes sealed_secret;
-  // Tells damage from a wrong password. The first release wrote none.
-  std::optional<uint64_t> checksum;
-};
+using KeyFile = v1::Key;
 
 uint64_t checksumOf(KeyFile file) {
   file.checksum.reset();
   const Bytes bytes = encode(file);
   return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+MasterKey keyOf(const KeyFile& file, ByteView password) {
+  return keyFromPassword(password, file.salt, {file.cost.n, file.cost.r, file.cost.p});
 }
 
 Bytes contextOf(const std::string& repository_id) { return "master key " + repository_id; }
@@ -64,10 +62,7 @@ std::optional<KeyFile> readKey(Store& store, const std::string& key) {
 std::optional<Bytes> tryKey(Store& store, const std::string& key, const std::string& repository_id, ByteView password) {
   const std::optional<KeyFile> file = readKey(store, key);
   if (!file) return std::nullopt;
-  return ifSound([&] {
-    return Sealer(keyFromPassword(password, file->salt, file->cost))
-        .open(contextOf(repository_id), file->sealed_secret);
-  });
+  return ifSound([&] { return Sealer(keyOf(*file, password)).open(contextOf(repository_id), file->sealed_secret); });
 }
 
 }  // namespace
@@ -75,9 +70,13 @@ std::optional<Bytes> tryKey(Store& store, const std::string& key, const std::str
 std::string addKey(Store& store, const RepositoryAccess& access, ByteView password) {
   if (password.empty()) fail(Fault::kUsage, "the password is empty");
   if (listKeys(store, kKeys).size() >= kMostKeys) fail(Fault::kFailed, "a repository has at most {} keys", kMostKeys);
-  KeyFile file{kRepositoryFormat, wallClock(), hostName(), {}, randomBytes(kSaltBytes)};
-  file.sealed_secret =
-      Sealer(keyFromPassword(password, file.salt, file.cost)).seal(contextOf(access.id), access.key.secret);
+  const PasswordCost cost;
+  const Time time = wallClock();
+  KeyFile file{.created = {time.seconds, time.nanoseconds},
+               .host = hostName(),
+               .cost = {cost.n, cost.r, cost.p},
+               .salt = randomBytes(kSaltBytes)};
+  file.sealed_secret = Sealer(keyOf(file, password)).seal(contextOf(access.id), access.key.secret);
   file.checksum = checksumOf(file);
   std::string id = randomName();
   store.put(kKeys + id, encode(file));
@@ -90,8 +89,14 @@ std::vector<KeyInfo> listPasswordKeys(Store& store) {
     KeyInfo info{.id = key.substr(kKeys.size()), .damaged = true};
     const bool present = tolerate(Fault::kNotFound, [&] {
       const std::optional<KeyFile> file = parseKey(store.get(key));
-      if (file && file->checksum.value_or(checksumOf(*file)) == checksumOf(*file))
-        info = {info.id, file->created, file->host};
+      if (file && file->checksum.value_or(checksumOf(*file)) == checksumOf(*file)) {
+        const PasswordCost usual;
+        const bool weak = file->cost.n * file->cost.r * file->cost.p < usual.n * usual.r * usual.p;
+        info = {.id = info.id,
+                .created = {file->created.seconds, file->created.nanoseconds},
+                .host = file->host,
+                .weak = weak};
+      }
     });
     if (present) keys.push_back(std::move(info));
   }
@@ -100,6 +105,31 @@ std::vector<KeyInfo> listPasswordKeys(Store& store) {
 }
 
 void removeKey(Store& store, const std::string& id) { store.remove({kKeys + id}); }
+
+std::string removeKeyByPrefix(Store& store, const std::string& prefix, const std::vector<std::string>& in_use) {
+  std::vector<KeyInfo> keys;
+  store.awaitListed("such a key", [&] {
+    keys = listPasswordKeys(store);
+    std::erase_if(keys, [&](const KeyInfo& key) { return prefix.empty() || !key.id.starts_with(prefix); });
+    return !keys.empty();
+  });
+  if (keys.empty()) fail(Fault::kNotFound, "there is no key {:?}", prefix);
+  if (keys.size() > 1) fail(Fault::kUsage, "{} could be key {} or {}", prefix, keys[0].id, keys[1].id);
+  if (in_use == std::vector{keys[0].id}) {
+    fail(Fault::kFailed, "key {} is the one in use: remove it with another password", keys[0].id);
+  }
+  removeKey(store, keys[0].id);
+  return keys[0].id;
+}
+
+std::vector<std::string> removeReplacedKeys(Store& store, const std::string& repository_id, ByteView password,
+                                            const std::string& successor) {
+  store.outwaitListingLag("before the old password's keys are removed");
+  std::vector<std::string> ids = keysOpenedBy(store, repository_id, password);
+  std::erase(ids, successor);
+  for (const std::string& id : ids) removeKey(store, id);
+  return ids;
+}
 
 MasterKey openKey(Store& store, const std::string& repository_id, ByteView password) {
   const std::vector<std::string> keys = awaitKeys(store, kKeys);

@@ -4,6 +4,9 @@
 #include <charconv>
 
 #include "base/fiber.h"
+#include "base/retry.h"
+#include "format/upkeep.h"
+#include "repository/reserve.h"
 #include "repository/sealed_object.h"
 
 namespace sheaf {
@@ -11,11 +14,13 @@ namespace {
 
 constexpr std::string_view kSnapshots = "snapshots/";
 constexpr std::string_view kForgotten = ".forgotten";
+constexpr std::string_view kHeld = ".held";
 constexpr size_t kSequenceDigits = 10;
 constexpr int kMostListings = 3;
 
-std::string newKey(const std::string& source, uint64_t sequence, const std::string& id) {
-  return fmt::format("{}{}/{:0{}}-{}-{}", kSnapshots, source, sequence, kSequenceDigits, id, randomName());
+std::string newKey(const std::string& source, uint64_t sequence, const std::string& id,
+                   const std::string& writer = randomName()) {
+  return fmt::format("{}{}/{:0{}}-{}-{}", kSnapshots, source, sequence, kSequenceDigits, id, writer);
 }
 
 // Nothing for a stray file.
@@ -42,13 +47,24 @@ Listed& append(std::vector<Listed>& series, Listed listed) {
   return series.back();
 }
 
+std::vector<std::string>& keysLike(Listed& listed, std::string_view key) {
+  if (key.ends_with(kHeld)) return listed.holds;
+  return key.ends_with(kForgotten) ? listed.tombstones : listed.entries;
+}
+
+// Nothing vouches for it: neither an entry that authenticates, nor a manifest.
+bool isUnfounded(Store& store, Sealer& sealer, const Listed& listed) {
+  return !tolerate(Fault::kDamaged, [&] { readListed(store, sealer, listed); }) &&
+         listKeys(store, fmt::format("manifests/{}/", listed.id)).empty();
+}
+
 std::vector<Listed> listOnce(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads) {
   std::map<std::string, std::vector<Listed>> by_source;
   for (std::string& key : listKeys(store, fmt::format("{}{}{}", kSnapshots, source, source.empty() ? "" : "/"))) {
     const std::optional<Listed> parsed = parseKey(key);
     if (!parsed) continue;
     Listed& listed = append(by_source[parsed->source], *parsed);
-    (key.ends_with(kForgotten) ? listed.tombstones : listed.entries).push_back(std::move(key));
+    keysLike(listed, key).push_back(std::move(key));
   }
   for (const SnapshotInfo& head : heads) {
     if (!source.empty() && head.source != source) continue;
@@ -69,6 +85,26 @@ std::vector<Listed> readListing(Store& store, const std::string& source, const s
     std::vector<Listed> listing = listOnce(store, source, heads);
     if (attempt == kMostListings || std::ranges::none_of(listing, &Listed::lost)) return listing;
   }
+}
+
+std::vector<Listed> takeStrays(Store& store, Sealer& sealer, std::vector<Listed>& listing,
+                               const std::vector<SnapshotInfo>& heads) {
+  std::vector<Listed> strays;
+  for (size_t i = listing.size(); i-- > 0;) {
+    const Listed& listed = listing[i];
+    const Listed* before = i > 0 && listing[i - 1].source == listed.source ? &listing[i - 1] : nullptr;
+    const Listed* after = i + 1 < listing.size() && listing[i + 1].source == listed.source ? &listing[i + 1] : nullptr;
+    const auto hasItsNumber = [&](const Listed* other) { return other && other->sequence == listed.sequence; };
+    const bool doubled = hasItsNumber(before) || hasItsNumber(after);
+    if ((after && !doubled) || std::ranges::count(heads, listed.id, &SnapshotInfo::id) > 0) continue;
+    // A gap that comes last was made by a stray.
+    const bool gap = listed.lost();
+    const bool stray = !gap && (listed.forgotten() ? !after && before && (doubled || before->lost())
+                                                   : isUnfounded(store, sealer, listed));
+    if (stray) strays.push_back(listed);
+    if (stray || gap) listing.erase(listing.begin() + static_cast<ptrdiff_t>(i));
+  }
+  return strays;
 }
 
 std::set<std::string> forgottenIds(Store& store) {
@@ -111,9 +147,12 @@ std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Liste
          listed.sequence, listed.source, listed.id);
   }
   std::optional<Error> damage;
-  for (const std::string& key : listed.entries) {
+  std::vector<std::string> keys = listed.entries;
+  keys.insert(keys.end(), listed.holds.begin(), listed.holds.end());
+  for (const std::string& key : keys) {
     try {
-      return getSealed<SnapshotInfo>(store, sealer, key);
+      return key.ends_with(kHeld) ? getSealed<Hold>(store, sealer, key).snapshot
+                                  : getSealed<SnapshotInfo>(store, sealer, key);
     } catch (const Error& error) {
       if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
       if (error.fault() == Fault::kDamaged) damage = error;
@@ -122,16 +161,21 @@ std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Liste
   if (damage) fail(Fault::kDamaged, "snapshot {}: {}", listed.id, damage->what());
   // Prune deletes by this answer, so a store that lists an entry and then lacks it is not believed.
   if (isForgotten(store, listed.id)) return std::nullopt;
-  fail(Fault::kDamaged, "snapshot {}: {} is listed, but cannot be read", listed.id, listed.entries.at(0));
+  fail(Fault::kDamaged, "snapshot {}: {} is listed, but cannot be read", listed.id, keys.at(0));
 }
 
 void addListed(Store& store, Sealer& sealer, const SnapshotInfo& info) {
   putSealed(store, sealer, newKey(info.source, info.sequence, info.id), info);
 }
 
+std::string holdKey(const SnapshotInfo& info, const std::string& holder) {
+  return newKey(info.source, info.sequence, info.id, holder).append(kHeld);
+}
+
 void forgetListed(Store& store, const Listed& listed) {
   // It is empty so that it takes no block of a full disk.
-  if (!listed.forgotten()) store.put(newKey(listed.source, listed.sequence, listed.id).append(kForgotten), {});
+  const std::string tombstone = newKey(listed.source, listed.sequence, listed.id).append(kForgotten);
+  if (listed.tombstones.empty()) withReserve(store, [&] { store.put(tombstone, {}); });
   store.remove(listed.entries);
 }
 

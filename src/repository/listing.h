@@ -2,12 +2,13 @@
 
 // The store's list of snapshots: "snapshots/<source>/<sequence>-<id>-<writer>" holds a SnapshotInfo,
 // and a key with ".forgotten" appended is a tombstone. Publishing may be repeated, so a snapshot may
-// have several entries; one tombstone outweighs them all.
+// have several entries; one tombstone outweighs them all. A key with ".held" appended is a
+// hold (repository/holds.h), which outweighs a tombstone.
 
 #include <set>
 
 #include "crypto/sealer.h"
-#include "repository/snapshot.h"
+#include "format/snapshot.h"
 #include "store/store.h"
 
 namespace sheaf {
@@ -19,17 +20,22 @@ struct Listed {
   std::string id;
   std::vector<std::string> entries;
   std::vector<std::string> tombstones;
+  std::vector<std::string> holds;
   std::optional<SnapshotInfo> unlisted;  // a head, if only the ledger tells of it
 
-  bool forgotten() const { return !tombstones.empty(); }
+  bool forgotten() const { return !tombstones.empty() && holds.empty(); }
   // Only a gap in the sequence shows it, and its id is made up.
-  bool lost() const { return entries.empty() && tombstones.empty() && !unlisted; }
+  bool lost() const { return entries.empty() && tombstones.empty() && holds.empty() && !unlisted; }
 };
 
 // By source and sequence. An empty `source` means all. A listing cannot show that it lacks a source's newest
 // snapshots: for that, give the `heads` that the ledger held before the call.
 std::vector<Listed> readListing(Store& store, const std::string& source = {},
                                 const std::vector<SnapshotInfo>& heads = {});
+// Takes out what cannot be a snapshot's, and would stop all work: an unreadable entry without a manifest, or a
+// tombstone, that takes another's number or comes last. `heads` only saves reading.
+std::vector<Listed> takeStrays(Store& store, Sealer& sealer, std::vector<Listed>& listing,
+                               const std::vector<SnapshotInfo>& heads);
 std::set<std::string> forgottenIds(Store& store);
 // For a snapshot that has lost an object: whether a tombstone explains it.
 bool isForgotten(Store& store, const std::string& id);
@@ -38,6 +44,8 @@ const Listed& findListed(const std::vector<Listed>& listing, const std::string& 
 // Nothing if it has been forgotten since. Throws Error(kDamaged).
 std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Listed& listed);
 void addListed(Store& store, Sealer& sealer, const SnapshotInfo& info);
+// `holder` is [a-z0-9._].
+std::string holdKey(const SnapshotInfo& info, const std::string& holder);
 // Leaves a tombstone, then removes the entries. Bears repeating.
 void forgetListed(Store& store, const Listed& listed);
 

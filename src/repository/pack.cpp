@@ -114,10 +114,10 @@ PackCopy findCopy(Store& store, Sealer& sealer, const PackId& pack) {
 }
 
 void readingPack(Store& store, const PackId& pack, const std::function<void(bool again)>& read) {
-  bool again = false;
+  int reads = 0;
   const auto look = [&] {
     for (int lookups = 0; lookups < kMostLookups; ++lookups) {
-      if (tolerate(Fault::kNotFound, [&] { read(std::exchange(again, true)); })) return true;
+      if (tolerate(Fault::kNotFound, [&] { read(++reads > 1); })) return true;
     }
     return false;
   };
@@ -128,6 +128,15 @@ void readingPack(Store& store, const PackId& pack, const std::function<void(bool
     throw;
   }
   fail(Fault::kDamaged, "{} is missing", packKey(pack));
+}
+
+PackCopy findWholeCopy(Store& store, Sealer& sealer, const PackId& pack) {
+  std::optional<PackCopy> copy;
+  readingPack(store, pack, [&](bool) {
+    copy = findCopy(store, sealer, pack);
+    store.getRange(copy->key, copy->header.copySize() - 1, 1);
+  });
+  return std::move(copy).value();
 }
 
 ContentBlock::ContentBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView sealed)

@@ -62,6 +62,9 @@ PackCopy findCopy(Store& store, Sealer& sealer, const PackId& pack);
 // Error(kDamaged) that names the pack.
 void readingPack(Store& store, const PackId& pack, const std::function<void(bool again)>& read);
 
+// A copy that is as long as its header says. Throws as readingPack() does.
+PackCopy findWholeCopy(Store& store, Sealer& sealer, const PackId& pack);
+
 // An opened block.
 class ContentBlock {
  public:

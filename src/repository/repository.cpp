@@ -75,20 +75,58 @@ bool knows(const std::optional<SnapshotInfo>& head, const Listed& newest) {
   return head && (head->sequence > newest.sequence || head->id == newest.id);
 }
 
-// A snapshot reaches the ledger first, so the listing must be read before the head.
-void requireFresh(const std::optional<SnapshotInfo>& head, const Listed& newest) {
-  if (knows(head, newest)) return;
-  fail(Fault::kFailed,
-       "the ledger is older than the store: it does not know snapshot {}. Give the right one with --ledger, or, if "
-       "that is lost, run `sheaf rebuild-ledger`",
-       newest.id);
+// A snapshot reaches the ledger first, so the listing must be read before the heads.
+void requireFresh(Store& store, Sealer& sealer, std::vector<Listed> listing, const std::vector<SnapshotInfo>& heads) {
+  takeStrays(store, sealer, listing, heads);
+  for (const Listed& newest : newestOf(listing, true)) {
+    const auto head = std::ranges::find(heads, newest.source, &SnapshotInfo::source);
+    if (head != heads.end() && knows(*head, newest)) continue;
+    fail(Fault::kFailed,
+         "the ledger is older than the store: it does not know snapshot {}. Give the right one with --ledger, or, if "
+         "that is lost, run `sheaf rebuild-ledger`",
+         newest.id);
+  }
+}
+
+std::vector<SnapshotInfo> asHeads(const std::optional<SnapshotInfo>& head) {
+  return head ? std::vector{*head} : std::vector<SnapshotInfo>();
+}
+
+// A listing without its strays, of which the user is told.
+std::vector<Listed> cleanListing(Store& store, Sealer& sealer, const std::string& source,
+                                 const std::vector<SnapshotInfo>& heads = {}) {
+  std::vector<Listed> listing = readListing(store, source, heads);
+  for (const Listed& stray : takeStrays(store, sealer, listing, heads)) {
+    store.warn(
+        fmt::format("the store lists {} for {}, which is no snapshot and is set aside; `sheaf forget {}` removes it",
+                    stray.id, stray.source, stray.id));
+  }
+  return listing;
+}
+
+std::string fenceKey(const std::string& run) { return "abandoned/" + run; }
+
+void requireSegments(Store& store, const Snapshot& snapshot) {
+  std::vector<const Segment*> segments;
+  for (const auto& [id, table] : snapshot.tables) {
+    for (const Segment& segment : table) {
+      if (!segment.object.empty()) segments.push_back(&segment);
+    }
+  }
+  parallelFor(segments.size(), kReadsAtOnce, [&](size_t i) {
+    if (tolerate(Fault::kNotFound, [&] { store.getRange(segments[i]->object, segments[i]->size - 1, 1); })) return;
+    fail(Fault::kDamaged,
+         "{} is missing, so the run cannot become a snapshot. Run `sheaf abort` and `sheaf check`, then back up again",
+         segments[i]->object);
+  });
 }
 
 // A listing, joined with the heads that the ledger held before it.
 struct Joined {
-  Joined(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads, bool await_gaps) {
+  Joined(Store& store, Sealer& sealer, const std::string& source, const std::vector<SnapshotInfo>& heads,
+         bool await_gaps) {
     store.awaitListed("every snapshot", [&] {
-      listing = readListing(store, source, heads);
+      listing = cleanListing(store, sealer, source, heads);
       absent.clear();
       for (const Listed& listed : listing) {
         // A manifest is stored before the ledger names it, and needs no listing to be found.
@@ -110,30 +148,26 @@ struct Joined {
 }  // namespace
 
 Repository::Repository(const RepositoryAccess& access)
-    : own_store_(openStore(access.location)),
-      store_(*own_store_),
-      ledger_location_(access.ledger),
-      id_(access.id),
-      sealer_(access.key) {}
+    : access_(access), own_store_(openStore(access.location)), store_(*own_store_), sealer_(access.key) {}
 
 Repository::Repository(Store& store, Ledger& ledger, const MasterKey& key)
-    : store_(store), ledger_(&ledger), sealer_(key) {}
+    : access_{.key = key}, store_(store), ledger_(&ledger), sealer_(key) {}
 
 Ledger& Repository::ledger() {
   if (ledger_ != nullptr) return *ledger_;
-  if (ledger_location_.empty()) {
+  if (access_.ledger.empty()) {
     fail(Fault::kDamaged, "the repository no longer names its ledger: give --ledger, or run `sheaf rebuild-ledger`");
   }
-  own_ledger_ = openLedger(ledger_location_, id_);
+  own_ledger_ = openLedger(access_.ledger, access_.id);
   return *(ledger_ = own_ledger_.get());
 }
 
 void Repository::requireOwnLedger() {
-  if (id_.empty() || ledger().get(kOwner).bytes == id_) return;
+  if (access_.id.empty() || ledger().get(kOwner).bytes == access_.id) return;
   fail(Fault::kFailed,
        "{} is not this repository's ledger, or has been emptied. Give the right one with --ledger, or, if that is "
        "lost, run `sheaf rebuild-ledger`",
-       ledger_location_);
+       access_.ledger);
 }
 
 std::vector<SnapshotInfo> Repository::readHeads() {
@@ -161,17 +195,17 @@ std::vector<SnapshotInfo> Repository::headsIfAnswered() {
 
 std::vector<Listed> Repository::readerListing(const std::string& source, bool await_gaps) {
   std::vector<SnapshotInfo> heads = headsIfAnswered();
-  Joined joined(store_, source, heads, await_gaps);
+  Joined joined(store_, sealer_, source, heads, await_gaps);
   if (joined.absent.empty()) return std::move(joined.listing);
   store_.warn(joined.complaint());
   std::erase_if(heads, [&](const SnapshotInfo& head) { return joined.absent.contains(head.id); });
-  return readListing(store_, source, heads);
+  return cleanListing(store_, sealer_, source, heads);
 }
 
 std::vector<Listed> Repository::listing() { return readerListing({}, true); }
 
 std::vector<Listed> Repository::listingUpTo(const std::vector<SnapshotInfo>& heads) {
-  Joined joined(store_, {}, heads, true);
+  Joined joined(store_, sealer_, {}, heads, true);
   if (joined.absent.empty()) return std::move(joined.listing);
   fail(Fault::kFailed, "{}. If it was put back from a copy, run `sheaf rebuild-ledger` with a new --ledger",
        joined.complaint());
@@ -212,20 +246,35 @@ Snapshot Repository::load(const SnapshotInfo& info) {
   fail(Fault::kDamaged, "{} is missing", info.manifest);
 }
 
+std::optional<SnapshotInfo> Repository::readHead(const std::string& source) {
+  return openHead(sealer_, kHeads + source, ledger().get(kHeads + source));
+}
+
 std::optional<SnapshotInfo> Repository::head(const std::string& source) {
-  const std::vector<Listed> listing = readListing(store_, source);
-  std::optional<SnapshotInfo> head = openHead(sealer_, kHeads + source, ledger().get(kHeads + source));
-  if (!listing.empty()) requireFresh(head, listing.back());
+  std::vector<Listed> listing = readListing(store_, source);
+  const std::optional<SnapshotInfo> head = readHead(source);
+  requireFresh(store_, sealer_, std::move(listing), asHeads(head));
   requireOwnLedger();
-  return head;
+  return head && head->removed ? std::nullopt : head;
+}
+
+uint64_t Repository::nextSequence(const std::string& source) {
+  return readHead(source).value_or(SnapshotInfo{}).sequence + 1;
+}
+
+bool Repository::removeHead(const SnapshotInfo& head) {
+  const std::string key = kHeads + head.source;
+  const Ledger::Value old = ledger().get(key);
+  std::optional<SnapshotInfo> found = openHead(sealer_, key, old);
+  if (!found || found->id != head.id) return false;
+  found->removed = true;
+  return ledger().swap(key, old.version, sealer_.seal(key, encode(*found))).has_value();
 }
 
 std::vector<SnapshotInfo> Repository::heads() {
-  const std::vector<Listed> listing = readListing(store_);
-  std::map<std::string, std::optional<SnapshotInfo>> by_source;
+  std::vector<Listed> listing = readListing(store_);
   std::vector<SnapshotInfo> heads = readHeads();
-  for (const SnapshotInfo& head : heads) by_source[head.source] = head;
-  for (const Listed& newest : newestOf(listing, true)) requireFresh(by_source[newest.source], newest);
+  requireFresh(store_, sealer_, std::move(listing), heads);
   requireOwnLedger();
   return heads;
 }
@@ -235,7 +284,7 @@ std::vector<SnapshotInfo> Repository::rebuildHeads() {
     if (!ledger().swap(key, old.version, bytes)) fail(Fault::kFailed, "the ledger is in use: {} has just changed", key);
   };
   std::vector<SnapshotInfo> changed;
-  for (const Listed& newest : newestOf(readListing(store_), true)) {
+  for (const Listed& newest : newestOf(cleanListing(store_, sealer_, {}), true)) {
     const std::string key = kHeads + newest.source;
     const Ledger::Value old = ledger().get(key);
     try {
@@ -243,19 +292,28 @@ std::vector<SnapshotInfo> Repository::rebuildHeads() {
     } catch (const Error& error) {
       if (error.fault() != Fault::kDamaged) throw;
     }
-    changed.push_back(findSnapshot(newest.id, newest.source));
+    const SnapshotInfo removed{.id = newest.id, .source = newest.source, .sequence = newest.sequence, .removed = true};
+    changed.push_back(newest.forgotten() ? removed : findSnapshot(newest.id, newest.source));
     set(key, old, sealer_.seal(key, encode(changed.back())));
   }
-  if (const Ledger::Value owner = ledger().get(kOwner); owner.bytes != id_) set(kOwner, owner, id_);
+  if (const Ledger::Value owner = ledger().get(kOwner); owner.bytes != access_.id) set(kOwner, owner, access_.id);
   return changed;
 }
 
 SnapshotInfo Repository::stageManifest(const Snapshot& snapshot) {
   SnapshotInfo info = snapshot.info;
   info.manifest = fmt::format("manifests/{}/{}", info.id, randomName());
+  requireSegments(store_, snapshot);
+  // Prune writes the fence and then looks for a manifest, so one of the two sees the other.
   putSealed(store_, sealer_, info.manifest, snapshot);
-  return info;
+  if (!tolerate(Fault::kNotFound, [&] { store_.get(fenceKey(info.id)); })) return info;
+  store_.remove({info.manifest});
+  fail(Fault::kDamaged,
+       "a prune has deleted what this run stored, since its ledger did not know the run. Give it up with `sheaf "
+       "abort`, and see to it that all commands use one ledger");
 }
+
+void Repository::fenceRun(const std::string& run) { store_.put(fenceKey(run), {}); }
 
 void Repository::publish(const SnapshotInfo& info) {
   const std::string key = kHeads + info.source;
@@ -264,7 +322,7 @@ void Repository::publish(const SnapshotInfo& info) {
     const std::vector<Listed> listing = readListing(store_, info.source);
     const Ledger::Value old = ledger().get(key);
     const std::optional<SnapshotInfo> head = openHead(sealer_, key, old);
-    if (!listing.empty()) requireFresh(head, listing.back());
+    requireFresh(store_, sealer_, listing, asHeads(head));
     if (std::ranges::count(listing, info.id, &Listed::id) > 0) return;
     if (head && head->id == info.id) break;
     if (head && head->sequence >= info.sequence) {
@@ -281,7 +339,7 @@ void Repository::publish(const SnapshotInfo& info) {
 
 void Repository::relist(const std::vector<Listed>& listing) {
   for (const Listed& listed : listing) {
-    if (listed.unlisted) addListed(store_, sealer_, *listed.unlisted);
+    if (listed.unlisted && !listed.unlisted->removed) addListed(store_, sealer_, *listed.unlisted);
   }
 }
 

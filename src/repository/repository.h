@@ -16,12 +16,11 @@ struct RepositoryAccess {
   std::string ledger;
   std::string id;
   MasterKey key;
+
+  bool hasLedgerInside() const;
 };
 
-// The format of repositories that this release makes, and the newest that it reads.
-constexpr uint64_t kRepositoryFormat = 1;
-
-// An empty `ledger` means one inside a directory repository. Refuses a place that holds a repository.
+// An empty `ledger` means one inside a directory repository. Refuses a place that holds anything.
 RepositoryAccess initRepository(const std::string& location, const std::string& ledger, bool encrypt,
                                 ByteView password);
 // Names the cause if there is no repository, its format is newer, or the password is wrong.
@@ -45,9 +44,13 @@ class Repository {
   // Over the caller's store and ledger, which must outlive it.
   Repository(Store& store, Ledger& ledger, const MasterKey& key);
 
+  // Has only the key, over the caller's store and ledger.
+  const RepositoryAccess& access() const { return access_; }
   Store& store() { return store_; }
   Ledger& ledger();
   Sealer& sealer() { return sealer_; }
+  // Throws if the ledger is another repository's, or empty.
+  void requireOwnLedger();
 
   // Those that are published and not forgotten, oldest first. A damaged entry goes to `damaged` if
   // there is one, and is thrown otherwise.
@@ -62,11 +65,17 @@ class Repository {
   // An id, a prefix of one, or "latest"; `source` narrows the choice unless it is empty.
   SnapshotInfo findSnapshot(const std::string& name, const std::string& source = {});
   Snapshot load(const SnapshotInfo& info);
-  // The source's newest, by the ledger. Throws if the ledger is older than the store.
+  // The source's newest, by the ledger; nothing if it has been removed. Throws if the ledger is older than the store.
   std::optional<SnapshotInfo> head(const std::string& source);
+  uint64_t nextSequence(const std::string& source);
+  // From now on no run builds on this head. False if it is the head no longer.
+  bool removeHead(const SnapshotInfo& head);
 
-  // Stores a manifest, which is no snapshot yet, and returns its info with `manifest` set.
+  // Stores a manifest, which is no snapshot yet, and returns its info with `manifest` set. Throws Error(kDamaged) if
+  // one of its segments is missing, or its run has been fenced.
   SnapshotInfo stageManifest(const Snapshot& snapshot);
+  // Whatever manifest the run stores from now on will not become a snapshot.
+  void fenceRun(const std::string& run);
   // Makes it the source's head in the ledger, then lists it in the store. Bears repeating.
   void publish(const SnapshotInfo& info);
   // Gives the heads that only the ledger tells of an entry in the store. A second entry does no harm.
@@ -74,28 +83,27 @@ class Repository {
   // Removes the segments that a published snapshot's own run wrote and that its manifest does not name.
   void removeUnusedSegments(const Snapshot& snapshot);
 
-  // The head of every source. Throws if the ledger is older than the store.
+  // The head of every source, also if it is `removed`. Throws if the ledger is older than the store.
   std::vector<SnapshotInfo> heads();
   // Makes the ledger agree with the store, and returns the heads that it had to set. It trusts the listing.
   std::vector<SnapshotInfo> rebuildHeads();
 
   // The files whose stored contents a check found damaged, as rows idKey(id) with empty values. The
-  // source's next backup reads them again, and then clears what it has seen.
+  // source's next backup reads them again, and then clears those of `seen` that its snapshot has anew.
   Table damagedFiles(const std::string& source);
-  void clearDamage(const std::string& source, const Table& seen);
+  void clearDamage(const Snapshot& published, const Table& seen);
 
  private:
-  void requireOwnLedger();
+  std::optional<SnapshotInfo> readHead(const std::string& source);
   std::vector<SnapshotInfo> readHeads();
   std::vector<SnapshotInfo> headsIfAnswered();
   std::vector<Listed> readerListing(const std::string& source, bool await_gaps);
 
+  RepositoryAccess access_;
   std::unique_ptr<Store> own_store_;
   std::unique_ptr<Ledger> own_ledger_;
   Store& store_;
   Ledger* ledger_ = nullptr;
-  std::string ledger_location_;
-  std::string id_;  // empty over the caller's ledger
   Sealer sealer_;
   Instant ledger_left_alone_until_;
 };

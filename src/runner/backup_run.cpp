@@ -1,6 +1,7 @@
 #include "runner/backup_run.h"
 
 #include "backup/log_lag.h"
+#include "upkeep/writing.h"
 
 namespace sheaf {
 
@@ -9,6 +10,7 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   parameters.own_directories = ownDirectoryPatterns(parameters.location, {access.location, access.ledger});
   parameters.reader = logReader(access.id, parameters.name);
   const std::optional<SnapshotInfo> head = caller.repository().head(parameters.name);
+  beginWriting(caller.repository(), Use::kWrite);
   const auto prepare = [&](NewRun& run) {
     if (head) resumeOf(caller.repository(), source, parameters, *head);
     // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.

@@ -3,8 +3,8 @@
 #include "backup/program.h"
 #include "browse/source_diff.h"
 #include "restore/restore.h"
-#include "upkeep/check.h"
-#include "upkeep/prune.h"
+#include "upkeep/check/check.h"
+#include "upkeep/prune/prune.h"
 
 namespace sheaf {
 namespace {

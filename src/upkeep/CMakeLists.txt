@@ -1,1 +1,1 @@
-sheaf_library(upkeep sheaf_catalog sheaf_browse)
+sheaf_library(upkeep sheaf_backup sheaf_browse)

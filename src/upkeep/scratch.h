@@ -3,9 +3,19 @@
 // What check and prune share.
 
 #include "catalog/view.h"
+#include "engine/run.h"
 #include "repository/repository.h"
 
 namespace sheaf {
+
+// That of the backups.
+inline Workspace workspaceOf(Repository& repository) {
+  return {repository.store(), repository.ledger(), repository.sealer()};
+}
+
+inline bool isOpenBackup(const Run& run, const std::string& source) {
+  return run.live() && run.name == "backup-" + source;
+}
 
 // Runs `call`, and returns the message of the damage that it met, if any.
 template <typename Call>

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fiber.h"
+#include "engine/partition.h"
 
 namespace sheaf {
 namespace {
@@ -131,12 +132,11 @@ std::vector<VersionRange> VersionPlanner::finish() const {
 void scanVersions(SegmentCache& cache, const Task& task, Step& step, const VersionVisitor& visit) {
   auto versions = decode<VersionRange>(task.state);
   if (versions.piece == 0) versions.piece = pieceWork(cache, allSegments(versions));
-  const std::vector<KeyRange> ranges =
-      TableReader(cache, allSegments(versions)).divideWork(versions.range, versions.piece, kFanOut);
-  if (ranges.size() > 1) {
-    for (const KeyRange& range : ranges) step.spawn(makeTask(task.kind, narrowed(versions, range), task.weight));
-    return;
-  }
+  const Partitioning how{
+      task.kind, versions.piece, 0, task.weight, kFanOut, Partitioning::kMergeWork, [&](const KeyRange& part) {
+        return encode(narrowed(versions, part));
+      }};
+  if (TableReader all(cache, allSegments(versions)); spawnPartitions(all, versions.range, how, step)) return;
   const Budget::Lease room = cache.holdPiece(allSegments(versions), versions.piece);
   std::vector<ShareCursor> shares(versions.shares.size());
   parallelFor(shares.size(), kSharesOpenedAtOnce, [&](size_t i) {

@@ -3,7 +3,7 @@
 // Reads the contents that many snapshots refer to, visiting each segment once however many share it.
 
 #include "engine/program.h"
-#include "repository/catalog.h"
+#include "format/catalog.h"
 #include "repository/repository.h"
 
 namespace sheaf {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "crypto/password.h"
 #include "table/fixture.h"
 
 namespace sheaf {

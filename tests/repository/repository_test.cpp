@@ -1,5 +1,6 @@
 #include "repository/repository.h"
 
+#include "format/catalog.h"
 #include "repository/catalog.h"
 #include "repository/damage.h"
 #include "repository/listing.h"
@@ -114,7 +115,7 @@ TEST(Repository, DamageThatABackupHasNotSeenStaysReported) {
     SegmentCache cache(world.store, world.repository.sealer());
     EXPECT_TRUE(TableReader(cache, seen).get(idKey({1, 4999})));
     report(1);
-    world.repository.clearDamage("home", seen);
+    world.repository.clearDamage({.info = {.source = "home"}, .tables = {{kObjectsTable, {}}}}, seen);
     EXPECT_EQ(world.repository.damagedFiles("home").size(), 1);
     EXPECT_EQ(world.store.sizeOf("damage-rows/"), 0);
   });

@@ -6,9 +6,9 @@
 #include "sim/simulation.h"
 #include "sim/target.h"
 #include "support/memory_source.h"
-#include "upkeep/check.h"
-#include "upkeep/forget.h"
-#include "upkeep/prune.h"
+#include "upkeep/check/check.h"
+#include "upkeep/forget/forget.h"
+#include "upkeep/prune/prune.h"
 
 namespace sheaf::sim {
 namespace {

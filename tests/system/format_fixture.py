@@ -86,7 +86,7 @@ def back_up_simfs(repo: Sheaf, scratch: Path) -> dict[str, dict[str, Line]]:
             repo("restore", summary["snapshot"], scratch / mode, "--no-layouts")
             expected[summary["snapshot"]] = inventory(scratch / mode)
             simfs("churn", source, "--seconds", 1, "--rate", 10)
-        stopped = repo.backup(source, "--name", "open", "--max-ops", 20, "--stop-at", "3s", code=4)
+        stopped = repo.backup(source, "--name", "open", "--max-ops", 12, "--stop-at", "3s", code=4)
         assert stopped["files"] > 0
     finally:
         source.stop()

@@ -1,6 +1,6 @@
 #include "repository/damage.h"
 #include "repository/sealed_object.h"
-#include "upkeep/records.h"
+#include "upkeep/check/records.h"
 #include "upkeep/site.h"
 
 namespace sheaf {

@@ -68,7 +68,6 @@ void playBeside(uint64_t seed) {
   playNights(site, 3);
   site.publish();
   site.store.before = [](auto, auto&) { sleepFor((randomNumber() % 30 == 0 ? randomNumber() % 3000 : 1) * 1ms); };
-  Workspace workspace{site.store, *site.ledger, site.repository.sealer()};
   bool backing_up = true;
   const auto forever = [&](const std::function<void()>& body) {
     return [&backing_up, body] {
@@ -93,12 +92,12 @@ void playBeside(uint64_t seed) {
     }
   }));
   for (int night = 0; night < 8; ++night) {
-    site.startRun(openRun(workspace, "backup-home", "backup", {}).id);
+    site.startRun(openRun(site.workspace, "backup-home", "backup", {}).id);
     site.changeSome(kFiles);
     const SnapshotInfo info = site.stage();
     sleepFor(randomNumber() % 3000 * 1ms);
     site.repository.publish(info);
-    abortRun(workspace, "backup-home");
+    abortRun(site.workspace, "backup-home");
     sleepFor(randomNumber() % 3000 * 1ms);
   }
   backing_up = false;

@@ -1,19 +1,47 @@
 #pragma once
 
+#include "backup/state.h"
 #include "engine/local.h"
+#include "engine/run.h"
+#include "repository/contents.h"
 #include "repository/listing.h"
 #include "table/fixture.h"
-#include "upkeep/check.h"
-#include "upkeep/forget.h"
-#include "upkeep/prune.h"
+#include "upkeep/check/check.h"
+#include "upkeep/forget/forget.h"
+#include "upkeep/prune/prune.h"
 
 namespace sheaf {
+
+// A memory ledger that can answer as an empty one would, and fail.
+class WatchedLedger final : public Ledger {
+ public:
+  Value get(const std::string& key) override { return forgets() ? Value() : inner_->get(key); }
+  std::map<std::string, Value> list(const std::string& folder) override {
+    return forgets() ? std::map<std::string, Value>() : inner_->list(folder);
+  }
+  std::optional<Version> swap(const std::string& key, Version expected, ByteView bytes) override {
+    before_write();
+    return inner_->swap(key, expected, bytes);
+  }
+  void remove(const std::string& key) override {
+    before_write();
+    inner_->remove(key);
+  }
+
+  std::function<bool()> forgets = [] { return false; };
+  std::function<void()> before_write = [] {};
+
+ private:
+  std::unique_ptr<Ledger> inner_ = makeMemoryLedger();
+};
 
 // A repository with made-up nights of one flat directory, and what each snapshot must hold.
 class Site {
  public:
   using Files = std::map<uint64_t, Bytes>;
   static constexpr ObjectId kRoot{1, 0};
+
+  Site() { rebuildRunNames(workspace); }
 
   static Bytes nameOf(uint64_t file) { return std::to_string(file); }
 
@@ -48,6 +76,7 @@ class Site {
     sink_->storeIn(store);
     next_.root = kRoot;
     ++next_.stamp;
+    next_.resume = encode(BackupResume{filesystem});
     next_.info = {.id = run,
                   .source = "home",
                   .sequence = next_.stamp,
@@ -121,12 +150,14 @@ class Site {
   }
 
   WatchedStore store;
-  std::unique_ptr<Ledger> ledger = makeMemoryLedger();
+  std::unique_ptr<WatchedLedger> ledger = std::make_unique<WatchedLedger>();
   Repository repository{store, *ledger, testKey()};
+  Workspace workspace{store, *ledger, repository.sealer()};
   std::unique_ptr<Store> scratch = makeMemoryStore();
   SegmentCache scratch_cache{*scratch, repository.sealer()};
   std::map<std::string, Files> saved;
   std::string run = randomName();
+  Bytes filesystem;
   uint64_t directories = 0;  // that a test has put
 
  private:

@@ -1,0 +1,43 @@
+#include "crypto/password.h"
+
+#include <openssl/err.h>
+#include <openssl/evp.h>
+
+#include <bit>
+
+#include "base/error.h"
+
+// Before 3.0.3, resetting an HMAC with a null key succeeded and reset nothing, so keys and digests came out wrong.
+static_assert(OPENSSL_VERSION_NUMBER >= 0x30000030L, "Sheaf needs OpenSSL 3.0.3 or later");
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kKeyBytes = 32;
+constexpr uint64_t kBlockBytes = 128;
+constexpr uint64_t kMostBlocks = kGiB / kBlockBytes;
+constexpr uint64_t kMostPasses = 16;
+
+bool isSensible(const PasswordCost& cost) {
+  // RFC 7914 bounds n by 2^(16 r).
+  const bool fits = cost.r > 0 && cost.n <= kMostBlocks / cost.r && (cost.r > 1 || cost.n < 1 << 16);
+  return fits && cost.n > 1 && std::has_single_bit(cost.n) && cost.p > 0 && cost.p <= kMostPasses;
+}
+
+}  // namespace
+
+MasterKey keyFromPassword(ByteView password, ByteView salt, const PasswordCost& cost) {
+  if (!isSensible(cost)) fail(Fault::kDamaged, "scrypt cannot run with n={}, r={}, p={}", cost.n, cost.r, cost.p);
+  MasterKey key{Bytes(kKeyBytes, '\0'), true};
+  if (EVP_PBE_scrypt(password.data(), password.size(), reinterpret_cast<const unsigned char*>(salt.data()), salt.size(),
+                     cost.n, cost.r, cost.p, UINT64_MAX, reinterpret_cast<unsigned char*>(key.secret.data()),
+                     key.secret.size()) == 1) {
+    return key;
+  }
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  fail(Fault::kFailed, "cannot try the password: scrypt needs {} MiB of memory and OpenSSL's default provider ({})",
+       cost.n * cost.r * kBlockBytes / kMiB, reason != nullptr ? reason : "no reason given");
+}
+
+}  // namespace sheaf

@@ -1,0 +1,34 @@
+#pragma once
+
+// The lasting records of upkeep. format/schema.cpp gives each field its tag.
+
+#include "format/content_ref.h"
+#include "format/snapshot.h"
+
+namespace sheaf {
+
+// No policy or command forgets a snapshot while it has one.
+struct Hold {
+  SnapshotInfo snapshot;  // so that a hold outlasts a forget that did not see it
+  std::string reason;
+  Time since;
+  std::string host;
+
+  bool operator==(const Hold&) const = default;
+  void encodeTo(Encoder& out) const;
+  void decodeFrom(Decoder& in);
+};
+
+// What the last check found.
+struct CheckRecord {
+  Time finished;
+  uint64_t problems = 0;
+  uint64_t damaged_files = 0;
+  std::vector<PackId> damaged_packs;  // every check reads them again
+
+  bool operator==(const CheckRecord&) const = default;
+  void encodeTo(Encoder& out) const;
+  void decodeFrom(Decoder& in);
+};
+
+}  // namespace sheaf

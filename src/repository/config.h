@@ -1,0 +1,23 @@
+#pragma once
+
+// The object "config": the only one that is not sealed, and that is ever replaced with other bytes.
+
+#include "format/features.h"
+#include "store/store.h"
+
+namespace sheaf {
+
+struct Config {
+  uint64_t format = kRepositoryFormat;
+  std::string id;
+  bool encrypted = true;
+  Bytes secret;  // the master key, if nothing is encrypted
+  Features features;
+  bool operator==(const Config&) const = default;
+};
+
+// Nothing if there is none. Throws Error(kDamaged), or kNewer if this release cannot read the repository.
+std::optional<Config> readConfig(Store& store);
+void writeConfig(Store& store, const Config& config);
+
+}  // namespace sheaf

@@ -1,0 +1,83 @@
+#include "repository/holds.h"
+
+#include <algorithm>
+
+#include "base/fiber.h"
+#include "base/process.h"
+#include "base/retry.h"
+#include "repository/config.h"
+#include "repository/sealed_object.h"
+
+namespace sheaf {
+namespace {
+
+void putHold(Repository& repository, const std::string& key, const SnapshotInfo& snapshot, const std::string& reason) {
+  putSealed(repository.store(), repository.sealer(), key, Hold{snapshot, reason, wallClock(), hostName()});
+}
+
+// A prune may have begun to delete a snapshot that has a tombstone, so the hold must not bring it back.
+void withdrawIfLate(Store& store, const std::string& key, const SnapshotInfo& snapshot) {
+  for (const Listed& listed : readListing(store, snapshot.source)) {
+    if (listed.id != snapshot.id || listed.tombstones.empty()) continue;
+    if (std::ranges::any_of(listed.holds, [&](const std::string& other) { return other != key; })) continue;
+    store.remove({key});
+    fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
+  }
+}
+
+// The last part of a key has no dash.
+std::string holderOf(std::string restore) {
+  std::ranges::replace(restore, '-', '.');
+  return restore;
+}
+
+}  // namespace
+
+void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason) {
+  const std::string key = holdKey(snapshot, randomName());
+  putHold(repository, key, snapshot, reason);
+  repository.store().outwaitListingLag("so that no forget overlooks the hold");
+  withdrawIfLate(repository.store(), key, snapshot);
+}
+
+void releaseHolds(Repository& repository, const Listed& listed) { repository.store().remove(listed.holds); }
+
+std::vector<Hold> readHolds(Repository& repository, const Listed& listed) {
+  std::vector<Hold> holds;
+  for (const std::string& key : listed.holds) {
+    const auto read = [&] { holds.push_back(getSealed<Hold>(repository.store(), repository.sealer(), key)); };
+    if (!tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, read); })) {
+      holds.push_back({.reason = key + " is damaged"});
+    }
+  }
+  return holds;
+}
+
+void holdForRestore(Repository& repository, const SnapshotInfo& snapshot, const std::string& restore,
+                    const std::string& target) {
+  Store& store = repository.store();
+  const std::string key = holdKey(snapshot, holderOf(restore));
+  try {
+    // Release 0.2.0 would take a hold for a damaged entry.
+    if (readConfig(store).value_or(Config{}).format < kRepositoryFormat) return;
+    if (tolerate(Fault::kNotFound, [&] { store.getRange(key, 0, 1); })) return;
+    putHold(repository, key, snapshot, "being restored to " + target);
+  } catch (const Error& error) {
+    return store.warn(fmt::format("cannot hold snapshot {} for the restore, so see to it that nobody forgets it: {}",
+                                  snapshot.id, error.what()));
+  }
+  withdrawIfLate(store, key, snapshot);
+}
+
+void releaseForRestore(Repository& repository, const std::string& restore) {
+  try {
+    for (const Listed& listed : readListing(repository.store())) {
+      const std::string key = holdKey({listed.id, listed.source, listed.sequence}, holderOf(restore));
+      if (std::ranges::count(listed.holds, key) > 0) repository.store().remove({key});
+    }
+  } catch (const Error& error) {
+    repository.store().warn(fmt::format("the snapshot may still be held for the restore: {}", error.what()));
+  }
+}
+
+}  // namespace sheaf

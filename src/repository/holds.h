@@ -1,0 +1,24 @@
+#pragma once
+
+// A hold is an object beside a snapshot's entry, and outweighs a tombstone. Whoever places one writes it first and
+// then looks for a tombstone, so a forget at the same moment either fails the hold or has no effect.
+
+#include "format/upkeep.h"
+#include "repository/repository.h"
+
+namespace sheaf {
+
+// Throws Error(kNotFound) if the snapshot has been forgotten.
+void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason);
+// Releases all of a snapshot's holds.
+void releaseHolds(Repository& repository, const Listed& listed);
+// One that is damaged has only a reason that says so.
+std::vector<Hold> readHolds(Repository& repository, const Listed& listed);
+
+// Holds a snapshot for as long as the restore of that name is open, if the store can be written. Bears repeating.
+void holdForRestore(Repository& repository, const SnapshotInfo& snapshot, const std::string& restore,
+                    const std::string& target);
+// Only warns if it cannot.
+void releaseForRestore(Repository& repository, const std::string& restore);
+
+}  // namespace sheaf

@@ -1,0 +1,16 @@
+#pragma once
+
+// A copy of a repository names the original's ledger, and must not write to it. So a ledger that lies outside the
+// repository remembers the locations that the store was written through. A new one is the same store only if what is
+// written through it shows at a known one.
+
+#include "repository/repository.h"
+
+namespace sheaf {
+
+// Throws if the repository's location is new to its ledger, and cannot be shown to be the same store.
+void requireKnownPlace(Repository& repository);
+// For a repository that has moved: makes its location known. Throws if the original is still at a known one.
+void adoptPlace(Repository& repository);
+
+}  // namespace sheaf

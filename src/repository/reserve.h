@@ -1,0 +1,14 @@
+#pragma once
+
+// Some room that backups may not use, so that abort, forget and prune can still write once a disk is full.
+
+#include "store/store.h"
+
+namespace sheaf {
+
+// Sets it aside, unless that is done. Throws Error(kNoSpace).
+void keepReserve(Store& store);
+// Runs `write`, which must bear repeating. If there is no space, gives the reserve up and runs it again.
+void withReserve(Store& store, const std::function<void()>& write);
+
+}  // namespace sheaf

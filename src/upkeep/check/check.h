@@ -1,0 +1,71 @@
+#pragma once
+
+// Check reads and authenticates every catalog, audits its rows, and makes sure that the packs hold
+// what the rows refer to. It takes no lock, and its run writes nothing to the repository.
+
+#include <set>
+
+#include "engine/program.h"
+#include "format/catalog.h"
+#include "repository/repository.h"
+
+namespace sheaf {
+
+constexpr const char* kCheckKind = "check";
+
+// The packs are spread over a ring by a hash of their names, which a rewrite does not change.
+constexpr uint64_t kRingSize = uint64_t{1} << 32;
+
+struct CheckParameters {
+  // The stretch of the ring whose packs are read whole. Of the others only the headers are.
+  uint64_t read_from = 0;
+  uint64_t read_size = 0;
+  std::string location;  // sets apart the runs of two copies of one repository
+  // These are read whole too: the packs that were found damaged before, and those of some runs.
+  std::set<PackId> suspects;
+  std::set<std::string> runs;
+};
+
+// Its run counts these, and "bytes_read".
+constexpr std::string_view kSegmentsChecked = "segments";
+constexpr std::string_view kPacksChecked = "packs";
+constexpr std::string_view kPacksRead = "packs_read";
+
+// `parameters` is an encoded CheckParameters. The run's workspace should be outside the repository.
+std::unique_ptr<Program> makeCheck(Repository& repository, ByteView parameters, Services& services);
+
+struct Problem {
+  std::string message;
+  std::vector<std::string> snapshots;
+  bool harmless = false;  // no snapshot and no later backup needs what is damaged
+};
+
+struct DamagedFile {
+  std::string source;
+  Bytes path;  // in the newest of the snapshots
+  std::vector<std::string> snapshots;
+  bool in_newest = false;  // of its source, so that the next backup can store it again
+};
+
+// What a finished run found, less what has been forgotten meanwhile. `cache` is the workspace's.
+class CheckFindings {
+ public:
+  CheckFindings(Repository& repository, SegmentCache& cache, ByteView result);
+  ~CheckFindings();
+
+  size_t snapshots() const;
+  // Those of `listing` that were published after the check began, forgotten or not.
+  std::set<std::string> missed(const std::vector<Listed>& listing) const;
+  // Up to a limit.
+  std::set<PackId> damagedPacks();
+  void forEachProblem(const std::function<void(const Problem&)>& visit);
+  void forEachFile(const std::function<void(const DamagedFile&)>& visit);
+  // Has each source's next backup store its damaged files again, or everything if the catalog is damaged.
+  void tellBackups();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sheaf

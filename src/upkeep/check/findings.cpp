@@ -1,0 +1,150 @@
+#include <algorithm>
+
+#include "browse/snapshot_reader.h"
+#include "repository/damage.h"
+#include "repository/listing.h"
+#include "upkeep/check/state.h"
+#include "upkeep/pack_uses.h"
+#include "upkeep/scratch.h"
+#include "upkeep/versions.h"
+
+namespace sheaf {
+namespace {
+
+// Snapshots whose paths are looked up at one time.
+constexpr size_t kMostReaders = 64;
+
+// The next check's parameters hold them.
+constexpr size_t kMostSuspects = 10'000;
+
+struct Affected {
+  ObjectId id;
+  std::vector<size_t> places;
+};
+
+}  // namespace
+
+struct CheckFindings::State {
+  State(Repository& repository, SegmentCache& cache, ByteView result)
+      : repository(repository),
+        run(decode<check::State>(result)),
+        problems(cache, tableOf(run.findings, check::kProblems)),
+        lost(cache, tableOf(run.findings, check::kLostBlocks)),
+        affected(cache, tableOf(run.findings, check::kAffected)),
+        catalog_cache(repository.store(), repository.sealer()),
+        forgotten(forgottenIds(repository.store())) {
+    for (size_t place = 0; place < run.snapshots.size(); ++place) newest[run.snapshots[place].source] = place;
+  }
+
+  bool isKept(size_t place) const { return !forgotten.contains(run.snapshots.at(place).id); }
+
+  Cursor affectedIn(const std::string& source) { return affected.scan(prefixRange(source + '\0')); }
+
+  // Reads all rows of the file that the cursor is on.
+  Affected takeFile(Cursor& rows, const std::string& source) const {
+    const auto idOfRow = [&] { return keyId(rows.row()->key.substr(source.size() + 1)); };
+    const ObjectId id = idOfRow();
+    SnapshotSet snapshots;
+    for (; rows.row() != nullptr && idOfRow() == id; rows.next()) {
+      snapshots.add(SnapshotSet(decode<std::vector<uint64_t>>(rows.row()->value)));
+    }
+    return {id, snapshots.places()};
+  }
+
+  Bytes pathOf(ObjectId id, size_t place) {
+    if (readers.size() == kMostReaders && !readers.contains(place)) readers.clear();
+    auto reader = readers.find(place);
+    if (reader == readers.end())
+      reader = readers.try_emplace(place, catalog_cache, repository.load(run.snapshots[place])).first;
+    return reader->second.pathOf(id);
+  }
+
+  Repository& repository;
+  check::State run;
+  TableReader problems;
+  TableReader lost;
+  TableReader affected;
+  SegmentCache catalog_cache;
+  std::set<std::string> forgotten;
+  std::map<std::string, size_t> newest;  // by source
+  std::map<size_t, SnapshotReader> readers;
+};
+
+CheckFindings::CheckFindings(Repository& repository, SegmentCache& cache, ByteView result)
+    : state_(std::make_unique<State>(repository, cache, result)) {}
+CheckFindings::~CheckFindings() = default;
+
+size_t CheckFindings::snapshots() const { return state_->run.snapshots.size(); }
+
+std::set<std::string> CheckFindings::missed(const std::vector<Listed>& listing) const {
+  std::set<std::string> ids;
+  bool any_kept = false;
+  for (const Listed& listed : listing) {
+    const auto newest = state_->newest.find(listed.source);
+    if (newest != state_->newest.end() && listed.sequence <= state_->run.snapshots[newest->second].sequence) continue;
+    ids.insert(listed.id);
+    any_kept = any_kept || !listed.forgotten();
+  }
+  return any_kept ? ids : std::set<std::string>();
+}
+
+std::set<PackId> CheckFindings::damagedPacks() {
+  std::set<PackId> packs;
+  for (Cursor rows = state_->lost.scan({}); rows.row() != nullptr && packs.size() < kMostSuspects; rows.next()) {
+    packs.insert(packOfKey(rows.row()->key));
+  }
+  return packs;
+}
+
+void CheckFindings::forEachProblem(const std::function<void(const Problem&)>& visit) {
+  State& state = *state_;
+  std::optional<Problem> open;
+  const auto add = [&](std::string_view message, uint32_t place) {
+    const bool in_snapshot = place < state.run.snapshots.size();
+    if (in_snapshot && !state.isKept(place)) return;
+    if (open && open->message != message) visit(*std::exchange(open, std::nullopt));
+    if (!open) open = {std::string(message), {}, place == check::kNoSnapshot};
+    if (in_snapshot) open->snapshots.push_back(state.run.snapshots[place].id);
+  };
+  for (const auto& [message, place] : state.run.problems) add(message, place);
+  for (Cursor rows = state.problems.scan({}); rows.row() != nullptr; rows.next()) {
+    std::apply(add, check::parseProblemKey(rows.row()->key));
+  }
+  if (open) visit(*open);
+}
+
+void CheckFindings::forEachFile(const std::function<void(const DamagedFile&)>& visit) {
+  State& state = *state_;
+  for (const auto& [source, newest] : state.newest) {
+    for (Cursor rows = state.affectedIn(source); rows.row() != nullptr;) {
+      Affected affected = state.takeFile(rows, source);
+      std::erase_if(affected.places, [&](size_t place) { return !state.isKept(place); });
+      if (affected.places.empty()) continue;
+      DamagedFile file{source, state.pathOf(affected.id, affected.places.back()), {}, affected.places.back() == newest};
+      for (const size_t place : affected.places) file.snapshots.push_back(state.run.snapshots[place].id);
+      visit(file);
+    }
+  }
+}
+
+void CheckFindings::tellBackups() {
+  State& state = *state_;
+  for (const auto& [source, newest] : state.newest) {
+    // The zero id stands for the catalog.
+    bool catalog = state.run.unsound.contains(newest) && state.isKept(newest);
+    Cursor rows = state.affectedIn(source);
+    reportDamage(state.repository, source, [&]() -> std::optional<ObjectId> {
+      if (catalog) {
+        catalog = false;
+        return ObjectId{};
+      }
+      while (rows.row() != nullptr) {
+        const Affected affected = state.takeFile(rows, source);
+        if (affected.places.back() == newest) return affected.id;
+      }
+      return std::nullopt;
+    });
+  }
+}
+
+}  // namespace sheaf

@@ -1,0 +1,53 @@
+#include "upkeep/check/notes.h"
+
+#include "base/retry.h"
+#include "repository/sealed_object.h"
+#include "upkeep/check/check.h"
+
+namespace sheaf {
+namespace {
+
+const std::string kPlaces = "checks/";
+const std::string kRecords = "findings/";
+
+// There are several if two checks have ended together.
+template <typename Note>
+std::vector<Note> loadNotes(Repository& repository, const std::string& folder) {
+  std::vector<Note> notes;
+  for (const std::string& key : listKeys(repository.store(), folder)) {
+    const auto read = [&] { notes.push_back(getSealed<Note>(repository.store(), repository.sealer(), key)); };
+    tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, read); });
+  }
+  return notes;
+}
+
+template <typename Note>
+void replaceNotes(Repository& repository, const std::string& folder, const Note& note) {
+  const std::vector<std::string> older = listKeys(repository.store(), folder);
+  putSealed(repository.store(), repository.sealer(), folder + randomName(), note);
+  repository.store().remove(older);
+}
+
+}  // namespace
+
+uint64_t loadCheckPlace(Repository& repository) {
+  const std::vector<uint64_t> places = loadNotes<uint64_t>(repository, kPlaces);
+  return places.empty() ? 0 : places.back();
+}
+
+void saveCheckPlace(Repository& repository, uint64_t place) { replaceNotes(repository, kPlaces, place % kRingSize); }
+
+std::optional<CheckRecord> loadCheckRecord(Repository& repository) {
+  std::optional<CheckRecord> latest;
+  std::set<PackId> packs;
+  for (const CheckRecord& record : loadNotes<CheckRecord>(repository, kRecords)) {
+    packs.insert(record.damaged_packs.begin(), record.damaged_packs.end());
+    if (!latest || record.finished > latest->finished) latest = record;
+  }
+  if (latest) latest->damaged_packs.assign(packs.begin(), packs.end());
+  return latest;
+}
+
+void saveCheckRecord(Repository& repository, const CheckRecord& record) { replaceNotes(repository, kRecords, record); }
+
+}  // namespace sheaf

@@ -1,0 +1,18 @@
+#pragma once
+
+// What one check leaves in the repository for the next. A note that is lost or damaged costs only its memory.
+
+#include "format/upkeep.h"
+#include "repository/repository.h"
+
+namespace sheaf {
+
+// Where the next instalment starts.
+uint64_t loadCheckPlace(Repository& repository);
+void saveCheckPlace(Repository& repository, uint64_t place);
+
+// Nothing before the first check.
+std::optional<CheckRecord> loadCheckRecord(Repository& repository);
+void saveCheckRecord(Repository& repository, const CheckRecord& record);
+
+}  // namespace sheaf

@@ -1,0 +1,155 @@
+#include "upkeep/check/records.h"
+
+#include <set>
+
+#include "base/retry.h"
+#include "engine/run.h"
+#include "repository/damage.h"
+#include "repository/keys.h"
+#include "repository/sealed_object.h"
+#include "upkeep/scratch.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kKeysInBatch = 1024;
+constexpr size_t kReadsAtOnce = 8;
+
+// The second part of a key.
+std::string ownerOf(const std::string& key) {
+  const size_t start = key.find('/') + 1;
+  return key.substr(start, key.find('/', start) - start);
+}
+
+class RecordCheck {
+ public:
+  RecordCheck(Repository& repository, const std::function<void(const Problem&)>& visit)
+      : repository_(repository), store_(repository.store()), visit_(visit) {}
+
+  void run() {
+    checkKeys();
+    checkLedger();
+    checkListing();
+    forEachDamaged("ledgers/", [&](const std::string& damage, const std::string&) {
+      problem(damage, "`sheaf rebuild-ledger` mends it, with --ledger if that lies outside the repository");
+    });
+    for (const char* folder : {"runs/", "logs/"}) {
+      forEachDamaged(folder, [&](const std::string& damage, const std::string& key) {
+        if (!live_.contains(ownerOf(key))) return warning(damage, "its run has ended, and prune removes it");
+        problem(damage, "if the open run fails on it, `sheaf abort` gives that up");
+      });
+    }
+    forEachDamaged("history/", [&](const std::string& damage, const std::string&) {
+      warning(damage, "that snapshot's report will have no charts");
+    });
+    forEachDamaged("checks/", [&](const std::string& damage, const std::string&) {
+      warning(damage, "the instalments start again");
+    });
+    forEachDamaged("findings/", [&](const std::string& damage, const std::string&) {
+      warning(damage, "it listed damaged packs, which `check --read-data` lists anew");
+    });
+    for (const std::string& key : listKeys(store_, "damage/")) {
+      const auto damage = damageIn([&] { tolerate(Fault::kNotFound, [&] { loadDamageReport(repository_, key); }); });
+      if (damage) warning(*damage, "it listed files to store again, which `check --read-data` lists anew");
+    }
+  }
+
+ private:
+  void problem(std::string_view what, std::string_view remedy) { visit_({fmt::format("{}; {}", what, remedy)}); }
+  void warning(std::string_view what, std::string_view remedy) {
+    visit_({.message = fmt::format("{}; {}", what, remedy), .harmless = true});
+  }
+
+  void checkKeys() {
+    for (const KeyInfo& key : listPasswordKeys(store_)) {
+      if (!key.damaged) continue;
+      problem(fmt::format("keys/{} is damaged", key.id),
+              fmt::format("run `sheaf key add` for its password, then `sheaf key remove {}`", key.id));
+    }
+  }
+
+  void checkListing() {
+    std::vector<Listed> listing = readListing(store_);
+    for (const Listed& stray : takeStrays(store_, repository_.sealer(), listing, {})) {
+      warning(fmt::format("the store lists {} for {}, which is no snapshot", stray.id, stray.source),
+              fmt::format("`sheaf forget {}` removes it", stray.id));
+    }
+  }
+
+  // Snapshots are whole without the ledger, so one that is lost, stale or out of reach is only a warning.
+  void checkLedger() {
+    try {
+      bool sound = checkLedgerFolder("heads/", "`sheaf rebuild-ledger` mends it");
+      sound &= checkLedgerFolder("runs/", "`sheaf rebuild-ledger` mends it, and gives the run up");
+      checkLedgerFolder("limits/", "the next backup replaces it");
+      for (const char* folder : {"leads/", "shards/"}) checkLedgerFolder(folder, "`sheaf abort` gives the run up");
+      if (!sound) return;
+      Workspace workspace = workspaceOf(repository_);
+      const std::vector<SnapshotInfo> heads = repository_.heads();
+      for (const Run& run : listRuns(workspace)) {
+        if (run.live()) live_.insert(run.id);
+      }
+      checkListed(heads);
+    } catch (const Error& error) {
+      warning(error.what(), "until then no backup can run");
+    }
+  }
+
+  // A run ends only after it has listed its snapshot.
+  void checkListed(const std::vector<SnapshotInfo>& heads) {
+    std::vector<Listed> unlisted;
+    store_.awaitListed("every snapshot", [&] {
+      unlisted = repository_.listingUpTo(heads);
+      std::erase_if(unlisted, [&](const Listed& listed) {
+        return !listed.unlisted || listed.unlisted->removed || live_.contains(listed.id);
+      });
+      return unlisted.empty();
+    });
+    for (const Listed& listed : unlisted) {
+      problem(fmt::format("snapshot {} is missing from the store's list, and only the ledger knows it", listed.id),
+              "`sheaf rebuild-ledger` lists it again");
+    }
+  }
+
+  bool checkLedgerFolder(const std::string& folder, std::string_view remedy) {
+    bool sound = true;
+    for (const auto& [key, value] : repository_.ledger().list(folder)) {
+      const auto damage = damageIn([&] { repository_.sealer().open(key, value.bytes); });
+      if (damage) problem(fmt::format("{} in the ledger: {}", key, *damage), remedy);
+      sound &= !damage;
+    }
+    return sound;
+  }
+
+  // For a folder of sealed records, which may come and go meanwhile.
+  void forEachDamaged(const std::string& folder,
+                      const std::function<void(const std::string& damage, const std::string& key)>& found) {
+    std::vector<std::string> keys;
+    const auto readBatch = [&] {
+      parallelFor(keys.size(), kReadsAtOnce, [&](size_t i) {
+        const auto damage = damageIn(
+            [&] { tolerate(Fault::kNotFound, [&] { repository_.sealer().open(keys[i], store_.get(keys[i])); }); });
+        if (damage) found(fmt::format("{}: {}", keys[i], *damage), keys[i]);
+      });
+      keys.clear();
+    };
+    store_.list(folder, [&](const Store::Entry& entry) {
+      keys.push_back(entry.key);
+      if (keys.size() == kKeysInBatch) readBatch();
+    });
+    readBatch();
+  }
+
+  Repository& repository_;
+  Store& store_;
+  const std::function<void(const Problem&)>& visit_;
+  std::set<std::string> live_;
+};
+
+}  // namespace
+
+void checkRecords(Repository& repository, const std::function<void(const Problem&)>& visit) {
+  RecordCheck(repository, visit).run();
+}
+
+}  // namespace sheaf

@@ -1,0 +1,56 @@
+#pragma once
+
+// What check's lead, its walkers and its report share. A snapshot's place is that in State::snapshots.
+
+#include <set>
+
+#include "catalog/audit.h"
+#include "upkeep/check/check.h"
+
+namespace sheaf::check {
+
+enum : TableId {
+  kPacks = kFirstScratchTable,  // upkeep/pack_uses.h
+  kProblems,                    // problemKey() -> (empty)
+  kLostBlocks,                  // blockKey() -> Loss
+  kAffected,                    // source, a zero byte, an id, a random number -> SnapshotSet
+};
+
+// The Auditor's kinds are below these.
+enum TaskKind : uint8_t { kVerifySegments = 128, kMarkUses, kCheckPacks, kReadPack, kBlame };
+
+constexpr std::string_view kDefects = "defects";
+
+// The places of a problem that touches no snapshot, and of one that touches a snapshot which cannot be listed.
+constexpr uint32_t kNoSnapshot = UINT32_MAX;
+constexpr uint32_t kUnlisted = UINT32_MAX - 1;
+
+Bytes problemKey(std::string_view message, uint32_t place);
+std::pair<std::string_view, uint32_t> parseProblemKey(ByteView key);
+
+struct HeldSegment {
+  Segment segment;
+  std::vector<uint32_t> places;
+};
+
+enum class Phase : uint8_t { kStart, kCatalogs, kAudit, kMark, kPacks, kBlame };
+
+struct State {
+  Phase phase = Phase::kStart;
+  std::vector<SnapshotInfo> snapshots;                  // by source, then oldest first
+  std::set<uint32_t> unreadable;                        // whose manifest or segments are damaged
+  std::set<uint32_t> unsound;                           // those, and the ones that failed their audit
+  std::set<std::pair<std::string, uint32_t>> problems;  // that the lead found
+  uint32_t audited = 0;                                 // the place of the snapshot in this stage
+  bool has_base = false;                                // the one before has passed, so only the changes are audited
+  Counters counted;                                     // before this stage
+  Tables findings;                                      // in the result
+};
+
+// For State::audited.
+std::unique_ptr<Auditor> makeAuditor(Repository& repository, SegmentCache& cache, const State& state);
+
+std::unique_ptr<Worker> makeWorker(Repository& repository, const CheckParameters& parameters, const Stage& stage,
+                                   Services& services);
+
+}  // namespace sheaf::check

@@ -1,0 +1,215 @@
+#include <xxhash.h>
+
+#include "base/budget.h"
+#include "base/retry.h"
+#include "repository/listing.h"
+#include "upkeep/check/state.h"
+#include "upkeep/pack_uses.h"
+#include "upkeep/scratch.h"
+#include "upkeep/versions.h"
+
+namespace sheaf::check {
+namespace {
+
+// More than this from one task tell nothing new.
+constexpr size_t kMostDefectsShown = 16;
+
+// What is wrong with a block.
+struct Loss {
+  std::string message;
+  // What it still holds. The rest may have been pruned since, with the snapshots that used it.
+  std::vector<Extent> held;
+};
+
+class CheckWorker final : public Worker {
+ public:
+  CheckWorker(Repository& repository, CheckParameters parameters, const Stage& stage, Services& services)
+      : repository_(repository),
+        store_(repository.store()),
+        sealer_(repository.sealer()),
+        parameters_(std::move(parameters)),
+        state_(decode<State>(stage.state)),
+        catalog_cache_(store_, sealer_, kCatalogCacheBytes),
+        packs_(services.cache, tableOf(stage.tables, kPacks)),
+        lost_(services.cache, tableOf(stage.tables, kLostBlocks)),
+        reach_(services.cache, stage.tables) {}
+
+  size_t width() const override { return kUpkeepWidth; }
+
+  void run(const Task& task, Step& step) override {
+    switch (task.kind) {
+      case kVerifySegments:
+        return verifySegments(decode<std::vector<HeldSegment>>(task.state), step);
+      case kMarkUses:
+        return scanning(task, step, [&] { markUses(catalog_cache_, task, step, kPacks); });
+      case kCheckPacks:
+        return visitPacks(packs_, task, step, [&](const PackUse& use) { checkPack(use, step); });
+      case kReadPack:
+        return readPack(readPackUse(packs_, decode<PackId>(task.state)), step);
+      case kBlame:
+        return scanning(task, step, [&] { blame(task, step); });
+      default:
+        return Reach::runs(task) ? reach_.run(task, step) : audit(task, step);
+    }
+  }
+
+ private:
+  static void report(Step& step, std::string_view message, uint32_t place) {
+    step.put(kProblems, problemKey(message, place), {});
+  }
+
+  void verifySegments(const std::vector<HeldSegment>& segments, Step& step) {
+    parallelFor(segments.size(), segments.size(), [&](size_t i) {
+      const auto damage = damageIn([&] { verifySegment(store_, sealer_, segments[i].segment); });
+      for (const uint32_t place : damage ? segments[i].places : std::vector<uint32_t>()) report(step, *damage, place);
+      step.count(kSegmentsChecked);
+      step.count("bytes_read", segments[i].segment.size);
+    });
+  }
+
+  Auditor& auditor() {
+    const Budget::Lease turn = opening_.take();
+    if (!auditor_) auditor_ = makeAuditor(repository_, catalog_cache_, state_);
+    return *auditor_;
+  }
+
+  void audit(const Task& task, Step& step) {
+    size_t defects = 0;
+    const auto found = [&](const std::string& message) {
+      if (++defects <= kMostDefectsShown && !state_.has_base) report(step, message, state_.audited);
+      step.count(kDefects);
+    };
+    const AuditHooks hooks{
+        [&](const Defect& defect) { found(fmt::format("object {} {}", formatId(defect.id), defect.what)); }};
+    const auto damage = damageIn([&] {
+      if (!tolerate(Fault::kNotFound, [&] { auditor().run(task, step, hooks); })) step.count(kDefects);
+    });
+    if (damage) found(*damage);
+  }
+
+  // The segments were sound a moment ago, so most likely a prune has taken a forgotten snapshot's away,
+  // and the range is tried again without those.
+  void scanning(const Task& task, Step& step, const std::function<void()>& scan) {
+    const auto damage = damageIn(scan);
+    if (!damage) return;
+    const std::set<std::string> forgotten = forgottenIds(store_);
+    auto versions = decode<VersionRange>(task.state);
+    const size_t dropped = std::erase_if(versions.shares, [&](const VersionRange::Share& share) {
+      return std::ranges::all_of(SnapshotSet(share.snapshots).places(),
+                                 [&](size_t place) { return forgotten.contains(state_.snapshots.at(place).id); });
+    });
+    if (dropped > 0) return step.spawn(makeTask(task.kind, versions, task.weight));
+    for (const VersionRange::Share& share : versions.shares) {
+      for (const size_t place : SnapshotSet(share.snapshots).places()) report(step, *damage, place);
+    }
+  }
+
+  bool isToBeRead(const PackId& pack) const {
+    if (parameters_.suspects.contains(pack) || parameters_.runs.contains(fmt::format("{:016x}", pack.run))) return true;
+    const std::string key = packKey(pack);
+    return (XXH3_64bits(key.data(), key.size()) - parameters_.read_from) % kRingSize < parameters_.read_size;
+  }
+
+  void checkHeader(const PackUse& use) {
+    const PackCopy copy = findWholeCopy(store_, sealer_, use.pack);
+    for (const auto& [number, extents] : use.extents) {
+      const BlockSlot& slot = copy.header.slot(number);
+      const uint64_t needed = slot.forwarded ? sizeOf(extents) : extents.back().offset + extents.back().size;
+      if (needed > slot.content_size) Decoder::malformed();
+    }
+  }
+
+  // Only reading it tells which blocks of a suspect pack are lost.
+  void checkPack(const PackUse& use, Step& step) {
+    step.count(kPacksChecked);
+    if (isToBeRead(use.pack) || damageIn([&] { checkHeader(use); })) {
+      step.spawn(makeTask(kReadPack, use.pack, kPackWeight));
+    }
+  }
+
+  // As a restore does, since a store may serve whole objects well and ranges wrongly. It stops where the copy ends.
+  Bytes readByRanges(const PackCopy& copy) {
+    Bytes bytes(kPackHeaderBytes, '\0');
+    const auto append = [&](uint64_t size) {
+      return size == 0 || !damageIn([&] { bytes += store_.getRange(copy.key, bytes.size(), size); });
+    };
+    if (append(copy.header.copySize() - bytes.size())) return bytes;
+    for (const BlockSlot& slot : copy.header.slots) {
+      if (!append(slot.stored_size)) break;
+    }
+    return bytes;
+  }
+
+  void readPack(const PackUse& use, Step& step) {
+    std::optional<PackCopy> copy;
+    Bytes bytes;
+    const auto whole_damage = damageIn([&] {
+      readingPack(store_, use.pack, [&](bool) {
+        copy = findCopy(store_, sealer_, use.pack);
+        bytes = readByRanges(*copy);
+      });
+    });
+    step.count(kPacksRead);
+    step.count("bytes_read", bytes.size());
+    const auto lossOf = [&](uint32_t number, const std::vector<Extent>& extents) -> std::optional<Loss> {
+      if (whole_damage) return Loss{*whole_damage};
+      std::optional<ContentBlock> block;
+      const auto damage = damageIn([&] {
+        block = openBlock(sealer_, use.pack, number, copy->header.slot(number), bytes);
+        requireExtents(*block, extents);
+      });
+      if (!damage) return std::nullopt;
+      return Loss{fmt::format("{}: {}", copy->key, *damage), block ? block->extents() : std::vector<Extent>()};
+    };
+    for (const auto& [number, extents] : use.extents) {
+      if (const auto loss = lossOf(number, extents)) step.put(kLostBlocks, blockKey(use.pack, number), encode(*loss));
+    }
+    for (uint32_t number = 0; number < kMostBlocksInPack && !whole_damage; ++number) {
+      if (copy->header.slots[number].stored_size == 0 || use.extents.contains(number)) continue;
+      if (const auto loss = lossOf(number, {})) report(step, loss->message, kNoSnapshot);
+    }
+  }
+
+  void blame(const Task& task, Step& step) {
+    std::map<std::string, SnapshotSet> problems;
+    Bytes last_block;
+    std::optional<Loss> loss;
+    const auto visit = [&](ByteView key, const ContentRef& content, const SnapshotSet& snapshots) {
+      if (Bytes block = blockKey(content.pack, content.block); block != last_block) {
+        const std::optional<Bytes> found = lost_.get(block);
+        loss = found ? std::optional(decode<Loss>(*found)) : std::nullopt;
+        last_block = std::move(block);
+      }
+      if (!loss || findExtent(loss->held, {content.offset, content.size})) return;
+      problems[loss->message].add(snapshots);
+      Bytes affected = state_.snapshots.at(snapshots.places().front()).source + '\0' + idKey(keyId(key));
+      Encoder(affected).fixed64(randomNumber());
+      step.put(kAffected, affected, encode(snapshots.words()));
+    };
+    scanVersions(catalog_cache_, task, step, visit);
+    for (const auto& [message, snapshots] : problems) {
+      for (const size_t place : snapshots.places()) report(step, message, place);
+    }
+  }
+
+  Repository& repository_;
+  Store& store_;
+  Sealer& sealer_;
+  CheckParameters parameters_;
+  State state_;
+  SegmentCache catalog_cache_;
+  TableReader packs_;
+  TableReader lost_;
+  Reach reach_;
+  Budget opening_{1};
+  std::unique_ptr<Auditor> auditor_;
+};
+
+}  // namespace
+
+std::unique_ptr<Worker> makeWorker(Repository& repository, const CheckParameters& parameters, const Stage& stage,
+                                   Services& services) {
+  return std::make_unique<CheckWorker>(repository, parameters, stage, services);
+}
+
+}  // namespace sheaf::check

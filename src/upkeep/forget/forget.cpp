@@ -1,0 +1,221 @@
+#include "upkeep/forget/forget.h"
+
+#include <algorithm>
+
+#include "backup/state.h"
+#include "base/fiber.h"
+#include "base/retry.h"
+#include "repository/holds.h"
+#include "repository/listing.h"
+#include "repository/reserve.h"
+#include "repository/sealed_object.h"
+#include "upkeep/scratch.h"
+
+namespace sheaf {
+namespace {
+
+using Decision = ForgetReport::Decision;
+
+// A source has had a sharp fall if it once had more than this many times its present files.
+constexpr uint64_t kSharpFall = 2;
+constexpr size_t kForgottenAtOnce = 16;
+
+// An empty object "accepted/<source>/<sequence>-<writer>" says that the snapshots before that one no
+// longer show a fall.
+std::string acceptedFolder(const std::string& source) { return fmt::format("accepted/{}/", source); }
+
+std::string acceptedPrefix(const SnapshotInfo& info) {
+  return fmt::format("{}{:010}", acceptedFolder(info.source), info.sequence);
+}
+
+// Keeps everything if the policy would drop a snapshot from before a sharp fall.
+void guardAgainstFall(Store& store, std::vector<Decision>& decisions, const ForgetOptions& options,
+                      ForgetReport& report) {
+  const SnapshotInfo& newest = decisions.back().info;
+  const std::vector<std::string> accepted = listKeys(store, acceptedFolder(newest.source));
+  const auto isBeforeFall = [&](const Decision& decision) {
+    const bool is_accepted = !accepted.empty() && acceptedPrefix(decision.info) + '~' < accepted.back();
+    return !is_accepted && decision.info.files > kSharpFall * newest.files;
+  };
+  if (options.force) {
+    if (options.dry_run || std::ranges::none_of(decisions, isBeforeFall)) return;
+    withReserve(store, [&, key = acceptedPrefix(newest) + '-' + randomName()] { store.put(key, {}); });
+    return store.remove(accepted);
+  }
+  const auto lost = std::ranges::find_if(
+      decisions, [&](const Decision& decision) { return decision.reasons.empty() && isBeforeFall(decision); });
+  if (lost == decisions.end()) return;
+  report.problems.push_back(fmt::format(
+      "the file count of {} has had a sharp fall, from {} in snapshot {} to {} in {}, so none of its snapshots is "
+      "forgotten. If the files are meant to be gone, run this once with --force",
+      newest.source, lost->info.files, lost->info.id, newest.files, newest.id));
+  for (Decision& decision : decisions) {
+    if (decision.reasons.empty()) decision.reasons.emplace_back("sharp fall");
+  }
+}
+
+// When a source's filesystem is replaced, as after a disaster, no later snapshot stands in for the old one's last.
+void keepLastOfEachFilesystem(Repository& repository, std::vector<Decision>& decisions) {
+  std::map<size_t, std::optional<Bytes>> identities;
+  const auto identityOf = [&](size_t i) {
+    const auto [place, unread] = identities.try_emplace(i);
+    const auto read = [&, &identity = place->second] {
+      identity = decode<BackupResume>(repository.load(decisions[i].info).resume).identity;
+    };
+    if (unread) damageIn([&] { tolerate(Fault::kNotFound, read); });
+    return place->second;
+  };
+  const auto isComplete = [&](size_t i) { return decisions[i].info.verdict == Verdict::kComplete; };
+  for (size_t i = 0; i < decisions.size(); ++i) {
+    if (!decisions[i].reasons.empty() || !identityOf(i)) continue;
+    bool followed = false;
+    for (size_t later = i + 1; later < decisions.size() && !followed; ++later) {
+      followed = (isComplete(later) || !isComplete(i)) && identityOf(later) == identityOf(i);
+    }
+    if (!followed) decisions[i].reasons.emplace_back("last of its filesystem");
+  }
+}
+
+std::string describeHolds(Repository& repository, const Listed& listed) {
+  std::string text = "held";
+  for (const Hold& hold : readHolds(repository, listed)) {
+    if (!hold.reason.empty()) text += fmt::format(" {:?}", hold.reason);
+  }
+  return text;
+}
+
+void requireNotHeld(Repository& repository, const Listed& listed) {
+  if (listed.holds.empty()) return;
+  fail(Fault::kFailed, "snapshot {} is {}, so it stays until `sheaf hold --release {}`", listed.id,
+       describeHolds(repository, listed), listed.id);
+}
+
+void decideByPolicy(Repository& repository, const std::vector<Listed>& listing,
+                    const std::vector<SnapshotInfo>& snapshots, const ForgetOptions& options, ForgetReport& report) {
+  std::map<std::string, std::vector<SnapshotInfo>> by_source;
+  for (const SnapshotInfo& info : snapshots) {
+    if (options.source.empty() || info.source == options.source) by_source[info.source].push_back(info);
+  }
+  if (by_source.empty() && !options.source.empty())
+    fail(Fault::kNotFound, "there is no snapshot of {}", options.source);
+  for (const auto& [source, infos] : by_source) {
+    const auto reasons = applyPolicy(options.policy, infos, wallClock());
+    std::vector<Decision> decisions;
+    decisions.reserve(infos.size());
+    for (size_t i = 0; i < infos.size(); ++i) {
+      decisions.push_back({infos[i], reasons[i]});
+      const Listed& listed = *std::ranges::find(listing, infos[i].id, &Listed::id);
+      if (!listed.holds.empty()) decisions.back().reasons.push_back(describeHolds(repository, listed));
+    }
+    keepLastOfEachFilesystem(repository, decisions);
+    guardAgainstFall(repository.store(), decisions, options, report);
+    report.decisions.insert(report.decisions.end(), decisions.begin(), decisions.end());
+  }
+}
+
+// It goes by the keys, so that a snapshot whose entry is damaged can be forgotten.
+Decision decideByName(const std::vector<Listed>& listing, const std::vector<SnapshotInfo>& snapshots,
+                      const Listed& listed) {
+  const auto follows = [&](const auto& other) {
+    return other.source == listed.source && other.sequence > listed.sequence;
+  };
+  if (std::ranges::none_of(listing, follows)) {
+    fail(Fault::kFailed,
+         "snapshot {} is the newest of {}, which the next backup builds on, so it stays. `sheaf forget --source {} "
+         "--all` removes the whole source",
+         listed.id, listed.source, listed.source);
+  }
+  const auto info = std::ranges::find(snapshots, listed.id, &SnapshotInfo::id);
+  if (info == snapshots.end()) return {{listed.id, listed.source, listed.sequence}};
+  const auto replaces = [&](const SnapshotInfo& other) {
+    return follows(other) && other.verdict == Verdict::kComplete;
+  };
+  if (info->verdict == Verdict::kComplete && std::ranges::none_of(snapshots, replaces)) {
+    fail(Fault::kFailed, "snapshot {} is the newest complete one of {}, so it stays", listed.id, listed.source);
+  }
+  return {*info};
+}
+
+// Removes the keys of those that are named and are no snapshots, and returns the other names.
+std::vector<std::string> removeStrays(Repository& repository, const ForgetOptions& options, ForgetReport& report) {
+  std::vector<std::string> names = options.names;
+  std::vector<Listed> listing = readListing(repository.store(), options.source);
+  for (const Listed& stray : takeStrays(repository.store(), repository.sealer(), listing, {})) {
+    if (std::erase(names, stray.id) == 0) continue;
+    report.decisions.push_back({{stray.id, stray.source, stray.sequence}});
+    if (options.dry_run) continue;
+    for (const auto& keys : {stray.entries, stray.tombstones, stray.holds}) repository.store().remove(keys);
+  }
+  return names;
+}
+
+void decideAll(Repository& repository, const std::vector<Listed>& listing, const std::vector<SnapshotInfo>& snapshots,
+               ForgetReport& report) {
+  for (const Listed& listed : listing) {
+    if (listed.forgotten()) continue;
+    requireNotHeld(repository, listed);
+    const auto info = std::ranges::find(snapshots, listed.id, &SnapshotInfo::id);
+    report.decisions.push_back(
+        {info != snapshots.end() ? *info : SnapshotInfo{listed.id, listed.source, listed.sequence}});
+  }
+}
+
+// The head goes first, so that no backup builds on a snapshot that has a tombstone.
+void removeHead(Repository& repository, const std::vector<SnapshotInfo>& heads, const std::string& source) {
+  Workspace workspace = workspaceOf(repository);
+  for (const Run& run : listRuns(workspace)) {
+    if (!isOpenBackup(run, source)) continue;
+    fail(Fault::kFailed, "a backup of {} is open: give it up first, with `sheaf abort {}`", source, run.name);
+  }
+  const auto head = std::ranges::find(heads, source, &SnapshotInfo::source);
+  bool removed = head == heads.end();
+  if (!removed) withReserve(repository.store(), [&] { removed = repository.removeHead(*head); });
+  if (!removed) fail(Fault::kFailed, "{} has just got another snapshot, so nothing was forgotten", source);
+}
+
+}  // namespace
+
+ForgetReport forget(Repository& repository, const ForgetOptions& options) {
+  const bool by_policy = options.policy != Policy{};
+  if (std::ranges::count(std::array{by_policy, !options.names.empty(), options.all}, true) != 1) {
+    fail(Fault::kUsage, "give either the snapshots to forget, or --keep-* rules that keep some, or --all");
+  }
+  if (options.all && options.source.empty()) fail(Fault::kUsage, "--all needs --source");
+  Store& store = repository.store();
+  ForgetReport report;
+  const std::vector<std::string> names =
+      options.names.empty() ? options.names : removeStrays(repository, options, report);
+  const std::vector<SnapshotInfo> heads = repository.heads();
+  std::vector<Listed> listing = repository.listingUpTo(heads);
+  std::erase_if(listing,
+                [&](const Listed& listed) { return !options.source.empty() && listed.source != options.source; });
+  const std::vector<SnapshotInfo> snapshots = repository.describe(listing, [&](const Error& damage) {
+    if (by_policy) report.problems.emplace_back(damage.what());
+  });
+  if (by_policy) decideByPolicy(repository, listing, snapshots, options, report);
+  if (options.all) decideAll(repository, listing, snapshots, report);
+  for (const std::string& name : names) {
+    const Listed& listed =
+        findListed(listing, name == "latest" ? repository.findSnapshot(name, options.source).id : name);
+    requireNotHeld(repository, listed);
+    const auto same = [&](const Decision& other) { return other.info.id == listed.id; };
+    if (std::ranges::none_of(report.decisions, same))
+      report.decisions.push_back(decideByName(listing, snapshots, listed));
+  }
+  if (options.dry_run) return report;
+
+  if (options.all) removeHead(repository, heads, options.source);
+  // What stays must be restorable from the store alone.
+  if (!options.all) repository.relist(listing);
+  parallelFor(listing.size(), kForgottenAtOnce, [&](size_t i) {
+    const Listed& listed = listing[i];
+    const auto drops = [&](const Decision& decision) {
+      return decision.info.id == listed.id && decision.reasons.empty();
+    };
+    // An earlier call may have stopped between a tombstone and its entries.
+    if (listed.forgotten() || std::ranges::any_of(report.decisions, drops)) forgetListed(store, listed);
+  });
+  return report;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,154 @@
+#include "upkeep/forget/retention.h"
+
+#include <algorithm>
+#include <charconv>
+#include <ctime>
+#include <set>
+
+#include "base/error.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int kMostAgeUnits = 1000000;
+
+std::tm localTime(int64_t seconds) {
+  const std::time_t time = seconds;
+  std::tm parts{};
+  localtime_r(&time, &parts);
+  return parts;
+}
+
+// Equal for the snapshots of one period.
+std::string periodOf(Period period, const SnapshotInfo& info) {
+  if (period == Period::kEach) return info.id;
+  constexpr std::array kFormats = {"", "%Y %j %H", "%Y %j", "%G %V", "%Y %m", "%Y"};
+  const std::tm parts = localTime(info.time().seconds);
+  std::array<char, 64> text{};
+  return {text.data(), std::strftime(text.data(), text.size(), kFormats.at(static_cast<size_t>(period)), &parts)};
+}
+
+Time before(Time time, const Age& age) {
+  std::tm parts = localTime(time.seconds);
+  parts.tm_year -= age.years;
+  parts.tm_mon -= age.months;
+  parts.tm_mday -= age.days;
+  parts.tm_isdst = -1;
+  return {std::mktime(&parts) - int64_t{age.hours} * 3600, time.nanoseconds};
+}
+
+bool isComplete(const SnapshotInfo& info) { return info.verdict == Verdict::kComplete; }
+
+// Applies the rules to one series of snapshots after another.
+class Keeper {
+ public:
+  Keeper(const Policy& policy, const std::vector<SnapshotInfo>& snapshots, Time now)
+      : policy_(policy), snapshots_(snapshots), now_(now), reasons_(snapshots.size()) {}
+
+  // The newest first.
+  std::vector<size_t> series(const std::function<bool(size_t)>& belongs) const {
+    std::vector<size_t> places;
+    for (size_t place = 0; place < snapshots_.size(); ++place) {
+      if (belongs(place)) places.push_back(place);
+    }
+    std::ranges::sort(places, std::greater(), [&](size_t place) { return std::pair(snapshots_[place].time(), place); });
+    return places;
+  }
+
+  // Only those that pass `wanted` are kept; the others still use up their periods.
+  void apply(Period period, const std::vector<size_t>& series, const std::function<bool(size_t)>& wanted) {
+    const Age& age = policy_.within.at(static_cast<size_t>(period));
+    const Time oldest_within = before(newestPast(series), age);
+    uint64_t left = policy_.counts.at(static_cast<size_t>(period));
+    std::string last;
+    for (const size_t place : series) {
+      std::string current = periodOf(period, snapshots_[place]);
+      // The oldest stays too while the rule has room, so that a young repository reaches far back.
+      const bool oldest = current == last;
+      if (oldest && place != series.back()) continue;
+      last = std::move(current);
+      const std::string name = fmt::format("{}{}", oldest ? "oldest " : "", periodName(period));
+      if (left > 0 && wanted(place)) keep(place, name);
+      if (left > 0) --left;
+      if (age != Age{} && snapshots_[place].time() > oldest_within && wanted(place)) {
+        keep(place, period == Period::kEach ? "within" : name + " within");
+      }
+    }
+  }
+
+  void keep(size_t place, const std::string& reason) { reasons_[place].push_back(reason); }
+  std::vector<std::vector<std::string>> reasons() && { return std::move(reasons_); }
+
+ private:
+  // A snapshot from a clock that ran ahead must not age the others.
+  Time newestPast(const std::vector<size_t>& series) const {
+    const auto past = std::ranges::find_if(series, [&](size_t place) { return snapshots_[place].time() <= now_; });
+    return past == series.end() ? now_ : snapshots_[*past].time();
+  }
+
+  const Policy& policy_;
+  const std::vector<SnapshotInfo>& snapshots_;
+  Time now_;
+  std::vector<std::vector<std::string>> reasons_;
+};
+
+std::vector<std::vector<std::string>> applyByTime(const Policy& policy, const std::vector<SnapshotInfo>& snapshots,
+                                                  Time now) {
+  if (snapshots.empty()) return {};
+  Keeper keeper(policy, snapshots, now);
+  const auto any = [](size_t) { return true; };
+  const std::vector<size_t> complete = keeper.series([&](size_t place) { return isComplete(snapshots[place]); });
+  const size_t after_complete = complete.empty() ? 0 : std::ranges::max(complete) + 1;
+  for (size_t i = 0; i < kPeriods; ++i) {
+    const auto period = static_cast<Period>(i);
+    keeper.apply(period, complete, any);
+    std::set<std::string> served;
+    for (const size_t place : complete) served.insert(periodOf(period, snapshots[place]));
+    keeper.apply(period, keeper.series(any), [&](size_t place) {
+      if (place >= after_complete) return true;
+      if (served.contains(periodOf(period, snapshots[place]))) return false;
+      return period != Period::kEach || policy.within[i] != Age{};
+    });
+  }
+  if (after_complete > 0) keeper.keep(after_complete - 1, "newest complete");
+  if (after_complete < snapshots.size()) keeper.keep(snapshots.size() - 1, "newest");
+  return std::move(keeper).reasons();
+}
+
+}  // namespace
+
+Age parseAge(const std::string& text) {
+  Age age;
+  std::map<char, int*> units = {{'y', &age.years}, {'m', &age.months}, {'d', &age.days}, {'h', &age.hours}};
+  const char* next = text.data();
+  const char* const end = next + text.size();
+  do {
+    int number = -1;
+    next = std::from_chars(next, end, number).ptr;
+    if (number < 0 || number > kMostAgeUnits || next == end || !units.contains(*next)) {
+      fail(Fault::kUsage, "\"{}\" is no age: give years, months, days and hours, such as 1y6m or 36h", text);
+    }
+    *units.extract(*next++).mapped() = number;
+  } while (next != end);
+  return age;
+}
+
+const char* periodName(Period period) {
+  return std::array{"last", "hourly", "daily", "weekly", "monthly", "yearly"}.at(static_cast<size_t>(period));
+}
+
+std::vector<std::vector<std::string>> applyPolicy(const Policy& policy, const std::vector<SnapshotInfo>& snapshots,
+                                                  Time now) {
+  std::vector<std::vector<std::string>> reasons = applyByTime(policy, snapshots, now);
+  const auto later = [](const SnapshotInfo& a, const SnapshotInfo& b) { return a.time() > b.time(); };
+  const auto fell = std::is_sorted_until(snapshots.rbegin(), snapshots.rend(), later).base();
+  if (fell == snapshots.begin()) return reasons;
+  const auto since = applyByTime(policy, {fell, snapshots.end()}, now);
+  for (size_t i = 0; i < since.size(); ++i) {
+    std::vector<std::string>& all = reasons[fell - snapshots.begin() + i];
+    if (all.empty() && !since[i].empty()) all = {since[i].front() + " since the clock fell back"};
+  }
+  return reasons;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,47 @@
+#pragma once
+
+// Which snapshots a policy keeps. The rules are restic's, and periods are in the local time zone.
+
+#include <array>
+
+#include "format/snapshot.h"
+
+namespace sheaf {
+
+enum class Period : uint8_t { kEach, kHour, kDay, kWeek, kMonth, kYear };
+constexpr size_t kPeriods = 6;
+
+// Such as "1y6m" or "36h".
+struct Age {
+  int years = 0;
+  int months = 0;
+  int days = 0;
+  int hours = 0;
+  bool operator==(const Age&) const = default;
+};
+
+// Throws Error(kUsage).
+Age parseAge(const std::string& text);
+
+constexpr uint64_t kUnlimited = UINT64_MAX;
+
+// Both arrays are by Period.
+struct Policy {
+  // The newest snapshot in each of so many periods that have one.
+  std::array<uint64_t, kPeriods> counts{};
+  // Likewise for all periods within this age of the newest snapshot.
+  std::array<Age, kPeriods> within{};
+  bool operator==(const Policy&) const = default;
+};
+
+// "last" or "daily", and so on.
+const char* periodName(Period period);
+
+// For the snapshots of one source, oldest first: why each is kept, or nothing. A partial snapshot never
+// takes the place of a complete one: it stays only for a period that has no other, or while no complete
+// one has followed it. The newest snapshot and the newest complete one always stay. If the times fall back, it
+// is unknown which clock was right, so the policy is also applied to just the snapshots since then.
+std::vector<std::vector<std::string>> applyPolicy(const Policy& policy, const std::vector<SnapshotInfo>& snapshots,
+                                                  Time now);
+
+}  // namespace sheaf

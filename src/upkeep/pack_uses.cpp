@@ -1,0 +1,136 @@
+#include "upkeep/pack_uses.h"
+
+#include <algorithm>
+
+#include "base/budget.h"
+#include "engine/partition.h"
+#include "upkeep/versions.h"
+
+namespace sheaf {
+namespace {
+
+// A key is the pack, then one of these. A copy's goes on with its object's key, and has its size as the
+// value. A use's goes on with the block and a random number, and has extents as the value.
+constexpr uint8_t kCopyRow = 0;
+constexpr uint8_t kUseRow = 1;
+constexpr size_t kPackKeyBytes = 20;
+constexpr uint64_t kRowsInTask = 1024;
+constexpr size_t kFanOut = 64;
+constexpr size_t kPacksAtOnce = 16;
+
+Bytes packPrefix(const PackId& pack) {
+  Bytes key;
+  Encoder out(key);
+  out.fixed64(pack.run);
+  out.fixed64(pack.writer);
+  out.fixed32(pack.number);
+  return key;
+}
+
+// `extents` ascend by offset.
+void extend(std::vector<Extent>& extents, Extent next) {
+  if (extents.empty() || next.offset > extents.back().offset + extents.back().size) return extents.push_back(next);
+  extents.back().size = std::max(extents.back().size, next.offset + next.size - extents.back().offset);
+}
+
+void coalesce(std::vector<Extent>& extents) {
+  std::vector<Extent> all = std::exchange(extents, {});
+  std::ranges::sort(all);
+  for (const Extent& extent : all) extend(extents, extent);
+}
+
+// Reads all rows of the pack that the cursor is on.
+PackUse takePack(Cursor& cursor) {
+  const Bytes prefix(cursor.row()->key.substr(0, kPackKeyBytes));
+  PackUse use{packOfKey(prefix)};
+  for (; cursor.row() != nullptr && cursor.row()->key.starts_with(prefix); cursor.next()) {
+    Decoder key(cursor.row()->key.substr(kPackKeyBytes));
+    if (key.byte() == kCopyRow) {
+      use.copies.push_back({std::string(key.rest()), decode<uint64_t>(cursor.row()->value)});
+    } else {
+      std::vector<Extent>& extents = use.extents[key.fixed32()];
+      for (const Extent& extent : decode<std::vector<Extent>>(cursor.row()->value)) extents.push_back(extent);
+    }
+  }
+  for (auto& [block, extents] : use.extents) coalesce(extents);
+  std::ranges::sort(use.copies, [](const auto& a, const auto& b) { return isLaterCopy(b.key, a.key); });
+  return use;
+}
+
+}  // namespace
+
+uint64_t sizeOf(const std::vector<Extent>& extents) {
+  uint64_t size = 0;
+  for (const Extent& extent : extents) size += extent.size;
+  return size;
+}
+
+Bytes blockKey(const PackId& pack, uint32_t block) {
+  Bytes key = packPrefix(pack);
+  Encoder out(key);
+  out.byte(kUseRow);
+  out.fixed32(block);
+  return key;
+}
+
+PackId packOfKey(ByteView key) {
+  Decoder in(key);
+  return {in.fixed64(), in.fixed64(), in.fixed32()};
+}
+
+Bytes copyKey(const PackId& pack, const std::string& object) {
+  return packPrefix(pack) + static_cast<char>(kCopyRow) + object;
+}
+
+void markUses(SegmentCache& cache, const Task& task, Step& step, TableId table) {
+  // Files with close ids were mostly stored together, so few rows come of many files.
+  std::map<std::pair<PackId, uint32_t>, std::vector<Extent>> blocks;
+  scanVersions(cache, task, step, [&](ByteView, const ContentRef& content, const SnapshotSet&) {
+    blocks[{content.pack, content.block}].push_back({content.offset, content.size});
+  });
+  const uint64_t unique = randomNumber();
+  for (auto& [block, extents] : blocks) {
+    coalesce(extents);
+    Bytes key = blockKey(block.first, block.second);
+    Encoder(key).fixed64(unique);
+    step.put(table, key, encode(extents));
+  }
+}
+
+void visitPacks(TableReader& table, const Task& task, Step& step, const std::function<void(const PackUse&)>& visit) {
+  const auto range = decode<KeyRange>(task.state);
+  if (spawnPartitions(table, range, {task.kind, kRowsInTask, kPackKeyBytes, task.weight, kFanOut}, step)) return;
+  Cursor cursor = table.scan(range);
+  Budget turn(1);
+  const auto next = [&] {
+    const Budget::Lease lease = turn.take();
+    return cursor.row() != nullptr ? std::optional(takePack(cursor)) : std::nullopt;
+  };
+  parallelFor(kPacksAtOnce, kPacksAtOnce, [&](size_t) {
+    while (const std::optional<PackUse> use = next()) visit(*use);
+  });
+}
+
+PackUse readPackUse(TableReader& table, const PackId& pack) {
+  Cursor cursor = table.scan(prefixRange(packPrefix(pack)));
+  SHEAF_ASSERT(cursor.row() != nullptr);
+  return takePack(cursor);
+}
+
+ByteView sealedBlock(const BlockSlot& slot, ByteView copy) {
+  if (slot.offset + slot.stored_size > copy.size()) fail(Fault::kDamaged, "it is cut short");
+  return copy.substr(slot.offset, slot.stored_size);
+}
+
+ContentBlock openBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView copy) {
+  yieldIfBusy();
+  return {sealer, pack, number, slot, sealedBlock(slot, copy)};
+}
+
+void requireExtents(const ContentBlock& block, const std::vector<Extent>& extents) {
+  for (const Extent& extent : extents) {
+    if (!block.find(extent)) fail(Fault::kDamaged, "some bytes of a block are missing");
+  }
+}
+
+}  // namespace sheaf

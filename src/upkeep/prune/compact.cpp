@@ -1,0 +1,32 @@
+#include "upkeep/prune/compact.h"
+
+namespace sheaf {
+
+uint64_t unusedBytes(const PackHeader& header, const PackUse& use) {
+  uint64_t unused = header.copySize() - kPackHeaderBytes;
+  for (const auto& [number, extents] : use.extents) {
+    const BlockSlot& slot = header.slot(number);
+    if (sizeOf(extents) > slot.content_size) fail(Fault::kDamaged, "block {} lacks some bytes", number);
+    unused -= slot.stored_size * sizeOf(extents) / slot.content_size;
+  }
+  return unused;
+}
+
+Bytes compactCopy(Sealer& sealer, const PackUse& use, ByteView copy) {
+  const PackHeader header(sealer, use.pack, copy);
+  PackBuilder compacted(sealer, use.pack, copy.size());
+  for (const auto& [number, extents] : use.extents) {
+    const BlockSlot& slot = header.slot(number);
+    const ContentBlock block = openBlock(sealer, use.pack, number, slot, copy);
+    requireExtents(block, extents);
+    while (compacted.blocks() < number) compacted.addSealed({}, {});
+    if (sizeOf(extents) == slot.content_size) {
+      compacted.addSealed(slot, sealedBlock(slot, copy));
+    } else {
+      compacted.addExtents(block, extents);
+    }
+  }
+  return compacted.finish();
+}
+
+}  // namespace sheaf

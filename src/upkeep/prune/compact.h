@@ -1,0 +1,15 @@
+#pragma once
+
+// Rewriting a pack without the bytes that no snapshot uses.
+
+#include "upkeep/pack_uses.h"
+
+namespace sheaf {
+
+// About how many stored bytes of a copy are not in use. Throws Error(kDamaged) if it lacks a block.
+uint64_t unusedBytes(const PackHeader& header, const PackUse& use);
+
+// A copy that holds only what is in use. All of that is authenticated on the way: throws Error(kDamaged).
+Bytes compactCopy(Sealer& sealer, const PackUse& use, ByteView copy);
+
+}  // namespace sheaf

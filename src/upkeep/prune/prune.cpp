@@ -1,0 +1,119 @@
+#include "upkeep/prune/prune.h"
+
+#include <algorithm>
+
+#include "base/retry.h"
+#include "engine/merge.h"
+#include "repository/listing.h"
+#include "repository/run_folders.h"
+#include "upkeep/prune/state.h"
+#include "upkeep/scratch.h"
+#include "upkeep/versions.h"
+
+namespace sheaf {
+namespace {
+
+using namespace prune;
+
+class Prune final : public Program {
+ public:
+  Prune(Repository& repository, ByteView parameters, Services& services)
+      : repository_(repository), parameters_(decode<PruneParameters>(parameters)), services_(services) {}
+
+  Resumption mayResume(ByteView begun, const Stage& stage) override {
+    if (begun != encode(parameters_)) return {Resumption::kReplace};
+    if (stage.last) return {Resumption::kFinishFirst};
+    const Roots roots = stage.state.empty() ? Roots() : decode<State>(stage.state).roots;
+    if (!rootsStillHold(repository_, roots)) return {Resumption::kReplace};
+    const auto isKept = [&](const std::string& id) { return roots.snapshots.contains(id); };
+    return {std::ranges::any_of(forgottenIds(repository_.store()), isKept) ? Resumption::kFinishFirst
+                                                                           : Resumption::kResume};
+  }
+
+  void advance(Stage& stage) override {
+    auto state = stage.state.empty() ? State() : decode<State>(stage.state);
+    for (const TableId table : {kPacks, kDead, kRewrites, kProblems, kRuns}) planMerge(stage, table, kMostScratchDepth);
+    if (!stage.tasks.empty()) return;
+
+    std::optional<std::string> refusal;
+    switch (state.phase) {
+      case Phase::kStart:
+        stage.name = "list";
+        for (const std::string folder : kRunFolders) {
+          stage.tasks.push_back(makeTask(kListFolder, ListTask{folder}, kPackWeight));
+        }
+        break;
+      case Phase::kList:
+        stage.name = "mark";
+        refusal = damageIn([&] { planMarking(stage, state); });
+        break;
+      case Phase::kMark:
+        refusal = firstProblem(stage);
+        startScan(stage, "plan", kPacks, kPlanPacks);
+        break;
+      case Phase::kPlan:
+        startScan(stage, "free", kDead, kRemoveDead);
+        break;
+      case Phase::kFree:
+        startScan(stage, "compact", kRewrites, kSpawnRewrites);
+        break;
+      case Phase::kCompact:
+        return finish(stage, {{}, firstProblem(stage).value_or(""), state.roots.doubt});
+    }
+    if (refusal) return finish(stage, {*refusal});
+    state.phase = static_cast<Phase>(static_cast<uint8_t>(state.phase) + 1);
+    stage.state = encode(state);
+  }
+
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    return prune::makeWorker(repository_, parameters_, stage, services_, sink);
+  }
+
+ private:
+  static void finish(Stage& stage, const PruneResult& result) {
+    stage.tasks.clear();
+    stage.state = encode(result);
+    stage.last = true;
+  }
+
+  static void startScan(Stage& stage, const char* name, TableId table, TaskKind kind) {
+    stage.name = name;
+    if (!stage.tables[table].empty()) stage.tasks.push_back(makeTask(kind, KeyRange(), kPackWeight));
+  }
+
+  std::optional<std::string> firstProblem(const Stage& stage) {
+    TableReader problems(services_.cache, tableOf(stage.tables, kProblems));
+    const Cursor cursor = problems.scan({});
+    return cursor.row() != nullptr ? std::optional(std::string(cursor.row()->key)) : std::nullopt;
+  }
+
+  void planMarking(Stage& stage, State& state) {
+    VersionPlanner versions;
+    std::set<std::string> runs;
+    TableReader listed(services_.cache, tableOf(stage.tables, kRuns));
+    for (Cursor rows = listed.scan({}); rows.row() != nullptr; rows.next()) runs.emplace(rows.row()->key);
+    std::vector<SnapshotInfo> kept;
+    state.roots = findRoots(repository_, runs, parameters_.dry_run, kept);
+    size_t place = 0;
+    for (const SnapshotInfo& root : kept) {
+      // It may have been a head when the ledger was read, so the run can't do without it.
+      if (!tolerate(Fault::kNotFound, [&] { versions.add(place++, repository_.load(root)); })) {
+        fail(Fault::kUnavailable, "another prune has just removed snapshot {}", root.id);
+      }
+      stage.tasks.push_back(makeTask(kMarkManifest, root));
+    }
+    for (const VersionRange& range : versions.finish()) stage.tasks.push_back(makeTask(kMarkUses, range, kScanWeight));
+  }
+
+  Repository& repository_;
+  PruneParameters parameters_;
+  Services& services_;
+};
+
+}  // namespace
+
+std::unique_ptr<Program> makePrune(Repository& repository, ByteView parameters, Services& services) {
+  return std::make_unique<Prune>(repository, parameters, services);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,50 @@
+#pragma once
+
+// Prune gives back the space of what no snapshot uses. It takes no lock, and is safe beside backups,
+// restores and other prunes, however long it is paused, because of five rules:
+//
+// 1. It lists the store first, then reads the live runs, then the heads, then the snapshots. It only
+//    touches what it listed, and nothing of a run that was live.
+// 2. A run refers only to its own objects and to what its source's head refers to, and a head is never
+//    forgotten. So what no snapshot used at that reading, none will ever use.
+// 3. A copy of a pack that is in use goes only once a later copy has been read from the store, and found to hold
+//    all that is in use.
+// 4. That something is not seen proves nothing. Each number up to a head must be a snapshot or a tombstone. A run
+//    that is neither is dead only if the ledger says that it was given up; or else if the ledger has answered for
+//    every name of a run, and the run has been fenced, and has no manifest that could still become a snapshot.
+// 5. Before each deletion the store must show the heads and tombstones again.
+//
+// It needs no room in the repository, but for empty objects, until it has deleted all that is wholly dead.
+
+#include "engine/program.h"
+#include "repository/repository.h"
+
+namespace sheaf {
+
+constexpr const char* kPruneKind = "prune";
+
+struct PruneParameters {
+  // A pack is rewritten if more of it is unused.
+  uint32_t most_unused_percent = 15;
+  bool dry_run = false;
+  std::string location;  // sets apart the runs of two copies of one repository
+};
+
+// Its run counts these, with what a dry run would do.
+constexpr std::string_view kObjectsRemoved = "objects_removed";
+constexpr std::string_view kPacksRewritten = "packs_rewritten";
+constexpr std::string_view kPacksWithoutRoom = "packs_without_room";
+constexpr std::string_view kBytesFreed = "bytes_freed";
+constexpr std::string_view kBytesUnused = "bytes_unused";  // in packs that stay as they are
+
+// The run's result.
+struct PruneResult {
+  std::string refusal;  // why nothing was deleted
+  std::string damage;   // the first that it met in a pack, which it left alone
+  std::string doubt;    // why it has kept something that may be dead
+};
+
+// `parameters` is an encoded PruneParameters. The run's workspace may be anywhere.
+std::unique_ptr<Program> makePrune(Repository& repository, ByteView parameters, Services& services);
+
+}  // namespace sheaf

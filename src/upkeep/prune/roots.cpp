@@ -1,0 +1,156 @@
+#include "upkeep/prune/roots.h"
+
+#include <algorithm>
+
+#include "base/retry.h"
+#include "repository/reserve.h"
+#include "repository/sealed_object.h"
+#include "upkeep/scratch.h"
+
+namespace sheaf::prune {
+namespace {
+
+// One reading of the ledger and of the list of snapshots, in the order of rule 1.
+struct Reading {
+  explicit Reading(Repository& repository) : earlier_heads(repository.heads()) {
+    Workspace workspace = workspaceOf(repository);
+    std::optional<std::vector<Run>> certain = listRunsForCertain(workspace);
+    has_all_runs = certain.has_value();
+    runs = certain ? std::move(*certain) : listRuns(workspace);
+    heads = repository.heads();
+    listing = repository.listingUpTo(heads);
+  }
+
+  // Of `ids`, those that are neither open, nor a snapshot, nor forgotten, nor on record as given up.
+  std::set<std::string> unknownOf(std::set<std::string> ids) const {
+    for (const Listed& listed : listing) ids.erase(listed.id);
+    for (const Run& run : runs) {
+      // Another release's may have been given up while it published.
+      if (run.live() || (run.state == Run::kAborted && run.revision == kRunRevision)) ids.erase(run.id);
+    }
+    return ids;
+  }
+
+  // A run that began before the removal may build on it. One that begins after it does not.
+  bool isBeyondUse(const SnapshotInfo& head) const {
+    const auto mayUse = [&](const Run& run) { return isOpenBackup(run, head.source); };
+    return head.removed && std::ranges::count(earlier_heads, head) > 0 && has_all_runs &&
+           std::ranges::none_of(runs, mayUse);
+  }
+
+  uint64_t lastSequenceOf(const std::string& source) const {
+    const auto head = std::ranges::find(heads, source, &SnapshotInfo::source);
+    return head == heads.end() ? 0 : head->sequence;
+  }
+
+  std::vector<SnapshotInfo> earlier_heads;
+  std::vector<Run> runs;
+  bool has_all_runs = false;
+  std::vector<SnapshotInfo> heads;
+  std::vector<Listed> listing;
+};
+
+std::vector<SnapshotInfo> manifestsOf(Repository& repository, const std::string& run) {
+  std::vector<SnapshotInfo> infos;
+  for (const std::string& key : listKeys(repository.store(), fmt::format("manifests/{}/", run))) {
+    tolerate(Fault::kNotFound, [&] {
+      infos.push_back(getSealed<Snapshot>(repository.store(), repository.sealer(), key).info);
+      infos.back().manifest = key;
+    });
+  }
+  return infos;
+}
+
+// A run that has stored a manifest may be a snapshot that nothing shows, until another has taken its number.
+bool mayBeSnapshot(Repository& repository, const Reading& reading, const std::string& run) {
+  std::vector<SnapshotInfo> manifests;
+  if (damageIn([&] { manifests = manifestsOf(repository, run); })) return true;
+  if (manifests.empty()) return false;
+  const SnapshotInfo& info = manifests.front();
+  const uint64_t last = reading.lastSequenceOf(info.source);
+  if (info.sequence > last + 1) {
+    fail(Fault::kFailed,
+         "the ledger is older than the store: run {} has made snapshot number {} of {}, and the ledger knows {}. Give "
+         "the right one with --ledger, or, if that is lost, run `sheaf rebuild-ledger`",
+         run, info.sequence, info.source, last);
+  }
+  return info.sequence > last;
+}
+
+// Returns those that can no longer become snapshots.
+std::set<std::string> fence(Repository& repository, std::set<std::string> runs) {
+  std::erase_if(runs, [&](const std::string& run) {
+    return !tolerate(Fault::kNoSpace, [&] { withReserve(repository.store(), [&] { repository.fenceRun(run); }); });
+  });
+  return runs;
+}
+
+// A snapshot whose entry is damaged is known by its manifests.
+void addSnapshots(Repository& repository, const Reading& reading, Roots& roots, std::vector<SnapshotInfo>& kept) {
+  kept = repository.describe(reading.listing, [](const Error&) {});
+  for (const SnapshotInfo& head : reading.heads) {
+    const bool known = std::ranges::count(kept, head.manifest, &SnapshotInfo::manifest) > 0;
+    if (!known && !reading.isBeyondUse(head) && !head.manifest.empty()) kept.push_back(head);
+  }
+  for (const SnapshotInfo& info : kept) roots.snapshots.insert(info.id);
+  for (const Listed& listed : reading.listing) {
+    if (listed.forgotten() || roots.snapshots.contains(listed.id)) continue;
+    std::optional<SnapshotInfo> info;
+    const auto damage = damageIn([&] { info = readListed(repository.store(), repository.sealer(), listed); });
+    if (!damage && !info) continue;
+    const std::vector<SnapshotInfo> found = info ? std::vector{*info} : manifestsOf(repository, listed.id);
+    if (found.empty()) fail(Fault::kDamaged, "{}", damage.value());
+    if (damage) roots.doubt = *damage + "; its data stays";
+    kept.insert(kept.end(), found.begin(), found.end());
+    roots.snapshots.insert(listed.id);
+  }
+}
+
+}  // namespace
+
+Roots findRoots(Repository& repository, const std::set<std::string>& runs, bool dry_run,
+                std::vector<SnapshotInfo>& kept) {
+  Roots roots;
+  const auto read = [&] {
+    Reading reading(repository);
+    for (const Run& run : reading.runs) {
+      if (run.live()) roots.pinned_runs.insert(run.id);
+    }
+    return reading;
+  };
+  Reading reading = read();
+  std::set<std::string> fenced;
+  if (reading.has_all_runs) fenced = dry_run ? reading.unknownOf(runs) : fence(repository, reading.unknownOf(runs));
+  if (!fenced.empty() && !dry_run) {
+    repository.store().outwaitListingLag("before deleting what an unfinished run has left");
+    reading = read();
+  }
+  for (const std::string& run : reading.unknownOf(runs)) {
+    if (fenced.contains(run) && !mayBeSnapshot(repository, reading, run)) continue;
+    roots.pinned_runs.insert(run);
+    if (reading.has_all_runs) continue;
+    roots.doubt = fmt::format(
+        "what run {} has stored stays, since the ledger cannot show that it has ended. If that lasts, run `sheaf "
+        "rebuild-ledger`",
+        run);
+  }
+  roots.heads = reading.heads;
+  addSnapshots(repository, reading, roots, kept);
+  return roots;
+}
+
+bool rootsStillHold(Repository& repository, const Roots& roots) {
+  Store& store = repository.store();
+  const auto agrees = [&](const SnapshotInfo& head) {
+    std::vector<Listed> listing = readListing(store, head.source, {head});
+    takeStrays(store, repository.sealer(), listing, {head});
+    const auto isAccountedFor = [&](const Listed& listed) {
+      if (listed.unlisted) return tolerate(Fault::kNotFound, [&] { store.getRange(head.manifest, 0, 1); });
+      return listed.sequence > head.sequence || listed.forgotten() || roots.snapshots.contains(listed.id);
+    };
+    return std::ranges::all_of(listing, isAccountedFor);
+  };
+  return store.awaitListed("every snapshot", [&] { return std::ranges::all_of(roots.heads, agrees); });
+}
+
+}  // namespace sheaf::prune

@@ -1,0 +1,27 @@
+#pragma once
+
+// What a prune must keep, and the proof that it may delete the rest. Rules 1 and 4 of prune.h are kept here.
+
+#include <set>
+
+#include "repository/repository.h"
+
+namespace sheaf::prune {
+
+struct Roots {
+  std::set<std::string> pinned_runs;  // all of whose objects stay
+  std::set<std::string> snapshots;    // whose uses stay
+  std::vector<SnapshotInfo> heads;
+  std::string doubt;  // why something stays that may be dead
+};
+
+// `runs` are those whose objects the store has listed. Also returns the snapshots, in `kept`. Unless it is a dry run,
+// it fences the runs that it takes for dead. Throws Error(kDamaged) if it cannot tell what some snapshot uses.
+Roots findRoots(Repository& repository, const std::set<std::string>& runs, bool dry_run,
+                std::vector<SnapshotInfo>& kept);
+
+// Whether the store shows, now, each head and each tombstone that those roots rest on. One that has been put back to
+// an earlier state does not.
+bool rootsStillHold(Repository& repository, const Roots& roots);
+
+}  // namespace sheaf::prune

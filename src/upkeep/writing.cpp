@@ -1,0 +1,97 @@
+#include "upkeep/writing.h"
+
+#include "base/location.h"
+#include "base/retry.h"
+#include "repository/config.h"
+#include "repository/places.h"
+#include "repository/reserve.h"
+#include "upkeep/scratch.h"
+
+namespace sheaf {
+namespace {
+
+Config requireConfig(Store& store, Use use) {
+  const std::optional<Config> config = readConfig(store);
+  if (!config) fail(Fault::kUnavailable, "the repository's config has gone: is its disk still mounted?");
+  requireFeatures(config->features, use);
+  return *config;
+}
+
+Config upgraded(Config config) {
+  Features own = ownFeatures();
+  config.format = kRepositoryFormat;
+  config.features.to_read.merge(own.to_read);
+  config.features.to_write.merge(own.to_write);
+  config.features.to_delete.merge(own.to_delete);
+  return config;
+}
+
+// Returns the run that is in its way, if any. An older release ignores all that is written before the config.
+std::optional<Run> upgrade(Repository& repository, const Config& config) {
+  if (upgraded(config) == config) return std::nullopt;
+  // Only the right ledger can tell that no run is open.
+  repository.heads();
+  Workspace workspace = workspaceOf(repository);
+  for (const Run& run : listRuns(workspace)) {
+    if (run.live() && run.revision != kRunRevision) return run;
+  }
+  if (!listRunsForCertain(workspace)) rebuildRunNames(workspace);
+  writeConfig(repository.store(), upgraded(config));
+  if (config.format != kRepositoryFormat) {
+    repository.store().warn(
+        fmt::format("the repository now has format {}, which Sheaf 0.2.0 and older cannot open", kRepositoryFormat));
+  }
+  return std::nullopt;
+}
+
+// A ledger that had missed a snapshot has missed the end of its runs as well. They go first, so that an
+// interrupted rebuild leaves a ledger that is still refused.
+size_t abortRunsIfStale(Repository& repository) {
+  Workspace workspace = workspaceOf(repository);
+  size_t aborted = abortDamagedRuns(workspace);
+  bool fresh = false;
+  tolerate(Fault::kDamaged, [&] { fresh = tolerate(Fault::kFailed, [&] { repository.heads(); }); });
+  if (fresh) return aborted;
+  for (const Run& run : listRuns(workspace)) aborted += abortRun(workspace, run.name) ? 1 : 0;
+  return aborted;
+}
+
+}  // namespace
+
+void beginWriting(Repository& repository, Use use) {
+  Store& store = repository.store();
+  const Config config = requireConfig(store, use);
+  repository.requireOwnLedger();
+  if (use == Use::kDelete) {
+    withReserve(store, [&] { requireKnownPlace(repository); });
+    tolerate(Fault::kNoSpace, [&] { upgrade(repository, config); });
+    return;
+  }
+  requireKnownPlace(repository);
+  if (const std::optional<Run> run = upgrade(repository, config)) {
+    fail(Fault::kFailed,
+         "Sheaf {} left the run {} open, and the repository cannot be upgraded before it has ended. Finish it with "
+         "that release, or give it up with `sheaf abort {}`",
+         run->release, run->name, run->name);
+  }
+  const std::string& location = repository.access().location;
+  if (!location.empty() && parseLocation(location).isPath()) keepReserve(store);
+}
+
+LedgerRebuilt rebuildLedger(Repository& repository) {
+  Store& store = repository.store();
+  const Config config = requireConfig(store, Use::kWrite);
+  adoptPlace(repository);
+  store.outwaitListingLag("since the ledger is made from them");
+  LedgerRebuilt rebuilt{.runs_aborted = abortRunsIfStale(repository)};
+  rebuilt.sources_updated = repository.rebuildHeads().size();
+  Workspace workspace = workspaceOf(repository);
+  if (!listRunsForCertain(workspace)) rebuildRunNames(workspace);
+  upgrade(repository, config);
+  // A head of which the store holds nothing stays, for `backup --full` to go on from.
+  tolerate(Fault::kFailed, [&] { repository.relist(repository.listingUpTo(repository.heads())); });
+  recordLedger(store, repository.access());
+  return rebuilt;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,23 @@
+#pragma once
+
+// What a command does before it writes to a repository, the upgrade of its format included.
+
+#include "format/features.h"
+#include "repository/repository.h"
+
+namespace sheaf {
+
+// Throws unless this release may so use the repository, through this location and with this ledger. It upgrades an
+// older format, which takes that no run of another release is open. Use::kDelete goes on without the upgrade if it
+// must, and on a full disk.
+void beginWriting(Repository& repository, Use use);
+
+struct LedgerRebuilt {
+  size_t sources_updated = 0;
+  size_t runs_aborted = 0;
+};
+
+// Makes the repository's ledger agree with its store, and makes it the one that the store names.
+LedgerRebuilt rebuildLedger(Repository& repository);
+
+}  // namespace sheaf

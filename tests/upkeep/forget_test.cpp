@@ -1,0 +1,125 @@
+// What no policy may forget, and removing a source.
+
+#include "base/retry.h"
+#include "repository/holds.h"
+#include "upkeep/site.h"
+
+namespace sheaf {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string night(Site& site, Verdict verdict = Verdict::kComplete) {
+  for (uint64_t file = 0; file < 10; ++file) site.write(file, 2000);
+  return site.publish(verdict);
+}
+
+std::vector<std::string> listed(Site& site) {
+  std::vector<std::string> ids;
+  for (const SnapshotInfo& info : site.repository.snapshots()) ids.push_back(info.id);
+  return ids;
+}
+
+TEST(Forget, AClockThatFellBackCostsNeitherTheOlderNorTheNewerSnapshots) {
+  constexpr int64_t kDay = 86400;
+  std::vector<SnapshotInfo> snapshots;
+  for (const int64_t day : {20000, 20001, 20002, 100, 101, 102}) {
+    snapshots.push_back({.id = std::to_string(day), .started = {day * kDay}});
+  }
+  for (const Policy& policy : {Policy{{2}}, Policy{{0, 0, 2}}, Policy{.within = {Age{.hours = 36}}}}) {
+    std::string kept;
+    for (const auto& reasons : applyPolicy(policy, snapshots, {20003 * kDay})) kept += reasons.empty() ? '-' : 'k';
+    EXPECT_EQ(kept, "-kk-kk");
+  }
+}
+
+TEST(Forget, TheLastSnapshotsOfALostFilesystemGoOnlyByName) {
+  simulate(1, [] {
+    Site site;
+    site.filesystem = "old";
+    night(site);
+    const std::string complete = night(site);
+    const std::string partial = night(site, Verdict::kPartial);
+    site.filesystem = "new";
+    night(site);
+    const std::string newest = night(site);
+    site.keepLast(1);
+    EXPECT_THAT(listed(site), ElementsAre(complete, partial, newest));
+    forget(site.repository, {.names = {complete, partial}});
+    EXPECT_THAT(listed(site), ElementsAre(newest));
+  });
+}
+
+TEST(Hold, NoPolicyOrNameForgetsAHeldSnapshot) {
+  simulate(1, [] {
+    Site site;
+    const std::string held = night(site);
+    placeHold(site.repository, site.repository.findSnapshot(held), "lawsuit");
+    const std::string newest = night(site);
+    site.keepLast(1);
+    EXPECT_THAT(errorOf([&] { forget(site.repository, {.names = {held}}); }).what(), HasSubstr("lawsuit"));
+    EXPECT_THAT(errorOf([&] { forget(site.repository, {.source = "home", .all = true}); }).what(), HasSubstr("held"));
+    EXPECT_THAT(listed(site), ElementsAre(held, newest));
+    releaseHolds(site.repository, readListing(site.store).front());
+    site.keepLast(1);
+    EXPECT_THAT(listed(site), ElementsAre(newest));
+  });
+}
+
+TEST(Hold, OneThatRacesWithForgetAndPruneEitherFailsOrKeepsEverything) {
+  std::map<bool, int> outcomes;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    simulate(seed, [&] {
+      Site site;
+      const SnapshotInfo first = site.repository.findSnapshot(night(site));
+      night(site);
+      site.store.before = [](auto, auto&) { sleepFor((randomNumber() % 8 == 0 ? randomNumber() % 100 : 1) * 1ms); };
+      Group group;
+      group.spawn([&] {
+        site.keepLast(1);
+        // A hold that comes too late shows for a moment, and may stop the prune.
+        tolerate(Fault::kFailed, [&] { site.prune(); });
+      });
+      sleepFor(randomNumber() % 200 * 1ms);
+      const bool held = tolerate(Fault::kNotFound, [&] { placeHold(site.repository, first, ""); });
+      group.wait();
+      ++outcomes[held];
+      site.prune();
+      EXPECT_EQ(listed(site).size(), held ? 2 : 1) << seed;
+      site.expectAllRestore();
+    });
+  }
+  EXPECT_GT(std::min(outcomes[false], outcomes[true]), 10);
+}
+
+TEST(Forget, ASourceCanBeRemovedAndItsNameUsedAgain) {
+  simulate(1, [] {
+    Site site;
+    night(site);
+    night(site);
+    openRun(site.workspace, "backup-home", "backup", {});
+    const ForgetOptions all{.source = "home", .all = true};
+    EXPECT_THAT(errorOf([&] { forget(site.repository, all); }).what(), HasSubstr("is open"));
+    abortRun(site.workspace, "backup-home");
+    EXPECT_EQ(forget(site.repository, all).decisions.size(), 2);
+    EXPECT_FALSE(site.repository.head("home"));
+
+    // It may have opened just before the removal.
+    openRun(site.workspace, "backup-home", "backup", {});
+    site.prune();
+    EXPECT_GT(site.store.sizeOf("packs/"), 20000);
+    abortRun(site.workspace, "backup-home");
+    site.prune();
+    EXPECT_EQ(site.store.sizeOf("packs/") + site.store.sizeOf("manifests/"), 0);
+
+    site.ledger->remove("heads/home");
+    site.repository.rebuildHeads();
+    EXPECT_EQ(site.repository.nextSequence("home"), 3);
+    EXPECT_EQ(decode<PruneResult>(site.prune().state).refusal, "");
+    EXPECT_TRUE(site.check().empty());
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
