@@ -64,6 +64,9 @@ Exit runPrune(Session& session, PruneOptions options) {
     warn(fmt::format("damaged packs were left alone, such as {}; run `sheaf check --read-data`", result.damage));
   if (without_room > 0)
     warn(fmt::format("there was no space to rewrite {} packs; prune again once there is", without_room));
+  if (counter(report.run.counters, kBytesFreed) > 0 && repository.store().keepsVersions()) {
+    warn("the bucket keeps old versions, so what prune deletes takes space until those expire");
+  }
   if (!result.doubt.empty()) warn(result.doubt);
   const bool complete = result.damage.empty() && result.doubt.empty() && without_room == 0;
   printSummary(session, options.parameters, report, complete);

@@ -11,6 +11,7 @@
 #include "cli/browsing.h"
 #include "cli/path_list.h"
 #include "cli/runner_options.h"
+#include "repository/holds.h"
 #include "runner/scratch_run.h"
 
 namespace sheaf {
@@ -207,6 +208,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
   };
   parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare}));
   scratch.limit(options.limits);
+  if (!small) holdForRestore(repository, parameters.snapshot, name, parameters.target.location);
   removeEarlierStaging(*target, parameters);
   const RunReport report = scratch.drive();
   if (report.exit != Exit::kComplete) {
@@ -214,6 +216,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
     printSummary(session, parameters, report, report.exit);
     return report.exit;
   }
+  if (!small) releaseForRestore(repository, name);
   printRemarks(session, options, parameters.snapshot, scratch.cache(), report.run);
   if (parameters.snapshot.verdict == Verdict::kPartial) {
     warn(fmt::format("the snapshot is partial: `sheaf skipped {}` lists what it lacks", parameters.snapshot.id));

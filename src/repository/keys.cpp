@@ -104,7 +104,14 @@ std::vector<KeyInfo> listPasswordKeys(Store& store) {
   return keys;
 }
 
-void removeKey(Store& store, const std::string& id) { store.remove({kKeys + id}); }
+void removeKey(Store& store, const std::string& id) {
+  if (store.purge(kKeys + id)) return;
+  store.remove({kKeys + id});
+  store.warn(
+      fmt::format("the bucket may keep an old version of {}{}, which its password still opens: it is locked, or these "
+                  "credentials may not delete versions. Delete that version, or treat the password as still valid",
+                  kKeys, id));
+}
 
 std::string removeKeyByPrefix(Store& store, const std::string& prefix, const std::vector<std::string>& in_use) {
   std::vector<KeyInfo> keys;

@@ -18,6 +18,7 @@ struct KeyInfo {
 std::string addKey(Store& store, const RepositoryAccess& access, ByteView password);
 // Oldest first. One that is damaged has only its id.
 std::vector<KeyInfo> listPasswordKeys(Store& store);
+// With its old versions. It warns if one may be left.
 void removeKey(Store& store, const std::string& id);
 // Returns its id. Refuses the only key of the password in use, whose keys are `in_use`.
 std::string removeKeyByPrefix(Store& store, const std::string& prefix, const std::vector<std::string>& in_use);

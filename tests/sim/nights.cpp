@@ -3,6 +3,7 @@
 
 #include "backup/program.h"
 #include "restore/restore.h"
+#include "sim/false_answers.h"
 #include "sim/simulation.h"
 #include "sim/target.h"
 #include "support/memory_source.h"
@@ -74,7 +75,7 @@ class Site {
     cluster_.command(
         [&](Repository& repository, Workspace&) { forget(repository, {.policy = {{kept}}, .force = true}); });
     const PruneParameters parameters{.most_unused_percent = world_.pick(std::array{0U, 15U})};
-    const Run run = cluster_.drive(jobs_, kPruneKind, encode(parameters), makePrune);
+    const Run run = cluster_.drive(jobs_, kPruneKind, encode(parameters), makePruneAmongFalseAnswers(world_));
     const auto result = decode<PruneResult>(run.result);
     if (!(result.refusal + result.damage).empty())
       fail(Fault::kFailed, "prune says: {}{}", result.refusal, result.damage);

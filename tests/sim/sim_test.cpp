@@ -40,8 +40,8 @@ TEST(Simulator, AStuckTaskIsRunAgainUnderACap) {
 
 TEST(Simulator, NightsKeepThePromises) {
   const auto seen = sweep(nightsWorkload, "nights", 60);
-  for (const char* event :
-       {"steal", "takeover", "snapshot", "aborted run", "restore", "forgotten", "objects pruned", "packs rewritten"}) {
+  for (const char* event : {"steal", "takeover", "snapshot", "aborted run", "restore", "forgotten", "objects pruned",
+                            "packs rewritten", "false absence"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }

@@ -10,9 +10,10 @@ import pytest
 from format_fixture import SECOND_PASSWORD, SOURCE, inventory
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
+RELEASES = ["release-0.1.0", "release-0.2.0"]
 
 
-@pytest.fixture(params=["format-1", "release-0.1.0"])
+@pytest.fixture(params=["format-1", *RELEASES])
 def expected(request, sheaf):
     """Puts a copy of the repository in place, and gives what each of its snapshots holds."""
     shutil.copytree(FIXTURES / request.param / "repository", sheaf.path)
@@ -23,6 +24,10 @@ def restored(sheaf, snapshot, target):
     # The files are root's, and anyone else is told that they come back with another owner.
     sheaf("restore", snapshot, target, "--no-layouts", code=0 if os.geteuid() == 0 else 3)
     return inventory(target)
+
+
+def format_of(sheaf):
+    return json.loads((sheaf.path / "config").read_text())["format"]
 
 
 def test_it_opens_checks_and_restores(sheaf, expected, tmp_path):
@@ -39,10 +44,13 @@ def test_it_takes_a_new_backup_and_a_prune(ledger_lost, sheaf, expected, tmp_pat
     if ledger_lost:
         shutil.rmtree(sheaf.path / "ledger")
         sheaf("rebuild-ledger")
+    else:
+        sheaf("abort", code=None)
     tree = tmp_path / "tree"
     restored(sheaf, "latest", tree)
     (tree / "later").write_text("gamma")
     new = sheaf.backup(tree, "--name", SOURCE, "--accept-new-filesystem")["snapshot"]
+    assert format_of(sheaf) == 2
     oldest = next(iter(expected))
     del expected[oldest]
     sheaf("forget", oldest, "--prune", "--max-unused", 0)
@@ -53,7 +61,7 @@ def test_it_takes_a_new_backup_and_a_prune(ledger_lost, sheaf, expected, tmp_pat
     assert inventory(tmp_path / "new") == inventory(tree)
 
 
-@pytest.mark.parametrize("expected", ["release-0.1.0"], indirect=True)
+@pytest.mark.parametrize("expected", RELEASES, indirect=True)
 def test_its_keys_notes_and_open_run_are_understood(sheaf, expected):
     keys = sheaf.json("key", "list", env={"SHEAF_PASSWORD": SECOND_PASSWORD})
     assert [(key["current"], key["damaged"]) for key in keys] == [(False, False), (True, False)]
@@ -63,11 +71,13 @@ def test_its_keys_notes_and_open_run_are_understood(sheaf, expected):
         sheaf("report", snapshot, "--output", sheaf.folder / f"{snapshot}.html")
 
     [run] = sheaf("status", "--json", code=None).lines("status")
-    assert run["verdict"] == "incomplete" and run["saved"] > 0
+    assert run["verdict"] == "incomplete"
     own = f"*/{run['run']}/*"
     stored = sorted(sheaf.path.glob(own))
     sheaf("prune")
     assert stored and sorted(sheaf.path.glob(own)) == stored
+    assert "sheaf abort backup-open" in sheaf("backup", sheaf.folder, code=1).stderr
+    assert format_of(sheaf) == 1
     sheaf("abort")
     sheaf("prune")
     assert not list(sheaf.path.glob(own))

@@ -46,7 +46,7 @@ def test_without_encryption_no_password_is_asked(sheaf, tree):
 
 
 @pytest.mark.parametrize("change, message", [
-    (lambda text: json.dumps({**json.loads(text), "format": 2}), "format version 2"),
+    (lambda text: json.dumps({**json.loads(text), "format": 3}), "format version 3"),
     (lambda text: json.dumps({"format": 7}), "format version 7"),
     (lambda text: text[:20], "is damaged"),
     (lambda text: "", "is damaged"),

@@ -110,7 +110,10 @@ def test_a_damaged_catalog_stops_prune_and_is_replaced_by_a_full_backup(repo, tr
         damage(path)
     assert all(first in str(line) for line in repo("check", "--json", code=1).lines("problem"))
     before = objects(repo, "packs")
-    assert "nothing was deleted" in repo("prune", code=1).stderr
+    if folder == "snapshots":
+        assert "its data stays" in repo("prune", code=3).stderr
+    else:
+        assert "nothing was deleted" in repo("prune", code=1).stderr
     assert objects(repo, "packs") == before
 
     # Without the manifest a backup cannot tell that the source is still the same filesystem, so it asks.
@@ -135,11 +138,19 @@ def test_instalments_read_every_pack_once(repo, tree):
     for night in range(8):
         tree.write(names(night, night + 1))
         tree.backup()
-    flip(objects(repo, "packs")[0], -1)
-    repo("check")
-    summaries = [repo("check", "--instalments", 4, "--json", code=None).summary for _ in range(4)]
+    summaries = [repo("check", "--instalments", 4, "--json").summary for _ in range(4)]
     assert sum(summary["packs_read"] for summary in summaries) == summaries[0]["packs"]
-    assert sum(summary["damaged_files"] for summary in summaries) == 1
+
+    # Once damage is found, every check finds it, until it is mended.
+    pack = objects(repo, "packs")[0]
+    flip(pack, -1)
+    repo("check")
+    found = [repo("check", "--instalments", 4, "--json", code=None).summary["damaged_files"] for _ in range(4)]
+    assert found == sorted(found) and found[-1] == 1
+    repo("check", code=1)
+    flip(pack, -1)
+    repo("check")
+    assert repo("check", "--json").summary["packs_read"] == 0
 
 
 def test_forget_follows_the_calendar(repo, tree):

@@ -45,7 +45,7 @@ class CheckWorker final : public Worker {
       case kCheckPacks:
         return visitPacks(packs_, task, step, [&](const PackUse& use) { checkPack(use, step); });
       case kReadPack:
-        return readPack(readPackUse(packs_, decode<PackId>(task.state)), step);
+        return unlessArchived(step, [&] { readPack(readPackUse(packs_, decode<PackId>(task.state)), step); });
       case kBlame:
         return scanning(task, step, [&] { blame(task, step); });
       default:
@@ -56,6 +56,16 @@ class CheckWorker final : public Worker {
  private:
   static void report(Step& step, std::string_view message, uint32_t place) {
     step.put(kProblems, problemKey(message, place), {});
+  }
+
+  // It is no damage, but it does not restore either. So the problems are the list of what to recall.
+  static void unlessArchived(Step& step, const std::function<void()>& read) {
+    try {
+      read();
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kArchived) throw;
+      report(step, error.what(), kUnlisted);
+    }
   }
 
   void verifySegments(const std::vector<HeldSegment>& segments, Step& step) {
@@ -122,9 +132,11 @@ class CheckWorker final : public Worker {
   // Only reading it tells which blocks of a suspect pack are lost.
   void checkPack(const PackUse& use, Step& step) {
     step.count(kPacksChecked);
-    if (isToBeRead(use.pack) || damageIn([&] { checkHeader(use); })) {
-      step.spawn(makeTask(kReadPack, use.pack, kPackWeight));
-    }
+    unlessArchived(step, [&] {
+      if (isToBeRead(use.pack) || damageIn([&] { checkHeader(use); })) {
+        step.spawn(makeTask(kReadPack, use.pack, kPackWeight));
+      }
+    });
   }
 
   // As a restore does, since a store may serve whole objects well and ranges wrongly. It stops where the copy ends.

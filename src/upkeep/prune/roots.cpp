@@ -87,7 +87,8 @@ std::set<std::string> fence(Repository& repository, std::set<std::string> runs) 
 
 // A snapshot whose entry is damaged is known by its manifests.
 void addSnapshots(Repository& repository, const Reading& reading, Roots& roots, std::vector<SnapshotInfo>& kept) {
-  kept = repository.describe(reading.listing, [](const Error&) {});
+  kept = repository.describe(
+      reading.listing, [&](const Error& damage) { roots.doubt = fmt::format("{}; its data stays", damage.what()); });
   for (const SnapshotInfo& head : reading.heads) {
     const bool known = std::ranges::count(kept, head.manifest, &SnapshotInfo::manifest) > 0;
     if (!known && !reading.isBeyondUse(head) && !head.manifest.empty()) kept.push_back(head);
@@ -100,7 +101,6 @@ void addSnapshots(Repository& repository, const Reading& reading, Roots& roots, 
     if (!damage && !info) continue;
     const std::vector<SnapshotInfo> found = info ? std::vector{*info} : manifestsOf(repository, listed.id);
     if (found.empty()) fail(Fault::kDamaged, "{}", damage.value());
-    if (damage) roots.doubt = *damage + "; its data stays";
     kept.insert(kept.end(), found.begin(), found.end());
     roots.snapshots.insert(listed.id);
   }

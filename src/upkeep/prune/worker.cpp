@@ -142,7 +142,9 @@ class PruneWorker final : public Worker {
       unused = unusedBytes(header, use);
     };
     const bool alone = use.copies.size() == 1;
-    const auto damage = damageIn([&] { tolerate(Fault::kNotFound, measure); });
+    std::optional<std::string> damage;
+    // An archived pack stays as it is.
+    if (!tolerate(Fault::kArchived, [&] { damage = damageIn([&] { tolerate(Fault::kNotFound, measure); }); })) return;
     if (damage && alone) return step.put(kProblems, fmt::format("{}: {}", latest.key, *damage), {});
     const bool thin = unused * 100 > latest.size * parameters_.most_unused_percent;
     if (!thin) step.count(kBytesUnused, unused);
