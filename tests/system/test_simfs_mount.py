@@ -1,6 +1,7 @@
 """`simfs mount` under ordinary programs, and `simfs diff`."""
 
 import errno
+import fcntl
 import os
 import random
 import stat
@@ -97,16 +98,35 @@ def test_a_layout_is_taken_only_before_the_first_open(mount):
     assert refusal.value.errno == errno.EINVAL
 
 
-def test_nothing_is_cached(empty, mount, tmp_path):
+def test_no_bytes_are_cached(empty, mount, tmp_path):
     (mount / "file").write_bytes(b"one")
     with mounted(empty, tmp_path / "other") as other, open(other / "file", "rb", buffering=0) as reader:
         assert reader.read() == b"one"
         (mount / "file").write_bytes(b"two")
         assert os.pread(reader.fileno(), 10, 0) == b"two"
-    before = requests(empty, "lookup")
-    for _ in range(10):
-        os.stat(mount / "file")
-    assert requests(empty, "lookup") - before >= 10
+
+
+def test_an_answer_that_has_changed_is_paid_for_again(empty, mount, tmp_path):
+    (mount / "file").write_bytes(b"one")
+    with mounted(empty, tmp_path / "other") as other:
+        for mode in range(0o600, 0o610):
+            os.chmod(other / "file", mode)
+            before = requests(empty, "lookup")
+            assert os.stat(mount / "file").st_mode & 0o777 == mode
+            assert requests(empty, "lookup") == before + 1
+
+
+def test_data_versions_follow_contents_alone(mount):
+    def version():
+        with open(mount / "file", "rb") as file:
+            return fcntl.ioctl(file, 0x801066DA, bytes(16))[:8]
+
+    (mount / "file").write_bytes(b"one")
+    first = version()
+    os.chmod(mount / "file", 0o600)
+    assert version() == first
+    (mount / "file").write_bytes(b"two")
+    assert version() != first
 
 
 @pytest.mark.parametrize("switches", [(), ("--cookies", "opaque"), ("--hash-bits", 10)])

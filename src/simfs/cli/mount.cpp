@@ -24,8 +24,12 @@ struct Options {
 int mount(const Options& options) {
   const Url url = parseUrl(options.url);
   Id root = 0;
-  runFibers([&] { root = resolveDirectory(url); });
-  Nodes nodes(root);
+  uint64_t holder = 0;
+  runFibers([&] {
+    root = resolveDirectory(url);
+    holder = randomNumber() | 1;
+  });
+  Nodes nodes(root, holder);
   FuseSession session(Mount::operations(), std::filesystem::canonical(options.directory),
                       "subtype=simfs,noatime,fsname=simfs://" + url.address);
   if (fuse_daemonize(options.foreground ? 1 : 0) != 0) failSystem("cannot go into the background");

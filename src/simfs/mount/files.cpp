@@ -40,7 +40,7 @@ void Mount::open(fuse_req_t request, Node node, fuse_file_info* info) {
   const Id id = nodes_.idOf(node);
   nodes_.takeUnopened(id);
   File file;
-  const Errno error = client_.open(id, accessOf(info), file);
+  const Errno error = isKernelsOwn(info) ? fetchInode(id, file) : client_.open(id, accessOf(info), file);
   require(error == ENOENT ? ESTALE : error);
   handOver(std::move(file), info);
   fuse_reply_open(request, info);
@@ -108,7 +108,7 @@ void Mount::sync(fuse_req_t request, Node, int, fuse_file_info*) {
 
 void Mount::release(fuse_req_t request, Node, fuse_file_info* info) {
   const std::unique_ptr<File> file(&fileOf(info));
-  fuse_reply_err(request, client_.close(*file));
+  fuse_reply_err(request, isKernelsOwn(info) ? 0 : client_.close(*file));
 }
 
 }  // namespace sheaf::simfs

@@ -1,10 +1,13 @@
 #pragma once
 
-// simfs through FUSE. The kernel is told to cache no names, attributes or bytes, so that every call
-// pays what the servers ask.
+// simfs through FUSE. The kernel is told to cache no names, attributes or bytes, so every call goes to the servers.
+// They charge what a Lustre client would have had to ask (client/cached.h).
+
+#include <fcntl.h>
 
 #include "fuse/session.h"
-#include "simfs/client/client.h"
+#include "simfs/client/cached.h"
+#include "simfs/client/channel.h"
 #include "simfs/mount/nodes.h"
 
 namespace sheaf::simfs {
@@ -22,9 +25,12 @@ class Mount {
     if (error != 0) throw FuseRefusal(error);
   }
 
+  Channel& serverWith(Id id) { return client_.channel(serverOf(id) % client_.cluster().metadata_servers.size()); }
+
   // names.cpp
   struct stat statOf(Inode inode);
   fuse_entry_param entryOf(const Inode& inode);
+  Errno fetchInode(Id id, Inode& inode);
   Inode inodeOf(Id id);
   File make(fuse_req_t request, Node parent, const char* name, mode_t mode, Attributes attributes, Access access);
   void lookUp(fuse_req_t request, Node parent, const char* name);
@@ -44,6 +50,9 @@ class Mount {
 
   // files.cpp
   static File& fileOf(const fuse_file_info* info) { return *reinterpret_cast<File*>(info->fh); }
+  // FUSE opens a file anew to ask for its project id, which no Lustre client does, so that open is not passed on. It
+  // lacks the O_LARGEFILE that the kernel adds to a program's.
+  static bool isKernelsOwn(const fuse_file_info* info) { return info->flags == O_RDONLY; }
   uint64_t sizeOf(const File& file);
   uint64_t nextHole(const File& file, uint64_t offset, uint64_t size);
   void truncate(Id id, uint64_t size, const fuse_file_info* info);

@@ -19,6 +19,14 @@ FileType typeOf(mode_t mode) {
 }
 off_t offsetOf(uint64_t cookie) { return static_cast<off_t>(std::min<uint64_t>(cookie, kEndOffset)); }
 
+// Leaves the type unknown if the reply has only the entry.
+void readFound(ByteView reply, void* result) {
+  Inode& inode = *static_cast<Inode*>(result);
+  Decoder in(reply);
+  inode.id = in.get<Entry>().id;
+  if (!in.done()) in.get(inode);
+}
+
 void negotiate(void*, fuse_conn_info* connection) {
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
   connection->want |= FUSE_CAP_EXPORT_SUPPORT;
@@ -60,9 +68,14 @@ fuse_lowlevel_ops Mount::operations() {
           .lseek = kFuseHandler<&Mount::seek>};
 }
 
+Errno Mount::fetchInode(Id id, Inode& inode) {
+  if (stripesOf(id) > 1) return client_.getAttributes(id, inode);
+  return serverWith(id).call(CachedRequest<Op::kGetAttributes>{id, nodes_.holder()}, inode);
+}
+
 Inode Mount::inodeOf(Id id) {
   Inode inode;
-  require(client_.getAttributes(id, inode));
+  require(fetchInode(id, inode));
   return inode;
 }
 
@@ -95,10 +108,16 @@ struct stat Mount::statOf(Inode inode) {
 fuse_entry_param Mount::entryOf(const Inode& inode) { return {.ino = nodes_.nodeOf(inode.id), .attr = statOf(inode)}; }
 
 void Mount::lookUp(fuse_req_t request, Node parent, const char* name) {
+  Inode inode{nodes_.idOf(parent)};
   // The kernel asks for "." and ".." to open a file handle.
-  Entry entry{nodes_.idOf(parent)};
-  if (ByteView(name) != ".") require(client_.lookUp(entry.id, name, entry));
-  const fuse_entry_param found = entryOf(inodeOf(entry.id));
+  if (ByteView(name) != ".") {
+    require(ByteView(name).size() > kMaxNameBytes ? ENAMETOOLONG : 0);
+    Batch batch;
+    Channel& server = client_.channel(serverOfName(inode.id, name, client_.cluster().metadata_servers.size()));
+    batch.send(server, CachedLookUp{inode.id, name, nodes_.holder()}, readFound, &inode);
+    require(batch.wait());
+  }
+  const fuse_entry_param found = entryOf(inode.attributes.type == FileType::kUnknown ? inodeOf(inode.id) : inode);
   fuse_reply_entry(request, &found);
 }
 
@@ -109,7 +128,7 @@ void Mount::forget(fuse_req_t request, Node node, uint64_t) {
 
 void Mount::getAttributes(fuse_req_t request, Node node, fuse_file_info* info) {
   Inode inode;
-  const Errno error = client_.getAttributes(nodes_.idOf(node), inode);
+  const Errno error = fetchInode(nodes_.idOf(node), inode);
   if (error == ENOENT && info != nullptr) {
     inode = fileOf(info);
     inode.attributes.links = 0;
@@ -187,7 +206,10 @@ void Mount::rename(fuse_req_t request, Node parent, const char* name, Node new_p
 }
 
 // An open directory keeps its last page, which takes the kernel many calls to read.
-void Mount::openDirectory(fuse_req_t request, Node, fuse_file_info* info) {
+void Mount::openDirectory(fuse_req_t request, Node node, fuse_file_info* info) {
+  const Id id = nodes_.idOf(node);
+  const Errno error = isKernelsOwn(info) ? 0 : serverWith(id).call(Plain<Op::kOpen>{id});
+  require(error == ENOENT ? ESTALE : error);
   auto page = std::make_unique<Page>();
   info->fh = reinterpret_cast<uint64_t>(page.get());
   if (fuse_reply_open(request, info) == 0) std::ignore = page.release();
@@ -222,9 +244,10 @@ void Mount::readDirectory(fuse_req_t request, Node node, size_t size, off_t offs
   fuse_reply_buf(request, reply.data(), used);
 }
 
-void Mount::releaseDirectory(fuse_req_t request, Node, fuse_file_info* info) {
+void Mount::releaseDirectory(fuse_req_t request, Node node, fuse_file_info* info) {
   const std::unique_ptr<Page> page(reinterpret_cast<Page*>(info->fh));
-  fuse_reply_err(request, 0);
+  const Id id = nodes_.idOf(node);
+  fuse_reply_err(request, isKernelsOwn(info) ? 0 : serverWith(id).call(Plain<Op::kClose>{id}));
 }
 
 }  // namespace sheaf::simfs

@@ -16,7 +16,7 @@ namespace sheaf::simfs {
 // node stands for the new file until the kernel forgets it.
 class Nodes {
  public:
-  explicit Nodes(Id root) : root_(root) {}
+  Nodes(Id root, uint64_t holder) : root_(root), holder_(holder) {}
 
   Id idOf(uint64_t node) {
     if (node == kRootNode) return root_;
@@ -24,6 +24,8 @@ class Nodes {
     const auto found = remade_.find(node);
     return found == remade_.end() ? node : found->second;
   }
+  // Stands for this mount in the requests of client/cached.h.
+  uint64_t holder() const { return holder_; }
   uint64_t nodeOf(Id id) const { return id == root_ ? kRootNode : id; }
 
   void noteUnopened(Name name) {
@@ -50,6 +52,7 @@ class Nodes {
   static constexpr uint64_t kRootNode = 1;
 
   const Id root_;
+  const uint64_t holder_;
   std::mutex mutex_;
   absl::flat_hash_map<Id, Name> unopened_;
   absl::flat_hash_map<uint64_t, Id> remade_;

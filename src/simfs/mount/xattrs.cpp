@@ -12,6 +12,14 @@
 namespace sheaf::simfs {
 namespace {
 
+// As Lustre's LL_IOC_DATA_VERSION.
+struct DataVersion {
+  uint64_t version = 0;
+  uint32_t layout_version = 0;
+  uint32_t flags = 0;
+};
+constexpr unsigned kGetDataVersion = _IOR('f', 218, DataVersion);
+
 // A size of zero asks how much room is needed.
 void replyBytes(fuse_req_t request, ByteView bytes, size_t room) {
   if (room == 0) {
@@ -52,7 +60,8 @@ void Mount::setAccessAcl(Id id, ByteView acl) {
 
 std::vector<Xattr> Mount::xattrsOf(Node node) {
   std::vector<Xattr> xattrs;
-  require(client_.getXattrs(nodes_.idOf(node), xattrs));
+  const Id id = nodes_.idOf(node);
+  require(serverWith(id).call(CachedRequest<Op::kGetXattrs>{id, nodes_.holder()}, xattrs));
   return xattrs;
 }
 
@@ -123,12 +132,23 @@ void Mount::setLayout(Node node, ByteView text) {
   require(client_.rename(name->parent, temporary, name->parent, name->name));
 }
 
-// Project ids.
-void Mount::control(fuse_req_t request, Node node, unsigned command, void*, fuse_file_info*, unsigned,
+// Project ids and data versions.
+void Mount::control(fuse_req_t request, Node node, unsigned command, void*, fuse_file_info* info, unsigned flags,
                     const void* input, size_t input_size, size_t) {
   const Id id = nodes_.idOf(node);
+  if (command == kGetDataVersion) {
+    // A directory answers too, so that a program can find out whether there are data versions.
+    DataState data;
+    if ((flags & FUSE_IOCTL_DIR) == 0) require(client_.getData(fileOf(info), data));
+    const DataVersion answer{data.version};
+    fuse_reply_ioctl(request, 0, &answer, sizeof answer);
+    return;
+  }
   if (command == FS_IOC_FSGETXATTR) {
-    const fsxattr attributes{.fsx_projid = inodeOf(id).attributes.project};
+    // Lustre asks the server each time.
+    Inode inode;
+    require(client_.getAttributes(id, inode));
+    const fsxattr attributes{.fsx_projid = inode.attributes.project};
     fuse_reply_ioctl(request, 0, &attributes, sizeof attributes);
     return;
   }

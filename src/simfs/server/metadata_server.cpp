@@ -29,17 +29,15 @@ void MetadataServer::start(Group& fibers) {
 
 Errno MetadataServer::handle(Request& request, Bytes& out) {
   if (request.op >= Op::kInspect && request.op <= Op::kAskOutcome) return servePeer(request, out);
+  if (request.op == Op::kLookUp) return lookUp(request, out);
+  if (request.op == Op::kGetAttributes || request.op == Op::kGetXattrs) return describe(request, out);
   occupySlot(request);
   switch (request.op) {
     case Op::kOpen:
-    case Op::kGetAttributes:
-    case Op::kGetXattrs:
     case Op::kReadLink:
       return readInode(request.op, valueOf(request.body), out);
     case Op::kClose:
       return 0;
-    case Op::kLookUp:
-      return lookUp(decode<Named<Op::kLookUp>>(request.body), out);
     case Op::kList:
       return list(decode<List>(request.body), out);
     case Op::kLog:
@@ -47,6 +45,22 @@ Errno MetadataServer::handle(Request& request, Bytes& out) {
     default:
       return isChange(request.op) ? makeChange(request, out) : ENOSYS;
   }
+}
+
+void MetadataServer::charge(Request& request, bool cached) {
+  if (cached) {
+    --stats_.requests[static_cast<size_t>(request.op)];
+  } else {
+    occupySlot(request);
+  }
+}
+
+Errno MetadataServer::describe(Request& request, Bytes& out) {
+  const auto [id, holder] = decode<CachedRequest<Op::kGetAttributes>>(request.body);
+  const size_t start = out.size();
+  const Errno error = readInode(request.op, id, out);
+  charge(request, error == 0 && caches_.repeats(holder, request.op, id, {}, ByteView(out).substr(start)));
+  return error;
 }
 
 Errno MetadataServer::readInode(Op op, Id id, Bytes& out) {
@@ -69,12 +83,20 @@ Errno MetadataServer::checkStripe(Id directory) const {
   return std::ranges::count(settings_.failed_stripes, stripe) > 0 ? EIO : 0;
 }
 
-Errno MetadataServer::lookUp(const Named<Op::kLookUp>& request, Bytes& out) const {
-  if (const Errno error = checkStripe(request.directory)) return error;
-  if (locks_.hides(request.directory, request.name)) return EAGAIN;
-  const Entry entry = names_.find(request.directory, request.name);
+Errno MetadataServer::lookUp(Request& request, Bytes& out) {
+  const auto [directory, name, holder] = decode<CachedLookUp>(request.body);
+  Errno error = checkStripe(directory);
+  if (error == 0 && locks_.hides(directory, name)) error = EAGAIN;
+  const Entry entry = error == 0 ? names_.find(directory, name) : Entry{};
+  const size_t start = out.size();
   Encoder(out).put(entry);
-  return entry.id == 0 ? ENOENT : 0;
+  const size_t inode_start = out.size();
+  const bool whole_here = entry.id != 0 && serverOf(entry.id) == config_.server && stripesOf(entry.id) == 1;
+  if (holder != 0 && whole_here && readInode(Op::kGetAttributes, entry.id, out) == 0) {
+    caches_.repeats(holder, Op::kGetAttributes, entry.id, {}, ByteView(out).substr(inode_start));
+  }
+  charge(request, entry.id != 0 && caches_.repeats(holder, request.op, directory, name, ByteView(out).substr(start)));
+  return error != 0 ? error : entry.id == 0 ? ENOENT : 0;
 }
 
 Errno MetadataServer::list(const List& request, Bytes& out) const {

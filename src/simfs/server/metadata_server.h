@@ -4,6 +4,7 @@
 
 #include "simfs/client/channel.h"
 #include "simfs/server/change_log.h"
+#include "simfs/server/client_caches.h"
 #include "simfs/server/plan.h"
 #include "simfs/server/server.h"
 
@@ -25,7 +26,9 @@ class MetadataServer : public Server {
 
   Errno readInode(Op op, Id id, Bytes& out);
   Errno checkStripe(Id directory) const;
-  Errno lookUp(const Named<Op::kLookUp>& request, Bytes& out) const;
+  Errno lookUp(Request& request, Bytes& out);
+  Errno describe(Request& request, Bytes& out);
+  void charge(Request& request, bool cached);
   Errno list(const List& request, Bytes& out) const;
   Errno serveLog(const LogRequest& request, Bytes& out);
   void apply(const Effects& effects, Stamp stamp);
@@ -45,6 +48,7 @@ class MetadataServer : public Server {
   Namespace names_;
   Locks locks_;
   ChangeLog log_;
+  ClientCaches caches_;
   Plan::Counters counters_;
   std::vector<std::unique_ptr<Channel>> peers_;
   Group* fibers_ = nullptr;
