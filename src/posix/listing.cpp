@@ -71,6 +71,8 @@ bool Listing::readSome(size_t wanted, DirectoryPage& page) {
   const size_t room = std::min(kBufferBytes, std::min(wanted, kBufferBytes) * kUsualEntryBytes + 2 * sizeof(dirent64));
   const ssize_t size = ::getdents64(directory_.fd(), buffer, room);
   if (size < 0 && errno == ENOENT) refuse(Outcome::kAbsent);
+  // A foreign directory, whose entries are not Lustre's.
+  if (size < 0 && errno == ENODATA && traits_.handles == Traits::kLustre) return false;
   if (size < 0 && errno == ESTALE && position_ != 0) refuse(Outcome::kStaleCookie);
   for (ssize_t at = 0; at < checked(size);) {
     const auto* entry = reinterpret_cast<const dirent64*>(buffer + at);

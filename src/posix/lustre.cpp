@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/codec.h"
+#include "posix/lustre_hints.h"
 
 namespace sheaf::posix {
 namespace {
@@ -12,6 +13,8 @@ constexpr uint32_t kPlain = 0x0BD10BD0;
 constexpr uint32_t kWithPool = 0x0BD30BD0;
 constexpr uint32_t kWithServers = 0x0BD50BD0;
 constexpr uint32_t kComposite = 0x0BD60BD0;
+constexpr uint32_t kForeignFile = 0x0BD70BD0;
+constexpr uint32_t kForeignDirectory = 0x0CD50CD0;
 constexpr uint32_t kDirectoryDefault = 0x0CD30CD0;
 
 constexpr uint32_t kRaid0 = 0x001;
@@ -21,6 +24,8 @@ constexpr uint32_t kInstantiated = 0x10;
 constexpr uint32_t kChosenFlags = 0x02 | 0x04 | 0x20 | 0x40 | 0x80;  // those that a user may set
 constexpr uint16_t kAnyServer = 0xffff;
 constexpr ByteView kTag = "lustre:";
+// Followed by the xattr as it is: only another system knows what it means.
+constexpr ByteView kForeignTag = "lustre-foreign:";
 
 #pragma pack(push, 1)
 struct PlainHeader {
@@ -163,18 +168,27 @@ Bytes formatLov(const Layout& layout) {
   return out + headers + bodies;
 }
 
+bool takeForeign(const std::optional<Bytes>& xattr, uint32_t magic, Layout& layout) {
+  if (!xattr || structAt<uint32_t>(*xattr, 0) != magic) return false;
+  layout.native = Bytes(kForeignTag) + *xattr;
+  return true;
+}
+
 uint32_t stripeCount(const std::optional<Bytes>& striping) { return striping ? structAt<uint32_t>(*striping, 4) : 0; }
 
 }  // namespace
 
 bool LustreLayouts::read(const Node& node, FileType type, Layout& layout) const {
   const bool is_file = type == FileType::kRegular;
+  if (!is_file && prefix_.empty() && isBareLustreDirectory(node)) return true;
   if (!is_file) {
-    layout.directory_stripes = stripeCount(node.xattr(lmv_.c_str()));
+    const std::optional<Bytes> lmv = node.xattr(lmv_.c_str());
+    if (takeForeign(lmv, kForeignDirectory, layout)) return true;
+    layout.directory_stripes = stripeCount(lmv);
     layout.default_directory_stripes = stripeCount(node.xattr(dmv_.c_str()));
   }
   const std::optional<Bytes> lov = node.xattr(lov_.c_str());
-  if (!lov) return true;
+  if (!lov || takeForeign(lov, kForeignFile, layout)) return true;
   std::vector<Particulars> all = parseLov(*lov, is_file, layout);
   bool online = true;
   for (Particulars& particulars : all) {

@@ -44,7 +44,7 @@ const Traits& traitsOf(std::string_view type) {
        .layouts = &cephLayouts()},
       // Its cookies are computable only on a good day, and the mount does not tell.
       {.type = "fuse.simfs",
-       .handles = Traits::kFuse,
+       .handles = Traits::kSimfs,
        .listing = Traits::kSaved,
        .data_versions = true,
        .projects = true,

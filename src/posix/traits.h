@@ -11,8 +11,8 @@ namespace sheaf::posix {
 class LayoutFormat;
 
 struct Traits {
-  // How a file handle is built. The first five can be rebuilt from an id.
-  enum Handles : uint8_t { kExt4, kXfs, kBtrfs, kTmpfs, kLustre, kFuse, kOverlay, kOpaque };
+  // How a file handle is built. The first six can be rebuilt from an id.
+  enum Handles : uint8_t { kExt4, kXfs, kBtrfs, kTmpfs, kLustre, kSimfs, kFuse, kOverlay, kOpaque };
   enum Listing : uint8_t { kStream, kSaved, kHashed, kOffsets, kCephHash };
 
   std::string_view type;  // as in /proc/self/mountinfo

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "posix/layouts.h"
+#include "posix/lustre_hints.h"
 
 namespace sheaf::posix {
 namespace {
@@ -67,11 +68,11 @@ uint32_t foreignVolume(ByteView path) { return hash32(path) | kForeignBit; }
 
 Volume::Volume(const Node& node, const Mount& mount, const Traits& traits, uint32_t number)
     : traits_(traits), mount_(mount), number_(number), device_minor_(node.status().stx_dev_minor) {
-  if (traits.layouts != nullptr && traits.layouts->showsRootDefault()) {
-    const Node root = checked(Node(::open(mount.point.c_str(), O_PATH | O_CLOEXEC), O_PATH));
-    root_inode_ = root.status().stx_ino;
-    traits.layouts->read(root, FileType::kDirectory, root_default_);
-  }
+  const bool shows_default = traits.layouts != nullptr && traits.layouts->showsRootDefault();
+  if (!shows_default && traits.handles != Traits::kSimfs) return;
+  const Node root = checked(Node(::open(mount.point.c_str(), O_PATH | O_CLOEXEC), O_PATH));
+  root_inode_ = root.status().stx_ino;
+  if (shows_default) traits.layouts->read(root, FileType::kDirectory, root_default_);
 }
 
 ObjectId Volume::identify(const Node& node, const Status& status, FileHandle& handle) const {
@@ -85,6 +86,7 @@ ObjectId Volume::identify(const Node& node, const Status& status, FileHandle& ha
   }
   handle.type = buffer.get()->handle_type;
   handle.bytes.assign(reinterpret_cast<const char*>(buffer.get()->f_handle), buffer.get()->handle_bytes);
+  if (traits_.handles == Traits::kSimfs) return makeId(number_, status.stx_ino, 0);
   // A FID leaves no room for the volume, which a filesystem below the source's own needs.
   if (traits_.rebuildsHandles() && (traits_.handles != Traits::kLustre || number_ == kOwn))
     return idOf(handle.type, handle.bytes);
@@ -133,6 +135,10 @@ FileHandle Volume::handleOf(ObjectId id) const {
     case Traits::kLustre:  // The parent's FID follows, and may be zero.
       return {kLustreHandle,
               packed(id.high, static_cast<uint32_t>(id.low >> 32), generation, uint64_t{0}, uint64_t{0})};
+    case Traits::kSimfs: {  // The kernel's node number is the inode number, but 1 for the top of the mount.
+      const uint64_t node = inode == root_inode_ ? 1 : inode;
+      return {kInode64, packed(static_cast<uint32_t>(node >> 32), static_cast<uint32_t>(node), generation)};
+    }
     case Traits::kTmpfs:
       return {kInode32, packed(generation, low, static_cast<uint32_t>(inode >> 32))};
     default:
@@ -163,21 +169,33 @@ int Volume::readXattrs(const Node& node, std::vector<Xattr>& xattrs) const {
 }
 
 bool Volume::readExtras(const Node& node, Attributes& attributes, int* lacks) const {
-  if (const int error = readXattrs(node, attributes.xattrs)) {
+  const bool lustre = traits_.handles == Traits::kLustre;
+  const bool bare = lustre && attributes.type == FileType::kDirectory && isBareLustreDirectory(node);
+  if (const int error = bare ? 0 : readXattrs(node, attributes.xattrs)) {
     if (lacks == nullptr) refuseErrno(error);
     *lacks = error;
   }
   if (attributes.type == FileType::kSymlink) attributes.link_target = node.linkTarget();
   if (attributes.type != FileType::kRegular && attributes.type != FileType::kDirectory) return true;
-  if (traits_.projects && !node.pathOnly()) attributes.project = node.project();
+  if (traits_.projects) attributes.project = projectOf(node, attributes.type);
   return readLayout(node, attributes.type, attributes.layout);
+}
+
+uint32_t Volume::projectOf(const Node& node, FileType type) const {
+  if (traits_.handles == Traits::kLustre) {
+    if (const std::optional<uint32_t> project = cachedLustreProject(node)) return *project;
+  }
+  if (!node.pathOnly()) return node.project();
+  if (type != FileType::kDirectory) return 0;
+  const Node opened = openQuietly(O_RDONLY, [&](int flags) { return node.reopen(flags); });
+  return opened ? opened.project() : 0;
 }
 
 bool Volume::readLayout(const Node& node, FileType type, Layout& layout) const {
   if (traits_.layouts == nullptr) return true;
   const bool online = traits_.layouts->read(node, type, layout);
   // Saving what a directory only inherits would pin it there.
-  if (type == FileType::kDirectory && root_inode_ != 0 && layout.extents == root_default_.extents &&
+  if (type == FileType::kDirectory && traits_.layouts->showsRootDefault() && layout.extents == root_default_.extents &&
       layout.native == root_default_.native && node.status().stx_ino != root_inode_) {
     layout.extents.clear();
     layout.native.clear();

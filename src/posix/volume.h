@@ -61,6 +61,7 @@ class Volume {
   bool readLayout(const Node& node, FileType type, Layout& layout) const;
 
  private:
+  uint32_t projectOf(const Node& node, FileType type) const;
   int readXattrs(const Node& node, std::vector<Xattr>& xattrs) const;
   uint32_t generationWithoutHandle(const Node& node, const Status& status) const;
 

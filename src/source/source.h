@@ -25,6 +25,8 @@ struct CaptureRequest {
   bool skip_linked = false;
   // The caller also has the attributes that go with `known_version`, so the source may answer `unchanged`.
   bool known_attributes = false;
+  // Only a directory's status is wanted, so the source may leave out its xattrs, its project and its layout.
+  bool status_only = false;
   // A directory's attributes from a capture that was `settled`. If the object is `known_id` and its status is the
   // same, the source may take the xattrs, the project and the layout from here.
   const Attributes* known_directory = nullptr;

@@ -57,7 +57,7 @@ void revisit(Walk& walk, const DirectoryVisit& met, const std::vector<DirectoryV
 
 std::optional<DirectoryVisit> meet(Walk& walk, const Handle& handle) {
   Capture capture;
-  const Outcome outcome = walk.source.capture(handle, FileType::kDirectory, {}, capture);
+  const Outcome outcome = walk.source.capture(handle, FileType::kDirectory, {.status_only = true}, capture);
   if (!outcome.ok()) return std::nullopt;
   return visitOf({handle}, capture);
 }

@@ -70,7 +70,16 @@ Kinship kinshipByPlace(const Volume& volume, const Node& root, ByteView earlier,
 
 class FidIdentity : public InodeIdentity {
  public:
-  using InodeIdentity::InodeIdentity;
+  FidIdentity(const Volume& volume, const Node* mount) : InodeIdentity(volume, mount) {
+    const std::string path = volume.mount().point + "/.lustre/fid";
+    if (mount_ != nullptr) by_fid_ = Node(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH);
+    if (by_fid_ && by_fid_.mountId() != volume.mount().id) by_fid_ = {};
+  }
+
+  Node openDetached(ObjectId id, int flags) const override {
+    if (!by_fid_) return open(id, flags);
+    return by_fid_.open(fmt::format("[{:#x}:{:#x}:{:#x}]", id.high, id.low >> 32, id.low & UINT32_MAX).c_str(), flags);
+  }
 
   // The client folds a FID into 64 bits in this way. The lowest sequences are the inode numbers of old servers.
   uint64_t numberOf(ObjectId id) const override {
@@ -86,6 +95,9 @@ class FidIdentity : public InodeIdentity {
   Kinship kinship(const Node& root, ByteView earlier) const override {
     return kinshipByPlace(volume_, root, earlier, source(root));
   }
+
+ private:
+  Node by_fid_;
 };
 
 class PathIdentity : public Identity {

@@ -19,6 +19,9 @@ class Identity {
   virtual uint64_t numberOf(ObjectId id) const = 0;
   // Only with kOpenable. An empty node and errno if it fails; ESTALE may stand for any error.
   virtual Node open(ObjectId /*id*/, int /*flags*/) const { return {}; }
+  // For a directory that it has not cached, open() has the kernel search all of the parent for the name. This may do
+  // without, and then the node's ".." and the mounts below it cannot be relied on.
+  virtual Node openDetached(ObjectId id, int flags) const { return open(id, flags); }
   // Whether an object can be given a new id, so that the death of an id is not that of its object.
   virtual bool renumbers() const { return false; }
 
@@ -32,7 +35,7 @@ class Identity {
 // Inode numbers with their generations. With `mount`, an open directory on it, objects are opened by id if a probe
 // agrees.
 std::unique_ptr<Identity> inodeIdentity(const Volume& volume, const Node* mount);
-// Lustre's FIDs, likewise.
+// Lustre's FIDs, likewise. They are opened through .lustre/fid where the mount has that.
 std::unique_ptr<Identity> fidIdentity(const Volume& volume, const Node* mount);
 // Paths, for a filesystem whose numbers may change with a mount, or repeat within one.
 std::unique_ptr<Identity> pathIdentity(const Volume& volume);

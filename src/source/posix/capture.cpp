@@ -38,9 +38,7 @@ bool isEmpty(Found& directory) {
 // False if the contents are on tape.
 bool readAttributes(const Tree& tree, Found& found, Capture& capture) {
   const FileType type = capture.attributes.type;
-  if (type == FileType::kRegular || (type == FileType::kDirectory && found.parts->traits().projects)) {
-    Tree::makeReadable(found);
-  }
+  if (type == FileType::kRegular) Tree::makeReadable(found);
   if (type == FileType::kSymlink) {
     if (Node quiet = tree.quietSymlink(found)) found.node = std::move(quiet);
   }
@@ -63,7 +61,7 @@ Version takeDirectory(const Tree& tree, Found& found, Moment moment, const Captu
                                                     known ? std::optional(versionOf(found.status)) : std::nullopt);
   if (known) {
     capture.attributes = *request.known_directory;
-  } else {
+  } else if (!request.status_only) {
     readAttributes(tree, found, capture);
   }
   capture.version = version.number;

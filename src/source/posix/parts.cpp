@@ -2,6 +2,7 @@
 
 #include "posix/rights.h"
 #include "source/changes/fanotify.h"
+#include "source/simfs/change_log.h"
 
 namespace sheaf::posix {
 namespace {
@@ -48,6 +49,11 @@ Parts::Parts(const Node& node, const Mount& mount, uint32_t volume_number)
 
 std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root) {
   if (parts.identity->trust() != Trust::Ids::kOpenable) return nullptr;
+  if (parts.traits().handles == Traits::kSimfs) {
+    // The log misses writes through handles that are open, so the times would not do.
+    if (parts.versions->trust() != Trust::Versions::kExact) return nullptr;
+    return openSimfsChangeLog(parts.volume.mount().device, [](simfs::Id id) { return makeId(Volume::kOwn, id, 0); });
+  }
   // fanotify sees only what this kernel does.
   return parts.traits().local ? openFanotifyLog(root, parts.volume) : nullptr;
 }

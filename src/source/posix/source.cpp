@@ -25,11 +25,15 @@ Outcome outlastLease(Attempt attempt) {
   }
 }
 
-// How to open an object of this type for a capture. A directory on a server is opened only for its project id.
-FileType openedAs(const Tree& tree, FileType type, const CaptureRequest& request) {
+// How to open an object of this type for a capture. A directory on a server is opened only for its project id,
+// which Lustre tells without.
+Opening openedAs(const Tree& tree, FileType type, const CaptureRequest& request) {
   const Traits& traits = tree.parts().traits();
-  const bool asks_project = traits.projects && request.known_directory == nullptr;
-  return type != FileType::kDirectory || traits.local || asks_project ? type : FileType::kUnknown;
+  const bool asks_project = traits.projects && traits.handles != Traits::kLustre &&
+                            request.known_directory == nullptr && !request.status_only;
+  Opening opening = type;
+  opening.locate_only = type == FileType::kDirectory && !traits.local && !asks_project;
+  return opening;
 }
 
 class PosixSource : public Source {
@@ -137,11 +141,11 @@ class PosixDirectory : public Directory {
   }
 
   Found find(const DirectoryEntry& entry, const CaptureRequest& request) const {
-    const FileType type = openedAs(*tree_, entry.type, request);
+    const Opening opening = openedAs(*tree_, entry.type, request);
     if (entry.id && tree_->opensById() && !isForeign(entry.id)) {
-      return tree_->find(tree_->handleAt(found_, entry.name, entry.id), type);
+      return tree_->find(tree_->handleAt(found_, entry.name, entry.id), opening);
     }
-    Found found = tree_->find(found_, entry.name, type);
+    Found found = tree_->find(found_, entry.name, opening);
     if (entry.id && found.handle.id != entry.id) refuse(Outcome::kAbsent);
     return found;
   }

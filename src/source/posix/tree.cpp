@@ -22,10 +22,10 @@ struct Hint {
 
 // Whatever keeps an object from being read, it can still be located.
 template <typename Open>
-Node openAs(FileType type, int gone_error, Open open) {
-  if (type == FileType::kRegular || type == FileType::kDirectory) {
-    Node node = openQuietly(type == FileType::kDirectory ? O_RDONLY | O_DIRECTORY : O_RDONLY, open);
-    if (node || errno == gone_error) return node;
+Node openAs(Opening opening, int gone_error, Open open) {
+  if (!opening.locate_only && (opening.type == FileType::kRegular || opening.type == FileType::kDirectory)) {
+    Node node = openQuietly(opening.type == FileType::kDirectory ? O_RDONLY | O_DIRECTORY : O_RDONLY, open);
+    if (node || errno == gone_error || errno == ENOENT) return node;
   }
   return open(O_PATH);
 }
@@ -55,17 +55,17 @@ Tree::Tree(const SourceOptions& options, const Traits* traits) : cross_mounts_(o
   if (opens_by_id_ && own_->traits().local) quiet_mount_ = quietCopy(node);
 }
 
-Found Tree::find(const Found& directory, const Bytes& name, FileType type) const {
-  if (!opens_by_id_) return findIn(directory.node, name, joinPath(directory.path, name), type);
-  Found found = findIn(directory.node, name, {}, type);
+Found Tree::find(const Found& directory, const Bytes& name, Opening opening) const {
+  if (!opens_by_id_) return findIn(directory.node, name, joinPath(directory.path, name), opening);
+  Found found = findIn(directory.node, name, {}, opening);
   found.handle = handleAt(directory, name, found.handle.id);
   return found;
 }
 
-Found Tree::findIn(const Node& directory, const Bytes& name, Bytes path, FileType type) const {
+Found Tree::findIn(const Node& directory, const Bytes& name, Bytes path, Opening opening) const {
   if (!isPlainName(name)) refuse(Outcome::kAbsent);
   // A mount is only located at first: opening it could hang on its server, or set off an automount.
-  Node node = openAs(type, ENOENT, [&](int flags) {
+  Node node = openAs(opening, ENOENT, [&](int flags) {
     return directory.open(name.c_str(), flags, 0, (flags & O_PATH) != 0 ? 0 : RESOLVE_NO_XDEV);
   });
   // ELOOP: another machine has just moved a directory here that this one still takes for an ancestor. That
@@ -74,22 +74,23 @@ Found Tree::findIn(const Node& directory, const Bytes& name, Bytes path, FileTyp
   return describe(checked(std::move(node)), std::move(path), /*by_name=*/true);
 }
 
-Found Tree::find(const Handle& handle, FileType type) const {
-  if (handle.id == root_.handle.id) return findByPath(handle.id, "", type);
-  if (!opens_by_id_) return findByHint(handle, type);
-  Found found = isForeign(handle.id) ? findMountPoint(handle.id) : findById(handle, type);
+Found Tree::find(const Handle& handle, Opening opening) const {
+  if (handle.id == root_.handle.id) return findByPath(handle.id, "", opening);
+  if (!opens_by_id_) return findByHint(handle, opening);
+  Found found = isForeign(handle.id) ? findMountPoint(handle.id) : findById(handle, opening);
   found.handle.hint = handle.hint;
   return found;
 }
 
-Found Tree::findById(const Handle& handle, FileType type) const {
+Found Tree::findById(const Handle& handle, Opening opening) const {
   const Identity& identity = *own_->identity;
   const auto place = handle.hint.empty() ? std::nullopt : std::optional(decode<Place>(handle.hint));
   Found found;
-  // To open a directory by id, the kernel searches all of its parent for the name, unless it has that in its cache.
-  if (place && type == FileType::kDirectory && findAt(*place, handle.id, type, found).ok()) return found;
+  if (place && opening.type == FileType::kDirectory && findAt(*place, handle.id, opening, found).ok()) return found;
 
-  const auto open = [&] { return openAs(type, ESTALE, [&](int flags) { return identity.open(handle.id, flags); }); };
+  const auto open = [&] {
+    return openAs(opening, ESTALE, [&](int flags) { return identity.openDetached(handle.id, flags); });
+  };
   Node node = open();
   // A passing error is stale too.
   if (!node && errno == ESTALE) node = open();
@@ -101,19 +102,19 @@ Found Tree::findById(const Handle& handle, FileType type) const {
   if (errno != ESTALE && errno != ENOENT) refuseErrno();
   // And so is an inode that cannot be read. It is dead only if its name has gone with it.
   if (!place) refuse(Outcome::kAbsent);
-  const Outcome outcome = findAt(*place, handle.id, type, found);
+  const Outcome outcome = findAt(*place, handle.id, opening, found);
   if (outcome.ok()) return found;
   if (!outcome.gone()) throw Refusal{outcome};
   refuse(outcome.code == Outcome::kDeleted && !identity.renumbers() ? Outcome::kDeleted : Outcome::kAbsent);
 }
 
 // kDeleted if the directory no longer has the object under that name, and kAbsent if the directory cannot be found.
-Outcome Tree::findAt(const Place& place, ObjectId id, FileType type, Found& found) const {
+Outcome Tree::findAt(const Place& place, ObjectId id, Opening opening, Found& found) const {
   const bool in_root = place.parent == root_.handle.id;
   const Node parent = in_root ? Node() : own_->identity->open(place.parent, O_PATH | O_DIRECTORY);
   if (!in_root && !parent) return {Outcome::kAbsent};
   const Outcome outcome =
-      Dispatcher::guarded([&] { found = findIn(in_root ? root_.node : parent, place.name, {}, type); });
+      Dispatcher::guarded([&] { found = findIn(in_root ? root_.node : parent, place.name, {}, opening); });
   return outcome.gone() || (outcome.ok() && found.handle.id != id) ? Outcome{Outcome::kDeleted} : outcome;
 }
 
@@ -126,23 +127,23 @@ Found Tree::findMountPoint(ObjectId id) const {
   refuse(Outcome::kAbsent);
 }
 
-Found Tree::findByHint(const Handle& handle, FileType type) const {
+Found Tree::findByHint(const Handle& handle, Opening opening) const {
   if (handle.hint.empty()) refuseErrno(EPERM);
   const auto hint = decode<Hint>(handle.hint);
   if (!hint.handle.bytes.empty()) {
-    if (Node node = openAs(type, ESTALE, [&](int flags) { return openByHandle(root_.node, hint.handle, flags); })) {
+    if (Node node = openAs(opening, ESTALE, [&](int flags) { return openByHandle(root_.node, hint.handle, flags); })) {
       Found found;
       const Outcome outcome =
           Dispatcher::guarded([&] { found = describe(std::move(node), hint.path, /*by_name=*/false); });
       if (outcome.ok() && found.handle.id == handle.id) return found;
     }
   }
-  return findByPath(handle.id, hint.path, type);
+  return findByPath(handle.id, hint.path, opening);
 }
 
-Found Tree::findByPath(ObjectId id, const Bytes& path, FileType type) const {
-  if (isForeign(id) && !cross_mounts_) type = FileType::kUnknown;
-  Node node = openAs(type, ENOENT, [&](int flags) { return root_.node.openBeneath(path, flags); });
+Found Tree::findByPath(ObjectId id, const Bytes& path, Opening opening) const {
+  if (isForeign(id) && !cross_mounts_) opening = FileType::kUnknown;
+  Node node = openAs(opening, ENOENT, [&](int flags) { return root_.node.openBeneath(path, flags); });
   if (!node && (errno == ENOENT || errno == ENOTDIR || errno == ELOOP)) refuse(Outcome::kAbsent);
   Found found = describe(checked(std::move(node)), path, !path.empty());
   if (found.handle.id != id) refuse(Outcome::kAbsent);
@@ -157,8 +158,10 @@ Handle Tree::handleAt(const Found& directory, ByteView name, ObjectId id) const 
 Handle Tree::handleAt(ObjectId id, const Place& place) { return {id, encode(place)}; }
 
 ObjectId Tree::parentOf(const Handle& directory) const {
-  const Found child = find(directory, FileType::kDirectory);
-  Node node = child.node.open("..", O_PATH | O_DIRECTORY);
+  const Node child = own_->identity->open(directory.id, O_PATH | O_DIRECTORY);
+  if (!child && errno == ESTALE) refuse(Outcome::kAbsent);
+  if (!child) refuseErrno();
+  Node node = child.open("..", O_PATH | O_DIRECTORY);
   // Of a directory that lies outside what the mount shows, the kernel says ENOENT.
   if (!node && errno == ENOENT) refuse(Outcome::kMountPoint);
   const Found parent = describe(checked(std::move(node)), {}, /*by_name=*/false);

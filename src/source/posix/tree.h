@@ -16,6 +16,13 @@ struct Found {
   int unreadable = 0;
 };
 
+// A regular file or a directory is opened for reading at once. Anything else is only located.
+struct Opening {
+  Opening(FileType guess) : type(guess) {}  // NOLINT(google-explicit-constructor)
+  FileType type;
+  bool locate_only = false;
+};
+
 // Calls block, throw Refusal, and may come from several threads.
 class Tree {
  public:
@@ -27,10 +34,8 @@ class Tree {
   bool opensById() const { return opens_by_id_; }
   bool crossesMounts() const { return cross_mounts_; }
 
-  // `type` is a guess. With kRegular or kDirectory the object is opened for reading at once; otherwise
-  // it is only located.
-  Found find(const Found& directory, const Bytes& name, FileType type) const;
-  Found find(const Handle& handle, FileType type) const;
+  Found find(const Found& directory, const Bytes& name, Opening opening) const;
+  Found find(const Handle& handle, Opening opening) const;
   // What find() would give for a name that is known to have `id`.
   Handle handleAt(const Found& directory, ByteView name, ObjectId id) const;
   // The same, in a tree that opens by id.
@@ -47,12 +52,12 @@ class Tree {
   void probeFully() const;
 
  private:
-  Found findIn(const Node& directory, const Bytes& name, Bytes path, FileType type) const;
-  Found findById(const Handle& handle, FileType type) const;
-  Outcome findAt(const Place& place, ObjectId id, FileType type, Found& found) const;
+  Found findIn(const Node& directory, const Bytes& name, Bytes path, Opening opening) const;
+  Found findById(const Handle& handle, Opening opening) const;
+  Outcome findAt(const Place& place, ObjectId id, Opening opening, Found& found) const;
   Found findMountPoint(ObjectId id) const;
-  Found findByHint(const Handle& handle, FileType type) const;
-  Found findByPath(ObjectId id, const Bytes& path, FileType type) const;
+  Found findByHint(const Handle& handle, Opening opening) const;
+  Found findByPath(ObjectId id, const Bytes& path, Opening opening) const;
   Found describe(Node node, Bytes path, bool by_name) const;
   const Parts* partsOf(Found& found) const;
   ObjectId mountPointId(ByteView absolute_path) const;

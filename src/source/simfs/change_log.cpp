@@ -33,7 +33,10 @@ Change::Kind kindOf(Record::Kind kind) {
 
 class SimfsChangeLog final : public ChangeLog {
  public:
-  explicit SimfsChangeLog(SimfsConnection& connection) : connection_(connection) {}
+  explicit SimfsChangeLog(SimfsConnection& connection)
+      : connection_(connection), id_of_([&connection](simfs::Id id) { return connection.objectId(id); }) {}
+  SimfsChangeLog(std::unique_ptr<SimfsConnection> connection, IdMapping id_of)
+      : owned_(std::move(connection)), connection_(*owned_), id_of_(std::move(id_of)) {}
 
   std::vector<Bytes> logs() override {
     std::vector<Bytes> names;
@@ -91,24 +94,30 @@ class SimfsChangeLog final : public ChangeLog {
   }
 
   void translate(Record& record, std::vector<Change>& changes) const {
-    Change change{.kind = kindOf(record.kind), .id = connection_.objectId(record.id), .time = {record.time}};
+    Change change{.kind = kindOf(record.kind), .id = id_of_(record.id), .time = {record.time}};
     change.handles = record.handles;
-    if (record.old_parent != 0)
-      change.from = Place{connection_.objectId(record.old_parent), std::move(record.old_name)};
-    if (record.parent != 0) change.to = Place{connection_.objectId(record.parent), std::move(record.name)};
+    if (record.old_parent != 0) change.from = Place{id_of_(record.old_parent), std::move(record.old_name)};
+    if (record.parent != 0) change.to = Place{id_of_(record.parent), std::move(record.name)};
     if (record.victim != 0) {
-      changes.push_back({.id = connection_.objectId(record.victim), .from = change.to, .time = change.time});
+      changes.push_back({.id = id_of_(record.victim), .from = change.to, .time = change.time});
     }
     changes.push_back(std::move(change));
   }
 
+  std::unique_ptr<SimfsConnection> owned_;
   SimfsConnection& connection_;
+  IdMapping id_of_;
 };
 
 }  // namespace
 
 std::unique_ptr<ChangeLog> makeSimfsChangeLog(SimfsConnection& connection) {
   return std::make_unique<SimfsChangeLog>(connection);
+}
+
+std::unique_ptr<ChangeLog> openSimfsChangeLog(const std::string& url, IdMapping id_of) {
+  auto connection = std::make_unique<SimfsConnection>(simfs::parseUrl(url).address);
+  return std::make_unique<SimfsChangeLog>(std::move(connection), std::move(id_of));
 }
 
 }  // namespace sheaf

@@ -35,6 +35,7 @@ class DataVersions : public TimeVersions {
 
   Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const override {
     if (!S_ISREG(status.stx_mode) || node.pathOnly()) return TimeVersions::of(node, status, moment, known);
+    if (!traits_.coherent) writeBack(node);
     const uint64_t data = dataVersion(node);
     // Only a size that is taken after the version belongs to it.
     status = node.status();

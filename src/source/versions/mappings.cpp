@@ -27,14 +27,17 @@ std::optional<bool> hasDirtyPages(const Node& file, Span range) {
 
 }  // namespace
 
+bool writeBack(const Node& file) {
+  constexpr unsigned kAll = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  return ::sync_file_range(file.fd(), 0, 0, kAll) == 0;
+}
+
 Mappings::Finding Mappings::examineDirty(const Node& file, uint64_t size) const {
   if (size == 0) return kClean;
   if (const std::optional<bool> dirty = hasDirtyPages(file, {0, size})) {
     return *dirty ? std::max(kDirty, examine(file, size, /*only_dirty=*/true)) : kClean;
   }
-  // For a clean file this does nothing.
-  constexpr unsigned kWriteAll = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-  return ::sync_file_range(file.fd(), 0, 0, kWriteAll) == 0 ? kClean : examineAll(file, size);
+  return writeBack(file) ? kClean : examineAll(file, size);
 }
 
 Mappings::Finding Mappings::examineAll(const Node& file, uint64_t size) const {

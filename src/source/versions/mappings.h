@@ -4,6 +4,9 @@
 
 namespace sheaf::posix {
 
+// Has this machine's dirty pages of the file written. For a clean file it does nothing. False if it fails.
+bool writeBack(const Node& file);
+
 // Finds out whether a program on this machine can change a file without a change to its ctime.
 //
 // A store through a mapping moves the ctime only if it faults, and it does not fault if that process has
