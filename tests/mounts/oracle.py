@@ -1,6 +1,7 @@
 """Judges a snapshot by the promises in docs/promises.md, from the record of what happened during its run.
 
-It knows no ids and no catalog: files are told by their bytes, and directories by their names and what they hold.
+It knows no ids and no catalog: files are told by their bytes, and directories by their group. What shows
+neither is told by its name, and by what it holds.
 
 lost       a file that nothing touched, or a directory that lived throughout, is missing
 dropped    a file that lived throughout, or a name that always held one, is neither stored nor listed
@@ -24,7 +25,7 @@ from dataclasses import dataclass
 from typing import Iterator, NamedTuple
 
 from stored import Entry, Snapshot
-from truth import Night, Node, Place, held
+from truth import FIRST_GROUP, Night, Node, Place, held
 
 PASSES = 3
 
@@ -95,6 +96,8 @@ class Judgement:
             places = [Place(directory, plain(name)) for directory in self.owners[above]]
             if entry.data:
                 owners = [author] if (author := self.author(entry)) else []
+            elif 0 < entry.group - FIRST_GROUP < len(self.night.nodes):
+                owners = [self.night.nodes[entry.group - FIRST_GROUP]]
             else:
                 now = self.holders(self.owners[above], name)
                 before = [node for place in places for node in self.last_rows.get(place, ())]
@@ -106,16 +109,15 @@ class Judgement:
                 self.paths.setdefault(node, []).append(path)
 
     def best_fits(self, path: str, now: list[Node], before: list[Node]) -> list[Node]:
-        """For an entry without bytes, given what had its name tonight and in the last snapshot."""
+        """For an entry that shows no serial number, given what had its name tonight and in the last snapshot."""
         kind = self.snapshot.entries[path].kind
         now, before = ([node for node in dict.fromkeys(nodes) if node.kind == kind] for nodes in (now, before))
         if kind != "directory":
             empty = [node for node in now if held(node, b"", self.first_version(node))]
             return empty or [node for node in before if held(node, b"", 0)] or now
         candidates = list(dict.fromkeys(now + before))
-        if not candidates or "~" in split(path)[1]:  # it may have been found by its id, and be anywhere
-            candidates += [node for node in self.night.nodes
-                           if node.kind == kind and node not in candidates and self.fit(node, path)]
+        if not candidates:  # it may have been found by its id, and named after that
+            candidates = [node for node in self.night.nodes if node.kind == kind and self.fit(node, path)]
         if len(candidates) < 2:
             return candidates
         scores = [(self.fit(node, path), node in now) for node in candidates]
@@ -279,17 +281,12 @@ class Judgement:
                                   if above.places and above is not self.night.root)]
         return not self.moments(node) and all(place.holder() in self.last_rows.get(place, ()) for place in places)
 
-    def is_certain(self, path: str) -> bool:
-        """An empty directory with a made-up name could be any."""
-        return len(self.owners[path]) == 1 and bool(
-            "~" not in split(path)[1] or self.snapshot.entries[path].data or self.below.get(path))
-
     def check_objects(self) -> Iterator[Fault]:
         """Every object that lived throughout is accounted for, and none is there too often."""
         night, has_ids = self.night, self.conditions.ids is not Ids.NONE
         for node, places in night.places.items():
             paths = self.paths.get(node, [])
-            certain = [path for path in paths if self.is_certain(path)]
+            certain = [path for path in paths if len(self.owners[path]) == 1]
             if len(certain) > night.most_links.get(node, len(node.places)) and (has_ids or not self.moments(node)):
                 if self.complete or not any(map(self.may_be_old, certain)):
                     yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")

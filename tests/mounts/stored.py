@@ -19,6 +19,7 @@ class Entry:
     kind: Kind
     mode: int
     data: bytes = b""
+    group: int = 0  # of a directory
 
 
 @dataclass
@@ -40,7 +41,7 @@ def read_archive(archive: bytes) -> dict[str, Entry]:
             elif contents := tar.extractfile(member):
                 entries[member.name] = Entry("file", member.mode, contents.read())
             elif member.name != ".":
-                entries[member.name] = Entry("directory", member.mode)
+                entries[member.name] = Entry("directory", member.mode, group=member.gid)
     return entries
 
 
@@ -53,7 +54,7 @@ def read_directory(root: Path) -> dict[str, Entry]:
             status = found.stat(follow_symlinks=False)
             mode = stat.S_IMODE(status.st_mode)
             if stat.S_ISDIR(status.st_mode):
-                entry = Entry("directory", mode)
+                entry = Entry("directory", mode, group=status.st_gid)
                 todo.append(f"{above}{found.name}/")
             elif stat.S_ISLNK(status.st_mode):
                 entry = Entry("symlink", mode, os.fsencode(os.readlink(found)))

@@ -58,7 +58,9 @@ def without(entries, *stems):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_the_tree_of_any_instant_passes(tmp_path, seed):
+def test_the_tree_of_any_instant_passes(tmp_path, monkeypatch, seed):
+    if seed % 2:  # directories then have no marks
+        monkeypatch.setattr("os.geteuid", lambda: 1000)
     chance, tree, last = random.Random(seed), Tree(tmp_path), None
     users = Users(tree, chance)
     users.populate(8, 30)

@@ -14,6 +14,7 @@ from typing import Iterator, Literal, NamedTuple
 
 RECORD_BYTES = 32
 RENAME_EXCHANGE = 2
+FIRST_GROUP = 100_000  # root gives each directory this plus its serial number as its group
 MOST_TRACE_LINES = 200_000
 Kind = Literal["directory", "file", "symlink"]
 
@@ -166,6 +167,8 @@ class Tree:
             self.path(place)
         if kind == "directory":
             os.mkdir(path, node.mode)
+            if os.geteuid() == 0:
+                os.chown(path, -1, FIRST_GROUP + node.serial)
         elif kind == "symlink":
             os.symlink(record(node.serial, 0), path)
         else:
