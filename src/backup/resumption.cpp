@@ -6,6 +6,8 @@
 #include <set>
 #include <span>
 
+#include "source/view.h"
+
 namespace sheaf {
 namespace {
 
@@ -51,6 +53,9 @@ std::vector<std::string> differences(const BackupParameters& begun, const Backup
 }  // namespace
 
 Resumption mayResumeBackup(const BackupParameters& begun, const BackupParameters& wanted) {
+  if (begun.identity != wanted.identity && areSnapshotsOfOneTree(begun.identity, wanted.identity)) {
+    return {Resumption::kReplace, "it was reading another snapshot of the source"};
+  }
   if (begun.identity != wanted.identity) {
     return {Resumption::kRefuse,
             fmt::format("{} is not the filesystem that the open run began on: is it mounted?", wanted.location),

@@ -51,6 +51,7 @@ class Volume {
 
   // Fills `handle` if the filesystem has them.
   ObjectId identify(const Node& node, const Status& status, FileHandle& handle) const;
+  uint32_t generationWithoutHandle(const Node& node, const Status& status) const;
   // These two need Traits::rebuildsHandles().
   ObjectId idOf(int32_t type, ByteView handle) const;
   FileHandle handleOf(ObjectId id) const;
@@ -63,7 +64,6 @@ class Volume {
  private:
   uint32_t projectOf(const Node& node, FileType type) const;
   int readXattrs(const Node& node, std::vector<Xattr>& xattrs) const;
-  uint32_t generationWithoutHandle(const Node& node, const Status& status) const;
 
   const Traits& traits_;
   Mount mount_;

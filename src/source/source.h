@@ -13,6 +13,7 @@
 #include "model/listing.h"
 #include "model/trust.h"
 #include "source/changes/change_log.h"
+#include "source/view.h"
 
 namespace sheaf {
 
@@ -141,6 +142,8 @@ class Source {
 struct SourceOptions {
   std::string location;  // an absolute path, or simfs://host:port/path
   bool cross_mounts = false;
+  bool recall = false;  // read files that are on tape
+  View view;            // is read in the place of `location`
 };
 
 // Throws an Error that names the cause if there is no such directory.

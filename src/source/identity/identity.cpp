@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "source/identity/filesystem.h"
 
@@ -100,6 +102,45 @@ class FidIdentity : public InodeIdentity {
   Node by_fid_;
 };
 
+// A snapshot is named by the filesystem, this mark, its origin, the root's id, kInstanceMark and its instance.
+constexpr ByteView kSnapshotMark("\0snapshot\0", 10);
+
+// The file handles of two snapshots differ, and on btrfs so does the subvolume.
+class SnapshotIdentity : public InodeIdentity {
+ public:
+  SnapshotIdentity(const Volume& volume, Bytes origin, Bytes instance)
+      : InodeIdentity(volume, nullptr), origin_(std::move(origin)), instance_(std::move(instance)) {}
+
+  ObjectId idOf(const Node& node, const Status& status, ByteView /*path*/, FileHandle& handle) const override {
+    if (volume_.traits().handles != Traits::kBtrfs) {
+      return makeId(Volume::kOwn, status.stx_ino,
+                    volume_.generationWithoutHandle(node, status) ^ (status.stx_mode & S_IFMT));
+    }
+    const ObjectId id = volume_.identify(node, status, handle);
+    return makeId(Volume::kOwn, inodeOf(id), static_cast<uint32_t>(id.low));
+  }
+
+  Bytes source(const Node& root) const override {
+    return name(root) + Bytes(kSnapshotMark) + origin_ + encodedId(root) + Bytes(kInstanceMark) + instance_;
+  }
+  Kinship kinship(const Node& root, ByteView earlier) const override {
+    if (areSnapshotsOfOneTree(earlier, source(root))) return Kinship::kSame;
+    const bool was_live = earlier.find(kSnapshotMark) == ByteView::npos;
+    return was_live && earlier.starts_with(name(root)) ? Kinship::kRenumbered : Kinship::kOther;
+  }
+
+ private:
+  // ZFS and NFS show the snapshot's own name as part of the device.
+  Bytes name(const Node& root) const {
+    const Bytes whole = filesystemName(volume_, root);
+    if (volume_.traits().local || volume_.mount().device.starts_with("/dev/")) return whole;
+    return whole.substr(0, std::min({whole.find('@'), whole.find("/.snap"), whole.find("/.zfs/")}));
+  }
+
+  Bytes origin_;
+  Bytes instance_;
+};
+
 class PathIdentity : public Identity {
  public:
   explicit PathIdentity(const Volume& volume) : volume_(volume) {}
@@ -131,6 +172,10 @@ std::unique_ptr<Identity> inodeIdentity(const Volume& volume, const Node* mount)
 
 std::unique_ptr<Identity> fidIdentity(const Volume& volume, const Node* mount) {
   return std::make_unique<FidIdentity>(volume, mount);
+}
+
+std::unique_ptr<Identity> snapshotIdentity(const Volume& volume, Bytes origin, Bytes instance) {
+  return std::make_unique<SnapshotIdentity>(volume, std::move(origin), std::move(instance));
 }
 
 std::unique_ptr<Identity> pathIdentity(const Volume& volume) { return std::make_unique<PathIdentity>(volume); }

@@ -37,6 +37,9 @@ class Identity {
 std::unique_ptr<Identity> inodeIdentity(const Volume& volume, const Node* mount);
 // Lustre's FIDs, likewise. They are opened through .lustre/fid where the mount has that.
 std::unique_ptr<Identity> fidIdentity(const Volume& volume, const Node* mount);
+// Inode numbers, the same in every snapshot of one tree. `origin` tells that tree from others, and `instance`
+// this snapshot from others, where anything does.
+std::unique_ptr<Identity> snapshotIdentity(const Volume& volume, Bytes origin, Bytes instance);
 // Paths, for a filesystem whose numbers may change with a mount, or repeat within one.
 std::unique_ptr<Identity> pathIdentity(const Volume& volume);
 

@@ -4,6 +4,7 @@
 #include "posix/listing.h"
 #include "posix/rights.h"
 #include "source/posix/reading.h"
+#include "source/posix/tiers.h"
 
 namespace sheaf::posix {
 namespace {
@@ -35,14 +36,20 @@ bool isEmpty(Found& directory) {
   return page.entries.empty();
 }
 
-// False if the contents are on tape.
+// `laid_out` is whether its layout says that it is on disk.
+bool mayRead(const Found& file, bool laid_out) {
+  return file.parts->recall || (laid_out && !isStub(file.parts->volume, file.node, file.status));
+}
+
+// False if the contents are on tape, and are to stay there.
 bool readAttributes(const Tree& tree, Found& found, Capture& capture) {
   const FileType type = capture.attributes.type;
   if (type == FileType::kRegular) Tree::makeReadable(found);
   if (type == FileType::kSymlink) {
     if (Node quiet = tree.quietSymlink(found)) found.node = std::move(quiet);
   }
-  return found.parts->volume.readExtras(found.node, capture.attributes, &capture.lacks);
+  const bool laid_out = found.parts->volume.readExtras(found.node, capture.attributes, &capture.lacks);
+  return type != FileType::kRegular || mayRead(found, laid_out);
 }
 
 void requireReadable(const Found& file) {
@@ -52,7 +59,7 @@ void requireReadable(const Found& file) {
   if (file.unreadable != 0) refuseErrno(file.unreadable);
 }
 
-Version takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, Capture& capture) {
+void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, Capture& capture) {
   if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
   capture.lost_mount = hasLostMount(tree, found, capture.handle.id, request.known_id);
   if (capture.lost_mount && isEmpty(found)) refuse(Outcome::kHidden);
@@ -67,7 +74,6 @@ Version takeDirectory(const Tree& tree, Found& found, Moment moment, const Captu
   capture.version = version.number;
   // Nor must the next run take the xattrs from this one.
   capture.settled = version.settled && (capture.lacks == 0 || capture.lacks == EOVERFLOW);
-  return {.wait = version.wait};
 }
 
 Version takeContents(Found& file, Moment moment, const CaptureRequest& request, Version version, Capture& capture) {
@@ -103,7 +109,11 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   if (found.parts == nullptr) refuse(Outcome::kMountPoint);
   const Parts& parts = *found.parts;
   if (hidesOwner(found.status, parts.volume.mount())) capture.lacks = EOVERFLOW;
-  if (attributes.type == FileType::kDirectory) return takeDirectory(tree, found, moment, request, capture);
+  if (attributes.type == FileType::kDirectory) {
+    // It is not waited for: one that is not settled is only listed again.
+    takeDirectory(tree, found, moment, request, capture);
+    return {};
+  }
 
   const bool online = readAttributes(tree, found, capture);
   const Versions& versions = *parts.versions;
@@ -141,7 +151,7 @@ Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, u
   requireReadable(file);
   // It may have gone to tape since the capture, which moves no timestamp.
   Layout layout;
-  if (!parts.volume.readLayout(file.node, FileType::kRegular, layout)) refuse(Outcome::kOffline);
+  if (!mayRead(file, parts.volume.readLayout(file.node, FileType::kRegular, layout))) refuse(Outcome::kOffline);
   const uint64_t end = range.offset + std::min(range.size, UINT64_MAX - range.offset);
   const uint64_t size = parts.traits().known || end <= file.status.stx_size ? file.status.stx_size : readableSize(file);
   if (!version && size < end) refuse(Outcome::kBusy);

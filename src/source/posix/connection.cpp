@@ -13,6 +13,7 @@ bool meansOutage(int error) {
 }  // namespace
 
 Connection::Connection(SourceOptions options, const Traits* traits) : options_(std::move(options)), traits_(traits) {
+  if (!options_.view.path.empty()) options_.location = options_.view.path;
   const Outcome outcome = Dispatcher::guarded([&] {
     tree_ = std::make_shared<const Tree>(options_, traits_);
     identity_ = tree_->parts().identity->source(tree_->root().node);

@@ -2,6 +2,7 @@
 
 #include "posix/rights.h"
 #include "source/changes/fanotify.h"
+#include "source/posix/frozen.h"
 #include "source/simfs/change_log.h"
 
 namespace sheaf::posix {
@@ -37,13 +38,22 @@ std::unique_ptr<Versions> chooseVersions(const Volume& volume, const Node* root)
 }  // namespace
 
 Parts::Parts(const Node& root, const Mount& mount, const Traits& traits, const SourceOptions& options)
-    : volume(root, mount, traits),
-      // An id does not tell which mount it is on.
-      identity(chooseIdentity(volume, root, options.cross_mounts ? nullptr : &root)),
-      versions(chooseVersions(volume, &root)) {}
+    : volume(root, mount, traits), recall(options.recall) {
+  const std::optional<Frozen> frozen = probeFrozen(volume, root, options);
+  // A snapshot of a whole device has the handles of its original.
+  const bool in_snapshot =
+      traits.handles == Traits::kBtrfs ? frozen.has_value() : !options.view.path.empty() && !traits.rebuildsHandles();
+  // An id does not tell which mount it is on, and where nothing is renamed, a path is as good.
+  const bool by_id = !options.cross_mounts && !frozen;
+  identity = in_snapshot && traits.known
+                 ? snapshotIdentity(volume, frozen ? frozen->origin : "", frozen ? frozen->id : "")
+                 : chooseIdentity(volume, root, by_id ? &root : nullptr);
+  versions = frozen ? frozenVersions(volume, frozen->made) : chooseVersions(volume, &root);
+}
 
-Parts::Parts(const Node& node, const Mount& mount, uint32_t volume_number)
+Parts::Parts(const Node& node, const Mount& mount, uint32_t volume_number, bool recall)
     : volume(node, mount, traitsOf(mount.type), volume_number),
+      recall(recall),
       identity(chooseIdentity(volume, node, nullptr)),
       versions(chooseVersions(volume, nullptr)) {}
 

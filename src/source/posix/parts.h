@@ -12,13 +12,14 @@ struct Parts {
   // For the source's own filesystem. `root`, its open root directory, must outlive this.
   Parts(const Node& root, const Mount& mount, const Traits& traits, const SourceOptions& options);
   // For a filesystem that is mounted below it. `node` is any object there.
-  Parts(const Node& node, const Mount& mount, uint32_t volume_number);
+  Parts(const Node& node, const Mount& mount, uint32_t volume_number, bool recall);
   Parts(const Parts&) = delete;
   Parts& operator=(const Parts&) = delete;
 
   const Traits& traits() const { return volume.traits(); }
 
   Volume volume;
+  bool recall;
   std::unique_ptr<Identity> identity;
   std::unique_ptr<Versions> versions;
 };

@@ -207,7 +207,8 @@ const Parts* Tree::partsOf(Found& found) const {
     if (known == nullptr) {
       const Mount mount = mountOf(found.status);
       const uint32_t number = foreignVolume(relative(mount.point));
-      known = &crossed_.try_emplace({mount.point, mount.type, mount.device}, found.node, mount, number).first->second;
+      known = &crossed_.try_emplace({mount.point, mount.type, mount.device}, found.node, mount, number, own_->recall)
+                   .first->second;
     }
     parts = known;
   }

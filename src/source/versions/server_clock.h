@@ -15,6 +15,15 @@ inline Duration ageOf(Time then, Time now) {
          Duration(int64_t{now.nanoseconds} - then.nanoseconds);
 }
 
+// Where a server's clock cannot be bounded from what it has shown, ours is believed to within this much.
+constexpr Duration kWorstClockError = 24h;
+
+// How long a clock may go on giving this time. Kernels tick every 10 ms at worst, and FAT counts in steps of 2 s.
+inline Duration tickOf(Time time) {
+  if (time.nanoseconds != 0) return 20ms;
+  return time.seconds % 2 != 0 ? 1020ms : 2020ms;
+}
+
 // A lower bound for a server's clock, which no call tells a reader. That clock has reached every ctime that the server
 // has shown, and has run on since at the pace of ours.
 class ServerClock {

@@ -9,16 +9,8 @@ namespace {
 // where no call can wait for it: a direct one here, or any on another machine.
 constexpr Duration kLongestLocalWrite = 10s;
 constexpr Duration kLongestRemoteWrite = 10min;
-// The newest files of a quiet server would always seem that young. So this much of our own clock is believed.
-constexpr Duration kWorstClockError = 24h;
 // A store through a mapping may be held up by the disk, when it faults on a page that is being written back.
 constexpr Duration kMappedStandStill = 2s;
-
-// How long a clock may go on giving this time. Kernels tick every 10 ms at worst, and FAT counts in steps of 2 s.
-Duration tickOf(Time time) {
-  if (time.nanoseconds != 0) return 20ms;
-  return time.seconds % 2 != 0 ? 1020ms : 2020ms;
-}
 
 }  // namespace
 
@@ -48,6 +40,7 @@ Version TimeVersions::of(const Node& /*node*/, Status& status, Moment moment, st
   // Our clock counts as well, since on some filesystems each writer stamps by its own.
   version.settled = age > traits_.tick && least_age > tickOf(ctime);
   if (age > traits_.tick && !version.settled) version.wait = tickOf(ctime) - std::max(least_age, Duration()) + 1ms;
+  // The newest files of a quiet server always seem that young to its own clock.
   version.second_read = age < kLongestRemoteWrite || (least_age < kLongestRemoteWrite && age < kWorstClockError);
   return version;
 }

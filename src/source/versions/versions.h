@@ -54,7 +54,7 @@ uint64_t versionOf(const Status& status);
 // LL_IOC_DATA_VERSION. Nothing, and errno, if it is refused.
 std::optional<uint64_t> askDataVersion(const Node& node);
 
-// The argument of these must outlive the result.
+// The volume must outlive the result.
 
 // The status, with waits and second readings for a file that changed lately.
 std::unique_ptr<Versions> timeVersions(const Volume& volume);
@@ -62,5 +62,7 @@ std::unique_ptr<Versions> timeVersions(const Volume& volume);
 std::unique_ptr<Versions> memoryVersions(const Volume& volume);
 // Lustre's data versions.
 std::unique_ptr<Versions> dataVersions(const Volume& volume);
+// The status alone, for a snapshot that was made at that time.
+std::unique_ptr<Versions> frozenVersions(const Volume& volume, Time made);
 
 }  // namespace sheaf::posix

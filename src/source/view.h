@@ -1,0 +1,32 @@
+#pragma once
+
+// A view is a filesystem's own snapshot of the source, which a run reads in the source's place.
+
+#include <string>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace sheaf {
+
+// One that a command has made.
+struct View {
+  std::string path;  // empty for none
+  Time made;         // no later than it was
+};
+
+// Both get the source's path as $SHEAF_SOURCE_PATH.
+struct ViewCommands {
+  std::string make;     // the last line that it prints is the view's absolute path
+  std::string release;  // gets that as $SHEAF_VIEW; may be empty
+};
+
+// These throw if the command fails.
+View makeView(const ViewCommands& commands, const std::string& source);
+void releaseView(const ViewCommands& commands, const std::string& source, const View& view);
+
+// In the SourceInfo::identity of a snapshot, what follows this tells it from the other snapshots of its tree.
+constexpr ByteView kInstanceMark("\0instance\0", 10);
+bool areSnapshotsOfOneTree(ByteView identity, ByteView other);
+
+}  // namespace sheaf

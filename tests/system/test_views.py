@@ -1,0 +1,97 @@
+"""Backups from a filesystem's own snapshots, and of files that are on tape."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from mounts import Local, needs_root
+from programs import run
+from trees import MIB, assert_identical, make_plain_tree, write
+
+pytestmark = needs_root
+FEW = ("--jobs", 1, "--walkers", 2)
+
+
+@pytest.fixture
+def home(owned):
+    """A btrfs subvolume with files."""
+    path = owned(Local, "btrfs").path / "home"
+    run("btrfs", "subvolume", "create", path)
+    make_plain_tree(path / "tree")
+    write(path / "large", os.urandom(9 * MIB))
+    time.sleep(0.1)
+    return path
+
+
+def snapshot(subvolume, name):
+    path = subvolume.parent / name
+    if path.exists():
+        run("btrfs", "subvolume", "delete", path)
+    run("btrfs", "subvolume", "snapshot", "-r", subvolume, path)
+    return path
+
+
+def assert_holds(repo, original):
+    copy = original.parent / "copy"
+    repo("restore", "latest", copy, *FEW)
+    assert_identical(original, copy)
+    run("rm", "-r", copy)
+
+
+@pytest.mark.parametrize("names", [("nightly", "nightly"), ("monday", "tuesday")])
+def test_a_fresh_snapshot_is_an_incremental(repo, home, names):
+    first = repo.backup(snapshot(home, names[0]), "--name", "home", *FEW)
+    assert first["proof"] == "frozen"
+    assert first["bytes_read"] < 1.1 * first["bytes"]
+    (home / "tree/d0").rename(home / "tree/d1/moved")
+    write(home / "tree/d3/e0/f3", b"changed")
+    view = snapshot(home, names[1])
+    second = repo.backup(view, "--name", "home", *FEW)
+    assert (second["mode"], second["proof"], second["files_read"]) == ("rescan", "frozen", 1)
+    assert_holds(repo, view)
+
+
+def test_a_snapshot_goes_on_from_the_live_tree_but_not_from_another(repo, home):
+    repo.backup(home, "--name", "home", *FEW)
+    view = snapshot(home, "view")
+    assert repo.backup(view, "--name", "home", *FEW)["verdict"] == "complete"
+    assert_holds(repo, view)
+    run("btrfs", "subvolume", "create", home.parent / "other")
+    assert "not the same" in repo("backup", snapshot(home.parent / "other", "view"), "--name", "home", code=1).stderr
+
+
+def interrupt(repo, *arguments):
+    backup = repo.start("backup", *arguments, *FEW, "--max-ops", 40)
+    backup.wait_for("checkpoint", lambda line: line["saved"] > 0)
+    backup.process.send_signal(signal.SIGINT)
+    backup.wait(4)
+
+
+def test_a_run_does_not_mix_two_snapshots(repo, home):
+    interrupt(repo, snapshot(home, "view"))
+    run("find", home, "-type", "f", "-exec", "truncate", "--size=3", "{}", "+")
+    view = snapshot(home, "view")
+    assert repo.backup(view, *FEW, "--max-ops", 0)["proof"] == "frozen"
+    assert_holds(repo, view)
+
+
+def test_a_stub_is_not_recalled(repo, owned):
+    tree = owned(Local, "ext4").path / "tree"
+    saved, unsaved = (write(tree / name, os.urandom(MIB)) for name in ("saved", "unsaved"))
+    contents = saved.read_bytes()
+
+    def migrate(path):
+        os.truncate(path, 0)
+        os.truncate(path, MIB)
+        os.setxattr(path, "trusted.SGI_DMI_DMFATTR", b"offline")
+
+    migrate(unsaved)
+    os.truncate(write(tree / "sparse"), MIB)
+    repo.backup(tree, *FEW)
+    migrate(saved)
+    assert repo.backup(tree, *FEW)["bytes_read"] == 0
+    assert repo("dump", "latest", "saved").out == contents
+    assert repo("skipped", "latest", "-0").out.split(b"\0")[:-1] in ([b"saved", b"unsaved"], [b"unsaved", b"saved"])
+    assert repo("dump", "latest", "sparse").out == bytes(MIB)
