@@ -33,3 +33,15 @@ groups:
         expr: time() - sheaf_run_start_timestamp_seconds > 12 * 3600
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.run }} has been incomplete for 12 hours"}
+      - alert: SheafDamage
+        expr: sheaf_last_check_problems > 0
+        labels: {severity: critical}
+        annotations: {summary: "The last check found {{ $value }} problems: run sheaf check"}
+      - alert: SheafNoRecentCheck
+        expr: time() - sheaf_last_check_timestamp_seconds > 15 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The repository has not been checked for 15 days"}
+      - alert: SheafSourceShrank
+        expr: sheaf_last_snapshot_files < 0.5 * max_over_time(sheaf_last_snapshot_files[3d])
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.source }} has lost over half of its files"}

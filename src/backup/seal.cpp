@@ -120,7 +120,9 @@ void stageSnapshot(Planner& run) {
   snapshot.facts = {.trust = context.source.info().trust,
                     .release = SHEAF_VERSION,
                     .rescan_reason = state.rescan_reason,
-                    .bytes_added = counter(stage.counters, "bytes_stored")};
+                    .bytes_added = counter(stage.counters, "bytes_stored"),
+                    .configuration = parameters.configuration};
+  snapshot.info.bytes_added = snapshot.facts.bytes_added;
   const Bytes logs = resumeLogs(state);
   snapshot.resume = encode(BackupResume{parameters.identity, describeRules(parameters), logs, bytes});
   // What is carried over serves only a run that starts from the log.

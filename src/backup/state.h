@@ -29,6 +29,7 @@ struct BackupParameters {
   Time started;
   bool dated = false;          // `started` was given by the user, and is the snapshot's time
   bool accept_change = false;  // of identity
+  std::map<std::string, std::vector<Bytes>> configuration;  // the command's options, for people
 };
 
 // Snapshot::resume. Snapshots store it, so fields may only be appended.

@@ -144,6 +144,7 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
 Exit backUp(Session& session, Options options) {
   BackupParameters& parameters = options.parameters;
   checkName(parameters.name);
+  parameters.configuration = session.options;
   parameters.started = options.time.empty() ? wallClock() : parsePastTime(options.time);
   parameters.dated = !options.time.empty();
   if (parameters.started > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
@@ -167,7 +168,7 @@ Exit backUp(Session& session, Options options) {
   const OpenedRun opened = openBackupRun(session, runner, *source, parameters);
   const Limits limits = applyLimits(runner.workspace(), opened, options.limits);
   if (opened.resumed && !session.quiet && !session.json) {
-    warn(fmt::format("resuming the run that began at {}", formatTime(opened.run.started)));
+    warn(fmt::format("resuming the run that began at {}", formatLocalTime(opened.run.started)));
     if (limits != options.limits.over({})) warn("the run keeps its caps; `sheaf limit` shows and changes them");
   }
   const RunReport report = runner.drive(opened.run);

@@ -190,7 +190,9 @@ const Action& CommandLine::configure(const Configuration& configuration, const C
   }
   session_.options.clear();
   for (const CLI::Option* option : command_->get_options()) {
-    if (option->count() > 0) session_.options[CLI::detail::to_lower(option->get_single_name())] = option->results();
+    if (option->count() == 0) continue;
+    std::vector<Bytes>& values = session_.options[CLI::detail::to_lower(option->get_single_name())] = option->results();
+    std::ranges::replace(values, Bytes(), "true");  // of a flag
   }
   return actions_.at(command_);
 }

@@ -19,7 +19,6 @@ class Keyring {
     access_ = unlockRepository(session.requireLocation(), [&] { return password_ = session.password(); });
     if (!access_.key.encrypt) fail(Fault::kFailed, "the repository is not encrypted, so it has no passwords");
     store_ = openStore(access_.location);
-    store_->onWarning(warn);
     own_ = keysOpenedBy(*store_, access_.id, password_);
   }
 

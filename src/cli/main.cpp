@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/fiber.h"
 #include "base/process.h"
+#include "base/warnings.h"
 #include "cli/command_line.h"
 #include "cli/help.h"
 #include "cli/output.h"
@@ -93,6 +94,7 @@ Exit runForEach(Session& session, const std::vector<std::string>& arguments, con
 }
 
 Exit runCommand(const std::vector<std::string>& arguments) {
+  const WarningListener listener(warn);
   Session session;
   CommandLine command_line(session);
   const CLI::App& app = command_line.app();

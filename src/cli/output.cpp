@@ -115,4 +115,19 @@ std::string formatTime(Time time, bool exact) {
                      exact && time.nanoseconds != 0 ? fmt::format(".{:09}", time.nanoseconds) : "");
 }
 
+std::string formatLocalTime(Time time) {
+  tm parts{};
+  if (localtime_r(&time.seconds, &parts) == nullptr || parts.tm_gmtoff == 0) return formatTime(time);
+  std::string text = formatTime({time.seconds + parts.tm_gmtoff});
+  text.back() = parts.tm_gmtoff < 0 ? '-' : '+';
+  const int64_t minutes = std::abs(parts.tm_gmtoff) / 60;
+  return text + fmt::format("{:02}:{:02}", minutes / 60, minutes % 60);
+}
+
+std::string formatDuration(Duration duration) {
+  if (duration < 2min) return fmt::format("{} s", duration / 1s);
+  if (duration < 2h) return fmt::format("{} min", duration / 1min);
+  return fmt::format("{} h {} min", duration / 1h, duration % 1h / 1min);
+}
+
 }  // namespace sheaf

@@ -30,4 +30,9 @@ std::string formatBytes(uint64_t bytes);
 // RFC 3339 in UTC, for any year; with nanoseconds if there are any and `exact` is set.
 std::string formatTime(Time time, bool exact = false);
 
+// Likewise to the second, in the time zone of TZ or of the machine.
+std::string formatLocalTime(Time time);
+// "12 s", "5 min" or "2 h 10 min"
+std::string formatDuration(Duration duration);
+
 }  // namespace sheaf

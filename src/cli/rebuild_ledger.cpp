@@ -9,7 +9,6 @@ Exit rebuild(Session& session) {
   RepositoryAccess access = session.access();
   access.ledger = resolveLedger(access.location, access.ledger);
   Repository repository(access);
-  repository.store().onWarning(warn);
   const auto [sources, aborted] = rebuildLedger(repository);
   if (session.json) {
     Json line = {{"type", "summary"}, {"sources_updated", sources}, {"runs_aborted", aborted}};

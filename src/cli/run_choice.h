@@ -12,6 +12,8 @@ struct RunChoice {
   RunnerOptions runner;
   std::string name;  // with or without "backup-", or an id; empty for any
 
+  // Where runs may be open: at --scratch, or else in the repository and in this account's own scratch directory.
+  std::vector<std::unique_ptr<Runner>> places(Session& session) const;
   // The live runs that it names.
   std::vector<Run> all(Workspace& workspace) const;
   // The only one, or nothing. Throws Error(kUsage) if there are several.
@@ -20,7 +22,9 @@ struct RunChoice {
   Run require(Workspace& workspace, std::string_view advice = {}) const;
 };
 
-// Adds the positional RUN, and --scratch. The action calls `act` with the workspace open.
+// The positional RUN, and --scratch.
+void addRunChoice(CLI::App& app, RunChoice& choice);
+// Adds those. The action calls `act` with the workspace open that holds the run.
 Action onChosenRun(CLI::App& app, const std::function<Exit(Session&, Runner&, const RunChoice&)>& act,
                    void (*add_options)(CLI::App&, RunnerOptions&) = nullptr);
 

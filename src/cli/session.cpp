@@ -49,16 +49,13 @@ const RepositoryAccess& Session::access() {
 Repository& Session::repository() {
   if (!repository_) {
     repository_ = std::make_unique<Repository>(access());
-    repository_->store().onWarning(warn);
   }
   return *repository_;
 }
 
-std::function<void(const Notice&)> Session::watchRun() {
-  return [display = std::make_shared<ProgressDisplay>(*this)](const Notice& notice) { display->show(notice); };
+ShowNotice Session::watchRun(const Run& run) {
+  return std::bind_front(&ProgressDisplay::show, std::make_shared<ProgressDisplay>(*this, run.kind));
 }
-
-void Session::tell(const std::string& message) { warn(message); }
 
 std::set<std::string> Session::sourceNames() {
   std::set<std::string> names;

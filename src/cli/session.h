@@ -31,8 +31,7 @@ class Session : public Caller {
   // These unlock the repository on first use.
   const RepositoryAccess& access() override;
   Repository& repository() override;
-  std::function<void(const Notice&)> watchRun() override;
-  void tell(const std::string& message) override;
+  ShowNotice watchRun(const Run& run) override;
   // The name of the source that `text` names, by its name or its location; empty if `text` is. Throws if there
   // is no snapshot of it.
   std::string sourceNamed(const std::string& text);

@@ -2,10 +2,24 @@
 
 #include <fmt/core.h>
 
+#include "base/fiber.h"
+
 namespace sheaf {
 namespace {
 
-constexpr std::string_view kColumns = "{:<16}  {:<20}  {:<8}  {:<6}  {:>10}  {:>11}  {:>10}  {:>7}  {:>6}  {}";
+constexpr std::string_view kColumns =
+    "{:<16}  {:<{}}  {:<10}  {:<6}  {:>10}  {:>11}  {:>10}  {:>10}  {:>11}  {:>7}  {:>6}  {}";
+
+// With or without the zone's offset.
+size_t timeWidth() {
+  static const size_t width = formatLocalTime(wallClock()).size();
+  return width;
+}
+
+// From its run's start to its end, stops included.
+int64_t secondsTaken(const SnapshotInfo& info) {
+  return std::max<int64_t>(info.finished.seconds - info.started.seconds, 0);
+}
 
 }  // namespace
 
@@ -25,19 +39,23 @@ Json snapshotJson(const SnapshotInfo& info) {
                {"bytes", info.bytes},
                {"skipped", info.skipped},
                {"skipped_bytes", info.skipped_bytes},
-               {"errors", info.errors}};
+               {"errors", info.errors},
+               {"seconds", secondsTaken(info)},
+               {"bytes_added", info.bytes_added ? Json(*info.bytes_added) : Json()}};
   setBytes(line, "location", info.location);
   return line;
 }
 
 std::string snapshotHeading() {
-  return fmt::format(kColumns, "ID", "Time", "Verdict", "Mode", "Files", "Directories", "Size", "Skipped", "Errors",
-                     "Source");
+  return fmt::format(kColumns, "ID", "Time", timeWidth(), "Verdict", "Mode", "Files", "Directories", "Size", "Added",
+                     "Took", "Skipped", "Errors", "Source");
 }
 
 std::string snapshotRow(const SnapshotInfo& info) {
-  return fmt::format(kColumns, info.id, formatTime(info.time()), verdictName(info.verdict), modeName(info.mode),
-                     info.files, info.directories, formatBytes(info.bytes), info.skipped, info.errors, info.source);
+  return fmt::format(
+      kColumns, info.id, formatLocalTime(info.time()), timeWidth(), verdictName(info.verdict), modeName(info.mode),
+      info.files, info.directories, formatBytes(info.bytes), info.bytes_added ? formatBytes(*info.bytes_added) : "-",
+      formatDuration(std::min<int64_t>(secondsTaken(info), INT32_MAX) * 1s), info.skipped, info.errors, info.source);
 }
 
 }  // namespace sheaf

@@ -1,23 +1,87 @@
+#include <fmt/ranges.h>
+
+#include "backup/state.h"
+#include "base/retry.h"
 #include "cli/output.h"
+#include "cli/progress.h"
 #include "cli/run_choice.h"
 #include "engine/survey.h"
+#include "restore/restore.h"
 
 namespace sheaf {
 namespace {
 
-void printAsJson(const Run& run, const RunSurvey& survey) {
-  printJson({{"type", "status"},
-             {"verdict", "incomplete"},
-             {"run", run.id},
-             {"name", run.name},
-             {"kind", run.kind},
-             {"started", formatTime(run.started)},
-             {"phase", survey.phase},
-             {"lead", survey.lead},
-             {"saved", counter(survey.counters, "files")},
-             {"bytes_read", counter(survey.counters, "bytes_read")},
-             {"shards_open", survey.open.size()},
-             {"shards_done", survey.shards_done}});
+constexpr size_t kMaxValuesShown = 5;
+
+struct Status {
+  Run run;
+  RunSurvey survey;
+  bool running = false;
+  Outlook outlook;
+  Limits limits;
+  std::string subject;  // such as "backup of /home"
+  std::map<std::string, std::vector<Bytes>> options;
+  std::string rescan_reason;
+};
+
+// A living lead keeps renewing its record.
+bool isRunning(Workspace& workspace, const Run& run) {
+  const Ledger::Version seen = workspace.ledger.get(leadKey(run.id)).version;
+  for (const Instant end = now() + kLeadLapse; now() < end;) {
+    sleepFor(kLeadRenewal / 5);
+    if (workspace.ledger.get(leadKey(run.id)).version != seen) return true;
+  }
+  return false;
+}
+
+void describe(Workspace& workspace, Status& status) {
+  const Run run = withParameters(workspace, status.run);
+  if (run.kind == kBackupKind) {
+    const auto parameters = decode<BackupParameters>(run.parameters);
+    status.subject = "backup of " + sheaf::quoted(parameters.location);
+    status.options = parameters.configuration;
+    for (const char* shown_otherwise : {"source", "max-ops", "max-rate"}) status.options.erase(shown_otherwise);
+    const Stage stage = loadStage(workspace, run);
+    if (!stage.state.empty()) status.rescan_reason = decode<BackupState>(stage.state).rescan_reason;
+  } else if (run.kind == kRestoreKind) {
+    const auto parameters = decode<RestoreParameters>(run.parameters);
+    status.subject =
+        fmt::format("restore of snapshot {} to {}", parameters.snapshot.id, sheaf::quoted(parameters.target.location));
+  }
+}
+
+Status statusOf(Workspace& workspace, const Run& run) {
+  Status status{.run = run, .running = isRunning(workspace, run), .subject = run.kind};
+  status.survey = surveyRun(workspace, run);
+  if (run.revision != kRunRevision) return status;
+  status.outlook = readOutlook(workspace, run);
+  if (!status.running) status.outlook.seconds_left.reset();
+  tolerate(Fault::kDamaged, [&] { status.limits = readLimits(workspace, run.name); });
+  // The run may have moved on.
+  tolerate(Fault::kNotFound, [&] { describe(workspace, status); });
+  return status;
+}
+
+void printAsJson(const Status& status) {
+  const auto& [run, survey] = std::tie(status.run, status.survey);
+  Json line{{"type", "status"},
+            {"verdict", "incomplete"},
+            {"run", run.id},
+            {"name", run.name},
+            {"kind", run.kind},
+            {"started", formatTime(run.started)},
+            {"phase", survey.phase},
+            {"lead", survey.lead},
+            {"saved", counter(survey.counters, "files")},
+            {"bytes_read", counter(survey.counters, "bytes_read")},
+            {"shards_open", survey.open.size()},
+            {"shards_done", survey.shards_done},
+            {"running", status.running},
+            {"release", run.release},
+            {"options", status.options}};
+  if (!status.rescan_reason.empty()) line["rescan_reason"] = status.rescan_reason;
+  line.update(outlookJson(status.outlook));
+  printJson(line);
   for (const ShardState& shard : survey.open) {
     printJson({{"type", "shard"},
                {"run", run.id},
@@ -28,36 +92,59 @@ void printAsJson(const Run& run, const RunSurvey& survey) {
   }
 }
 
-void printAsText(const Run& run, const RunSurvey& survey) {
-  fmt::print("{} ({}): incomplete, started {}\n", run.name, run.id, formatTime(run.started));
-  fmt::print("  phase {}; {} files saved, {} read; {} shards open, {} done; lead {}\n", survey.phase,
-             counter(survey.counters, "files"), formatBytes(counter(survey.counters, "bytes_read")), survey.open.size(),
-             survey.shards_done, survey.lead.empty() ? "none" : survey.lead);
-  for (const auto& [stamp, id, version, record] : survey.open) {
-    if (record.fenced || record.writer.empty()) {
-      fmt::print("  shard {}: {}\n", id, record.fenced ? "taken over, with no checkpoint since" : "no checkpoint yet");
-    } else {
-      fmt::print("  shard {}: job {}, {} tasks left, {} files saved\n", id, record.writer, record.tasks,
-                 counter(record.counters, "files"));
+std::string optionsText(const Status& status) {
+  std::vector<std::string> words;
+  for (const auto& [name, values] : status.options) {
+    for (size_t i = 0; i < std::min(values.size(), kMaxValuesShown); ++i) {
+      if (values[i] == "false") continue;
+      words.push_back(values[i] == "true" ? "--" + name : fmt::format("--{} {}", name, sheaf::quoted(values[i])));
     }
+    if (values.size() > kMaxValuesShown) words.push_back(fmt::format("(and {} more)", values.size() - kMaxValuesShown));
   }
+  const auto [operations, bytes] = status.limits;
+  if (operations > 0) words.push_back(fmt::format("--max-ops {}", operations));
+  if (bytes > 0) words.push_back(fmt::format("--max-rate {}", bytes));
+  return fmt::format("{}", fmt::join(words, " "));
 }
 
-Exit status(Session& session, Runner& runner, const RunChoice& choice) {
-  bool any = false;
-  for (const Run& run : choice.all(runner.workspace())) {
-    const RunSurvey survey = surveyRun(runner.workspace(), run);
-    if (survey.phase == RunSurvey::kEnded) continue;
-    (session.json ? printAsJson : printAsText)(run, survey);
-    any = true;
+void printAsText(const Status& status) {
+  const auto& [run, survey] = std::tie(status.run, status.survey);
+  fmt::print("{}: the {} is {}. It began at {}.\n", run.name, status.subject,
+             status.running ? "running, and still incomplete" : "stopped and incomplete", formatLocalTime(run.started));
+  if (run.revision != kRunRevision) {
+    return fmt::print("  Sheaf {} began it, and only that can finish it. `sheaf abort {}` gives it up.\n", run.release,
+                      run.name);
   }
-  if (!any && session.json) printJson({{"type", "status"}, {"verdict", nullptr}, {"run", nullptr}});
-  if (!any && !session.json) fmt::print("no run is open\n");
+  const bool has_files = run.kind == kBackupKind || run.kind == kRestoreKind;
+  fmt::print("  Phase: {}. {}{} read{}.\n", survey.phase,
+             has_files ? fmt::format("{} files {}, ", counter(survey.counters, "files"), doneWord(run.kind)) : "",
+             formatBytes(counter(survey.counters, "bytes_read")), outlookText(status.outlook));
+  if (!status.rescan_reason.empty()) fmt::print("  It looks at every entry, since {}.\n", status.rescan_reason);
+  if (const std::string options = optionsText(status); !options.empty()) fmt::print("  Options: {}\n", options);
+  if (!status.running) fmt::print("  The same command resumes it, and `sheaf abort {}` gives it up.\n", run.name);
+}
+
+Exit status(Session& session, const RunChoice& choice) {
+  const std::vector<std::unique_ptr<Runner>> places = choice.places(session);
+  std::vector<std::pair<Workspace*, Run>> runs;
+  for (const std::unique_ptr<Runner>& place : places) {
+    for (const Run& run : choice.all(place->workspace())) runs.emplace_back(&place->workspace(), run);
+  }
+  std::vector<Status> found(runs.size());
+  parallelFor(runs.size(), runs.size(), [&](size_t i) { found[i] = statusOf(*runs[i].first, runs[i].second); });
+  std::erase_if(found, [](const Status& each) { return each.survey.phase == RunSurvey::kEnded; });
+  std::ranges::for_each(found, session.json ? printAsJson : printAsText);
+  if (found.empty() && session.json) printJson({{"type", "status"}, {"verdict", nullptr}, {"run", nullptr}});
+  if (found.empty() && !session.json) fmt::print("no run is open\n");
   return Exit::kComplete;
 }
 
-const Command kCommand("status", "Show the open runs, by phase, job and shard",
-                       [](CLI::App& app) -> Action { return onChosenRun(app, status); });
+const Command kCommand("status", "Show what is running or stopped, and how far it has come",
+                       [](CLI::App& app) -> Action {
+                         auto choice = std::make_shared<RunChoice>();
+                         addRunChoice(app, *choice);
+                         return [choice](Session& session) { return status(session, *choice); };
+                       });
 
 }  // namespace
 }  // namespace sheaf

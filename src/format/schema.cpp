@@ -125,6 +125,7 @@ struct Schema<SnapshotInfo> {
     visit(optional(19), &SnapshotInfo::pending_bytes);
     visit(optional(20), &SnapshotInfo::oldest_pending);
     visit(required(21), &SnapshotInfo::removed);
+    visit(optional(22), &SnapshotInfo::bytes_added);
   }
 };
 

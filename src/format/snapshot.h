@@ -49,7 +49,8 @@ struct SnapshotInfo {
   uint64_t pending = 0;               // notes of work that the run did not get to
   uint64_t pending_bytes = 0;
   std::optional<Time> oldest_pending;
-  bool removed = false;  // only in a head of the ledger: the source has no snapshot left
+  bool removed = false;                 // only in a head of the ledger: the source has no snapshot left
+  std::optional<uint64_t> bytes_added;  // as in RunFacts, so that a list need not read manifests
 
   // The time of its contents, which ages and policies go by.
   Time time() const { return contents_time.value_or(started); }

@@ -4,6 +4,7 @@
 
 #include "backup/log_lag.h"
 #include "engine/survey.h"
+#include "upkeep/check/notes.h"
 
 namespace sheaf {
 namespace {
@@ -44,6 +45,8 @@ void describeSource(Gauges& gauges, const std::vector<SnapshotInfo>& snapshots) 
              last.finished.seconds - last.started.seconds);
   gauges.set("last_snapshot_files", "Its names that are not directories", source, last.files);
   gauges.set("last_snapshot_bytes", "The size of its files", source, last.bytes);
+  if (last.bytes_added)
+    gauges.set("last_snapshot_added_bytes", "What its run added to the store", source, *last.bytes_added);
   gauges.set("last_snapshot_skipped_files", "What it lists as skipped", source, last.skipped);
   gauges.set("last_snapshot_skipped_bytes", "The size of that", source, last.skipped_bytes);
   gauges.set("last_snapshot_errors", "What it could not read", source, last.errors);
@@ -55,6 +58,12 @@ void describeSource(Gauges& gauges, const std::vector<SnapshotInfo>& snapshots) 
              complete->time().seconds);
   gauges.set("last_complete_snapshot_age_seconds", "The time since then", source,
              wallClock().seconds - complete->time().seconds);
+}
+
+void describeCheck(Gauges& gauges, const CheckRecord& check) {
+  gauges.set("last_check_timestamp_seconds", "When the last check ended", {}, check.finished.seconds);
+  gauges.set("last_check_problems", "The problems that it found", {}, check.problems);
+  gauges.set("last_check_damaged_files", "The damaged files that it found", {}, check.damaged_files);
 }
 
 void describeLogs(Gauges& gauges, const std::string& source, const std::vector<LogLag>& logs) {
@@ -104,6 +113,7 @@ std::vector<prometheus::MetricFamily> collectMetrics(const RepositoryAccess& acc
   std::map<std::string, std::vector<SnapshotInfo>> sources;
   attempt("store", "", [&] {
     for (const SnapshotInfo& info : repository.snapshots()) sources[info.source].push_back(info);
+    if (const std::optional<CheckRecord> check = loadCheckRecord(repository)) describeCheck(gauges, *check);
   });
   std::vector<Run> open_backups;
   attempt("ledger", "", [&] {

@@ -5,8 +5,10 @@
 #include "base/fiber.h"
 #include "base/process.h"
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "repository/config.h"
 #include "repository/sealed_object.h"
+#include "store/listing_lag.h"
 
 namespace sheaf {
 namespace {
@@ -36,7 +38,7 @@ std::string holderOf(std::string restore) {
 void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason) {
   const std::string key = holdKey(snapshot, randomName());
   putHold(repository, key, snapshot, reason);
-  repository.store().outwaitListingLag("so that no forget overlooks the hold");
+  outwaitListingLag(repository.store(), "so that no forget overlooks the hold");
   withdrawIfLate(repository.store(), key, snapshot);
 }
 
@@ -63,8 +65,8 @@ void holdForRestore(Repository& repository, const SnapshotInfo& snapshot, const 
     if (tolerate(Fault::kNotFound, [&] { store.getRange(key, 0, 1); })) return;
     putHold(repository, key, snapshot, "being restored to " + target);
   } catch (const Error& error) {
-    return store.warn(fmt::format("cannot hold snapshot {} for the restore, so see to it that nobody forgets it: {}",
-                                  snapshot.id, error.what()));
+    return warnUser(fmt::format("cannot hold snapshot {} for the restore, so see to it that nobody forgets it: {}",
+                                snapshot.id, error.what()));
   }
   withdrawIfLate(store, key, snapshot);
 }
@@ -76,7 +78,7 @@ void releaseForRestore(Repository& repository, const std::string& restore) {
       if (std::ranges::count(listed.holds, key) > 0) repository.store().remove({key});
     }
   } catch (const Error& error) {
-    repository.store().warn(fmt::format("the snapshot may still be held for the restore: {}", error.what()));
+    warnUser(fmt::format("the snapshot may still be held for the restore: {}", error.what()));
   }
 }
 

@@ -8,9 +8,11 @@
 #include "base/fiber.h"
 #include "base/process.h"
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "crypto/password.h"
 #include "format/v1.h"
 #include "repository/sealed_object.h"
+#include "store/listing_lag.h"
 
 namespace sheaf {
 namespace {
@@ -107,7 +109,7 @@ std::vector<KeyInfo> listPasswordKeys(Store& store) {
 void removeKey(Store& store, const std::string& id) {
   if (store.purge(kKeys + id)) return;
   store.remove({kKeys + id});
-  store.warn(
+  warnUser(
       fmt::format("the bucket may keep an old version of {}{}, which its password still opens: it is locked, or these "
                   "credentials may not delete versions. Delete that version, or treat the password as still valid",
                   kKeys, id));
@@ -115,7 +117,7 @@ void removeKey(Store& store, const std::string& id) {
 
 std::string removeKeyByPrefix(Store& store, const std::string& prefix, const std::vector<std::string>& in_use) {
   std::vector<KeyInfo> keys;
-  store.awaitListed("such a key", [&] {
+  awaitListed(store, "such a key", [&] {
     keys = listPasswordKeys(store);
     std::erase_if(keys, [&](const KeyInfo& key) { return prefix.empty() || !key.id.starts_with(prefix); });
     return !keys.empty();
@@ -131,7 +133,7 @@ std::string removeKeyByPrefix(Store& store, const std::string& prefix, const std
 
 std::vector<std::string> removeReplacedKeys(Store& store, const std::string& repository_id, ByteView password,
                                             const std::string& successor) {
-  store.outwaitListingLag("before the old password's keys are removed");
+  outwaitListingLag(store, "before the old password's keys are removed");
   std::vector<std::string> ids = keysOpenedBy(store, repository_id, password);
   std::erase(ids, successor);
   for (const std::string& id : ids) removeKey(store, id);

@@ -8,6 +8,7 @@
 #include "format/upkeep.h"
 #include "repository/reserve.h"
 #include "repository/sealed_object.h"
+#include "store/listing_lag.h"
 
 namespace sheaf {
 namespace {
@@ -116,8 +117,8 @@ std::set<std::string> forgottenIds(Store& store) {
 }
 
 bool isForgotten(Store& store, const std::string& id) {
-  return store.awaitListed("the tombstone of a snapshot that is gone",
-                           [&] { return forgottenIds(store).contains(id); });
+  return awaitListed(store, "the tombstone of a snapshot that is gone",
+                     [&] { return forgottenIds(store).contains(id); });
 }
 
 const Listed& findListed(const std::vector<Listed>& listing, const std::string& name) {

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/retry.h"
+#include "store/listing_lag.h"
 
 namespace sheaf {
 namespace {
@@ -122,7 +123,7 @@ void readingPack(Store& store, const PackId& pack, const std::function<void(bool
     return false;
   };
   try {
-    if (store.awaitListed("a pack that is in use", look)) return;
+    if (awaitListed(store, "a pack that is in use", look)) return;
   } catch (const Error& error) {
     if (error.fault() == Fault::kDamaged) fail(Fault::kDamaged, "{}: {}", packKey(pack), error.what());
     throw;

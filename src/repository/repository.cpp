@@ -4,8 +4,10 @@
 #include <set>
 
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "repository/listing.h"
 #include "repository/sealed_object.h"
+#include "store/listing_lag.h"
 
 namespace sheaf {
 namespace {
@@ -97,7 +99,7 @@ std::vector<Listed> cleanListing(Store& store, Sealer& sealer, const std::string
                                  const std::vector<SnapshotInfo>& heads = {}) {
   std::vector<Listed> listing = readListing(store, source, heads);
   for (const Listed& stray : takeStrays(store, sealer, listing, heads)) {
-    store.warn(
+    warnUser(
         fmt::format("the store lists {} for {}, which is no snapshot and is set aside; `sheaf forget {}` removes it",
                     stray.id, stray.source, stray.id));
   }
@@ -125,7 +127,7 @@ void requireSegments(Store& store, const Snapshot& snapshot) {
 struct Joined {
   Joined(Store& store, Sealer& sealer, const std::string& source, const std::vector<SnapshotInfo>& heads,
          bool await_gaps) {
-    store.awaitListed("every snapshot", [&] {
+    awaitListed(store, "every snapshot", [&] {
       listing = cleanListing(store, sealer, source, heads);
       absent.clear();
       for (const Listed& listed : listing) {
@@ -187,8 +189,8 @@ std::vector<SnapshotInfo> Repository::headsIfAnswered() {
   }
   ledger_left_alone_until_ = now() + kReaderRest;
   if (store_.listingLag() > 0s) {
-    store_.warn(fmt::format("without the ledger, a snapshot of the last {} s may be overlooked: {}",
-                            store_.listingLag() / 1s, cause));
+    warnUser(fmt::format("without the ledger, a snapshot of the last {} s may be overlooked: {}",
+                         store_.listingLag() / 1s, cause));
   }
   return heads;
 }
@@ -197,7 +199,7 @@ std::vector<Listed> Repository::readerListing(const std::string& source, bool aw
   std::vector<SnapshotInfo> heads = headsIfAnswered();
   Joined joined(store_, sealer_, source, heads, await_gaps);
   if (joined.absent.empty()) return std::move(joined.listing);
-  store_.warn(joined.complaint());
+  warnUser(joined.complaint());
   std::erase_if(heads, [&](const SnapshotInfo& head) { return joined.absent.contains(head.id); });
   return cleanListing(store_, sealer_, source, heads);
 }
@@ -329,7 +331,7 @@ void Repository::publish(const SnapshotInfo& info) {
       const auto isListed = [&] {
         return std::ranges::count(readListing(store_, info.source), info.id, &Listed::id) > 0;
       };
-      if (store_.awaitListed("snapshot " + info.id, isListed)) return;
+      if (awaitListed(store_, "snapshot " + info.id, isListed)) return;
       fail(Fault::kFailed, "snapshot {} cannot be published: {} has taken its place", info.id, head->id);
     }
     if (ledger().swap(key, old.version, sealer_.seal(key, encode(info)))) break;

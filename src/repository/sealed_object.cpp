@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/listing_lag.h"
+
 namespace sheaf {
 
 std::vector<std::string> listKeys(Store& store, const std::string& folder) {
@@ -13,7 +15,7 @@ std::vector<std::string> listKeys(Store& store, const std::string& folder) {
 
 std::vector<std::string> awaitKeys(Store& store, const std::string& folder) {
   std::vector<std::string> keys;
-  store.awaitListed("anything under " + folder, [&] { return !(keys = listKeys(store, folder)).empty(); });
+  awaitListed(store, "anything under " + folder, [&] { return !(keys = listKeys(store, folder)).empty(); });
   return keys;
 }
 

@@ -2,11 +2,14 @@
 
 #include "engine/host.h"
 #include "repository/repository.h"
+#include "runner/outlook.h"
 
 namespace sheaf {
 
 // How a command ends; also its exit code.
 enum class Exit : uint8_t { kComplete = 0, kFailed = 1, kUsage = 2, kPartial = 3, kIncomplete = 4 };
+
+using ShowNotice = std::function<void(const Notice&, const Outlook&)>;
 
 // The command on whose behalf runs are opened and driven.
 class Caller {
@@ -16,8 +19,7 @@ class Caller {
   virtual const RepositoryAccess& access() = 0;
   virtual Repository& repository() = 0;
   // Returns what shows the notices of one run. It is destroyed when they have ended.
-  virtual std::function<void(const Notice&)> watchRun() = 0;
-  virtual void tell(const std::string& message) = 0;
+  virtual ShowNotice watchRun(const Run& run) = 0;
 
   // Set once an interrupt or --stop-at has stopped a run: start no other.
   bool stop_requested = false;

@@ -5,6 +5,7 @@
 
 #include "backup/state.h"
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "engine/frame.h"
 #include "engine/walker.h"
 
@@ -105,7 +106,7 @@ JobMessage runJob(FrameStream& parent, const JobLaunch& launch, ProcessHost& hos
   JobMessage last;
   try {
     Site site(launch.site);
-    site.onWarning([&](const std::string& message) { host.warn(message); });
+    const WarningListener listener([&](const std::string& message) { host.warn(message); });
     // Backup machines may have credentials that cannot delete. A prune removes what they leave.
     if (launch.run.kind == kBackupKind) site.workspace().store.ignoreDeniedRemovals();
     host.startFirstWalker();
@@ -147,7 +148,7 @@ void runWalkerProcess() {
   if (!tolerate(Fault::kUnavailable, [&] { first = FrameStream(*daemon).receive(); })) return;
   Site site(decode<SiteAddress>(first.record));
   std::string warning;
-  site.onWarning([&](const std::string& message) { warning = message; });
+  const WarningListener listener([&](const std::string& message) { warning = message; });
   runWalker(*daemon, site.workspace().store, site.workspace().sealer, site.factory(), &warning);
 }
 

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/location.h"
+#include "base/warnings.h"
 #include "engine/survey.h"
 #include "repository/run_folders.h"
 #include "runner/supervisor.h"
@@ -34,6 +35,9 @@ class Interruption {
   static inline const Descriptor kEvent{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
 };
 
+constexpr Duration kOutlookInterval = 10s;
+constexpr Duration kForecastInterval = 5min;
+
 enum class Role : uint8_t { kDrives, kJoins };
 
 bool isDirectory(const std::string& location) { return !location.empty() && parseLocation(location).isPath(); }
@@ -59,6 +63,7 @@ struct Runner::State {
 
   RunReport work(const Run& run, Role role);
   JobMessage runJobs(const Run& run, Role role, std::string& stopped);
+  void keepOutlook(const Run& run, Estimator& estimator);
 
   Caller& caller;
   RunnerOptions options;
@@ -73,24 +78,51 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
     job.watches &= role == Role::kDrives;
     launches.push_back({address, run, std::move(job)});
   }
-  Supervisor jobs(std::move(launches), caller.watchRun());
+  Estimator estimator;
+  Supervisor jobs(std::move(launches), [&estimator, show = caller.watchRun(run)](const Notice& notice) {
+    if (notice.kind == Notice::kProgress || notice.kind == Notice::kCheckpoint)
+      estimator.observe(notice.phase, notice.counters);
+    show(notice, estimator.outlook());
+  });
   const Interruption interruption;
-  Group stoppers;
-  stoppers.spawn([&] {
+  Group helpers;
+  helpers.spawn([&] {
     Interruption::wait();
     stopped = "interrupted";
     caller.stop_requested = true;
     jobs.stop(false);
   });
   if (!options.stop_at.empty()) {
-    stoppers.spawn([&, wait = timeUntil(options.stop_at)] {
+    helpers.spawn([&, wait = timeUntil(options.stop_at)] {
       sleepFor(wait);
       stopped = "stopped at the time that --stop-at gave";
       caller.stop_requested = true;
       jobs.stop(role == Role::kDrives);
     });
   }
+  if (role == Role::kDrives) helpers.spawn([&] { keepOutlook(run, estimator); });
   return jobs.run();
+}
+
+// Often at first, and then seldom. A short run is over before it starts.
+void Runner::State::keepOutlook(const Run& run, Estimator& estimator) {
+  uint64_t forecast_stamp = 0;
+  Instant forecast_at;
+  for (Duration pause = 1s;; pause = std::min(pause + 1s, kOutlookInterval)) {
+    sleepFor(pause);
+    try {
+      const Run latest = findRun(site.workspace(), run.name).value_or(run);
+      if (latest.id != run.id || !latest.live()) return;
+      // What kind of run it is shows once it has left its first stage, and changes only after a gap in a log.
+      if (latest.stamp != forecast_stamp && (forecast_stamp <= 1 || now() - forecast_at > kForecastInterval)) {
+        estimator.expect(forecastRun(caller.repository(), run, loadStage(site.workspace(), latest)));
+        forecast_stamp = latest.stamp;
+        forecast_at = now();
+      }
+      shareOutlook(site.workspace(), run, estimator.outlook());
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the jobs tell of any trouble that matters
+    }
+  }
 }
 
 RunReport Runner::State::work(const Run& run, Role role) {
@@ -135,7 +167,7 @@ Runner::~Runner() {
 OpenedRun Runner::open(const RunRequest& request) {
   OpenedRun opened = openOrResume(workspace(), request, state_->site.factory());
   if (!opened.replaced.empty()) state_->ended.push_back(opened.replaced);
-  if (!opened.remark.empty()) state_->caller.tell(opened.remark);
+  if (!opened.remark.empty()) warnUser(opened.remark);
   return opened;
 }
 

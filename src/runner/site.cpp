@@ -31,9 +31,4 @@ Site::Site(const SiteAddress& address)
                  scratch_ledger_ ? *scratch_ledger_ : repository_.ledger(), repository_.sealer()},
       factory_(programFactory(repository_)) {}
 
-void Site::onWarning(const std::function<void(const std::string&)>& listener) {
-  repository_.store().onWarning(listener);
-  workspace_.store.onWarning(listener);
-}
-
 }  // namespace sheaf

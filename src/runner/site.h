@@ -17,9 +17,6 @@ class Site {
  public:
   explicit Site(const SiteAddress& address);
 
-  // Takes the warnings of both stores.
-  void onWarning(const std::function<void(const std::string&)>& listener);
-
   Workspace& workspace() { return workspace_; }
   const ProgramFactory& factory() const { return factory_; }
 

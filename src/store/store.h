@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/repeat_filter.h"
+#include "base/fiber.h"
 
 namespace sheaf {
 
@@ -63,21 +63,9 @@ class Store {
   // The bytes that are as cheap to read along as a second request would be.
   virtual size_t requestCostBytes() const = 0;
 
-  // For `what` should be there: repeats `look` until it finds it, or the lag is over. Once a wait was in vain the
-  // store has really lost something, and for a while nobody waits again.
-  bool awaitListed(std::string_view what, const std::function<bool()>& look);
-  // For what nothing else can vouch for. Listings after it show all that was written before it.
-  void outwaitListingLag(std::string_view why);
-
-  // Tells the user, unless it has said the same in the last minute. That goes to standard error until onWarning() is
-  // called.
-  void warn(const std::string& message);
-  void onWarning(std::function<void(const std::string&)> listener) { listener_ = std::move(listener); }
-
  private:
-  std::function<void(const std::string&)> listener_;
-  RepeatFilter warnings_;
-  Instant believed_until_;
+  friend bool awaitListed(Store& store, std::string_view what, const std::function<bool()>& look);
+  Instant listings_believed_until_;
 };
 
 // A directory, or "s3:URL/bucket/prefix". It touches nothing until it is used.

@@ -2,9 +2,11 @@
 
 #include "base/location.h"
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "repository/config.h"
 #include "repository/places.h"
 #include "repository/reserve.h"
+#include "store/listing_lag.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -38,7 +40,7 @@ std::optional<Run> upgrade(Repository& repository, const Config& config) {
   if (!listRunsForCertain(workspace)) rebuildRunNames(workspace);
   writeConfig(repository.store(), upgraded(config));
   if (config.format != kRepositoryFormat) {
-    repository.store().warn(
+    warnUser(
         fmt::format("the repository now has format {}, which Sheaf 0.2.0 and older cannot open", kRepositoryFormat));
   }
   return std::nullopt;
@@ -82,7 +84,7 @@ LedgerRebuilt rebuildLedger(Repository& repository) {
   Store& store = repository.store();
   const Config config = requireConfig(store, Use::kWrite);
   adoptPlace(repository);
-  store.outwaitListingLag("since the ledger is made from them");
+  outwaitListingLag(store, "since the ledger is made from them");
   LedgerRebuilt rebuilt{.runs_aborted = abortRunsIfStale(repository)};
   rebuilt.sources_updated = repository.rebuildHeads().size();
   Workspace workspace = workspaceOf(repository);

@@ -68,9 +68,10 @@ TEST(Golden, SnapshotInfo) {
   info.pending = 14;
   info.pending_bytes = 15;
   info.oldest_pending = {16, 17};
+  info.bytes_added = 18;
   expectBytes(info,
               "000303026964050201730701010903022f6c0b030204030d030208050f01021101031301021401061601071801081a01091c010a"
-              "1e010b2102016d220302180d24010e26010f280302201100");
+              "1e010b2102016d220302180d24010e26010f28030220112c011200");
 }
 
 TEST(Golden, Snapshot) {

@@ -1,6 +1,7 @@
 // Stores and ledgers that give prune wrong answers.
 
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "repository/pack.h"
 #include "repository/sealed_object.h"
 #include "upkeep/site.h"
@@ -175,7 +176,7 @@ TEST(PruneProof, JunkInTheListOfSnapshotsStopsNothing) {
       for (int i = 0; i < 3; ++i) night(site);
       site.store.put(std::string("snapshots/home/") + junk, "junk");
       std::string warning;
-      site.store.onWarning([&](const std::string& message) { warning = message; });
+      const WarningListener listener([&](const std::string& message) { warning = message; });
       site.keepLast(2);
       EXPECT_THAT(warning, HasSubstr("set aside"));
       EXPECT_GT(counter(site.prune().counters, kBytesFreed), 20000);

@@ -1,6 +1,7 @@
 // Listings that lack objects which the store holds.
 
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "repository/keys.h"
 #include "repository/sealed_object.h"
 #include "upkeep/site.h"
@@ -77,7 +78,6 @@ TEST(ShortListing, TheListOfSnapshotsIsWholeOrSaysThatItIsNot) {
 // The store admits to a lag, and hides these for most of it.
 void lagBehind(Site& site, const std::string& folder, const std::string& part = {}) {
   site.store.listing_lag = kLag;
-  site.store.onWarning([](auto&) {});
   site.store.hides = [=, until = now() + kLag - 1s](const std::string& key) {
     return now() < until && key.starts_with(folder) && key.find(part) != std::string::npos;
   };
@@ -169,7 +169,7 @@ TEST(ShortListing, AStoreThatIsOlderThanTheLedgerIsReadButNotThinned) {
     site.store.remove({site.repository.findSnapshot("latest").manifest});
     site.store.remove(readListing(site.store).back().entries);
     std::string warning;
-    site.store.onWarning([&](const std::string& message) { warning = message; });
+    const WarningListener listener([&](const std::string& message) { warning = message; });
     EXPECT_EQ(site.repository.findSnapshot("latest").id, ids[kNights - 2]);
     EXPECT_THAT(warning, HasSubstr(ids.back()));
     EXPECT_THAT(errorOf([&] { site.keepLast(1); }).what(), HasSubstr("store is older than the ledger"));

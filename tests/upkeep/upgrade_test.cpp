@@ -35,7 +35,6 @@ struct Copy {
   explicit Copy(const OldRepository& old) : repository(store, ledger, old.key) {
     for (const auto& [key, bytes] : old.objects) store.put(key, bytes);
     for (const auto& [key, value] : old.values) ledger.swap(key, Ledger::kAbsent, value.bytes);
-    store.onWarning([](auto&) {});
   }
 
   void abortAll() {

@@ -13,6 +13,7 @@
 
 #include "base/codec.h"
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "store/backends.h"
 #include "store/http/service.h"
 #include "store/key.h"
@@ -108,7 +109,7 @@ class S3Store final : public Store {
                   .probe = objectRequest("GET", "probe"),
                   .stall_limit = kStallLimit,
                   .refusal = s3Refusal,
-                  .warn = [this](const std::string& message) { warn(message); }}) {}
+                  .warn = warnUser}) {}
 
   void put(const std::string& key, ByteView bytes) override {
     if (bytes.size() > kMaxObjectBytes) fail(Fault::kFailed, "object {} is larger than S3's limit of 5 GiB", key);

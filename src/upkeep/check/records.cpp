@@ -7,6 +7,7 @@
 #include "repository/damage.h"
 #include "repository/keys.h"
 #include "repository/sealed_object.h"
+#include "store/listing_lag.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -98,7 +99,7 @@ class RecordCheck {
   // A run ends only after it has listed its snapshot.
   void checkListed(const std::vector<SnapshotInfo>& heads) {
     std::vector<Listed> unlisted;
-    store_.awaitListed("every snapshot", [&] {
+    awaitListed(store_, "every snapshot", [&] {
       unlisted = repository_.listingUpTo(heads);
       std::erase_if(unlisted, [&](const Listed& listed) {
         return !listed.unlisted || listed.unlisted->removed || live_.contains(listed.id);

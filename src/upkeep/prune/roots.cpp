@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "repository/reserve.h"
 #include "repository/sealed_object.h"
+#include "store/listing_lag.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf::prune {
@@ -122,7 +123,7 @@ Roots findRoots(Repository& repository, const std::set<std::string>& runs, bool 
   std::set<std::string> fenced;
   if (reading.has_all_runs) fenced = dry_run ? reading.unknownOf(runs) : fence(repository, reading.unknownOf(runs));
   if (!fenced.empty() && !dry_run) {
-    repository.store().outwaitListingLag("before deleting what an unfinished run has left");
+    outwaitListingLag(repository.store(), "before deleting what an unfinished run has left");
     reading = read();
   }
   for (const std::string& run : reading.unknownOf(runs)) {
@@ -150,7 +151,7 @@ bool rootsStillHold(Repository& repository, const Roots& roots) {
     };
     return std::ranges::all_of(listing, isAccountedFor);
   };
-  return store.awaitListed("every snapshot", [&] { return std::ranges::all_of(roots.heads, agrees); });
+  return awaitListed(store, "every snapshot", [&] { return std::ranges::all_of(roots.heads, agrees); });
 }
 
 }  // namespace sheaf::prune

@@ -1,0 +1,1 @@
+sheaf_test(runner sheaf_runner)

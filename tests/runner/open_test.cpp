@@ -1,0 +1,133 @@
+#include "runner/open.h"
+
+#include <gmock/gmock.h>
+
+#include "base/driver.h"
+#include "engine/records.h"
+#include "store/fixtures.h"
+
+namespace sheaf {
+namespace {
+
+using testing::HasSubstr;
+
+class Scripted final : public Program {
+ public:
+  explicit Scripted(std::function<Resumption()> answer) : answer_(std::move(answer)) {}
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return answer_(); }
+  void advance(Stage& /*stage*/) override {}
+  std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override { return nullptr; }
+
+ private:
+  std::function<Resumption()> answer_;
+};
+
+class OpenOrResume : public testing::Test {
+ protected:
+  static void run(const std::function<void()>& body) { runFibers(*makeVirtualDriver(1), body); }
+
+  OpenedRun open(const Bytes& parameters, const std::function<void(NewRun&)>& prepare = {}) {
+    return openOrResume(
+        workspace_, {"name", "kind", parameters, prepare},
+        [this](const std::string&, ByteView, Services&) { return std::make_unique<Scripted>(answer_); });
+  }
+
+  std::string refusalOf(const Bytes& parameters) {
+    try {
+      open(parameters);
+    } catch (const Error& error) {
+      return error.what();
+    }
+    return "";
+  }
+
+  // As the run's lead, or another release, would.
+  void change(const std::function<void(sheaf::Run&)>& edit) {
+    auto [record, version] = readRecord<sheaf::Run>(workspace_, runKey("name"));
+    edit(record);
+    ASSERT_TRUE(prepareSwap(workspace_, runKey("name"), version, record)());
+  }
+
+  void answer(Resumption::Answer answer) {
+    answer_ = [answer] { return Resumption{answer, "the reason."}; };
+  }
+
+  std::function<Resumption()> answer_ = [] { return Resumption(); };
+  std::unique_ptr<Store> store_ = makeMemoryStore();
+  std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
+  Sealer sealer_{MasterKey{Bytes(32, 'k')}};
+  Workspace workspace_{*store_, *ledger_, sealer_};
+};
+
+TEST_F(OpenOrResume, DoesAsTheProgramAnswers) {
+  run([&] {
+    const OpenedRun first = open("first");
+    EXPECT_FALSE(first.resumed);
+    const OpenedRun again = open("second", [](NewRun&) { FAIL() << "nothing new is prepared"; });
+    EXPECT_TRUE(again.resumed && !again.outdated && again.run.id == first.run.id && again.run.parameters == "first");
+    answer(Resumption::kFinishFirst);
+    EXPECT_TRUE(open("second").outdated);
+    answer(Resumption::kRefuse);
+    EXPECT_THAT(refusalOf("second"), HasSubstr("the reason. `sheaf abort name`"));
+    answer(Resumption::kReplace);
+    const OpenedRun second = open("second");
+    EXPECT_TRUE(!second.resumed && second.replaced == first.run.id && second.run.parameters == "second");
+  });
+}
+
+TEST_F(OpenOrResume, GivesUpNoRunThatMovedOnWhileItWasJudged) {
+  run([&] {
+    const std::string id = open("first").run.id;
+    int asked = 0;
+    answer_ = [&] {
+      if (++asked > 1) return Resumption();
+      change([](sheaf::Run& run) { ++run.stamp; });
+      return Resumption{Resumption::kReplace};
+    };
+    EXPECT_EQ(open("second").run.id, id);
+    EXPECT_EQ(asked, 2);
+  });
+}
+
+TEST_F(OpenOrResume, FinishesADecidedRunBeforeItReplacesIt) {
+  run([&] {
+    open("first");
+    change([](sheaf::Run& run) { run.state = sheaf::Run::kDecided; });
+    answer(Resumption::kReplace);
+    EXPECT_TRUE(open("second").outdated);
+  });
+}
+
+TEST_F(OpenOrResume, JudgesTheRunOfACommandThatWasQuicker) {
+  run([&] {
+    answer(Resumption::kRefuse);
+    EXPECT_EQ(faultOf([&] { open("slow", [&](NewRun&) { open("quick"); }); }), Fault::kUsage);
+    EXPECT_EQ(findRun(workspace_, "name")->parameters, "quick");
+  });
+}
+
+TEST_F(OpenOrResume, RefusesTheRunOfAnotherRevisionByName) {
+  run([&] {
+    open("first");
+    change([](sheaf::Run& run) {
+      ++run.revision;
+      run.release = "9.8.7";
+    });
+    answer(Resumption::kReplace);
+    EXPECT_THAT(refusalOf("first"), HasSubstr("Sheaf 9.8.7 began"));
+    ASSERT_TRUE(abortRun(workspace_, "name"));
+    EXPECT_FALSE(open("first").resumed);
+  });
+}
+
+TEST_F(OpenOrResume, KeepsLongParametersOutOfTheLedger) {
+  run([&] {
+    const Bytes parameters = randomBytes(4 * kMiB);
+    open(parameters);
+    EXPECT_LT(ledger_->get(runKey("name")).bytes.size(), kKiB);
+    EXPECT_TRUE(open("other").run.parameters == parameters);
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
