@@ -4,6 +4,9 @@
 All runs on this machine, in network namespaces. Beside the backup, curl starts a write of a pack's size to a surviving
 member twice a second. The first of those to succeed shows how long MinIO itself stood still.
 MINIO_CONN_USER_TIMEOUT=10m gives MinIO's default in place of the setting of site.sh.
+
+With --locks no backup runs. curl writes through the member as it is lost, and then repeats the unanswered writes
+through another, beside writes under new keys.
 """
 
 import argparse
@@ -24,6 +27,7 @@ from servers import Minio  # noqa: E402
 
 MEMBERS = 6
 MOST_SECONDS = 150
+WRITES_IN_FLIGHT = 16
 # Checkpoints that were already durable in the store still reach the ledger just after the cut.
 SETTLING_SECONDS = 1
 
@@ -55,13 +59,38 @@ class Site:
         started.callback(self.sheaf.stop)
         self.sheaf("init", "--ledger", folder / "ledger")
 
-    def write(self, address: str) -> float | None:
+    def curl(self, body: str) -> list[object]:
+        return [*self.client, "curl", "-fs", "-m", MOST_SECONDS, "-X", "PUT", "--data-binary", body,
+                "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{Minio.USER}:{Minio.SECRET}",
+                "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+
+    def write(self, address: str, key: str = "") -> float | None:
         """When it was acknowledged, if it was."""
-        done = run(*self.client, "curl", "-fs", "-m", MOST_SECONDS, "-X", "PUT",
-                   "--data-binary", f"@{self.payload}", "--aws-sigv4", "aws:amz:us-east-1:s3",
-                   "--user", f"{Minio.USER}:{Minio.SECRET}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-                   f"http://{address}:9000/sheaf/beside/{time.monotonic_ns()}", code=None)
-        return time.monotonic() if done.code == 0 else None
+        url = f"http://{address}:9000/sheaf/{key or f'beside/{time.monotonic_ns()}'}"
+        return time.monotonic() if run(*self.curl(f"@{self.payload}"), url, code=None).code == 0 else None
+
+
+def measure_locks(site: Site, folder: Path) -> dict[str, Any]:
+    """Seconds from the cut until each write was acknowledged."""
+    writer = Background([*site.curl("x"), "--parallel", "--parallel-max", WRITES_IN_FLIGHT, "-w", "%{stderr}%{url}\n",
+                         f"http://{site.addresses[-1]}:9000/sheaf/lost/[1-1000000]"], folder / "writer")
+    time.sleep(3)
+    site.hosts.partition(site.hosts.jobs[-1:], ["source", *site.hosts.jobs[:-1]])
+    cut = time.monotonic()
+    time.sleep(SETTLING_SECONDS)
+    answered = {int(line.rpartition("/")[2]) for line in writer.err.read_text().splitlines() if "/lost/" in line}
+    writer.kill()
+    unanswered = sorted(set(range(1, len(answered) + WRITES_IN_FLIGHT + 1)) - answered)
+
+    def write_until_done(key: str) -> float:
+        while not (end := site.write(site.addresses[0], key)):
+            time.sleep(0.1)
+        return round(end - cut, 1)
+
+    with concurrent.futures.ThreadPoolExecutor(2 * WRITES_IN_FLIGHT) as pool:
+        same = pool.map(write_until_done, [f"lost/{number}" for number in unanswered])
+        new = pool.map(write_until_done, [f"new/{number}" for number in unanswered])
+        return {"same_keys": sorted(same), "new_keys": sorted(new)}
 
 
 def measure(site: Site, warm_seconds: float) -> dict[str, Any]:
@@ -98,9 +127,11 @@ def measure(site: Site, warm_seconds: float) -> dict[str, Any]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--warm", type=float, default=20, help="seconds of backup before the cut")
+    parser.add_argument("--locks", action="store_true", help="time writes to the keys that the member was writing")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="sheaf-") as name, contextlib.ExitStack() as started:
-        print(json.dumps(measure(Site(Path(name), started), arguments.warm)))
+        site = Site(Path(name), started)
+        print(json.dumps(measure_locks(site, Path(name)) if arguments.locks else measure(site, arguments.warm)))
 
 
 if __name__ == "__main__":

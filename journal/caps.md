@@ -34,3 +34,16 @@ Three details matter:
 
 **A wrong guess.** A cap of 10,000 first showed 72–90%, which looked like walkers queueing at one server while others idled. The
 same build at top priority held 94–103% from its start: the machine had been short of CPU.
+
+## How closely release 0.2.0 held its caps
+
+`bench/caps.py` samples `simfs stats` during a backup by 4 jobs of 8 walkers, on 16 metadata servers, and changes the cap twice. These are the
+least and the most over any 10 s that start 2 s or more after a change, in one run on a shared 32-core machine:
+
+| Caps, in turn | Share of the cap |
+|---|---|
+| `--max-ops` 2,000, 500, 10,000, at the busiest server; run at top priority | 100–103% |
+| `--max-rate` 50M, 5M, 200M, on `small` files; at a load of 70 to 100 | 92–107% |
+| `--max-rate` 100M, 10M, 300M, on `real` files; likewise | 97–104% |
+
+A machine that is short of CPU falls below a high cap: at that load and normal priority, 10,000 gave 77–105%.

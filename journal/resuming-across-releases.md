@@ -15,3 +15,8 @@ By hand, on 100,000 files: a run that 0.1.0 stopped in its walk was finished by 
 finished it. The judge passed both. `Walk.OnlyTheCatchUpOfAnotherReleaseIsRefused` keeps the rule.
 
 **What is left.** Nothing forces anyone to raise `kCatchUpRevision`. Open restores, checks and prunes have no such stamp, and were not resumed across the two releases.
+
+## Afterwards: one revision for the whole run
+
+The catch-up's own revision is gone. It let an open run cross a release only as long as every stored struct kept its order, and
+that froze dead fields and unsorted enums into the backup's state. [One rule](one-rule-for-resuming.md) replaced it.
