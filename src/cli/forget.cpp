@@ -29,7 +29,7 @@ uint64_t parseCount(const std::string& text) {
 }
 
 // Naming snapshots sets the configuration's rules aside.
-void addRules(CLI::App& app, Policy& policy, CLI::Option* names, CLI::Option* all) {
+void addRules(CLI::App& app, RetentionPolicy& policy, CLI::Option* names, CLI::Option* all) {
   constexpr std::array kLetters = {'l', 'H', 'd', 'w', 'm', 'y'};
   constexpr std::array kUnits = {"", "hour", "day", "week", "month", "year"};
   for (size_t i = 0; i < kPeriods; ++i) {
@@ -83,7 +83,7 @@ void print(const Session& session, const ForgetReport& report, bool dry_run) {
 // A configuration's policy is for its own source.
 std::string chosenSource(const Session& session, const Options& options) {
   const ForgetOptions& forget = options.forget;
-  if (!forget.source.empty() || options.all_sources || forget.policy == Policy{}) return forget.source;
+  if (!forget.source.empty() || options.all_sources || forget.policy == RetentionPolicy{}) return forget.source;
   return session.configured_name.empty() ? session.configured_source : session.configured_name;
 }
 

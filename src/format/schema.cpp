@@ -4,6 +4,7 @@
 // never change a field's type or default. Time, ObjectId, Place, Span and ContentRef are values, stored by position.
 
 #include "format/catalog.h"
+#include "format/pack_place.h"
 #include "format/snapshot.h"
 #include "format/tagged.h"
 #include "format/upkeep.h"
@@ -161,6 +162,22 @@ struct Schema<CheckRecord> {
   }
 };
 
+template <>
+struct Schema<PackPlace> {
+  static void fields(const auto& visit) {
+    visit(required(1), &PackPlace::bundle);
+    visit(required(2), &PackPlace::bundle_size);
+    visit(required(3), &PackPlace::offset);
+    visit(required(4), &PackPlace::stored_sizes);
+    visit(required(5), &PackPlace::content_sizes);
+  }
+};
+
+template <>
+struct Schema<TableRoot> {
+  static void fields(const auto& visit) { visit(required(1), &TableRoot::segments); }
+};
+
 }  // namespace tagged
 
 namespace {
@@ -258,6 +275,12 @@ void Note::encodeTo(Encoder& out) const {
   tagged::put(out, stored);
 }
 void Note::decodeFrom(Decoder& in) { getEitherFormat<v1::Note>(in, *this); }
+
+void PackPlace::encodeTo(Encoder& out) const { tagged::put(out, *this); }
+void PackPlace::decodeFrom(Decoder& in) { tagged::get(in, *this); }
+
+void TableRoot::encodeTo(Encoder& out) const { tagged::put(out, *this); }
+void TableRoot::decodeFrom(Decoder& in) { tagged::get(in, *this); }
 
 void Hold::encodeTo(Encoder& out) const { tagged::put(out, *this); }
 void Hold::decodeFrom(Decoder& in) { tagged::get(in, *this); }

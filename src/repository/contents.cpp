@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "base/retry.h"
-#include "repository/pack.h"
+#include "repository/pack_finder.h"
 #include "table/loading_cache.h"
 
 namespace sheaf {
@@ -68,28 +68,23 @@ void ContentWriter::flush() {
 
 struct ContentReader::State {
   std::shared_ptr<const ContentBlock> loadBlock(const PackId& pack, uint32_t number) {
-    const std::string name = packKey(pack);
     std::shared_ptr<const ContentBlock> block;
-    readingPack(store, pack, [&](bool again) {
-      if (again) copies.erase(name);
-      const auto copy =
-          copies.get(name, [&] { return std::make_shared<const PackCopy>(findCopy(store, sealer, pack)); });
-      const BlockSlot& slot = copy->header.slot(number);
-      block = std::make_shared<const ContentBlock>(sealer, pack, number, slot,
-                                                   store.getRange(copy->key, slot.offset, slot.stored_size));
+    packs.reading(pack, [&](const PackCopy& copy) {
+      const BlockSlot& slot = copy.header.slot(number);
+      block = std::make_shared<const ContentBlock>(
+          sealer, pack, number, slot, store.getRange(copy.key, copy.offset + slot.offset, slot.stored_size));
     });
     return block;
   }
 
   Store& store;
   Sealer& sealer;
-  LoadingCache<PackCopy> copies;
+  PackFinder packs;
   LoadingCache<ContentBlock> blocks;
-  LoadingCache<PackCopy> whole_copies{kMiB};
 };
 
 ContentReader::ContentReader(Store& store, Sealer& sealer, size_t cache_bytes)
-    : state_(new State{store, sealer, LoadingCache<PackCopy>(cache_bytes / 8),
+    : state_(new State{store, sealer, PackFinder(store, sealer, cache_bytes / 8),
                        LoadingCache<ContentBlock>(cache_bytes - cache_bytes / 8)}) {}
 ContentReader::~ContentReader() = default;
 
@@ -104,17 +99,12 @@ Bytes ContentReader::read(const ContentRef& ref) {
   return Bytes(*bytes);
 }
 
+void ContentReader::useOpenRun(const std::string& run, const Table& places) {
+  state_->packs.tables().useOpenRun(run, places);
+}
+
 bool ContentReader::holds(const ContentRef& ref) {
-  if (ref.size == 0) return true;
-  State& state = *state_;
-  std::shared_ptr<const PackCopy> copy;
-  const auto find = [&] {
-    copy = state.whole_copies.get(packKey(ref.pack), [&] {
-      return std::make_shared<const PackCopy>(findWholeCopy(state.store, state.sealer, ref.pack));
-    });
-    copy->header.slot(ref.block);
-  };
-  return tolerate(Fault::kDamaged, find);
+  return ref.size == 0 || tolerate(Fault::kDamaged, [&] { state_->packs.headerOfWhole(ref.pack).slot(ref.block); });
 }
 
 }  // namespace sheaf

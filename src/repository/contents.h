@@ -13,6 +13,7 @@
 namespace sheaf {
 
 std::string packKey(const PackId& pack);
+std::string runOfPack(const PackId& pack);
 // The pack that a key under "packs/" or "moved/" holds.
 std::optional<PackId> parsePackKey(std::string_view key);
 
@@ -38,6 +39,8 @@ class ContentReader {
   ~ContentReader();
   // Throws Error(kDamaged) if the bytes are missing or do not authenticate.
   Bytes read(const ContentRef& ref);
+  // Lets it find the packs of a run that is open, by the rows of its kPackPlacesTable.
+  void useOpenRun(const std::string& run, const Table& places);
   // Whether the store has a pack that is long enough, and whose header names the block. It reads no block.
   bool holds(const ContentRef& ref);
 

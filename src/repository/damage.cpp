@@ -7,6 +7,7 @@
 #include "base/fiber.h"
 #include "base/retry.h"
 #include "format/catalog.h"
+#include "repository/contents.h"
 #include "repository/sealed_object.h"
 #include "table/buffered_sink.h"
 #include "table/reader.h"
@@ -39,9 +40,7 @@ void forEachReport(Repository& repository, const std::string& source,
 
 // As a file does that the run could not read, or did not get to.
 bool keepsOlderContents(TableReader& objects, ObjectId id, const std::string& run) {
-  const auto isOlder = [&](const ContentRef& content) {
-    return content.size > 0 && fmt::format("{:016x}", content.pack.run) != run;
-  };
+  const auto isOlder = [&](const ContentRef& content) { return content.size > 0 && runOfPack(content.pack) != run; };
   for (Cursor rows = objects.scan(prefixRange(idKey(id))); rows.row() != nullptr; rows.next()) {
     const ObjectPart part = parseObjectKey(rows.row()->key).part;
     if (part == ObjectPart::kRecord && isOlder(decodeRecord(rows.row()->value).content)) return true;

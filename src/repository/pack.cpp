@@ -4,8 +4,6 @@
 #include <charconv>
 
 #include "base/codec.h"
-#include "base/retry.h"
-#include "store/listing_lag.h"
 
 namespace sheaf {
 namespace {
@@ -13,8 +11,6 @@ namespace {
 constexpr uint8_t kPackVersion = 1;
 constexpr size_t kHeaderTagBytes = 16;
 constexpr uint32_t kForwardedBit = 1;
-// A pack may move again between finding its copy and reading it, and a listing may miss it meanwhile.
-constexpr int kMostLookups = 4;
 constexpr std::string_view kPacks = "packs/";
 constexpr std::string_view kMoved = "moved/";
 
@@ -50,6 +46,8 @@ uint64_t generationOf(std::string_view key) {
 }  // namespace
 
 std::string packKey(const PackId& pack) { return fmt::format("{}{}", kPacks, packName(pack)); }
+
+std::string runOfPack(const PackId& pack) { return fmt::format("{:016x}", pack.run); }
 
 std::string movedFolder(const PackId& pack) { return fmt::format("{}{}/", kMoved, packName(pack)); }
 
@@ -96,48 +94,19 @@ PackHeader::PackHeader(Sealer& sealer, const PackId& pack, ByteView copy) : slot
   }
 }
 
+PackHeader::PackHeader(const PackPlace& place) : slots(kMostBlocksInPack) {
+  const size_t blocks = place.stored_sizes.size();
+  if (blocks > slots.size() || blocks != place.content_sizes.size()) Decoder::malformed();
+  uint64_t offset = kPackHeaderBytes;
+  for (size_t i = 0; i < slots.size(); ++i) {
+    slots[i] = i < blocks ? BlockSlot{offset, place.stored_sizes[i], place.content_sizes[i]} : BlockSlot{offset};
+    offset += slots[i].stored_size;
+  }
+}
+
 const BlockSlot& PackHeader::slot(uint32_t number) const {
   if (number >= slots.size() || slots[number].stored_size == 0) fail(Fault::kDamaged, "block {} is missing", number);
   return slots[number];
-}
-
-PackCopy findCopy(Store& store, Sealer& sealer, const PackId& pack) {
-  std::string key = packKey(pack);
-  Bytes header;
-  const auto read = [&] { header = store.getRange(key, 0, kPackHeaderBytes); };
-  if (!tolerate(Fault::kNotFound, read)) {
-    store.list(movedFolder(pack), [&](const Store::Entry& entry) {
-      if (isLaterCopy(entry.key, key)) key = entry.key;
-    });
-    read();
-  }
-  return {key, PackHeader(sealer, pack, header)};
-}
-
-void readingPack(Store& store, const PackId& pack, const std::function<void(bool again)>& read) {
-  int reads = 0;
-  const auto look = [&] {
-    for (int lookups = 0; lookups < kMostLookups; ++lookups) {
-      if (tolerate(Fault::kNotFound, [&] { read(++reads > 1); })) return true;
-    }
-    return false;
-  };
-  try {
-    if (awaitListed(store, "a pack that is in use", look)) return;
-  } catch (const Error& error) {
-    if (error.fault() == Fault::kDamaged) fail(Fault::kDamaged, "{}: {}", packKey(pack), error.what());
-    throw;
-  }
-  fail(Fault::kDamaged, "{} is missing", packKey(pack));
-}
-
-PackCopy findWholeCopy(Store& store, Sealer& sealer, const PackId& pack) {
-  std::optional<PackCopy> copy;
-  readingPack(store, pack, [&](bool) {
-    copy = findCopy(store, sealer, pack);
-    store.getRange(copy->key, copy->header.copySize() - 1, 1);
-  });
-  return std::move(copy).value();
 }
 
 ContentBlock::ContentBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView sealed)

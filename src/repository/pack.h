@@ -2,12 +2,13 @@
 
 // One stored copy of a pack: a header of fixed size, then sealed blocks (docs/format.md).
 //
-// A backup writes the first copy, at packKey(). Prune may write a smaller one below movedFolder(), in
+// A backup writes the first copy, in a bundle or at packKey(). Prune may write a smaller one below movedFolder(), in
 // which the blocks keep their numbers and forward the offsets of what is left in them. Each copy holds
 // all of its pack that any snapshot still needs, so a reader may use whichever it finds.
 
 #include <span>
 
+#include "format/pack_place.h"
 #include "repository/contents.h"
 
 namespace sheaf {
@@ -41,29 +42,13 @@ struct BlockSlot {
 struct PackHeader {
   // Throws Error(kDamaged) unless `copy` starts with this pack's header.
   PackHeader(Sealer& sealer, const PackId& pack, ByteView copy);
+  explicit PackHeader(const PackPlace& place);
   // Throws Error(kDamaged) if the copy has no such block.
   const BlockSlot& slot(uint32_t number) const;
   uint64_t copySize() const { return slots.back().offset + slots.back().stored_size; }
 
   std::vector<BlockSlot> slots;  // kMostBlocksInPack of them
 };
-
-// The copy of a pack that a reader uses.
-struct PackCopy {
-  size_t memoryBytes() const { return header.slots.size() * sizeof(BlockSlot); }
-
-  std::string key;
-  PackHeader header;
-};
-
-// Throws Error(kNotFound) if there is none, or it has just been replaced.
-PackCopy findCopy(Store& store, Sealer& sealer, const PackId& pack);
-// Runs `read` again if its copy vanishes. Whatever is missing in the end, or unsound, is thrown as an
-// Error(kDamaged) that names the pack.
-void readingPack(Store& store, const PackId& pack, const std::function<void(bool again)>& read);
-
-// A copy that is as long as its header says. Throws as readingPack() does.
-PackCopy findWholeCopy(Store& store, Sealer& sealer, const PackId& pack);
 
 // An opened block.
 class ContentBlock {

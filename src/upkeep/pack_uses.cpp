@@ -13,19 +13,9 @@ namespace {
 // value. A use's goes on with the block and a random number, and has extents as the value.
 constexpr uint8_t kCopyRow = 0;
 constexpr uint8_t kUseRow = 1;
-constexpr size_t kPackKeyBytes = 20;
 constexpr uint64_t kRowsInTask = 1024;
 constexpr size_t kFanOut = 64;
 constexpr size_t kPacksAtOnce = 16;
-
-Bytes packPrefix(const PackId& pack) {
-  Bytes key;
-  Encoder out(key);
-  out.fixed64(pack.run);
-  out.fixed64(pack.writer);
-  out.fixed32(pack.number);
-  return key;
-}
 
 // `extents` ascend by offset.
 void extend(std::vector<Extent>& extents, Extent next) {
@@ -41,10 +31,10 @@ void coalesce(std::vector<Extent>& extents) {
 
 // Reads all rows of the pack that the cursor is on.
 PackUse takePack(Cursor& cursor) {
-  const Bytes prefix(cursor.row()->key.substr(0, kPackKeyBytes));
+  const Bytes prefix(cursor.row()->key.substr(0, kPackRowKeyBytes));
   PackUse use{packOfKey(prefix)};
   for (; cursor.row() != nullptr && cursor.row()->key.starts_with(prefix); cursor.next()) {
-    Decoder key(cursor.row()->key.substr(kPackKeyBytes));
+    Decoder key(cursor.row()->key.substr(kPackRowKeyBytes));
     if (key.byte() == kCopyRow) {
       use.copies.push_back({std::string(key.rest()), decode<uint64_t>(cursor.row()->value)});
     } else {
@@ -66,7 +56,7 @@ uint64_t sizeOf(const std::vector<Extent>& extents) {
 }
 
 Bytes blockKey(const PackId& pack, uint32_t block) {
-  Bytes key = packPrefix(pack);
+  Bytes key = packRowKey(pack);
   Encoder out(key);
   out.byte(kUseRow);
   out.fixed32(block);
@@ -79,7 +69,7 @@ PackId packOfKey(ByteView key) {
 }
 
 Bytes copyKey(const PackId& pack, const std::string& object) {
-  return packPrefix(pack) + static_cast<char>(kCopyRow) + object;
+  return packRowKey(pack) + static_cast<char>(kCopyRow) + object;
 }
 
 void markUses(SegmentCache& cache, const Task& task, Step& step, TableId table) {
@@ -99,7 +89,7 @@ void markUses(SegmentCache& cache, const Task& task, Step& step, TableId table) 
 
 void visitPacks(TableReader& table, const Task& task, Step& step, const std::function<void(const PackUse&)>& visit) {
   const auto range = decode<KeyRange>(task.state);
-  if (spawnPartitions(table, range, {task.kind, kRowsInTask, kPackKeyBytes, task.weight, kFanOut}, step)) return;
+  if (spawnPartitions(table, range, {task.kind, kRowsInTask, kPackRowKeyBytes, task.weight, kFanOut}, step)) return;
   Cursor cursor = table.scan(range);
   Budget turn(1);
   const auto next = [&] {
@@ -112,7 +102,7 @@ void visitPacks(TableReader& table, const Task& task, Step& step, const std::fun
 }
 
 PackUse readPackUse(TableReader& table, const PackId& pack) {
-  Cursor cursor = table.scan(prefixRange(packPrefix(pack)));
+  Cursor cursor = table.scan(prefixRange(packRowKey(pack)));
   SHEAF_ASSERT(cursor.row() != nullptr);
   return takePack(cursor);
 }

@@ -4,8 +4,9 @@
 #include <gtest/gtest.h>
 
 #include "format/catalog.h"
-#include "format/snapshot.h"
+#include "format/pack_place.h"
 #include "format/tagged.h"
+#include "format/upkeep.h"
 
 namespace sheaf {
 namespace {
@@ -106,6 +107,18 @@ TEST(Golden, Note) {
   EXPECT_TRUE(decode<Note>(encode(Note{.reason = Note::kSlipped, .is_error = true})).isError());
   EXPECT_FALSE(decode<Note>(encode(Note{.reason = Note::kUnreadable, .is_error = false})).isError());
   EXPECT_EQ(Note::kPending, 13);
+}
+
+TEST(Golden, RecordsOfUpkeep) {
+  expectBytes(Hold{{.id = "i", .removed = true}, "r", {1, 2}, "h"},
+              "00030900030201692b0101000402017206030202020802016800");
+  expectBytes(CheckRecord{{1, 2}, 3, 4, {{5, 6, 7}}}, "0002030202020401030601040805010305060700");
+}
+
+TEST(Golden, PackTable) {
+  EXPECT_EQ(toHex(packRowKey({1, 2, 3})), "0000000000000001000000000000000200000003");
+  expectBytes(PackPlace{"b", 1, 2, {3}, {4}}, "0003020162050101070102090201030b02010400");
+  expectBytes(TableRoot{{{.object = "o"}}}, "00030701000302016f0000");
 }
 
 TEST(Golden, RowsOfTheCatalog) {

@@ -83,12 +83,23 @@ class Site {
     if (counter(run.counters, kPacksRewritten) > 0) ++world_.seen["packs rewritten"];
   }
 
-  // From now on they must stay away.
+  // From now on they must stay away. The oldest go first, but for one whose machine's clock dated it after a later one.
   void noteForgotten(uint64_t kept) {
     const std::vector<SnapshotInfo> listed = cluster_.truth.snapshots();
-    while (snapshots_.size() > std::max<uint64_t>(kept, listed.size())) {
-      snapshots_.erase(snapshots_.begin());
-      ++world_.seen["forgotten"];
+    size_t later = snapshots_.size();
+    std::optional<uint64_t> last_gone;
+    std::erase_if(snapshots_, [&](const auto& snapshot) {
+      const bool gone = --later >= kept && std::ranges::count(listed, snapshot.first, &SnapshotInfo::sequence) == 0;
+      if (gone) last_gone = snapshot.first;
+      return gone;
+    });
+    if (last_gone) ++world_.seen["forgotten"];
+    for (const SnapshotInfo& info : listed) {
+      const auto isDatedBefore = [&](const auto& other) {
+        return other.first > info.sequence && other.second < info.time();
+      };
+      if (info.sequence < last_gone && std::ranges::none_of(times_, isDatedBefore))
+        fail(Fault::kFailed, "snapshot {} has outlasted a later one", info.id);
     }
   }
 
@@ -142,6 +153,7 @@ class Site {
     const bool may_walk = info.sequence == 1 || parameters.rescan || world_.seen.contains("aborted run");
     if (!may_walk && info.mode != BackupMode::kLog)
       fail(Fault::kFailed, "an incremental has walked, with no gap in a log");
+    times_[info.sequence] = info.time();
     snapshots_.emplace(info.sequence, SnapshotRows(cluster_.truth, info));
   }
 
@@ -186,6 +198,7 @@ class Site {
   MemoryTarget target_;
   uint64_t changes_left_ = 0;
   std::map<uint64_t, SnapshotRows> snapshots_;  // by sequence
+  std::map<uint64_t, Time> times_;              // likewise, of the forgotten too
   Group jobs_;
 };
 

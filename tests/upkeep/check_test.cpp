@@ -69,6 +69,7 @@ TEST(Check, FindsADirectoryThatTheRootDoesNotReach) {
 TEST(Check, FindsAFlippedBitInEveryObject) {
   simulate(1, [] {
     Site site;
+    site.bundled = false;
     for (int night = 0; night < 3; ++night) {
       for (uint64_t file = 0; file < 300; file += night + 1) site.write(file, 100);
       site.publish();

@@ -27,7 +27,8 @@ TEST(Forget, AClockThatFellBackCostsNeitherTheOlderNorTheNewerSnapshots) {
   for (const int64_t day : {20000, 20001, 20002, 100, 101, 102}) {
     snapshots.push_back({.id = std::to_string(day), .started = {day * kDay}});
   }
-  for (const Policy& policy : {Policy{{2}}, Policy{{0, 0, 2}}, Policy{.within = {Age{.hours = 36}}}}) {
+  for (const RetentionPolicy& policy :
+       {RetentionPolicy{{2}}, RetentionPolicy{{0, 0, 2}}, RetentionPolicy{.within = {Age{.hours = 36}}}}) {
     std::string kept;
     for (const auto& reasons : applyPolicy(policy, snapshots, {20003 * kDay})) kept += reasons.empty() ? '-' : 'k';
     EXPECT_EQ(kept, "-kk-kk");

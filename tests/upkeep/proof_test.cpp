@@ -129,9 +129,10 @@ TEST(PruneProof, AStoreThatIsPutBackAtAnyMomentLosesNothing) {
 }
 
 TEST(PruneProof, AnEarlierCopyReplacesADamagedLaterOne) {
-  for (const size_t offset : {size_t{5}, kPackHeaderBytes + 100}) {
-    simulate(1, [&] {
+  for (const auto& [offset, bundled] : {std::pair{5, false}, {900, false}, {5, true}, {900, true}}) {
+    simulate(1, [offset = offset, bundled = bundled] {
       Site site;
+      site.bundled = bundled;
       night(site);
       for (uint64_t file = 0; file < 5; ++file) site.write(file, 2000);
       site.publish();
@@ -149,22 +150,24 @@ TEST(PruneProof, AnEarlierCopyReplacesADamagedLaterOne) {
 }
 
 TEST(PruneProof, ACopyThatTheStoreHasGarbledReplacesNothing) {
-  simulate(1, [] {
-    Site site;
-    night(site);
-    for (uint64_t file = 0; file < 5; ++file) site.write(file, 2000);
-    site.publish();
-    site.keepLast(1);
-    bool garbled = false;
-    site.store.before = [&](std::string_view call, const std::string& key) {
-      if (garbled || call != "get" || !key.starts_with("moved/")) return;
-      garbled = true;
-      site.store.flip(key, kPackHeaderBytes + 100);
-    };
-    EXPECT_THAT(decode<PruneResult>(site.prune().state).damage, HasSubstr("does not read back"));
-    EXPECT_TRUE(garbled);
-    site.expectAllRestore();
-  });
+  for (const bool bundled : {false, true})
+    simulate(1, [&] {
+      Site site;
+      site.bundled = bundled;
+      night(site);
+      for (uint64_t file = 0; file < 5; ++file) site.write(file, 2000);
+      site.publish();
+      site.keepLast(1);
+      bool garbled = false;
+      site.store.before = [&](std::string_view call, const std::string& key) {
+        if (garbled || call != "get" || !key.starts_with("moved/")) return;
+        garbled = true;
+        site.store.flip(key, kPackHeaderBytes + 100);
+      };
+      EXPECT_THAT(decode<PruneResult>(site.prune().state).damage, HasSubstr("does not read back"));
+      EXPECT_TRUE(garbled);
+      site.expectAllRestore();
+    });
 }
 
 TEST(PruneProof, JunkInTheListOfSnapshotsStopsNothing) {

@@ -119,6 +119,7 @@ TEST(Prune, IsSafeBesideBackupsRestoresChecksAndOtherPrunes) {
 TEST(Prune, FreesWhatIsWhollyDeadWithoutWriting) {
   simulate(1, [] {
     Site site;
+    site.bundled = true;
     for (int night = 0; night < 2; ++night) {
       for (uint64_t file = 0; file < kFiles; ++file) site.write(file, 2000);
       site.publish();

@@ -8,7 +8,8 @@ constexpr int64_t kDay = 86400;
 constexpr int64_t kStart = 1704110400;
 
 // One snapshot for each letter, `step` apart: c is complete, p partial. Those that go come back as dots.
-std::string kept(const Policy& policy, std::string verdicts, int64_t step = kDay, int64_t now = kStart + 9999 * kDay) {
+std::string kept(const RetentionPolicy& policy, std::string verdicts, int64_t step = kDay,
+                 int64_t now = kStart + 9999 * kDay) {
   setenv("TZ", "UTC", 1);
   tzset();
   std::vector<SnapshotInfo> snapshots;
@@ -25,14 +26,14 @@ std::string kept(const Policy& policy, std::string verdicts, int64_t step = kDay
   return verdicts;
 }
 
-Policy count(Period period, uint64_t count) {
-  Policy policy;
+RetentionPolicy count(Period period, uint64_t count) {
+  RetentionPolicy policy;
   policy.counts.at(static_cast<size_t>(period)) = count;
   return policy;
 }
 
-Policy within(Period period, const char* age) {
-  Policy policy;
+RetentionPolicy within(Period period, const char* age) {
+  RetentionPolicy policy;
   policy.within.at(static_cast<size_t>(period)) = parseAge(age);
   return policy;
 }

@@ -3,8 +3,9 @@
 #include "backup/state.h"
 #include "engine/local.h"
 #include "engine/run.h"
-#include "repository/contents.h"
-#include "repository/listing.h"
+#include "repository/bundles.h"
+#include "repository/pack.h"
+#include "repository/sealed_object.h"
 #include "table/fixture.h"
 #include "upkeep/check/check.h"
 #include "upkeep/forget/forget.h"
@@ -40,6 +41,7 @@ class Site {
  public:
   using Files = std::map<uint64_t, Bytes>;
   static constexpr ObjectId kRoot{1, 0};
+  static constexpr uint64_t kFilesInPack = 25;
 
   Site() { rebuildRunNames(workspace); }
 
@@ -55,6 +57,7 @@ class Site {
     const Bytes& bytes = files_[file] = randomBytes(size);
     ObjectRecord record{{.type = FileType::kRegular, .size = size}, ObjectRecord::kWhole};
     record.content = contents_->add(bytes);
+    if (file % kFilesInPack == kFilesInPack - 1) contents_->flush();
     put(kObjectsTable, recordKey(id), encodeRecord(record));
     put(kObjectsTable, backlinkKey(id, kRoot, nameOf(file)), {});
     put(kNamesTable, nameKey(kRoot, nameOf(file)), encodeName({id, FileType::kRegular}));
@@ -73,7 +76,7 @@ class Site {
     put(kObjectsTable, listedKey(kRoot, 0, UINT64_MAX), {});
     contents_->flush();
     for (auto& [table, rows] : rows_) addTables(next_.tables, {{table, rows.drain(repository.sealer(), *sink_)}});
-    sink_->storeIn(store);
+    bundled.value_or(randomNumber() % 2 == 0) ? storeBundled() : sink_->storeIn(store);
     next_.root = kRoot;
     ++next_.stamp;
     next_.resume = encode(BackupResume{filesystem});
@@ -116,9 +119,9 @@ class Site {
   }
   Stage prune(uint32_t percent = 15) { return runProgram(makePrune, PruneParameters{percent}); }
 
-  std::vector<Problem> check() {
+  std::vector<Problem> check(uint64_t read_size = kRingSize) {
     std::vector<Problem> problems;
-    CheckFindings(repository, scratch_cache, runProgram(makeCheck, CheckParameters{0, kRingSize}).state)
+    CheckFindings(repository, scratch_cache, runProgram(makeCheck, CheckParameters{0, read_size}).state)
         .forEachProblem([&](const Problem& problem) { problems.push_back(problem); });
     return problems;
   }
@@ -158,9 +161,37 @@ class Site {
   std::map<std::string, Files> saved;
   std::string run = randomName();
   Bytes filesystem;
-  uint64_t directories = 0;  // that a test has put
+  std::optional<bool> bundled;  // unset: each night at random
+  uint64_t directories = 0;     // that a test has put
 
  private:
+  void storeBundled() {
+    const std::unique_ptr<Store> loose = makeMemoryStore();
+    sink_->storeIn(*loose);
+    Bytes bundle;
+    std::vector<BundledPack> packs;
+    for (const std::string& key : listKeys(*loose, "")) {
+      const Bytes bytes = loose->get(key);
+      if (!parsePackKey(key)) {
+        store.put(key, bytes);
+        continue;
+      }
+      packs.push_back({key, bundle.size(), bytes.substr(0, kPackHeaderBytes)});
+      bundle += bytes;
+    }
+    if (packs.empty()) return;
+    const std::string key = newBundleKey(run);
+    store.put(key, bundle);
+    RowBuffer rows;
+    for (const BundledPack& pack : packs) {
+      const auto [name, place] = packPlaceRow(repository.sealer(), key, bundle.size(), pack);
+      rows.add({name, place});
+    }
+    const Table places = rows.drain(repository.sealer(), *sink_);
+    sink_->storeIn(store);
+    storePackTable(store, repository.sealer(), run, places);
+  }
+
   std::optional<BufferedSink> sink_{std::in_place, run};
   std::optional<ContentWriter> contents_{std::in_place, repository.sealer(), *sink_};
   std::map<TableId, RowBuffer> rows_;

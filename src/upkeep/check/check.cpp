@@ -7,6 +7,7 @@
 #include "upkeep/check/audit.h"
 #include "upkeep/check/state.h"
 #include "upkeep/scratch.h"
+#include "upkeep/store_listing.h"
 #include "upkeep/versions.h"
 
 namespace sheaf {
@@ -36,7 +37,8 @@ class Planner {
       return audit(0);
     }
     if (state_.phase == Phase::kAudit) return endAudit();
-    for (const TableId table : {kPacks, kProblems, kLostBlocks, kAffected}) planMerge(stage_, table, kMostScratchDepth);
+    for (const TableId table : {kPacks, kProblems, kLostBlocks, kAffected, kBundles})
+      planMerge(stage_, table, kMostScratchDepth);
     if (!stage_.tasks.empty()) return;
     if (state_.phase == Phase::kMark) {
       enter(Phase::kPacks, "packs");
@@ -148,6 +150,7 @@ class Planner {
     }
     enter(Phase::kMark, "list contents");
     scanVersions(kMarkUses);
+    stage_.tasks.push_back(makeTask(kListBundles, FolderPart{"packs/"}, kPackWeight));
   }
 
   void endAudit() {
@@ -197,8 +200,8 @@ class Check final : public Program {
     stage.state = encode(state);
   }
 
-  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
-    return check::makeWorker(repository_, parameters_, stage, services_);
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    return check::makeWorker(repository_, parameters_, stage, services_, sink);
   }
 
  private:

@@ -14,10 +14,11 @@ enum : TableId {
   kProblems,                    // problemKey() -> (empty)
   kLostBlocks,                  // blockKey() -> Loss
   kAffected,                    // source, a zero byte, an id, a random number -> SnapshotSet
+  kBundles,                     // key -> size
 };
 
 // The Auditor's kinds are below these.
-enum TaskKind : uint8_t { kVerifySegments = 128, kMarkUses, kCheckPacks, kReadPack, kBlame };
+enum TaskKind : uint8_t { kVerifySegments = 128, kMarkUses, kCheckPacks, kReadPack, kBlame, kListBundles };
 
 constexpr std::string_view kDefects = "defects";
 
@@ -51,6 +52,6 @@ struct State {
 std::unique_ptr<Auditor> makeAuditor(Repository& repository, SegmentCache& cache, const State& state);
 
 std::unique_ptr<Worker> makeWorker(Repository& repository, const CheckParameters& parameters, const Stage& stage,
-                                   Services& services);
+                                   Services& services, ObjectSink& sink);
 
 }  // namespace sheaf::check

@@ -3,9 +3,11 @@
 #include "base/budget.h"
 #include "base/retry.h"
 #include "repository/listing.h"
+#include "repository/pack_finder.h"
 #include "upkeep/check/state.h"
 #include "upkeep/pack_uses.h"
 #include "upkeep/scratch.h"
+#include "upkeep/store_listing.h"
 #include "upkeep/versions.h"
 
 namespace sheaf::check {
@@ -21,15 +23,25 @@ struct Loss {
   std::vector<Extent> held;
 };
 
+std::optional<std::pair<TableId, Bytes>> rowOfBundle(const std::string& key) {
+  if (!isBundleKey(key)) return std::nullopt;
+  return {{kBundles, key}};
+}
+
 class CheckWorker final : public Worker {
  public:
-  CheckWorker(Repository& repository, CheckParameters parameters, const Stage& stage, Services& services)
+  CheckWorker(Repository& repository, CheckParameters parameters, const Stage& stage, Services& services,
+              ObjectSink& sink)
       : repository_(repository),
         store_(repository.store()),
         sealer_(repository.sealer()),
         parameters_(std::move(parameters)),
+        services_(services),
+        sink_(sink),
         state_(decode<State>(stage.state)),
         catalog_cache_(store_, sealer_, kCatalogCacheBytes),
+        finder_(store_, sealer_),
+        bundles_(services.cache, tableOf(stage.tables, kBundles)),
         packs_(services.cache, tableOf(stage.tables, kPacks)),
         lost_(services.cache, tableOf(stage.tables, kLostBlocks)),
         reach_(services.cache, stage.tables) {}
@@ -46,6 +58,8 @@ class CheckWorker final : public Worker {
         return visitPacks(packs_, task, step, [&](const PackUse& use) { checkPack(use, step); });
       case kReadPack:
         return unlessArchived(step, [&] { readPack(readPackUse(packs_, decode<PackId>(task.state)), step); });
+      case kListBundles:
+        return listIntoTables(store_, task, rowOfBundle, services_.sealer, sink_, step);
       case kBlame:
         return scanning(task, step, [&] { blame(task, step); });
       default:
@@ -115,15 +129,22 @@ class CheckWorker final : public Worker {
   }
 
   bool isToBeRead(const PackId& pack) const {
-    if (parameters_.suspects.contains(pack) || parameters_.runs.contains(fmt::format("{:016x}", pack.run))) return true;
+    if (parameters_.suspects.contains(pack) || parameters_.runs.contains(runOfPack(pack))) return true;
     const std::string key = packKey(pack);
     return (XXH3_64bits(key.data(), key.size()) - parameters_.read_from) % kRingSize < parameters_.read_size;
   }
 
+  // It reads nothing of a bundle that the store has listed at its full size.
+  PackHeader headerOf(const PackId& pack) {
+    const std::optional<PackPlace> place = finder_.tables().find(pack);
+    if (place && bundles_.get(place->bundle) == encode(place->bundle_size)) return PackHeader(*place);
+    return finder_.headerOfWhole(pack);
+  }
+
   void checkHeader(const PackUse& use) {
-    const PackCopy copy = findWholeCopy(store_, sealer_, use.pack);
+    const PackHeader header = headerOf(use.pack);
     for (const auto& [number, extents] : use.extents) {
-      const BlockSlot& slot = copy.header.slot(number);
+      const BlockSlot& slot = header.slot(number);
       const uint64_t needed = slot.forwarded ? sizeOf(extents) : extents.back().offset + extents.back().size;
       if (needed > slot.content_size) Decoder::malformed();
     }
@@ -143,7 +164,7 @@ class CheckWorker final : public Worker {
   Bytes readByRanges(const PackCopy& copy) {
     Bytes bytes(kPackHeaderBytes, '\0');
     const auto append = [&](uint64_t size) {
-      return size == 0 || !damageIn([&] { bytes += store_.getRange(copy.key, bytes.size(), size); });
+      return size == 0 || !damageIn([&] { bytes += store_.getRange(copy.key, copy.offset + bytes.size(), size); });
     };
     if (append(copy.header.copySize() - bytes.size())) return bytes;
     for (const BlockSlot& slot : copy.header.slots) {
@@ -156,9 +177,9 @@ class CheckWorker final : public Worker {
     std::optional<PackCopy> copy;
     Bytes bytes;
     const auto whole_damage = damageIn([&] {
-      readingPack(store_, use.pack, [&](bool) {
-        copy = findCopy(store_, sealer_, use.pack);
-        bytes = readByRanges(*copy);
+      finder_.reading(use.pack, [&](const PackCopy& found) {
+        copy = found;
+        bytes = readByRanges(found);
       });
     });
     step.count(kPacksRead);
@@ -208,8 +229,12 @@ class CheckWorker final : public Worker {
   Store& store_;
   Sealer& sealer_;
   CheckParameters parameters_;
+  Services& services_;
+  ObjectSink& sink_;
   State state_;
   SegmentCache catalog_cache_;
+  PackFinder finder_;
+  TableReader bundles_;
   TableReader packs_;
   TableReader lost_;
   Reach reach_;
@@ -220,8 +245,8 @@ class CheckWorker final : public Worker {
 }  // namespace
 
 std::unique_ptr<Worker> makeWorker(Repository& repository, const CheckParameters& parameters, const Stage& stage,
-                                   Services& services) {
-  return std::make_unique<CheckWorker>(repository, parameters, stage, services);
+                                   Services& services, ObjectSink& sink) {
+  return std::make_unique<CheckWorker>(repository, parameters, stage, services, sink);
 }
 
 }  // namespace sheaf::check

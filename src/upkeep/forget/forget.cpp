@@ -176,7 +176,7 @@ void removeHead(Repository& repository, const std::vector<SnapshotInfo>& heads, 
 }  // namespace
 
 ForgetReport forget(Repository& repository, const ForgetOptions& options) {
-  const bool by_policy = options.policy != Policy{};
+  const bool by_policy = options.policy != RetentionPolicy{};
   if (std::ranges::count(std::array{by_policy, !options.names.empty(), options.all}, true) != 1) {
     fail(Fault::kUsage, "give either the snapshots to forget, or --keep-* rules that keep some, or --all");
   }

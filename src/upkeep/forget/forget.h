@@ -9,7 +9,7 @@ namespace sheaf {
 
 struct ForgetOptions {
   // A policy, or the snapshots by name, or `all`.
-  Policy policy;
+  RetentionPolicy policy;
   std::vector<std::string> names;
   std::string source;  // empty for all
   bool dry_run = false;

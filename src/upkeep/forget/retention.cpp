@@ -42,7 +42,7 @@ bool isComplete(const SnapshotInfo& info) { return info.verdict == Verdict::kCom
 // Applies the rules to one series of snapshots after another.
 class Keeper {
  public:
-  Keeper(const Policy& policy, const std::vector<SnapshotInfo>& snapshots, Time now)
+  Keeper(const RetentionPolicy& policy, const std::vector<SnapshotInfo>& snapshots, Time now)
       : policy_(policy), snapshots_(snapshots), now_(now), reasons_(snapshots.size()) {}
 
   // The newest first.
@@ -86,14 +86,14 @@ class Keeper {
     return past == series.end() ? now_ : snapshots_[*past].time();
   }
 
-  const Policy& policy_;
+  const RetentionPolicy& policy_;
   const std::vector<SnapshotInfo>& snapshots_;
   Time now_;
   std::vector<std::vector<std::string>> reasons_;
 };
 
-std::vector<std::vector<std::string>> applyByTime(const Policy& policy, const std::vector<SnapshotInfo>& snapshots,
-                                                  Time now) {
+std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
+                                                  const std::vector<SnapshotInfo>& snapshots, Time now) {
   if (snapshots.empty()) return {};
   Keeper keeper(policy, snapshots, now);
   const auto any = [](size_t) { return true; };
@@ -137,12 +137,18 @@ const char* periodName(Period period) {
   return std::array{"last", "hourly", "daily", "weekly", "monthly", "yearly"}.at(static_cast<size_t>(period));
 }
 
-std::vector<std::vector<std::string>> applyPolicy(const Policy& policy, const std::vector<SnapshotInfo>& snapshots,
-                                                  Time now) {
+std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
+                                                  const std::vector<SnapshotInfo>& snapshots, Time now) {
   std::vector<std::vector<std::string>> reasons = applyByTime(policy, snapshots, now);
   const auto later = [](const SnapshotInfo& a, const SnapshotInfo& b) { return a.time() > b.time(); };
   const auto fell = std::is_sorted_until(snapshots.rbegin(), snapshots.rend(), later).base();
   if (fell == snapshots.begin()) return reasons;
+  uint64_t left = policy.counts.at(static_cast<size_t>(Period::kEach));
+  for (size_t i = snapshots.size(); i-- > 0 && left > 0;) {
+    if (!isComplete(snapshots[i])) continue;
+    if (reasons[i].empty()) reasons[i] = {"last made"};
+    --left;
+  }
   const auto since = applyByTime(policy, {fell, snapshots.end()}, now);
   for (size_t i = 0; i < since.size(); ++i) {
     std::vector<std::string>& all = reasons[fell - snapshots.begin() + i];

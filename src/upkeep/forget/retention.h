@@ -26,12 +26,12 @@ Age parseAge(const std::string& text);
 constexpr uint64_t kUnlimited = UINT64_MAX;
 
 // Both arrays are by Period.
-struct Policy {
+struct RetentionPolicy {
   // The newest snapshot in each of so many periods that have one.
   std::array<uint64_t, kPeriods> counts{};
   // Likewise for all periods within this age of the newest snapshot.
   std::array<Age, kPeriods> within{};
-  bool operator==(const Policy&) const = default;
+  bool operator==(const RetentionPolicy&) const = default;
 };
 
 // "last" or "daily", and so on.
@@ -40,8 +40,9 @@ const char* periodName(Period period);
 // For the snapshots of one source, oldest first: why each is kept, or nothing. A partial snapshot never
 // takes the place of a complete one: it stays only for a period that has no other, or while no complete
 // one has followed it. The newest snapshot and the newest complete one always stay. If the times fall back, it
-// is unknown which clock was right, so the policy is also applied to just the snapshots since then.
-std::vector<std::vector<std::string>> applyPolicy(const Policy& policy, const std::vector<SnapshotInfo>& snapshots,
-                                                  Time now);
+// is unknown which clock was right, so the policy is also applied to just the snapshots since then,
+// and the last N that were made stay.
+std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
+                                                  const std::vector<SnapshotInfo>& snapshots, Time now);
 
 }  // namespace sheaf

@@ -12,8 +12,7 @@ uint64_t unusedBytes(const PackHeader& header, const PackUse& use) {
   return unused;
 }
 
-Bytes compactCopy(Sealer& sealer, const PackUse& use, ByteView copy) {
-  const PackHeader header(sealer, use.pack, copy);
+Bytes compactCopy(Sealer& sealer, const PackUse& use, const PackHeader& header, ByteView copy) {
   PackBuilder compacted(sealer, use.pack, copy.size());
   for (const auto& [number, extents] : use.extents) {
     const BlockSlot& slot = header.slot(number);

@@ -10,6 +10,6 @@ namespace sheaf {
 uint64_t unusedBytes(const PackHeader& header, const PackUse& use);
 
 // A copy that holds only what is in use. All of that is authenticated on the way: throws Error(kDamaged).
-Bytes compactCopy(Sealer& sealer, const PackUse& use, ByteView copy);
+Bytes compactCopy(Sealer& sealer, const PackUse& use, const PackHeader& header, ByteView copy);
 
 }  // namespace sheaf

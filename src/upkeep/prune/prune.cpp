@@ -8,6 +8,7 @@
 #include "repository/run_folders.h"
 #include "upkeep/prune/state.h"
 #include "upkeep/scratch.h"
+#include "upkeep/store_listing.h"
 #include "upkeep/versions.h"
 
 namespace sheaf {
@@ -32,7 +33,8 @@ class Prune final : public Program {
 
   void advance(Stage& stage) override {
     auto state = stage.state.empty() ? State() : decode<State>(stage.state);
-    for (const TableId table : {kPacks, kDead, kRewrites, kProblems, kRuns}) planMerge(stage, table, kMostScratchDepth);
+    for (const TableId table : {kPacks, kDead, kRewrites, kProblems, kRuns, kBundles, kUsedRuns})
+      planMerge(stage, table, kMostScratchDepth);
     if (!stage.tasks.empty()) return;
 
     std::optional<std::string> refusal;
@@ -40,7 +42,7 @@ class Prune final : public Program {
       case Phase::kStart:
         stage.name = "list";
         for (const std::string folder : kRunFolders) {
-          stage.tasks.push_back(makeTask(kListFolder, ListTask{folder}, kPackWeight));
+          stage.tasks.push_back(makeTask(kListFolder, FolderPart{folder}, kPackWeight));
         }
         break;
       case Phase::kList:
@@ -51,7 +53,10 @@ class Prune final : public Program {
         refusal = firstProblem(stage);
         startScan(stage, "plan", kPacks, kPlanPacks);
         break;
-      case Phase::kPlan:
+      case Phase::kPlanningPacks:
+        startScan(stage, "plan", kBundles, kPlanBundles);
+        break;
+      case Phase::kPlanningBundles:
         startScan(stage, "free", kDead, kRemoveDead);
         break;
       case Phase::kFree:

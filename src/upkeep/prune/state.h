@@ -3,6 +3,7 @@
 // What prune's lead and its walkers share.
 
 #include "format/catalog.h"
+#include "format/pack_place.h"
 #include "upkeep/prune/prune.h"
 #include "upkeep/prune/roots.h"
 
@@ -11,18 +12,23 @@ namespace sheaf::prune {
 enum : TableId {
   kPacks = kFirstScratchTable,  // upkeep/pack_uses.h
   kDead,                        // key -> size: every other object, until marking erases it; then dead packs too
-  kRewrites,                    // key -> Rewrite
+  kRewrites,                    // key -> the Task that replaces it
   kProblems,                    // message -> (empty)
   kRuns,                        // id -> (empty): those that have objects
+  kBundles,                     // key -> size; and the key with packRowKey() -> what is in use of that pack
+  kUsedRuns,                    // id: those with a pack that is in use
 };
 
-enum TaskKind : uint8_t { kListFolder, kMarkManifest, kMarkUses, kPlanPacks, kRemoveDead, kSpawnRewrites, kRewrite };
-
-// The keys in (after, until] of a folder. An empty `until` has no end.
-struct ListTask {
-  std::string folder;
-  std::string after;
-  std::string until;
+enum TaskKind : uint8_t {
+  kListFolder,
+  kMarkManifest,
+  kMarkUses,
+  kPlanPacks,
+  kPlanBundles,
+  kRemoveDead,
+  kSpawnRewrites,
+  kRewrite,
+  kSplit
 };
 
 // A pack that is in use, and has several copies or much that is unused.
@@ -31,7 +37,13 @@ struct Rewrite {
   bool thin = false;
 };
 
-enum class Phase : uint8_t { kStart, kList, kMark, kPlan, kFree, kCompact };
+// A bundle with much that is unused.
+struct Split {
+  std::vector<std::pair<PackId, PackPlace>> left;  // its packs that are in use
+  uint64_t written = 0;
+};
+
+enum class Phase : uint8_t { kStart, kList, kMark, kPlanningPacks, kPlanningBundles, kFree, kCompact };
 
 struct State {
   Phase phase = Phase::kStart;

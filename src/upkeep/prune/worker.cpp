@@ -1,40 +1,26 @@
 #include "base/retry.h"
 #include "engine/partition.h"
+#include "repository/bundles.h"
 #include "upkeep/prune/compact.h"
-#include "upkeep/prune/state.h"
+#include "upkeep/prune/rewriter.h"
 #include "upkeep/scratch.h"
+#include "upkeep/store_listing.h"
 
 namespace sheaf::prune {
 namespace {
 
-constexpr size_t kListingBufferBytes = 16 * kMiB;
-constexpr size_t kListedInTask = 4000;
 constexpr uint64_t kObjectsInTask = 1000;
 constexpr size_t kFanOut = 64;
+// A value of kUsedRuns, which beats the empty one: it is unknown which bundle holds one of the run's packs.
+constexpr ByteView kUnplaced = "?";
 
-// Of "<kind>/<run>/...". Empty for a stray file, which is none of prune's business.
-std::string runOf(std::string_view key) {
-  constexpr size_t kRunDigits = 16;
-  key.remove_prefix(key.find('/') + 1);
-  const bool named = key.find_first_not_of("0123456789abcdef") == kRunDigits && key[kRunDigits] == '/';
-  return std::string(named ? key.substr(0, kRunDigits) : "");
-}
-
-// The rest of a listing that has got to `reached`. A run that fills a whole step is likely to be large, so
-// what is left of it is cut by the first digits of its writers' names.
-void spawnRest(ListTask rest, const std::string& reached, Step& step) {
-  constexpr int kCuts = 256;
-  const std::string run = runOf(reached);
-  const bool filled = !run.empty() && runOf(rest.after) == run;
-  rest.after = reached;
-  for (int digits = 0; filled && digits <= kCuts; ++digits) {
-    const std::string cut =
-        fmt::format("{}{}/{}", rest.folder, run, digits < kCuts ? fmt::format("{:02x}", digits) : "z");
-    if (cut <= rest.after || (!rest.until.empty() && cut >= rest.until)) continue;
-    step.spawn(makeTask(kListFolder, ListTask{rest.folder, std::exchange(rest.after, cut), cut}));
-  }
-  step.spawn(makeTask(kListFolder, rest));
-}
+// What a bundle holds of a pack that is in use.
+struct BundledUse {
+  PackId pack;
+  PackPlace place;
+  uint64_t used_bytes = 0;
+  bool moved = false;  // it has a copy of its own too
+};
 
 class PruneWorker final : public Worker {
  public:
@@ -47,7 +33,10 @@ class PruneWorker final : public Worker {
         services_(services),
         sink_(sink),
         catalog_cache_(store_, repository.sealer(), kCatalogCacheBytes),
+        pack_tables_(store_, repository.sealer()),
         packs_(services.cache, tableOf(stage.tables, kPacks)),
+        bundles_(services.cache, tableOf(stage.tables, kBundles)),
+        used_runs_(services.cache, tableOf(stage.tables, kUsedRuns)),
         dead_(services.cache, tableOf(stage.tables, kDead)),
         rewrites_(services.cache, tableOf(stage.tables, kRewrites)) {}
 
@@ -56,20 +45,23 @@ class PruneWorker final : public Worker {
   void run(const Task& task, Step& step) override {
     switch (task.kind) {
       case kListFolder:
-        return listFolder(decode<ListTask>(task.state), step);
+        return listFolder(task, step);
       case kMarkManifest:
         return noteDamage(step, [&] { markManifest(decode<SnapshotInfo>(task.state), step); });
       case kMarkUses:
         return noteDamage(step, [&] { markUses(catalog_cache_, task, step, kPacks); });
       case kPlanPacks:
         return visitPacks(packs_, task, step, [&](const PackUse& use) { planPack(use, step); });
+      case kPlanBundles:
+        return planBundles(task, step);
       case kRemoveDead:
         return removeDead(task, step);
       case kSpawnRewrites:
-        return visitRows(rewrites_, task, step,
-                         [&](const Row& row) { step.spawn({kRewrite, kPackWeight, Bytes(row.value)}); });
+        return visitRows(rewrites_, task, step, [&](const Row& row) { step.spawn(decode<Task>(row.value)); });
       case kRewrite:
-        return rewrite(decode<Rewrite>(task.state), step);
+        return rewriter_.rewrite(decode<Rewrite>(task.state), step);
+      case kSplit:
+        return rewriter_.split(decode<Split>(task.state), step);
       default:
         Decoder::malformed();
     }
@@ -81,37 +73,36 @@ class PruneWorker final : public Worker {
   }
 
   // Runs a task whose state is a KeyRange: spawns its pieces, or visits its rows.
-  static void visitRows(TableReader& table, const Task& task, Step& step,
-                        const std::function<void(const Row&)>& visit) {
+  static void visitRows(TableReader& table, const Task& task, Step& step, const std::function<void(const Row&)>& visit,
+                        size_t group_bytes = 0) {
     const auto range = decode<KeyRange>(task.state);
-    if (spawnPartitions(table, range, {task.kind, kObjectsInTask, 0, task.weight, kFanOut}, step)) return;
+    if (spawnPartitions(table, range, {task.kind, kObjectsInTask, group_bytes, task.weight, kFanOut}, step)) return;
     for (Cursor cursor = table.scan(range); cursor.row() != nullptr; cursor.next()) visit(*cursor.row());
   }
 
-  bool isPinned(std::string_view key) const {
-    const std::string run = runOf(key);
-    return roots_.pinned_runs.contains(run) || (key.starts_with("history/") && roots_.snapshots.contains(run));
+  bool isPinned(std::string_view key) {
+    const std::string run = runOfKey(key);
+    if (roots_.pinned_runs.contains(run)) return true;
+    if (key.starts_with("history/")) return roots_.snapshots.contains(run);
+    return key.starts_with("pack-tables/") && used_runs_.get(run);
   }
 
-  void listFolder(const ListTask& task, Step& step) {
-    const bool packs = task.folder == "packs/" || task.folder == "moved/";
-    const auto isPast = [&](const std::string& key) { return !task.until.empty() && key > task.until; };
-    // A directory is listed in one step, however large it is.
-    RowBuffer rows;
+  bool isMuch(uint64_t unused, uint64_t size) const { return unused * 100 > size * parameters_.most_unused_percent; }
+
+  void listFolder(const Task& task, Step& step) {
     std::string run;
-    const auto drain = [&] { step.attach(packs ? kPacks : kDead, rows.drain(services_.sealer, sink_)); };
-    const auto reached = store_.listSome(task.folder, task.after, kListedInTask, [&](const Store::Entry& entry) {
-      const std::optional<PackId> pack = parsePackKey(entry.key);
-      if (isPast(entry.key) || (packs ? !pack : runOf(entry.key).empty())) return;
-      if (runOf(entry.key) != run) {
-        run = runOf(entry.key);
+    const auto rowOf = [&](const std::string& key) -> std::optional<std::pair<TableId, Bytes>> {
+      const std::optional<PackId> pack = parsePackKey(key);
+      const bool among_packs = key.starts_with("packs/") || key.starts_with("moved/");
+      if (runOfKey(key).empty() || (among_packs && !pack && !isBundleKey(key))) return std::nullopt;
+      if (runOfKey(key) != run) {
+        run = runOfKey(key);
         step.put(kRuns, run, {});
       }
-      rows.add({packs ? copyKey(*pack, entry.key) : entry.key, encode(entry.size), step.stamp()});
-      if (rows.memoryBytes() >= kListingBufferBytes) drain();
-    });
-    drain();
-    if (reached && !isPast(*reached)) spawnRest(task, *reached, step);
+      if (pack) return {{kPacks, copyKey(*pack, key)}};
+      return {{among_packs ? kBundles : kDead, key}};
+    };
+    listIntoTables(store_, task, rowOf, services_.sealer, sink_, step);
   }
 
   void markManifest(const SnapshotInfo& info, Step& step) {
@@ -127,10 +118,22 @@ class PruneWorker final : public Worker {
 
   void planPack(const PackUse& use, Step& step) {
     if (isPinned(packKey(use.pack))) return;
-    // A pack with no copy here was missed by the listing, or is lost: check tells which.
-    if (use.copies.empty()) return;
-    if (!use.extents.empty()) return planRewrite(use, step);
-    for (const Store::Entry& copy : use.copies) step.put(kDead, copy.key, encode(copy.size));
+    if (use.extents.empty()) {
+      for (const Store::Entry& copy : use.copies) step.put(kDead, copy.key, encode(copy.size));
+      return;
+    }
+    bool placed = false;
+    noteDamage(step, [&] {
+      const std::optional<PackPlace> place = pack_tables_.find(use.pack);
+      if (!place) return;
+      const PackHeader header(*place);
+      const BundledUse bundled{use.pack, *place, header.copySize() - unusedBytes(header, use), !use.copies.empty()};
+      step.put(kBundles, place->bundle + packRowKey(use.pack), encode(bundled));
+      placed = true;
+    });
+    step.put(kUsedRuns, runOfPack(use.pack), placed ? ByteView() : kUnplaced);
+    // With no copy and no place, the listing has missed it, or it is lost: check tells which.
+    if (!use.copies.empty()) planRewrite(use, step);
   }
 
   void planRewrite(const PackUse& use, Step& step) {
@@ -146,30 +149,49 @@ class PruneWorker final : public Worker {
     // An archived pack stays as it is.
     if (!tolerate(Fault::kArchived, [&] { damage = damageIn([&] { tolerate(Fault::kNotFound, measure); }); })) return;
     if (damage && alone) return step.put(kProblems, fmt::format("{}: {}", latest.key, *damage), {});
-    const bool thin = unused * 100 > latest.size * parameters_.most_unused_percent;
+    const bool thin = isMuch(unused, latest.size);
     if (!thin) step.count(kBytesUnused, unused);
     if (!parameters_.dry_run) {
-      if (thin || !alone) step.put(kRewrites, latest.key, encode(Rewrite{use.pack, thin}));
+      if (thin || !alone)
+        step.put(kRewrites, latest.key, encode(makeTask(kRewrite, Rewrite{use.pack, thin}, kPackWeight)));
       return;
     }
     step.count(kPacksRewritten, thin ? 1 : 0);
     step.count(kBytesFreed, thin ? unused : 0);
-    for (const Store::Entry& copy : std::span(use.copies).first(use.copies.size() - 1)) countRemoved(copy, step);
+    for (const Store::Entry& copy : std::span(use.copies).first(use.copies.size() - 1)) countRemoved(copy.size, step);
   }
 
-  static void countRemoved(const Store::Entry& object, Step& step) {
-    step.count(kObjectsRemoved);
-    step.count(kBytesFreed, object.size);
+  // The row of a listed bundle comes before those of its packs.
+  void planBundles(const Task& task, Step& step) {
+    std::vector<std::pair<Store::Entry, std::vector<BundledUse>>> bundles;
+    const auto collect = [&](const Row& row) {
+      if (row.key.size() == kBundleKeyBytes) {
+        bundles.push_back({{std::string(row.key), decode<uint64_t>(row.value)}, {}});
+      } else if (!bundles.empty() && row.key.starts_with(bundles.back().first.key)) {
+        bundles.back().second.push_back(decode<BundledUse>(row.value));
+      }
+    };
+    visitRows(bundles_, task, step, collect, kBundleKeyBytes);
+    for (const auto& [bundle, uses] : bundles) planBundle(bundle, uses, step);
   }
 
-  // Rule 5.
-  void remove(const std::vector<std::string>& keys) {
-    if (!rootsStillHold(repository_, roots_)) {
-      fail(Fault::kFailed,
-           "the store no longer shows the snapshots and tombstones that this prune began with, so it has stopped. "
-           "Was the store put back from a copy?");
+  void planBundle(const Store::Entry& bundle, const std::vector<BundledUse>& uses, Step& step) {
+    if (isPinned(bundle.key) || used_runs_.get(runOfKey(bundle.key)) == kUnplaced) return;
+    if (uses.empty()) return step.put(kDead, bundle.key, encode(bundle.size));
+    Split split;
+    uint64_t unused = bundle.size;
+    for (const BundledUse& use : uses) {
+      split.left.emplace_back(use.pack, use.place);
+      unused -= std::min(unused, use.used_bytes);
     }
-    store_.remove(keys);
+    if (!isMuch(unused, bundle.size) && std::ranges::none_of(uses, &BundledUse::moved)) {
+      step.count(kBytesUnused, unused);
+    } else if (parameters_.dry_run) {
+      step.count(kPacksRewritten, uses.size());
+      step.count(kBytesFreed, unused);
+    } else {
+      step.put(kRewrites, bundle.key, encode(makeTask(kSplit, split, kPackWeight)));
+    }
   }
 
   void removeDead(const Task& task, Step& step) {
@@ -177,53 +199,9 @@ class PruneWorker final : public Worker {
     visitRows(dead_, task, step, [&](const Row& row) {
       if (isPinned(row.key)) return;
       keys.emplace_back(row.key);
-      countRemoved({.size = decode<uint64_t>(row.value)}, step);
+      countRemoved(decode<uint64_t>(row.value), step);
     });
-    if (!parameters_.dry_run && !keys.empty()) remove(keys);
-  }
-
-  // False if there is no room, or it does not read back. Another prune may have replaced it already.
-  bool storeCopy(const std::string& key, ByteView bytes, Step& step) {
-    if (!tolerate(Fault::kNoSpace, [&] { store_.put(key, bytes); })) {
-      step.count(kPacksWithoutRoom);
-      return false;
-    }
-    Bytes stored;
-    if (!tolerate(Fault::kNotFound, [&] { stored = persist([&] { return store_.get(key); }); })) return false;
-    if (stored != bytes) step.put(kProblems, key + ": it does not read back as it was written", {});
-    return stored == bytes;
-  }
-
-  // Leaves one copy, and a sound one: rule 3. The old ones go at once, so compacting needs room only for the packs
-  // that are under way.
-  void rewrite(const Rewrite& work, Step& step) {
-    const PackUse use = readPackUse(packs_, work.pack);
-    std::vector<Store::Entry> old = use.copies;
-    Bytes compacted;
-    std::optional<std::string> damage;
-    for (auto copy = old.rbegin(); copy != old.rend() && compacted.empty(); ++copy) {
-      Bytes bytes;
-      if (!tolerate(Fault::kNotFound, [&] { bytes = store_.get(copy->key); })) return;
-      const auto found = damageIn([&] { compacted = compactCopy(repository_.sealer(), use, bytes); });
-      if (found && !damage) damage = fmt::format("{}: {}", copy->key, *found);
-    }
-    if (compacted.empty()) return step.put(kProblems, damage.value(), {});
-
-    const Store::Entry latest = old.back();
-    old.pop_back();
-    const bool replaced = (work.thin || damage) && storeCopy(successorKey(latest.key), compacted, step);
-    if (damage && !replaced) return;
-    std::vector<std::string> keys;
-    for (const Store::Entry& copy : old) {
-      keys.push_back(copy.key);
-      countRemoved(copy, step);
-    }
-    if (replaced) {
-      keys.push_back(latest.key);
-      step.count(kPacksRewritten);
-      step.count(kBytesFreed, latest.size - std::min<uint64_t>(latest.size, compacted.size()));
-    }
-    if (!keys.empty()) persist([&] { remove(keys); });
+    if (!parameters_.dry_run && !keys.empty()) rewriter_.remove(keys);
   }
 
   Repository& repository_;
@@ -233,9 +211,13 @@ class PruneWorker final : public Worker {
   Services& services_;
   ObjectSink& sink_;
   SegmentCache catalog_cache_;
+  PackTables pack_tables_;
   TableReader packs_;
+  TableReader bundles_;
+  TableReader used_runs_;
   TableReader dead_;
   TableReader rewrites_;
+  Rewriter rewriter_{repository_, roots_, packs_};
 };
 
 }  // namespace

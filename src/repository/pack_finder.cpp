@@ -1,0 +1,90 @@
+#include "repository/pack_finder.h"
+
+#include "base/retry.h"
+#include "store/listing_lag.h"
+
+namespace sheaf {
+namespace {
+
+// A pack may move again between finding its copy and reading it, and a listing may miss it meanwhile.
+constexpr int kMostLookups = 4;
+
+}  // namespace
+
+PackFinder::PackFinder(Store& store, Sealer& sealer, size_t cache_bytes)
+    : store_(store), sealer_(sealer), tables_(store, sealer), copies_(cache_bytes), whole_(kMiB) {}
+
+PackCopy PackFinder::findOutsideBundles(const PackId& pack) {
+  std::string key = packKey(pack);
+  Bytes header;
+  const auto read = [&] { header = store_.getRange(key, 0, kPackHeaderBytes); };
+  if (!tolerate(Fault::kNotFound, read)) {
+    store_.list(movedFolder(pack), [&](const Store::Entry& entry) {
+      if (isLaterCopy(entry.key, key)) key = entry.key;
+    });
+    read();
+  }
+  return {key, PackHeader(sealer_, pack, header)};
+}
+
+PackCopy PackFinder::find(const PackId& pack, Look look) {
+  std::optional<PackPlace> place;
+  try {
+    place = tables_.find(pack);
+  } catch (const Error& damage) {
+    // A pack that has been moved needs no table.
+    std::optional<PackCopy> moved;
+    if (damage.fault() != Fault::kDamaged || !tolerate(Fault::kNotFound, [&] { moved = findOutsideBundles(pack); }))
+      throw;
+    return std::move(moved).value();
+  }
+  if (place && (look == Look::kFirst || tolerate(Fault::kNotFound, [&] { store_.getRange(place->bundle, 0, 1); }))) {
+    return {place->bundle, PackHeader(*place), place->offset, place->bundle_size};
+  }
+  if (!place && look == Look::kAgain) tables_.forget(pack);
+  return findOutsideBundles(pack);
+}
+
+void PackFinder::reading(const PackId& pack, const std::function<void(const PackCopy&)>& read) {
+  const std::string name = packKey(pack);
+  Look look = Look::kFirst;
+  std::string tried = name;
+  const auto attempt = [&] {
+    const auto copy = copies_.get(name, [&] { return std::make_shared<const PackCopy>(find(pack, look)); });
+    tried = copy->key;
+    read(*copy);
+  };
+  const auto succeeds = [&] {
+    for (int lookups = 0; lookups < kMostLookups; ++lookups) {
+      if (tolerate(Fault::kNotFound, attempt)) return true;
+      copies_.erase(name);
+      look = Look::kAgain;
+    }
+    return false;
+  };
+  try {
+    if (awaitListed(store_, "a pack that is in use", succeeds)) return;
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kDamaged) fail(Fault::kDamaged, "{}: {}", tried, error.what());
+    throw;
+  }
+  fail(Fault::kDamaged, "{} is missing", tried);
+}
+
+PackHeader PackFinder::headerOfWhole(const PackId& pack) {
+  std::optional<PackHeader> header;
+  reading(pack, [&](const PackCopy& copy) {
+    const auto probe = [&](uint64_t size) { store_.getRange(copy.key, size - 1, 1); };
+    const auto probeAll = [&] {
+      probe(std::max(copy.bundle_size, copy.header.copySize()));
+      return std::make_shared<const PackCopy>(copy);
+    };
+    // A bundle that is cut short may still hold this pack.
+    if (!tolerate(Fault::kDamaged, [&] { whole_.get(copy.key, probeAll); }))
+      probe(copy.offset + copy.header.copySize());
+    header = copy.header;
+  });
+  return std::move(header).value();
+}
+
+}  // namespace sheaf

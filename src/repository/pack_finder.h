@@ -1,0 +1,46 @@
+#pragma once
+
+// Finds a copy of a pack: in its bundle, under its own key, or where prune has moved it.
+
+#include "repository/bundles.h"
+#include "repository/pack.h"
+
+namespace sheaf {
+
+struct PackCopy {
+  size_t memoryBytes() const { return header.slots.size() * sizeof(BlockSlot); }
+
+  std::string key;
+  PackHeader header;
+  uint64_t offset = 0;       // in the object
+  uint64_t bundle_size = 0;  // if it is in one
+};
+
+// For all fibers of a thread.
+class PackFinder {
+ public:
+  PackFinder(Store& store, Sealer& sealer, size_t cache_bytes = kMiB);
+
+  PackTables& tables() { return tables_; }
+  // Calls `read` with a copy, and again with another if that one vanishes. Whatever is missing in the end, or
+  // unsound, is thrown as an Error(kDamaged) that names the pack.
+  void reading(const PackId& pack, const std::function<void(const PackCopy&)>& read);
+  // The header of a copy that is as long as it should be. Throws likewise.
+  PackHeader headerOfWhole(const PackId& pack);
+
+ private:
+  enum class Look : uint8_t { kFirst, kAgain };
+
+  // Throws Error(kNotFound) if there is none, or it has just been replaced.
+  PackCopy find(const PackId& pack, Look look);
+  PackCopy findOutsideBundles(const PackId& pack);
+
+  Store& store_;
+  Sealer& sealer_;
+  PackTables tables_;
+  LoadingCache<PackCopy> copies_;
+  // Objects whose last byte has been read.
+  LoadingCache<PackCopy> whole_;
+};
+
+}  // namespace sheaf
