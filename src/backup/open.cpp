@@ -1,6 +1,7 @@
 #include "backup/open.h"
 
 #include "backup/catchup/catch_up.h"
+#include "backup/catchup/log_watch.h"
 #include "backup/program.h"
 #include "backup/walk/filter.h"
 
@@ -54,8 +55,8 @@ void openBackupRun(Planner& run) {
   if (!reason) reason = no_log;
   state.mode = !state.base ? BackupMode::kFull : reason ? BackupMode::kRescan : BackupMode::kLog;
   // A first run has nothing to explain, unless a log that is there cannot be used.
-  if (state.base || (!state.logged && context.source.changeLog() != nullptr))
-    state.rescan_reason = (state.base ? reason : no_log).value_or("");
+  if (!state.base) reason = !state.logged && context.source.changeLog() != nullptr ? no_log : std::nullopt;
+  if (state.rescan_reason.empty()) state.rescan_reason = reason.value_or("");
   if (state.mode != BackupMode::kLog) tables[kReusableTable] = tableOf(base.tables, kObjectsTable);
   startFromBase(run);
 }
@@ -63,9 +64,12 @@ void openBackupRun(Planner& run) {
 void startOver(Planner& run, const std::string& reason) {
   BackupState& state = run.state;
   // The rows cannot be trusted, but the contents that they refer to need not be read again.
-  moveTable(run.stage.tables, kObjectsTable, kReusableTable);
-  // The walk counts them all again.
-  for (const char* name : {"files", "directories"}) run.stage.counters.erase(name);
+  // A walk that was cut short has not taken over all of the walk before.
+  Table& reusable = run.stage.tables[kReusableTable];
+  for (const Segment& segment : run.stage.tables[kObjectsTable]) {
+    if (std::ranges::count(reusable, segment) == 0) reusable.push_back(segment);
+  }
+  forgetSavedFiles(run.stage);
   state.rescan_reason = reason;
   state.relist = {};
   state.repairs = 0;
@@ -81,5 +85,9 @@ void startOver(Planner& run, const std::string& reason) {
 }
 
 void startOverAfterGap(Planner& run) { startOver(run, "the change log had a gap during the run"); }
+
+void forgetSavedFiles(Stage& stage) {
+  for (const char* name : {"files", "directories", kDroppedTasksCounter}) stage.counters.erase(name);
+}
 
 }  // namespace sheaf

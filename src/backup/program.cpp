@@ -1,8 +1,10 @@
 #include "backup/program.h"
 
 #include "backup/catchup/catch_up.h"
+#include "backup/open.h"
 #include "backup/resumption.h"
 #include "backup/stages.h"
+#include "backup/stored_objects.h"
 #include "backup/worker.h"
 
 namespace sheaf {
@@ -16,12 +18,23 @@ class Backup final : public Program {
     if (source) context_.emplace(repository_, *source, services_, parameters_).omitted_rule = omitted;
   }
 
-  Resumption mayResume(ByteView begun, const Stage& /*stage*/) override {
-    return mayResumeBackup(decode<BackupParameters>(begun), parameters_);
+  Resumption mayResume(ByteView begun, const Stage& stage) override {
+    Resumption resumption = mayResumeBackup(decode<BackupParameters>(begun), parameters_);
+    if (resumption.answer != Resumption::kResume || stage.last) return resumption;
+    const std::optional<std::string> lost = lostSegment(repository_.store(), stage.tables, services_.run);
+    return lost ? Resumption{Resumption::kReplace, fmt::format("the store has lost {} of the open run", *lost)}
+                : resumption;
   }
 
   void advance(Stage& stage) override {
     BackupState state = stage.state.empty() ? BackupState{} : decode<BackupState>(stage.state);
+    // What checkpoints named while the run was stopped shows here for the first time.
+    if (!segments_checked_ && lostSegment(repository_.store(), stage.tables, services_.run)) {
+      stage.tables.clear();
+      forgetSavedFiles(stage);
+      state = {.rescan_reason = "the store has lost a part of the run's catalog"};
+    }
+    segments_checked_ = true;
     state.stage_began = wallClock();
     Planner run{context(state), stage, state};
     StageDriver(backupStages(), run).advance();
@@ -71,6 +84,7 @@ class Backup final : public Program {
   Repository& repository_;
   Services& services_;
   BackupParameters parameters_;
+  bool segments_checked_ = false;
   Budget opening_{1};
   std::unique_ptr<Source> source_;
   std::optional<BackupContext> context_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/catchup/catch_up.h"
+#include "backup/open.h"
 #include "backup/tidy.h"
 #include "backup/walk/filter.h"
 #include "backup/walk/sightings.h"
@@ -12,13 +13,12 @@
 namespace sheaf {
 namespace {
 
-enum class SealTask : uint8_t { kSweepNotes = kFirstSealKind };
-
 constexpr std::string_view kSkipped = "audit_skipped";
 constexpr std::string_view kSkippedBytes = "audit_skipped_bytes";
 constexpr std::string_view kSkippedBytesHigh = "audit_skipped_bytes_high";
 constexpr std::string_view kErrors = "audit_errors";
 constexpr uint32_t kMostRepairs = 4;
+constexpr uint32_t kMostFailedSeals = 3;
 // Each note costs lookups at random places of the catalog.
 constexpr size_t kNotesAtOnce = 16;
 
@@ -40,13 +40,6 @@ bool inUnlistedDirectory(CatalogView& catalog, ObjectId id) {
                              [&](const Place& place) { return !catalog.fullyListed(place.parent); });
 }
 
-[[noreturn]] void refuse(const std::string& why) {
-  fail(Fault::kDamaged,
-       "the run fails its audit, and will not become a snapshot: {}. Earlier snapshots are not affected. Give it up "
-       "with `sheaf abort`, then back up with --full",
-       why);
-}
-
 AuditTotals totalsOf(const Planner& run) { return auditTotals(run.stage.counters, run.state.before_audit); }
 
 }  // namespace
@@ -59,20 +52,31 @@ void mergeForSnapshot(Planner& run) {
 }
 
 void planAudit(Planner& run) {
+  run.stage.tables.erase(kPackUsesTable);
   run.state.before_audit = run.stage.counters;
   run.stage.tasks = makeAuditor(run.context, run.stage, run.state).tasks();
   run.partition(inputOf(kNotesTable), sweeping(run.context));
 }
 
-bool passedAudit(Planner& run) {
-  const AuditTotals totals = totalsOf(run);
-  if (totals.roots != (run.state.base ? 0 : 1)) refuse("it has no root directory");
-  return totals.names_match && !run.has(kOrphanTable) && !run.has(kUnsettledTable);
+void endAudit(Planner& run) {
+  std::string& failure = run.state.seal_failure;
+  if (run.has(kDefectsTable)) {
+    TableReader defects(run.cache, run.stage.tables[kDefectsTable]);
+    const Cursor first = defects.scan({});
+    failure = fmt::format("its audit found that object {} {}", formatId(keyId(first.row()->key)), first.row()->value);
+  } else if (totalsOf(run).roots != (run.state.base ? 0 : 1)) {
+    failure = "its audit found no root directory";
+  } else if (needsRepair(run) && run.state.repairs == kMostRepairs) {
+    failure = "its audit found that names and objects do not match";
+  }
+}
+
+bool needsRepair(Planner& run) {
+  return !totalsOf(run).names_match || run.has(kOrphanTable) || run.has(kUnsettledTable);
 }
 
 void planRepair(Planner& run) {
   run.stage.tables.erase(kParentsTable);
-  if (run.state.repairs == kMostRepairs) refuse("its names and its objects do not match");
   ++run.state.repairs;
   if (totalsOf(run).names_match) return;
   // Which names are too many can be told only once the backlinks are true.
@@ -83,7 +87,20 @@ void planRepair(Planner& run) {
 void planCycleCheck(Planner& run) { planReach(run.cache, run.stage); }
 
 void endCycleCheck(Planner& run) {
-  if (!totalsOf(run).all_reached) refuse("it has directories that the root does not reach");
+  if (!totalsOf(run).all_reached) run.state.seal_failure = "its audit found directories that the root does not reach";
+}
+
+bool sealFailed(Planner& run) { return !run.state.seal_failure.empty(); }
+
+void startOverAfterFailedSeal(Planner& run) {
+  const std::string failure = std::exchange(run.state.seal_failure, {});
+  if (++run.state.failed_seals == kMostFailedSeals) {
+    fail(Fault::kDamaged,
+         "the run will not become a snapshot: {}, also after new walks. Give it up with `sheaf abort`, and run `sheaf "
+         "check`. Then back up with --full",
+         failure);
+  }
+  startOver(run, failure);
 }
 
 void stageSnapshot(Planner& run) {
@@ -121,6 +138,7 @@ void stageSnapshot(Planner& run) {
                     .release = SHEAF_VERSION,
                     .rescan_reason = state.rescan_reason,
                     .bytes_added = counter(stage.counters, "bytes_stored"),
+                    .parents = parameters.parents,
                     .configuration = parameters.configuration};
   snapshot.info.bytes_added = snapshot.facts.bytes_added;
   const Bytes logs = resumeLogs(state);
@@ -131,6 +149,9 @@ void stageSnapshot(Planner& run) {
     if (id < kRevisitTable || hasRows(stage.tables, id)) snapshot.tables[id] = tableOf(stage.tables, id);
   }
   state.result = context.repository.stageManifest(snapshot);
+  // What is left are the reports that the run has dealt with.
+  std::erase_if(stage.tables[kDamagedTable],
+                [&](const Segment& segment) { return wasWrittenBy(segment, snapshot.info.id); });
   stage.last = true;
 }
 
@@ -140,11 +161,12 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
       catalog_(catalog),
       auditor_(makeAuditor(context, stage, state)),
       reach_(context.services.cache, stage.tables),
-      notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))) {}
+      notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
+      packs_(context, stage, catalog) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {
-  kinds.add(SealTask::kSweepNotes,
-            [this](const Task& task, Step& step) { sweepNotes(decode<KeyRange>(task.state), step); });
+  kinds.add(SealTask::kSweepNotes, *this, &Sealing::sweepNotes);
+  packs_.addTasks(kinds);
   for (const AuditTask kind : {AuditTask::kNames, AuditTask::kObjects})
     kinds.add(kind, std::bind_front(&Sealing::audit, this));
   for (const AuditTask kind : {AuditTask::kDropLeaves, AuditTask::kFollowParents})
@@ -157,13 +179,21 @@ void Sealing::audit(const Task& task, Step& step) {
     // A directory that is mounted twice is met twice.
     if (found.surplus_names && (context_.parameters.cross_mounts || inUnlistedDirectory(catalog_, found.id)))
       return keepOneName(step, found.id);
-    refuse(fmt::format("object {} {}", formatId(found.id), found.what));
+    if (found.surplus_names && !state_.catch_up.names_victims &&
+        catalog_.record(found.id)->attributes.type != FileType::kDirectory)
+      return countLinksByNames(step, found.id);
+    step.put(kDefectsTable, idKey(found.id), found.what);
+    step.put(kDamagedTable, idKey(found.id), {});
   };
   const auto doubtful = [&](ObjectId id) {
     if (!state_.logged) markUnsettled(id, 0, step);
   };
   const auto unused_chunks = [&](ObjectId id) { dropUnusedChunks(step, id); };
-  auditor_.run(task, step, {.defect = defect, .doubtful = doubtful, .unused_chunks = unused_chunks});
+  PackUses packs;
+  const auto content = [&](ObjectId, const ContentRef& used) { packs.add(used); };
+  auditor_.run(task, step,
+               {.defect = defect, .content = content, .doubtful = doubtful, .unused_chunks = unused_chunks});
+  packs.write(step);
 }
 
 // Whether a note that some stage wrote is still true of the catalog.

@@ -3,19 +3,26 @@
 // The end of a run: its notes are swept, its rows audited, and its manifest written.
 
 #include "backup/planner.h"
+#include "backup/stored_objects.h"
 #include "catalog/audit.h"
 #include "engine/task_kinds.h"
 
 namespace sheaf {
 
-// These throw Error(kDamaged) once it is clear that the run cannot become a snapshot.
+enum class SealTask : uint8_t { kSweepNotes = kFirstSealKind, kCheckPacks, kSamplePacks, kFindLostFiles };
+
 void mergeForSnapshot(Planner& run);
 void planAudit(Planner& run);
-// If not, the catalog is repaired, and audited again.
-bool passedAudit(Planner& run);
+void endAudit(Planner& run);
+// If so, the catalog is repaired, and audited again.
+bool needsRepair(Planner& run);
 void planRepair(Planner& run);
 void planCycleCheck(Planner& run);
 void endCycleCheck(Planner& run);
+// Whether one of those has found what no repair can mend.
+bool sealFailed(Planner& run);
+// A new walk makes a new catalog. Throws Error(kDamaged) if that has been tried often enough.
+void startOverAfterFailedSeal(Planner& run);
 // Stores the manifest, sets `state.result`, and ends the run.
 void stageSnapshot(Planner& run);
 
@@ -36,6 +43,7 @@ class Sealing {
   Auditor auditor_;
   Reach reach_;
   TableReader notes_;
+  PackChecker packs_;
 };
 
 }  // namespace sheaf

@@ -3,6 +3,7 @@
 #include "backup/stages.h"
 
 #include "backup/catchup/catch_up.h"
+#include "backup/catchup/log_watch.h"
 #include "backup/catchup/logs.h"
 #include "backup/damage.h"
 #include "backup/open.h"
@@ -55,19 +56,22 @@ const std::span<const Row> kReadingAndTidying(kChores);
 
 const Row kStages[] = {
   {.id = "open",                .shown = "open", .plan = openBackupRun, .jumps = {{nullptr, "walk/tree"}}},
-  {.id = "open/after a gap",    .shown = "open", .plan = startOverAfterGap},
+  {.id = "open/after a gap",    .shown = "open", .plan = startOverAfterGap, .jumps = {{nullptr, "walk/tree"}}},
+  {.id = "open/after the seal", .shown = "open", .plan = startOverAfterFailedSeal},
 
   // A full run or a rescan walks. A run from the log only reads again what was found damaged.
   {.id = "walk/tree",           .shown = "walk", .due = walks, .plan = planWalk, .chores = kRounds},
   {.id = "walk/flatten",        .shown = "walk", .due = lacksBase, .plan = flattenCatalog, .repeats = true},
-  {.id = "walk/damaged",        .shown = "walk", .due = fromLog, .plan = planStoreAgain, .chores = kReading},
+  {.id = "walk/damaged",        .shown = "walk", .due = fromLog, .plan = planStoreAgain, .chores = kReading,
+                                .jumps = {{walkWasCutShort, "open/after a gap"}}},
   {.id = "walk/mend",           .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying},
   {.id = "walk/below unlisted", .shown = "walk", .due = leftSubtreesUnseen, .reads = {kCatalog, kUnlistedTable},
                                 .plan = planBelowUnlisted, .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying,
-                                .jumps = {{isFrozen, "seal/merge"}, {lacksLog, "relist/owed files"}}},
+                                .jumps = {{walkWasCutShort, "open/after a gap"}, {isFrozen, "seal/merge"},
+                                          {lacksLog, "relist/owed files"}}},
 
   // With a log: the catch-up (docs/churn.md).
   {.id = "catch-up/read",       .shown = "reading logs", .plan = readToTheCuts,
@@ -126,11 +130,17 @@ const Row kStages[] = {
                                 .finish = endRelisting},
 
   {.id = "seal/merge",          .shown = "seal", .plan = mergeForSnapshot, .repeats = true},
-  {.id = "seal/audit",          .shown = "seal", .drains = {kNotesTable}, .plan = planAudit,
-                                .jumps = {{passedAudit, "seal/reach"}}},
+  {.id = "seal/audit",          .shown = "seal", .drains = {kNotesTable}, .plan = planAudit, .finish = endAudit,
+                                .jumps = {{sealFailed, "open/after the seal"}, {needsRepair, "seal/repair"},
+                                          {nullptr, "seal/reach"}}},
   {.id = "seal/repair",         .shown = "seal", .plan = planRepair, .chores = kReadingAndTidying,
                                 .jumps = {{has<kUnsettledTable>, "relist/settle"}, {nullptr, "seal/merge"}}},
-  {.id = "seal/reach",          .shown = "seal", .plan = planCycleCheck, .repeats = true, .finish = endCycleCheck},
+  {.id = "seal/reach",          .shown = "seal", .plan = planCycleCheck, .repeats = true, .finish = endCycleCheck,
+                                .jumps = {{sealFailed, "open/after the seal"}}},
+  {.id = "seal/packs",          .shown = "seal", .drains = {kPackUsesTable}, .plan = planPackCheck,
+                                .jumps = {{foundAllPacks, "publish"}}},
+  {.id = "seal/lost files",     .shown = "seal", .plan = planFindingLostFiles,
+                                .jumps = {{nullptr, "open/after the seal"}}},
   {.id = "publish",             .shown = "publish", .plan = stageSnapshot},
 };
 

@@ -29,7 +29,9 @@ struct BackupParameters {
   Time started;
   bool dated = false;          // `started` was given by the user, and is the snapshot's time
   bool accept_change = false;  // of identity
-  std::map<std::string, std::vector<Bytes>> configuration;  // the command's options, for people
+  // For RunFacts.
+  std::vector<Attributes> parents;
+  std::map<std::string, std::vector<Bytes>> configuration;
 };
 
 // Snapshot::resume. Snapshots store it, so fields may only be appended.
@@ -46,8 +48,9 @@ struct BackupState {
   std::optional<SnapshotInfo> base;
   uint64_t base_stamp = 0;  // rows with a higher stamp are this run's
   bool logged = false;      // a change log covers the run
-  uint32_t restarts = 0;    // of the walk, after a gap in the log or a failed audit
-  uint32_t failed_audits = 0;
+  uint32_t restarts = 0;    // of the walk, after a gap in the log or a failed seal
+  uint32_t failed_seals = 0;
+  std::string seal_failure;      // why the catalog cannot become a snapshot
   std::string rescan_reason;     // why the run walks, or walks again
   bool has_more_rights = false;  // than the last run, so attributes that look unchanged may not be
   Time walk_began;

@@ -15,13 +15,17 @@ constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 15
 
 // Work that a stage puts off, by id (backup/walk/deferred.h).
 constexpr TableId kDeferredTable = kFirstScratchTable;
+// The packs that this run's rows refer to (backup/stored_objects.h).
+constexpr TableId kPackUsesTable = 17;
 // The listings of huge directories, by name, for a rescan to compare.
 constexpr TableId kSeenTable = 18;
+// id -> what the audit found wrong with it.
+constexpr TableId kDefectsTable = 19;
 // Objects that may have lost their last name, or hold chunks that nothing refers to (backup/tidy.h).
 constexpr TableId kOrphanTable = 20;
 // An earlier objects table, whose contents serve for files that the catalog does not know.
 constexpr TableId kReusableTable = 22;
-// id -> (empty): files whose stored contents `sheaf check` found damaged.
+// id -> (empty): files whose stored contents `sheaf check` or the seal found damaged.
 constexpr TableId kDamagedTable = 24;
 // id -> encode(Node): directories for the next round (backup/walk/rounds.h).
 constexpr TableId kNextRoundTable = 26;

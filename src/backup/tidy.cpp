@@ -10,6 +10,7 @@ namespace {
 
 // What follows the id in a key of kOrphanTable.
 constexpr ByteView kChunks = "c";
+constexpr ByteView kTooFewLinks = "l";
 constexpr ByteView kSurplusNames = "s";
 
 // The lookups that a task has in flight.
@@ -49,6 +50,7 @@ bool tidyBySummary(ObjectId id, const std::optional<ObjectSummary>& summary, Ste
 
 void dropIfNameless(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id), {}); }
 void dropUnusedChunks(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kChunks), {}); }
+void countLinksByNames(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kTooFewLinks), {}); }
 void keepOneName(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kSurplusNames), {}); }
 
 void planTidy(Planner& run) { run.partition(inputOf(kOrphanTable), tidying(run.cache, run.stage.tables, run.width)); }
@@ -68,10 +70,9 @@ Tidier::Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state
       width_(width) {}
 
 void Tidier::addTasks(TaskKinds& kinds) {
-  kinds.add(TidyTask::kTidy, [this](const Task& task, Step& step) { tidy(decode<KeyRange>(task.state), step); });
+  kinds.add(TidyTask::kTidy, *this, &Tidier::tidy);
   kinds.add(TidyTask::kDrop, [this](const Task& task, Step& step) { drop(task.state, step); });
-  kinds.add(TidyTask::kMendBacklinks,
-            [this](const Task& task, Step& step) { mendBacklinks(decode<KeyRange>(task.state), step); });
+  kinds.add(TidyTask::kMendBacklinks, *this, &Tidier::mendBacklinks);
 }
 
 void Tidier::tidy(const KeyRange& range, Step& step) {
@@ -88,6 +89,10 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
     const ByteView what = ByteView(keys[i]).substr(kIdBytes);
     if (what == kSurplusNames) {
       trimNames(id, step);
+    } else if (what == kTooFewLinks) {
+      ObjectRecord record = *catalog_.record(id);
+      record.attributes.links = catalog_.places(id, SIZE_MAX).size();
+      step.put(kObjectsTable, recordKey(id), encodeRecord(record));
     } else if (what == kChunks) {
       const std::optional<ObjectRecord> record = catalog_.record(id);
       const bool chunked = record && record->data == ObjectRecord::kChunked;
@@ -188,7 +193,11 @@ void Tidier::mendBacklinks(const KeyRange& range, Step& step) {
     // The passes have taken the loser for saved, with all that lies below it.
     if (parent_stays && !state_.logged && state_.in("seal")) return markUnsettled(id, 0, step);
     // A name that is simply missing is no such loser, and the audit must go on refusing it.
-    if (!row && parent_stays) return;
+    // But the winner's row may have been taken back, if the log has hidden the loser's end.
+    if (!row && parent_stays && state_.catch_up.names_victims) return;
+    if (const auto record = !row && parent_stays ? catalog_.record(id) : std::nullopt) {
+      return putName(step, place, {id, record->attributes.type});
+    }
     if (!state_.logged) putNote(step, {.reason = Note::kSlipped, .place = place});
     step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
     dropIfNameless(step, id);

@@ -13,6 +13,8 @@ enum class TidyTask : uint8_t { kTidy = kFirstTidyKind, kDrop, kMendBacklinks, k
 
 // Drops the chunks of every attempt but the record's.
 void dropUnusedChunks(Step& step, ObjectId id);
+// For a file that was read after it had lost names which the snapshot rightly has.
+void countLinksByNames(Step& step, ObjectId id);
 // Leaves one name to an object that was met in several places as it moved.
 void keepOneName(Step& step, ObjectId id);
 

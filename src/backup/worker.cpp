@@ -1,6 +1,7 @@
 #include "backup/worker.h"
 
 #include "backup/catchup/catch_up.h"
+#include "backup/catchup/log_watch.h"
 #include "backup/damage.h"
 #include "backup/relist/passes.h"
 #include "backup/seal.h"
@@ -16,6 +17,7 @@ class BackupWorker final : public Worker {
         state_(decode<BackupState>(stage.state)),
         walk_(context, stage, state_, sink),
         tidier_(context.services.cache, stage, state_, walk_.catalog, width()),
+        log_watch_(context, state_),
         operations_(source_.operations()) {
     addWalkTasks(kinds_, walk_);
     addRelistTasks(kinds_, walk_);
@@ -27,7 +29,9 @@ class BackupWorker final : public Worker {
 
   size_t width() const override { return source_.info().width; }
 
-  void run(const Task& task, Step& step) override { kinds_.run(task, step); }
+  void run(const Task& task, Step& step) override {
+    if (!log_watch_.drops(task, step)) kinds_.run(task, step);
+  }
 
   void salvage(const Task& task, Step& step) override {
     if (!kinds_.salvage(task, step)) Worker::salvage(task, step);
@@ -47,6 +51,7 @@ class BackupWorker final : public Worker {
   BackupState state_;
   Walk walk_;
   Tidier tidier_;
+  LogWatch log_watch_;
   std::optional<CatchUpTools> catch_up_;
   std::optional<Sealing> sealing_;
   TaskKinds kinds_;

@@ -26,6 +26,14 @@ class TaskKinds {
     add(kind, bind(tools, run), salvage ? bind(tools, salvage) : Handler());
   }
 
+  // The same for a method.
+  template <typename Tools, typename State>
+  void add(AnyKind kind, Tools& tools, void (Tools::*run)(State, Step&)) {
+    add(kind, [&tools, run](const Task& task, Step& step) {
+      (tools.*run)(decode<std::remove_cvref_t<State>>(task.state), step);
+    });
+  }
+
   void run(const Task& task, Step& step) const { find(task).first(task, step); }
 
   // False if the kind cannot be salvaged.

@@ -1,6 +1,7 @@
 #include "runner/backup_run.h"
 
 #include "backup/log_lag.h"
+#include "source/parents.h"
 #include "upkeep/writing.h"
 
 namespace sheaf {
@@ -18,6 +19,7 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
       parameters.reader = "sheaf-" + randomName();
       log->enroll(parameters.reader);
     }
+    parameters.parents = parentsOf(parameters.location);
     run.parameters = encode(parameters);
   };
   return runner.open({backupRunName(parameters.name), kBackupKind, encode(parameters), prepare});

@@ -24,14 +24,17 @@ Row erased(const Bytes& key) { return {key, {}, kLateStamp, true}; }
 
 class TamperedProgram : public ForwardingProgram {
  public:
-  TamperedProgram(Store& store, const Tree& tree, Tamper tamper)
-      : store_(store), tree_(tree), tamper_(std::move(tamper)) {}
+  TamperedProgram(Store& store, const Tree& tree, Tamper tamper, uint32_t times)
+      : store_(store), tree_(tree), tamper_(std::move(tamper)), times_(times) {}
 
+  // Once before each seal.
   void advance(Stage& stage) override {
-    if (!stage.state.empty() && decode<BackupState>(stage.state).in("seal") && tamper_) {
+    const BackupState state = stage.state.empty() ? BackupState{} : decode<BackupState>(stage.state);
+    if (state.in("seal") && state.failed_seals == tampered_ && tampered_ < times_) {
+      ++tampered_;
       TableReader objects(services->cache, stage.tables[kObjectsTable]);
       std::map<TableId, RowBuffer> rows;
-      std::exchange(tamper_, {})(tree_, objects, rows);
+      tamper_(tree_, objects, rows);
       BufferedSink sink(services->run);
       for (auto& [id, buffer] : rows) addTables(stage.tables, {{id, buffer.drain(services->sealer, sink)}});
       sink.storeIn(store_);
@@ -43,13 +46,15 @@ class TamperedProgram : public ForwardingProgram {
   Store& store_;
   Tree tree_;
   Tamper tamper_;
+  uint32_t times_;
+  uint32_t tampered_ = 0;
 };
 
 // What a tampered run fails with. It must publish nothing.
 std::string refusal(MemorySite& site, const Tree& tree, const Tamper& tamper) {
   const size_t snapshots = site.repository.snapshots().size();
   try {
-    TamperedProgram(*site.store, tree, tamper).run(site);
+    TamperedProgram(*site.store, tree, tamper, UINT32_MAX).run(site);
   } catch (const Error& error) {
     EXPECT_EQ(error.fault(), Fault::kDamaged);
     EXPECT_EQ(site.repository.snapshots().size(), snapshots);
@@ -67,6 +72,15 @@ void expectRefused(const char* why, const Tamper& tamper) {
     EXPECT_THAT(refusal(site, tree, tamper), HasSubstr(why));
     backUp(site);
     EXPECT_THAT(refusal(site, tree, tamper), HasSubstr(why));
+
+    // What goes wrong only once costs a walk.
+    for (const bool full : {false, true}) {
+      site.parameters.full = full;
+      const Oracle oracle(filesystem);
+      const SnapshotInfo info = TamperedProgram(*site.store, tree, tamper, 1).run(site);
+      EXPECT_EQ(oracle.check(site.repository, info), "");
+      EXPECT_EQ(info.files, 3002);
+    }
   });
 }
 

@@ -51,6 +51,8 @@ TEST(Churn, KeepsThePromises) { EXPECT_EQ(sweep(Hazards::kNone, ChurnRule::kNone
 
 TEST(Churn, KeepsThemAmongHazards) { EXPECT_EQ(sweep(Hazards::kByLot, ChurnRule::kNone), 0); }
 
+TEST(Churn, KeepsThemWithFanotifysLog) { EXPECT_EQ(sweep(Hazards::kFanotify, ChurnRule::kNone), 0); }
+
 struct Omission {
   const char* name;
   ChurnRule rule;

@@ -428,6 +428,27 @@ TEST(CatchUp, GoesOnWithoutALogThatIsSwitchedOff) {
   }
 }
 
+TEST(CatchUp, AWalkWhoseLogHasEndedIsCutShortAndLosesNoContents) {
+  play(
+      [](Scene& scene, MemoryFilesystem& fs) {
+        ObjectId directory = kRoot;
+        for (int depth = 0; depth < 30; ++depth) scene.fill(directory = scene.mkdir(directory, "d"), 2);
+        sleepFor(1h);
+        int listings = 0;
+        fs.before_call = [&](std::string_view call) {
+          if (call != "list") return;
+          sleepFor(20s);
+          if (++listings == 20 || listings == 25) fs.dropReaders(0);
+        };
+        const Scene::Night night = scene.night(BackupMode::kFull);
+        EXPECT_EQ(night.info.proof, Proof::kLog);
+        EXPECT_GT(listings, 25 + 30);
+        EXPECT_LT(listings, 2 * 31);
+        EXPECT_EQ(counter(night.counters, "files_read"), 60);
+      },
+      {.servers = 1, .persistent = false});
+}
+
 TEST(CatchUp, AGapMeansARescan) {
   play([](Scene& scene, MemoryFilesystem& fs) {
     scene.night(BackupMode::kFull);

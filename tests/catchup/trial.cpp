@@ -18,7 +18,7 @@ class Trial {
     if (hazard(0.3)) mix_ = kEvenMix;
     if (hazard(0.5)) drawRules();
     if (hazard(0.2)) mix_.exchange = mix_.rename;
-    if (hazard(0.1)) mix_.link = mix_.rename;
+    if (hazard(hazards_ == Hazards::kFanotify ? 0.7 : 0.1)) mix_.link = mix_.rename;
     if (hazard(0.3)) site_.repeat_share = 0.3;
     if (hazard(0.2)) longest_call_ = 3s;
     if (hazard(0.1)) gap_share_ = 0.01;
@@ -60,7 +60,7 @@ class Trial {
 
  private:
   bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
-  bool hazard(double share) { return hazards_ == Hazards::kByLot && chance(share); }
+  bool hazard(double share) { return hazards_ != Hazards::kNone && chance(share); }
   bool drawError() { return rate_ > 0 && error_share_ > 0 && chance(error_share_) && ++errors_ > 0; }
   template <typename T>
   T oneOf(std::initializer_list<T> choices) {
@@ -82,7 +82,7 @@ class Trial {
 
   MemoryFilesystem::Options drawOptions() {
     // As a mounted filesystem with fanotify has it.
-    const bool mounted = hazard(0.2);
+    const bool mounted = hazards_ == Hazards::kFanotify || hazard(0.2);
     return {.servers = mounted ? size_t{1} : 3,
             .skew = oneOf<double>({0, 0, 5, 1000}),
             .large_share = hazard(0.1) ? 0.2 : 0,
@@ -95,7 +95,7 @@ class Trial {
             .hides_ids = mounted,
             .hides_types = hazard(0.1),
             .tag_share = hazard(0.15) ? 0.5 : 0,
-            .hides_victims = mounted && chance(0.5),
+            .hides_victims = hazards_ == Hazards::kFanotify,
             .all_recent = !mounted && hazard(0.3)};
   }
 

@@ -8,7 +8,8 @@ namespace sheaf {
 // What a trial has besides churn.
 enum class Hazards : uint8_t {
   kNone,
-  kByLot,  // each of these in some seeds: excludes, gaps, errors, repeats, large and open files, other sources
+  kByLot,     // each of these in some seeds: excludes, gaps, errors, repeats, large and open files, other sources
+  kFanotify,  // the same, on a source with one log that loses the victims of renames, and with many links
 };
 
 // Three nights with changes between every two calls, then a quiet one, each checked by the oracle.

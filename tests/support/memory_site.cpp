@@ -85,6 +85,9 @@ MemorySite::Night MemorySite::backUp() {
   night.info = decode<BackupState>(last.state).result;
   night.counters = last.counters;
   night.broken = oracle.check(repository, night.info);
+  // A new walk would hide a fault of the first.
+  const std::string reason = decode<BackupState>(last.state).rescan_reason;
+  if (decode<BackupState>(last.state).failed_seals > 0 && !may_fail_seal) night.broken = "a seal failed; " + reason;
   night.changes = oracle.changes();
   night.operations = source->operations();
   return night;

@@ -29,6 +29,7 @@ class MemorySite {
   Repository repository;
   BackupParameters parameters;
   ChurnRule omitted_rule = ChurnRule::kNone;
+  bool may_fail_seal = false;
   // How often the result of a task or of advance() is lost, as in a crash, and it runs again.
   double repeat_share = 0;
   // Whether a task counts as having killed its walkers, so that it is salvaged and not run.

@@ -229,6 +229,12 @@ std::string Oracle::checkNames(const SnapshotRows& rows) const {
     }
   }
   for (const auto& [id, places] : always_) {
+    // Where the log hides that a file lost a name, that name may be all that is listed.
+    const auto names_it = [&, id = id](const Note& note) {
+      return note.reason == Note::kSlipped && had_.contains({note.place, id});
+    };
+    const bool may_be_hidden = filesystem_.options.hides_victims && touched_.contains(id);
+    if (!rows.backlinks.contains(id) && may_be_hidden && std::ranges::any_of(rows.notes, names_it)) continue;
     if (!rows.backlinks.contains(id)) return about(id, "is missing");
     const ObjectRecord& record = rows.records.at(id);
     const bool skipped = record.old || record.data == ObjectRecord::kMissing;

@@ -78,8 +78,11 @@ std::optional<std::string> openLogs(BackupContext& context, BackupState& state) 
   state.logged = false;
   if (log == nullptr) return "the source has no change log";
   CatchUpState& own = state.catch_up;
-  own = {
-      .logs = log->logs(), .reader = context.parameters.reader, .persistent = log->persistent(), .epoch = randomName()};
+  own = {.logs = log->logs(),
+         .reader = context.parameters.reader,
+         .persistent = log->persistent(),
+         .names_victims = log->namesVictims(),
+         .epoch = randomName()};
   // The process that holds the lost registration may be asleep, so the lead makes one of its own.
   if (!own.persistent && state.restarts > 0) own.reader += "-" + own.epoch;
   Logs logs(context, own);

@@ -82,7 +82,7 @@ std::vector<Departure> joinDepartures(CatchUpTools& tools, Rows rows, Step& step
       LateMark mark = parseLateMark(row.key, row.value);
       newborn = newborn || mark.kind == LateMark::kNewborn;
       known = known || mark.kind == LateMark::kKnown;
-      if (mark.kind != LateMark::kDeparted) continue;
+      if (mark.kind != LateMark::kDeparted && mark.kind != LateMark::kFallback) continue;
       if (departure.places.empty() || departure.places.back() != mark.place)
         departure.places.push_back(std::move(mark.place));
     }

@@ -88,6 +88,7 @@ struct LateMark {
     kDoubted,   // the catalog has this name, and looking it up failed
     kKnown,     // an earlier round found it in the catalog
     kUnlinked,  // it departed for no other place
+    kFallback,  // it arrived, by a log that may not show what became of its earlier places
   };
   Kind kind = kNewborn;
   Place place;

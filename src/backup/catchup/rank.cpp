@@ -35,6 +35,7 @@ struct Moves {
       if (mark.kind == LateMark::kArrived) arrived.try_emplace(mark.place, mark.time).first->second.add(mark);
       if (mark.kind == LateMark::kDoubted) doubted.insert(mark.place);
       if (mark.kind == LateMark::kUnlinked) unlinked.insert(mark.place);
+      if (mark.kind == LateMark::kFallback) fallbacks.push_back(mark.place);
     }
   }
 
@@ -55,6 +56,7 @@ struct Moves {
 
   bool newborn = false;
   std::vector<Place> inherited;
+  std::vector<Place> fallbacks;
   std::map<Place, Tally> departed;
   std::map<Place, Tally> arrived;
   std::set<Place> doubted;
@@ -94,9 +96,18 @@ const Place* standingPlace(const LateObject& object) {
   return moves.departed.contains(place) ? &place : nullptr;
 }
 
-void keepPlace(const LateObject& object, const Place& kept, Step& step) {
+// If the row is another object's, the name changed hands late, and that one loses its row too. But a log may hide that.
+void takeBack(CatchUpTools& tools, ObjectId id, const Place& place, Step& step) {
+  if (tools.state.names_victims || tools.catalog.name(place).value_or(NameRow{}).id == id) {
+    eraseName(step, place, {id});
+  } else {
+    step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
+  }
+}
+
+void keepPlace(CatchUpTools& tools, const LateObject& object, const Place& kept, Step& step) {
   for (const Place& place : object.places) {
-    if (place != kept) eraseName(step, place, {object.id});
+    if (place != kept) takeBack(tools, object.id, place, step);
     carryPlace(step, place);
   }
   // A listing may have given the row to whatever arrived there later.
@@ -104,7 +115,7 @@ void keepPlace(const LateObject& object, const Place& kept, Step& step) {
   markNamed(step, object.id);
 }
 
-// Successors' places, places that it left, and then the catalog's.
+// Successors' places, places that it left, the catalog's, and then places that it came to.
 std::vector<Place> rankChoices(const LateObject& object, std::vector<Place> taken_back) {
   const Moves& moves = object.moves;
   std::vector<Place> choices;
@@ -116,6 +127,7 @@ std::vector<Place> rankChoices(const LateObject& object, std::vector<Place> take
   std::ranges::for_each(moves.left(), add);
   std::ranges::partition(taken_back, [&](const Place& place) { return !moves.doubted.contains(place); });
   std::ranges::for_each(taken_back, add);
+  std::ranges::for_each(moves.fallbacks, add);
   return choices;
 }
 
@@ -151,7 +163,9 @@ void chooseLinks(CatchUpTools& tools, const LateObject& file, MovedObject& moved
     moved.unsure |= !held;
     (held == false ? not_held : moved.choices).push_back(std::move(place));
   }
-  moved.held = moved.choices.size();
+  // If it seems to have had no name at all, the log has not shown it lose one.
+  const bool lost_unseen = !tools.state.names_victims && moved.choices.empty() && moved.fixed_parents.empty();
+  moved.held = lost_unseen ? 1 : moved.choices.size();
   moved.choices.insert(moved.choices.end(), not_held.begin(), not_held.end());
   if (moved.looked_up) step.count(kLinksCounter);
 }
@@ -164,8 +178,7 @@ void unsettle(CatchUpTools& tools, const LateObject& object, Step& step) {
   for (const Place& place : object.places) {
     if (doubt_all || moves.departed.contains(place) || moves.arrived.contains(place) || moves.doubted.contains(place)) {
       taken_back.push_back(place);
-      // If the row is another object's, the name changed hands late, and that one loses its row too.
-      eraseName(step, place, {object.id});
+      takeBack(tools, object.id, place, step);
     } else if (moved.fixed_parents.size() < kMostFixedParents) {
       moved.fixed_parents.push_back(place.parent);
     }
@@ -199,7 +212,7 @@ void rankPlaces(CatchUpTools& tools, Rows rows, Step& step) {
     dropLostNames(tools.catalog, object, step);
     if (object.linked()) object.moves.doubted.clear();
     if (const Place* place = standingPlace(object)) {
-      keepPlace(object, *place, step);
+      keepPlace(tools, object, *place, step);
     } else {
       unsettled.push_back(std::move(object));
     }

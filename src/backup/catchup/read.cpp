@@ -49,9 +49,7 @@ void noteMoves(const Change& change, Time time, bool counted, MovesById& moves, 
 // A name that always held a file can end with none, if both its holders get other places. The seal keeps the note then.
 void noteReplacement(const CatchUpTools& tools, const Change& change, const std::optional<Place>& freed, Step& step) {
   if (!change.from || !change.to) return;
-  const ChangeLog* log = tools.context.source.changeLog();
-  if (change.to == freed || log == nullptr || !log->namesVictims())
-    putNote(step, {.reason = Note::kSlipped, .place = *change.to});
+  if (change.to == freed || !tools.state.names_victims) putNote(step, {.reason = Note::kSlipped, .place = *change.to});
 }
 
 void noteTags(const CatchUpTools& tools, const Change& change, Step& step) {
@@ -95,6 +93,10 @@ void readLog(CatchUpTools& tools, const LogRead& read, Step& step) {
       const Time time = tools.state.logs.size() == 1 ? order : change.time;
       if (read.uses & LogRead::kMoves) {
         noteMoves(change, time, read.uses & LogRead::kBirths, moves, step);
+        // It may lose its earlier places unseen, so the new one is its last choice.
+        if (!tools.state.names_victims && change.kind == Change::kOther && change.to) {
+          markLate(step, change.id, {LateMark::kFallback, *change.to});
+        }
         noteReplacement(tools, change, freed, step);
         noteTags(tools, change, step);
       }

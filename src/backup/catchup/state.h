@@ -15,7 +15,8 @@ struct CatchUpState {
   std::vector<Bytes> logs;
   std::string reader;
   bool persistent = false;
-  std::string epoch;  // names this opening's copies
+  bool names_victims = true;  // as ChangeLog has it
+  std::string epoch;          // names this opening's copies
   Cut opened;
   Cut first;
   Cut second;

@@ -171,7 +171,7 @@ class FanotifyLog : public ChangeLog {
 
   std::vector<Bytes> logs() override { return {"fanotify"}; }
   bool persistent() const override { return false; }
-  // The kernel merges a thread's queued events, and does not name the threads outside a container.
+  // The kernel may merge a victim's event into an earlier one that is still queued.
   bool namesVictims() const override { return false; }
 
   std::optional<std::string> enroll(const std::string& reader) override {

@@ -78,6 +78,8 @@ bool EventTranslator::translate(ByteView events, Time time, std::vector<Change>&
     event.mask = header.mask;
     event.thread = header.pid;
     events.remove_prefix(header.event_len);
+    // In a container all threads outside it have the number 0, so the events of their renames cannot be paired.
+    if (event.thread == 0 && (event.mask & FAN_RENAME) != 0) return false;
     if (!event.id) continue;
 
     findVictim(event, time, changes);
@@ -96,8 +98,6 @@ bool EventTranslator::translate(ByteView events, Time time, std::vector<Change>&
 }
 
 void EventTranslator::findVictim(const Event& event, Time time, std::vector<Change>& changes) {
-  // All threads outside this process's namespace have the number 0, so their events cannot be paired.
-  if (event.thread == 0) return;
   if ((event.mask & FAN_RENAME) != 0 && event.to) {
     // Threads that ended right after a merged event leave their entries behind.
     if (renames_.size() >= kMostOpenRenames) renames_.clear();

@@ -19,7 +19,7 @@ class EventTranslator {
  public:
   explicit EventTranslator(const Volume& volume) : volume_(volume) {}
 
-  // `events` is what one read(2) gave. False if the kernel has dropped events.
+  // `events` is what one read(2) gave. False if the kernel has dropped events, or they cannot be told apart.
   bool translate(ByteView events, Time time, std::vector<Change>& changes);
 
  private:

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "backup/catchup/logs.h"
+#include "backup/planner.h"
+
+namespace sheaf {
+
+// A log that lasts for one run is lost whenever the run is stopped, and the walk must then start again. So a walker
+// that finds it gone lists no more directories. Files that it has begun are finished, since their contents will serve.
+class LogWatch {
+ public:
+  LogWatch(BackupContext& context, const BackupState& state);
+  // Whether the task is not worth running, which `step` then records.
+  bool drops(const Task& task, Step& step);
+
+ private:
+  Logs logs_;
+  bool watching_;
+  bool lost_ = false;
+  Instant next_look_;
+};
+
+// Whether any task was dropped since the walk began.
+bool walkWasCutShort(Planner& run);
+constexpr const char* kDroppedTasksCounter = "walk_tasks_dropped";
+
+}  // namespace sheaf

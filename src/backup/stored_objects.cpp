@@ -1,0 +1,139 @@
+#include "backup/stored_objects.h"
+
+#include "backup/seal.h"
+#include "base/fiber.h"
+#include "base/retry.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::string_view kLostPacksCounter = "packs_lost";
+constexpr size_t kRequestsAtOnce = 16;
+// All of a large snapshot's packs are a matter for `sheaf check`. A sample shows a store that has lost many.
+constexpr uint64_t kSampledRows = 4096;
+constexpr size_t kSampledPacks = 64;
+
+Partitioning checking(size_t width) { return {SealTask::kCheckPacks, 256, 0, shareOf(width, 4)}; }
+Partitioning finding(size_t width) { return {SealTask::kFindLostFiles, 16384, kIdBytes, shareOf(width, 8)}; }
+
+// Calls visit(id, content) for the rows in `range` until it returns false.
+template <typename Visit>
+void forEachContent(TableReader& objects, const KeyRange& range, Visit visit) {
+  std::optional<uint64_t> attempt;
+  for (Cursor rows = objects.scan(range); rows.row(); rows.next()) {
+    const ObjectKey key = parseObjectKey(rows.row()->key);
+    ContentRef content;
+    if (key.part == ObjectPart::kRecord) {
+      const ObjectRecord record = decodeRecord(rows.row()->value);
+      attempt = record.data == ObjectRecord::kChunked ? std::optional(record.attempt) : std::nullopt;
+      content = record.content;
+    } else if (key.part == ObjectPart::kChunk && key.first == attempt) {
+      content = decode<Chunk>(rows.row()->value).content;
+    }
+    if (content.size != 0 && !visit(key.id, content)) return;
+  }
+}
+
+// By a way down the indexes, so that it costs little in any catalog.
+KeyRange drawRange(TableReader& objects) {
+  constexpr size_t kFanOut = 256;
+  for (KeyRange range;;) {
+    const std::vector<KeyRange> parts = objects.divide(range, kSampledRows, kFanOut, kIdBytes);
+    if (parts.size() <= 1) return range;
+    range = parts[randomNumber() % parts.size()];
+    if (parts.size() < kFanOut) return range;
+  }
+}
+
+}  // namespace
+
+void PackUses::add(const ContentRef& content) {
+  ContentRef& last = last_[content.pack];
+  last = std::max(last, content);
+}
+
+// A pack is written whole, so any of its blocks speaks for it.
+void PackUses::write(Step& step) const {
+  for (const auto& [pack, content] : last_) step.put(kPackUsesTable, encode(pack), encode(content));
+}
+
+void planPackCheck(Planner& run) {
+  run.partition(inputOf(kPackUsesTable), checking(run.width));
+  if (!run.state.base) return;
+  TableReader objects(run.cache, run.stage.tables[kObjectsTable]);
+  run.stage.tasks.push_back(makeTask(SealTask::kSamplePacks, drawRange(objects), checking(run.width).weight));
+}
+
+bool foundAllPacks(Planner& run) { return run.added(kLostPacksCounter) == 0; }
+
+void planFindingLostFiles(Planner& run) {
+  run.state.seal_failure = "the store has lost contents that the snapshot needs";
+  run.partition(kObjectsTable, finding(run.width));
+}
+
+bool wasWrittenBy(const Segment& segment, const std::string& run) {
+  return segment.object.starts_with("segments/" + run + "/");
+}
+
+std::optional<std::string> lostSegment(Store& store, const Tables& tables, const std::string& run) {
+  std::vector<const Segment*> own;
+  for (const auto& [id, table] : tables) {
+    for (const Segment& segment : table) {
+      if (wasWrittenBy(segment, run)) own.push_back(&segment);
+    }
+  }
+  std::optional<std::string> lost;
+  parallelFor(own.size(), kRequestsAtOnce, [&](size_t i) {
+    bool found = false;
+    const auto readEnd = [&] { store.getRange(own[i]->object, own[i]->size - 1, 1); };
+    tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, readEnd); });
+    if (!found) lost = own[i]->object;
+  });
+  return lost;
+}
+
+PackChecker::PackChecker(BackupContext& context, const Stage& stage, CatalogView& catalog)
+    : catalog_(catalog),
+      uses_(context.services.cache, tableOf(stage.tables, inputOf(kPackUsesTable))),
+      contents_(context.repository.store(), context.repository.sealer()),
+      width_(context.source.info().width) {}
+
+void PackChecker::addTasks(TaskKinds& kinds) {
+  kinds.add(SealTask::kCheckPacks, *this, &PackChecker::checkUses);
+  kinds.add(SealTask::kSamplePacks, *this, &PackChecker::checkSample);
+  kinds.add(SealTask::kFindLostFiles, *this, &PackChecker::findLostFiles);
+}
+
+void PackChecker::check(const std::vector<ContentRef>& contents, Step& step) {
+  parallelFor(contents.size(), kRequestsAtOnce, [&](size_t i) {
+    if (!contents_.holds(contents[i])) step.count(kLostPacksCounter);
+  });
+}
+
+void PackChecker::checkUses(const KeyRange& range, Step& step) {
+  if (spawnPartitions(uses_, range, checking(width_), step)) return;
+  std::vector<ContentRef> contents;
+  for (Cursor rows = uses_.scan(range); rows.row(); rows.next())
+    contents.push_back(decode<ContentRef>(rows.row()->value));
+  check(contents, step);
+}
+
+void PackChecker::checkSample(const KeyRange& range, Step& step) {
+  std::vector<ContentRef> sample;
+  uint64_t seen = 0;
+  forEachContent(catalog_.objects, range, [&](ObjectId, const ContentRef& content) {
+    if (std::ranges::count(sample, content.pack, &ContentRef::pack) == 0) sample.push_back(content);
+    return sample.size() < kSampledPacks && ++seen < kSampledRows;
+  });
+  check(sample, step);
+}
+
+void PackChecker::findLostFiles(const KeyRange& range, Step& step) {
+  if (spawnPartitions(catalog_.objects, range, finding(width_), step)) return;
+  forEachContent(catalog_.objects, range, [&](ObjectId id, const ContentRef& content) {
+    if (!contents_.holds(content)) step.put(kDamagedTable, idKey(id), {});
+    return true;
+  });
+}
+
+}  // namespace sheaf

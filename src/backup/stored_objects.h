@@ -1,0 +1,48 @@
+#pragma once
+
+// Whether the store still has what a run refers to. A run can take weeks, and its store may have lost objects, or been
+// put back from an older disk, since they were acknowledged.
+
+#include "backup/planner.h"
+#include "engine/task_kinds.h"
+
+namespace sheaf {
+
+// Gathers the packs that one task's rows refer to, for planPackCheck().
+class PackUses {
+ public:
+  void add(const ContentRef& content);
+  void write(Step& step) const;
+
+ private:
+  std::map<PackId, ContentRef> last_;
+};
+
+// Looks for each pack that a row of this run refers to, once, and for some of the last snapshot's.
+void planPackCheck(Planner& run);
+bool foundAllPacks(Planner& run);
+// Adds every file with contents that are missing to kDamagedTable.
+void planFindingLostFiles(Planner& run);
+
+// The first that is missing of the segments which that run wrote.
+std::optional<std::string> lostSegment(Store& store, const Tables& tables, const std::string& run);
+bool wasWrittenBy(const Segment& segment, const std::string& run);
+
+class PackChecker {
+ public:
+  PackChecker(BackupContext& context, const Stage& stage, CatalogView& catalog);
+  void addTasks(TaskKinds& kinds);
+
+ private:
+  void check(const std::vector<ContentRef>& contents, Step& step);
+  void checkUses(const KeyRange& range, Step& step);
+  void checkSample(const KeyRange& range, Step& step);
+  void findLostFiles(const KeyRange& range, Step& step);
+
+  CatalogView& catalog_;
+  TableReader uses_;
+  ContentReader contents_;
+  size_t width_;
+};
+
+}  // namespace sheaf
