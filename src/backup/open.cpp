@@ -18,8 +18,9 @@ std::optional<std::string> reasonToWalk(const BackupParameters& parameters, cons
 }
 
 void startFromBase(Planner& run) {
-  std::erase_if(run.stage.tables,
-                [](const auto& table) { return table.first != kReusableTable && table.first != kDamagedTable; });
+  std::erase_if(run.stage.tables, [](const auto& table) {
+    return table.first != kReusableTable && table.first != kDamagedTable && table.first != kPackPlacesTable;
+  });
   // Even a rescan needs the notes, for what lies below a directory that it cannot list.
   for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable}) {
     run.stage.tables[id] = tableOf(run.context.base(run.state).tables, id);

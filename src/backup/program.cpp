@@ -73,7 +73,7 @@ class Backup final : public Program {
   BackupContext& open() {
     const Budget::Lease turn = opening_.take();
     if (context_) return *context_;
-    source_ = openSource({parameters_.location, parameters_.cross_mounts});
+    source_ = openSource({parameters_.location, parameters_.cross_mounts, parameters_.recall, parameters_.view});
     if (source_->info().identity != parameters_.identity) {
       fail(Fault::kUnavailable, "{} is not the filesystem that the run began on: is it mounted here?",
            parameters_.location);

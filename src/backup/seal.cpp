@@ -48,6 +48,7 @@ void mergeForSnapshot(Planner& run) {
   run.stage.tables.erase(kSummaryTable);
   run.mergeCatalog(kSnapshotDepth);
   for (TableId id = kNotesTable; id < kFirstScratchTable; ++id) planMerges(run.stage, {id}, kWorkingDepth);
+  planMerges(run.stage, {kPackPlacesTable}, kWorkingDepth);
   if (!run.stage.tasks.empty()) run.mergeOthers();
 }
 
@@ -137,6 +138,7 @@ void stageSnapshot(Planner& run) {
   snapshot.facts = {.trust = context.source.info().trust,
                     .release = SHEAF_VERSION,
                     .rescan_reason = state.rescan_reason,
+                    .view = parameters.view.path,
                     .bytes_added = counter(stage.counters, "bytes_stored"),
                     .parents = parameters.parents,
                     .configuration = parameters.configuration};
@@ -148,6 +150,8 @@ void stageSnapshot(Planner& run) {
   for (TableId id = 0; id < end; ++id) {
     if (id < kRevisitTable || hasRows(stage.tables, id)) snapshot.tables[id] = tableOf(stage.tables, id);
   }
+  storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
+                 tableOf(stage.tables, kPackPlacesTable));
   state.result = context.repository.stageManifest(snapshot);
   // What is left are the reports that the run has dealt with.
   std::erase_if(stage.tables[kDamagedTable],

@@ -9,6 +9,7 @@
 #include "engine/stage_table.h"
 #include "repository/catalog.h"
 #include "repository/snapshot.h"
+#include "source/view.h"
 
 namespace sheaf {
 
@@ -29,6 +30,8 @@ struct BackupParameters {
   Time started;
   bool dated = false;          // `started` was given by the user, and is the snapshot's time
   bool accept_change = false;  // of identity
+  bool recall = false;
+  View view;
   // For RunFacts.
   std::vector<Attributes> parents;
   std::map<std::string, std::vector<Bytes>> configuration;

@@ -96,7 +96,9 @@ PackChecker::PackChecker(BackupContext& context, const Stage& stage, CatalogView
     : catalog_(catalog),
       uses_(context.services.cache, tableOf(stage.tables, inputOf(kPackUsesTable))),
       contents_(context.repository.store(), context.repository.sealer()),
-      width_(context.source.info().width) {}
+      width_(context.source.info().width) {
+  contents_.useOpenRun(context.services.run, tableOf(stage.tables, kPackPlacesTable));
+}
 
 void PackChecker::addTasks(TaskKinds& kinds) {
   kinds.add(SealTask::kCheckPacks, *this, &PackChecker::checkUses);

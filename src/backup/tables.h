@@ -4,6 +4,7 @@
 
 #include "backup/state.h"
 #include "catalog/view.h"
+#include "repository/bundles.h"
 
 namespace sheaf {
 

@@ -146,7 +146,6 @@ Exit backUp(Session& session, Options options) {
   checkName(parameters.name);
   parameters.configuration = session.options;
   parameters.started = options.time.empty() ? wallClock() : parsePastTime(options.time);
-  parameters.configuration = session.options;
   parameters.dated = !options.time.empty();
   if (parameters.started > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
   std::vector<Bytes> patterns;
