@@ -77,3 +77,37 @@ walks or contents. A local copy of what has been fetched, shared by the threads,
 |---|---|---|
 | `du` | 168 GB in 301,000 requests, 37 s | 0.8 GB in 1,028, 3.9 s |
 | `dump` of 1.2 million entries (without: only the catalog copied) | 6.1 GB in 18,900 requests, 17 s | 1.4 GB in 3,900, 5.3 s |
+
+## The commands' times in release 0.2.0
+
+`bench/commands.py` backs up simfs's `tarnwick` shape with `tiny` files into a directory, changes 1%, backs up again, and runs each command
+once, with the repository in the page cache. The machine had 32 cores and was shared, at a load of 50 to 70, so the CPU time says more.
+About 0.1 s of each goes to unlocking the repository. `big` holds a thirtieth of the files.
+
+| Command | 10,000 files: seconds | 20 million: seconds | Its CPU | Its MiB |
+|---|---|---|---|---|
+| `mount`, then `ls -l` and `cat` in it | 0.2 | 0.1 |  | |
+| `snapshots` | 0.1 | 0.1 | 0.1 | 47 |
+| `key list` | 0.2 | 0.3 | 0.2 | 47 |
+| `metrics` | 0.1 | 0.1 | 0.1 | 47 |
+| `skipped latest` | 0.1 | 0.1 | 0.1 | 47 |
+| `versions FILE` | 0.1 | 0.1 | 0.1 | 47 |
+| `dump latest FILE` | 0.1 | 0.2 | 0.1 | 47 |
+| `restore latest OUT --path FILE` | 0.4 | 0.4 | 0.1 | 47 |
+| `ls latest DIRECTORY -l` | 0.1 | 0.1 | 0.1 | 47 |
+| `ls latest big -l` | 0.1 | 1.4 | 3.4 | 285 |
+| `find latest --name '*7.json'` | 0.1 | 1.4 | 12.1 | 337 |
+| `find latest -l` | 0.1 | 5.2 | 40.2 | 473 |
+| `du latest` | 0.1 | 2.0 | 33.9 | 471 |
+| `du latest --by owner` | 0.3 | 4.4 | 38.4 | 487 |
+| `report latest` | 0.2 | 3.3 | 30.2 | 465 |
+| `diff FIRST latest` | 0.1 | 2.8 | 15.7 | 556 |
+| `ls latest -R -0` | 0.1 | 3.7 | 27.6 | 302 |
+| `ls latest -lR` | 0.2 | 21.1 | 121.0 | 445 |
+| `ls latest --by-id` | 0.1 | 13.5 | 11.8 | 47 |
+| `dump latest` | 0.3 | 67.0 | 416.5 | 964 |
+| `check` | 0.2 | 4.0 |  | |
+| `check --read-data` | 0.1 | 4.1 |  | |
+| `forget --keep-last 1` | 0.1 | 0.1 | 0.1 | 47 |
+| `prune` | 0.2 | 1.1 |  | |
+| `prune --max-unused 0` | 0.1 | 2.5 |  | |

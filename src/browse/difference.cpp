@@ -5,6 +5,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "model/native_layout.h"
 #include "target/xattrs.h"
 
 namespace sheaf {
@@ -16,8 +17,9 @@ bool sameLayout(const Attributes& saved, const Attributes& copy) {
   if (saved.type != FileType::kDirectory && a == Layout{}) return true;
   const auto shape = [](const LayoutExtent& e) { return std::tie(e.end, e.stripe_size, e.stripe_count, e.pool); };
   // The particulars of one kind of filesystem are no loss where the saved layout had none.
-  return a.directory_stripes == b.directory_stripes && a.default_directory_stripes == b.default_directory_stripes &&
-         std::ranges::equal(a.extents, b.extents, {}, shape, shape) && (a.native.empty() || a.native == b.native);
+  return std::max(a.directory_stripes, 1U) == std::max(b.directory_stripes, 1U) &&
+         a.default_directory_stripes == b.default_directory_stripes &&
+         std::ranges::equal(a.extents, b.extents, {}, shape, shape) && b.native.ends_with(withoutPlacement(a.native));
 }
 
 bool sameXattrs(const Attributes& saved, const Attributes& copy) {

@@ -1,5 +1,7 @@
 #include "browse/file_reader.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/fiber.h"
 
@@ -28,7 +30,36 @@ uint64_t startOfPiece(SnapshotReader& snapshot, ObjectId id, uint64_t attempt, u
   }
 }
 
+// The spans of data that end after `offset`, until `visit` returns false.
+void forEachDataSpan(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record, uint64_t offset,
+                     const std::function<bool(Span)>& visit) {
+  forEachPiece(snapshot, id, record, {offset, UINT64_MAX}, [&](FilePiece piece) {
+    if (piece.chunk.spans.empty()) piece.chunk.spans.push_back({piece.offset, piece.chunk.size});
+    return std::ranges::all_of(piece.chunk.spans,
+                               [&](Span span) { return span.offset + span.size <= offset || visit(span); });
+  });
+}
+
 }  // namespace
+
+uint64_t nextData(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record, uint64_t offset) {
+  uint64_t data = record.attributes.size;
+  forEachDataSpan(snapshot, id, record, offset, [&](Span span) {
+    data = std::max(offset, span.offset);
+    return false;
+  });
+  return data;
+}
+
+uint64_t nextHole(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record, uint64_t offset) {
+  uint64_t hole = offset;
+  forEachDataSpan(snapshot, id, record, offset, [&](Span span) {
+    if (span.offset > hole) return false;
+    hole = span.offset + span.size;
+    return true;
+  });
+  return hole;
+}
 
 void forEachPiece(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record, Span range,
                   const std::function<bool(FilePiece)>& visit) {

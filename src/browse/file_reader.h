@@ -20,6 +20,10 @@ void forEachPiece(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& rec
 // The first piece with data that ends after `offset`.
 std::optional<FilePiece> nextPiece(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record, uint64_t offset);
 
+// As lseek(2) has them, but the file's size if there is none.
+uint64_t nextData(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record, uint64_t offset);
+uint64_t nextHole(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record, uint64_t offset);
+
 Contents readPiece(ContentReader& reader, const FilePiece& piece);
 // Of a record whose data is not kChunked.
 Contents readWhole(ContentReader& reader, const ObjectRecord& record);

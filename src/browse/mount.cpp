@@ -5,10 +5,13 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "base/codec.h"
+#include "base/retry.h"
+#include "browse/access.h"
 #include "browse/file_reader.h"
-#include "browse/tar.h"
+#include "browse/pax.h"
 #include "browse/tree_walk.h"
 #include "fuse/session.h"
 #include "table/loading_cache.h"
@@ -17,12 +20,16 @@ namespace sheaf {
 namespace {
 
 constexpr double kSnapshotCacheSeconds = 3600;
+// A new snapshot may take access away.
+constexpr double kSharedCacheSeconds = 5;
 constexpr double kIndexCacheSeconds = 1;
 constexpr size_t kCatalogCacheBytes = 128 * kMiB;
 constexpr size_t kWindowCacheBytes = 128 * kMiB;
 constexpr size_t kFirstPageNames = 256;
 constexpr size_t kLargestPageNames = 16384;
 constexpr off_t kDotEntries = 2;
+constexpr size_t kMostPiecesCounted = 256;
+constexpr size_t kCountedAtOnce = 16;
 
 // What the kernel knows by one number, for as long as it does.
 struct Node {
@@ -32,6 +39,9 @@ struct Node {
   Bytes index_path;
   ObjectRecord record;
   uint64_t lookups = 0;
+  std::optional<uint64_t> data_bytes;  // of a large file, once they are counted
+  std::shared_ptr<const Guards> guards;
+  std::string guarded_by;  // the source's newest snapshot when those were found
 };
 
 // An open directory. The offset of an entry is its number in the listing.
@@ -58,21 +68,47 @@ struct stat describe(const Node& node) {
   status.st_ino = XXH3_64bits(node.key.data(), node.key.size());
   status.st_mode = typeBits(attributes.type) | attributes.mode;
   // The kernel cannot weigh the denials of an NFSv4 ACL, so such a file is for its owner alone.
-  if (std::ranges::count(attributes.xattrs, "system.nfs4_acl", &Xattr::name) != 0)
-    status.st_mode &= ~(S_IRWXG | S_IRWXO);
+  if (hasNfs4Acl(attributes)) status.st_mode &= ~(S_IRWXG | S_IRWXO);
   status.st_nlink = attributes.type == FileType::kDirectory ? 1 : std::max(attributes.links, 1U);
   status.st_uid = attributes.uid;
   status.st_gid = attributes.gid;
   status.st_rdev = attributes.device;
   status.st_size = static_cast<off_t>(attributes.size + attributes.link_target.size());
-  status.st_blocks = static_cast<blkcnt_t>((attributes.size + 511) / 512);
+  status.st_blocks = static_cast<blkcnt_t>((node.data_bytes.value_or(node.record.content.size) + 511) / 512);
   status.st_blksize = kMiB;
   status.st_atim = status.st_mtim = {attributes.mtime.seconds, attributes.mtime.nanoseconds};
   status.st_ctim = {attributes.ctime.seconds, attributes.ctime.nanoseconds};
   return status;
 }
 
-double cacheSeconds(const Node& node) { return node.snapshot ? kSnapshotCacheSeconds : kIndexCacheSeconds; }
+// cp looks for holes only in a file that takes fewer blocks than its size. Of a very large one the start is counted,
+// and the rest is taken to be all data but for one chunk.
+void countData(Node& node) {
+  if (node.record.data != ObjectRecord::kChunked || node.data_bytes) return;
+  const uint64_t size = node.record.attributes.size;
+  uint64_t bytes = 0;
+  size_t pieces = 0;
+  // Reading it will tell of the damage.
+  tolerate(Fault::kDamaged, [&] {
+    forEachPiece(*node.snapshot, node.id, node.record, {0, size}, [&](const FilePiece& piece) {
+      const bool goes_on = ++pieces <= kMostPiecesCounted;
+      bytes += goes_on ? piece.chunk.content.size : size - piece.offset - piece.chunk.size;
+      return goes_on;
+    });
+  });
+  node.data_bytes = bytes;
+}
+
+Credentials credentialsOf(fuse_req_t request) {
+  const fuse_ctx* context = fuse_req_ctx(request);
+  std::vector<gid_t> groups(NGROUPS_MAX);
+  const int count = fuse_req_getgroups(request, static_cast<int>(groups.size()), groups.data());
+  // A group can also be what denies access.
+  if (count < 0) throw FuseRefusal(EACCES);
+  groups.resize(count);
+  groups.push_back(context->gid);
+  return {context->uid, groups};
+}
 
 void replyBytes(fuse_req_t request, ByteView bytes, size_t room) {
   if (room == 0) return void(fuse_reply_xattr(request, bytes.size()));
@@ -84,16 +120,21 @@ class SnapshotTree {
  public:
   SnapshotTree(Repository& repository, const MountOptions& options)
       : repository_(repository),
-        index_(repository, options.format_time),
+        shared_(options.shared),
+        index_(repository, options.format_time, options.source),
         catalog_(repository.store(), repository.sealer(), kCatalogCacheBytes),
         contents_(repository.store(), repository.sealer()),
         root_(indexNode({}, {})) {}
 
   void lookUp(fuse_req_t request, fuse_ino_t parent, const char* name) {
-    const Node& directory = node(parent);
+    Node& directory = node(parent);
+    requireAccess(request, directory, X_OK);
     fuse_entry_param entry{};
-    if (std::optional<Node> found = findChild(directory, name)) entry = adopt(*found);
-    entry.entry_timeout = cacheSeconds(directory);
+    if (std::optional<Node> found = findChild(directory, name)) {
+      countData(*found);
+      entry = adopt(*found);
+    }
+    entry.entry_timeout = entrySeconds(directory);
     if (fuse_reply_entry(request, &entry) != 0 && entry.ino != 0) release(entry.ino, 1);
   }
 
@@ -113,6 +154,7 @@ class SnapshotTree {
 
   void getXattr(fuse_req_t request, fuse_ino_t number, const char* name, size_t room) {
     const std::vector<Xattr>& xattrs = node(number).record.attributes.xattrs;
+    if (ByteView(name).starts_with("user.")) requireAccess(request, node(number), R_OK);
     const auto found = std::ranges::find(xattrs, name, &Xattr::name);
     if (found == xattrs.end()) throw FuseRefusal(ENODATA);
     replyBytes(request, found->value, room);
@@ -126,8 +168,9 @@ class SnapshotTree {
     replyBytes(request, names, room);
   }
 
-  void open(fuse_req_t request, fuse_ino_t /*number*/, fuse_file_info* file) {
+  void open(fuse_req_t request, fuse_ino_t number, fuse_file_info* file) {
     if ((file->flags & O_ACCMODE) != O_RDONLY) throw FuseRefusal(EROFS);
+    requireAccess(request, node(number), R_OK);
     file->keep_cache = 1;
     file->noflush = 1;
     fuse_reply_open(request, file);
@@ -148,7 +191,17 @@ class SnapshotTree {
     fuse_reply_buf(request, bytes.data(), bytes.size());
   }
 
-  void openDirectory(fuse_req_t request, fuse_ino_t /*number*/, fuse_file_info* file) {
+  void findDataOrHole(fuse_req_t request, fuse_ino_t number, off_t offset, int whence, fuse_file_info* /*file*/) {
+    const Node& file = node(number);
+    const uint64_t size = file.record.attributes.size;
+    const uint64_t found = whence == SEEK_DATA ? nextData(*file.snapshot, file.id, file.record, offset)
+                                               : nextHole(*file.snapshot, file.id, file.record, offset);
+    if (static_cast<uint64_t>(offset) >= size || (whence == SEEK_DATA && found >= size)) throw FuseRefusal(ENXIO);
+    fuse_reply_lseek(request, static_cast<off_t>(found));
+  }
+
+  void openDirectory(fuse_req_t request, fuse_ino_t number, fuse_file_info* file) {
+    requireAccess(request, node(number), R_OK);
     file->fh = ++last_listing_;
     fuse_reply_open(request, file);
   }
@@ -168,7 +221,7 @@ class SnapshotTree {
       if (used + fuse_add_direntry_plus(request, nullptr, 0, name, nullptr, 0) > room) break;
       fuse_entry_param entry{.attr = describe(node(number))};
       if (offset >= kDotEntries) entry = adopt(listing.page[offset - listing.first]);
-      entry.entry_timeout = cacheSeconds(node(number));
+      entry.entry_timeout = entrySeconds(node(number));
       used += fuse_add_direntry_plus(request, reply.data() + used, room - used, name, &entry, offset + 1);
     }
     fuse_reply_buf(request, reply.data(), used);
@@ -176,6 +229,38 @@ class SnapshotTree {
 
  private:
   Node& node(fuse_ino_t number) { return number == FUSE_ROOT_ID ? root_ : *reinterpret_cast<Node*>(number); }
+
+  static double cacheSeconds(const Node& node) { return node.snapshot ? kSnapshotCacheSeconds : kIndexCacheSeconds; }
+
+  // The kernel shares the names that it has looked up among all users, so below a guard it must ask each time.
+  double entrySeconds(const Node& directory) const {
+    if (!shared_ || !directory.snapshot) return cacheSeconds(directory);
+    return directory.guards && directory.guards->empty() ? kSharedCacheSeconds : 0;
+  }
+
+  void requireAccess(fuse_req_t request, Node& object, uint32_t rights) {
+    if (!shared_ || !object.snapshot) return;
+    const std::vector<SnapshotInfo> later = index_.after(object.snapshot->snapshot().info);
+    const std::string newest = later.empty() ? "" : later.back().id;
+    if (!object.guards || object.guarded_by != newest) {
+      const LaterSnapshots opener{later.size(), [&](size_t i) { return openSnapshot(later[i]); }};
+      object.guards = std::make_shared<Guards>(guardsOf(*object.snapshot, object.id, object.record.attributes, opener));
+      object.guarded_by = newest;
+    }
+    if (object.guards->empty() || fuse_req_ctx(request)->uid == 0) return;
+    if (!object.guards->allow(credentialsOf(request), rights)) throw FuseRefusal(EACCES);
+  }
+
+  // The last few stay open, for the guards.
+  std::shared_ptr<SnapshotReader> openSnapshot(const SnapshotInfo& info) {
+    constexpr size_t kKeptOpen = 64;
+    if (std::shared_ptr<SnapshotReader> open = snapshots_[info.id].lock()) return open;
+    auto snapshot = std::make_shared<SnapshotReader>(catalog_, repository_.load(info));
+    snapshots_[info.id] = snapshot;
+    kept_open_.push_back(snapshot);
+    if (kept_open_.size() > kKeptOpen) kept_open_.pop_front();
+    return snapshot;
+  }
 
   fuse_entry_param adopt(const Node& found) {
     Node& known = nodes_.try_emplace(found.key, found).first->second;
@@ -200,9 +285,7 @@ class SnapshotTree {
       // A link that points elsewhere by now is another node.
       return {'/' + path + '\0' + entry.link_target, nullptr, {}, path, {attributes}};
     }
-    std::shared_ptr<SnapshotReader> snapshot = snapshots_[entry.snapshot->id].lock();
-    if (!snapshot) snapshot = std::make_shared<SnapshotReader>(catalog_, repository_.load(*entry.snapshot));
-    snapshots_[entry.snapshot->id] = snapshot;
+    const std::shared_ptr<SnapshotReader> snapshot = openSnapshot(*entry.snapshot);
     return objectNode(snapshot, snapshot->root(), snapshot->requireRecord(snapshot->root()));
   }
 
@@ -235,6 +318,7 @@ class SnapshotTree {
           next.page.push_back(objectNode(directory.snapshot, listed.row.id, decodeRecord(listed.record)));
           next.names.push_back(std::move(listed.name));
         }
+        parallelFor(next.page.size(), kCountedAtOnce, [&](size_t i) { countData(next.page[i]); });
       } else {
         listIndex(directory, next);
       }
@@ -256,11 +340,13 @@ class SnapshotTree {
   }
 
   Repository& repository_;
+  bool shared_;
   SnapshotIndex index_;
   SegmentCache catalog_;
   ContentReader contents_;
   LoadingCache<Window> windows_{kWindowCacheBytes};
   std::map<std::string, std::weak_ptr<SnapshotReader>> snapshots_;
+  std::deque<std::shared_ptr<SnapshotReader>> kept_open_;
   Node root_;
   std::unordered_map<Bytes, Node> nodes_;
   std::unordered_map<uint64_t, Listing> listings_;
@@ -291,6 +377,7 @@ void serveSnapshots(Repository& repository, const MountOptions& options, const s
       .getxattr = kFuseHandler<&SnapshotTree::getXattr>,
       .listxattr = kFuseHandler<&SnapshotTree::listXattrs>,
       .readdirplus = kFuseHandler<&SnapshotTree::list>,
+      .lseek = kFuseHandler<&SnapshotTree::findDataOrHole>,
   };
   const std::string always = "ro,nosuid,nodev,fsname=sheaf,subtype=sheaf";
   FuseSession session(operations, options.directory,

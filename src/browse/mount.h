@@ -6,9 +6,11 @@ namespace sheaf {
 
 struct MountOptions {
   std::string directory;
-  // Lets all users in, and has the kernel hold each to the saved modes and ACLs. Otherwise only the
+  // Lets all users in, and has the kernel hold each to the saved modes and ACLs (and see access.h).
+  // Otherwise only the
   // mounting user gets in, and sees everything, as the repository's password allows.
   bool shared = false;
+  std::string source;  // the only one to show, if any
   SnapshotIndex::TimeFormat format_time;
 };
 

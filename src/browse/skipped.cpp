@@ -43,12 +43,17 @@ std::string_view keptName(const std::optional<ObjectRecord>& record) {
 // One for each name that the note is about.
 std::vector<SkippedName> namesOf(SnapshotReader& snapshot, const Note& note) {
   const ReasonText text = note.reason < kReasons.size() ? kReasons[note.reason] : ReasonText{"unknown", "was skipped"};
-  const std::string_view kept = keptName(note.id ? snapshot.record(note.id) : std::nullopt);
+  const std::optional<ObjectRecord> record = note.id ? snapshot.record(note.id) : std::nullopt;
+  const std::string_view kept = keptName(record);
+  const bool leaves_gap =
+      !note.id ? leavesNameOpen(note) && !snapshot.lookUp(note.place.parent, note.place.name)
+               : record && (record->attributes.type == FileType::kDirectory ? leavesDirectoryOpen(note)
+                                                                            : record->data == ObjectRecord::kMissing);
   std::vector<SkippedName> names;
   const auto add = [&](const Place& place) {
     Bytes path = place.parent ? snapshot.pathOf(place) : snapshot.pathOf(note.id);
     if (path.starts_with('<') && !note.path.empty()) path = note.path;
-    names.push_back({note, place, std::move(path), text.name, text.meaning, kept});
+    names.push_back({note, place, std::move(path), text.name, text.meaning, kept, leaves_gap});
     return true;
   };
   if (!note.place.parent && note.id) snapshot.forEachPlace(note.id, add);
@@ -57,6 +62,14 @@ std::vector<SkippedName> namesOf(SnapshotReader& snapshot, const Note& note) {
 }
 
 }  // namespace
+
+bool leavesDirectoryOpen(const Note& note) {
+  return note.reason == Note::kUnlisted || note.reason == Note::kUnreadable || note.reason == Note::kPending;
+}
+
+bool leavesNameOpen(const Note& note) {
+  return leavesDirectoryOpen(note) || note.reason == Note::kLookupFailed || note.reason == Note::kBusy;
+}
 
 void forEachSkipped(SnapshotReader& snapshot, const std::function<bool(const SkippedName&)>& visit) {
   for (Cursor cursor = snapshot.notes().scan({}); cursor.row() != nullptr;) {

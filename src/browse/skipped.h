@@ -12,7 +12,13 @@ struct SkippedName {
   std::string_view reason;   // one word, for scripts
   std::string_view meaning;  // for people; it follows the path
   std::string_view kept;     // what the snapshot holds of it: "current", "old" or "none"
+  bool leaves_gap = false;   // the source has something there that no run has got
 };
+
+// Whether a directory with this note may hold more than the snapshot shows.
+bool leavesDirectoryOpen(const Note& note);
+// For a note without an id: whether the source has something under that name.
+bool leavesNameOpen(const Note& note);
 
 // In the order of ids, until `visit` returns false.
 void forEachSkipped(SnapshotReader& snapshot, const std::function<bool(const SkippedName&)>& visit);

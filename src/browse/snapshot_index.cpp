@@ -7,12 +7,23 @@ const SnapshotIndex::Listing& SnapshotIndex::list(const Bytes& path) {
   return directories_[path];
 }
 
+std::vector<SnapshotInfo> SnapshotIndex::after(const SnapshotInfo& snapshot) {
+  list("");
+  const std::map<uint64_t, SnapshotInfo>& all = by_source_[snapshot.source];
+  std::vector<SnapshotInfo> later;
+  for (auto each = all.upper_bound(snapshot.sequence); each != all.end(); ++each) later.push_back(each->second);
+  return later;
+}
+
 void SnapshotIndex::refresh() {
   const std::vector<SnapshotInfo> snapshots =
       repository_.snapshots([](const Error& error) { fmt::print(stderr, "{}\n", error.what()); });
   refreshed_ = now();
   directories_ = {{"", {{"ids", {}}, {"sources", {}}}}};
+  by_source_.clear();
   for (const SnapshotInfo& info : snapshots) {
+    if (!only_source_.empty() && info.source != only_source_) continue;
+    by_source_[info.source][info.sequence] = info;
     const Entry link{FileType::kSymlink, "../../ids/" + info.id, {}, info.time()};
     Listing& source = directories_["sources/" + info.source];
     const std::string time = format_time_(info.time());

@@ -28,17 +28,21 @@ class SnapshotIndex {
   // How long it takes at most for a new or forgotten snapshot to show.
   static constexpr Duration kFreshFor = 5s;
 
-  SnapshotIndex(Repository& repository, TimeFormat format_time)
-      : repository_(repository), format_time_(std::move(format_time)) {}
+  SnapshotIndex(Repository& repository, TimeFormat format_time, std::string only_source)
+      : repository_(repository), format_time_(std::move(format_time)), only_source_(std::move(only_source)) {}
 
   // Valid until this fiber waits. Empty if there is no such directory.
   const Listing& list(const Bytes& path);
+  // The later snapshots of the same source, the oldest first.
+  std::vector<SnapshotInfo> after(const SnapshotInfo& snapshot);
 
  private:
   void refresh();
 
   Repository& repository_;
   TimeFormat format_time_;
+  std::string only_source_;
+  std::map<std::string, std::map<uint64_t, SnapshotInfo>> by_source_;  // and by sequence
   std::map<Bytes, Listing> directories_;
   std::optional<Instant> refreshed_;
 };

@@ -7,11 +7,15 @@
 #include "browse/file_reader.h"
 #include "browse/tree_walk.h"
 #include "engine/merge.h"
+#include "engine/partition.h"
 
 namespace sheaf {
 namespace {
 
 constexpr TableId kFound = kFirstScratchTable;
+// The names of files with several. Each has two rows, by its id on one side and then its id on the other.
+constexpr TableId kLinked = kFound + 1;
+constexpr size_t kSideAndIdBytes = 1 + kIdBytes;
 constexpr size_t kFoundDepth = 32;
 constexpr uint32_t kWidth = 64;
 constexpr uint32_t kBytesWeight = kWidth / 8;
@@ -25,6 +29,7 @@ enum class TaskKind : uint8_t {
   kSaved,  // the snapshot's names in `range`: are they still there, and the same?
   kLive,   // the live names from cookie `position` on: are they new?
   kBytes,  // a file, from offset `position` on
+  kLinks,  // LinksTask
 };
 
 // One path, in the snapshot or the live tree or both.
@@ -37,16 +42,34 @@ struct Pair {
   uint64_t version = 0;  // of the live file
 };
 
+struct LinksTask {
+  KeyRange range;
+  Bytes first;  // the first key of the group that the range starts in, if it starts inside one
+};
+
+Partitioning linksPartitioning() {
+  return {
+      .kind = TaskKind::kLinks, .rows = kPageNames, .group_bytes = kSideAndIdBytes, .state = [](const KeyRange& part) {
+        return encode(LinksTask{part});
+      }};
+}
+
 class SourceDiffWorker final : public Worker {
  public:
-  SourceDiffWorker(SnapshotReader& snapshot, ContentReader& contents, Source& source, bool read_data)
-      : snapshot_(snapshot), contents_(contents), source_(source), read_data_(read_data) {}
+  SourceDiffWorker(SnapshotReader& snapshot, ContentReader& contents, Source& source, bool read_data,
+                   SegmentCache& scratch, Table linked)
+      : snapshot_(snapshot),
+        contents_(contents),
+        source_(source),
+        read_data_(read_data),
+        linked_(scratch, std::move(linked)) {}
 
   size_t width() const override { return kWidth; }
 
   void run(const Task& task, Step& step) override {
-    Pair pair = decode<Pair>(task.state);
     const auto kind = static_cast<TaskKind>(task.kind);
+    if (kind == TaskKind::kLinks) return compareLinks(decode<LinksTask>(task.state), step);
+    Pair pair = decode<Pair>(task.state);
     if (kind == TaskKind::kRoot) return compareRoots(pair, step);
     if (kind == TaskKind::kBytes) return compareBytes(std::move(pair), step);
     std::unique_ptr<Directory> directory;
@@ -93,13 +116,13 @@ class SourceDiffWorker final : public Worker {
   }
 
   void compareNames(const Pair& pair, Directory* directory, Step& step) {
-    const std::vector<KeyRange> pieces = snapshot_.names().divide(pair.range, kPageNames / 2, kFanOut, 0);
-    const auto spawn = [&](const KeyRange& range) {
-      step.spawn(makeTask(TaskKind::kSaved, Pair{pair.path, pair.saved, pair.live, range}, kBytesWeight));
-    };
-    if (pieces.size() > 1) return void(std::ranges::for_each(pieces, spawn));
+    const auto state = [&](const KeyRange& range) { return encode(Pair{pair.path, pair.saved, pair.live, range}); };
+    const Partitioning how{TaskKind::kSaved, kPageNames / 2, 0, kBytesWeight, kFanOut, Partitioning::kRows, state};
+    if (spawnPartitions(snapshot_.names(), pair.range, how, step)) return;
     std::vector<ListedName> page;
-    if (const auto rest = listPage(snapshot_, pair.range, kPageNames, true, page)) spawn(*rest);
+    if (const auto rest = listPage(snapshot_, pair.range, kPageNames, true, page)) {
+      step.spawn({how.kind.value, kBytesWeight, state(*rest)});
+    }
     parallelFor(page.size(), lanes(), [&](size_t i) { compareName(pair, directory, page[i], step); });
   }
 
@@ -128,11 +151,32 @@ class SourceDiffWorker final : public Worker {
       difference->path = pair.path;
       report(*difference, step);
     }
-    if (live.attributes.type == FileType::kDirectory) {
-      spawnDirectory(pair, step);
-    } else if (readable && likeness != Likeness::kDifferent && live.attributes.size > 0 &&
-               (read_data_ || (one_object && likeness == Likeness::kUnknown))) {
+    if (live.attributes.type == FileType::kDirectory) return spawnDirectory(pair, step);
+    if (std::max(record.attributes.links, live.attributes.links) > 1 &&
+        source_.info().trust.ids != Trust::Ids::kByPath) {
+      const Bytes name = encode(Difference{Difference::kAttributes, live.attributes.type, pair.path, {}, {"link"}});
+      step.put(kLinked, "s" + idKey(pair.saved) + idKey(live.handle.id) + pair.path, name);
+      step.put(kLinked, "l" + idKey(live.handle.id) + idKey(pair.saved) + pair.path, name);
+    }
+    if (readable && likeness != Likeness::kDifferent && live.attributes.size > 0 &&
+        (read_data_ || (one_object && likeness == Likeness::kUnknown))) {
       step.spawn(makeTask(TaskKind::kBytes, pair, live.attributes.size > kMiB ? kBytesWeight : 1));
+    }
+  }
+
+  // Names that are one file on one side must be one file on the other.
+  void compareLinks(LinksTask task, Step& step) {
+    if (task.first.empty() && spawnPartitions(linked_, task.range, linksPartitioning(), step)) return;
+    size_t rows = 0;
+    for (Cursor cursor = linked_.scan(task.range); cursor.row() != nullptr; cursor.next()) {
+      const ByteView key = cursor.row()->key;
+      if (++rows > 4 * kPageNames) {
+        return step.spawn(makeTask(TaskKind::kLinks, LinksTask{{Bytes(key), task.range.to}, task.first}));
+      }
+      if (!task.first.starts_with(key.substr(0, kSideAndIdBytes))) task.first = key;
+      if (!task.first.starts_with(key.substr(0, kSideAndIdBytes + kIdBytes))) {
+        report(decode<Difference>(cursor.row()->value), step);
+      }
     }
   }
 
@@ -185,8 +229,8 @@ class SourceDiffWorker final : public Worker {
       return report({Difference::kModified, FileType::kRegular, pair.path}, step);
     }
     pair.position += range.size;
-    const std::optional<FilePiece> next_saved = nextPiece(snapshot_, pair.saved, record, pair.position);
-    pair.position = std::max(pair.position, std::min(next_data, next_saved ? next_saved->offset : size));
+    pair.position =
+        std::max(pair.position, std::min(next_data, nextData(snapshot_, pair.saved, record, pair.position)));
     if (pair.position < size) step.spawn(makeTask(TaskKind::kBytes, pair, kBytesWeight));
   }
 
@@ -194,12 +238,15 @@ class SourceDiffWorker final : public Worker {
   ContentReader& contents_;
   Source& source_;
   bool read_data_;
+  TableReader linked_;
 };
 
 class SourceDiffProgram final : public Program {
  public:
-  SourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters, std::unique_ptr<Source> source)
-      : catalog_(repository.store(), repository.sealer()),
+  SourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters, std::unique_ptr<Source> source,
+                    SegmentCache& scratch)
+      : scratch_(scratch),
+        catalog_(repository.store(), repository.sealer()),
         contents_(repository.store(), repository.sealer()),
         snapshot_(catalog_, repository.load(parameters.snapshot)),
         source_(std::move(source)),
@@ -215,16 +262,23 @@ class SourceDiffProgram final : public Program {
       return;
     }
     stage.name = "sorting";
+    if (stage.state == "comparing") {
+      if (planMerge(stage, kLinked, kFoundDepth)) return;
+      stage.name = stage.state = "links";
+      return planPartitions(scratch_, tableOf(stage.tables, kLinked), linksPartitioning(), stage.tasks);
+    }
     if (planMerge(stage, kFound, kFoundDepth)) return;
     stage.state = encode(stage.tables[kFound]);
     stage.last = true;
   }
 
-  std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
-    return std::make_unique<SourceDiffWorker>(snapshot_, contents_, *source_, read_data_);
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
+    return std::make_unique<SourceDiffWorker>(snapshot_, contents_, *source_, read_data_, scratch_,
+                                              tableOf(stage.tables, kLinked));
   }
 
  private:
+  SegmentCache& scratch_;
   SegmentCache catalog_;
   ContentReader contents_;
   SnapshotReader snapshot_;
@@ -235,8 +289,8 @@ class SourceDiffProgram final : public Program {
 }  // namespace
 
 std::unique_ptr<Program> makeSourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters,
-                                               std::unique_ptr<Source> source) {
-  return std::make_unique<SourceDiffProgram>(repository, parameters, std::move(source));
+                                               std::unique_ptr<Source> source, SegmentCache& scratch) {
+  return std::make_unique<SourceDiffProgram>(repository, parameters, std::move(source), scratch);
 }
 
 void forEachDifference(SegmentCache& cache, ByteView result, const std::function<void(const Difference&)>& visit) {

@@ -17,7 +17,7 @@ struct SourceDiffParameters {
 };
 
 std::unique_ptr<Program> makeSourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters,
-                                               std::unique_ptr<Source> source);
+                                               std::unique_ptr<Source> source, SegmentCache& scratch);
 
 // What a comparison that has ended with `result` found, in path order. `cache` is the workspace's.
 void forEachDifference(SegmentCache& cache, ByteView result, const std::function<void(const Difference&)>& visit);

@@ -10,7 +10,4 @@ namespace sheaf {
 void writeTar(const Origin& origin, Readers& readers, const Bytes& path, const Write& write,
               const std::function<void(const Bytes& path)>& left_out);
 
-// The file-type bits of st_mode.
-uint32_t typeBits(FileType type);
-
 }  // namespace sheaf

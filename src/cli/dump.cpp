@@ -1,13 +1,13 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <clocale>
-
 #include "base/descriptor.h"
 #include "base/error.h"
 #include "browse/file_reader.h"
+#include "browse/skipped.h"
 #include "browse/tar.h"
 #include "cli/browsing.h"
+#include "target/posix/path.h"
 
 namespace sheaf {
 namespace {
@@ -19,43 +19,91 @@ struct DumpOptions {
   bool tar = false;
 };
 
-void dumpFile(SnapshotReader& snapshot, ContentReader& contents, const SnapshotEntry& file, const Write& write) {
-  DenseWriter dense(write);
-  streamFile(snapshot, contents, file.id, file.record, std::ref(dense));
-  dense(file.record.attributes.size, {});
-}
+// A new file that gets its name only once it is whole.
+class OutputFile {
+ public:
+  explicit OutputFile(const std::string& typed) : shown_(shownPath(typed)) {
+    posix::FollowedPath way = posix::followPath(typed);
+    if (way.missing.size() != 1) failSystem("cannot create " + shown_, way.missing.empty() ? EEXIST : ENOENT);
+    directory_ = std::move(way.reached);
+    name_ = way.missing.front();
+    file_ = Descriptor(::openat(directory_.fd(), ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+    if (file_) return;
+    // Where a file cannot be without a name, a kill leaves this one behind.
+    temporary_ = ".sheaf-" + randomName();
+    file_ = Descriptor(::openat(directory_.fd(), temporary_.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, 0600));
+    if (!file_) failSystem("cannot create " + shown_);
+  }
+  OutputFile(const OutputFile&) = delete;
+  OutputFile& operator=(const OutputFile&) = delete;
+  ~OutputFile() {
+    if (!temporary_.empty()) ::unlinkat(directory_.fd(), temporary_.c_str(), 0);
+  }
 
+  void write(uint64_t offset, ByteView bytes) {
+    size_ = offset + bytes.size();
+    while (!bytes.empty()) {
+      const ssize_t written =
+          ::pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(size_ - bytes.size()));
+      if (written < 0) failSystem("cannot write " + shown_);
+      bytes.remove_prefix(written);
+    }
+  }
+  uint64_t size() const { return size_; }
+
+  void finish() const {
+    if (::ftruncate(file_.get(), static_cast<off_t>(size_)) != 0 || ::fsync(file_.get()) != 0) {
+      failSystem("cannot write " + shown_);
+    }
+    const std::string self = fmt::format("/proc/self/fd/{}", file_.get());
+    if (::linkat(AT_FDCWD, self.c_str(), directory_.fd(), name_.c_str(), AT_SYMLINK_FOLLOW) == 0) return;
+    // Some filesystems have no links.
+    if (errno == EEXIST || ::renameat(directory_.fd(), temporary_.c_str(), directory_.fd(), name_.c_str()) != 0) {
+      failSystem("cannot create " + shown_);
+    }
+  }
+
+ private:
+  std::string shown_;
+  posix::Node directory_;
+  Bytes name_;
+  Bytes temporary_;
+  Descriptor file_;
+  uint64_t size_ = 0;
+};
+
+// Gives `write` the data in order, and at last nothing at the end.
 void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, const DumpOptions& options,
-            const Write& write) {
+            const std::function<void(uint64_t offset, ByteView bytes)>& write) {
   ContentReader contents(session.repository().store(), session.repository().sealer());
-  if (top.record.old) warn("this is an earlier version: the snapshot's run could not read the file");
-  if (!options.tar) return dumpFile(open.reader, contents, top, write);
-  // libarchive takes names to be in the locale's encoding, and the format wants UTF-8.
-  std::setlocale(LC_CTYPE, "C.UTF-8");
+  if (!options.tar) {
+    streamFile(open.reader, contents, top.id, top.record, write);
+    return write(top.record.attributes.size, {});
+  }
   Readers readers{open.reader, contents};
-  writeTar(open.origin(session), readers, normalPath(options.path), write,
+  uint64_t offset = 0;
+  const auto append = [&](ByteView bytes) {
+    write(offset, bytes);
+    offset += bytes.size();
+  };
+  writeTar(open.origin(session), readers, normalPath(options.path), append,
            [](const Bytes& path) { warn(shownPath(path) + " is left out: an archive cannot hold a socket"); });
 }
 
-// A file that was cut short does not stay.
-uint64_t dumpToFile(const std::string& target, const std::function<void(const Write&)>& dump) {
-  const Descriptor file(::open(target.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file) failSystem("cannot create " + shownPath(target));
-  uint64_t size = 0;
-  try {
-    dump([&](ByteView bytes) {
-      for (size += bytes.size(); !bytes.empty();) {
-        const ssize_t written = ::write(file.get(), bytes.data(), bytes.size());
-        if (written < 0) failSystem("cannot write " + shownPath(target));
-        bytes.remove_prefix(written);
-      }
-    });
-    if (::fsync(file.get()) != 0) failSystem("cannot write " + shownPath(target));
-  } catch (...) {
-    ::unlink(target.c_str());
-    throw;
-  }
-  return size;
+// As a restore would remark on them.
+Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes& path) {
+  constexpr uint64_t kShown = 20;
+  if (top.record.old) warn("this is an earlier version: the snapshot's run could not read the file");
+  if (!top.isDirectory()) return Exit::kComplete;
+  uint64_t gaps = 0;
+  forEachSkipped(snapshot, [&](const SkippedName& skipped) {
+    if (skipped.leaves_gap && pathWithin(skipped.path, path) && ++gaps <= kShown) {
+      warn(fmt::format("{} is not in the archive, or not whole: it {}", shownPath(skipped.path), skipped.meaning));
+    }
+    return true;
+  });
+  if (gaps > kShown) warn(fmt::format("{} more: `sheaf skipped` lists them", gaps - kShown));
+  return gaps == 0 ? Exit::kComplete : Exit::kPartial;
 }
 
 Exit dump(Session& session, DumpOptions options) {
@@ -68,18 +116,21 @@ Exit dump(Session& session, DumpOptions options) {
     fail(Fault::kUsage, "{} is a {}, which has no contents; --tar archives it", shownPath(options.path),
          kindName(type));
   }
-  const auto dump_with = [&](const Write& write) { dumpTo(session, open, top, options, write); };
   if (options.target.empty()) {
     if (options.tar && ::isatty(STDOUT_FILENO) != 0)
       fail(Fault::kUsage, "an archive is not for a terminal: redirect it");
     // If it is a pipe, a wider one saves most of the switches between its two ends.
     ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kMiB);
-    dump_with(writeOutput);
-    return Exit::kComplete;
+    dumpTo(session, open, top, options, DenseWriter(writeOutput));
+  } else {
+    OutputFile file(options.target);
+    dumpTo(session, open, top, options, [&](uint64_t offset, ByteView bytes) { file.write(offset, bytes); });
+    file.finish();
+    if (session.json) {
+      printJson({{"type", "summary"}, {"format", options.tar ? "tar" : "file"}, {"bytes", file.size()}});
+    }
   }
-  const uint64_t size = dumpToFile(options.target, dump_with);
-  if (session.json) printJson({{"type", "summary"}, {"format", options.tar ? "tar" : "file"}, {"bytes", size}});
-  return Exit::kComplete;
+  return warnOfGaps(open.reader, top, normalPath(options.path));
 }
 
 const Command kCommand("dump", "Write a file, or a directory as a tar archive", [](CLI::App& app) -> Action {

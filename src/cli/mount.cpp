@@ -13,6 +13,7 @@ Exit mount(Session& session, MountOptions options) {
   if (!std::filesystem::is_directory(options.directory, ignored)) {
     fail(Fault::kNotFound, "there is no directory {} to mount on", shownPath(options.directory));
   }
+  options.source = session.sourceNamed(options.source);
   options.format_time = [](Time time) { return formatTime(time); };
   serveSnapshots(repository, options, [&] {
     if (session.json) {
@@ -31,6 +32,7 @@ const Command kCommand("mount", "Show all snapshots as a read-only filesystem", 
   auto options = std::make_shared<MountOptions>();
   app.add_option("DIRECTORY", options->directory, "Where to mount it")->required();
   app.add_flag("--allow-other", options->shared, "Let every user see what the saved permissions allow them");
+  app.add_option("--source", options->source, "Show only this source, by its name or location");
   return [options](Session& session) { return mount(session, *options); };
 });
 

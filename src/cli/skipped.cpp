@@ -20,7 +20,7 @@ std::string causeOf(const Note& note) {
 }
 
 void printSkipped(LinePrinter& out, const EntryStyle& style, const SkippedName& skipped) {
-  const auto& [note, place, path, reason, meaning, kept] = skipped;
+  const auto& [note, place, path, reason, meaning, kept, leaves_gap] = skipped;
   if (style.json) {
     Json line{{"type", "skipped"},   {"reason", reason},        {"error", note.isError()},
               {"errno", note.error}, {"id", formatId(note.id)}, {"parent", formatId(place.parent)}};

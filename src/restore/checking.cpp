@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "browse/skipped.h"
 #include "restore/worker.h"
 
 namespace sheaf::restoring {
@@ -128,14 +129,10 @@ void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directorie
   for (const DirectoryTask& directory : directories) {
     if (!directory.whole) continue;
     bool unlisted = false;
-    any(of_objects, idKey(directory.id), [&](const Note& note) {
-      unlisted |= note.reason == Note::kUnlisted || note.reason == Note::kUnreadable || note.reason == Note::kPending;
-    });
+    any(of_objects, idKey(directory.id), [&](const Note& note) { unlisted |= leavesDirectoryOpen(note); });
     if (unlisted) remark(step, {RestoreRemark::kMissing, directory.place, "some of what is in this directory"});
     any(of_names, idKey({}) + idKey(directory.id), [&](const Note& note) {
-      const bool never_got = note.reason == Note::kLookupFailed || note.reason == Note::kUnreadable ||
-                             note.reason == Note::kBusy || note.reason == Note::kPending;
-      if (never_got && !context.snapshot.lookUp(directory.id, note.place.name)) {
+      if (leavesNameOpen(note) && !context.snapshot.lookUp(directory.id, note.place.name)) {
         remark(step, {RestoreRemark::kMissing, note.place});
       }
     });

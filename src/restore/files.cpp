@@ -92,8 +92,8 @@ Match compareContents(Context& context, ObjectId id, const ObjectRecord& record,
   const uint64_t end = range.offset + range.size;
   for (uint64_t at = range.offset, compared = 0; at < end && compared < most_bytes; range = {at, end - at}) {
     // Where both have a hole there is nothing to read.
-    const std::optional<FilePiece> piece = nextPiece(context.snapshot, id, record, at);
-    if (!piece || piece->offset > at) at = std::min({file.nextData(at), piece ? piece->offset : end, end});
+    const uint64_t saved_data = nextData(context.snapshot, id, record, at);
+    if (saved_data > at) at = std::min({file.nextData(at), saved_data, end});
     const Span window{at, std::min<uint64_t>(kChunkBytes - at % kChunkBytes, end - at)};
     if (window.size == 0) continue;
     const Budget::Lease lease = context.admit(window.size, step);

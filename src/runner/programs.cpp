@@ -15,9 +15,9 @@ std::unique_ptr<Program> makeRestore(Repository& repository, ByteView encoded, S
                             [options = parameters.target] { return std::shared_ptr(openTarget(options)); });
 }
 
-std::unique_ptr<Program> makeDiff(Repository& repository, ByteView encoded, Services& /*services*/) {
+std::unique_ptr<Program> makeDiff(Repository& repository, ByteView encoded, Services& services) {
   const auto parameters = decode<SourceDiffParameters>(encoded);
-  return makeSourceDiffProgram(repository, parameters, openSource(parameters.source));
+  return makeSourceDiffProgram(repository, parameters, openSource(parameters.source), services.cache);
 }
 
 struct ProgramKind {

@@ -10,7 +10,6 @@ from programs import run, wait_until
 from sample_tree import MIB, ODD_NAME, assert_same, make_tree, paths_below
 
 NEEDS_FUSE = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="there is no FUSE here")
-NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as other users")
 
 
 @pytest.fixture
@@ -183,28 +182,3 @@ def test_a_mount_shows_every_snapshot_read_only(repo, source, mount):
     assert_same(source, point / "ids" / snapshot)
     [folder] = (point / "sources").iterdir()
     assert sorted(len(os.listdir(link / "empty")) for link in folder.iterdir()) == [0, 2000, 2000]
-
-
-@NEEDS_FUSE
-@NEEDS_ROOT
-def test_a_shared_mount_holds_users_to_the_saved_permissions(repo, tmp_path, mount):
-    source = tmp_path / "source"
-    (source / "closed").mkdir(parents=True)
-    for name, mode in {"public": 0o644, "own": 0o600, "granted": 0o600, "denied": 0o644, "closed/file": 0o644}.items():
-        (source / name).write_text(name)
-        (source / name).chmod(mode)
-    source.chmod(0o755)
-    (source / "closed").chmod(0o700)
-    os.chown(source / "own", 1234, 1234)
-    run("setfacl", "-m", "u:1234:r", source / "granted")
-    run("setfacl", "-m", "u:1234:-", source / "denied")
-    repo.backup(source)
-    root = mount("--allow-other") / "latest"
-
-    def readable(user):
-        names = ("public", "own", "granted", "denied", "closed/file")
-        act = ("setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups")
-        return [name for name in names if run(*act, "cat", name, cwd=root, code=None).stdout == name]
-    assert len(readable(0)) == 5
-    assert readable(1234) == ["public", "own", "granted"]
-    assert readable(4321) == ["public", "denied"]

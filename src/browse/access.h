@@ -1,0 +1,36 @@
+#pragma once
+
+// Who may reach an object of a snapshot through a shared mount. The kernel holds each user to the object's saved
+// permissions. These are the further ones: of the directories above the source, and of the object as it was seen last.
+
+#include "browse/snapshot_reader.h"
+
+namespace sheaf {
+
+struct Credentials {
+  uint32_t user = 0;
+  std::vector<uint32_t> groups;
+};
+
+// `rights` are R_OK and X_OK. An NFSv4 ACL is not weighed: it leaves the object to its owner alone.
+bool permits(const Attributes& attributes, const Credentials& who, uint32_t rights);
+bool hasNfs4Acl(const Attributes& attributes);
+
+struct Guards {
+  std::vector<Attributes> ways;    // directories that the user must be able to pass through
+  std::vector<Attributes> selves;  // later permissions of the object itself
+
+  bool empty() const { return ways.empty() && selves.empty(); }
+  bool allow(const Credentials& who, uint32_t rights) const;
+};
+
+// The snapshots of the same source that came after one, the oldest first. They are opened as needed.
+struct LaterSnapshots {
+  size_t count = 0;
+  std::function<std::shared_ptr<SnapshotReader>(size_t)> open;
+};
+
+// None that would change nothing.
+Guards guardsOf(SnapshotReader& snapshot, ObjectId id, const Attributes& saved, const LaterSnapshots& later);
+
+}  // namespace sheaf

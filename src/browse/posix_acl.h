@@ -1,0 +1,31 @@
+#pragma once
+
+#include <endian.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+
+#include <cstring>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace sheaf {
+
+struct AclEntry {
+  uint16_t tag = 0;  // ACL_USER_OBJ and so on
+  uint16_t rights = 0;
+  uint32_t id = 0;
+};
+
+// The value of a system.posix_acl_* xattr.
+inline std::vector<AclEntry> parseAcl(ByteView value) {
+  std::vector<AclEntry> entries;
+  posix_acl_xattr_entry entry{};
+  for (size_t at = sizeof(posix_acl_xattr_header); at + sizeof entry <= value.size(); at += sizeof entry) {
+    std::memcpy(&entry, value.data() + at, sizeof entry);
+    entries.push_back({le16toh(entry.e_tag), le16toh(entry.e_perm), le32toh(entry.e_id)});
+  }
+  return entries;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,16 @@
+#pragma once
+
+// A directory's Layout::native may start with "@...;", which tells which metadata servers held it. Like the servers of
+// a file's stripes, that is asked for again by a restore, and is no loss if it cannot be had.
+
+#include "base/bytes.h"
+
+namespace sheaf {
+
+inline ByteView placementOf(ByteView native) {
+  return native.starts_with('@') ? native.substr(0, native.find(';') + 1) : ByteView();
+}
+
+inline ByteView withoutPlacement(ByteView native) { return native.substr(placementOf(native).size()); }
+
+}  // namespace sheaf
