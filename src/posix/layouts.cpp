@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "model/layout_text.h"
+#include "model/native_layout.h"
 
 namespace sheaf::posix {
 namespace {
@@ -113,6 +114,7 @@ const LayoutFormat& simfsLayouts() {
 
 Layout withoutServers(Layout layout) {
   for (LayoutExtent& extent : layout.extents) extent.servers.clear();
+  layout.native = withoutPlacement(layout.native);
   return layout;
 }
 

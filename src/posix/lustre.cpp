@@ -1,10 +1,14 @@
 #include "posix/lustre.h"
 
+#include <sys/ioctl.h>
+
 #include <algorithm>
 #include <array>
 
 #include "base/codec.h"
+#include "posix/lustre_directories.h"
 #include "posix/lustre_hints.h"
+#include "posix/lustre_mirrors.h"
 
 namespace sheaf::posix {
 namespace {
@@ -15,17 +19,20 @@ constexpr uint32_t kWithServers = 0x0BD50BD0;
 constexpr uint32_t kComposite = 0x0BD60BD0;
 constexpr uint32_t kForeignFile = 0x0BD70BD0;
 constexpr uint32_t kForeignDirectory = 0x0CD50CD0;
-constexpr uint32_t kDirectoryDefault = 0x0CD30CD0;
 
 constexpr uint32_t kRaid0 = 0x001;
 constexpr uint32_t kReleased = 0x80000000;
 constexpr uint32_t kPatternState = 0xffff0000;
+constexpr uint32_t kStale = 0x01;
 constexpr uint32_t kInstantiated = 0x10;
+constexpr uint32_t kNeverSynced = 0x20;
 constexpr uint32_t kChosenFlags = 0x02 | 0x04 | 0x20 | 0x40 | 0x80;  // those that a user may set
 constexpr uint16_t kAnyServer = 0xffff;
 constexpr ByteView kTag = "lustre:";
 // Followed by the xattr as it is: only another system knows what it means.
 constexpr ByteView kForeignTag = "lustre-foreign:";
+constexpr unsigned long kSetPlainDefault = _IOW('f', 154, long);
+constexpr unsigned long kGetLayout = _IOW('f', 155, long);
 
 #pragma pack(push, 1)
 struct PlainHeader {
@@ -49,10 +56,6 @@ struct ComponentHeader {
   uint64_t start, end;
   uint32_t offset, size;
   char unused[16];
-};
-struct DirectoryStriping {
-  uint32_t magic, stripe_count, first_server;
-  char unused[36];
 };
 #pragma pack(pop)
 
@@ -139,7 +142,11 @@ Bytes formatPlain(const LayoutExtent& extent, const Particulars& particulars) {
 
 Bytes formatLov(const Layout& layout) {
   std::vector<Particulars> all;
-  if (layout.native.starts_with(kTag)) all = decode<std::vector<Particulars>>(layout.native.substr(kTag.size()));
+  const ByteView native = lustre::afterStriping(layout.native);
+  // Lustre takes none that is shorter than a plain one.
+  if (native.starts_with(kForeignTag))
+    return Bytes(native.substr(kForeignTag.size())) + Bytes(sizeof(PlainHeader), '\0');
+  if (native.starts_with(kTag)) all = decode<std::vector<Particulars>>(native.substr(kTag.size()));
   const size_t count = layout.extents.size();
   all.resize(count);
   if (count == 1 && layout.extents[0].end == UINT64_MAX && all[0].flags == 0)
@@ -170,24 +177,43 @@ Bytes formatLov(const Layout& layout) {
 
 bool takeForeign(const std::optional<Bytes>& xattr, uint32_t magic, Layout& layout) {
   if (!xattr || structAt<uint32_t>(*xattr, 0) != magic) return false;
-  layout.native = Bytes(kForeignTag) + *xattr;
+  layout.native.append(kForeignTag).append(*xattr);
   return true;
 }
 
-uint32_t stripeCount(const std::optional<Bytes>& striping) { return striping ? structAt<uint32_t>(*striping, 4) : 0; }
+std::vector<lustre::StaleComponent> staleComponents(const std::optional<Bytes>& lov) {
+  std::vector<lustre::StaleComponent> stale;
+  if (!lov || structAt<uint32_t>(*lov, 0) != kComposite) return stale;
+  for (size_t index = 0; index < structAt<CompositeHeader>(*lov, 0).components; ++index) {
+    const auto component = structAt<ComponentHeader>(*lov, sizeof(CompositeHeader) + index * sizeof(ComponentHeader));
+    if ((component.flags & (kStale | kNeverSynced)) == kStale) {
+      stale.push_back({component.id, component.start, component.end});
+    }
+  }
+  return stale;
+}
 
 }  // namespace
 
+// Only root is shown whether a directory's default is its own. The xattr hides its first server, and the ioctl does
+// not.
+std::optional<Bytes> LustreLayouts::ownDefault(const Node& directory) const {
+  if (!prefix_.empty()) return directory.xattr(lov_.c_str());
+  if (::geteuid() == 0 && std::ranges::count(directory.xattrNames(), "trusted.lov") == 0) return std::nullopt;
+  std::optional<Bytes> lov = directory.xattr(lov_.c_str());
+  const Node opened = lov && structAt<uint32_t>(*lov, 0) != kForeignFile ? directory.reopen(O_RDONLY) : Node();
+  Bytes whole(64 * kKiB, '\0');
+  if (opened && ::ioctl(opened.fd(), kGetLayout, whole.data()) == 0) lov = whole.substr(0, lov->size());
+  return lov;
+}
+
 bool LustreLayouts::read(const Node& node, FileType type, Layout& layout) const {
   const bool is_file = type == FileType::kRegular;
-  if (!is_file && prefix_.empty() && isBareLustreDirectory(node)) return true;
-  if (!is_file) {
-    const std::optional<Bytes> lmv = node.xattr(lmv_.c_str());
-    if (takeForeign(lmv, kForeignDirectory, layout)) return true;
-    layout.directory_stripes = stripeCount(lmv);
-    layout.default_directory_stripes = stripeCount(node.xattr(dmv_.c_str()));
+  if (!is_file) lustre::readStriping(node, layout);
+  if (!is_file && (isBareLustreDirectory(node) || takeForeign(node.xattr("trusted.lmv"), kForeignDirectory, layout))) {
+    return true;
   }
-  const std::optional<Bytes> lov = node.xattr(lov_.c_str());
+  const std::optional<Bytes> lov = is_file ? node.xattr(lov_.c_str()) : ownDefault(node);
   if (!lov || takeForeign(lov, kForeignFile, layout)) return true;
   std::vector<Particulars> all = parseLov(*lov, is_file, layout);
   bool online = true;
@@ -198,26 +224,53 @@ bool LustreLayouts::read(const Node& node, FileType type, Layout& layout) const 
     particulars.pattern &= ~kPatternState;
     if (is_file) particulars.first_server = kAnyServer;
   }
-  if (all != std::vector<Particulars>(all.size())) layout.native = Bytes(kTag) + encode(all);
+  if (all != std::vector<Particulars>(all.size())) layout.native.append(kTag).append(encode(all));
   return online;
 }
 
+void LustreLayouts::dropInherited(Layout& layout, const Layout& root) const {
+  const ByteView of_files = lustre::afterStriping(layout.native);
+  if (layout.extents != root.extents || of_files != lustre::afterStriping(root.native)) return;
+  layout.extents.clear();
+  layout.native.resize(layout.native.size() - of_files.size());
+}
+
 int LustreLayouts::write(const Node& node, FileType type, const Layout& layout) const {
-  int error = 0;
-  if (type == FileType::kDirectory && layout.default_directory_stripes != stripeCount(node.xattr(dmv_.c_str()))) {
-    Bytes striping;
-    append(striping, DirectoryStriping{kDirectoryDefault, layout.default_directory_stripes, UINT32_MAX});
-    error = node.setXattr(dmv_.c_str(), striping);
+  const bool is_directory = type == FileType::kDirectory;
+  const int error = is_directory && prefix_.empty() ? lustre::writeDefaultStriping(node, layout) : 0;
+  int lov_error = 0;
+  if (layout.extents.empty() && lustre::afterStriping(layout.native).empty()) {
+    lov_error = node.removeXattr(lov_.c_str());
+  } else if (const Bytes lov = formatLov(layout);
+             !is_directory || ::ioctl(node.fd(), kSetPlainDefault, lov.data()) != 0) {
+    // Through the xattr, a default's first server cannot be server 0.
+    lov_error = node.setXattr(lov_.c_str(), lov);
   }
-  const int lov_error =
-      layout.extents.empty() ? node.removeXattr(lov_.c_str()) : node.setXattr(lov_.c_str(), formatLov(layout));
   return lov_error != 0 ? lov_error : error;
 }
 
+int LustreLayouts::makeDirectory(const Node& parent, const Bytes& name, uint32_t mode, const Layout& layout) const {
+  const ByteView native = lustre::afterStriping(layout.native);
+  const ByteView foreign = native.substr(native.starts_with(kForeignTag) ? kForeignTag.size() : native.size());
+  if (foreign.size() >= sizeof(uint32_t) && structAt<uint32_t>(foreign, 0) == kForeignDirectory) {
+    if (const int error = lustre::makeForeignDirectory(parent, name, mode, foreign); error == 0 || error == EEXIST)
+      return error;
+  }
+  return lustre::makeDirectory(parent, name, mode, layout);
+}
+
+bool LustreLayouts::hasStaleCopies(const Node& node) const {
+  return !staleComponents(node.xattr(lov_.c_str())).empty();
+}
+
+void LustreLayouts::completeCopies(const Node& path) const {
+  lustre::resyncMirrors(path, staleComponents(path.xattr(lov_.c_str())));
+}
+
 bool LustreLayouts::owns(ByteView xattr) const {
-  constexpr ByteView kInternal[] = {"trusted.lov",     "trusted.lmv",    "trusted.dmv",     "trusted.lma",
-                                    "trusted.link",    "trusted.fid",    "trusted.som",     "trusted.hsm",
-                                    "trusted.version", "trusted.projid", "trusted.lfsck_ns"};
+  constexpr ByteView kInternal[] = {"trusted.lov",     "trusted.lmv",    "trusted.dmv",      "trusted.lma",
+                                    "trusted.link",    "trusted.fid",    "trusted.som",      "trusted.hsm",
+                                    "trusted.version", "trusted.projid", "trusted.lfsck_ns", "trusted.dataver"};
   if (!xattr.starts_with(prefix_)) return false;
   xattr.remove_prefix(prefix_.size());
   return xattr.starts_with("lustre.") || std::ranges::find(kInternal, xattr) != std::end(kInternal);

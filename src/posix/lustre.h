@@ -1,6 +1,6 @@
 #pragma once
 
-// Lustre's layouts, by the structures of its lustre_user.h. Never tried on a real Lustre.
+// Lustre's layouts, by the structures of its lustre_user.h.
 
 #include "posix/layouts.h"
 
@@ -8,20 +8,24 @@ namespace sheaf::posix {
 
 class LustreLayouts : public LayoutFormat {
  public:
-  // With a `prefix` such as "user.", any filesystem can hold the xattrs.
-  explicit LustreLayouts(const std::string& prefix = "")
-      : prefix_(prefix), lov_(prefix + "lustre.lov"), lmv_(prefix + "trusted.lmv"), dmv_(prefix + "trusted.dmv") {}
+  // With a `prefix` such as "user.", any filesystem can hold a file's layout in an xattr.
+  explicit LustreLayouts(const std::string& prefix = "") : prefix_(prefix), lov_(prefix + "lustre.lov") {}
 
   bool read(const Node& node, FileType type, Layout& layout) const override;
   int write(const Node& node, FileType type, const Layout& layout) const override;
+  int makeDirectory(const Node& parent, const Bytes& name, uint32_t mode, const Layout& layout) const override;
+  bool inheritsExactly() const override { return prefix_.empty(); }
+  bool hasStaleCopies(const Node& node) const override;
+  void completeCopies(const Node& path) const override;
   bool owns(ByteView xattr) const override;
-  bool showsRootDefault() const override { return true; }
+  bool showsRootDefault() const override { return ::geteuid() != 0; }
+  void dropInherited(Layout& layout, const Layout& root) const override;
 
  private:
+  std::optional<Bytes> ownDefault(const Node& directory) const;
+
   std::string prefix_;
   std::string lov_;  // a file's layout, or a directory's default
-  std::string lmv_;  // a directory's own striping
-  std::string dmv_;  // the default for its subdirectories
 };
 
 }  // namespace sheaf::posix

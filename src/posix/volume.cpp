@@ -195,10 +195,9 @@ bool Volume::readLayout(const Node& node, FileType type, Layout& layout) const {
   if (traits_.layouts == nullptr) return true;
   const bool online = traits_.layouts->read(node, type, layout);
   // Saving what a directory only inherits would pin it there.
-  if (type == FileType::kDirectory && traits_.layouts->showsRootDefault() && layout.extents == root_default_.extents &&
-      layout.native == root_default_.native && node.status().stx_ino != root_inode_) {
-    layout.extents.clear();
-    layout.native.clear();
+  if (type == FileType::kDirectory && traits_.layouts->showsRootDefault() &&
+      node.status(AT_STATX_DONT_SYNC).stx_ino != root_inode_) {
+    traits_.layouts->dropInherited(layout, root_default_);
   }
   return online;
 }

@@ -201,13 +201,15 @@ void Placement::keep(std::string cause) {
 }
 
 std::unique_ptr<TargetObject> Placement::create(const Staging::Slot& slot) {
-  std::unique_ptr<TargetObject> file = slot.directory().create(slot.name(), saved_, directory_.destination(name()));
+  Destination destination = directory_.destination(name());
+  destination.made_alone = slot.isAlone();
+  std::unique_ptr<TargetObject> file = slot.directory().create(slot.name(), saved_, destination);
   requireSuccess(file ? 0 : EEXIST);
   return file;
 }
 
 void Placement::stage() {
-  const Staging::Slot slot = directory_.stage(name());
+  const Staging::Slot slot = directory_.stage(name(), Staging::Tenure::kLasting);
   const std::unique_ptr<TargetObject> file = create(slot);
   file->write({}, saved_.size);
   file->close();
@@ -265,6 +267,9 @@ void Placement::complete(TargetObject& file, TargetObject& staging, const Bytes&
 
 int Placement::moveIn(TargetObject& file, TargetObject& staging, const Bytes& temporary, IfTaken if_taken) {
   if (if_taken == IfTaken::kReplace) directory_.requireInTime();
+  // Only another run of this task can have taken the name, with the same file.
+  const bool is_private = work_.directory.origin == Origin::kNew && !work_.directory.stages_locally;
+  if (if_taken == IfTaken::kFail && is_private) if_taken = IfTaken::kEither;
   TargetObject& directory = directory_.object();
   return acrossProjects(file, directory, [&] { return staging.move(temporary, directory, name(), if_taken); });
 }

@@ -33,8 +33,8 @@ std::unique_ptr<TargetObject> requireOwn(std::unique_ptr<TargetObject> directory
   return directory;
 }
 
-std::unique_ptr<TargetObject> makePrivate(TargetObject& parent, ByteView name, uint32_t stripes = 0) {
-  const Attributes attributes{.type = FileType::kDirectory, .mode = S_IRWXU, .layout = {.directory_stripes = stripes}};
+std::unique_ptr<TargetObject> makePrivate(TargetObject& parent, ByteView name, const Layout& layout = {}) {
+  const Attributes attributes{.type = FileType::kDirectory, .mode = S_IRWXU, .layout = layout};
   std::unique_ptr<TargetObject> made = parent.create(name, attributes, {});
   return requireOwn(made ? std::move(made) : parent.lookUp(name));
 }
@@ -87,7 +87,7 @@ std::optional<uint32_t> Staging::make(uint32_t passes) {
   const Target::Habits habits = target_.habits();
   parallelFor(size_t{2} * passes, habits.width, [&](size_t i) {
     const Area area{static_cast<uint32_t>(i / 2), i % 2 == 0 ? Area::kFiles : Area::kLinks};
-    makePrivate(*top, nameOf(area), habits.shared_directory_stripes);
+    makePrivate(*top, nameOf(area), {.directory_stripes = habits.shared_directory_stripes});
   });
   return top->status().uid;
 }
@@ -146,7 +146,7 @@ bool Staging::isCleared(Area area) {
   return !attempt_.empty() && !unlessGone([&] { requireOwn(find(area))->list([](ByteView) { return false; }); });
 }
 
-Staging::Slot Staging::take(Area area, const Destination& destination) {
+Staging::Slot Staging::take(Area area, const Destination& destination, Tenure tenure) {
   OpenArea& open = open_[area];
   if (!open.directory) {
     const Budget::Lease turn = opening_.take();
@@ -155,18 +155,25 @@ Staging::Slot Staging::take(Area area, const Destination& destination) {
   if (target_.habits().shared_directory_stripes > 0) {
     return {open.directory, open.directory->prefixNear(destination) + freshName(), nullptr};
   }
+  const Layout layout = destination.directory->layoutOfTwin();
+  std::vector<std::shared_ptr<TargetObject>>& idle = open.idle[layout.native];
   // The one used last is taken first. Files from one directory lie together, and so take fewer writes.
-  if (open.idle.empty()) return {makePrivate(*open.directory, freshName()), freshName(), &open.idle};
-  std::shared_ptr<TargetObject> own = std::move(open.idle.back());
-  open.idle.pop_back();
-  return {std::move(own), freshName(), &open.idle};
+  std::shared_ptr<TargetObject> own;
+  if (!idle.empty()) {
+    own = std::move(idle.back());
+    idle.pop_back();
+  }
+  if (!own) own = makePrivate(*open.directory, freshName(), layout);
+  // In a striped directory the name picks the server.
+  const bool keeps_name = layout.directory_stripes > 0 && tenure == Tenure::kThisCall && !own->lookUp(destination.name);
+  return {std::move(own), keeps_name ? Bytes(destination.name) : freshName(), &idle};
 }
 
 // One that was open while its area still stood is one that the restore will remove.
 std::shared_ptr<TargetObject> Staging::makeLocal(Area area, TargetObject& directory) {
   requireUncleared(area);
   const Time mtime = directory.status().mtime;
-  std::shared_ptr<TargetObject> local = makePrivate(directory, localName(area.use));
+  std::shared_ptr<TargetObject> local = makePrivate(directory, localName(area.use), directory.layoutOfTwin());
   if (!isCleared(area)) return local;
   if (isCleared({area.pass, Area::kLinks}) && directory.remove(localName(area.use), FileType::kDirectory) == 0) {
     directory.adjust({.mtime = mtime});

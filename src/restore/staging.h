@@ -61,6 +61,7 @@ class Staging {
 
     TargetObject& directory() const { return *directory_; }
     const Bytes& name() const { return name_; }
+    bool isAlone() const { return pool_ != nullptr; }
     // What a failure leaves behind goes with the area.
     void discard() const { directory_->remove(name_, FileType::kRegular); }
 
@@ -70,7 +71,9 @@ class Staging {
     std::vector<std::shared_ptr<TargetObject>>* pool_;
   };
 
-  Slot take(Area area, const Destination& destination);
+  // What a slot is used for by other tasks, which may come late, must have a name that is never used again.
+  enum class Tenure : uint8_t { kThisCall, kLasting };
+  Slot take(Area area, const Destination& destination, Tenure tenure);
   Slot takeIn(std::shared_ptr<TargetObject> local) { return {std::move(local), freshName(), nullptr}; }
   std::shared_ptr<TargetObject> makeLocal(Area area, TargetObject& directory);
   void removeLocal(Area::Use use, TargetObject& directory);
@@ -78,7 +81,7 @@ class Staging {
  private:
   struct OpenArea {
     std::shared_ptr<TargetObject> directory;
-    std::vector<std::shared_ptr<TargetObject>> idle;  // subdirectories of this process
+    std::map<Bytes, std::vector<std::shared_ptr<TargetObject>>> idle;  // subdirectories of this process, by layout
   };
 
   Bytes nameOf(Area area) const;

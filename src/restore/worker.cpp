@@ -194,8 +194,8 @@ Destination OpenDirectory::destination(ByteView name) const {
   return {object_.get(), name, is_root || directory_.origin == Origin::kForeign};
 }
 
-Staging::Slot OpenDirectory::stage(ByteView name) {
-  if (!directory_.stages_locally) return context_.staging.take(area_, destination(name));
+Staging::Slot OpenDirectory::stage(ByteView name, Staging::Tenure tenure) {
+  if (!directory_.stages_locally) return context_.staging.take(area_, destination(name), tenure);
   if (!local_) local_ = context_.staging.makeLocal(area_, *object_);
   return context_.staging.takeIn(local_);
 }

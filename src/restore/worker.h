@@ -97,7 +97,7 @@ class OpenDirectory {
   const TargetDirectory& directory() const { return directory_; }
   Destination destination(ByteView name) const;
   // Where to make something that is to get `name`.
-  Staging::Slot stage(ByteView name);
+  Staging::Slot stage(ByteView name, Staging::Tenure tenure = Staging::Tenure::kThisCall);
   // A local staging directory outlasts its area, so a late walker must look before it replaces anything.
   void requireInTime();
 

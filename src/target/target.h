@@ -42,6 +42,7 @@ struct Destination {
   TargetObject* directory = nullptr;
   ByteView name;
   bool may_have_defaults = false;
+  bool made_alone = false;  // nobody else makes files in the directory that it is made in
 };
 
 // An open object of any type. One fiber at a time may use a file; a directory may be shared.
@@ -81,8 +82,11 @@ class TargetObject {
                                                const Destination& destination) = 0;
   // What a name in this directory must start with, for a move from it to `destination` to be cheap.
   virtual Bytes prefixNear(const Destination& /*destination*/) const { return {}; }
+  // The layout of a directory in which a file is made on the same server as one of the same name is in this one.
+  virtual Layout layoutOfTwin() { return {}; }
   // These three return 0 or an errno. A name that is taken, and not to be replaced, gives EEXIST.
-  enum class IfTaken : uint8_t { kFail, kReplace };
+  // With kEither, the target does what is cheaper.
+  enum class IfTaken : uint8_t { kFail, kEither, kReplace };
   virtual int link(TargetObject& file, ByteView name) = 0;
   virtual int move(ByteView name, TargetObject& directory, ByteView new_name, IfTaken if_taken) = 0;
   // A file, or an empty directory.

@@ -164,7 +164,7 @@ class MemoryTarget final : public Target {
       const ObjectId id = from->children.find(name)->second;
       const Bytes taken = spelling(*to, new_name);
       if (const auto holder = to->children.find(taken); holder != to->children.end()) {
-        if (if_taken == IfTaken::kFail) return EEXIST;
+        if (if_taken != IfTaken::kReplace) return EEXIST;
         if (isDirectory(holder->second) != isDirectory(id)) return isDirectory(id) ? ENOTDIR : EISDIR;
         target_.erase(directory.handle().id, taken);
       }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "model/native_layout.h"
 #include "posix/layouts.h"
 #include "target/xattrs.h"
 
@@ -16,10 +17,16 @@ const Xattr* findXattr(const Attributes& attributes, ByteView name) {
   return found == attributes.xattrs.end() ? nullptr : &*found;
 }
 
+// The servers of a directory's default count, and those that hold the directory itself cannot change.
+bool hasDefaults(const Layout& now, const Layout& wanted) {
+  return now.extents == wanted.extents && now.default_directory_stripes == wanted.default_directory_stripes &&
+         withoutPlacement(now.native) == withoutPlacement(wanted.native);
+}
+
 class Applier {
  public:
-  Applier(const Node& node, const Status& status, const Volume& volume, const Attributes& wanted)
-      : node_(node), status_(status), volume_(volume), wanted_(wanted) {}
+  Applier(const Node& node, const Before& before, const Volume& volume, const Attributes& wanted)
+      : node_(node), status_(before.status), bare_(before.bare), volume_(volume), wanted_(wanted) {}
 
   // It comes first, since it clears setuid and capabilities.
   void setOwner() {
@@ -35,21 +42,23 @@ class Applier {
     Attributes& now = result_.attributes;
     if (wanted_.type != FileType::kRegular && wanted_.type != FileType::kDirectory) return;
     volume_.readLayout(node_, wanted_.type, now.layout);
-    if (wanted_.type == FileType::kDirectory && now.layout != wanted_.layout) {
+    if (wanted_.type == FileType::kDirectory && !hasDefaults(now.layout, wanted_.layout)) {
       note(requestLayout(node_, volume_, wanted_, options));
       volume_.readLayout(node_, wanted_.type, now.layout = {});
     }
     if (!volume_.traits().projects || node_.pathOnly()) return;
-    now.project = node_.project();
+    now.project = bare_ ? 0 : node_.project();
     if (now.project == 0 && wanted_.project == 0) return;
     if (now.project == wanted_.project && wanted_.type == FileType::kRegular) return;
     note(setProject(node_, wanted_.type, wanted_.project));
+    // A Lustre client shows the old one until it has asked its server.
+    node_.status(AT_STATX_FORCE_SYNC);
     now.project = node_.project();
   }
 
   // All but the ACLs that govern access.
   void setXattrs() {
-    for (const Bytes& name : node_.xattrNames()) {
+    for (const Bytes& name : bare_ ? std::vector<Bytes>() : node_.xattrNames()) {
       if (findXattr(wanted_, name) != nullptr || isBookkeeping(name) || isSecurityLabel(name)) continue;
       // An NFSv4 ACL cannot be removed, though setting the mode may.
       if (name == kNfs4Acl) {
@@ -93,7 +102,7 @@ class Applier {
 
   ReadBack result() && {
     Attributes& now = result_.attributes;
-    copyStatus(node_.status(), now);
+    copyStatus(node_.status(bare_ ? AT_STATX_DONT_SYNC : 0), now);
     if (now.type == FileType::kSymlink) now.link_target = node_.linkTarget();
     std::ranges::sort(now.xattrs);
     return std::move(result_);
@@ -115,6 +124,7 @@ class Applier {
 
   const Node& node_;
   const Status& status_;
+  bool bare_;
   const Volume& volume_;
   const Attributes& wanted_;
   uint32_t mode_ = wanted_.mode;
@@ -151,9 +161,9 @@ int requestLayout(const Node& node, const Volume& volume, const Attributes& attr
   return format->write(node, attributes.type, unplaced);
 }
 
-ReadBack applyAttributes(const Node& node, const Status& status, const Volume& volume, const Attributes& wanted,
+ReadBack applyAttributes(const Node& node, const Before& before, const Volume& volume, const Attributes& wanted,
                          const TargetOptions& options) {
-  Applier applier(node, status, volume, wanted);
+  Applier applier(node, before, volume, wanted);
   applier.setOwner();
   if (options.layouts) applier.setLayoutAndProject(options);
   applier.setXattrs();

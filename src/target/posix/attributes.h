@@ -12,8 +12,14 @@ int setProject(const Node& node, FileType type, uint32_t project);
 // Asks for the saved servers, and then for any.
 int requestLayout(const Node& node, const Volume& volume, const Attributes& attributes, const TargetOptions& options);
 
-// All but a file's layout, in the one order in which nothing undoes what came before. `status` is from before.
-ReadBack applyAttributes(const Node& node, const Status& status, const Volume& volume, const Attributes& wanted,
+struct Before {
+  Status status;
+  // A new file on Lustre, known to have neither xattrs nor a project. The answer to each change brings its status.
+  bool bare = false;
+};
+
+// All but a file's layout, in the one order in which nothing undoes what came before.
+ReadBack applyAttributes(const Node& node, const Before& before, const Volume& volume, const Attributes& wanted,
                          const TargetOptions& options);
 
 }  // namespace sheaf::posix

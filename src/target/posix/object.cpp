@@ -2,8 +2,10 @@
 
 #include <cstdio>
 
+#include "model/native_layout.h"
 #include "posix/layouts.h"
 #include "posix/listing.h"
+#include "posix/lustre_directories.h"
 #include "target/posix/attributes.h"
 
 namespace sheaf::posix {
@@ -11,6 +13,8 @@ namespace {
 
 constexpr uint32_t kSquashedRoot = 65534;
 constexpr size_t kListedAtOnce = 4096;
+// A file's mirrors are filled within one task.
+constexpr uint64_t kMostCopiedBytes = 2 * kGiB;
 
 Bytes plainName(ByteView name) {
   if (!isPlainName(name)) throw TargetError{EINVAL};
@@ -81,6 +85,7 @@ class PosixObject final : public TargetObject {
       const bool asks_project = mounts_.options.layouts && volume_.traits().projects;
       const Node opened = asks_project ? tryToOpen() : Node();
       offline_ = !volume_.readExtras(opened ? opened : node_, attributes);
+      markStaleCopies(attributes);
     });
     if (!mounts_.options.layouts) {
       attributes.layout = {};
@@ -92,9 +97,12 @@ class PosixObject final : public TargetObject {
   ReadBack setAttributes(const Attributes& wanted) override {
     ReadBack result;
     mounts_.run(3 + wanted.xattrs.size(), [&] {
+      completeCopies(wanted);
       change([&](const Node& node) {
-        result = applyAttributes(node, node.status(AT_STATX_DONT_SYNC), volume_, wanted, mounts_.options);
+        result = applyAttributes(node, {node.status(AT_STATX_DONT_SYNC), std::exchange(bare_, false)}, volume_, wanted,
+                                 mounts_.options);
       });
+      markStaleCopies(result.attributes);
     });
     if (result.error == 0) result.error = layout_error_;
     return result;
@@ -173,16 +181,25 @@ class PosixObject final : public TargetObject {
   }
 
   std::unique_ptr<TargetObject> create(ByteView name, const Attributes& attributes,
-                                       const Destination& /*destination*/) override {
+                                       const Destination& destination) override {
     const Bytes plain = plainName(name);
     std::unique_ptr<PosixObject> made;
     mounts_.run(1, [&] {
-      made =
-          attributes.type == FileType::kDirectory ? createDirectory(plain, attributes) : createFile(plain, attributes);
+      made = attributes.type == FileType::kDirectory ? createDirectory(plain, attributes)
+                                                     : createFile(plain, attributes, destination);
       // Also if the name is taken: a walker that died before its sync may have made it.
       noteChange();
     });
     return made;
+  }
+
+  Layout layoutOfTwin() override {
+    const LayoutFormat* format = volume_.traits().layouts;
+    if (twin_ || format == nullptr || !format->inheritsExactly()) return twin_.value_or(Layout{});
+    Layout own;
+    mounts_.run(1, [&] { lustre::readStriping(node_, own); });
+    twin_ = {.directory_stripes = own.directory_stripes, .native = Bytes(placementOf(own.native))};
+    return *twin_;
   }
 
   int link(TargetObject& file, ByteView name) override {
@@ -198,7 +215,10 @@ class PosixObject final : public TargetObject {
     const Bytes to = plainName(new_name);
     auto& other = static_cast<PosixObject&>(directory);
     return other.changeNames([&] {
-      if (if_taken == IfTaken::kFail) return moveIfFree(node_, from.c_str(), other.node_, to.c_str());
+      // On Lustre a link and an unlink take twice the requests.
+      const bool replaces =
+          if_taken == IfTaken::kReplace || (if_taken == IfTaken::kEither && volume_.traits().type == "lustre");
+      if (!replaces) return moveIfFree(node_, from.c_str(), other.node_, to.c_str());
       return errorOf(::renameat(node_.fd(), from.c_str(), other.node_.fd(), to.c_str()));
     });
   }
@@ -225,6 +245,26 @@ class PosixObject final : public TargetObject {
     if (offline_) refuseErrno(ENOMEDIUM);
     if (node_.pathOnly()) node_ = checked(openQuietly(O_RDONLY, [&](int flags) { return regular().reopen(flags); }));
     return node_;
+  }
+
+  bool hasStaleCopies() const {
+    const LayoutFormat* format = volume_.traits().layouts;
+    return format != nullptr && type() == FileType::kRegular && format->hasStaleCopies(node_);
+  }
+
+  // So that its layout differs from any that was saved.
+  void markStaleCopies(Attributes& attributes) const {
+    if (attributes.layout.extents.size() > 1 && hasStaleCopies()) attributes.layout.native += " stale";
+  }
+
+  void completeCopies(const Attributes& wanted) {
+    if (wanted.layout.extents.size() < 2 || !hasStaleCopies()) return;
+    layout_error_ = EFBIG;
+    if (node_.status().stx_blocks > kMostCopiedBytes / 512) return;
+    if (writable_) mounted_.durability->file(node_);
+    node_ = checked(node_.reopen(O_PATH));
+    writable_ = false;
+    layout_error_ = Dispatcher::guarded([&] { volume_.traits().layouts->completeCopies(node_); }).error;
   }
 
   // Empty if it is open already, or cannot be opened.
@@ -269,28 +309,60 @@ class PosixObject final : public TargetObject {
     return child(checked(node_.open(name.c_str(), O_PATH | O_DIRECTORY)), name);
   }
 
-  std::unique_ptr<PosixObject> createFile(const Bytes& name, const Attributes& attributes) const {
+  std::unique_ptr<PosixObject> createFile(const Bytes& name, const Attributes& attributes,
+                                          const Destination& destination) {
+    const LayoutFormat* format = volume_.traits().layouts;
     const bool is_regular = attributes.type == FileType::kRegular;
-    const bool laid_out = is_regular && !attributes.layout.extents.empty() && volume_.traits().layouts != nullptr;
+    const bool laid_out = is_regular && attributes.layout != Layout{} && format != nullptr;
     // It is made where nobody else can reach it, and the right mode at once saves a request.
     const mode_t mode = (attributes.mode & ACCESSPERMS) | S_IRUSR | S_IWUSR;
+    const bool inherits = is_regular && destination.made_alone && format != nullptr && format->inheritsExactly() &&
+                          offerDefault(attributes.layout);
     Node node;
-    if (is_regular && !laid_out) {
+    int layout_error = 0;
+    if (is_regular && (inherits || !laid_out)) {
       node = node_.open(name.c_str(), O_WRONLY | O_CREAT | O_EXCL, mode);
+      if (node && laid_out && !hasLayout(node, attributes.layout)) {
+        node = Node();
+        checked(::unlinkat(node_.fd(), name.c_str(), 0));
+        return createFile(name, attributes, {});
+      }
     } else if ((attributes.type == FileType::kSymlink
                     ? ::symlinkat(attributes.link_target.c_str(), node_.fd(), name.c_str())
                     : ::mknodat(node_.fd(), name.c_str(), formatOf(attributes.type) | mode, attributes.device)) == 0) {
-      node = node_.open(name.c_str(), O_PATH);
+      node = checked(node_.open(name.c_str(), O_PATH));
+      // Opening a file first would give it a layout for good.
+      if (laid_out) layout_error = requestLayout(node, volume_, attributes, mounts_.options);
+      if (laid_out) node = node_.open(name.c_str(), O_WRONLY);
     }
     if (!node && errno == EEXIST) return nullptr;
-    node = checked(std::move(node));
-    // Opening a file first would give it a layout for good.
-    const int layout_error = laid_out ? requestLayout(node, volume_, attributes, mounts_.options) : 0;
-    std::unique_ptr<PosixObject> made =
-        child(laid_out ? checked(node_.open(name.c_str(), O_WRONLY)) : std::move(node), name);
+    std::unique_ptr<PosixObject> made = child(checked(std::move(node)), name);
     made->writable_ = made->changed_ = is_regular;
     made->layout_error_ = layout_error;
+    made->bare_ = inherits && passesOnNothing();
     return made;
+  }
+
+  // Makes it this directory's default, for the next file to inherit.
+  bool offerDefault(const Layout& saved) {
+    if (saved.extents.empty() && !saved.native.empty()) return false;
+    Layout layout = mounts_.options.any_servers ? withoutServers(saved) : saved;
+    if (layout == default_) return true;
+    if (volume_.traits().layouts->write(node_, FileType::kRegular, layout) != 0) return false;
+    default_ = std::move(layout);
+    return true;
+  }
+
+  bool passesOnNothing() {
+    if (!passes_on_nothing_)
+      passes_on_nothing_ = !node_.xattr(kDefaultAcl) && checked(node_.reopen(O_RDONLY)).project() == 0;
+    return *passes_on_nothing_;
+  }
+
+  bool hasLayout(const Node& file, const Layout& saved) const {
+    Layout now;
+    volume_.readLayout(file, FileType::kRegular, now);
+    return withoutServers(now) == withoutServers(saved);
   }
 
   TargetMounts& mounts_;
@@ -302,7 +374,11 @@ class PosixObject final : public TargetObject {
   bool writable_ = false;
   bool changed_ = false;
   bool offline_ = false;
+  bool bare_ = false;
+  std::optional<bool> passes_on_nothing_;
   int layout_error_ = 0;
+  std::optional<Layout> twin_;
+  Layout default_;  // that createFile() has given this directory
 };
 
 }  // namespace
