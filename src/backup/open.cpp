@@ -2,7 +2,9 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
+#include "backup/list/following.h"
 #include "backup/program.h"
+#include "backup/rolling/rolling.h"
 #include "backup/walk/filter.h"
 
 namespace sheaf {
@@ -42,28 +44,42 @@ void openBackupRun(Planner& run) {
   const bool catalog_damaged = TableReader(run.cache, tables[kDamagedTable]).get(idKey({})).has_value();
   state.base = head;
   BackupResume resume;
+  bool same_ids = false;
   if (head) {
     resume = resumeOf(context.repository, context.source, parameters, *head).value_or(BackupResume{});
-    const bool same_ids = context.source.kinship(resume.identity) == Kinship::kSame;
+    same_ids = context.source.kinship(resume.identity) == Kinship::kSame;
     if (parameters.full || catalog_damaged || !same_ids) state.base.reset();
   }
   const Snapshot& base = context.base(state);
   state.base_stamp = base.stamp;
   run.stage.stamp = std::max(run.stage.stamp, base.stamp + 1);
 
-  const std::optional<std::string> no_log = openLogs(context, state);
   std::optional<std::string> reason = reasonToWalk(parameters, resume);
+  if (!reason && state.base && parameters.changes) reason = flawOfList(run);
+  // A lasting log would fill up on the nights that follow a list.
+  const ChangeLog* log = context.source.changeLog();
+  const bool uses_log = !parameters.changes || ((reason || !state.base) && log != nullptr && !log->persistent());
+  const std::optional<std::string> no_log = uses_log ? openLogs(context, state) : std::nullopt;
   if (!reason) reason = no_log;
-  state.mode = !state.base ? BackupMode::kFull : reason ? BackupMode::kRescan : BackupMode::kLog;
+  const BackupMode following = parameters.changes ? BackupMode::kList : BackupMode::kLog;
+  state.mode = !state.base ? BackupMode::kFull : reason ? BackupMode::kRescan : following;
   // A first run has nothing to explain, unless a log that is there cannot be used.
-  if (!state.base) reason = !state.logged && context.source.changeLog() != nullptr ? no_log : std::nullopt;
+  if (!state.base) reason = !state.logged && log != nullptr ? no_log : std::nullopt;
   if (state.rescan_reason.empty()) state.rescan_reason = reason.value_or("");
   if (state.mode != BackupMode::kLog) tables[kReusableTable] = tableOf(base.tables, kObjectsTable);
   startFromBase(run);
+  openRolling(run, resume.turns);
+  if (state.base || resume.identity.empty() || catalog_damaged) return;
+  const Snapshot former = context.repository.load(*head);
+  state.former = {former.root, same_ids};
+  tables[kFormerNamesTable] = tableOf(former.tables, kNamesTable);
+  tables[kReusableTable] = tableOf(former.tables, kObjectsTable);
 }
 
 void startOver(Planner& run, const std::string& reason) {
   BackupState& state = run.state;
+  if (state.former) run.stage.tables.erase(kReusableTable);
+  state.former.reset();
   // The rows cannot be trusted, but the contents that they refer to need not be read again.
   // A walk that was cut short has not taken over all of the walk before.
   Table& reusable = run.stage.tables[kReusableTable];
@@ -83,6 +99,10 @@ void startOver(Planner& run, const std::string& reason) {
     if (!state.logged) state.rescan_reason += ", and " + no_log.value_or("");
   }
   startFromBase(run);
+}
+
+void startOverAfterMiss(Planner& run) {
+  startOver(run, "the rolling rescan found a name that had changed with no record of it");
 }
 
 void startOverAfterGap(Planner& run) { startOver(run, "the change log had a gap during the run"); }

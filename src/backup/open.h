@@ -10,6 +10,7 @@ void openBackupRun(Planner& run);
 // Goes back to the last snapshot, for a rescan that finds the contents which the run has stored so far.
 void startOver(Planner& run, const std::string& reason);
 void startOverAfterGap(Planner& run);
+void startOverAfterMiss(Planner& run);
 // For a run that will count them all again.
 void forgetSavedFiles(Stage& stage);
 

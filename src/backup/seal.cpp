@@ -4,6 +4,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/open.h"
+#include "backup/rolling/rolling.h"
 #include "backup/tidy.h"
 #include "backup/walk/filter.h"
 #include "backup/walk/sightings.h"
@@ -143,10 +144,15 @@ void stageSnapshot(Planner& run) {
                     .parents = parameters.parents,
                     .configuration = parameters.configuration};
   snapshot.info.bytes_added = snapshot.facts.bytes_added;
+  const Turns turns = turnsAfter(state);
+  snapshot.facts.rolling_cursor = turns.cursor;
+  snapshot.facts.oldest_look = turns.oldestLook();
+  snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
+  if (parameters.changes) snapshot.facts.list_token = parameters.changes->next;
   const Bytes logs = resumeLogs(state);
-  snapshot.resume = encode(BackupResume{parameters.identity, describeRules(parameters), logs, bytes});
-  // What is carried over serves only a run that starts from the log.
-  const TableId end = logs.empty() ? kRevisitTable : kFirstScratchTable;
+  snapshot.resume = encode(BackupResume{parameters.identity, describeRules(parameters), logs, bytes, turns});
+  // What is carried over serves only a run that starts from the log, or from a list.
+  const TableId end = !logs.empty() ? kFirstScratchTable : kRevisitTable + (parameters.changes ? 1 : 0);
   for (TableId id = 0; id < end; ++id) {
     if (id < kRevisitTable || hasRows(stage.tables, id)) snapshot.tables[id] = tableOf(stage.tables, id);
   }

@@ -6,8 +6,10 @@
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/logs.h"
 #include "backup/damage.h"
+#include "backup/list/following.h"
 #include "backup/open.h"
 #include "backup/relist/passes.h"
+#include "backup/rolling/rolling.h"
 #include "backup/seal.h"
 #include "backup/tidy.h"
 #include "backup/walk/deferred.h"
@@ -24,6 +26,7 @@ bool has(Planner& run) {
   return run.has(Table);
 }
 bool fromLog(Planner& run) { return run.state.mode == BackupMode::kLog; }
+bool fromList(Planner& run) { return run.state.mode == BackupMode::kList; }
 bool walks(Planner& run) { return !fromLog(run); }
 bool lacksBase(Planner& run) { return !run.state.base; }
 bool isFrozen(Planner& run) { return !run.state.logged && run.context.source.info().trust.frozen(); }
@@ -55,7 +58,9 @@ const std::span<const Row> kReading(kChores, 4);
 const std::span<const Row> kReadingAndTidying(kChores);
 
 const Row kStages[] = {
-  {.id = "open",                .shown = "open", .plan = openBackupRun, .jumps = {{nullptr, "walk/tree"}}},
+  {.id = "open",                .shown = "open", .plan = openBackupRun,
+                                .jumps = {{fromList, "list/carry"}, {nullptr, "walk/tree"}}},
+  {.id = "open/after a miss",   .shown = "open", .plan = startOverAfterMiss, .jumps = {{nullptr, "walk/tree"}}},
   {.id = "open/after a gap",    .shown = "open", .plan = startOverAfterGap, .jumps = {{nullptr, "walk/tree"}}},
   {.id = "open/after the seal", .shown = "open", .plan = startOverAfterFailedSeal},
 
@@ -82,8 +87,13 @@ const Row kStages[] = {
   {.id = "catch-up/names",      .shown = "refreshing", .due = has<kDirtyPlaces>, .reads = {kCatalog, kArrivals},
                                 .drains = {kDirtyPlaces}, .plan = planJoin<CatchUpTask::kJoinNames>,
                                 .chores = kReading},
+  {.id = "catch-up/share",      .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
+                                .chores = kReading, .finish = endShare},
   {.id = "catch-up/read late",  .shown = "reading logs", .plan = readLateRecords,
                                 .jumps = {{foundGap, "open/after a gap"}}},
+  {.id = "catch-up/judge share", .shown = "rolling rescan", .due = has<kDifferencesTable>,
+                                .reads = {kLateMarks, kLateWrites}, .drains = {kDifferencesTable},
+                                .plan = planJudgingShare, .jumps = {{missedAName, "open/after a miss"}}},
   {.id = "catch-up/follow",     .shown = "following", .due = has<kLateMarks>,
                                 .reads = {kCatalog, kLateMarks, kDeadObjects}, .plan = planJoin<CatchUpTask::kFollow>,
                                 .chores = kReading, .finish = endFollowing,
@@ -107,7 +117,22 @@ const Row kStages[] = {
   {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying,
                                 .jumps = {{nullptr, "seal/merge"}}},
 
-  // Without one: passes that list again what has changed.
+  // With a list of changes: the walk starts from each of its paths (docs/change-lists.md).
+  {.id = "list/carry",          .shown = "walk", .plan = planCarriedHints},
+  {.id = "list/resolve",        .shown = "walk", .drains = {kHintsTable}, .plan = planResolvingHints,
+                                .chores = kReading},
+  {.id = "list/names",          .shown = "walk", .reads = {kCatalog}, .drains = {kHintedNamesTable},
+                                .plan = planHintedNames, .chores = kReading},
+  {.id = "list/directories",    .shown = "walk", .reads = {kCatalog}, .drains = {kHintedDirectoriesTable},
+                                .plan = planHintedDirectories, .chores = kReading},
+  {.id = "list/mend",           .shown = "walk", .due = has<kOrphanTable>, .reads = {kCatalog}, .plan = planMending,
+                                .chores = kReadingAndTidying},
+  {.id = "list/share",          .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
+                                .chores = kReadingAndTidying, .finish = endShare},
+  {.id = "list/judge share",    .shown = "rolling rescan", .drains = {kDifferencesTable}, .plan = planJudgingShare,
+                                .jumps = {{missedAName, "open/after a miss"}, {nullptr, "seal/merge"}}},
+
+  // With neither: passes that list again what has changed.
   {.id = "relist/owed files",   .shown = "list again", .due = has<kLossesTable>,
                                 .reads = {kCatalog, kVisitsTable, kLossesTable}, .plan = planOwedFiles,
                                 .chores = kReadingAndTidying, .finish = endOwedFiles},
@@ -126,8 +151,7 @@ const Row kStages[] = {
   {.id = "relist/settle",       .shown = "settling", .due = has<kUnsettledTable>, .reads = {kCatalog},
                                 .drains = {kUnsettledTable}, .plan = planSettling},
   {.id = "relist/claims",       .shown = "settling", .due = has<kNameClaimsTable>, .reads = {kCatalog},
-                                .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying,
-                                .finish = endRelisting},
+                                .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying},
 
   {.id = "seal/merge",          .shown = "seal", .plan = mergeForSnapshot, .repeats = true},
   {.id = "seal/audit",          .shown = "seal", .drains = {kNotesTable}, .plan = planAudit, .finish = endAudit,

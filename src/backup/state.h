@@ -3,7 +3,9 @@
 // What a backup run keeps in its ledger record and its stages.
 
 #include "backup/catchup/state.h"
+#include "backup/list/change_list.h"
 #include "backup/relist/state.h"
+#include "backup/rolling/turns.h"
 #include "backup/walk/state.h"
 #include "catalog/byte_sum.h"
 #include "engine/stage_table.h"
@@ -26,6 +28,8 @@ struct BackupParameters {
   std::vector<Bytes> own_directories;  // patterns for the repository's, which are never backed up
   bool full = false;
   bool rescan = false;
+  uint64_t rescan_seconds = 0;  // the period of the rolling rescan; 0 for none
+  std::optional<ChangeList> changes;
   std::string reader;  // the name of the change log registration
   Time started;
   bool dated = false;          // `started` was given by the user, and is the snapshot's time
@@ -43,6 +47,7 @@ struct BackupResume {
   Bytes rules;                   // a digest of the parameters that decide what is left out
   Bytes logs;                    // the catch-up's own; empty if the next run cannot start from the log
   std::optional<ByteSum> bytes;  // of which SnapshotInfo::bytes is the value
+  std::optional<Turns> turns;
 };
 
 struct BackupState {
@@ -56,12 +61,14 @@ struct BackupState {
   std::string seal_failure;      // why the catalog cannot become a snapshot
   std::string rescan_reason;     // why the run walks, or walks again
   bool has_more_rights = false;  // than the last run, so attributes that look unchanged may not be
+  std::optional<FormerSnapshot> former;
   Time walk_began;
   Time stage_began;
   Time catch_up_began;
   RoundsState rounds;
   CatchUpState catch_up;
   RelistState relist;
+  RollingState rolling;
   uint32_t repairs = 0;
   Counters before_audit;
   SnapshotInfo result;  // in the last stage

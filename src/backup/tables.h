@@ -44,6 +44,15 @@ constexpr TableId kUnsettledTable = 36;
 // What the last stages of the passes hand on (backup/relist/strays.cpp, settle.cpp).
 constexpr TableId kStraysTable = 37;
 constexpr TableId kNameClaimsTable = 38;
+// The names of BackupState::former.
+constexpr TableId kFormerNamesTable = 39;
+// What the rolling rescan has found to differ from the catalog (NameDifference).
+constexpr TableId kDifferencesTable = 40;
+// A list of changes, on its way from paths to tasks (backup/list/following.cpp).
+constexpr TableId kCarriedHintsTable = 41;
+constexpr TableId kHintsTable = 42;
+constexpr TableId kHintedNamesTable = 43;
+constexpr TableId kHintedDirectoriesTable = 44;
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
 // id -> (empty): directories below which the exclude rules must be applied again, or whose cache tag has changed.
 constexpr TableId kMovedDirectories = kFirstCatchUpTable;

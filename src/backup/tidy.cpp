@@ -167,11 +167,17 @@ void Tidier::dropEntries(const KeyRange& range, Step& step) {
 // Each object keeps the place nearest the root. Chosen so, separately, the places form a tree.
 void Tidier::trimNames(ObjectId id, Step& step) {
   std::multimap<size_t, Place> by_depth;
-  for (Place& place : catalog_.places(id, kMostPlaces))
-    by_depth.emplace(catalog_.depth(place.parent), std::move(place));
+  const std::optional<ObjectRecord> record = catalog_.record(id);
+  const bool file = record && record->attributes.type != FileType::kDirectory;
+  for (Place& place : catalog_.places(id, kMostPlaces)) {
+    // A name that this run has seen beats one that was kept because its directory could not be listed.
+    const bool unseen = file && !catalog_.fullyListed(place.parent);
+    by_depth.emplace(unseen ? SIZE_MAX : catalog_.depth(place.parent), std::move(place));
+  }
   if (id != catalog_.root && !by_depth.empty()) by_depth.erase(by_depth.begin());
   for (const auto& [depth, place] : by_depth) {
     takeName(id, place, step);
+    if (file) putNote(step, {.reason = Note::kSlipped, .place = place});
     carryPlace(step, place);  // it may be the true one
   }
 }

@@ -3,7 +3,9 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
 #include "backup/damage.h"
+#include "backup/list/following.h"
 #include "backup/relist/passes.h"
+#include "backup/rolling/rolling.h"
 #include "backup/seal.h"
 #include "backup/tidy.h"
 
@@ -21,6 +23,8 @@ class BackupWorker final : public Worker {
         operations_(source_.operations()) {
     addWalkTasks(kinds_, walk_);
     addRelistTasks(kinds_, walk_);
+    addRollingTasks(kinds_, walk_);
+    addListTasks(kinds_, walk_);
     addDamageTasks(kinds_, walk_);
     tidier_.addTasks(kinds_);
     if (state_.in("catch-up")) addCatchUpTasks(kinds_, catch_up_.emplace(context, stage, walk_));

@@ -1,7 +1,9 @@
+#include <charconv>
 #include <filesystem>
 
 #include "backup/log_lag.h"
 #include "backup/program.h"
+#include "backup/rolling/rolling.h"
 #include "backup/walk/dry_run.h"
 #include "base/fiber.h"
 #include "cli/command.h"
@@ -22,6 +24,8 @@ struct Options {
   std::vector<std::string> exclude_files;
   bool dry_run = false;
   std::string time;
+  std::string rescan_every = "7d";
+  ListOrigin changes;
   RunnerOptions runner;
   LimitOptions limits;
 };
@@ -40,6 +44,18 @@ void refuseAbsolutePatterns(const BackupParameters& parameters, const std::strin
            sheaf::quoted(pattern), sheaf::quoted(pattern.substr(0, start) + pattern.substr(start + root.size())));
     }
   }
+}
+
+uint64_t parsePeriod(const std::string& text) {
+  // `forget` has m for months.
+  const std::map<std::string_view, uint64_t> units{{"s", 1}, {"min", 60}, {"h", 3600}, {"d", 86400}, {"w", 604800}};
+  uint16_t number = 0;
+  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  const auto unit = units.find(rest);
+  if (text == "0") return 0;
+  if (error == std::errc() && unit != units.end()) return number * unit->second;
+  fail(Fault::kUsage, "--rescan-every takes 0, or up to 65535 with s, min, h, d or w, as in 7d; not {}",
+       sheaf::quoted(text));
 }
 
 void printRule(const Session& session, const char* type, const DryRun::Rule& rule, Json line = {}) {
@@ -95,7 +111,11 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report) {
   fmt::print("read {} files, {}, and stored {}, in {:.1f} s\n", counter(report.counters, "files_read"),
              formatBytes(counter(report.counters, "bytes_read")), formatBytes(counter(report.counters, "bytes_stored")),
              report.seconds);
-  if (info.proof == Proof::kRelisting) fmt::print("with no change log, completeness was checked by listing again\n");
+  if (info.mode == BackupMode::kList && info.proof != Proof::kFrozen) {
+    fmt::print(
+        "the source is live, so what a rename carried since the list was made can be missing until the next run\n");
+  } else if (info.proof == Proof::kRelisting)
+    fmt::print("with no change log, completeness was checked by listing again\n");
   if (info.skipped + info.errors > 0) {
     fmt::print("{} skipped, {} unreadable: see `sheaf skipped {}`\n", info.skipped, info.errors, info.id);
   }
@@ -111,6 +131,8 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
     warn(report.run.live() ? fmt::format("incomplete: {}. The same command resumes the run", report.failure)
                            : report.failure);
   }
+  const uint64_t missed = counter(report.run.counters, kMissedChangesCounter);
+  const std::optional<Time> oldest_look = finished ? turnsAfter(state).oldestLook() : std::nullopt;
   if (session.json) {
     Json line{{"type", "summary"},
               {"verdict", finished ? verdictName(info.verdict) : "incomplete"},
@@ -127,6 +149,8 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
       line[name] = counter(report.counters, name);
     }
     if (!state.rescan_reason.empty()) line["rescan_reason"] = state.rescan_reason;
+    line["missed_changes"] = missed;
+    line["oldest_look"] = oldest_look ? Json(formatTime(*oldest_look, /*exact=*/true)) : Json();
     line.update(trustJson(trust));
     line["seconds"] = report.seconds;
     printJson(line);
@@ -135,6 +159,10 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
   }
   if (!session.json && !session.quiet) {
     if (!state.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", state.rescan_reason);
+    if (missed > 0) fmt::print("the rolling rescan found {} changes that had no record\n", missed);
+    if (oldest_look && (info.mode == BackupMode::kLog || info.mode == BackupMode::kList)) {
+      fmt::print("every entry has been looked at since {}\n", formatTime(*oldest_look));
+    }
     printTrust(trust);
   }
   if (!finished) return report.exit;
@@ -146,6 +174,7 @@ Exit backUp(Session& session, Options options) {
   checkName(parameters.name);
   parameters.configuration = session.options;
   parameters.started = options.time.empty() ? wallClock() : parsePastTime(options.time);
+  parameters.rescan_seconds = parsePeriod(options.rescan_every);
   parameters.dated = !options.time.empty();
   if (parameters.started > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
   std::vector<Bytes> patterns;
@@ -165,7 +194,7 @@ Exit backUp(Session& session, Options options) {
   }
 
   Runner runner(session, options.runner);
-  const OpenedRun opened = openBackupRun(session, runner, *source, parameters);
+  const OpenedRun opened = openBackupRun(session, runner, *source, parameters, options.changes);
   const Limits limits = applyLimits(runner.workspace(), opened, options.limits);
   if (opened.resumed && !session.quiet && !session.json) {
     warn(fmt::format("resuming the run that began at {}", formatLocalTime(opened.run.started)));
@@ -217,6 +246,15 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
   app.add_flag("--rescan", parameters.rescan,
                "Compare every entry with the last snapshot, and not only what the log names")
       ->excludes(full);
+  app.add_option("--rescan-every", options->rescan_every,
+                 "Look at every entry this often, a share each run, whatever the log or the list says; 0 for never")
+      ->type_name("AGE")
+      ->capture_default_str();
+  CLI::Option* list = app.add_option("--changes", options->changes.file, "Look only at what this list of changes names")
+                          ->type_name("FILE");
+  app.add_option("--changes-command", options->changes.command, "The same for the list that this shell command prints")
+      ->type_name("COMMAND")
+      ->excludes(list);
   app.add_option("-e,--exclude", parameters.excludes, "Leave out what matches this gitignore pattern")
       ->type_name("PATTERN")
       ->allow_extra_args(false);

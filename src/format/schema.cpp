@@ -83,6 +83,7 @@ struct Schema<Trust> {
     visit(optional(1), &Trust::ids);
     visit(optional(2), &Trust::versions);
     visit(optional(3), &Trust::changes);
+    visit(optional(4), &Trust::all_xattrs);
   }
 };
 
@@ -99,6 +100,7 @@ struct Schema<RunFacts> {
     visit(optional(8), &RunFacts::oldest_look);
     visit(optional(9), &RunFacts::parents);
     visit(optional(10), &RunFacts::configuration);
+    visit(optional(11), &RunFacts::missed_changes);
   }
 };
 

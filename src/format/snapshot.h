@@ -71,6 +71,7 @@ struct RunFacts {
   std::optional<Time> oldest_look;  // no entry has gone without a look for longer
   std::vector<Attributes> parents;  // of the directories above the source's root, the nearest first
   std::map<std::string, std::vector<Bytes>> configuration;  // the values of each option; never a secret
+  uint64_t missed_changes = 0;  // that the rolling rescan found, and the log or the list had not shown
 
   bool operator==(const RunFacts&) const = default;
   void encodeTo(Encoder& out) const;

@@ -66,6 +66,15 @@ void describeCheck(Gauges& gauges, const CheckRecord& check) {
   gauges.set("last_check_damaged_files", "The damaged files that it found", {}, check.damaged_files);
 }
 
+void describeLooks(Gauges& gauges, const std::string& source, const RunFacts& facts) {
+  const Labels labels{{"source", source}};
+  gauges.set("last_snapshot_missed_changes", "Changes that its rolling rescan found, and the log had not shown", labels,
+             facts.missed_changes);
+  if (!facts.oldest_look) return;
+  gauges.set("oldest_look_age_seconds", "No entry has gone without a look for longer", labels,
+             wallClock().seconds - facts.oldest_look->seconds);
+}
+
 void describeLogs(Gauges& gauges, const std::string& source, const std::vector<LogLag>& logs) {
   for (const auto& [log, records] : logs) {
     const Labels labels{{"source", source}, {"server", log}};
@@ -122,7 +131,10 @@ std::vector<prometheus::MetricFamily> collectMetrics(const RepositoryAccess& acc
   });
   for (const auto& [source, snapshots] : sources) {
     describeSource(gauges, snapshots);
-    attempt("log", source, [&] { describeLogs(gauges, source, logLag(repository, access.id, snapshots.back())); });
+    attempt("log", source, [&] {
+      describeLooks(gauges, source, repository.load(snapshots.back()).facts);
+      describeLogs(gauges, source, logLag(repository, access.id, snapshots.back()));
+    });
   }
   // A first run can take weeks, and has no snapshot to speak for its log.
   for (const Run& run : open_backups) {

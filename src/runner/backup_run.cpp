@@ -6,7 +6,8 @@
 
 namespace sheaf {
 
-OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters) {
+OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters,
+                        const ListOrigin& changes) {
   const RepositoryAccess& access = caller.access();
   parameters.own_directories = ownDirectoryPatterns(parameters.location, {access.location, access.ledger});
   parameters.reader = logReader(access.id, parameters.name);
@@ -14,6 +15,7 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   beginWriting(caller.repository(), Use::kWrite);
   const auto prepare = [&](NewRun& run) {
     if (head) resumeOf(caller.repository(), source, parameters, *head);
+    parameters.changes = fetchChangeList(changes, caller.repository(), parameters, run.id);
     // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.
     if (ChangeLog* log = source.changeLog(); log && !log->persistent()) {
       parameters.reader = "sheaf-" + randomName();

@@ -23,6 +23,8 @@ class Trial {
     if (hazard(0.2)) longest_call_ = 3s;
     if (hazard(0.1)) gap_share_ = 0.01;
     if (hazard(0.1)) error_share_ = oneOf({0.05, 0.05, 0.25});
+    // These logs leave nothing out, so a rolling rescan must find no gap. It takes no draw from the other hazards.
+    if (hazards == Hazards::kByLot && seed % 3 == 0) site_.parameters.rescan_seconds = seed % 2 == 0 ? 1 : 4 * 3600;
   }
 
   std::string run(ChurnRule omitted, Counters& tally) {

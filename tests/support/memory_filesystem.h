@@ -108,6 +108,7 @@ class MemoryFilesystem {
   // Whether a call on this object fails with EIO.
   std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
   uint64_t failures = 0;
+  std::set<ObjectId> on_tape;
   // Runs after every change, logged or not, once the filesystem is whole again.
   std::function<void(const Change&)> watch = [](const Change&) {};
 

@@ -96,6 +96,7 @@ class MemorySource : public Source {
     capture = {handle, object->attributes, object->version};
     const Attributes& attributes = capture.attributes;
     capture.settled = !filesystem.options.all_recent || attributes.type != FileType::kRegular;
+    if (filesystem.on_tape.contains(handle.id) && request.known_version != object->version) return {Outcome::kOffline};
     if (outcome.ok() && attributes.type == FileType::kRegular && attributes.size <= request.read_limit &&
         request.known_version != object->version && !(request.skip_linked && attributes.links > 1)) {
       capture.contents = MemoryFilesystem::contents(handle.id, object->version, attributes.size);

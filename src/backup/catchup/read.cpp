@@ -52,9 +52,17 @@ void noteReplacement(const CatchUpTools& tools, const Change& change, const std:
   if (change.to == freed || !tools.state.names_victims) putNote(step, {.reason = Note::kSlipped, .place = *change.to});
 }
 
+// Only cache tags and the rolling rescan ask for these.
+void noteWrites(const CatchUpTools& tools, const Change& change, Step& step) {
+  const bool judges_share = hasRows(tools.walk.tables, kDifferencesTable);
+  if (!tools.context.parameters.exclude_caches && !judges_share) return;
+  if (!change.from && !change.to) step.put(kLateWrites, idKey(change.id), {});
+  if (change.from && judges_share) step.put(kLateWrites, idKey(change.from->parent), {});
+  if (change.to && judges_share) step.put(kLateWrites, idKey(change.to->parent), {});
+}
+
 void noteTags(const CatchUpTools& tools, const Change& change, Step& step) {
   if (!tools.context.parameters.exclude_caches) return;
-  if (!change.from && !change.to) step.put(kLateWrites, idKey(change.id), {});
   if (change.from && tools.isCacheTag(*change.from)) step.put(kLateTags, idKey(change.from->parent), {});
   if (!change.to || !tools.isCacheTag(*change.to)) return;
   // A walk may have heeded it.
@@ -98,6 +106,7 @@ void readLog(CatchUpTools& tools, const LogRead& read, Step& step) {
           markLate(step, change.id, {LateMark::kFallback, *change.to});
         }
         noteReplacement(tools, change, freed, step);
+        noteWrites(tools, change, step);
         noteTags(tools, change, step);
       }
       freed = change.to ? std::nullopt : change.from;

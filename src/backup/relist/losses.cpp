@@ -39,29 +39,14 @@ Ancestors ancestorsOf(Walk& walk, ObjectId directory) {
 
 bool lives(Walk& walk, ObjectId directory) { return ancestorsOf(walk, directory).lost_in.size() > 1; }
 
-// Nothing if that name no longer leads to the file.
-std::optional<Handle> findAt(Walk& walk, ObjectId id, const Place& place, Step& step) {
-  const std::vector<DirectoryVisit> visits = visitsOf(walk, place.parent);
-  bool parent_lost = !visits.empty();
-  for (const DirectoryVisit& visit : visits) {
-    std::unique_ptr<Directory> directory;
-    const Outcome opened = walk.source.openDirectory(visit.node.handle, directory);
-    parent_lost &= opened.code == Outcome::kAbsent;
-    Handle handle;
-    FileType type = FileType::kUnknown;
-    if (opened.ok() && directory->lookUp(place.name, handle, type).ok() && handle.id == id) return handle;
-  }
-  // A directory that this pass has not come to was lost before, and not again.
-  if (parent_lost && ancestorsOf(walk, place.parent).reach_root) noteLoss(walk, place.parent, step);
-  return std::nullopt;
-}
-
 void readOwedFile(Walk& walk, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = walk.catalog.record(id);
   const Bytes owed = lossKey(id, LossRow::kOwedFile);
   if (!record || (!record->old && record->data != ObjectRecord::kMissing)) return step.erase(kLossesTable, owed);
   for (const Place& place : walk.catalog.places(id, kMostLinks)) {
-    std::optional<Handle> handle = findAt(walk, id, place, step);
+    auto [handle, directory_lost] = findAt(walk, id, place);
+    // A directory that this pass has not come to was lost before, and not again.
+    if (directory_lost && ancestorsOf(walk, place.parent).reach_root) noteLoss(walk, place.parent, step);
     if (!handle) continue;
     step.erase(kLossesTable, owed);
     const Attributes& attributes = record->attributes;

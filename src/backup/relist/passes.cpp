@@ -59,10 +59,6 @@ void planSettling(Planner& run) { plan(run, RelistTask::kSettle, inputOf(kUnsett
 
 void planClaims(Planner& run) { plan(run, RelistTask::kClaims, inputOf(kNameClaimsTable)); }
 
-void endRelisting(Planner& run) {
-  for (const TableId table : {kVisitsTable, kLossesTable, kStraysTable}) run.stage.tables.erase(table);
-}
-
 void addRelistTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(WalkTask::kRevisit, walk, runRevisit);
   kinds.add(RelistTask::kRoot, walk, runPassRoot);
@@ -103,6 +99,20 @@ std::vector<DirectoryVisit> visitsOf(Walk& walk, ObjectId directory) {
   std::vector<DirectoryVisit> visits;
   for (auto& [stamp, visit] : by_stamp) visits.push_back(std::move(visit));
   return visits;
+}
+
+Found findAt(Walk& walk, ObjectId id, const Place& place) {
+  const std::vector<DirectoryVisit> visits = visitsOf(walk, place.parent);
+  bool lost = !visits.empty();
+  for (const DirectoryVisit& visit : visits) {
+    std::unique_ptr<Directory> directory;
+    const Outcome opened = walk.source.openDirectory(visit.node.handle, directory);
+    lost &= opened.code == Outcome::kAbsent;
+    Handle handle;
+    FileType type = FileType::kUnknown;
+    if (opened.ok() && directory->lookUp(place.name, handle, type).ok() && handle.id == id) return {std::move(handle)};
+  }
+  return {.directory_lost = lost};
 }
 
 Bytes withIdSuffix(ByteView name, ObjectId id) {

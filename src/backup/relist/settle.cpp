@@ -1,5 +1,5 @@
 // After the passes, the names table holds each directory's last listing, and an object's backlinks are the places where
-// it has been seen. Settling makes the two agree again. It makes no call, so it ends.
+// it has been seen. Settling makes the two agree again. It looks for nothing new, so it ends.
 //
 // A directory stays where it was first met. A file takes its latest names, as many as it has links. First each object
 // chooses, and claims those of its places that the names table has given up. Then each such name goes to its best
@@ -19,8 +19,8 @@ namespace {
 struct Sighting {
   Place place;
   uint64_t stamp = 0;
-  bool current = false;  // the last listing has it there
-  bool recent = true;    // and that listing is of this run
+  bool current = false;    // the last listing has it there
+  bool confirmed = false;  // and so does a lookup now
 };
 
 struct Claim {
@@ -86,10 +86,12 @@ void settleFile(Walk& walk, ObjectId id, ObjectRecord record, std::span<const Ow
   uint32_t links = std::max(record.attributes.links, 1U);
   for (const OwnedRow& mark : marks) links = std::max(links, decode<uint32_t>(ByteView(mark.key).substr(kIdBytes + 1)));
   std::vector<Sighting> sightings = sightingsOf(walk, id);
-  for (Sighting& each : sightings)
-    each.recent = sightings.size() <= links || walk.catalog.fullyListed(each.place.parent);
+  // No listing tells which of its names has moved, and the others must not suffer for it.
+  if (std::ranges::count(sightings, true, &Sighting::current) > links) {
+    for (Sighting& each : sightings) each.confirmed = each.current && findAt(walk, id, each.place).handle;
+  }
   std::ranges::sort(sightings, std::greater(),
-                    [](const Sighting& each) { return std::tuple(each.current, each.recent, each.stamp); });
+                    [](const Sighting& each) { return std::tuple(each.current, each.confirmed, each.stamp); });
   const Claim::Rank rank = record.data == ObjectRecord::kMissing ? Claim::kWithoutContents : Claim::kFile;
   for (size_t i = 0; i < sightings.size(); ++i) {
     const Sighting& sighting = sightings[i];
@@ -100,10 +102,11 @@ void settleFile(Walk& walk, ObjectId id, ObjectRecord record, std::span<const Ow
       putClaim({rank, ~sighting.stamp, id, record.attributes.type, sighting.place}, step);
     }
   }
-  // It had more links at another time than when it was read. No version goes with that, so the next run reads it.
+  // It had more links at another time than when it was read. Its version does not show that, so the next run looks
+  // again.
   if (std::min<size_t>(links, sightings.size()) > std::max(record.attributes.links, 1U)) {
     record.attributes.links = links;
-    record.version = 0;
+    record.settled = false;
     step.put(kObjectsTable, recordKey(id), encodeRecord(record));
   }
 }

@@ -37,7 +37,12 @@ void forEachId(Walk& walk, TableReader& table, RelistTask kind, const KeyRange& 
                const std::function<void(ObjectId, std::span<const OwnedRow>)>& body);
 // The latest comes last.
 std::vector<DirectoryVisit> visitsOf(Walk& walk, ObjectId directory);
-// A name for a directory whose own is taken or unknown.
+struct Found {
+  std::optional<Handle> handle;  // unless the name no longer leads to the object
+  bool directory_lost = false;   // the name's directory has left its path
+};
+Found findAt(Walk& walk, ObjectId id, const Place& place);
+// A name for an object whose own is taken or unknown.
 Bytes withIdSuffix(ByteView name, ObjectId id);
 
 // revisit.cpp

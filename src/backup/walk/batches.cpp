@@ -91,8 +91,8 @@ size_t takeOnFibers(Walk& walk, BatchTask& batch, EntryTaker& taker) {
   std::vector<Entry>& entries = batch.entries;
   std::vector<std::optional<Bytes>> stored(entries.size());
   const Policy& policy = batch.directory.policy;
-  // A pass asks for few records.
-  if (!policy.catalog_empty && policy.replace_names) joinRecords(walk, entries, stored);
+  // Where held entries are skipped, few records are asked for.
+  if (!policy.catalog_empty && !policy.skip_held) joinRecords(walk, entries, stored);
   return takeSome(walk, entries.size(), [&](size_t i) { return taker.take(entries[i], {.record = stored[i]}); });
 }
 
@@ -152,7 +152,7 @@ void runBatch(Walk& walk, BatchTask batch, Step& step) {
   loseListing(walk, batch.directory, outcome, step);
   const Policy& policy = batch.directory.policy;
   for (const Entry& entry : batch.entries) {
-    if (!entry.held || !policy.remove_missing || !policy.replace_names) continue;
+    if (!entry.held || !policy.remove_missing || !policy.replace_names || policy.only_compare) continue;
     removeName(policy, {id, entry.listed.name}, *entry.held, step);
   }
   finishBatch(batch, step);

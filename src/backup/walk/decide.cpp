@@ -20,7 +20,7 @@ Decision leaveOut(const Policy& policy, const Facts& facts) {
   const std::optional<NameRow>& held = facts.entry->held;
   // If a new directory is known after all, its path may not be the one that the snapshot will give it.
   if (policy == kAddNew) return {Name::kStubIfFree};
-  if (held && !policy.replace_names) return {Name::kKeep};
+  if ((held && !policy.replace_names) || policy.only_compare) return {Name::kKeep};
   // Users make cache tags, so the administrator is told when one takes saved files out of the backup.
   if (facts.excluded == Facts::kByCacheTag && held && !held->excluded) return {Name::kStub, {}, Note::kHidden};
   return {Name::kStub};
@@ -37,15 +37,16 @@ bool needsLookUp(const Policy& policy, const Facts& facts) {
 bool isWorthAStatus(const Policy& policy, const Facts& facts) {
   const std::optional<Previous>& previous = facts.previous;
   if (!policy.visit_known || facts.entry->listed.id) return false;
-  if (!previous || !previous->contents_valid || !previous->attributes_valid) return false;
+  if (!previous || !previous->contents_valid || !previous->attributes_valid || !previous->record.settled) return false;
   return !previous->detached && !previous->record.old && facts.entry->held == NameRow{previous->id, facts.type};
 }
 
 Next beforeCapture(const Policy& policy, const Trust& trust, const Facts& facts) {
   // A pass reads no file twice. It comes to a directory by its id, or else through its parent.
-  if (!policy.replace_names && !policy.visit_known && facts.same_as_held) {
-    if (!mayBeDirectory(facts.entry->held->type) || trust.opensById()) return Decision{};
+  if (policy.skip_held && facts.same_as_held) {
+    if (policy.replace_names || !mayBeDirectory(facts.entry->held->type) || trust.opensById()) return Decision{};
   }
+  if (policy.only_compare && facts.entry->held && facts.entry->held->excluded) return Decision{};
   if (needsLookUp(policy, facts)) return Need::kLookUp;
   if (policy.catalog_empty) {
     if (!facts.parent_filled || !facts.id) return Need::kCapture;
@@ -64,15 +65,30 @@ bool needsOwnRecord(const Policy& policy, const Facts& facts) {
   return !policy.catalog_empty || !facts.captured->ok() || facts.may_have_moved;
 }
 
+bool isOtherThanHeld(const Facts& facts) {
+  const std::optional<NameRow>& held = facts.entry->held;
+  if (facts.captured->gone()) return held.has_value();
+  return facts.id && (!held || held->id != facts.id);
+}
+
 Next afterCapture(const Policy& policy, const Facts& facts) {
   const Outcome outcome = *facts.captured;
   const Entry& entry = *facts.entry;
+  if (policy.only_compare) {
+    // A mount comes with no record, and is no gap.
+    if (outcome.code == Outcome::kMountPoint || outcome.code == Outcome::kHidden) return Decision{};
+    if (isOtherThanHeld(facts)) return Decision{policy.remove_missing ? Name::kDiffers : Name::kKeep};
+    if (!entry.held) return Decision{};
+  }
   if (outcome.gone()) return Decision{Name::kErase};
   if (!facts.id || facts.type == FileType::kUnknown) return Decision{Name::kLookupFailed};
   if (facts.covers_saved && entry.held->id != facts.id) {
     return Decision{Name::kKeep, policy.replace_names ? Object::kHideHeld : Object::kNone};
   }
   if (needsOwnRecord(policy, facts)) return Need::kRecord;
+  if (policy.rescan_moved && facts.type == FileType::kDirectory && entry.held != NameRow{facts.id, facts.type}) {
+    return Decision{.name = Name::kPut, .object = Object::kTake, .below = kRescan};
+  }
   if (policy.visit_known || !isCatalogued(facts)) {
     return Decision{isCatalogued(facts) && !policy.replace_names ? Name::kPutKnown : Name::kPut, Object::kTake};
   }
@@ -81,9 +97,10 @@ Next afterCapture(const Policy& policy, const Facts& facts) {
 }
 
 // What a listing showed and a lookup did not find is listed. A subdirectory is also looked for at once.
-Decision withLoss(Decision decision, const Facts& facts) {
+Decision withLoss(Decision decision, const Policy& policy, const Facts& facts) {
   const DirectoryEntry& listed = facts.entry->listed;
-  if (!facts.captured || !facts.entry->shown || !(facts.captured->gone() || facts.other_number)) return decision;
+  if (policy.only_compare || !facts.captured || !facts.entry->shown || !(facts.captured->gone() || facts.other_number))
+    return decision;
   decision.note = facts.captured->gone() ? reasonFor(*facts.captured) : Note::kSlipped;
   decision.chase = mayBeDirectory(listed.type) && listed.number != 0 && !listed.id;
   return decision;
@@ -103,11 +120,11 @@ ObjectAction decideRegular(const FileTask& file, const Capture& capture, const s
 }  // namespace
 
 std::variant<Need, Decision> decide(const Policy& policy, const Trust& trust, const Facts& facts) {
-  if (facts.excluded != Facts::kIncluded) return withLoss(leaveOut(policy, facts), facts);
+  if (facts.excluded != Facts::kIncluded) return withLoss(leaveOut(policy, facts), policy, facts);
   if (!facts.captured) return beforeCapture(policy, trust, facts);
   const Next next = afterCapture(policy, facts);
   const Decision* decision = std::get_if<Decision>(&next);
-  return decision != nullptr ? withLoss(*decision, facts) : next;
+  return decision != nullptr ? withLoss(*decision, policy, facts) : next;
 }
 
 ObjectAction decideObject(const FileTask& file, Outcome outcome, const Capture& capture,

@@ -55,6 +55,7 @@ struct Decision {
     kStubIfFree,  // the same, unless the catalog turns out to have the name
     kErase,
     kLookupFailed,
+    kDiffers,  // from the catalog, which is only reported
   };
   enum class Object : uint8_t {
     kNone,
@@ -67,6 +68,7 @@ struct Decision {
   Object object = Object::kNone;
   std::optional<Note::Reason> note;  // about the name
   bool chase = false;                // a subdirectory was listed, and was not there when it was looked up
+  std::optional<Policy> below;       // for a directory, if not its parent's
 
   bool operator==(const Decision&) const = default;
 };

@@ -9,7 +9,8 @@ namespace sheaf {
 namespace {
 
 void runRoot(Walk& walk, const RootTask& task, Step& step) {
-  const Node root{walk.source.info().root, task.policy, walk.filter.rules().rootState()};
+  Node root{walk.source.info().root, task.policy, walk.filter.rules().rootState()};
+  if (walk.state.former && !walk.state.former->same_ids) root.former = walk.state.former->root;
   Capture capture;
   const Outcome outcome = walk.source.capture(root.handle, FileType::kDirectory, {}, capture);
   if (outcome.gone()) fail(Fault::kNotFound, "the source's root is gone");

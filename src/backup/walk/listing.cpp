@@ -56,7 +56,7 @@ class Listing {
       loseListing(walk_, task_.directory, outcome, step_);
       entries_.clear();
       // A pass has the names from a listing that was better than this one.
-      shows_all_ = policy().replace_names;
+      shows_all_ = policy().replace_names && !policy().only_compare;
     } else if (outcome.code == Outcome::kHidden) {
       putNote(step_, {.reason = Note::kHidden, .id = id_});
       keepUnseenEntries(id_, step_);
@@ -179,6 +179,7 @@ class Listing {
 
   // Whether this listing writes listed ranges. One that replaces others first erases theirs.
   bool claimRanges() {
+    if (policy().only_compare) return false;
     if (policy().catalog_empty || !isWhole()) return true;
     // A pass takes no names away, so it cannot make up for a listing that failed.
     if (!policy().replace_names) return !walk_.catalog.fullyListed(id_);

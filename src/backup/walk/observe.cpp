@@ -105,7 +105,7 @@ Facts listedFacts(const Source& source, const Filter& filter, const Node& parent
   Facts facts{.entry = &entry,
               .rules_need_type = parent.cache || !filter.rules().empty(),
               .parent_filled = parent.filled,
-              .same_as_held = !parent.policy.replace_names && showsHeldObject(source, entry)};
+              .same_as_held = parent.policy.skip_held && showsHeldObject(source, entry)};
   identify(filter, parent, entry.listed.id, entry.listed.type, facts);
   return facts;
 }

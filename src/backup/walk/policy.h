@@ -1,7 +1,7 @@
 #pragma once
 
-// There is one walk. A first backup, a rescan, the catch-up and the passes differ only in where it starts, and in
-// this policy.
+// There is one walk. A first backup, a rescan, the catch-up, the passes, a list of changes and the rolling rescan
+// differ only in where it starts, and in this policy.
 
 namespace sheaf {
 
@@ -11,7 +11,10 @@ struct Policy {
   bool visit_known = false;     // an object that the catalog has is captured again, and not only given its name
   bool enter_known = false;     // a directory that the catalog has is listed again once it has been captured
   bool remove_missing = false;  // a name that a whole listing lacks is removed
-  bool replace_names = true;    // if not, an object that loses a name keeps its claim to it (backup/relist/settle.h)
+  bool replace_names = true;    // if not, an object that loses a name keeps its claim to it (relist/settle.cpp)
+  bool skip_held = false;     // an entry that the listing shows to be what the catalog has under its name costs no call
+  bool rescan_moved = false;  // a directory that is new, or has a new name, is rescanned with all below it
+  bool only_compare = false;  // names that differ are reported and not mended, and so are objects that had changed
 
   bool operator==(const Policy&) const = default;
 };
@@ -26,6 +29,11 @@ constexpr Policy kAddUnknown{};
 // The same in a directory that the catalog lacks: only what may have moved there is worth a lookup.
 constexpr Policy kAddNew{.catalog_empty = true};
 // A pass where there is no log. It adds what the walk missed, and drops nothing.
-constexpr Policy kPass{.enter_known = true, .remove_missing = true, .replace_names = false};
+constexpr Policy kPass{.enter_known = true, .remove_missing = true, .replace_names = false, .skip_held = true};
+// The names of a list of changes, and then the directories among them.
+constexpr Policy kLookAt{.visit_known = true, .remove_missing = true, .rescan_moved = true};
+constexpr Policy kListAgain{.visit_known = true, .remove_missing = true, .skip_held = true, .rescan_moved = true};
+// The rolling rescan. Without `remove_missing` it ignores names.
+constexpr Policy kRollingLook{.visit_known = true, .remove_missing = true, .only_compare = true};
 
 }  // namespace sheaf

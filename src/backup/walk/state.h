@@ -2,9 +2,16 @@
 
 // What the walk keeps from stage to stage.
 
-#include <cstdint>
+#include "model/attributes.h"
 
 namespace sheaf {
+
+// The last snapshot, in a run that does not build on it: after --full, or when ids have come to mean something else.
+// Its names are kFormerNamesTable and its objects kReusableTable.
+struct FormerSnapshot {
+  ObjectId root;
+  bool same_ids = false;
+};
 
 // See backup/walk/rounds.h.
 struct RoundsState {

@@ -27,6 +27,8 @@ enum class WalkTask : uint8_t {
   kInstant,
 };
 constexpr uint8_t kFirstRelistKind = 32;
+constexpr uint8_t kFirstRollingKind = 160;
+constexpr uint8_t kFirstListKind = 176;
 
 // An object to visit, and what a walk below it needs.
 struct Node {
@@ -38,6 +40,7 @@ struct Node {
   bool listed_before = false;  // in a pass: an earlier listing was taken in whole
   bool distrusted = false;     // in a pass with no ids: the directory above it has changed
   bool filled = false;         // under kAddNew: it has gained entries lately
+  ObjectId former;             // also of a file: what had its path in the last snapshot, if that has another id
 };
 
 // The last record of an object.
@@ -100,6 +103,7 @@ struct FileTask {
   uint32_t tries = 0;                 // that have failed
   bool alone = false;                 // no other task of this stage reads it, whatever its links
   bool counts = false;                // as a saved file, once its record is written
+  uint32_t links = 0;                 // at its last capture, if any
   bool grew = false;                  // it is busy, and longer than at the last try
   bool attempted = false;             // an attempt at its chunks has been spoiled
   std::optional<ObjectRecord> known;  // its record in this stage's catalog, which spares the lookup

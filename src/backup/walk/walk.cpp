@@ -18,7 +18,7 @@ Walk::Walk(BackupContext& context, const Stage& stage, const BackupState& state,
       sink(sink),
       state(state),
       tables(stage.tables),
-      relists(!state.logged && !source.info().trust.frozen()),
+      relists(!state.logged && state.mode != BackupMode::kList && !source.info().trust.frozen()),
       filter(context.parameters),
       catalog(cache, tables, source.info().root.id),
       contents(sealer, sink),
@@ -39,6 +39,38 @@ CatalogView& Walk::base() {
 std::optional<Previous> Walk::previous(ObjectId id) {
   std::optional<ObjectRecord> record = catalog.record(id);
   return record ? asPrevious(id, std::move(*record)) : detachedRecord(id);
+}
+
+std::optional<Previous> Walk::previous(const Node& node) {
+  std::optional<Previous> own = node.policy.catalog_empty ? std::nullopt : previous(node.handle.id);
+  return own ? own : matchByPath(node);
+}
+
+ObjectId Walk::formerAt(const Node& parent, ByteView name, const std::optional<NameRow>& held, const NameRow& now) {
+  std::optional<NameRow> row = held;
+  if (!row && parent.former && state.former) {
+    if (const auto value = table(kFormerNamesTable).get(nameKey(parent.former, name))) row = decodeName(*value);
+  } else if (!row && parent.former) {
+    row = base().name({parent.former, Bytes(name)});
+  }
+  const bool matches = row && !row->excluded && row->type == now.type;
+  // After a gap in the log, kReusableTable is not the last snapshot's.
+  return matches && (state.former || (state.base && state.restarts == 0)) ? row->id : ObjectId{};
+}
+
+std::optional<Previous> Walk::matchByPath(const Node& node) {
+  std::optional<Previous> match = node.former && !context_.parameters.full ? reusableRecord(node.former) : std::nullopt;
+  if (!match || match->record.attributes.type != FileType::kRegular) return std::nullopt;
+  match->contents_valid = match->attributes_valid = false;
+  return match;
+}
+
+std::optional<Previous> Walk::copyOfOffline(const Node& node, const Attributes& now) {
+  if (state.former && state.former->same_ids) return reusableRecord(node.handle.id);
+  std::optional<Previous> match = node.former ? reusableRecord(node.former) : std::nullopt;
+  if (!match || match->record.attributes.size != now.size || match->record.attributes.mtime != now.mtime) return {};
+  match->contents_valid = false;
+  return match;
 }
 
 void Walk::takeForNew(Node& node, const Attributes& attributes) const {
@@ -70,12 +102,20 @@ Previous Walk::asPrevious(ObjectId id, ObjectRecord record) {
           .attributes_valid = !state.has_more_rights};
 }
 
-std::optional<Previous> Walk::detachedRecord(ObjectId id) {
-  std::optional<ObjectRecord> record = has_reusable_ ? findRecord(table(kReusableTable), id) : std::nullopt;
+std::optional<Previous> Walk::detachedRecord(ObjectId id) { return has_reusable_ ? reusableRecord(id) : std::nullopt; }
+
+std::optional<Previous> Walk::reusableRecord(ObjectId id) {
+  std::optional<ObjectRecord> record = findRecord(table(kReusableTable), id);
   if (!record) return std::nullopt;
   Previous previous = asPrevious(id, std::move(*record));
   previous.detached = true;
   return previous;
+}
+
+bool Walk::mayBeInNextList(Time time) const {
+  constexpr int64_t kMostSkewSeconds = 600;
+  const bool live_list = state.mode == BackupMode::kList && !source.info().trust.frozen();
+  return live_list && time.seconds >= state.base->started.seconds - kMostSkewSeconds;
 }
 
 void Walk::noteEntryCost(size_t bytes) {

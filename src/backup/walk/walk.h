@@ -27,10 +27,14 @@ class Walk {
   Walk(BackupContext& context, const Stage& stage, const BackupState& state, ObjectSink& sink);
 
   std::optional<Previous> previous(ObjectId id);
-  // A first walk needs no lookup.
-  std::optional<Previous> previous(const Node& node) {
-    return node.policy.catalog_empty ? std::nullopt : previous(node.handle.id);
-  }
+  // The same without a lookup in a first walk, and else matched by path if need be.
+  std::optional<Previous> previous(const Node& node);
+  // Node::former of an entry of `parent`, for which the catalog has `held`.
+  ObjectId formerAt(const Node& parent, ByteView name, const std::optional<NameRow>& held, const NameRow& now);
+  // The record of the regular file `node.former`. It is another file's, so only its digests are of use.
+  std::optional<Previous> matchByPath(const Node& node);
+  // For a file on tape that the catalog lacks: the last snapshot's copy, even with --full.
+  std::optional<Previous> copyOfOffline(const Node& node, const Attributes& now);
   // Sets the policy of an object that the catch-up has met and the catalog lacks.
   void takeForNew(Node& node, const Attributes& attributes) const;
   // Its type, if the catalog is sure to have it though nobody has looked.
@@ -40,6 +44,8 @@ class Walk {
   bool mayBeKnown(ObjectId id, const Attributes& attributes);
   Previous asPrevious(ObjectId id, ObjectRecord record);
   std::optional<Previous> detachedRecord(ObjectId id);
+  // Whether a change at this time may have come after tonight's list of changes was made.
+  bool mayBeInNextList(Time time) const;
   // Updates `entry_bytes`.
   void noteEntryCost(size_t bytes);
   // The weight of a task with that many requests in flight, or that many bytes in memory.
@@ -78,8 +84,10 @@ class Walk {
   Budget large_listings{2};
 
  private:
+  std::optional<Previous> reusableRecord(ObjectId id);
+
   BackupContext& context_;
-  const bool has_reusable_ = hasRows(tables, kReusableTable);
+  const bool has_reusable_ = hasRows(tables, kReusableTable) && !state.former;  // by id
   const bool has_damage_ = hasRows(tables, kDamagedTable);
   std::map<TableId, TableReader> readers_;
   std::optional<CatalogView> base_;

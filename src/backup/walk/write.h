@@ -12,6 +12,13 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
 
 // The source no longer has `held` at that place.
 void removeName(const Policy& policy, const Place& place, const NameRow& held, Step& step);
+// A row of kDifferencesTable, under the name's key. An object that had changed has an empty row under its id.
+struct NameDifference {
+  ObjectId held;  // either may be zero
+  ObjectId found;
+};
+// Has a directory that a list of changes names listed in a later stage.
+void listAgainLater(Node directory, Step& step);
 // An entry of which not even the id or the type could be learnt.
 void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outcome, Step& step);
 

@@ -9,6 +9,24 @@ namespace {
 using Name = Decision::Name;
 using Object = Decision::Object;
 
+void reportDifference(const Place& place, const NameDifference& difference, Step& step) {
+  step.put(kDifferencesTable, nameKey(place.parent, place.name), encode(difference));
+}
+
+void compareWithRecord(const Walk& walk, Facts& facts, Step& step) {
+  if (!facts.captured->ok() || !facts.previous || facts.previous->record.old) return;
+  const ObjectRecord& record = facts.previous->record;
+  Capture& capture = facts.capture;
+  if (record.data == ObjectRecord::kMissing) return;
+  if (record.attributes == capture.attributes &&
+      (facts.type != FileType::kRegular || record.version == capture.version)) {
+    // The log has shown that nobody has it open.
+    capture.settled |= record.settled;
+  } else if (!walk.mayBeInNextList(capture.attributes.ctime)) {
+    step.put(kDifferencesTable, idKey(facts.id), {});
+  }
+}
+
 void setName(const Policy& policy, const Place& place, const Facts& facts, const NameRow& row, Step& step) {
   const std::optional<NameRow>& held = facts.entry->held;
   if (held == row) return;
@@ -55,6 +73,8 @@ void writeName(Walk& walk, const Node& parent, const Facts& facts, const Decisio
       if (!entry.held) return;
       if (!policy.replace_names && entry.held->type == FileType::kDirectory) noteLoss(walk, entry.held->id, step);
       return removeName(policy, place, *entry.held, step);
+    case Name::kDiffers:
+      return reportDifference(place, {entry.held.value_or(NameRow{}).id, facts.id}, step);
     case Name::kLookupFailed:
       return failEntry(walk, parent, entry, *facts.captured, step);
   }
@@ -66,6 +86,21 @@ Node childOf(const Walk& walk, const Node& parent, const Facts& facts) {
   child.rules = walk.filter.rules().descend(parent.rules, facts.entry->listed.name);
   child.distrusted = parent.distrusted;
   return child;
+}
+
+size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decision, Step& step) {
+  FileTask file{.node = childOf(walk, parent, facts), .type = facts.type, .counts = !parent.policy.only_compare};
+  if (facts.recalled != facts.id) facts.previous.reset();
+  if (parent.policy.only_compare) compareWithRecord(walk, facts, step);
+  if (decision.below) file.node.policy = *decision.below;
+  const bool hinted = parent.policy == kLookAt && facts.type == FileType::kDirectory && !decision.below;
+  if (hinted && facts.captured->ok()) listAgainLater(file.node, step);
+  // A file that came with its entry is too small for a digest to save anything.
+  if (!facts.previous && !facts.capture.contents && (parent.former || facts.entry->held)) {
+    file.node.former = walk.formerAt(parent, facts.entry->listed.name, facts.entry->held, {facts.id, facts.type});
+    if (facts.type == FileType::kRegular) facts.previous = walk.matchByPath(file.node);
+  }
+  return takeObject(walk, std::move(file), *facts.captured, facts.capture, facts.previous, step);
 }
 
 }  // namespace
@@ -81,12 +116,10 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
     case Object::kNone:
       break;
     case Object::kUnchanged:
-      step.count("files");
+      if (!parent.policy.only_compare) step.count("files");
       break;
     case Object::kTake:
-      if (facts.recalled != facts.id) facts.previous.reset();
-      return takeObject(walk, {.node = childOf(walk, parent, facts), .type = facts.type, .counts = true},
-                        *facts.captured, facts.capture, facts.previous, step);
+      return take(walk, parent, facts, decision, step);
     case Object::kRevisit:
       spawnRevisit(walk, visitOf(childOf(walk, parent, facts), facts.capture), step);
       break;
@@ -97,7 +130,16 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
   return 0;
 }
 
+void listAgainLater(Node directory, Step& step) {
+  directory.policy = kListAgain;
+  step.put(kHintedDirectoriesTable, idKey(directory.handle.id), encode(directory));
+}
+
 void removeName(const Policy& policy, const Place& place, const NameRow& held, Step& step) {
+  if (policy.only_compare) {
+    if (!held.excluded) reportDifference(place, {held.id}, step);
+    return;
+  }
   if (held.excluded) return eraseName(step, place, held);
   if (policy.replace_names) {
     eraseName(step, place, held);

@@ -88,6 +88,7 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       ObjectRecord record = previous->record;
       record.attributes = std::move(capture.attributes);
       record.old = false;
+      record.settled |= capture.settled;
       return keepContents(walk, file, std::move(record), previous, step);
     }
     case ObjectAction::kStore:
@@ -144,11 +145,14 @@ size_t putRecord(ObjectId id, const ObjectRecord& record, const std::optional<Pr
 
 void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attributes& attributes, Step& step) {
   const ObjectId id = file.node.handle.id;
-  const std::optional<Previous> previous = walk.previous(id);
+  std::optional<Previous> previous = walk.previous(id);
+  if (!previous && outcome.code == Outcome::kOffline) previous = walk.copyOfOffline(file.node, attributes);
   const bool directory = file.type == FileType::kDirectory;
   if (previous && previous->record.data != ObjectRecord::kMissing) {
     ObjectRecord record = previous->record;
     record.old = true;
+    // With no log, only this count keeps a file that moves from being given all the names that it has had.
+    if (!walk.state.logged && file.links > 0) record.attributes.links = file.links;
     keepContents(walk, file, std::move(record), previous, step);
   } else {
     ObjectRecord record{attributes, directory ? ObjectRecord::kNone : ObjectRecord::kMissing, directory};
@@ -181,17 +185,23 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   if (attributes.type != FileType::kUnknown) file.type = attributes.type;
   file.grew = outcome.code == Outcome::kBusy && file.tries > 0 && attributes.size > file.size;
   file.size = attributes.size;
+  if (attributes.type != FileType::kUnknown) file.links = attributes.links;
   if (!outcome.ok()) ++file.tries;
   if (!file.node.policy.enter_known) {
     file.node.policy = kAddUnknown;
     if (!previous && outcome.ok()) walk.takeForNew(file.node, attributes);
   }
-  if (previous && !walk.source.info().trust.all_xattrs) keepHiddenXattrs(previous->record, attributes);
+  if (previous && previous->attributes_valid && !walk.source.info().trust.all_xattrs)
+    keepHiddenXattrs(previous->record, attributes);
   if (capture.lacks != 0) {
     putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = capture.lacks});
     revisitNextRun(id, file.type, step);
   }
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
+  if (outcome.code == Outcome::kOffline && !previous && walk.state.former && walk.state.former->same_ids) {
+    const std::optional<Previous> copy = walk.copyOfOffline(file.node, attributes);
+    if (copy) return carryOut(decideObject(file, outcome, capture, copy), walk, file, outcome, capture, copy, step);
+  }
   const ObjectAction action = decideObject(file, outcome, capture, previous);
   return carryOut(action, walk, std::move(file), outcome, capture, previous, step);
 }

@@ -1,0 +1,176 @@
+#include "backup/list/following.h"
+
+#include "backup/walk/observe.h"
+#include "backup/walk/paths.h"
+#include "backup/walk/write.h"
+#include "base/retry.h"
+
+namespace sheaf {
+namespace {
+
+enum class HintTask : uint8_t { kCarry = kFirstListKind, kResolve, kNames, kDirectories };
+
+constexpr size_t kDirectoriesAtOnce = 4;
+
+// A row of kHintedNamesTable. With an empty name it stands for the directory's own attributes.
+struct HintedName {
+  bool below = false;  // first, since the greater value wins
+  Node directory;
+};
+
+Partitioning partitioning(HintTask kind) { return {kind, 256, 0, 2}; }
+
+// The ids of the last snapshot's objects, or notes.
+void runCarry(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& carried = walk.table(inputOf(kCarriedHintsTable));
+  if (spawnPartitions(carried, range, partitioning(HintTask::kCarry), step)) return;
+  for (Cursor rows = carried.scan(range); rows.row(); rows.next()) {
+    const ObjectId id = keyId(rows.row()->key);
+    std::vector<Place> places = walk.catalog.places(id, 1);
+    if (id == walk.catalog.root) step.put(kHintsTable, hintKey({}, Hint::kLook), {});
+    if (rows.row()->key.size() > kIdBytes) places.push_back(decode<Note>(rows.row()->value).place);
+    for (const Place& place : places) {
+      const std::optional<Bytes> above = place.parent ? walk.catalog.path(place.parent) : std::nullopt;
+      if (above) step.put(kHintsTable, hintKey(*above + (above->empty() ? "" : "/") + place.name, Hint::kLook), {});
+    }
+  }
+}
+
+std::pair<ByteView, ByteView> splitOffName(ByteView path) {
+  const size_t slash = path.rfind('/');
+  return slash == ByteView::npos ? std::pair(ByteView(), path)
+                                 : std::pair(path.substr(0, slash), path.substr(slash + 1));
+}
+
+// Whether another hint has this directory rescanned anyway.
+bool isCovered(TableReader& hints, ByteView directory) {
+  for (;; directory = splitOffName(directory).first) {
+    if (hints.get(hintKey(directory, Hint::kBelow))) return true;
+    if (directory.empty()) return false;
+  }
+}
+
+void hintRoot(Walk& walk, Hint hint, Step& step) {
+  step.spawn(makeTask(WalkTask::kRoot, RootTask{hint == Hint::kBelow ? kRescan : kAddUnknown}));
+  if (hint == Hint::kLook) listAgainLater(PathFinder(walk).directory(), step);
+}
+
+void runResolve(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& hints = walk.table(inputOf(kHintsTable));
+  if (spawnPartitions(hints, range, partitioning(HintTask::kResolve), step)) return;
+  PathFinder finder(walk);
+  std::optional<Bytes> uncovered;
+  for (Cursor rows = hints.scan(range); rows.row(); rows.next()) {
+    ByteView path = rows.row()->key.substr(0, rows.row()->key.size() - 2);
+    auto hint = static_cast<Hint>(rows.row()->key.back());
+    // A tag decides about everything beside it.
+    if (walk.filter.excludesCaches() && splitOffName(path).second == kCacheTagName) {
+      path = splitOffName(path).first;
+      hint = Hint::kBelow;
+    }
+    if (path.empty()) {
+      hintRoot(walk, hint, step);
+      continue;
+    }
+    const auto [above, name] = splitOffName(path);
+    if (uncovered != above && isCovered(hints, above)) continue;
+    uncovered = above;
+    // What lies in a directory that the catalog lacks is found by a walk of that.
+    const PathFinder::Stop stop = finder.goTo(above);
+    if (stop.absent) continue;
+    const Node& directory = finder.directoryWithTag();
+    const HintedName hinted{hint == Hint::kBelow && stop.name.empty(), directory};
+    step.put(kHintedNamesTable, nameKey(directory.handle.id, stop.name.empty() ? name : stop.name), encode(hinted));
+    step.put(kHintedNamesTable, nameKey(directory.handle.id, {}), encode(HintedName{.directory = directory}));
+  }
+}
+
+void refreshDirectory(Walk& walk, Node node, Step& step) {
+  node.policy = kAddUnknown;
+  const std::optional<Previous> previous = walk.previous(node.handle.id);
+  Capture capture;
+  const Outcome outcome = walk.source.capture(node.handle, FileType::kDirectory, requestFor(previous, 0), capture);
+  if (outcome.ok()) takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
+}
+
+void runNames(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& names = walk.table(inputOf(kHintedNamesTable));
+  if (spawnPartitions(names, range, partitioning(HintTask::kNames), step)) return;
+  std::map<std::pair<ObjectId, bool>, BatchTask> batches;
+  std::vector<Node> directories;
+  Cursor held = walk.catalog.names.scan(range);
+  for (Cursor rows = names.scan(range); rows.row(); rows.next()) {
+    auto [below, directory] = decode<HintedName>(rows.row()->value);
+    Entry entry{.listed = {parseNameKey(rows.row()->key).name}, .shown = false};
+    if (entry.listed.name.empty()) {
+      directories.push_back(std::move(directory));
+      continue;
+    }
+    held.seek(rows.row()->key);
+    if (held.row() && held.row()->key == rows.row()->key) entry.held = decodeName(held.row()->value);
+    BatchTask& batch = batches[{directory.handle.id, below}];
+    batch.directory = std::move(directory);
+    batch.directory.policy = below ? kRescan : kLookAt;
+    batch.entries.push_back(std::move(entry));
+  }
+  for (const auto& [key, batch] : batches) spawnBatch(walk, batch, step);
+  parallelFor(directories.size(), kDirectoriesAtOnce, [&](size_t i) { refreshDirectory(walk, directories[i], step); });
+}
+
+void runDirectories(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& directories = walk.table(inputOf(kHintedDirectoriesTable));
+  if (spawnPartitions(directories, range, partitioning(HintTask::kDirectories), step)) return;
+  for (Cursor rows = directories.scan(range); rows.row(); rows.next()) {
+    spawnListing(walk, {decode<Node>(rows.row()->value)}, step);
+  }
+}
+
+}  // namespace
+
+std::optional<std::string> flawOfList(Planner& run) {
+  const ChangeList& list = *run.context.parameters.changes;
+  if (!list.flaw.empty()) return list.flaw;
+  const Snapshot& base = run.context.base(run.state);
+  if (base.info.verdict == Verdict::kIncomplete) return "the last snapshot is incomplete";
+  if (run.context.source.info().trust.all_xattrs && !base.facts.trust.all_xattrs) {
+    return "the last run could not see all attributes";
+  }
+  const std::string& token = base.facts.list_token;
+  if (token.empty()) return "the last snapshot has no token for a list of changes to start from";
+  if (list.from != token)
+    return fmt::format("the list of changes starts from '{}', and not from '{}'", list.from, token);
+  // They were stored before the run was open, so nothing kept a prune from them.
+  const auto verify = [&] {
+    Repository& repository = run.context.repository;
+    for (const Segment& segment : list.hints) verifySegment(repository.store(), repository.sealer(), segment);
+  };
+  if (!tolerate(Fault::kDamaged, verify)) return "the list of changes is missing from the store";
+  return std::nullopt;
+}
+
+void planCarriedHints(Planner& run) {
+  const Tables& base = run.context.base(run.state).tables;
+  Tables& tables = run.stage.tables;
+  tables[kHintsTable] = run.context.parameters.changes->hints;
+  for (const Table& carried : {tableOf(base, kRevisitTable), tableOf(base, kNotesTable), tables[kDamagedTable]}) {
+    addTables(tables, {{inputOf(kCarriedHintsTable), carried}});
+  }
+  run.partition(inputOf(kCarriedHintsTable), partitioning(HintTask::kCarry));
+}
+
+void planResolvingHints(Planner& run) { run.partition(inputOf(kHintsTable), partitioning(HintTask::kResolve)); }
+
+void planHintedNames(Planner& run) { run.partition(inputOf(kHintedNamesTable), partitioning(HintTask::kNames)); }
+
+void planHintedDirectories(Planner& run) {
+  run.partition(inputOf(kHintedDirectoriesTable), partitioning(HintTask::kDirectories));
+}
+
+void addListTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(HintTask::kCarry, walk, runCarry);
+  kinds.add(HintTask::kResolve, walk, runResolve);
+  kinds.add(HintTask::kNames, walk, runNames);
+  kinds.add(HintTask::kDirectories, walk, runDirectories);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,23 @@
+#pragma once
+
+// A run that follows a list of changes. It is the walk, started from each path of the list: that name is mended and its
+// object looked at. Then each directory among them is listed again. A directory that is new, or has a new name, is
+// rescanned with all that lies below it.
+
+#include "backup/walk/plan.h"
+
+namespace sheaf {
+
+// Why the run cannot follow its list from the base snapshot, if so.
+std::optional<std::string> flawOfList(Planner& run);
+
+// The rows in the table of stages, in their order.
+// Adds to the hints what the last run skipped, could not read or was unsure of, and what was found damaged since.
+void planCarriedHints(Planner& run);
+void planResolvingHints(Planner& run);
+void planHintedNames(Planner& run);
+void planHintedDirectories(Planner& run);
+
+void addListTasks(TaskKinds& kinds, Walk& walk);
+
+}  // namespace sheaf

@@ -1,0 +1,128 @@
+#include "backup/rolling/rolling.h"
+
+#include "backup/catchup/marks.h"
+#include "backup/walk/paths.h"
+#include "backup/walk/write.h"
+
+namespace sheaf {
+namespace {
+
+enum class RollingTask : uint8_t { kFind = kFirstRollingKind, kLook, kJudge };
+
+constexpr std::string_view kMissedNamesCounter = "missed_names";
+
+Partitioning finding(size_t width) { return {RollingTask::kFind, 65536, 0, shareOf(width, 8)}; }
+Partitioning judging(size_t width) { return {RollingTask::kJudge, 512, 0, shareOf(width, 8)}; }
+
+struct LookTask {
+  ObjectId directory;
+  Place place;
+};
+
+void runFind(Walk& walk, const KeyRange& range, Step& step) {
+  if (spawnPartitions(walk.catalog.names, range, finding(walk.source.info().width), step)) return;
+  for (Cursor rows = walk.catalog.names.scan(range); rows.row(); rows.next()) {
+    const NameRow row = decodeName(rows.row()->value);
+    if (row.type != FileType::kDirectory || row.excluded || !walk.state.rolling.due.holds(row.id)) continue;
+    step.spawn(makeTask(RollingTask::kLook, LookTask{row.id, parseNameKey(rows.row()->key)}));
+  }
+}
+
+std::optional<Node> locate(Walk& walk, const LookTask& task) {
+  const bool by_id = walk.source.info().trust.opensById() && task.directory != walk.catalog.root;
+  if (by_id && !walk.filter.rules().dependsOnPath()) return Node{walk.source.handleAt(task.directory, task.place)};
+  const std::optional<Bytes> path = walk.catalog.path(task.directory);
+  if (!path) return std::nullopt;
+  if (by_id)
+    return Node{.handle = walk.source.handleAt(task.directory, task.place), .rules = walk.filter.stateAt(*path)};
+  PathFinder finder(walk);
+  finder.goTo(*path);
+  return finder.directory().handle.id == task.directory ? std::optional(finder.directory()) : std::nullopt;
+}
+
+void runLook(Walk& walk, const LookTask& task, Step& step) {
+  // Every run tries those again that could not be read.
+  const std::optional<ObjectRecord> record = walk.catalog.record(task.directory);
+  if (!record || record->old || !walk.catalog.fullyListed(task.directory)) return;
+  std::optional<Node> node = locate(walk, task);
+  if (!node) return;
+  node->policy = kRollingLook;
+  if (!walk.state.logged && !walk.source.info().trust.frozen()) {
+    Capture capture;
+    if (!walk.source.capture(node->handle, FileType::kDirectory, {}, capture).ok()) return;
+    node->policy.remove_missing = !walk.mayBeInNextList(capture.attributes.mtime);
+  }
+  spawnListing(walk, {std::move(*node)}, step);
+}
+
+bool changedLate(Walk& walk, ObjectId id) {
+  const auto mentions = [&](TableId table) { return walk.table(table).scan(prefixRange(idKey(id))).row() != nullptr; };
+  return id && (mentions(kLateMarks) || mentions(kLateWrites));
+}
+
+bool movedLate(Walk& walk, ObjectId id) { return id && walk.table(kLateMarks).scan(prefixRange(idKey(id))).row(); }
+
+void runJudge(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& differences = walk.table(inputOf(kDifferencesTable));
+  if (spawnPartitions(differences, range, judging(walk.source.info().width), step)) return;
+  for (Cursor rows = differences.scan(range); rows.row(); rows.next()) {
+    if (rows.row()->value.empty()) {
+      if (!changedLate(walk, keyId(rows.row()->key))) step.count(kMissedChangesCounter);
+      continue;
+    }
+    const auto name = decode<NameDifference>(rows.row()->value);
+    if (movedLate(walk, name.held) || movedLate(walk, name.found)) continue;
+    // Its lookup has failed, and the snapshot says so.
+    if (walk.table(kCarriedPlaces).get(placeKey(parseNameKey(rows.row()->key)))) continue;
+    step.count(kMissedChangesCounter);
+    step.count(kMissedNamesCounter);
+  }
+}
+
+bool looksAtAll(BackupMode mode) { return mode == BackupMode::kFull || mode == BackupMode::kRescan; }
+
+}  // namespace
+
+void openRolling(Planner& run, const std::optional<Turns>& turns) {
+  BackupState& state = run.state;
+  if (looksAtAll(state.mode)) return;
+  // Release 0.2.0 kept no turns.
+  Turns unknown = Turns::allAt(state.base->started);
+  if (!looksAtAll(state.base->mode)) unknown.looks[0].time = {};
+  state.rolling.turns = turns.value_or(unknown);
+  state.rolling.due =
+      state.rolling.turns.due(std::chrono::seconds(run.context.parameters.rescan_seconds), state.walk_began);
+}
+
+bool hasShare(Planner& run) { return run.state.rolling.due.length > 0 && !looksAtAll(run.state.mode); }
+
+void planShare(Planner& run) {
+  run.partition(kNamesTable, finding(run.width));
+  const ObjectId root = run.context.source.info().root.id;
+  if (!run.state.rolling.due.holds(root)) return;
+  // Every other directory is an entry of its parent.
+  run.stage.tasks.push_back(makeTask(WalkTask::kRoot, RootTask{kAddUnknown}));
+  run.stage.tasks.push_back(makeTask(RollingTask::kLook, LookTask{root}));
+}
+
+void endShare(Planner& run) {
+  RollingState& state = run.state.rolling;
+  state.turns.advance(state.due, run.state.walk_began);
+  state.due = {};
+}
+
+void planJudgingShare(Planner& run) { run.partition(inputOf(kDifferencesTable), judging(run.width)); }
+
+bool missedAName(Planner& run) { return run.added(kMissedNamesCounter) > 0; }
+
+Turns turnsAfter(const BackupState& state) {
+  return looksAtAll(state.mode) ? Turns::allAt(state.walk_began) : state.rolling.turns;
+}
+
+void addRollingTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(RollingTask::kFind, walk, runFind);
+  kinds.add(RollingTask::kLook, walk, runLook);
+  kinds.add(RollingTask::kJudge, walk, runJudge);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,46 @@
+#include "backup/walk/paths.h"
+
+namespace sheaf {
+
+PathFinder::PathFinder(Walk& walk) : walk_(walk) {
+  levels_.push_back({.node = {.handle = walk.source.info().root, .rules = walk.filter.rules().rootState()}});
+}
+
+Outcome PathFinder::open() {
+  Level& level = levels_.back();
+  return level.opened ? Outcome{} : walk_.source.openDirectory(level.node.handle, level.opened);
+}
+
+PathFinder::Stop PathFinder::goTo(ByteView path) {
+  size_t depth = 1;
+  for (; !path.empty(); ++depth) {
+    const ByteView name = path.substr(0, path.find('/'));
+    path.remove_prefix(std::min(path.size(), name.size() + 1));
+    if (depth < levels_.size() && levels_[depth].name == name) continue;
+    levels_.resize(depth);
+    Node child;
+    FileType type = FileType::kUnknown;
+    Outcome outcome = open();
+    if (outcome.ok()) outcome = levels_.back().opened->lookUp(name, child.handle, type);
+    if (!outcome.ok() || type != FileType::kDirectory || !walk_.catalog.record(child.handle.id)) {
+      return {name, outcome.gone()};
+    }
+    child.rules = walk_.filter.rules().descend(directory().rules, name);
+    // A deep path must not use up the descriptors.
+    levels_.back().opened.reset();
+    levels_.push_back({Bytes(name), std::move(child)});
+  }
+  levels_.resize(depth);
+  return {};
+}
+
+const Node& PathFinder::directoryWithTag() {
+  Level& level = levels_.back();
+  if (!level.tag_known && walk_.filter.excludesCaches() && open().ok()) {
+    level.node.cache = walk_.filter.isCache(walk_.source, level.node.handle, *level.opened).value_or(false);
+  }
+  level.tag_known = true;
+  return level.node;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "backup/walk/walk.h"
+
+namespace sheaf {
+
+// Follows paths through the live tree, along directories that the catalog has. For one fiber. Paths in sorted order
+// cost the fewest calls.
+class PathFinder {
+ public:
+  explicit PathFinder(Walk& walk);
+
+  struct Stop {
+    ByteView name;        // the first that is not such a directory; empty if the whole path is
+    bool absent = false;  // nothing has that name
+  };
+  // `path` is from the root, with no slash at either end.
+  Stop goTo(ByteView path);
+  // The directory that has been reached.
+  const Node& directory() const { return levels_.back().node; }
+  // The same with Node::cache set.
+  const Node& directoryWithTag();
+
+ private:
+  struct Level {
+    Bytes name;
+    Node node;
+    std::unique_ptr<Directory> opened;
+    bool tag_known = false;
+  };
+
+  Outcome open();
+
+  Walk& walk_;
+  std::vector<Level> levels_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,210 @@
+// Nights from a list of changes.
+
+#include "backup/fixture.h"
+#include "backup/rolling/rolling.h"
+#include "support/mounted_source.h"
+
+namespace sheaf {
+namespace {
+
+using Ids = Trust::Ids;
+using testing::HasSubstr;
+// By path: a file's contents and group, or a directory's mtime.
+using Tree = std::map<Bytes, Bytes>;
+
+std::map<Bytes, ObjectId> pathsOf(const MemoryFilesystem& filesystem) {
+  std::map<Bytes, ObjectId> paths{{".", kRoot}};
+  // A path sorts before those below it.
+  for (const auto& [path, id] : paths) {
+    for (const auto& [name, child] : filesystem.find(id)->children) paths[path + '/' + name] = child;
+  }
+  return paths;
+}
+
+Bytes describe(const Attributes& attributes, const Contents& contents) {
+  return fmt::format("{} {} {}", contents.bytes, attributes.gid, attributes.mtime.nanoseconds);
+}
+
+Tree liveTree(const MemoryFilesystem& filesystem) {
+  Tree tree;
+  for (const auto& [path, id] : pathsOf(filesystem)) {
+    const MemoryFilesystem::Object& object = *filesystem.find(id);
+    tree[path] = describe(object.attributes, MemoryFilesystem::contents(id, object.version, object.attributes.size));
+  }
+  return tree;
+}
+
+Tree storedTree(MemorySite& site, const SnapshotInfo& info) {
+  SnapshotRows rows(site.repository, info);
+  Tree tree;
+  std::map<Bytes, ObjectId> paths{{".", rows.root}};
+  for (const auto& [path, id] : paths) {
+    tree[path] = describe(rows.records.at(id).attributes, rows.contents[id]);
+    for (auto row = rows.names.lower_bound({id}); row != rows.names.end() && row->first.parent == id; ++row) {
+      paths[path + '/' + row->first.name] = row->second.id;
+    }
+  }
+  return tree;
+}
+
+ChangeList parse(MemorySite& site, Bytes text) {
+  std::FILE* input = ::fmemopen(text.data(), text.size(), "r");
+  ChangeList list = readChangeList(input, *site.store, site.repository.sealer(), "list");
+  std::fclose(input);
+  return list;
+}
+
+// The program outside Sheaf. Events give the paths as they were at each change, and a difference tonight's path of each
+// object that has changed.
+class Lister {
+ public:
+  Lister(MemorySite& site, bool events, bool below) : site_(site), events_(events), below_(below) {}
+
+  void change(const ChurnMix& mix) {
+    const auto objects = site_.filesystem.objects();
+    const auto before = pathsOf(site_.filesystem);
+    site_.filesystem.change(mix);
+    const auto after = pathsOf(site_.filesystem);
+    for (const auto& [path, id] : before) {
+      const bool lost = !after.contains(path) || after.at(path) != id;
+      if (lost && hasChanged(objects, id)) lines_ += "look " + path + '\n';
+    }
+    for (const auto& [path, id] : after) {
+      if (!hasChanged(objects, id) && before.contains(path)) continue;
+      // What comes in from outside has not changed itself.
+      const bool arrived = !before.contains(path) || before.at(path) != id;
+      if (arrived && !hasChanged(objects, id)) continue;
+      changed_[id] |= arrived && below_;
+      if (arrived || site_.filesystem.find(id)->attributes.gid != objects.at(id).attributes.gid ||
+          site_.filesystem.find(id)->attributes.type != FileType::kDirectory) {
+        lines_ += (arrived && below_ ? "below " : "look ") + path + '\n';
+      }
+    }
+  }
+
+  void take() {
+    if (!events_) lines_.clear();
+    for (const auto& [path, id] : pathsOf(site_.filesystem)) {
+      if (!events_ && changed_.contains(id)) lines_ += (changed_.at(id) ? "below " : "look ") + path + '\n';
+    }
+    site_.parameters.changes = parse(site_, fmt::format("from {}\n{}end {}\n", night_, lines_, night_ + 1));
+    ++night_;
+    lines_.clear();
+    changed_.clear();
+  }
+
+ private:
+  bool hasChanged(const std::map<ObjectId, MemoryFilesystem::Object>& before, ObjectId id) const {
+    const MemoryFilesystem::Object* now = site_.filesystem.find(id);
+    return now == nullptr || !before.contains(id) || before.at(id).attributes != now->attributes;
+  }
+
+  MemorySite& site_;
+  bool events_;
+  bool below_;
+  int night_ = 0;
+  Bytes lines_;
+  std::map<ObjectId, bool> changed_;  // whether it has moved
+};
+
+void mount(MemorySite& site, Ids ids) {
+  site.make_source = [ids](MemoryFilesystem& filesystem) { return makeMountedSource(filesystem, ids); };
+}
+
+TEST(ChangeList, ANightOnAStillTreeIsExactAndSoIsTheNightAfterALiveOne) {
+  const char* wanted = std::getenv("SHEAF_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  for (uint64_t seed = 0; seed < (wanted != nullptr ? std::stoull(wanted) : 360) && !HasFailure(); ++seed) {
+    const auto ids = static_cast<Ids>(seed % 3);
+    const bool events = seed / 3 % 2 == 0;
+    const bool live = seed / 6 % 2 == 0;
+    onSite(seed, {.large_share = 0.1, .logged = false, .page_entries = 2},
+           [&](MemorySite& site, MemoryFilesystem& filesystem) {
+             mount(site, ids);
+             ChurnMix mix = seed / 12 % 2 == 0 ? kEvenMix : ChurnMix{.rename = 2, .write = 1};
+             // With no ids, a list would have to name every link of a file.
+             if (ids == Ids::kByPath) mix.link = 0;
+             change(filesystem, {5, 4, 2}, 60);
+             Lister lister(site, events, events || live || ids == Ids::kByPath);
+             for (int night = 0; night < 5; ++night) {
+               const bool quiet = night == 0 || night == 4;
+               for (uint64_t left = quiet ? 0 : filesystem.random() % 12; left > 0; --left) lister.change(mix);
+               lister.take();
+               filesystem.before_call = [&](std::string_view) {
+                 if (live && !quiet && filesystem.random() % 16 == 0) lister.change(mix);
+               };
+               const SnapshotInfo info = site.backUp().info;
+               EXPECT_EQ(info.mode, night == 0 ? BackupMode::kFull : BackupMode::kList);
+               if (quiet || !live) ASSERT_EQ(storedTree(site, info), liveTree(filesystem)) << "night " << night;
+             }
+           });
+  }
+}
+
+TEST(ChangeList, OnlyWhatItNamesIsLookedAtUntilTheRollingRescanComes) {
+  onSite(1, {.logged = false, .page_entries = 64}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Ids::kStable);
+    const ObjectId odd = makeFiles(filesystem, {kRoot, "a 100%\n"}, 50);
+    site.parameters.changes = parse(site, "from\nend 1");
+    site.backUp();
+    for (const char* name : {"7", "8"}) filesystem.write(filesystem.at({odd, name}));
+    site.parameters.changes = parse(site, "\xEF\xBB\xBF# by hand\r\nfrom 1\r\n\r\nlook ./a 100%25%0A//7\r\nend 2\r\n");
+    sleepFor(1h);
+    const auto night = site.backUp();
+    EXPECT_EQ(counter(night.counters, "files_read"), 1);
+    EXPECT_LT(night.operations, 10);
+
+    site.parameters.rescan_seconds = 60;
+    site.parameters.changes = parse(site, "from 2\nend 3\n");
+    sleepFor(1h);
+    const auto rolled = site.backUp();
+    EXPECT_EQ(rolled.info.mode, BackupMode::kList);
+    EXPECT_EQ(counter(rolled.counters, kMissedChangesCounter), 1);
+    EXPECT_EQ(storedTree(site, rolled.info), liveTree(filesystem));
+  });
+}
+
+TEST(ChangeList, WhatCouldNotBeReadIsTriedAgainWithoutBeingNamed) {
+  onSite(2, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Ids::kStable);
+    const std::set failing{makeFiles(filesystem, {kRoot, "a"}, 2),
+                           filesystem.at({makeFiles(filesystem, {kRoot, "b"}, 2), "0"})};
+    filesystem.failing = [&](ObjectId id) { return failing.contains(id); };
+    site.parameters.changes = parse(site, "from 1\nend 1\n");
+    for (int night = 0; night < 2; ++night) EXPECT_EQ(site.backUp().info.verdict, Verdict::kPartial);
+    filesystem.failing = [](ObjectId) { return false; };
+    const SnapshotInfo info = site.backUp().info;
+    EXPECT_EQ(std::pair(info.mode, info.verdict), std::pair(BackupMode::kList, Verdict::kComplete));
+    EXPECT_EQ(storedTree(site, info), liveTree(filesystem));
+  });
+}
+
+TEST(ChangeList, OneThatCannotBeTrustedMeansARescan) {
+  const std::pair<Bytes, const char*> cases[] = {
+      {"from 0\nend 2\n", "starts from '0'"},
+      {"from 1\nlook a\n", "has no end"},
+      {"look a\nend 2\n", "line 1"},
+      {"from 1\nend 2\nlook a\n", "follows the end"},
+      {"from 1\nlook /a\nend 2\n", "line 2"},
+      {"from 1\nlook a/../b\nend 2\n", "line 2"},
+      {"from 1\nlook 100%\nend 2\n", "line 2"},
+      {"from 1\nchanged a\nend 2\n", "line 2"},
+      {Bytes("\xFF\xFE"
+             "f\0r\0\n\0",
+             8),
+       "UTF-16"},
+  };
+  for (const auto& [text, reason] : cases) {
+    onSite(3, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.parameters.changes = parse(site, "from\nend 1\n");
+      backUp(site);
+      makeFiles(filesystem, {kRoot, "unnamed"}, 1);
+      site.parameters.changes = parse(site, text);
+      const SnapshotInfo info = backUp(site).info;
+      EXPECT_EQ(info.mode, BackupMode::kRescan);
+      EXPECT_THAT(site.repository.load(info).facts.rescan_reason, HasSubstr(reason));
+    });
+  }
+}
+
+}  // namespace
+}  // namespace sheaf
