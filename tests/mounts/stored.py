@@ -10,6 +10,7 @@ from typing import Any
 
 from truth import Kind
 
+DAY_NS = 86_400 * 10**9
 Line = dict[str, Any]
 
 
@@ -43,6 +44,13 @@ def read_archive(archive: bytes) -> dict[str, Entry]:
             elif member.name != ".":
                 entries[member.name] = Entry("directory", member.mode, group=member.gid)
     return entries
+
+
+def read_attributes(path: Path) -> tuple[object, ...]:
+    """Those that the oracle does not follow. Times are within their day, since Sheaf is told of days that pass."""
+    status = path.lstat()
+    names = [] if path.is_symlink() else sorted(name for name in os.listxattr(path) if name.startswith("user."))
+    return status.st_uid, status.st_gid, status.st_mtime_ns % DAY_NS, [os.getxattr(path, name) for name in names]
 
 
 def read_directory(root: Path) -> dict[str, Entry]:

@@ -15,7 +15,7 @@ from typing import IO, Any, NamedTuple
 
 from lockstep import Call, Lockstep, kill_session
 from oracle import Conditions, Fault, Ids, Judgement
-from stored import Line, Snapshot, read_archive, read_directory
+from stored import Line, Snapshot, read_archive, read_attributes, read_directory
 from truth import Node, Tree
 from users import HARSH, ORDINARY, Users
 from volumes import LOCAL
@@ -25,6 +25,7 @@ ACCOUNTS = ("root", "root-without-log", "user")
 FAULTS = ("kill-walker", "kill", "interrupt", "outage", "hiccup", "bad-file", "bad-directory", "forbidden",
           "deadline")
 EXIT_CODES = {"complete": 0, "partial": 3, "incomplete": 4}
+FEW = ("--jobs", 1, "--walkers", 1)
 OUTAGE_SECONDS = 0.3
 DEADLINE_SECONDS = 2
 MOST_STEPS = 2500  # of the users in one night in lockstep
@@ -193,11 +194,18 @@ class Trial:
     def restore(self) -> None:
         assert self.last
         target = self.scratch / "restored"
-        self.sheaf("restore", "latest", target, "--jobs", 1, "--walkers", 1, "--no-layouts", as_owner=False,
+        if self.chance.random() < 0.25:
+            self.sheaf("forget", "--keep-last", 1)
+            self.sheaf("prune", *FEW)
+            self.sheaf("check", "--read-data", *FEW)
+        self.sheaf("restore", "latest", target, *FEW, "--no-layouts", as_owner=False,
                    codes=(0,) if self.plan.filesystem in LOCAL else (0, 3))
         restored = Snapshot(read_directory(target), self.last.snapshot.summary)
         if faults := Judgement(self.last.night, restored, self.last.conditions, None).faults:
             raise Failure(*(Fault(kind, f"in the restore, {text}") for kind, text in faults))
+        for path in restored.entries:
+            if (copy := read_attributes(target / path)) != (original := read_attributes(self.source / path)):
+                raise Failure(Fault("stale", f"in the restore, {path} has {copy} and not {original}"))
 
 
 class Run:

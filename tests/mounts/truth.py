@@ -5,6 +5,7 @@ Files are made of records that name the file and the write, so stored bytes show
 """
 
 import collections
+import contextlib
 import ctypes
 import errno
 import os
@@ -198,10 +199,13 @@ class Tree:
         node.writes.append(Write(offset, length))
         fd = os.open(self.path(node.places[0]), os.O_WRONLY)
         try:
+            before = os.fstat(fd)
             if length:
                 assert os.pwrite(fd, record(node.serial, len(node.writes)) * (length // RECORD_BYTES), offset) == length
             else:
                 os.ftruncate(fd, offset)
+            if offset < node.size and node.serial % 3 == 0:  # as some programs do, which leaves only the ctime
+                os.utime(fd, ns=(before.st_atime_ns, before.st_mtime_ns))
         finally:
             os.close(fd)
         node.size = max(node.size, offset + length) if length else offset
@@ -213,6 +217,8 @@ class Tree:
             self.night.old_modes[node].add(node.mode)
             self.night.not_only_appended.add(node)
             os.chmod(self.path(node.places[0]), mode)
+            with contextlib.suppress(OSError):  # not every filesystem has them
+                os.setxattr(self.path(node.places[0]), "user.changes", b"%d" % self.night.changes)
             node.mode = mode
             self.log("chmod", node, node.places[0], detail=oct(mode))
 

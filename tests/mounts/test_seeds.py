@@ -1,0 +1,31 @@
+"""A quick share of the seeds. `./dev mounts` runs more."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+def run_seeds(*options):
+    """Returns the tally."""
+    command = [sys.executable, "-B", Path(__file__).with_name("seeds.py"), "--processes", 2, *options]
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout[-6000:] + done.stderr[-3000:]
+    return {name: int(count) for name, count in re.findall(r"(?:^|, )(.*?): (\d+)", done.stdout)}
+
+
+@pytest.mark.parametrize("first", range(0, 120, 20))
+def test_seeds(first):
+    tally = run_seeds("--first", first, "--seeds", 20)
+    assert tally["proof log"] and tally["proof relisting"] and tally["changes"] > 1000
+    assert sum(count for name, count in tally.items() if name.startswith("fault")) > 0
+
+
+def test_ordinary_work_by_the_clock():
+    tally = run_seeds("--churn", "ordinary", "--filesystem", "ext4", "--account", "user", "--files", 500, "--seeds", 2)
+    assert tally["runs"] == 4 and tally["changes"] > 0
