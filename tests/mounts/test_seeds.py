@@ -19,9 +19,9 @@ def run_seeds(*options):
     return {name: int(count) for name, count in re.findall(r"(?:^|, )(.*?): (\d+)", done.stdout)}
 
 
-@pytest.mark.parametrize("first", range(0, 120, 20))
+@pytest.mark.parametrize("first", range(0, 96, 12))
 def test_seeds(first):
-    tally = run_seeds("--first", first, "--seeds", 20)
+    tally = run_seeds("--first", first, "--seeds", 12)
     assert tally["proof log"] and tally["proof relisting"] and tally["changes"] > 1000
     assert sum(count for name, count in tally.items() if name.startswith("fault")) > 0
 

@@ -166,6 +166,8 @@ class Trial:
     def judge(self, run: "Run") -> None:
         summary = run.finish()
         self.note(json.dumps(summary))
+        if "audit" in (summary.get("rescan_reason") or ""):
+            raise Failure(Fault("audit", summary["rescan_reason"]))
         # A run that was stopped may have been published, before the one that gave the summary.
         earlier = [{**summary, **line, "snapshot": line["id"]} for line in self.lines("snapshot", "snapshots")
                    if line["id"] not in (*self.judged, summary["snapshot"])] if self.plan.faults else []
@@ -195,7 +197,7 @@ class Trial:
         assert self.last
         target = self.scratch / "restored"
         if self.chance.random() < 0.25:
-            self.sheaf("forget", "--keep-last", 1)
+            self.sheaf("forget", *sorted(self.judged - {self.last.snapshot.summary["snapshot"]}))
             self.sheaf("prune", *FEW)
             self.sheaf("check", "--read-data", *FEW)
         self.sheaf("restore", "latest", target, *FEW, "--no-layouts", as_owner=False,
