@@ -114,7 +114,8 @@ class Judgement:
         now, before = ([node for node in dict.fromkeys(nodes) if node.kind == kind] for nodes in (now, before))
         if kind != "directory":
             empty = [node for node in now if held(node, b"", self.first_version(node))]
-            return empty or [node for node in before if held(node, b"", 0)] or now
+            kept = [node for node in before if node not in empty and held(node, b"", 0)]
+            return empty + kept or now
         candidates = list(dict.fromkeys(now + before))
         if not candidates:  # it may have been found by its id, and named after that
             candidates = [node for node in self.night.nodes if node.kind == kind and self.fit(node, path)]
