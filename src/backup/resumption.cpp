@@ -31,13 +31,10 @@ std::vector<std::string> differences(const BackupParameters& begun, const Backup
     if (was_given != is_given) found.push_back(fmt::format("{} {}", was_given ? "with" : "without", option));
   };
   if (begun.location != wanted.location) found.push_back("on the source " + begun.location);
-  const std::string dropped = patternsNotIn(begun.excludes, wanted.excludes);
-  const std::string added = patternsNotIn(wanted.excludes, begun.excludes);
+  const std::string dropped = patternsNotIn(begun.typed_excludes, wanted.excludes);
+  const std::string added = patternsNotIn(wanted.typed_excludes, begun.excludes);
   if (!dropped.empty()) found.push_back("with " + dropped);
   if (!added.empty()) found.push_back("without " + added);
-  if (dropped.empty() && added.empty() && begun.excludes != wanted.excludes) {
-    found.emplace_back("with the exclude patterns in another order");
-  }
   for (const Bytes& place : wanted.own_directories) {
     if (std::ranges::count(begun.own_directories, place) == 0)
       found.push_back("before the repository was moved to " + place);
@@ -62,6 +59,12 @@ Resumption mayResumeBackup(const BackupParameters& begun, const BackupParameters
             Fault::kFailed};
   }
   const std::vector<std::string> found = differences(begun, wanted);
+  // A first run can take weeks, and an edit to the site's standing rules must not stop the nights meanwhile.
+  if (found.empty() && begun.excludes != wanted.excludes) {
+    return {Resumption::kResume,
+            "the exclude patterns have changed since the open run began. It keeps its own, and the new ones apply from "
+            "the next run"};
+  }
   if (found.empty()) return {};
   return {Resumption::kRefuse,
           fmt::format("the open run of {} began with other options: {}. Repeat those to resume it.", begun.location,

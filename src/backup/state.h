@@ -23,7 +23,8 @@ struct BackupParameters {
   std::string location;
   Bytes identity;  // SourceInfo::identity
   bool cross_mounts = false;
-  std::vector<Bytes> excludes;  // gitignore patterns, in order
+  std::vector<Bytes> excludes;        // gitignore patterns, in order
+  std::vector<Bytes> typed_excludes;  // those of them that stood on the command line, and not in a file
   bool exclude_caches = false;
   std::vector<Bytes> own_directories;  // patterns for the repository's, which are never backed up
   bool full = false;

@@ -8,6 +8,7 @@
 #include "base/fiber.h"
 #include "cli/command.h"
 #include "cli/criteria.h"
+#include "cli/exclude_advice.h"
 #include "cli/output.h"
 #include "cli/runner_options.h"
 #include "cli/snapshot_output.h"
@@ -173,6 +174,7 @@ Exit backUp(Session& session, Options options) {
   BackupParameters& parameters = options.parameters;
   checkName(parameters.name);
   parameters.configuration = session.options;
+  parameters.typed_excludes = session.typed_options["exclude"];
   parameters.started = options.time.empty() ? wallClock() : parsePastTime(options.time);
   parameters.rescan_seconds = parsePeriod(options.rescan_every);
   parameters.dated = !options.time.empty();
@@ -182,6 +184,7 @@ Exit backUp(Session& session, Options options) {
     std::ranges::move(readExcludeFile(file), std::back_inserter(patterns));
   parameters.excludes.insert(parameters.excludes.begin(), patterns.begin(), patterns.end());
   const ExcludeRules checked(parameters.excludes);
+  warnOfForeignPatterns(parameters.excludes);
   const std::string typed = parameters.location;
   parameters.location = normalLocation(typed);
   refuseAbsolutePatterns(parameters, typed);
@@ -201,6 +204,10 @@ Exit backUp(Session& session, Options options) {
     if (limits != options.limits.over({})) warn("the run keeps its caps; `sheaf limit` shows and changes them");
   }
   const RunReport report = runner.drive(opened.run);
+  if (report.run.state == Run::kClosed && !session.quiet &&
+      decode<BackupState>(report.run.result).result.mode == BackupMode::kFull) {
+    warnOfIdlePatterns(decode<BackupParameters>(opened.run.parameters).excludes, report.run.counters);
+  }
   return printSummary(session, report, parameters.name, stateOf(session, runner, report.run, parameters),
                       source->info().trust);
 }

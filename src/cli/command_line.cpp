@@ -48,6 +48,16 @@ std::vector<CLI::Option*> allOptions(CLI::App& app) {
 
 bool isList(const CLI::Option& option) { return option.nonpositional() && option.get_expected_max() > 1; }
 
+std::map<std::string, std::vector<Bytes>> valuesOf(const CLI::App& command) {
+  std::map<std::string, std::vector<Bytes>> options;
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->count() == 0) continue;
+    std::vector<Bytes>& values = options[CLI::detail::to_lower(option->get_single_name())] = option->results();
+    std::ranges::replace(values, Bytes(), "true");  // of a flag
+  }
+  return options;
+}
+
 // Gives the option other values than it was given.
 void replaceValues(CLI::Option& option, const std::vector<std::string>& values) {
   option.clear();
@@ -166,6 +176,8 @@ void CommandLine::apply(const std::vector<Setting>& settings) {
 }
 
 const Action& CommandLine::configure(const Configuration& configuration, const ConfiguredSource* source) {
+  session_.typed_options = valuesOf(*command_);
+  if (!configuration.sources.empty()) session_.last_configured_name = configuration.sources.back().name;
   session_.configured_source = source != nullptr ? source->path : configuration.value("backup", "source");
   session_.configured_name = source != nullptr ? source->name : configuration.value("backup", "name");
   const bool is_last = source == turns(configuration).back();
@@ -188,12 +200,7 @@ const Action& CommandLine::configure(const Configuration& configuration, const C
       if (option->get_required() && option->count() == 0) throw CLI::RequiredError(option->get_name());
     }
   }
-  session_.options.clear();
-  for (const CLI::Option* option : command_->get_options()) {
-    if (option->count() == 0) continue;
-    std::vector<Bytes>& values = session_.options[CLI::detail::to_lower(option->get_single_name())] = option->results();
-    std::ranges::replace(values, Bytes(), "true");  // of a flag
-  }
+  session_.options = valuesOf(*command_);
   return actions_.at(command_);
 }
 

@@ -2,6 +2,7 @@
 #include "cli/output.h"
 #include "cli/run_choice.h"
 #include "cli/source_name.h"
+#include "runner/backup_run.h"
 
 namespace sheaf {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 constexpr Duration kWaitPoll = 250ms;
 // Between giving a run up and opening the one that replaces it.
 constexpr Duration kReplacementGap = 5s;
+// Between the runs of two sources of one configuration.
+constexpr Duration kNextSourceGap = 1min;
 
 std::string configuredSourceName(const Session& session) {
   if (!session.configured_name.empty() || session.configured_source.empty()) return session.configured_name;
@@ -32,6 +35,16 @@ std::optional<Run> findReplacement(Workspace& workspace, const Run& run) {
   return latest && latest->id != run.id ? latest : std::nullopt;
 }
 
+// The run of the configuration's next source, unless this one was of its last.
+std::optional<Run> findSuccessor(const Session& session, Workspace& workspace, const RunChoice& choice,
+                                 const Run& run) {
+  const std::string& last = session.last_configured_name;
+  std::optional<Run> next;
+  if (!choice.name.empty() || last.empty() || run.kind != kBackupKind || run.name == backupRunName(last)) return next;
+  within(kNextSourceGap, [&] { next = awaitRun(workspace, choice); });
+  return next;
+}
+
 RunReport lend(Session& session, Runner& runner, const Run& run) {
   if (session.json) {
     printJson({{"type", "joined"}, {"run", run.id}, {"name", run.name}});
@@ -53,8 +66,10 @@ Exit join(Session& session, Runner& runner, RunChoice choice, bool wait) {
   RunReport report = lend(session, runner,
                           wait ? awaitRun(workspace, choice)
                                : choice.require(workspace, "; start one with 'sheaf backup', or give --wait"));
-  while (wait && report.exit == Exit::kFailed) {
-    const std::optional<Run> next = findReplacement(workspace, report.run);
+  while (wait && (report.exit == Exit::kFailed || report.exit == Exit::kComplete)) {
+    const std::optional<Run> next = report.exit == Exit::kFailed
+                                        ? findReplacement(workspace, report.run)
+                                        : findSuccessor(session, workspace, choice, report.run);
     if (!next) break;
     report = lend(session, runner, *next);
   }

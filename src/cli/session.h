@@ -18,9 +18,11 @@ class Session : public Caller {
   bool quiet = false;
   // The values of the command's own options, from wherever they came. They hold no secret.
   std::map<std::string, std::vector<Bytes>> options;
+  std::map<std::string, std::vector<Bytes>> typed_options;  // those from the command line
   // The configuration's source, whatever the command: the one whose turn it is, or its only one.
   std::string configured_source;
   std::string configured_name;
+  std::string last_configured_name;  // of its [[source]] tables
 
   // From --password-file or SHEAF_PASSWORD; empty without either.
   Bytes givenPassword();

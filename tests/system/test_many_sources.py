@@ -60,6 +60,18 @@ def test_the_time_to_stop_is_for_all_sources_together(site):
     assert sources(site) == []
 
 
+def test_a_machine_that_joins_goes_on_to_the_next_source(site, tmp_path):
+    for number in range(200):
+        write(tmp_path / ("home", "lab")[number % 2] / str(number), b"x")
+    helper = site.start("join", "--wait", "--walkers", 1, "--jobs", 1)
+    backup = site.start("backup", "--max-ops", 1)
+    for name in ("backup-home", "backup-lab"):
+        helper.wait_for("joined", lambda line: line["name"] == name)
+        site("limit", name, "--max-ops", 0)
+    backup.wait()
+    helper.wait()
+
+
 @pytest.mark.parametrize("text, cause", [
     ("[[source]]\nname = 'a'\n", "site.toml:1: a [[source]] needs a name and a path"),
     ("[[source]]\nname = 'a'\npath = '/a'\nkeep-dayly = 1\n", "site.toml:4: 'keep-dayly' is not an option"),

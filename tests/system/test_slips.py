@@ -109,6 +109,27 @@ def test_a_refused_resume_says_which_options_differ(repo, slow_tree):
     assert "with --exclude '*.old'; with --exclude-caches; without --full" in message
 
 
+def test_a_changed_exclude_file_applies_from_the_next_run(repo, slow_tree, tmp_path):
+    rules = tmp_path / "rules"
+    rules.write_text("1\n")
+    stop_a_run(repo, slow_tree, "--max-ops", 20, "--exclude-file", rules)
+    rules.write_text("1\n2\n")
+    command = ["backup", slow_tree, "--max-ops", 0, "--exclude-file", rules, *SMALL]
+    assert "apply from the next run" in repo(*command).stderr and len(repo.paths()) == 999
+    repo(*command)
+    assert len(repo.paths()) == 998
+
+
+def test_patterns_of_other_tools_and_idle_ones_get_a_warning(repo, tree):
+    foreign = ["~/.singularity", "$HOME/raw", "- *.dat", "*.{dat,csv}", "*.dat # big", '"*.dat"', "  *.dat",
+               "exclude /.../*.dat"]
+    plain = ["secret", "$RECYCLE.BIN/", "~$*", "{a}", "exclude.txt", "#*#"]
+    told = repo("backup", tree, "--dry-run", *(f"--exclude={pattern}" for pattern in foreign + plain)).stderr
+    assert [pattern for pattern in foreign + plain if f"'{pattern}'" in told] == foreign
+    told = repo("backup", tree, "-e", "secret", "-e", ".local/share/Trash", *SMALL).stderr
+    assert "'**/.local/share/Trash' matches anywhere" in told and "secret" not in told
+
+
 @needs_root
 def test_a_host_name_that_does_not_resolve_stops_no_backup(repo, tree, private_network):
     run(*private_network, "hostname", "nowhere.invalid")

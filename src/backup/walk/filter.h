@@ -30,6 +30,10 @@ class Filter {
   ExcludeRules rules_;
 };
 
+// For so many of the user's first patterns, the run counts the entries that each leaves out.
+constexpr size_t kCountedRules = 64;
+inline std::string ruleCounter(size_t rule) { return fmt::format("left_out_by_{}", rule); }
+
 // BackupResume::rules.
 Bytes describeRules(const BackupParameters& parameters);
 

@@ -107,6 +107,10 @@ size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decisi
 
 size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decision, Step& step) {
   writeName(walk, parent, facts, decision, step);
+  if (facts.excluded == Facts::kByRule) {
+    const std::optional<size_t> rule = walk.filter.match(parent, facts.entry->listed.name, facts.type, facts.id);
+    if (rule && *rule < kCountedRules) step.count(ruleCounter(*rule));
+  }
   if (decision.note == Note::kHidden) {
     putNote(step, {.reason = Note::kHidden, .id = parent.handle.id});
   } else if (decision.note) {
