@@ -41,6 +41,8 @@ std::vector<std::string> differences(const BackupParameters& begun, const Backup
   }
   compareFlag("--exclude-caches", begun.exclude_caches, wanted.exclude_caches);
   compareFlag("--cross-mounts", begun.cross_mounts, wanted.cross_mounts);
+  compareFlag("--recall", begun.recall, wanted.recall);
+  compareFlag("--make-view", !begun.view.path.empty(), !wanted.view.path.empty());
   // A run that reads more than is asked for will do.
   if (wanted.full) compareFlag("--full", begun.full, wanted.full);
   if (wanted.rescan) compareFlag("--rescan", begun.rescan || begun.full, wanted.rescan);
@@ -50,7 +52,8 @@ std::vector<std::string> differences(const BackupParameters& begun, const Backup
 }  // namespace
 
 Resumption mayResumeBackup(const BackupParameters& begun, const BackupParameters& wanted) {
-  if (begun.identity != wanted.identity && areSnapshotsOfOneTree(begun.identity, wanted.identity)) {
+  const bool has_other_view = !begun.view.path.empty() && !wanted.view.path.empty() && begun.view != wanted.view;
+  if (has_other_view || (begun.identity != wanted.identity && areSnapshotsOfOneTree(begun.identity, wanted.identity))) {
     return {Resumption::kReplace, "it was reading another snapshot of the source"};
   }
   if (begun.identity != wanted.identity) {

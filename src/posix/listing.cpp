@@ -19,6 +19,8 @@ constexpr size_t kBufferBytes = 32 * kKiB;
 
 Listing::Listing(const Node& directory, const Status& status, const Traits& traits)
     : directory_(directory), traits_(traits) {
+  // btrfs fixes the end of a listing when it is opened or sought, which must come after its status was taken.
+  if (traits.local) resume_.reset();
   switch (traits.listing) {
     case Traits::kStream:
       break;

@@ -13,6 +13,7 @@ namespace sheaf {
 struct View {
   std::string path;  // empty for none
   Time made;         // no later than it was
+  bool operator==(const View&) const = default;
 };
 
 // Both get the source's path as $SHEAF_SOURCE_PATH.

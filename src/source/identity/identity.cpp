@@ -11,6 +11,7 @@ namespace sheaf::posix {
 namespace {
 
 constexpr uint64_t kBtrfsRootInode = 256;
+constexpr int kProbeTries = 4;
 
 // The filesystem's name, then the root's id.
 class InodeIdentity : public Identity {
@@ -19,7 +20,10 @@ class InodeIdentity : public Identity {
     if (mount == nullptr || !volume.traits().rebuildsHandles()) return;
     FileHandle handle;
     const ObjectId id = volume.identify(*mount, mount->status(), handle);
-    if (!handle.bytes.empty() && openByHandle(*mount, volume.handleOf(id), O_PATH)) mount_ = mount;
+    // All processes of a run must come to one answer, so a passing error must not decide it.
+    for (int tries = 0; tries < kProbeTries && mount_ == nullptr && !handle.bytes.empty(); ++tries) {
+      if (openByHandle(*mount, volume.handleOf(id), O_PATH)) mount_ = mount;
+    }
   }
 
   Trust::Ids trust() const override { return mount_ != nullptr ? Trust::Ids::kOpenable : Trust::Ids::kStable; }

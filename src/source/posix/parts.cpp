@@ -15,6 +15,12 @@ bool givesHandles(const Volume& volume, const Node& node) {
   return !handle.bytes.empty();
 }
 
+bool tellsDataVersions(const Node& root) {
+  if (askDataVersion(root)) return true;
+  if (errno != ENOTTY && errno != ENOSYS && errno != ENOTSUP && errno != EINVAL) refuseErrno();
+  return false;
+}
+
 // `root` is null unless objects may be opened by id.
 std::unique_ptr<Identity> chooseIdentity(const Volume& volume, const Node& node, const Node* root) {
   if (!volume.traits().known) return pathIdentity(volume);
@@ -29,7 +35,7 @@ std::unique_ptr<Versions> chooseVersions(const Volume& volume, const Node* root)
   const Traits& traits = volume.traits();
   if (traits.handles == Traits::kTmpfs) return memoryVersions(volume);
   // Every Lustre has data versions, but tells none for a directory.
-  if (traits.data_versions && (traits.handles == Traits::kLustre || (root != nullptr && askDataVersion(*root)))) {
+  if (traits.data_versions && (traits.handles == Traits::kLustre || (root != nullptr && tellsDataVersions(*root)))) {
     return dataVersions(volume);
   }
   return timeVersions(volume);

@@ -13,9 +13,10 @@ namespace {
 // Where a snapshot's original had a subvolume, btrfs shows an empty directory. All have this number.
 constexpr uint64_t kBtrfsStubInode = 2;
 
-// Handle::hint, where ids cannot be opened; elsewhere it is a Place. A file handle survives renames, but its failure
-// says nothing: the kernel turns every error into ESTALE. So the name has the last word.
+// Handle::hint. A file handle or an id survives renames, but its failure says nothing: the kernel turns every error
+// into ESTALE. So the name has the last word.
 struct Hint {
+  std::optional<ObjectId> parent;  // where ids can be opened; `path` is then the name in it
   Bytes path;
   FileHandle handle;
 };
@@ -84,7 +85,8 @@ Found Tree::find(const Handle& handle, Opening opening) const {
 
 Found Tree::findById(const Handle& handle, Opening opening) const {
   const Identity& identity = *own_->identity;
-  const auto place = handle.hint.empty() ? std::nullopt : std::optional(decode<Place>(handle.hint));
+  Hint hint = handle.hint.empty() ? Hint() : decode<Hint>(handle.hint);
+  const auto place = hint.parent ? std::optional(Place{*hint.parent, std::move(hint.path)}) : std::nullopt;
   Found found;
   if (place && opening.type == FileType::kDirectory && findAt(*place, handle.id, opening, found).ok()) return found;
 
@@ -128,8 +130,11 @@ Found Tree::findMountPoint(ObjectId id) const {
 }
 
 Found Tree::findByHint(const Handle& handle, Opening opening) const {
-  if (handle.hint.empty()) refuseErrno(EPERM);
-  const auto hint = decode<Hint>(handle.hint);
+  const Hint hint = handle.hint.empty() ? Hint{.parent = ObjectId()} : decode<Hint>(handle.hint);
+  if (hint.parent) {
+    fail(Fault::kUnavailable,
+         "the run opens files by their ids, which this process may not: go on as the user who began it");
+  }
   if (!hint.handle.bytes.empty()) {
     if (Node node = openAs(opening, ESTALE, [&](int flags) { return openByHandle(root_.node, hint.handle, flags); })) {
       Found found;
@@ -152,10 +157,10 @@ Found Tree::findByPath(ObjectId id, const Bytes& path, Opening opening) const {
 
 Handle Tree::handleAt(const Found& directory, ByteView name, ObjectId id) const {
   if (opens_by_id_) return handleAt(id, {directory.handle.id, Bytes(name)});
-  return {id, encode(Hint{joinPath(directory.path, name)})};
+  return {id, encode(Hint{.path = joinPath(directory.path, name)})};
 }
 
-Handle Tree::handleAt(ObjectId id, const Place& place) { return {id, encode(place)}; }
+Handle Tree::handleAt(ObjectId id, const Place& place) { return {id, encode(Hint{place.parent, place.name})}; }
 
 ObjectId Tree::parentOf(const Handle& directory) const {
   const Node child = own_->identity->open(directory.id, O_PATH | O_DIRECTORY);
@@ -184,7 +189,7 @@ Found Tree::describe(Node node, Bytes path, bool by_name) const {
     found.handle.id = found.parts->identity->idOf(found.node, found.status, found.path, handle);
   }
   if (!opens_handles_ || found.parts != root_.parts) handle = {};
-  if (!opens_by_id_) found.handle.hint = encode(Hint{found.path, std::move(handle)});
+  if (!opens_by_id_) found.handle.hint = encode(Hint{.path = found.path, .handle = std::move(handle)});
   return found;
 }
 
