@@ -27,7 +27,7 @@ MOST_RUNS = 60
 CUTS = [f"cut-{far}-{way}" for way in ("both", "out", "in") for far in ("source", "store", "ledger", "peers")]
 # These take a run to themselves: the recorder's faults, and the hosts that get them.
 OWN_RUN = {"walkers+leads": (["kill-walkers", "kill-lead"], "job"), "late-host": (["oversleep"], "job3")}
-FAULTS = [*OWN_RUN, "kill-host", "pause-host", "slow-host", "servers", "etcd-member", "everything", *CUTS]
+FAULTS = [*OWN_RUN, "kill-host", "pause-host", "slow-host", "servers", "etcd-member", "everything", "upkeep", *CUTS]
 
 
 class Run:
@@ -127,6 +127,9 @@ class Run:
             self.lose_host(for_good=fault == "kill-host")
         elif fault == "slow-host":
             self.slow_host()
+        elif fault == "upkeep":  # no fault, but it must take nothing that the open run needs
+            for command in (["forget", "--keep-last", "1"], ["prune", *JOB]):
+                self.cluster.machines[1](*command)
         elif fault == "servers":
             run(*self.source.prefix, BIN / "simfs", "down", self.source.folder, "mds1", "oss2")
             time.sleep(7)  # longer than simfs's client hides an outage
