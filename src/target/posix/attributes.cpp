@@ -91,7 +91,11 @@ class Applier {
       // It may have denied what the mode grants.
       note(node_.setMode(mode_ & ~(S_IRWXG | S_IRWXO)));
     }
-    if (posix_acl != nullptr) readBack(kAccessAcl);
+    if (posix_acl != nullptr) {
+      // A Lustre client shows the new ACL only once it has fetched the status again.
+      if (!volume_.traits().local) node_.status();
+      readBack(kAccessAcl);
+    }
     if (nfs4_acl != nullptr || shows_nfs4_acl_) readBack(kNfs4Acl);
   }
 
