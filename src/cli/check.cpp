@@ -6,6 +6,7 @@
 #include "cli/upkeep_run.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/check/records.h"
+#include "upkeep/writing.h"
 
 namespace sheaf {
 namespace {
@@ -14,6 +15,7 @@ constexpr uint64_t kMostInstalments = 10000;
 
 struct Options {
   bool read_data = false;
+  bool repair = false;
   uint64_t instalments = 0;
   RunnerOptions runner;
 };
@@ -21,6 +23,7 @@ struct Options {
 struct Totals {
   uint64_t problems = 0;
   uint64_t files = 0;
+  uint64_t repaired = 0;
 };
 
 // JSON has them all.
@@ -30,18 +33,29 @@ std::string describeSnapshots(const std::vector<std::string>& ids) {
   return fmt::format(" (in {} snapshots, from {} to {})", ids.size(), ids.front(), ids.back());
 }
 
-Totals printFindings(Session& session, CheckFindings& findings) {
+Totals printFindings(Session& session, const Options& options, const RunReport& report, CheckFindings& findings) {
   Totals totals;
   LinePrinter out;
   const auto print = [&](const Problem& problem, std::string_view aside) {
     totals.problems += problem.harmless ? 0 : 1;
+    totals.repaired += problem.mended ? 1 : 0;
     const char* type = problem.harmless ? "warning" : "problem";
+    if (problem.mended) type = "repaired";
     if (!session.json) return out.print(fmt::format("{}: {}{}", type, problem.message, aside));
     out.print(Json{{"type", type}, {"message", problem.message}, {"snapshots", problem.snapshots}});
   };
-  checkRecords(session.repository(), [&](const Problem& problem) { print(problem, ""); });
+  const uint64_t without_twin = counter(report.run.counters, kWithoutTwin) +
+                                checkRecords(
+                                    session.repository(), [&](const Problem& problem) { print(problem, ""); },
+                                    options.repair ? check::Repair::kYes : check::Repair::kNo);
+  if (without_twin > 0) {
+    warn(fmt::format(
+        "{} objects have no twin, so the loss of one could cost a snapshot; `sheaf check --repair` writes them",
+        without_twin));
+  }
   findings.forEachProblem([&](const Problem& problem) {
-    print(problem, problem.harmless ? ", but no snapshot uses it" : describeSnapshots(problem.snapshots));
+    print(problem,
+          problem.harmless && !problem.mended ? ", but no snapshot uses it" : describeSnapshots(problem.snapshots));
   });
   out.flush();
   findings.forEachFile([&](const DamagedFile& file) {
@@ -62,11 +76,9 @@ Totals printFindings(Session& session, CheckFindings& findings) {
 void printSummary(const Session& session, const RunReport& report, size_t snapshots, Totals totals) {
   const auto counted = [&](std::string_view name) { return counter(report.run.counters, name); };
   if (session.json) {
-    Json line = {{"type", "summary"},
-                 {"verdict", totals.problems == 0 ? "sound" : "damaged"},
-                 {"problems", totals.problems},
-                 {"damaged_files", totals.files},
-                 {"snapshots", snapshots}};
+    Json line = {{"type", "summary"},           {"verdict", totals.problems == 0 ? "sound" : "damaged"},
+                 {"problems", totals.problems}, {"damaged_files", totals.files},
+                 {"snapshots", snapshots},      {"repaired", totals.repaired}};
     for (const std::string_view name : {kSegmentsChecked, kPacksChecked, kPacksRead, std::string_view("bytes_read")}) {
       line[std::string(name)] = counted(name);
     }
@@ -101,13 +113,15 @@ std::set<PackId> suspectsAfter(Repository& repository, const RunReport& report, 
   return suspects;
 }
 
-Exit check(Session& session, const Options& options) {
+Exit runCheck(Session& session, const Options& options) {
   Repository& repository = session.repository();
   CheckParameters parameters{0, options.read_data ? kRingSize : 0, session.access().location};
   if (options.instalments > 0) {
     parameters.read_from = loadCheckPlace(repository);
     parameters.read_size = (kRingSize + options.instalments - 1) / options.instalments;
   }
+  parameters.repair = options.repair;
+  if (options.repair) beginRepair(repository);
   const CheckRecord last = loadCheckRecord(repository).value_or(CheckRecord{});
   parameters.suspects.insert(last.damaged_packs.begin(), last.damaged_packs.end());
   const std::vector<Listed> listing = repository.listing();
@@ -123,7 +137,8 @@ Exit check(Session& session, const Options& options) {
   if (std::set<std::string> missed = findings->missed(listing); scratch.resumed() && !missed.empty()) {
     if (parameters.read_size == 0) missed.clear();
     const RunReport first = report;
-    report = scratch.drive({name, kCheckKind, encode(CheckParameters{0, 0, parameters.location, suspects, missed})});
+    report = scratch.drive(
+        {name, kCheckKind, encode(CheckParameters{0, 0, parameters.location, suspects, missed, options.repair})});
     if (report.exit != Exit::kComplete) {
       tryWriting("the damage", [&] { findings->tellBackups(); });
       return reportUnfinished(session, report);
@@ -141,7 +156,7 @@ Exit check(Session& session, const Options& options) {
     noted =
         tryWriting("where to go on", [&] { saveCheckPlace(repository, parameters.read_from + parameters.read_size); });
   }
-  const Totals totals = printFindings(session, *findings);
+  const Totals totals = printFindings(session, options, report, *findings);
   tryWriting("the result", [&] {
     saveCheckRecord(repository, {wallClock(), totals.problems, totals.files, {suspects.begin(), suspects.end()}});
   });
@@ -156,8 +171,9 @@ const Command kCommand("check", "Audit the repository, and name what is damaged"
                  "Read only the next Nth of the contents; N checks in a row read all")
       ->check(CLI::Range(uint64_t{1}, kMostInstalments))
       ->excludes(all);
+  app.add_flag("--repair", options->repair, "Write again whatever is lost or damaged and has a sound twin");
   addScratchOptions(app, options->runner);
-  return [options](Session& session) { return check(session, *options); };
+  return [options](Session& session) { return runCheck(session, *options); };
 });
 
 }  // namespace

@@ -30,7 +30,8 @@ void requireUnused(Store& store, const Location& location) {
   const bool begun = !listKeys(store, kLedgerNotes).empty();
   const auto look = [&](const std::string& name) {
     const bool of_the_filesystem = name.starts_with('.') || name == "lost+found";
-    const bool left_by_init = name == "~drafts" || (begun && (name == "ledgers" || name == "ledger" || name == "keys"));
+    const bool left_by_init =
+        name == "~drafts" || (begun && (name == "ledgers" || name == "ledger" || name == "keys" || name == "twin"));
     if (of_the_filesystem || left_by_init) return;
     fail(Fault::kFailed, "{} is not empty: it holds {}. A repository needs a new or empty place", location.text, name);
   };
@@ -78,7 +79,7 @@ void recordLedger(Store& store, const RepositoryAccess& access) {
   Sealer sealer(access.key);
   putSealed(store, sealer, fmt::format("{}{:08}-{}", kLedgerNotes, number + 1, randomName()),
             access.hasLedgerInside() ? "" : access.ledger);
-  store.remove(older);
+  removeWithTwins(store, older);
 }
 
 RepositoryAccess initRepository(const std::string& location, const std::string& ledger, bool encrypt,
@@ -94,7 +95,7 @@ RepositoryAccess initRepository(const std::string& location, const std::string& 
   recordLedger(store, access);
   repository.rebuildHeads();
   adoptPlace(repository);
-  store.remove(listKeys(store, "keys/"));
+  removeWithTwins(store, listKeys(store, "keys/"));
   if (!password.empty()) addKey(store, access, password);
   writeConfig(store, {kRepositoryFormat, access.id, encrypt, encrypt ? "" : access.key.secret, ownFeatures()});
   return access;
@@ -116,7 +117,9 @@ RepositoryAccess unlockRepository(const std::string& location, const std::functi
   RepositoryAccess access{storeLocation(location).absolute()};
   const std::unique_ptr<Store> store = openStore(access.location);
   const std::optional<Config> config = readConfig(*store);
-  if (!config) fail(Fault::kNotFound, "there is no repository at {}: `sheaf init` makes one", location);
+  if (!config)
+    fail(Fault::kNotFound,
+         "there is no repository at {}: is that spelt right, and mounted? For a new one, use `sheaf init`", location);
   access.id = config->id;
   access.key = {config->secret, config->encrypted};
   if (access.key.encrypt) access.key = openKey(*store, access.id, password());

@@ -57,6 +57,9 @@ void storePackTable(Store& store, Sealer& sealer, const std::string& run, const 
   }
   const TableRoot root{writer.finish()};
   sink.storeIn(store);
+  for (const Segment& segment : root.segments) {
+    if (!segment.object.empty()) completePair(store, segment.object);
+  }
   putSealed(store, sealer, rootsFolder(run) + randomName(), root);
 }
 

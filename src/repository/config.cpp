@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/retry.h"
+#include "repository/twins.h"
 
 namespace sheaf {
 namespace {
@@ -23,7 +24,7 @@ std::string checksumOf(const Config& config) {
   return fmt::format("{:016x}", XXH3_64bits(fields.data(), fields.size()));
 }
 
-Config parseConfig(const Json& json) {
+Config fromJson(const Json& json) {
   Config config{json.at("format")};
   if (config.format > kRepositoryFormat) {
     fail(Fault::kNewer, "the repository has format version {}, and this Sheaf reads up to {}: install a newer one",
@@ -48,14 +49,18 @@ Config parseConfig(const Json& json) {
 
 }  // namespace
 
-std::optional<Config> readConfig(Store& store) {
-  Bytes text;
-  if (!tolerate(Fault::kNotFound, [&] { text = store.get(kConfig); })) return std::nullopt;
+Config parseConfig(ByteView text) {
   try {
-    return parseConfig(Json::parse(text));
+    return fromJson(Json::parse(text));
   } catch (const Json::exception& error) {
     fail(Fault::kDamaged, "the repository's config is damaged: {}", error.what());
   }
+}
+
+std::optional<Config> readConfig(Store& store) {
+  std::optional<Config> config;
+  tolerate(Fault::kNotFound, [&] { readEither(store, kConfig, [&](ByteView text) { config = parseConfig(text); }); });
+  return config;
 }
 
 void writeConfig(Store& store, const Config& config) {
@@ -63,7 +68,8 @@ void writeConfig(Store& store, const Config& config) {
   if (!config.encrypted) json["secret"] = toHex(config.secret);
   json["features"] = featuresJson(config.features);
   json["checksum"] = checksumOf(config);
-  store.put(kConfig, json.dump() + "\n");
+  // The twin first, so that it is never the older of the two.
+  for (const std::string& key : {twinKey(kConfig), kConfig}) store.put(key, json.dump() + "\n");
 }
 
 }  // namespace sheaf

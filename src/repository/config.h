@@ -16,7 +16,9 @@ struct Config {
   bool operator==(const Config&) const = default;
 };
 
-// Nothing if there is none. Throws Error(kDamaged), or kNewer if this release cannot read the repository.
+// Throws Error(kDamaged), or kNewer if this release cannot read the repository.
+Config parseConfig(ByteView text);
+// Likewise. Nothing if there is none.
 std::optional<Config> readConfig(Store& store);
 void writeConfig(Store& store, const Config& config);
 

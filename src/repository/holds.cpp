@@ -22,7 +22,7 @@ void withdrawIfLate(Store& store, const std::string& key, const SnapshotInfo& sn
   for (const Listed& listed : readListing(store, snapshot.source)) {
     if (listed.id != snapshot.id || listed.tombstones.empty()) continue;
     if (std::ranges::any_of(listed.holds, [&](const std::string& other) { return other != key; })) continue;
-    store.remove({key});
+    removeWithTwins(store, {key});
     fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
   }
 }
@@ -42,7 +42,7 @@ void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::
   withdrawIfLate(repository.store(), key, snapshot);
 }
 
-void releaseHolds(Repository& repository, const Listed& listed) { repository.store().remove(listed.holds); }
+void releaseHolds(Repository& repository, const Listed& listed) { removeWithTwins(repository.store(), listed.holds); }
 
 std::vector<Hold> readHolds(Repository& repository, const Listed& listed) {
   std::vector<Hold> holds;
@@ -75,7 +75,7 @@ void releaseForRestore(Repository& repository, const std::string& restore) {
   try {
     for (const Listed& listed : readListing(repository.store())) {
       const std::string key = holdKey({listed.id, listed.source, listed.sequence}, holderOf(restore));
-      if (std::ranges::count(listed.holds, key) > 0) repository.store().remove({key});
+      if (std::ranges::count(listed.holds, key) > 0) removeWithTwins(repository.store(), {key});
     }
   } catch (const Error& error) {
     warnUser(fmt::format("the snapshot may still be held for the restore: {}", error.what()));

@@ -11,6 +11,7 @@
 #include "base/warnings.h"
 #include "crypto/password.h"
 #include "format/v1.h"
+#include "repository/config.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
 
@@ -56,8 +57,15 @@ std::optional<KeyFile> parseKey(ByteView bytes) {
   }
 }
 
+// Nothing if it has just been removed. If neither it nor its twin is sound, whatever can be decoded of them.
 std::optional<KeyFile> readKey(Store& store, const std::string& key) {
-  return ifSound([&] { return parseKey(store.get(key)); }).value_or(std::nullopt);
+  std::optional<KeyFile> file;
+  const auto parse = [&](ByteView bytes) {
+    if (std::optional<KeyFile> parsed = parseKey(bytes)) file = std::move(parsed);
+    requireSoundKey(bytes);
+  };
+  tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, [&] { readEither(store, key, parse); }); });
+  return file;
 }
 
 // Also one whose checksum is wrong, since the damage may have spared what matters.
@@ -68,6 +76,11 @@ std::optional<Bytes> tryKey(Store& store, const std::string& key, const std::str
 }
 
 }  // namespace
+
+void requireSoundKey(ByteView bytes) {
+  const auto file = decode<KeyFile>(bytes);
+  if (file.checksum.value_or(checksumOf(file)) != checksumOf(file)) Decoder::malformed();
+}
 
 std::string addKey(Store& store, const RepositoryAccess& access, ByteView password) {
   if (password.empty()) fail(Fault::kUsage, "the password is empty");
@@ -82,6 +95,8 @@ std::string addKey(Store& store, const RepositoryAccess& access, ByteView passwo
   file.checksum = checksumOf(file);
   std::string id = randomName();
   store.put(kKeys + id, encode(file));
+  // Release 0.2.0 would remove the key and leave its twin.
+  if (readConfig(store).value_or(Config{}).format != 1) store.put(twinKey(kKeys + id), encode(file));
   return id;
 }
 
@@ -90,15 +105,17 @@ std::vector<KeyInfo> listPasswordKeys(Store& store) {
   for (const std::string& key : listKeys(store, kKeys)) {
     KeyInfo info{.id = key.substr(kKeys.size()), .damaged = true};
     const bool present = tolerate(Fault::kNotFound, [&] {
-      const std::optional<KeyFile> file = parseKey(store.get(key));
-      if (file && file->checksum.value_or(checksumOf(*file)) == checksumOf(*file)) {
-        const PasswordCost usual;
-        const bool weak = file->cost.n * file->cost.r * file->cost.p < usual.n * usual.r * usual.p;
-        info = {.id = info.id,
-                .created = {file->created.seconds, file->created.nanoseconds},
-                .host = file->host,
-                .weak = weak};
-      }
+      tolerate(Fault::kDamaged, [&] {
+        readEither(store, key, [&](ByteView bytes) {
+          requireSoundKey(bytes);
+          const auto file = decode<KeyFile>(bytes);
+          const PasswordCost usual;
+          info = {.id = info.id,
+                  .created = {file.created.seconds, file.created.nanoseconds},
+                  .host = file.host,
+                  .weak = file.cost.n * file.cost.r * file.cost.p < usual.n * usual.r * usual.p};
+        });
+      });
     });
     if (present) keys.push_back(std::move(info));
   }
@@ -107,8 +124,14 @@ std::vector<KeyInfo> listPasswordKeys(Store& store) {
 }
 
 void removeKey(Store& store, const std::string& id) {
-  if (store.purge(kKeys + id)) return;
-  store.remove({kKeys + id});
+  bool gone = true;
+  // The twin twice, since a repair may write it again.
+  for (const std::string& key : {twinKey(kKeys + id), kKeys + id, twinKey(kKeys + id)}) {
+    if (store.purge(key)) continue;
+    store.remove({key});
+    gone = false;
+  }
+  if (gone) return;
   warnUser(
       fmt::format("the bucket may keep an old version of {}{}, which its password still opens: it is locked, or these "
                   "credentials may not delete versions. Delete that version, or treat the password as still valid",

@@ -14,6 +14,8 @@ struct KeyInfo {
   bool weak = false;  // a guess at its password costs less than with a new key
 };
 
+// Throws Error(kDamaged) unless the bytes of a key's object fit their checksum.
+void requireSoundKey(ByteView bytes);
 // Returns the new key's id. Refuses an empty password.
 std::string addKey(Store& store, const RepositoryAccess& access, ByteView password);
 // Oldest first. One that is damaged has only its id.

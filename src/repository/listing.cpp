@@ -176,8 +176,8 @@ std::string holdKey(const SnapshotInfo& info, const std::string& holder) {
 void forgetListed(Store& store, const Listed& listed) {
   // It is empty so that it takes no block of a full disk.
   const std::string tombstone = newKey(listed.source, listed.sequence, listed.id).append(kForgotten);
-  if (listed.tombstones.empty()) withReserve(store, [&] { store.put(tombstone, {}); });
-  store.remove(listed.entries);
+  if (listed.tombstones.empty()) withReserve(store, [&] { putWithTwin(store, tombstone, {}); });
+  removeWithTwins(store, listed.entries);
 }
 
 }  // namespace sheaf

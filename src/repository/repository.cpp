@@ -16,6 +16,7 @@ const std::string kHeads = "heads/";
 // In the ledger: the id of the repository that it serves.
 const std::string kOwner = "repository";
 constexpr size_t kReadsAtOnce = 32;
+constexpr size_t kCopiesAtOnce = 12;
 constexpr size_t kRemovalsAtOnce = 1000;
 // How long a reader waits for the ledger, and how long it then does without.
 constexpr Duration kReaderPatience = 3s;
@@ -108,15 +109,16 @@ std::vector<Listed> cleanListing(Store& store, Sealer& sealer, const std::string
 
 std::string fenceKey(const std::string& run) { return "abandoned/" + run; }
 
-void requireSegments(Store& store, const Snapshot& snapshot) {
+// Makes sure that each is there, twice.
+void completeSegments(Store& store, const Snapshot& snapshot) {
   std::vector<const Segment*> segments;
   for (const auto& [id, table] : snapshot.tables) {
     for (const Segment& segment : table) {
       if (!segment.object.empty()) segments.push_back(&segment);
     }
   }
-  parallelFor(segments.size(), kReadsAtOnce, [&](size_t i) {
-    if (tolerate(Fault::kNotFound, [&] { store.getRange(segments[i]->object, segments[i]->size - 1, 1); })) return;
+  parallelFor(segments.size(), kCopiesAtOnce, [&](size_t i) {
+    if (tolerate(Fault::kNotFound, [&] { completePair(store, segments[i]->object, segments[i]->size); })) return;
     fail(Fault::kDamaged,
          "{} is missing, so the run cannot become a snapshot. Run `sheaf abort` and `sheaf check`, then back up again",
          segments[i]->object);
@@ -132,7 +134,8 @@ struct Joined {
       absent.clear();
       for (const Listed& listed : listing) {
         // A manifest is stored before the ledger names it, and needs no listing to be found.
-        if (listed.unlisted && !tolerate(Fault::kNotFound, [&] { store.getRange(listed.unlisted->manifest, 0, 1); }))
+        if (listed.unlisted &&
+            !tolerate(Fault::kNotFound, [&] { readEither(store, listed.unlisted->manifest, [](ByteView) {}); }))
           absent.insert(listed.id);
       }
       return absent.empty() && !(await_gaps && std::ranges::any_of(listing, &Listed::lost));
@@ -305,11 +308,11 @@ std::vector<SnapshotInfo> Repository::rebuildHeads() {
 SnapshotInfo Repository::stageManifest(const Snapshot& snapshot) {
   SnapshotInfo info = snapshot.info;
   info.manifest = fmt::format("manifests/{}/{}", info.id, randomName());
-  requireSegments(store_, snapshot);
+  completeSegments(store_, snapshot);
   // Prune writes the fence and then looks for a manifest, so one of the two sees the other.
   putSealed(store_, sealer_, info.manifest, snapshot);
   if (!tolerate(Fault::kNotFound, [&] { store_.get(fenceKey(info.id)); })) return info;
-  store_.remove({info.manifest});
+  removeWithTwins(store_, {info.manifest});
   fail(Fault::kDamaged,
        "a prune has deleted what this run stored, since its ledger did not know the run. Give it up with `sheaf "
        "abort`, and see to it that all commands use one ledger");
@@ -325,7 +328,12 @@ void Repository::publish(const SnapshotInfo& info) {
     const Ledger::Value old = ledger().get(key);
     const std::optional<SnapshotInfo> head = openHead(sealer_, key, old);
     requireFresh(store_, sealer_, listing, asHeads(head));
-    if (std::ranges::count(listing, info.id, &Listed::id) > 0) return;
+    if (const auto listed = std::ranges::find(listing, info.id, &Listed::id); listed != listing.end()) {
+      for (const std::string& entry : listed->forgotten() ? std::vector<std::string>() : listed->entries) {
+        tolerate(Fault::kNotFound, [&] { completePair(store_, entry); });
+      }
+      return;
+    }
     if (head && head->id == info.id) break;
     if (head && head->sequence >= info.sequence) {
       const auto isListed = [&] {

@@ -71,8 +71,8 @@ class Repository {
   // From now on no run builds on this head. False if it is the head no longer.
   bool removeHead(const SnapshotInfo& head);
 
-  // Stores a manifest, which is no snapshot yet, and returns its info with `manifest` set. Throws Error(kDamaged) if
-  // one of its segments is missing, or its run has been fenced.
+  // Stores a manifest, which is no snapshot yet, and the twins of its segments. Returns its info with `manifest` set.
+  // Throws Error(kDamaged) if one of its segments is missing, or its run has been fenced.
   SnapshotInfo stageManifest(const Snapshot& snapshot);
   // Whatever manifest the run stores from now on will not become a snapshot.
   void fenceRun(const std::string& run);

@@ -9,7 +9,11 @@ namespace sheaf {
 std::vector<std::string> listKeys(Store& store, const std::string& folder) {
   std::vector<std::string> keys;
   store.listThoroughly(folder, [&](const Store::Entry& entry) { keys.push_back(entry.key); });
+  if (hasTwin(folder)) {
+    store.listThoroughly(twinKey(folder), [&](const Store::Entry& entry) { keys.emplace_back(firstKey(entry.key)); });
+  }
   std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
   return keys;
 }
 

@@ -1,26 +1,29 @@
 #pragma once
 
-// Objects that are one sealed record, bound to their key.
+// Objects that are one sealed record, bound to their key. All of these see to twins.
 
 #include "base/codec.h"
 #include "crypto/sealer.h"
-#include "store/store.h"
+#include "repository/twins.h"
 
 namespace sheaf {
 
 template <typename T>
 void putSealed(Store& store, Sealer& sealer, const std::string& key, const T& value) {
-  store.put(key, sealer.seal(key, encode(value)));
+  putWithTwin(store, key, sealer.seal(key, encode(value)));
 }
 
 template <typename T>
 T getSealed(Store& store, Sealer& sealer, const std::string& key) {
-  const Bytes sealed = store.get(key);
-  try {
-    return decode<T>(sealer.open(key, sealed));
-  } catch (const Error& error) {
-    fail(error.fault(), "{}: {}", key, error.what());
-  }
+  T value;
+  readEither(store, key, [&](ByteView sealed) {
+    try {
+      value = decode<T>(sealer.open(key, sealed));
+    } catch (const Error& error) {
+      fail(error.fault(), "{}: {}", key, error.what());
+    }
+  });
+  return value;
 }
 
 // In order. Only for folders that hold few objects.

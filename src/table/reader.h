@@ -7,6 +7,7 @@
 #include "crypto/sealer.h"
 #include "store/store.h"
 #include "table/table.h"
+#include "table/twin_key.h"
 
 namespace sheaf {
 
@@ -56,7 +57,7 @@ inline uint64_t mergeWork(uint64_t stored_size, uint64_t plain_size) { return st
 uint64_t pieceWork(SegmentCache& cache, const Table& table);
 
 // Reads and authenticates every byte of a segment. Throws Error(kDamaged) if it is missing or unsound.
-void verifySegment(Store& store, Sealer& sealer, const Segment& segment);
+void verifySegment(Store& store, Sealer& sealer, const Segment& segment, Copy copy = Copy::kEither);
 
 // Reads one table. A segment that is missing or unsound throws Error(kDamaged).
 // Any number of fibers may share it; it must outlive its cursors.

@@ -1,7 +1,14 @@
 #include "table/segment_cache.h"
 
+#include "base/retry.h"
+
 namespace sheaf {
 namespace {
+
+struct Range {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
 
 // Names the segment in whatever goes wrong with it.
 template <typename Read>
@@ -13,6 +20,29 @@ auto reading(const Segment& segment, Read&& read) {
     if (error.fault() == Fault::kDamaged) fail(Fault::kDamaged, "{}: {}", segment.object, error.what());
     throw;
   }
+}
+
+// If `read` meets damage, the twin's bytes at that place are given to `open` instead.
+template <typename Read, typename Open>
+auto orFromTwin(SegmentCache::State& cache, const Segment& segment, Range place, Read&& read, Open&& open) {
+  try {
+    return reading(segment, read);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kDamaged || cache.copy != Copy::kEither) throw;
+    std::optional<decltype(read())> result;
+    const auto readTwin = [&] {
+      result = open(cache.store.getRange(twinKey(segment.object), place.offset, place.size));
+    };
+    tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, readTwin); });
+    if (!result) throw;
+    return std::move(*result);
+  }
+}
+
+// Opens bytes that were fetched from that place.
+template <typename Open>
+auto openEither(SegmentCache::State& cache, const Segment& segment, uint64_t offset, ByteView bytes, Open&& open) {
+  return orFromTwin(cache, segment, {offset, bytes.size()}, [&] { return open(bytes); }, open);
 }
 
 ByteView part(ByteView bytes, uint64_t offset, uint64_t size) {
@@ -37,9 +67,9 @@ std::shared_ptr<const SegmentIndex> SegmentCache::State::index(const Segment& se
     const uint64_t size = segment.index_size;
     const Bytes bytes = with_data && isSmall(segment) ? fetchPaged(segment, segment.size - size, size, size)
                                                       : fetch(segment, segment.size - size, size);
-    return reading(segment, [&] {
-      Decoder trailer(bytes);
-      Decoder body(trailer.raw(bytes.size() - sizeof(uint32_t)));
+    return openEither(*this, segment, segment.size - size, bytes, [&](ByteView stored) {
+      Decoder trailer(stored);
+      Decoder body(trailer.raw(stored.size() - sizeof(uint32_t)));
       const ByteView leaves = body.raw(trailer.fixed32());
       Bytes top = sealer.open(blockContext(segment.object + "/top", leaves.size()), body.rest());
       return std::make_shared<const SegmentIndex>(Bytes(leaves), std::move(top));
@@ -51,14 +81,17 @@ BlockHandle SegmentCache::State::leaf(const Segment& segment, const SegmentIndex
   const BlockPointer pointer = pointerAt(index.top, number);
   const Bytes context = blockContext(segment.object + "/leaf", pointer.offset);
   return blocks.get(context, [&] {
-    return reading(segment, [&] {
-      return std::make_shared<const Block>(sealer.open(context, part(index.leaves, pointer.offset, pointer.size)));
-    });
+    return openEither(*this, segment, segment.size - segment.index_size + pointer.offset,
+                      part(index.leaves, pointer.offset, pointer.size),
+                      [&](ByteView sealed) { return std::make_shared<const Block>(sealer.open(context, sealed)); });
   });
 }
 
 Bytes SegmentCache::State::fetch(const Segment& segment, uint64_t offset, uint64_t size) {
-  return reading(segment, [&] { return store.getRange(segment.object, offset, size); });
+  const auto read = [&] {
+    return store.getRange(copy == Copy::kTwin ? twinKey(segment.object) : segment.object, offset, size);
+  };
+  return orFromTwin(*this, segment, {offset, size}, read, [](Bytes bytes) { return bytes; });
 }
 
 Bytes SegmentCache::State::fetchOnce(const Segment& segment, uint64_t offset, uint64_t size) {
@@ -82,15 +115,16 @@ Bytes SegmentCache::State::fetchPaged(const Segment& segment, uint64_t offset, u
 }
 
 BlockHandle SegmentCache::State::openBlock(const Segment& segment, uint64_t offset, ByteView sealed) {
-  return reading(segment, [&] {
-    return std::make_shared<const Block>(sealer.open(blockContext(segment.object, offset), sealed));
+  return openEither(*this, segment, offset, sealed, [&](ByteView stored) {
+    return std::make_shared<const Block>(sealer.open(blockContext(segment.object, offset), stored));
   });
 }
 
-void verifySegment(Store& store, Sealer& sealer, const Segment& segment) {
+void verifySegment(Store& store, Sealer& sealer, const Segment& segment, Copy copy) {
   if (segment.object.empty()) return;
   SegmentCache cache(store, sealer, 0);
   SegmentCache::State& parts = cache.state();
+  parts.copy = copy;
   const auto index = parts.index(segment, true);
   const Bytes data = parts.fetchOnce(segment, 0, segment.size - segment.index_size);
   uint64_t rows = 0;

@@ -54,6 +54,7 @@ struct SegmentCache::State {
   LoadingCache<Block> blocks;
   LoadingCache<Page> pages;
   Budget pieces{kPieceBytesAtOnce};
+  Copy copy = Copy::kEither;
 };
 
 inline BlockPointer pointerAt(const Block& index, size_t number) {

@@ -1,5 +1,7 @@
 #include "upkeep/store_listing.h"
 
+#include "repository/twins.h"
+
 namespace sheaf {
 namespace {
 
@@ -27,6 +29,7 @@ void spawnRest(uint8_t kind, FolderPart rest, const std::string& reached, Step& 
 
 std::string runOfKey(std::string_view key) {
   constexpr size_t kRunDigits = 16;
+  key = firstKey(key);
   key.remove_prefix(key.find('/') + 1);
   const bool named = key.find_first_not_of("0123456789abcdef") == kRunDigits && key[kRunDigits] == '/';
   return std::string(named ? key.substr(0, kRunDigits) : "");

@@ -6,6 +6,7 @@
 #include "repository/config.h"
 #include "repository/places.h"
 #include "repository/reserve.h"
+#include "repository/sealed_object.h"
 #include "store/listing_lag.h"
 #include "upkeep/scratch.h"
 
@@ -39,6 +40,12 @@ std::optional<Run> upgrade(Repository& repository, const Config& config) {
   }
   if (!listRunsForCertain(workspace)) rebuildRunNames(workspace);
   writeConfig(repository.store(), upgraded(config));
+  // Not before, since an older release would remove a key and leave its twin.
+  for (const char* folder : {"keys/", "ledgers/"}) {
+    for (const std::string& key : listKeys(repository.store(), folder)) {
+      tolerate(Fault::kNotFound, [&] { completePair(repository.store(), key); });
+    }
+  }
   if (config.format != kRepositoryFormat) {
     warnUser(
         fmt::format("the repository now has format {}, which Sheaf 0.2.0 and older cannot open", kRepositoryFormat));
@@ -78,6 +85,11 @@ void beginWriting(Repository& repository, Use use) {
   }
   const std::string& location = repository.access().location;
   if (!location.empty() && parseLocation(location).isPath()) keepReserve(store);
+}
+
+void beginRepair(Repository& repository) {
+  const Config config = requireConfig(repository.store(), Use::kWrite);
+  if (upgraded(config) != config) beginWriting(repository, Use::kWrite);
 }
 
 LedgerRebuilt rebuildLedger(Repository& repository) {

@@ -12,6 +12,9 @@ namespace sheaf {
 // must, and on a full disk.
 void beginWriting(Repository& repository, Use use);
 
+// Likewise, but it needs no ledger if the format is up to date.
+void beginRepair(Repository& repository);
+
 struct LedgerRebuilt {
   size_t sources_updated = 0;
   size_t runs_aborted = 0;

@@ -82,7 +82,8 @@ TEST(Repository, ADamagedEntryHidesNoOtherSnapshot) {
     World world;
     world.publish("aa", "home", 1, 1);
     world.publish("bb", "home", 2, 2);
-    world.store.flip(listKeys(world.store, "snapshots/").front(), 30);
+    const std::string entry = listKeys(world.store, "snapshots/").front();
+    for (const std::string& key : {entry, twinKey(entry)}) world.store.flip(key, 30);
     EXPECT_EQ(world.repository.findSnapshot("latest").id, "bb");
     EXPECT_EQ(errorOf([&] { world.ids(); }).fault(), Fault::kDamaged);
     EXPECT_EQ(world.repository.snapshots([](const Error& error) { EXPECT_THAT(error.what(), HasSubstr("aa")); }).size(),

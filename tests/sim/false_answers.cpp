@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "repository/twins.h"
 #include "upkeep/prune/prune.h"
 
 namespace sheaf::sim {
@@ -39,7 +40,7 @@ class ForgetfulStore final : public Store {
     return inner_.getRange(key, offset, size);
   }
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
-    const bool whole_kind = std::ranges::count(folder, '/') == 1 && folder != "snapshots/";
+    const bool whole_kind = std::ranges::count(firstKey(folder), '/') == 1 && firstKey(folder) != "snapshots/";
     inner_.list(folder, [&](const Entry& entry) {
       if (!whole_kind || !lies_()) visit(entry);
     });

@@ -54,6 +54,7 @@ def test_check_names_a_flipped_bit_in_every_kind_of_record(repo, simfs_up):
 
 def test_a_flipped_bit_in_a_key_is_never_a_wrong_password(repo, tmp_path):
     [key] = (repo.path / "keys").iterdir()
+    (repo.path / "twin" / "keys" / key.name).unlink()
     for offset in range(0, key.stat().st_size, 7):
         flip(key, offset)
         checked = repo("check", code=1)

@@ -54,7 +54,9 @@ def test_it_takes_a_new_backup_and_a_prune(ledger_lost, sheaf, expected, tmp_pat
     oldest = next(iter(expected))
     del expected[oldest]
     sheaf("forget", oldest, "--prune", "--max-unused", 0)
-    sheaf("check", "--read-data")
+    assert "no twin" in sheaf("check", "--read-data").stderr
+    sheaf("check", "--repair")
+    assert "no twin" not in sheaf("check").stderr
     for snapshot, contents in expected.items():
         assert restored(sheaf, snapshot, tmp_path / snapshot) == contents
     sheaf("restore", new, tmp_path / "new")

@@ -56,8 +56,9 @@ def test_without_encryption_no_password_is_asked(sheaf, tree):
 def test_a_newer_or_damaged_config_is_refused(repo, tree, change, message):
     config = repo.path / "config"
     text = change(config.read_text())
-    config.unlink()
-    config.write_text(text)
+    for path in (config, repo.path / "twin" / "config"):
+        path.unlink()
+        path.write_text(text)
     before = stored(repo)
     for command in (["snapshots"], ["backup", tree], ["prune"], ["check"], ["rebuild-ledger"]):
         assert message in repo(*command, code=1).stderr

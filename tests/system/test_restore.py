@@ -100,7 +100,7 @@ def flip_a_bit(path):
 def test_a_damaged_catalog_costs_only_the_names_in_its_blocks(repo, tmp_path):
     source = make_many(tmp_path / "source", 20, 200)
     repo.backup(source, "--jobs", 1, "--walkers", 1)
-    for segment in files_in(repo.path / "segments"):
+    for segment in files_in(repo.path / "segments") + files_in(repo.path / "twin" / "segments"):
         flip_a_bit(segment)
     result = repo("restore", "latest", tmp_path / "out", "--json", code=3)
     assert {kind for kind, _ in remarks(result)} == {"damaged"}

@@ -106,7 +106,7 @@ def test_check_names_damaged_files_and_the_next_backup_stores_them_again(repo, t
 def test_a_damaged_catalog_stops_prune_and_is_replaced_by_a_full_backup(repo, tree, folder, damage):
     tree.write(names(0, 300), 100)
     first = tree.backup()
-    for path in objects(repo, folder):
+    for path in objects(repo, folder) + objects(repo, "twin/" + folder):
         damage(path)
     assert all(first in str(line) for line in repo("check", "--json", code=1).lines("problem"))
     before = objects(repo, "packs")
@@ -125,9 +125,10 @@ def test_a_damaged_catalog_stops_prune_and_is_replaced_by_a_full_backup(repo, tr
 def test_a_snapshot_that_has_dropped_off_the_list_is_missed(repo, tree):
     tree.write(names(0, 3))
     tree.backup()
-    [entry] = objects(repo, "snapshots")
+    entries = objects(repo, "snapshots") + objects(repo, "twin/snapshots")
     tree.backup()
-    entry.unlink()
+    for entry in entries:
+        entry.unlink()
     advice = repo("check", code=1).stdout.split("`")[1].split()
     repo("prune", code=1)
     repo(*advice[1:])
@@ -308,3 +309,17 @@ def test_upkeep_on_s3(s3_repo, tmp_path):
     assert s3_repo("forget", "--keep-last", 1, "--prune", "--json", *JOBS).summary["packs_rewritten"] > 0
     s3_repo("check", "--read-data")
     tree.verify()
+
+
+def test_repair_mends_an_object_from_its_twin(repo, tree):
+    tree.write(names(0, 300), 100)
+    tree.backup()
+    kinds = ("keys", "ledgers", "snapshots", "manifests", "segments")
+    victims = [repo.path / "config", *(objects(repo, kind)[0] for kind in kinds)]
+    for damage in (flip, os.unlink):
+        for victim in victims:
+            damage(victim)
+        tree.verify()
+        assert len(repo("check", "--json", code=1).lines("problem")) == len(victims)
+        assert repo("check", "--repair", "--json").summary["repaired"] == len(victims)
+        assert repo("check").stderr == ""

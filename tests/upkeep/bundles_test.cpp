@@ -60,7 +60,7 @@ TEST(Bundles, NoneGoesWhileItsRunsTableCannotBeRead) {
       const std::vector<std::string> bundles = listKeys(site.store, "packs/");
       const std::vector<std::string> tables = listKeys(site.store, "pack-tables/");
       const auto toggle = [&] {
-        for (const std::string& key : tables) site.store.flip(key, 30);
+        for (const std::string& key : tables) site.flipWithTwin(key, 30);
       };
       site.store.hides = [&](const std::string& key) {
         return hidden && key.find("pack-tables/") != std::string::npos;

@@ -83,9 +83,9 @@ TEST(Check, FindsAFlippedBitInEveryObject) {
         const size_t size = site.store.get(key).size();
         for (int i = 0; i < 8 && size > 0; ++i) {
           const size_t offset = (size - 1) * i / 7;
-          site.store.flip(key, offset);
+          site.flipWithTwin(key, offset);
           EXPECT_FALSE(site.check().empty()) << key << " " << offset;
-          site.store.flip(key, offset);
+          site.flipWithTwin(key, offset);
         }
       }
     }

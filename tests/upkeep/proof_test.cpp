@@ -198,11 +198,11 @@ TEST(PruneProof, ASnapshotWhoseEntryIsDamagedKeepsItsData) {
     for (int i = 0; i < 3; ++i) night(site);
     site.keepLast(2);
     const std::vector<std::string> entries = readListing(site.store).at(1).entries;
-    for (const std::string& key : entries) site.store.flip(key, 30);
+    for (const std::string& key : entries) site.flipWithTwin(key, 30);
     const Stage pruned = site.prune();
     EXPECT_THAT(decode<PruneResult>(pruned.state).doubt, HasSubstr("its data stays"));
     EXPECT_GT(counter(pruned.counters, kBytesFreed), 20000);
-    for (const std::string& key : entries) site.store.flip(key, 30);
+    for (const std::string& key : entries) site.flipWithTwin(key, 30);
     site.expectAllRestore();
   });
 }

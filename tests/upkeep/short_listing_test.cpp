@@ -27,7 +27,7 @@ std::vector<std::string> playNights(Site& site) {
 
 void hideEntries(Site& site, std::vector<std::string> ids, Duration span = 1000h) {
   site.store.hides = [ids = std::move(ids), until = now() + span](const std::string& key) {
-    return now() < until && key.starts_with("snapshots/") &&
+    return now() < until && firstKey(key).starts_with("snapshots/") &&
            std::ranges::any_of(ids, [&](const std::string& id) { return key.find(id) != std::string::npos; });
   };
 }
@@ -79,7 +79,7 @@ TEST(ShortListing, TheListOfSnapshotsIsWholeOrSaysThatItIsNot) {
 void lagBehind(Site& site, const std::string& folder, const std::string& part = {}) {
   site.store.listing_lag = kLag;
   site.store.hides = [=, until = now() + kLag - 1s](const std::string& key) {
-    return now() < until && key.starts_with(folder) && key.find(part) != std::string::npos;
+    return now() < until && firstKey(key).starts_with(folder) && key.find(part) != std::string::npos;
   };
 }
 
@@ -153,7 +153,7 @@ TEST(ShortListing, ForgetLeavesTheNewestInTheStoresOwnList) {
   simulate(1, [] {
     Site site;
     const std::vector<std::string> ids = playNights(site);
-    site.store.remove(readListing(site.store).back().entries);
+    removeWithTwins(site.store, readListing(site.store).back().entries);
     site.keepLast(1);
     const auto empty = makeMemoryLedger();
     const std::vector<SnapshotInfo> left = Repository(site.store, *empty, testKey()).snapshots();
@@ -166,8 +166,8 @@ TEST(ShortListing, AStoreThatIsOlderThanTheLedgerIsReadButNotThinned) {
   simulate(1, [] {
     Site site;
     const std::vector<std::string> ids = playNights(site);
-    site.store.remove({site.repository.findSnapshot("latest").manifest});
-    site.store.remove(readListing(site.store).back().entries);
+    removeWithTwins(site.store, {site.repository.findSnapshot("latest").manifest});
+    removeWithTwins(site.store, readListing(site.store).back().entries);
     std::string warning;
     const WarningListener listener([&](const std::string& message) { warning = message; });
     EXPECT_EQ(site.repository.findSnapshot("latest").id, ids[kNights - 2]);

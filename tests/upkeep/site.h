@@ -110,6 +110,11 @@ class Site {
     }
   }
 
+  void flipWithTwin(const std::string& key, size_t offset) {
+    store.flip(key, offset);
+    if (hasTwin(key)) store.flip(twinKey(key), offset);
+  }
+
   void keepLast(uint64_t count) { forget(repository, {.policy = {{count}}, .force = true}); }
 
   template <typename Parameters>

@@ -1,7 +1,7 @@
 #pragma once
 
 // Check reads and authenticates every catalog, audits its rows, and makes sure that the packs hold
-// what the rows refer to. It takes no lock, and its run writes nothing to the repository.
+// what the rows refer to. It takes no lock, and writes to the repository only to repair.
 
 #include <set>
 
@@ -24,12 +24,14 @@ struct CheckParameters {
   // These are read whole too: the packs that were found damaged before, and those of some runs.
   std::set<PackId> suspects;
   std::set<std::string> runs;
+  bool repair = false;  // writes a segment or its twin anew from the other
 };
 
 // Its run counts these, and "bytes_read".
 constexpr std::string_view kSegmentsChecked = "segments";
 constexpr std::string_view kPacksChecked = "packs";
 constexpr std::string_view kPacksRead = "packs_read";
+constexpr std::string_view kWithoutTwin = "without_twin";
 
 // `parameters` is an encoded CheckParameters. The run's workspace should be outside the repository.
 std::unique_ptr<Program> makeCheck(Repository& repository, ByteView parameters, Services& services);
@@ -38,6 +40,7 @@ struct Problem {
   std::string message;
   std::vector<std::string> snapshots;
   bool harmless = false;  // no snapshot and no later backup needs what is damaged
+  bool mended = false;    // then it is harmless too
 };
 
 struct DamagedFile {

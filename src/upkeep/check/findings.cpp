@@ -103,7 +103,9 @@ void CheckFindings::forEachProblem(const std::function<void(const Problem&)>& vi
     const bool in_snapshot = place < state.run.snapshots.size();
     if (in_snapshot && !state.isKept(place)) return;
     if (open && open->message != message) visit(*std::exchange(open, std::nullopt));
-    if (!open) open = {std::string(message), {}, place == check::kNoSnapshot};
+    if (!open)
+      open = {
+          std::string(message), {}, place == check::kNoSnapshot || place == check::kMended, place == check::kMended};
     if (in_snapshot) open->snapshots.push_back(state.run.snapshots[place].id);
   };
   for (const auto& [message, place] : state.run.problems) add(message, place);

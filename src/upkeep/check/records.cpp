@@ -4,6 +4,8 @@
 
 #include "base/retry.h"
 #include "engine/run.h"
+#include "format/pack_place.h"
+#include "repository/config.h"
 #include "repository/damage.h"
 #include "repository/keys.h"
 #include "repository/sealed_object.h"
@@ -24,16 +26,20 @@ std::string ownerOf(const std::string& key) {
 
 class RecordCheck {
  public:
-  RecordCheck(Repository& repository, const std::function<void(const Problem&)>& visit)
-      : repository_(repository), store_(repository.store()), visit_(visit) {}
+  RecordCheck(Repository& repository, check::Repair repair, const std::function<void(const Problem&)>& visit)
+      : repository_(repository), store_(repository.store()), repair_(repair), visit_(visit) {}
 
-  void run() {
+  uint64_t run() {
+    checkPairs();
     checkKeys();
     checkLedger();
     checkListing();
-    forEachDamaged("ledgers/", [&](const std::string& damage, const std::string&) {
-      problem(damage, "`sheaf rebuild-ledger` mends it, with --ledger if that lies outside the repository");
-    });
+    for (const std::string& key : listKeys(store_, "ledgers/")) {
+      const auto read = [&] { getSealed<std::string>(store_, repository_.sealer(), key); };
+      if (const auto damage = damageIn([&] { tolerate(Fault::kNotFound, read); })) {
+        problem(*damage, "`sheaf rebuild-ledger` mends it, with --ledger if that lies outside the repository");
+      }
+    }
     for (const char* folder : {"runs/", "logs/"}) {
       forEachDamaged(folder, [&](const std::string& damage, const std::string& key) {
         if (!live_.contains(ownerOf(key))) return warning(damage, "its run has ended, and prune removes it");
@@ -53,12 +59,56 @@ class RecordCheck {
       const auto damage = damageIn([&] { tolerate(Fault::kNotFound, [&] { loadDamageReport(repository_, key); }); });
       if (damage) warning(*damage, "it listed files to store again, which `check --read-data` lists anew");
     }
+    return without_twin_;
   }
 
  private:
   void problem(std::string_view what, std::string_view remedy) { visit_({fmt::format("{}; {}", what, remedy)}); }
   void warning(std::string_view what, std::string_view remedy) {
     visit_({.message = fmt::format("{}; {}", what, remedy), .harmless = true});
+  }
+
+  // Where both are lost, whatever needs them tells.
+  void note(const check::PairState& pair) {
+    if (pair.kind == check::PairState::kWithoutTwin) ++without_twin_;
+    if (pair.kind == check::PairState::kHalfLost) visit_({pair.message});
+    if (pair.kind == check::PairState::kMended && !pair.message.empty()) {
+      visit_({.message = pair.message, .harmless = true, .mended = true});
+    }
+  }
+
+  void checkPairs() {
+    Sealer& sealer = repository_.sealer();
+    note(check::checkObjectPair(store_, "config", parseConfig, repair_));
+    for (const std::string& key : listKeys(store_, "keys/"))
+      note(check::checkObjectPair(store_, key, requireSoundKey, repair_));
+
+    std::vector<std::string> sealed = listKeys(store_, "ledgers/");
+    const auto add = [&](const std::vector<std::string>& keys) {
+      sealed.insert(sealed.end(), keys.begin(), keys.end());
+    };
+    const std::vector<Listed> listing = readListing(store_);
+    for (const Listed& listed : listing) {
+      add(listed.holds);
+      add(listed.forgotten() ? listed.tombstones : listed.entries);
+    }
+    for (const SnapshotInfo& info : repository_.describe(listing, [](const Error&) {})) sealed.push_back(info.manifest);
+    std::vector<std::string> roots = listKeys(store_, "pack-tables/");
+    std::erase_if(roots, [](const std::string& key) { return key.find("/roots/") == std::string::npos; });
+    add(roots);
+    parallelFor(sealed.size(), kReadsAtOnce, [&](size_t i) {
+      const auto open = [&](ByteView bytes) {
+        if (!sealed[i].ends_with(".forgotten")) sealer.open(sealed[i], bytes);
+      };
+      note(check::checkObjectPair(store_, sealed[i], open, repair_));
+    });
+    for (const std::string& key : roots) {
+      Table table;
+      damageIn(
+          [&] { tolerate(Fault::kNotFound, [&] { table = getSealed<TableRoot>(store_, sealer, key).segments; }); });
+      parallelFor(table.size(), kReadsAtOnce,
+                  [&](size_t i) { note(check::checkSegmentPair(repository_, table[i], repair_)); });
+    }
   }
 
   void checkKeys() {
@@ -143,14 +193,16 @@ class RecordCheck {
 
   Repository& repository_;
   Store& store_;
+  check::Repair repair_;
   const std::function<void(const Problem&)>& visit_;
+  uint64_t without_twin_ = 0;
   std::set<std::string> live_;
 };
 
 }  // namespace
 
-void checkRecords(Repository& repository, const std::function<void(const Problem&)>& visit) {
-  RecordCheck(repository, visit).run();
+uint64_t checkRecords(Repository& repository, const std::function<void(const Problem&)>& visit, check::Repair repair) {
+  return RecordCheck(repository, repair, visit).run();
 }
 
 }  // namespace sheaf

@@ -25,6 +25,8 @@ constexpr std::string_view kDefects = "defects";
 // The places of a problem that touches no snapshot, and of one that touches a snapshot which cannot be listed.
 constexpr uint32_t kNoSnapshot = UINT32_MAX;
 constexpr uint32_t kUnlisted = UINT32_MAX - 1;
+// Of one that is no more.
+constexpr uint32_t kMended = UINT32_MAX - 2;
 
 Bytes problemKey(std::string_view message, uint32_t place);
 std::pair<std::string_view, uint32_t> parseProblemKey(ByteView key);

@@ -4,6 +4,7 @@
 #include "base/retry.h"
 #include "repository/listing.h"
 #include "repository/pack_finder.h"
+#include "upkeep/check/pairs.h"
 #include "upkeep/check/state.h"
 #include "upkeep/pack_uses.h"
 #include "upkeep/scratch.h"
@@ -84,8 +85,14 @@ class CheckWorker final : public Worker {
 
   void verifySegments(const std::vector<HeldSegment>& segments, Step& step) {
     parallelFor(segments.size(), segments.size(), [&](size_t i) {
-      const auto damage = damageIn([&] { verifySegment(store_, sealer_, segments[i].segment); });
-      for (const uint32_t place : damage ? segments[i].places : std::vector<uint32_t>()) report(step, *damage, place);
+      const auto [kind, message] =
+          checkSegmentPair(repository_, segments[i].segment, parameters_.repair ? Repair::kYes : Repair::kNo);
+      if (kind == PairState::kLost) {
+        for (const uint32_t place : segments[i].places) report(step, message, place);
+      }
+      if (kind == PairState::kHalfLost) report(step, message, kUnlisted);
+      if (kind == PairState::kMended && !message.empty()) report(step, message, kMended);
+      if (kind == PairState::kWithoutTwin) step.count(kWithoutTwin);
       step.count(kSegmentsChecked);
       step.count("bytes_read", segments[i].segment.size);
     });

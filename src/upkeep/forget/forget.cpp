@@ -144,7 +144,7 @@ std::vector<std::string> removeStrays(Repository& repository, const ForgetOption
     if (std::erase(names, stray.id) == 0) continue;
     report.decisions.push_back({{stray.id, stray.source, stray.sequence}});
     if (options.dry_run) continue;
-    for (const auto& keys : {stray.entries, stray.tombstones, stray.holds}) repository.store().remove(keys);
+    for (const auto& keys : {stray.entries, stray.tombstones, stray.holds}) removeWithTwins(repository.store(), keys);
   }
   return names;
 }

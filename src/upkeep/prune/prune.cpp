@@ -6,6 +6,7 @@
 #include "engine/merge.h"
 #include "repository/listing.h"
 #include "repository/run_folders.h"
+#include "repository/twins.h"
 #include "upkeep/prune/state.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
@@ -43,6 +44,7 @@ class Prune final : public Program {
         stage.name = "list";
         for (const std::string folder : kRunFolders) {
           stage.tasks.push_back(makeTask(kListFolder, FolderPart{folder}, kPackWeight));
+          if (hasTwin(folder)) stage.tasks.push_back(makeTask(kListFolder, FolderPart{twinKey(folder)}, kPackWeight));
         }
         break;
       case Phase::kList:

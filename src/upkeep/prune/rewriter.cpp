@@ -1,6 +1,7 @@
 #include "upkeep/prune/rewriter.h"
 
 #include "base/retry.h"
+#include "repository/twins.h"
 #include "upkeep/prune/compact.h"
 #include "upkeep/scratch.h"
 
@@ -20,7 +21,7 @@ void Rewriter::remove(const std::vector<std::string>& keys) {
          "the store no longer shows the snapshots and tombstones that this prune began with, so it has stopped. "
          "Was the store put back from a copy?");
   }
-  store_.remove(keys);
+  removeWithTwins(store_, keys);
 }
 
 std::optional<Bytes> Rewriter::readCompacted(const PackUse& use, const std::string& key, const PackPlace* place,

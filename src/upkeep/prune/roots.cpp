@@ -142,12 +142,17 @@ Roots findRoots(Repository& repository, const std::set<std::string>& runs, bool 
 
 bool rootsStillHold(Repository& repository, const Roots& roots) {
   Store& store = repository.store();
+  const auto exists = [&](const std::string& key) {
+    return tolerate(Fault::kNotFound, [&] { readEither(store, key, [](ByteView) {}); });
+  };
   const auto agrees = [&](const SnapshotInfo& head) {
     std::vector<Listed> listing = readListing(store, head.source, {head});
     takeStrays(store, repository.sealer(), listing, {head});
     const auto isAccountedFor = [&](const Listed& listed) {
-      if (listed.unlisted) return tolerate(Fault::kNotFound, [&] { store.getRange(head.manifest, 0, 1); });
-      return listed.sequence > head.sequence || listed.forgotten() || roots.snapshots.contains(listed.id);
+      if (listed.unlisted) return exists(head.manifest);
+      if (listed.sequence > head.sequence || roots.snapshots.contains(listed.id)) return true;
+      // The twins are listed later, so an entry beside a tombstone may be from a store that has just been put back.
+      return listed.forgotten() && (listed.entries.empty() || exists(listed.tombstones.front()));
     };
     return std::ranges::all_of(listing, isAccountedFor);
   };

@@ -1,6 +1,7 @@
 #include "base/retry.h"
 #include "engine/partition.h"
 #include "repository/bundles.h"
+#include "repository/twins.h"
 #include "upkeep/prune/compact.h"
 #include "upkeep/prune/rewriter.h"
 #include "upkeep/scratch.h"
@@ -13,6 +14,10 @@ constexpr uint64_t kObjectsInTask = 1000;
 constexpr size_t kFanOut = 64;
 // A value of kUsedRuns, which beats the empty one: it is unknown which bundle holds one of the run's packs.
 constexpr ByteView kUnplaced = "?";
+
+// A twin's row in kDead follows that of its object, and the two go together.
+constexpr char kTwinMark = ' ';
+Bytes twinRow(std::string_view key) { return Bytes(key) + kTwinMark; }
 
 // What a bundle holds of a pack that is in use.
 struct BundledUse {
@@ -100,7 +105,8 @@ class PruneWorker final : public Worker {
         step.put(kRuns, run, {});
       }
       if (pack) return {{kPacks, copyKey(*pack, key)}};
-      return {{among_packs ? kBundles : kDead, key}};
+      if (among_packs) return {{kBundles, key}};
+      return {{kDead, key == firstKey(key) ? key : twinRow(firstKey(key))}};
     };
     listIntoTables(store_, task, rowOf, services_.sealer, sink_, step);
   }
@@ -110,9 +116,13 @@ class PruneWorker final : public Worker {
     if (!tolerate(Fault::kNotFound, [&] { snapshot = repository_.load(info); })) {
       fail(Fault::kDamaged, "another prune has removed snapshot {} meanwhile", info.id);
     }
-    step.erase(kDead, info.manifest);
+    const auto keep = [&](const std::string& key) {
+      step.erase(kDead, key);
+      step.erase(kDead, twinRow(key));
+    };
+    keep(info.manifest);
     for (const auto& [id, table] : snapshot.tables) {
-      for (const Segment& segment : table) step.erase(kDead, segment.object);
+      for (const Segment& segment : table) keep(segment.object);
     }
   }
 
@@ -198,7 +208,8 @@ class PruneWorker final : public Worker {
     std::vector<std::string> keys;
     visitRows(dead_, task, step, [&](const Row& row) {
       if (isPinned(row.key)) return;
-      keys.emplace_back(row.key);
+      const ByteView key = row.key.substr(0, row.key.find(kTwinMark));
+      if (keys.empty() || keys.back() != key) keys.emplace_back(key);
       countRemoved(decode<uint64_t>(row.value), step);
     });
     if (!parameters_.dry_run && !keys.empty()) rewriter_.remove(keys);

@@ -1,0 +1,62 @@
+#include "repository/twins.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/retry.h"
+#include "base/warnings.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::array kTwinned{"config", "keys/", "ledgers/", "snapshots/", "manifests/", "segments/", "pack-tables/"};
+
+bool isWhole(Store& store, const std::string& key, uint64_t size) {
+  bool found = false;
+  const auto readEnd = [&] { store.getRange(key, size > 0 ? size - 1 : 0, size > 0 ? 1 : 0); };
+  return tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, readEnd); }) && found;
+}
+
+}  // namespace
+
+bool hasTwin(std::string_view key) {
+  return std::ranges::any_of(kTwinned, [&](const char* kind) { return key.starts_with(kind); });
+}
+
+std::string_view firstKey(std::string_view key) {
+  return key.starts_with(kTwinFolder) ? key.substr(kTwinFolder.size()) : key;
+}
+
+void putWithTwin(Store& store, const std::string& key, ByteView bytes) {
+  store.put(key, bytes);
+  if (hasTwin(key)) store.put(twinKey(key), bytes);
+}
+
+void removeWithTwins(Store& store, const std::vector<std::string>& keys) {
+  std::vector<std::string> twins;
+  for (const std::string& key : keys) {
+    if (hasTwin(key)) twins.push_back(twinKey(key));
+  }
+  if (!twins.empty()) store.remove(twins);
+  if (!keys.empty()) store.remove(keys);
+}
+
+void readEither(Store& store, const std::string& key, const std::function<void(ByteView)>& parse) {
+  try {
+    return parse(store.get(key));
+  } catch (const Error& error) {
+    if (!hasTwin(key) || (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound)) throw;
+    if (!tolerate(Fault::kNotFound, [&] { parse(store.get(twinKey(key))); })) throw;
+  }
+  warnUser(fmt::format("{} is missing or damaged, so its twin was read; `sheaf check --repair` mends it", key));
+}
+
+void completePair(Store& store, const std::string& key, uint64_t size) {
+  const std::string twin = twinKey(key);
+  const bool has_first = isWhole(store, key, size);
+  const bool has_twin = isWhole(store, twin, size);
+  if (!has_first && !has_twin) fail(Fault::kNotFound, "{} is missing", key);
+  if (has_first != has_twin) store.put(has_first ? twin : key, store.get(has_first ? key : twin));
+}
+
+}  // namespace sheaf

@@ -1,0 +1,28 @@
+#pragma once
+
+// No one lost object may cost more than the contents that it holds. So the config, the keys, the ledger's note, the
+// list of snapshots, manifests, their segments and the pack tables each have a twin under "twin/".
+//
+// A twin is written after its object and removed before it. So a twin that is alone always means a loss.
+
+#include "store/store.h"
+#include "table/twin_key.h"
+
+namespace sheaf {
+
+// Whether keys of this kind have twins. It may be a folder's.
+bool hasTwin(std::string_view key);
+// The key of the object whose twin this is, or else the same.
+std::string_view firstKey(std::string_view key);
+
+// These three also take keys that have no twin.
+void putWithTwin(Store& store, const std::string& key, ByteView bytes);
+void removeWithTwins(Store& store, const std::vector<std::string>& keys);
+// Gives `parse` the object, or its twin if that is missing or `parse` finds it damaged. If both fail, it throws
+// Error(kDamaged) rather than kNotFound.
+void readEither(Store& store, const std::string& key, const std::function<void(ByteView)>& parse);
+
+// Writes whichever of the two is missing, or shorter than `size`. Throws Error(kNotFound) if both are.
+void completePair(Store& store, const std::string& key, uint64_t size = 0);
+
+}  // namespace sheaf

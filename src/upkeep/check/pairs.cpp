@@ -1,0 +1,55 @@
+#include "upkeep/check/pairs.h"
+
+#include "base/retry.h"
+#include "upkeep/scratch.h"
+
+namespace sheaf::check {
+namespace {
+
+// `damageOf` says what is wrong with one of the two. The order of the looks tells a loss from a removal meanwhile.
+PairState checkPair(Store& store, const std::string& key,
+                    const std::function<std::optional<std::string>(Copy)>& damageOf, Repair repair) {
+  const std::string twin = twinKey(key);
+  const std::optional<std::string> first = damageOf(Copy::kFirst);
+  const std::optional<std::string> second = damageOf(Copy::kTwin);
+  if (first && second) return {PairState::kLost, *first};
+  if (!first && !second) return {};
+  const bool never_had_twin = second && second->ends_with(" is missing");
+  if (repair == Repair::kNo) {
+    if (never_had_twin) return {PairState::kWithoutTwin};
+    return {PairState::kHalfLost, fmt::format("{}; {} is sound, and `sheaf check --repair` mends it from that",
+                                              first ? *first : *second, first ? twin : key)};
+  }
+  if (!tolerate(Fault::kNotFound, [&] { store.put(first ? key : twin, store.get(first ? twin : key)); })) return {};
+  // A removal that has passed the twin meanwhile must not be undone.
+  if (!tolerate(Fault::kNotFound, [&] { store.getRange(key, 0, 0); })) {
+    store.remove({twin});
+    return {};
+  }
+  if (const auto still = damageOf(first ? Copy::kFirst : Copy::kTwin))
+    return {PairState::kHalfLost, *still + ", also after it was written again"};
+  return {PairState::kMended, never_had_twin ? "" : first ? *first : *second};
+}
+
+}  // namespace
+
+PairState checkSegmentPair(Repository& repository, const Segment& segment, Repair repair) {
+  const auto damageOf = [&](Copy copy) {
+    const auto damage = damageIn([&] { verifySegment(repository.store(), repository.sealer(), segment, copy); });
+    return damage && copy == Copy::kTwin ? std::optional(twinKey(*damage)) : damage;
+  };
+  return checkPair(repository.store(), segment.object, damageOf, repair);
+}
+
+PairState checkObjectPair(Store& store, const std::string& key, const std::function<void(ByteView)>& parse,
+                          Repair repair) {
+  const auto damageOf = [&](Copy copy) -> std::optional<std::string> {
+    const std::string name = copy == Copy::kTwin ? twinKey(key) : key;
+    Bytes bytes;
+    if (!tolerate(Fault::kNotFound, [&] { bytes = store.get(name); })) return name + " is missing";
+    return damageIn([&] { parse(bytes); }) ? std::optional(name + " is damaged") : std::nullopt;
+  };
+  return checkPair(store, key, damageOf, repair);
+}
+
+}  // namespace sheaf::check

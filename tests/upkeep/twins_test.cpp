@@ -1,0 +1,92 @@
+// The loss of any one object that holds no contents.
+
+#include "base/warnings.h"
+#include "repository/config.h"
+#include "repository/holds.h"
+#include "upkeep/check/records.h"
+#include "upkeep/site.h"
+
+namespace sheaf {
+namespace {
+
+struct Findings {
+  size_t problems = 0;
+  size_t mended = 0;
+  uint64_t without_twin = 0;
+};
+
+Findings checkAll(Site& site, check::Repair repair) {
+  Findings found;
+  const auto count = [&](const Problem& problem) {
+    found.problems += problem.harmless ? 0 : 1;
+    found.mended += problem.mended ? 1 : 0;
+  };
+  const Stage last = site.runProgram(makeCheck, CheckParameters{.repair = repair == check::Repair::kYes});
+  CheckFindings(site.repository, site.scratch_cache, last.state).forEachProblem(count);
+  found.without_twin = counter(last.counters, kWithoutTwin) + checkRecords(site.repository, count, repair);
+  return found;
+}
+
+void fill(Site& site) {
+  site.bundled = true;
+  writeConfig(site.store, {.id = "id"});
+  for (int night = 0; night < 3; ++night) {
+    // Enough packs for a pack table with a segment of its own.
+    for (uint64_t file = 0; file < (night == 0 ? 700 : 200); file += night + 1) site.write(file, 20);
+    site.publish();
+  }
+  placeHold(site.repository, site.repository.findSnapshot("latest"), "kept");
+  site.keepLast(2);
+  site.prune(100);
+}
+
+TEST(Twins, AnyOneObjectMayBeLostOrDamagedAndIsMended) {
+  const WarningListener quiet([](const std::string&) {});
+  simulate(1, [] {
+    Site site;
+    fill(site);
+    std::set<std::string> kinds;
+    for (const std::string& key : listKeys(site.store, "")) {
+      if (!hasTwin(firstKey(key))) continue;
+      kinds.insert(key.substr(0, key.find('/')));
+      const Bytes bytes = site.store.get(key);
+      for (const size_t offset : {SIZE_MAX, size_t{0}, bytes.size() / 2, bytes.size() * 19 / 20, bytes.size() - 2}) {
+        if (offset != SIZE_MAX && bytes.empty()) continue;
+        SCOPED_TRACE(fmt::format("{} at {}", key, offset));
+        offset == SIZE_MAX ? site.store.remove({key}) : site.store.flip(key, offset);
+        EXPECT_EQ(readConfig(site.store)->id, "id");
+        EXPECT_EQ(site.repository.snapshots().size(), 2);
+        site.expectAllRestore();
+        EXPECT_EQ(counter(site.prune(100).counters, kObjectsRemoved), 0);
+        const Findings found = checkAll(site, check::Repair::kNo);
+        EXPECT_EQ(found.problems + found.without_twin, 1);
+        EXPECT_EQ(checkAll(site, check::Repair::kYes).mended, found.problems);
+        ASSERT_TRUE(site.store.get(key) == bytes);
+      }
+    }
+    EXPECT_THAT(kinds, testing::ElementsAre("config", "manifests", "pack-tables", "segments", "snapshots", "twin"));
+    EXPECT_GT(listKeys(site.store, "pack-tables/").size(), 3);
+  });
+}
+
+TEST(Twins, PruneTakesThemAlong) {
+  simulate(1, [] {
+    Site site;
+    fill(site);
+    for (uint64_t file = 0; file < 700; ++file) site.write(file, 20);
+    site.publish();
+    releaseHolds(site.repository, readListing(site.store).at(2));
+    site.keepLast(1);
+    site.prune();
+    std::set<std::string> firsts;
+    std::set<std::string> twins;
+    for (const std::string& key : listKeys(site.store, "")) {
+      if (hasTwin(firstKey(key))) (hasTwin(key) ? firsts : twins).emplace(firstKey(key));
+    }
+    EXPECT_EQ(firsts, twins);
+    EXPECT_EQ(listKeys(site.store, "manifests/").size(), 1);
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
