@@ -13,6 +13,7 @@ import argparse
 import concurrent.futures
 import contextlib
 import json
+import re
 import sys
 import tempfile
 import time
@@ -27,7 +28,7 @@ from servers import Minio  # noqa: E402
 
 MEMBERS = 6
 MOST_SECONDS = 150
-WRITES_IN_FLIGHT = 16
+WRITES_IN_FLIGHT = 64
 # Checkpoints that were already durable in the store still reach the ledger just after the cut.
 SETTLING_SECONDS = 1
 
@@ -72,13 +73,14 @@ class Site:
 
 def measure_locks(site: Site, folder: Path) -> dict[str, Any]:
     """Seconds from the cut until each write was acknowledged."""
-    writer = Background([*site.curl("x"), "--parallel", "--parallel-max", WRITES_IN_FLIGHT, "-w", "%{stderr}%{url}\n",
+    writer = Background([*site.curl("x"), "--parallel", "--parallel-immediate", "--parallel-max", WRITES_IN_FLIGHT,
+                         "-w", "%{stderr}%{url} %{http_code}\n",
                          f"http://{site.addresses[-1]}:9000/sheaf/lost/[1-1000000]"], folder / "writer")
     time.sleep(3)
     site.hosts.partition(site.hosts.jobs[-1:], ["source", *site.hosts.jobs[:-1]])
     cut = time.monotonic()
     time.sleep(SETTLING_SECONDS)
-    answered = {int(line.rpartition("/")[2]) for line in writer.err.read_text().splitlines() if "/lost/" in line}
+    answered = {int(number) for number in re.findall(r"/lost/(\d+) 200", writer.err.read_text())}
     writer.kill()
     unanswered = sorted(set(range(1, len(answered) + WRITES_IN_FLIGHT + 1)) - answered)
 
@@ -90,7 +92,7 @@ def measure_locks(site: Site, folder: Path) -> dict[str, Any]:
     with concurrent.futures.ThreadPoolExecutor(2 * WRITES_IN_FLIGHT) as pool:
         same = pool.map(write_until_done, [f"lost/{number}" for number in unanswered])
         new = pool.map(write_until_done, [f"new/{number}" for number in unanswered])
-        return {"same_keys": sorted(same), "new_keys": sorted(new)}
+        return {"answered": len(answered), "same_keys": sorted(same), "new_keys": sorted(new)}
 
 
 def measure(site: Site, warm_seconds: float) -> dict[str, Any]:

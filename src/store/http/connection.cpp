@@ -129,7 +129,8 @@ void HttpConnection::finish(CURLcode code) {
     }
   } else {
     response_ = {.failure = printable(error_[0] != '\0' ? error_.data() : curl_easy_strerror(code)),
-                 .lasting = isLasting(code)};
+                 .lasting = isLasting(code),
+                 .unsent = code == CURLE_COULDNT_CONNECT || code == CURLE_COULDNT_RESOLVE_HOST};
   }
   curl_multi_remove_handle(multi_.get(), easy_.get());
 }

@@ -34,6 +34,7 @@ struct HttpResponse {
   Bytes body;
   std::string failure;                         // why there is no status
   bool lasting = false;                        // whether that will not mend by itself, as a wrong certificate won't
+  bool unsent = false;                         // whether there was no connection to send the request over
   std::map<std::string, std::string> headers;  // by their names in lower case
 
   // Empty if there is none.

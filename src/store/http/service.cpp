@@ -10,8 +10,7 @@
 namespace sheaf {
 namespace {
 
-// Each takes a thread of the pool that also serves files.
-constexpr size_t kMaxRequests = 32;
+constexpr auto kMaxRequests = static_cast<size_t>(RequestWindow::kLargest);
 constexpr size_t kMinIdleConnections = 8;
 // A request returns to its fiber this often, to be watched and perhaps cancelled.
 constexpr Duration kSlice = 50ms;
@@ -28,6 +27,10 @@ constexpr Duration kDelayHalfLife = 10s;
 // A request that is quiet for this long follows one that was answered promptly. It doubles with each such move.
 constexpr Duration kOvertakenSilence = 3s;
 constexpr Duration kPromptSilence = 1500ms;
+// An answer is late after this many times the least delay ever seen, within these bounds.
+constexpr int kLateInLeastDelays = 4;
+constexpr Duration kNeverLate = 2s;
+constexpr Duration kAlwaysLate = 8s;
 constexpr Duration kWarnAfter = 10s;
 
 constexpr Duration kPatience = 5s;
@@ -39,33 +42,35 @@ constexpr Duration kMaxBackoff = 1s;
 }  // namespace
 
 HttpService::HttpService(Options options)
-    : options_(std::move(options)), turn_(randomNumber()), usual_delay_(kDelayHalfLife), requests_(kMaxRequests) {
+    : options_(std::move(options)), turn_(randomNumber()), usual_delay_(kDelayHalfLife) {
   for (const std::string& url : options_.endpoints) endpoints_.push_back({.url = url});
 }
 
 HttpResponse HttpService::send(const HttpRequest& request) {
-  const Budget::Lease lease = requests_.take();
+  window_.enter();
+  const absl::Cleanup leave = [this] { window_.leave(); };
   const Instant began = now();
   Call call{request};
   Duration backoff = kFirstBackoff;
-  for (size_t attempts = 1;; ++attempts) {
-    Endpoint& endpoint = call.better != nullptr ? *std::exchange(call.better, nullptr) : choose();
-    const Instant sent = now();
-    HttpResponse response = attempt(endpoint, call);
-    if (call.better != nullptr) continue;
-    const std::optional<std::string> failure =
-        response.status == 0 ? response.failure : options_.refusal(request, response);
-    endpoint.down = failure.has_value();
-    if (!failure) {
-      endpoint.heard = served_ = now();
-      return response;
+  for (size_t attempts = 0;;) {
+    Endpoint& endpoint = call.better != nullptr ? *call.better : choose();
+    call.better = nullptr;
+    // Callers repeat what has failed, so while no endpoint is well, a first attempt is a repeat too.
+    const bool is_extra = attempts > 0 || endpoint.down;
+    HttpResponse response;
+    if (!is_extra || call.repeat_paid || endpoint.unreachable || budget_.take()) {
+      call.repeat_paid = false;
+      ++attempts;
+      if (attempt(endpoint, call, is_extra, response)) return response;
+      if (call.better != nullptr) continue;
+      // What never reached a server costs none anything. A server that has answered is given a moment.
+      call.repeat_paid |= response.unsent;
+      if (response.status == 0 && attempts < endpoints_.size() && anyWell()) continue;
     }
-    if (now() - sent >= kLeastSilence) call.stalls = std::min(call.stalls + 1, kMaxDoublings);
-    if (attempts < endpoints_.size() && anyWell()) continue;
     if (response.lasting || now() - std::max(began, served_) > kPatience ||
         now() - began > kPatienceWhileOthersAreServed) {
       fail(response.lasting ? Fault::kFailed : Fault::kUnavailable, "cannot use {} at {}: {}", options_.name,
-           endpoint.url, *failure);
+           endpoint.url, endpoint.failure);
     }
     sleepFor(backoff / 2 + Duration(randomNumber() % backoff.count()));
     backoff = std::min(2 * backoff, kMaxBackoff);
@@ -77,18 +82,43 @@ void HttpService::askEach(const std::function<void(const Ask&)>& body) {
   parallelFor(endpoints_.size(), kMaxRequests, [&](size_t i) {
     Endpoint& endpoint = endpoints_[i];
     const Ask ask = [&](const HttpRequest& request) {
-      const Budget::Lease lease = requests_.take();
+      window_.enter();
+      const absl::Cleanup leave = [this] { window_.leave(); };
       Call call{request};
-      HttpResponse response = attempt(endpoint, call);
-      endpoint.down = response.status == 0 && call.better == nullptr;
-      if (response.status == 0 || options_.refusal(request, response))
-        fail(Fault::kUnavailable, "{} does not answer", endpoint.url);
-      endpoint.heard = now();
-      return response;
+      HttpResponse response;
+      if (attempt(endpoint, call, /*is_extra=*/false, response)) return response;
+      fail(Fault::kUnavailable, "{} does not answer", endpoint.url);
     };
     if (endpoint.down) advanceProbe(endpoint);
     if (!endpoint.down) tolerate(Fault::kUnavailable, [&] { body(ask); });
   });
+}
+
+bool HttpService::attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpResponse& response) {
+  const Instant sent = now();
+  Duration quiet{};
+  response = exchange(endpoint, call, quiet);
+  if (call.better != nullptr) return false;
+  const std::optional<std::string> failure =
+      response.status == 0 ? response.failure : options_.refusal(call.request, response);
+  endpoint.down = failure.has_value();
+  endpoint.unreachable = response.unsent;
+  if (failure) {
+    endpoint.failure = *failure;
+    if (now() - sent >= kLeastSilence) call.stalls = std::min(call.stalls + 1, kMaxDoublings);
+    // One endpoint's silence is no sign of an overload, if others answer.
+    if (response.status >= 429 || (!response.unsent && !anyWell())) window_.narrow(sent);
+    return false;
+  }
+  endpoint.heard = served_ = now();
+  least_delay_ = std::min(least_delay_, quiet);
+  if (quiet > std::clamp(kLateInLeastDelays * least_delay_, kNeverLate, kAlwaysLate)) {
+    window_.narrow(sent);
+  } else {
+    window_.widen();
+  }
+  if (quiet < kPromptSilence) budget_.reward(is_extra);
+  return true;
 }
 
 // The least busy of those that are well, taking turns among equals.
@@ -104,7 +134,7 @@ HttpService::Endpoint& HttpService::choose() {
   return *best;
 }
 
-HttpResponse HttpService::attempt(Endpoint& endpoint, Call& call) {
+HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& longest_quiet) {
   const HttpRequest& request = call.request;
   if (endpoint.idle.empty()) endpoint.idle.push_back(std::make_unique<HttpConnection>(options_.connection));
   std::unique_ptr<HttpConnection> connection = std::move(endpoint.idle.back());
@@ -115,7 +145,6 @@ HttpResponse HttpService::attempt(Endpoint& endpoint, Call& call) {
   connection->start(endpoint.url, request);
   const Instant sent = now();
   uint64_t moved = 0;
-  Duration longest_quiet{};
   for (Instant moved_at = sent;;) {
     bool ended = false;
     offload([&] { ended = connection->pump(kSlice); });
@@ -129,6 +158,7 @@ HttpResponse HttpService::attempt(Endpoint& endpoint, Call& call) {
           fmt::format("{} has left a request unanswered for over {} s; still waiting", options_.name, kWarnAfter / 1s));
     }
     longest_quiet = std::max(longest_quiet, now() - moved_at);
+    if (now() - moved_at >= std::max(kProbeAfterQuiet, usual_delay_.value())) probeAround(endpoint);
     if (shouldLeave(endpoint, call, moved_at)) {
       return {.failure = fmt::format("no answer for {:.1f} s", toSeconds(now() - moved_at))};
     }
@@ -146,24 +176,29 @@ HttpResponse HttpService::attempt(Endpoint& endpoint, Call& call) {
   return response;
 }
 
+// A request to `endpoint` is unusually quiet.
+void HttpService::probeAround(Endpoint& endpoint) {
+  const Duration interval = std::max(kProbeAfterQuiet, usual_delay_.value());
+  for (Endpoint& other : endpoints_) {
+    if (other.down || other.probe || (&other == &endpoint && now() - other.heard >= interval)) advanceProbe(other);
+  }
+}
+
+// Pays for the next attempt if so.
 bool HttpService::shouldLeave(Endpoint& endpoint, Call& call, Instant quiet_since) {
   const Duration quiet = now() - quiet_since;
-  if (quiet < kProbeAfterQuiet) return false;
-  for (Endpoint& other : endpoints_) {
-    if (other.down || (&other == &endpoint && now() - other.heard >= kProbeAfterQuiet)) advanceProbe(other);
-  }
-  if (call.moves < kMaxDoublings && quiet >= kOvertakenSilence * (1 << call.moves)) {
-    call.better = overtaker(call.request, quiet_since);
-    if (call.better != nullptr) {
-      ++call.moves;
-      return true;
-    }
-  }
+  const bool may_move = call.moves < kMaxDoublings && quiet >= kOvertakenSilence * (1 << call.moves);
+  Endpoint* better = may_move ? overtaker(call.request, quiet_since) : nullptr;
   const int doubling = 1 << call.stalls;
   const Duration tolerated = kSilenceInUsualDelays * usual_delay_.value();
   const Duration silence = std::max(tolerated, anyWell() ? kLeastSilence * doubling : kLastResortSilence);
-  return quiet >= std::max(tolerated, options_.stall_limit * doubling) ||
-         (endpoint.down && std::min(quiet, now() - endpoint.heard) >= silence);
+  const bool stalled = quiet >= std::max(tolerated, options_.stall_limit * doubling) ||
+                       (endpoint.down && std::min(quiet, now() - endpoint.heard) >= silence);
+  if ((better == nullptr && !stalled) || !budget_.take()) return false;
+  call.repeat_paid = true;
+  call.better = better;
+  call.moves += better != nullptr ? 1 : 0;
+  return true;
 }
 
 // Where a request of at least about that weight went after this one fell quiet, and waited far less. In an
@@ -185,16 +220,23 @@ void HttpService::advanceProbe(Endpoint& endpoint) {
   if (endpoint.probed < endpoint.heard || now() - endpoint.probed > kProbeLifetime) endpoint.probe.reset();
   if (!endpoint.probe) {
     if (endpoint.down && now() - endpoint.probed < kProbeInterval) return;
+    // A repeat that waits comes first: it tells as much, and may get its work done.
+    if (!endpoint.unreachable && !budget_.take(/*reserve=*/1)) return;
     endpoint.probe = std::make_unique<HttpConnection>(options_.connection);
     endpoint.probe->start(endpoint.url, options_.probe);
     endpoint.probed = now();
   }
   if (!endpoint.probe->pump(Duration::zero())) {
+    if (now() - endpoint.probed >= kDownAfterProbe && !endpoint.down) endpoint.failure = "no answer";
     endpoint.down |= now() - endpoint.probed >= kDownAfterProbe;
     return;
   }
-  const long status = std::exchange(endpoint.probe, nullptr)->takeResponse().status;
-  endpoint.down = status == 0 || status >= 500;
+  const HttpResponse response = endpoint.probe->takeResponse();
+  endpoint.probe.reset();
+  endpoint.down = response.status == 0 || response.status >= 500;
+  endpoint.unreachable = response.unsent;
+  if (endpoint.down)
+    endpoint.failure = response.status == 0 ? response.failure : fmt::format("HTTP status {}", response.status);
   if (!endpoint.down) endpoint.heard = now();
 }
 

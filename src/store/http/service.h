@@ -4,9 +4,9 @@
 #include <map>
 #include <optional>
 
-#include "base/budget.h"
 #include "base/fading_peak.h"
 #include "store/http/connection.h"
+#include "store/http/load_control.h"
 
 namespace sheaf {
 
@@ -20,6 +20,9 @@ namespace sheaf {
 //
 // An endpoint may also answer its probe and yet sit on a request, as MinIO does while it waits for a lost
 // member. Such a request is sent again once a later one like it has been answered much sooner, to where that was.
+//
+// A service that is slow must get fewer requests, and never more. So all probes and repeats share one small budget,
+// and the number in flight shrinks while answers are late or refusals.
 class HttpService {
  public:
   struct Options {
@@ -55,7 +58,9 @@ class HttpService {
     std::vector<std::unique_ptr<HttpConnection>> idle;
     size_t busy = 0;
     bool down = false;
-    Instant heard;  // when it last answered
+    bool unreachable = false;  // it takes no connections, so trying it burdens nobody
+    std::string failure;       // why it is down
+    Instant heard;             // when it last answered
     std::unique_ptr<HttpConnection> probe;
     Instant probed;  // when the last probe began
   };
@@ -63,6 +68,7 @@ class HttpService {
   // One request, over all of its attempts.
   struct Call {
     const HttpRequest& request;
+    bool repeat_paid = false;  // its next attempt may go
     unsigned stalls = 0;
     unsigned moves = 0;        // after being overtaken
     Instant advanced = now();  // when it last got further than it had before
@@ -79,7 +85,10 @@ class HttpService {
   using Kind = std::pair<std::string, int>;  // the method, and the bits of the weight
 
   Endpoint& choose();
-  HttpResponse attempt(Endpoint& endpoint, Call& call);
+  // One try, and what the service learns from it. False if `response` is none to return.
+  bool attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpResponse& response);
+  HttpResponse exchange(Endpoint& endpoint, Call& call, Duration& longest_quiet);
+  void probeAround(Endpoint& endpoint);
   bool shouldLeave(Endpoint& endpoint, Call& call, Instant quiet_since);
   Endpoint* overtaker(const HttpRequest& request, Instant quiet_since) const;
   void advanceProbe(Endpoint& endpoint);
@@ -91,7 +100,9 @@ class HttpService {
   Instant served_;          // when a request was last answered
   FadingPeak usual_delay_;  // of the requests that were quiet and then answered
   std::map<Kind, Prompt> prompts_;
-  Budget requests_;
+  Duration least_delay_ = Duration::max();
+  RetryBudget budget_;
+  RequestWindow window_;
 };
 
 }  // namespace sheaf

@@ -106,7 +106,8 @@ class S3Store final : public Store {
                   .connection = {.ca_file = profile.setting({"AWS_CA_BUNDLE"}, "ca_bundle"),
                                  .aws_scope = fmt::format("aws:amz:{}:s3", region_),
                                  .direct = std::ranges::all_of(address_.endpoints, isLoopback)},
-                  .probe = objectRequest("GET", "probe"),
+                  // One key for all processes would lie on one set of disks.
+                  .probe = objectRequest("GET", "probe-" + randomName()),
                   .stall_limit = kStallLimit,
                   .refusal = s3Refusal,
                   .warn = warnUser}) {}
