@@ -14,6 +14,7 @@ import concurrent.futures
 import contextlib
 import json
 import re
+import signal
 import sys
 import tempfile
 import time
@@ -48,7 +49,8 @@ class Site:
             start = 'mount -t tmpfs drive "$2" && "$0" minio "$1" "$2"'
             (folder / "drive").mkdir(exist_ok=True)
             command = [*hosts.prefix(host), "sh", "-c", start, BENCH / "site.sh", hosts.address(host), folder / "drive"]
-            started.callback(Background(command, folder / host, env).kill)
+            self.last_member = Background(command, folder / host, env)
+            started.callback(self.last_member.kill)
         run(*self.client, BENCH / "site.sh", "bucket", env=env)
         for address in self.addresses:
             wait_until(lambda: self.write(address), f"a write to {address}")
@@ -77,6 +79,8 @@ def measure_locks(site: Site, folder: Path) -> dict[str, Any]:
                          "-w", "%{stderr}%{url} %{http_code}\n",
                          f"http://{site.addresses[-1]}:9000/sheaf/lost/[1-1000000]"], folder / "writer")
     time.sleep(3)
+    # At one instant, as when a machine is destroyed: a partition takes its links one by one.
+    site.last_member.signal_all(signal.SIGSTOP)
     site.hosts.partition(site.hosts.jobs[-1:], ["source", *site.hosts.jobs[:-1]])
     cut = time.monotonic()
     time.sleep(SETTLING_SECONDS)
