@@ -41,3 +41,22 @@ ends the dead sockets and the dial together, on every member at once.
 
 The first version of the benchmark wrote one byte. That is inlined and needs no dial, so it could put 10 s of MinIO's time down to us: one run with
 the rule showed 18.8 against 29.6 s, and was not traced.
+
+## The stalls of 91 and 112 s: locks that outlive their member
+
+On separate machines a destroyed member stopped a backup for up to two minutes while the store served other runs. The guess was MinIO's
+locks, which it keeps for a minute after their last refresh and sweeps once a minute. `bench/lost_member.py --locks` tests that with no Sheaf in it: curl
+writes 64 objects at a time through one member, the member is lost, and curl repeats the unanswered writes through another.
+
+| How the member is lost | The same keys | New keys |
+|---|---|---|
+| Its links are cut, one after another | 6.2 to 7.6 s | 6.7 to 7.7 s |
+| It is stopped at one instant, and then cut off | 23 keys 10.9 s; **41 keys 115 to 119 s** | 10.8 to 10.9 s |
+
+One run each, at a load of 45 to 65 on 32 shared cores. The first row is why the benchmark had never shown it: the member lost its client first, and had
+time to release its locks. So the wait is the server's, it belongs to single keys, and no repeat under the same key can shorten it. The rule for
+overtaken requests could not help, as it only chose another endpoint.
+
+But Sheaf's keys are random, so the wait can be walked around. A write that stands still for 15 s at a store that answers throws `WriteBlocked`. A job then
+drops what it has not committed, as after a lost upload, and does that work again under new keys. To everyone else it is an ordinary outage. The limit
+doubles with each such event, so a store whose writes all take longer is not starved.

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/retry.h"
+#include "store/write_blocked.h"
 
 namespace sheaf {
 namespace {
@@ -32,6 +33,7 @@ constexpr int kLateInLeastDelays = 4;
 constexpr Duration kNeverLate = 2s;
 constexpr Duration kAlwaysLate = 8s;
 constexpr Duration kWarnAfter = 10s;
+constexpr Duration kBlocksRemembered = 10min;
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kPatienceWhileOthersAreServed = 60s;
@@ -159,6 +161,7 @@ HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& lon
     }
     longest_quiet = std::max(longest_quiet, now() - moved_at);
     if (now() - moved_at >= std::max(kProbeAfterQuiet, usual_delay_.value())) probeAround(endpoint);
+    throwIfBlocked(endpoint, call);
     if (shouldLeave(endpoint, call, moved_at)) {
       return {.failure = fmt::format("no answer for {:.1f} s", toSeconds(now() - moved_at))};
     }
@@ -174,6 +177,20 @@ HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& lon
     endpoint.idle.push_back(std::move(connection));
   }
   return response;
+}
+
+void HttpService::throwIfBlocked(const Endpoint& endpoint, const Call& call) {
+  if (!options_.block_limit || call.request.method == "GET" || endpoint.down) return;
+  if (now() - blocked_ > kBlocksRemembered) blocks_ = 0;
+  // Writes that stood still together are one event.
+  const bool known = blocks_ > 0 && call.advanced < blocked_;
+  const Duration still = now() - call.advanced;
+  if (still < *options_.block_limit * (1 << std::min(blocks_ - (known ? 1 : 0), kMaxDoublings))) return;
+  if (!known) {
+    ++blocks_;
+    blocked_ = now();
+  }
+  throw WriteBlocked(fmt::format("{} has left a write unanswered for {} s", options_.name, still / 1s));
 }
 
 // A request to `endpoint` is unusually quiet.

@@ -35,6 +35,8 @@ class HttpService {
     Duration stall_limit;
     // The server's reason, if a response means "try again".
     std::function<std::optional<std::string>(const HttpRequest&, const HttpResponse&)> refusal;
+    // How long a write may stand still at a service that answers, before it throws WriteBlocked. Optional.
+    std::optional<Duration> block_limit;
     // Hears of requests that have stood still for long. Optional.
     std::function<void(const std::string&)> warn;
   };
@@ -88,6 +90,7 @@ class HttpService {
   // One try, and what the service learns from it. False if `response` is none to return.
   bool attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpResponse& response);
   HttpResponse exchange(Endpoint& endpoint, Call& call, Duration& longest_quiet);
+  void throwIfBlocked(const Endpoint& endpoint, const Call& call);
   void probeAround(Endpoint& endpoint);
   bool shouldLeave(Endpoint& endpoint, Call& call, Instant quiet_since);
   Endpoint* overtaker(const HttpRequest& request, Instant quiet_since) const;
@@ -101,6 +104,8 @@ class HttpService {
   FadingPeak usual_delay_;  // of the requests that were quiet and then answered
   std::map<Kind, Prompt> prompts_;
   Duration least_delay_ = Duration::max();
+  unsigned blocks_ = 0;  // each doubles the limit, so that writes which are only slow get through in the end
+  Instant blocked_;      // the last one
   RetryBudget budget_;
   RequestWindow window_;
 };

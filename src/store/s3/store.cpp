@@ -31,6 +31,7 @@ constexpr size_t kMaxDeletedKeys = 50;
 constexpr size_t kDeletesAtOnce = 32;
 constexpr size_t kOffloadHashFromBytes = 64 * kKiB;
 constexpr Duration kStallLimit = 30s;
+constexpr Duration kBlockLimit = 15s;
 constexpr int kRepeatsOfDeniedWrite = 8;
 constexpr Duration kPauseAfterDeniedWrite = 10ms;
 // MinIO's listings were seen to be short for up to 16 s after its members restarted.
@@ -110,6 +111,7 @@ class S3Store final : public Store {
                   .probe = objectRequest("GET", "probe-" + randomName()),
                   .stall_limit = kStallLimit,
                   .refusal = s3Refusal,
+                  .block_limit = kBlockLimit,
                   .warn = warnUser}) {}
 
   void put(const std::string& key, ByteView bytes) override {
