@@ -114,8 +114,10 @@ class LustreServers final : public Durability {
     if (files_.empty() || !changed_.exchange(false)) return;
     lock.unlock();
     absl::Cleanup unless_done = [this] { changed_ = true; };
+    // A server takes only a new mode or owner for a change that it must commit, and not a new time.
+    mode_ ^= S_IWUSR;
     for (const Node& file : files_) {
-      checked(::futimens(file.fd(), nullptr));
+      checked(::fchmod(file.fd(), mode_));
       checked(::fsync(file.fd()));
     }
     std::move(unless_done).Cancel();
@@ -143,6 +145,7 @@ class LustreServers final : public Durability {
 
   std::atomic<bool> changed_ = false;
   std::mutex syncing_;
+  mode_t mode_ = S_IRUSR | S_IWUSR;
   std::mutex mutex_;
   std::vector<Node> files_;  // set once
 };
