@@ -71,6 +71,13 @@ bool leavesNameOpen(const Note& note) {
   return leavesDirectoryOpen(note) || note.reason == Note::kLookupFailed || note.reason == Note::kBusy;
 }
 
+std::optional<SkippedName> firstNoteOn(SnapshotReader& snapshot, ObjectId id, const Place& place) {
+  const Bytes prefix = id ? idKey(id) : idKey(id) + nameKey(place.parent, place.name) + '\0';
+  Cursor cursor = snapshot.notes().scan(prefixRange(prefix));
+  if (cursor.row() == nullptr) return std::nullopt;
+  return namesOf(snapshot, decode<Note>(cursor.row()->value)).front();
+}
+
 void forEachSkipped(SnapshotReader& snapshot, const std::function<bool(const SkippedName&)>& visit) {
   for (Cursor cursor = snapshot.notes().scan({}); cursor.row() != nullptr;) {
     std::vector<Note> notes;

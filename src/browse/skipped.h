@@ -20,6 +20,9 @@ bool leavesDirectoryOpen(const Note& note);
 // For a note without an id: whether the source has something under that name.
 bool leavesNameOpen(const Note& note);
 
+// A note on the object; or, with a zero id, on the name.
+std::optional<SkippedName> firstNoteOn(SnapshotReader& snapshot, ObjectId id, const Place& place);
+
 // In the order of ids, until `visit` returns false.
 void forEachSkipped(SnapshotReader& snapshot, const std::function<bool(const SkippedName&)>& visit);
 

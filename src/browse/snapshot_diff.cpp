@@ -1,6 +1,7 @@
 #include "browse/snapshot_diff.h"
 
 #include <algorithm>
+#include <mutex>
 #include <set>
 
 #include "browse/file_reader.h"
@@ -109,6 +110,20 @@ void diffObject(ObjectId id, const Side& before, const Side& after, ContentReade
   }
 }
 
+void forEachCandidate(SnapshotReader& before, SnapshotReader& after, TableReader& unshared, const KeyRange& range,
+                      const std::function<void(ObjectId, const Side& was, const Side& is)>& visit) {
+  Side old_side(before, range);
+  Side new_side(after, range);
+  Cursor candidates = unshared.scan(range, Deletions::kShow);
+  while (candidates.row() != nullptr) {
+    const ObjectId id = keyId(candidates.row()->key);
+    old_side.moveTo(id);
+    new_side.moveTo(id);
+    visit(id, old_side, new_side);
+    candidates.seek(idKey(id) + '\xff');
+  }
+}
+
 }  // namespace
 
 std::optional<Difference> compareSaved(ContentReader& contents, const SavedObject& before, const SavedObject& after) {
@@ -132,16 +147,36 @@ Table unsharedObjects(const Snapshot& before, const Snapshot& after) {
 
 void diffSnapshots(SnapshotReader& before, SnapshotReader& after, ContentReader& contents, TableReader& unshared,
                    const KeyRange& range, const std::function<void(const Difference&)>& report) {
-  Side old_side(before, range);
-  Side new_side(after, range);
-  Cursor candidates = unshared.scan(range, Deletions::kShow);
-  while (candidates.row() != nullptr) {
-    const ObjectId id = keyId(candidates.row()->key);
-    old_side.moveTo(id);
-    new_side.moveTo(id);
-    diffObject(id, old_side, new_side, contents, report);
-    candidates.seek(idKey(id) + '\xff');
-  }
+  forEachCandidate(before, after, unshared, range,
+                   [&](ObjectId id, const Side& was, const Side& is) { diffObject(id, was, is, contents, report); });
+}
+
+void scanLostEntries(const Origin& origin, SegmentCache& divider, const Snapshot& before, const Snapshot& after,
+                     const Bytes& path, const std::function<std::unique_ptr<EntryVisitor>()>& make_visitor) {
+  constexpr uint64_t kLeastRangeRows = 16384;
+  constexpr ThreadCaches kCaches{12 * kMiB, kChunkBytes};
+  const Table unshared = unsharedObjects(before, after);
+  TableReader divided(divider, unshared);
+  RangeQueue ranges(divided, kLeastRangeRows);
+  std::mutex finishing;
+  ranges.drain(origin, kCaches, [&](SegmentCache& cache, ContentReader& /*contents*/) {
+    SnapshotReader older(cache, before);
+    SnapshotReader newer(cache, after);
+    TableReader candidates(cache, unshared);
+    const std::unique_ptr<EntryVisitor> visitor = make_visitor();
+    while (const KeyRange* range = ranges.take()) {
+      forEachCandidate(older, newer, candidates, *range, [&](ObjectId id, const Side& was, const Side& is) {
+        for (const Place& place : was.placesNotIn(is)) {
+          const SnapshotEntry entry{place, id, *was.record};
+          if (!visitor->wants(entry)) continue;
+          const Bytes directory = older.pathOf(place.parent);
+          if (pathWithin(joinPath(directory, place.name), path)) visitor->visit(directory, entry, /*first=*/true);
+        }
+      });
+    }
+    const std::scoped_lock lock(finishing);
+    visitor->finish();
+  });
 }
 
 }  // namespace sheaf

@@ -4,7 +4,7 @@
 // that they do not share, so the cost follows the changes.
 
 #include "browse/difference.h"
-#include "browse/snapshot_reader.h"
+#include "browse/parallel_scan.h"
 
 namespace sheaf {
 
@@ -14,6 +14,11 @@ Table unsharedObjects(const Snapshot& before, const Snapshot& after);
 // Reports on the objects that have a row of `unshared` in `range`, which holds whole ids.
 void diffSnapshots(SnapshotReader& before, SnapshotReader& after, ContentReader& contents, TableReader& unshared,
                    const KeyRange& range, const std::function<void(const Difference&)>& report);
+
+// Gives the visitors the entries at or below `path` that `before` has and `after` lacks: those that were deleted,
+// replaced, or moved away. Of a moved directory, only itself. The cost follows the changes. `divider` is this thread's.
+void scanLostEntries(const Origin& origin, SegmentCache& divider, const Snapshot& before, const Snapshot& after,
+                     const Bytes& path, const std::function<std::unique_ptr<EntryVisitor>()>& make_visitor);
 
 // One object, as one snapshot has it.
 struct SavedObject {

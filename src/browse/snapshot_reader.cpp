@@ -107,7 +107,8 @@ std::optional<SnapshotEntry> SnapshotReader::find(ByteView path) {
 SnapshotEntry SnapshotReader::resolve(ByteView path) {
   std::optional<SnapshotEntry> entry = findAny(path);
   if (!entry) {
-    fail(Fault::kNotFound, "snapshot {} has no {:?} (paths are relative to its root)", snapshot_.info.id, path);
+    fail(Fault::kNotFound, "snapshot {} of {:?} has no {:?}: `sheaf explain` tells why", snapshot_.info.id,
+         snapshot_.info.location, path);
   }
   if (entry->record.data == ObjectRecord::kMissing) {
     fail(Fault::kNotFound, "{:?} was skipped by snapshot {}: `sheaf skipped` tells why", path, snapshot_.info.id);

@@ -57,11 +57,6 @@ std::string entryJson(const Bytes& path, const SnapshotEntry& entry) {
 
 }  // namespace
 
-void addSnapshotChoice(CLI::App& app, SnapshotChoice& choice) {
-  app.add_option("SNAPSHOT", choice.name, "An id, a prefix of one, or 'latest'")->required();
-  app.add_option("--source", choice.source, "Choose among the snapshots of the source with this name or location");
-}
-
 void writeOutput(ByteView bytes) {
   if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size() && std::fflush(stdout) == 0) return;
   failSystem("cannot write the output");

@@ -5,18 +5,9 @@
 #include "browse/parallel_scan.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/snapshot_choice.h"
 
 namespace sheaf {
-
-struct SnapshotChoice {
-  std::string name;
-  std::string source;
-
-  SnapshotInfo find(Session& session) const { return session.findSnapshot(name, source); }
-};
-
-// The SNAPSHOT argument, and --source.
-void addSnapshotChoice(CLI::App& app, SnapshotChoice& choice);
 
 struct OpenSnapshot {
   OpenSnapshot(Repository& repository, const SnapshotInfo& info)

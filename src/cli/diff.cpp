@@ -98,7 +98,9 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
   if (options.read_data) fail(Fault::kUsage, "--read-data is for comparing with a live tree");
   OpenSnapshot before(session.repository(), options.before.find(session));
   const Snapshot& first = before.reader.snapshot();
-  const SnapshotChoice choice{options.after, options.after == "latest" ? first.info.source : options.before.source};
+  const SnapshotChoice choice{options.after, options.after == "latest" || options.after.find('-') != std::string::npos
+                                                 ? first.info.source
+                                                 : options.before.source};
   const OpenSnapshot after(session.repository(), choice.find(session));
   const Snapshot& second = after.reader.snapshot();
   if (first.root != second.root) {
@@ -148,9 +150,7 @@ const Command kCommand("diff", "Compare a snapshot with another, or with a live 
   app.add_flag("--read-data", options->read_data, "Compare the bytes of all live files, even if they seem unchanged");
   addScratchOptions(app, options->runner);
   return [options](Session& session) {
-    const std::string& other = options->after;
-    const bool snapshot = other == "latest" || other.find_first_not_of("0123456789abcdef") == std::string::npos;
-    return snapshot ? diffWithSnapshot(session, *options) : diffWithSource(session, *options);
+    return looksLikeSnapshot(options->after) ? diffWithSnapshot(session, *options) : diffWithSource(session, *options);
   };
 });
 

@@ -41,9 +41,10 @@ void printUsage(Session& session, const DuOptions& options, const UsageTotals& t
 }
 
 Exit showUsage(Session& session, const DuOptions& options) {
-  UsageQuery query{normalPath(options.path), options.depth.value_or(options.by == "directory" ? 1 : 0)};
+  const ChosenPath chosen = options.snapshot.find(session, options.path);
+  UsageQuery query{chosen.path, options.depth.value_or(options.by == "directory" ? 1 : 0)};
   if (options.by != "directory") query.owner = options.by == "owner" ? &Attributes::uid : &Attributes::gid;
-  OpenSnapshot open(session.repository(), options.snapshot.find(session));
+  OpenSnapshot open(session.repository(), chosen.snapshot);
   printUsage(session, options, sumUsage(open.origin(session), open.reader, query));
   return Exit::kComplete;
 }
@@ -51,7 +52,7 @@ Exit showUsage(Session& session, const DuOptions& options) {
 const Command kCommand("du", "Sum up sizes by directory and owner", [](CLI::App& app) -> Action {
   auto options = std::make_shared<DuOptions>();
   addSnapshotChoice(app, options->snapshot);
-  app.add_option("PATH", options->path, "Relative to the snapshot's root");
+  app.add_option("PATH", options->path, "Absolute, or from the snapshot's root");
   app.add_option("-d,--depth", options->depth, "The levels below PATH that get lines (1; with an owner or group, 0)");
   app.add_option("--by", options->by, "A line for each directory, or for each owner or group in it")
       ->check(CLI::IsMember({"directory", "owner", "group"}));

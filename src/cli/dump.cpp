@@ -86,7 +86,7 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
     write(offset, bytes);
     offset += bytes.size();
   };
-  writeTar(open.origin(session), readers, normalPath(options.path), append,
+  writeTar(open.origin(session), readers, options.path, append,
            [](const Bytes& path) { warn(shownPath(path) + " is left out: an archive cannot hold a socket"); });
 }
 
@@ -108,7 +108,9 @@ Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes&
 
 Exit dump(Session& session, DumpOptions options) {
   if (session.json && options.target.empty()) fail(Fault::kUsage, "with --json, give --target for the bytes");
-  OpenSnapshot open(session.repository(), options.snapshot.find(session));
+  const ChosenPath chosen = options.snapshot.find(session, options.path);
+  options.path = chosen.path;
+  OpenSnapshot open(session.repository(), chosen.snapshot);
   const SnapshotEntry top = open.reader.resolve(options.path);
   const FileType type = top.record.attributes.type;
   options.tar |= type == FileType::kDirectory;
@@ -130,13 +132,13 @@ Exit dump(Session& session, DumpOptions options) {
       printJson({{"type", "summary"}, {"format", options.tar ? "tar" : "file"}, {"bytes", file.size()}});
     }
   }
-  return warnOfGaps(open.reader, top, normalPath(options.path));
+  return warnOfGaps(open.reader, top, options.path);
 }
 
 const Command kCommand("dump", "Write a file, or a directory as a tar archive", [](CLI::App& app) -> Action {
   auto options = std::make_shared<DumpOptions>();
   addSnapshotChoice(app, options->snapshot);
-  app.add_option("PATH", options->path, "Relative to the snapshot's root");
+  app.add_option("PATH", options->path, "Absolute, or from the snapshot's root");
   app.add_flag("--tar", options->tar, "Write an archive even of a single file");
   app.add_option("-t,--target", options->target, "Write to this new file, in place of standard output");
   return [options](Session& session) { return dump(session, *options); };

@@ -38,6 +38,8 @@ sheaf key passwd --new-password-file /etc/sheaf/password.new)"},
     {"limit", R"(# Go gently during the day, and lift the cap in the evening.
 sheaf limit --max-ops 2000
 sheaf limit --max-ops 0)"},
+    {"explain", R"(# Is this backed up?
+sheaf explain /home/alice/thesis/thesis.tex)"},
     {"ls", R"(# List a directory as it was.
 sheaf ls latest alice -l)"},
     {"mount", R"(# Browse all snapshots.
@@ -45,7 +47,11 @@ sheaf mount /mnt/backups)"},
     {"prune", R"(# See how much space would come back.
 sheaf prune --dry-run)"},
     {"restore", R"(# One directory, into a new place.
-sheaf restore latest /tmp/out --path alice/thesis
+sheaf restore latest:/home/alice/thesis /tmp/thesis
+# Tuesday's file, beside today's.
+sheaf restore 2026-03-03 /home --path /home/alice/thesis/thesis.tex --suffix .tue
+# A lost filesystem, the urgent projects first.
+sheaf restore 3fa9 /mnt/new --in-order urgent.txt
 # Everything that differs, in place.
 sheaf restore latest /home --source home --overwrite if-changed)"},
     {"snapshots", R"(# The snapshots of one source.

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <clocale>
+#include <ranges>
+#include <unordered_set>
 
 #include "browse/id_listing.h"
-#include "browse/parallel_scan.h"
+#include "browse/snapshot_diff.h"
 #include "cli/browsing.h"
 #include "cli/criteria.h"
 
@@ -24,9 +26,11 @@ struct FindOptions {
   uint64_t max_size = UINT64_MAX;
   std::optional<Time> newer;
   std::optional<Time> older;
+  bool all = false;
+  bool deleted = false;
 };
 
-class Finder final : public EntryVisitor {
+class Finder : public EntryVisitor {
  public:
   explicit Finder(const FindOptions& options) : options_(options) {}
 
@@ -48,10 +52,97 @@ class Finder final : public EntryVisitor {
 
   void finish() override { out_.flush(); }
 
- private:
+ protected:
   const FindOptions& options_;
   LinePrinter out_;
 };
+
+// A path, and the last snapshot that has it.
+void printSighting(LinePrinter& out, const EntryStyle& style, const SnapshotInfo& last, bool deleted, const Bytes& path,
+                   const SnapshotEntry& entry) {
+  Bytes line;
+  formatEntry(style, path, entry, line);
+  if (style.json) {
+    const Json more{
+        {"source", last.source}, {"snapshot", last.id}, {"time", formatTime(last.time())}, {"deleted", deleted}};
+    line.replace(line.rfind('}'), 1, "," + more.dump().substr(1));
+  } else if (!style.zero) {
+    line.insert(0, fmt::format("{}  {}  {:<7}  ", last.id, formatTime(last.time()), deleted ? "deleted" : ""));
+  }
+  const char end = line.back();
+  line.pop_back();
+  out.print(line, end);
+}
+
+class LatestFinder final : public Finder {
+ public:
+  LatestFinder(const FindOptions& options, const SnapshotInfo& latest) : Finder(options), latest_(latest) {}
+  void visit(ByteView directory, const SnapshotEntry& entry, bool /*first*/) override {
+    printSighting(out_, options_.style, latest_, /*deleted=*/false, joinPath(directory, entry.place.name), entry);
+  }
+
+ private:
+  const SnapshotInfo& latest_;
+};
+
+using Matches = std::vector<std::pair<Bytes, SnapshotEntry>>;
+
+class Collector final : public Finder {
+ public:
+  Collector(const FindOptions& options, Matches& all) : Finder(options), all_(all) {}
+  void visit(ByteView directory, const SnapshotEntry& entry, bool /*first*/) override {
+    own_.emplace_back(joinPath(directory, entry.place.name), entry);
+  }
+  void finish() override { std::ranges::move(own_, std::back_inserter(all_)); }
+
+ private:
+  Matches& all_;
+  Matches own_;
+};
+
+// `snapshots` are one source's. Only the latest is read in full, and of each other what the next has lost.
+void findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, const FindOptions& options) {
+  OpenSnapshot latest(session.repository(), snapshots.back());
+  const Bytes top = pathIn(snapshots.back(), options.path);
+  if (!options.deleted && latest.reader.find(top)) {
+    scanEntries(latest.origin(session), latest.reader, top,
+                [&] { return std::make_unique<LatestFinder>(options, snapshots.back()); });
+  }
+  std::unordered_set<Bytes> shown;
+  LinePrinter out;
+  Snapshot next = latest.reader.snapshot();
+  for (const SnapshotInfo& info : snapshots | std::views::reverse | std::views::drop(1)) {
+    Snapshot snapshot = session.repository().load(info);
+    latest.copy.add(snapshot);
+    Matches lost;
+    scanLostEntries(latest.origin(session), latest.cache, snapshot, next, top,
+                    [&] { return std::make_unique<Collector>(options, lost); });
+    std::ranges::sort(lost, {}, &Matches::value_type::first);
+    for (const auto& [path, entry] : lost) {
+      if (latest.reader.find(path) || !shown.insert(path).second) continue;
+      printSighting(out, options.style, info, /*deleted=*/true, path, entry);
+    }
+    next = std::move(snapshot);
+  }
+  out.flush();
+}
+
+Exit findInAll(Session& session, FindOptions options) {
+  if (!options.path.empty()) fail(Fault::kUsage, "--all and --deleted search every snapshot, so name none");
+  options.path = options.snapshot.name;
+  Exit exit = Exit::kComplete;
+  const auto snapshots = snapshotsOf(session, options.snapshot.source, options.path, [&](const Error& error) {
+    warn(error.what());
+    exit = Exit::kPartial;
+  });
+  for (auto first = snapshots.begin(); first != snapshots.end();) {
+    const auto last =
+        std::find_if(first, snapshots.end(), [&](const auto& each) { return each.source != first->source; });
+    findThroughTime(session, {first, last}, options);
+    first = last;
+  }
+  return exit;
+}
 
 Exit find(Session& session, FindOptions options) {
   if (options.types.find_first_not_of("fdlpscb,") != std::string::npos) {
@@ -63,16 +154,20 @@ Exit find(Session& session, FindOptions options) {
     if (options.ignore_case || pattern.find_first_of("?[") != std::string::npos) std::setlocale(LC_CTYPE, "C.UTF-8");
   }
   options.style.json = session.json;
-  OpenSnapshot open(session.repository(), options.snapshot.find(session));
-  scanEntries(open.origin(session), open.reader, normalPath(options.path),
-              [&] { return std::make_unique<Finder>(options); });
+  if (options.all || options.deleted) return findInAll(session, options);
+  if (options.snapshot.name.empty()) fail(Fault::kUsage, "name a SNAPSHOT, or give --all");
+  const ChosenPath chosen = options.snapshot.find(session, options.path);
+  OpenSnapshot open(session.repository(), chosen.snapshot);
+  scanEntries(open.origin(session), open.reader, chosen.path, [&] { return std::make_unique<Finder>(options); });
   return Exit::kComplete;
 }
 
-const Command kCommand("find", "Search a snapshot by name, owner, size and time", [](CLI::App& app) -> Action {
+const Command kCommand("find", "Search snapshots by name, owner, size and time", [](CLI::App& app) -> Action {
   auto options = std::make_shared<FindOptions>();
-  addSnapshotChoice(app, options->snapshot);
+  addSnapshotChoice(app, options->snapshot)->required(false);
   app.add_option("PATH", options->path, "Search only below this directory");
+  app.add_flag("--all", options->all, "In place of SNAPSHOT: search all, and show the last that has each path");
+  app.add_flag("--deleted", options->deleted, "The same, for only the paths that the latest snapshot lacks");
   app.add_option("--name", options->names, "A shell pattern for the name; any of several may match")
       ->allow_extra_args(false);
   app.add_flag("-i,--ignore-case", options->ignore_case, "Match names in either case");

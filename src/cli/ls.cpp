@@ -60,8 +60,7 @@ void printObjectsAsJson(SnapshotReader& snapshot, const KeyRange& part) {
   out.flush();
 }
 
-void listPath(Session& session, OpenSnapshot& open, const LsOptions& options) {
-  const Bytes path = normalPath(options.path);
+void listPath(Session& session, OpenSnapshot& open, const Bytes& path, const LsOptions& options) {
   const SnapshotEntry top = open.reader.resolve(path);
   const EntryFormat format = std::bind_front(formatEntry, options.style);
   if (top.isDirectory()) {
@@ -78,9 +77,11 @@ void listPath(Session& session, OpenSnapshot& open, const LsOptions& options) {
 Exit list(Session& session, LsOptions options) {
   options.style.json = session.json;
   const auto [index, count] = parsePart(options.part);
-  OpenSnapshot open(session.repository(), options.snapshot.find(session));
+  const ChosenPath chosen =
+      options.by_id ? ChosenPath{options.snapshot.find(session)} : options.snapshot.find(session, options.path);
+  OpenSnapshot open(session.repository(), chosen.snapshot);
   if (!options.by_id) {
-    listPath(session, open, options);
+    listPath(session, open, chosen.path, options);
     return Exit::kComplete;
   }
   const std::optional<KeyRange> part = idPart(open.reader, index, count);
@@ -95,7 +96,7 @@ Exit list(Session& session, LsOptions options) {
 const Command kCommand("ls", "List the entries of a snapshot", [](CLI::App& app) -> Action {
   auto options = std::make_shared<LsOptions>();
   addSnapshotChoice(app, options->snapshot);
-  CLI::Option* path = app.add_option("PATH", options->path, "Relative to the snapshot's root");
+  CLI::Option* path = app.add_option("PATH", options->path, "Absolute, or from the snapshot's root");
   app.add_flag("-R,--recursive", options->recursive, "Also list the directories below");
   addEntryStyle(app, options->style);
   CLI::Option* by_id = app.add_flag("--by-id", options->by_id, "List every object with all its attributes and names");

@@ -30,9 +30,10 @@ void takePieces(Bytes& text, char end, const std::function<void(ByteView)>& visi
 }  // namespace
 
 void PathList::add(ByteView path) {
-  const Bytes normal = normalPath(path);
+  const Bytes normal =
+      path.starts_with("simfs://") ? Bytes(path) : (path.starts_with('/') ? "/" : "") + normalPath(path);
   has_root_ |= normal.empty();
-  ++size_;
+  if (size_++ == 0) first_ = normal;
   fingerprint_ = XXH3_64bits_withSeed(normal.data(), normal.size(), fingerprint_);
   held_.append(normal).push_back('\0');
   if (held_.size() < kLongestPath) return;

@@ -11,6 +11,7 @@ namespace sheaf {
 // Any number of paths inside a snapshot. They wait in a temporary file, since a pipe can be read only once.
 class PathList {
  public:
+  // One that is absolute stays so.
   void add(ByteView path);
   // From a file, or standard input for "-". Paths end with NULs if there are any; else they are lines,
   // less a byte-order mark, carriage returns and blank ones. A file without paths is an error.
@@ -18,6 +19,8 @@ class PathList {
 
   // True if it holds no path, or the root.
   bool everything() const { return size_ == 0 || has_root_; }
+  // Empty if there is none.
+  const Bytes& first() const { return first_; }
   uint64_t size() const { return size_; }
   // Equal for equal lists.
   uint64_t fingerprint() const { return fingerprint_; }
@@ -25,6 +28,7 @@ class PathList {
 
  private:
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> spool_{nullptr, std::fclose};
+  Bytes first_;
   Bytes held_;
   uint64_t size_ = 0;
   uint64_t fingerprint_ = 0;

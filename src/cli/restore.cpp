@@ -1,31 +1,36 @@
 #include "restore/restore.h"
 
-#include <unistd.h>
-
-#include <algorithm>
-#include <array>
-#include <set>
-
 #include "base/retry.h"
 #include "browse/tree_walk.h"
-#include "cli/browsing.h"
+#include "cli/criteria.h"
+#include "cli/id_map.h"
 #include "cli/path_list.h"
+#include "cli/restore_output.h"
 #include "cli/runner_options.h"
 #include "repository/holds.h"
+#include "repository/listing.h"
 #include "runner/scratch_run.h"
 
 namespace sheaf {
 namespace {
 
 constexpr uint64_t kMostPathsSized = 200;
-constexpr uint64_t kRemarksShown = 20;  // of each kind, without --json
+// Each has stages and staging areas of its own.
+constexpr uint64_t kMostPathsInOrder = 1000;
 
 struct RestoreOptions {
   SnapshotChoice snapshot;
   std::string target;
   std::vector<std::string> paths;
   std::vector<std::string> path_files;
+  std::string order_file;
+  std::vector<std::string> excludes;
+  std::vector<std::string> exclude_files;
+  std::vector<std::string> users;
+  std::vector<std::string> groups;
   std::string overwrite;
+  std::string suffix;
+  bool dry_run = false;
   bool any_servers = false;
   bool no_layouts = false;
   RunnerOptions runner;
@@ -37,207 +42,256 @@ const std::map<std::string, Overwrite> kOverwriteNames{{"never", Overwrite::kNev
                                                        {"if-changed", Overwrite::kIfChanged},
                                                        {"always", Overwrite::kAlways}};
 
-constexpr std::array<const char*, RestoreRemark::kKinds> kRemarkTexts{
-    "restored from an earlier version, since the snapshot's run could not read it",
-    "not restored, since no run could read it",
-    "left as the target has it, which differs in",
-    "restored, but differs in",
-    "not in the snapshot",
-    "damaged in the repository",
-    "could not be restored",
+// What the options come to.
+struct Request {
+  RestoreParameters parameters;
+  PathList paths;  // from the top
+  bool small = false;
 };
 
+PathList typedPaths(const RestoreOptions& options) {
+  PathList typed;
+  for (const std::string& path : options.paths) {
+    if (path.empty()) fail(Fault::kUsage, "--path may not be empty");
+    typed.add(path);
+  }
+  for (const std::string& file : options.path_files) typed.addFrom(file);
+  if (options.order_file.empty()) return typed;
+  typed.addFrom(options.order_file);
+  if (typed.size() > kMostPathsInOrder) fail(Fault::kUsage, "--in-order takes at most {} paths", kMostPathsInOrder);
+  return typed;
+}
+
+Bytes fromTop(const ChosenPath& top, ByteView typed) {
+  const Bytes path = pathIn(top.snapshot, typed, top.path);
+  if (!pathWithin(path, top.path)) fail(Fault::kUsage, "{} is not below {}", shownPath(typed), shownPath(top.path));
+  return normalPath(ByteView(path).substr(top.path.size()));
+}
+
+RestoreWishes wishesOf(const RestoreOptions& options) {
+  if (options.suffix.find('/') != std::string::npos) fail(Fault::kUsage, "a suffix has no '/'");
+  RestoreWishes wishes{.suffix = options.suffix,
+                       .users = parseIdMap(options.users, parseUser),
+                       .groups = parseIdMap(options.groups, parseGroup)};
+  for (const std::string& file : options.exclude_files) {
+    std::ranges::move(readExcludeFile(file), std::back_inserter(wishes.excludes));
+  }
+  std::ranges::copy(options.excludes, std::back_inserter(wishes.excludes));
+  const ExcludeRules checked(wishes.excludes);
+  return wishes;
+}
+
+// A file that is to become the target is the one chosen path of its directory. As with cp, a target that is a directory
+// takes it in.
+void chooseOneFile(const Bytes& path, const std::string& typed_target, Request& request) {
+  RestoreParameters& parameters = request.parameters;
+  if (request.paths.size() > 0 || !parameters.wishes.order.empty()) {
+    fail(Fault::kUsage, "{} is no directory, so it has no paths to choose", shownPath(path));
+  }
+  const Bytes name = path.substr(path.rfind('/') + 1);
+  parameters.wishes.top = normalPath(joinPath(path, ".."));
+  parameters.wishes.only_file = {name, name};
+  request.paths.add(name);
+  std::string& location = parameters.target.location;
+  if (typed_target.ends_with('/') || isTargetDirectory(location)) return;
+  const size_t slash = location.rfind('/');
+  parameters.wishes.only_file->to = location.substr(slash + 1);
+  location.resize(std::max<size_t>(slash, 1));
+}
+
 // Throws if none of a few paths is there, so that a mistyped one makes no target.
-bool isSmall(Repository& repository, const SnapshotInfo& info, PathList& paths) {
-  if (paths.everything()) return ScratchRun::isSmall(info.files + info.directories, info.bytes);
+bool isSmall(SnapshotReader& snapshot, const Bytes& top, PathList& paths) {
+  const SnapshotInfo& info = snapshot.snapshot().info;
+  if (paths.everything() && top.empty()) return ScratchRun::isSmall(info.files + info.directories, info.bytes);
   if (paths.size() > kMostPathsSized) return false;
-  OpenSnapshot open(repository, info);
-  SnapshotReader& snapshot = open.reader;
   uint64_t entries = 0;
   uint64_t bytes = 0;
   const auto add = [&](const Bytes& /*path*/, const SnapshotEntry& entry) {
     return ScratchRun::isSmall(++entries, bytes += entry.record.attributes.size);
   };
-  try {
-    paths.forEach([&](ByteView path) {
-      const std::optional<SnapshotEntry> entry = snapshot.find(path);
-      if (entry && add({}, *entry) && entry->isDirectory()) walkTree(snapshot, entry->id, {}, {}, add);
-    });
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kDamaged) throw;
-    return false;  // the restore itself finds out what can be saved
-  }
-  if (entries == 0) paths.forEach([&](ByteView path) { snapshot.resolve(path); });
+  const auto measure = [&](ByteView path) {
+    const std::optional<SnapshotEntry> entry = snapshot.find(joinPath(top, path));
+    if (entry && add({}, *entry) && entry->isDirectory()) walkTree(snapshot, entry->id, {}, {}, add);
+  };
+  // The restore itself finds out what can be saved.
+  if (!tolerate(Fault::kDamaged, [&] { paths.everything() ? measure("") : paths.forEach(measure); })) return false;
+  if (entries == 0) paths.forEach([&](ByteView path) { snapshot.resolve(joinPath(top, path)); });
   return ScratchRun::isSmall(entries, bytes);
 }
 
-// The same for the same command, even once "latest" has come to mean another snapshot.
-std::string restoreName(Session& session, const RestoreOptions& options, const RestoreParameters& parameters,
-                        const PathList& paths) {
-  const Bytes command =
-      encode(options.snapshot) + encode(parameters.target) + encode(parameters.overwrite) + encode(paths.fingerprint());
-  return "restore-" + toHex(session.repository().sealer().digest(command).substr(0, 8));
-}
-
-Bytes remarkPath(SnapshotReader& snapshot, const Place& place) {
-  if (!place.parent) return place.name;
-  try {
-    return snapshot.pathOf(place);
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kDamaged) throw;
-    return joinPath("<" + formatId(place.parent) + ">", place.name);
-  }
-}
-
-// What would help, said once however many remarks call for it.
-void noteAdvice(const RestoreRemark& remark, const RestoreOptions& options, std::set<std::string_view>& advice) {
-  const auto names = [&](const char* field) { return remark.cause.find(field) != std::string::npos; };
-  if (remark.kind == RestoreRemark::kKept && options.overwrite.empty()) {
-    advice.insert("nothing is replaced without --overwrite");
-  }
-  if (remark.kind != RestoreRemark::kInexact) return;
-  if (::geteuid() != 0 && (names("owner") || names("group"))) {
-    advice.insert("only root can give files to other users and groups");
-  }
-  if (names("layout") || names("project")) {
-    advice.insert("for a target without striping or project ids, there is --no-layouts");
-  }
-}
-
-void printRemarks(Session& session, const RestoreOptions& options, const SnapshotInfo& info, SegmentCache& scratch,
-                  const Run& run) {
-  std::optional<OpenSnapshot> open;
-  LinePrinter out;
-  std::array<uint64_t, RestoreRemark::kKinds> counts{};
-  std::set<std::string_view> advice;
-  forEachRemark(scratch, run.result, [&](const RestoreRemark& remark) {
-    noteAdvice(remark, options, advice);
-    if (++counts.at(remark.kind) > kRemarksShown && !session.json) return;
-    if (!open) open.emplace(session.repository(), info);
-    const Bytes path = remarkPath(open->reader, remark.place);
-    if (!session.json) {
-      return warn(fmt::format("{}: {}{}{}", shownPath(path), kRemarkTexts.at(remark.kind),
-                              remark.cause.empty() ? "" : ": ", remark.cause));
-    }
-    Json line{{"type", "remark"}, {"kind", remarkName(remark.kind)}};
-    setBytes(line, "path", path);
-    setBytes(line, "cause", remark.cause);
-    out.print(line);
-  });
-  out.flush();
-  for (size_t kind = 0; kind < counts.size() && !session.json; ++kind) {
-    if (counts[kind] <= kRemarksShown) continue;
-    warn(fmt::format("{} more of the kind '{}' (--json lists them all)", counts[kind] - kRemarksShown,
-                     remarkName(static_cast<RestoreRemark::Kind>(kind))));
-  }
-  for (const std::string_view each : advice) warn(std::string(each));
-}
-
-// Success means that the target now holds what was asked for.
-Exit exitOf(const Counters& counters, const RestoreOptions& options) {
-  const auto any = [&](RestoreRemark::Kind kind) { return counter(counters, remarkName(kind)) > 0; };
-  const bool lacking = any(RestoreRemark::kFailed) || any(RestoreRemark::kDamaged) || any(RestoreRemark::kNotFound) ||
-                       any(RestoreRemark::kInexact) || any(RestoreRemark::kMissing) ||
-                       (any(RestoreRemark::kKept) && options.overwrite != "never" && options.overwrite != "if-newer");
-  return lacking ? Exit::kPartial : Exit::kComplete;
-}
-
-void printSummary(Session& session, const RestoreParameters& parameters, const RunReport& report, Exit exit) {
-  const auto total = [&](std::string_view name) { return counter(report.run.counters, name); };
-  const char* verdict = exit == Exit::kComplete ? "complete" : (exit == Exit::kPartial ? "partial" : "incomplete");
-  if (session.json) {
-    Json line{{"type", "summary"}, {"verdict", verdict}, {"snapshot", parameters.snapshot.id}};
-    for (const char* name : {"files", "directories", "bytes", "placed_anew"}) line[name] = total(name);
-    for (uint8_t kind = 0; kind < RestoreRemark::kKinds; ++kind) {
-      const std::string_view name = remarkName(RestoreRemark::Kind{kind});
-      line[std::string(name)] = total(name);
-    }
-    line.update({{"files_written", counter(report.counters, "files_written")}, {"seconds", report.seconds}});
-    return printJson(line);
-  }
-  if (session.quiet) return;
-  std::string text = fmt::format("{}: {} files, {} directories and {} of snapshot {} restored to {} in {:.1f} s\n",
-                                 verdict, total("files"), total("directories"), formatBytes(total("bytes")),
-                                 parameters.snapshot.id, shownPath(parameters.target.location), report.seconds);
-  if (total("placed_anew") > 0) {
-    text += fmt::format("{} files have their saved striping, but on data servers that the target chose\n",
-                        total("placed_anew"));
-  }
-  writeOutput(text);
-}
-
-// The newest snapshot of all may be another source's than was meant.
-void checkChoice(Session& session, const RestoreOptions& options, const RestoreParameters& parameters) {
+void checkChoice(Session& session, const RestoreOptions& options, const RestoreParameters& parameters, ByteView hint) {
   if (session.isInRepository(parameters.target.location)) {
     fail(Fault::kUsage, "the target {} is part of the repository", sheaf::quoted(options.target));
   }
-  if (parameters.overwrite != Overwrite::kNever &&
-      session.isAmbiguous(options.snapshot.name, options.snapshot.source)) {
+  // The newest snapshot of all may be another source's than was meant.
+  if (parameters.overwrite != Overwrite::kNever && options.snapshot.isAmbiguous(session, hint)) {
     fail(Fault::kUsage, "there are several sources. With --overwrite, give --source or an id");
   }
 }
 
-Exit restore(Session& session, const RestoreOptions& options) {
-  PathList paths;
-  for (const std::string& path : options.paths) {
-    if (path.empty()) fail(Fault::kUsage, "--path may not be empty");
-    paths.add(path);
+std::optional<SnapshotInfo> beingRestoredTo(Repository& repository, const std::string& target) {
+  for (const Listed& listed : readListing(repository.store())) {
+    for (const Hold& hold : readHolds(repository, listed)) {
+      if (hold.reason.ends_with(" to " + target)) return hold.snapshot;
+    }
   }
-  for (const std::string& file : options.path_files) paths.addFrom(file);
-  RestoreParameters parameters{
-      .snapshot = options.snapshot.find(session),
-      .target = {resolveTarget(options.target), /*layouts=*/!options.no_layouts, options.any_servers},
-      .overwrite = options.overwrite.empty() ? Overwrite::kNever : kOverwriteNames.at(options.overwrite),
-      .selective = !paths.everything()};
-  checkChoice(session, options, parameters);
-  const std::string name = restoreName(session, options, parameters, paths);
-  parameters.staging.restore = name;
+  return std::nullopt;
+}
+
+void findInSnapshot(Session& session, const RestoreOptions& options, Request& request) {
+  RestoreParameters& parameters = request.parameters;
+  const RestoreWishes& wishes = parameters.wishes;
+  OpenSnapshot open(session.repository(), parameters.snapshot);
+  if (!wishes.top.empty() && !open.reader.resolve(wishes.top).isDirectory()) {
+    chooseOneFile(Bytes(wishes.top), options.target, request);
+  }
+  parameters.selective = !request.paths.everything();
+  parameters.places = findPlaces(open.reader, wishes);
+  const bool needs_checkpoints = options.limits.operations || options.limits.bytes || !wishes.order.empty();
+  request.small = isSmall(open.reader, wishes.top, request.paths) && !needs_checkpoints;
+}
+
+Request makeRequest(Session& session, const RestoreOptions& options) {
+  PathList typed = typedPaths(options);
+  const ChosenPath top = options.snapshot.findTop(session, typed.first());
+  Request request{{.snapshot = top.snapshot,
+                   .target = {resolveTarget(options.target), /*layouts=*/!options.no_layouts, options.any_servers},
+                   .overwrite = options.overwrite.empty() ? Overwrite::kNever : kOverwriteNames.at(options.overwrite),
+                   .may_keep = options.overwrite == "never" || options.overwrite == "if-newer",
+                   .wishes = wishesOf(options)}};
+  RestoreParameters& parameters = request.parameters;
+  RestoreWishes& wishes = parameters.wishes;
+  checkChoice(session, options, parameters, typed.first());
+  wishes.top = top.path;
+  typed.forEach([&](ByteView path) {
+    if (options.order_file.empty()) return request.paths.add(fromTop(top, path));
+    if (wishes.order.emplace_back(fromTop(top, path)).empty()) fail(Fault::kUsage, "the root always comes last");
+  });
+  // The same for the same command, even once "latest" has come to mean another snapshot.
+  const Bytes command = encode(options.snapshot) + encode(parameters.target) + encode(parameters.overwrite) +
+                        encode(wishes) + encode(request.paths.fingerprint());
+  parameters.staging.restore = "restore-" + toHex(session.repository().sealer().digest(command).substr(0, 8));
+  try {
+    findInSnapshot(session, options, request);
+  } catch (const Error& error) {
+    // And that one may lack the paths, as a backup of the half-restored target does.
+    const auto begun = beingRestoredTo(session.repository(), parameters.target.location);
+    if (error.fault() != Fault::kNotFound || !begun || !options.snapshot.name.starts_with("latest") ||
+        begun->source != parameters.snapshot.source)
+      throw;
+    parameters.snapshot = *begun;
+    findInSnapshot(session, options, request);
+  }
+  return request;
+}
+
+Exit showPlan(Session& session, Request& request) {
+  const RestoreParameters& parameters = request.parameters;
+  std::unique_ptr<Target> target;
+  tolerate(Fault::kNotFound, [&] { target = openTarget(parameters.target); });
+  std::vector<Bytes> paths;
+  if (parameters.selective) request.paths.forEach([&](ByteView path) { paths.emplace_back(path); });
+  OpenSnapshot open(session.repository(), parameters.snapshot);
+  PlanPrinter printer(session, parameters);
+  previewRestore(session.repository(), open.reader, parameters, target.get(), std::move(paths),
+                 [&](const PlannedAction& action) { printer.print(action); });
+  printer.finish();
+  return Exit::kComplete;
+}
+
+// Holes and compression may yet make it fit, and room can be made while it runs.
+void warnIfTooSmall(Target& target, const RestoreParameters& parameters) {
+  const bool whole = !parameters.selective && parameters.wishes.top.empty() && parameters.wishes.excludes.empty();
+  const std::optional<uint64_t> room =
+      whole && parameters.root.origin == restoring::Origin::kNew ? target.freeBytes() : std::nullopt;
+  if (!room || *room >= parameters.snapshot.bytes) return;
+  warn(fmt::format("the target may be too small: it has {} free, and the snapshot's files have {}, holes included",
+                   formatBytes(*room), formatBytes(parameters.snapshot.bytes)));
+}
+
+Exit conclude(Session& session, const RestoreParameters& parameters, RestoreSummary summary) {
+  if (!parameters.wishes.order.empty() && !session.quiet) {
+    for (const Receipt& receipt : receiptsOf(session.repository(), parameters)) printReceipt(session, receipt);
+  }
+  if (summary.exit == Exit::kComplete && !isComplete(parameters, summary.counters)) summary.exit = Exit::kPartial;
+  printSummary(session, parameters, summary);
+  return summary.exit;
+}
+
+Exit restore(Session& session, const RestoreOptions& options) {
+  Request request = makeRequest(session, options);
+  if (options.dry_run) return showPlan(session, request);
+  RestoreParameters& parameters = request.parameters;
   Repository& repository = session.repository();
-  const bool capped = options.limits.operations || options.limits.bytes;
-  const bool small = isSmall(repository, parameters.snapshot, paths) && !capped;
+  const std::string name = parameters.staging.restore;
   const std::unique_ptr<Target> target = openTarget(parameters.target, attributesOfNewRoot(repository, parameters));
   parameters.root.handle = target->root();
+  const Counters handed_over = skipWhatIsHandedOver(repository, *target, parameters);
+  if (parameters.first_wave > parameters.wishes.order.size()) {
+    warn("this restore has handed everything over, and is not repeated. Without --in-order it would be");
+    releaseForRestore(repository, name);
+    return conclude(session, parameters, {.counters = handed_over});
+  }
 
-  ScratchRun scratch(session, options.runner, small);
+  ScratchRun scratch(session, options.runner, request.small);
   const auto prepare = [&](NewRun& run) {
     RestoreSelection selection(scratch.workspace().sealer, scratch.workspace().store, run.id);
-    if (parameters.selective) paths.forEach([&](ByteView path) { selection.add(path); });
+    if (parameters.selective) request.paths.forEach([&](ByteView path) { selection.add(path); });
     run.start = selection.startStage();
+    run.start.counters = handed_over;
     prepareTarget(repository, *target, parameters);
+    warnIfTooSmall(*target, parameters);
     run.parameters = encode(parameters);
   };
+  const bool may_keep = parameters.may_keep;
   parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare}));
+  parameters.may_keep = may_keep;
   scratch.limit(options.limits);
-  if (!small) holdForRestore(repository, parameters.snapshot, name, parameters.target.location);
+  if (!request.small) holdForRestore(repository, parameters.snapshot, name, parameters.target.location);
   removeEarlierStaging(*target, parameters);
   const RunReport report = scratch.drive();
-  if (report.exit != Exit::kComplete) {
+  if (report.exit == Exit::kComplete) {
+    if (!request.small) releaseForRestore(repository, name);
+    printRemarks(session, parameters, scratch.cache(), report.run.result);
+  } else {
     warn(report.failure + "; the same command resumes the restore");
-    printSummary(session, parameters, report, report.exit);
-    return report.exit;
   }
-  if (!small) releaseForRestore(repository, name);
-  printRemarks(session, options, parameters.snapshot, scratch.cache(), report.run);
-  if (parameters.snapshot.verdict == Verdict::kPartial) {
-    warn(fmt::format("the snapshot is partial: `sheaf skipped {}` lists what it lacks", parameters.snapshot.id));
+  if (parameters.snapshot.verdict != Verdict::kComplete) {
+    warn(fmt::format("the snapshot is {}: `sheaf skipped {}` lists what it lacks",
+                     verdictName(parameters.snapshot.verdict), parameters.snapshot.id));
   }
-  const Exit exit = exitOf(report.run.counters, options);
-  printSummary(session, parameters, report, exit);
-  return exit;
+  return conclude(session, parameters,
+                  {report.exit, report.run.counters, counter(report.counters, "files_written"), report.seconds});
 }
 
 const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](CLI::App& app) -> Action {
   auto options = std::make_shared<RestoreOptions>();
-  addSnapshotChoice(app, options->snapshot);
+  const auto add_list = [&](const char* name, std::vector<std::string>& values, const char* type, const char* help) {
+    return app.add_option(name, values, help)->allow_extra_args(false)->type_name(type);
+  };
+  addSnapshotChoice(app, options->snapshot)
+      ->description("An id, 'latest' or a date. With SNAPSHOT:PATH, that directory or file becomes TARGET");
   app.add_option("TARGET", options->target, "What becomes the snapshot's root: a path or simfs://host:port/path")
       ->required();
-  app.add_option("--path", options->paths, "Restore only this path, at its place below TARGET; may be repeated")
-      ->allow_extra_args(false);
-  app.add_option("--paths-from", options->path_files,
-                 "Likewise for each line, or NUL-ended path, of a file ('-': input)")
-      ->allow_extra_args(false);
-  app.add_option("--overwrite", options->overwrite, "What to do where a name is taken; by default, keep and report it")
-      ->check(CLI::IsMember(kOverwriteNames));
+  CLI::Option* path =
+      add_list("--path", options->paths, "PATH", "Restore only this, at its place below TARGET; may be repeated");
+  CLI::Option* paths =
+      add_list("--paths-from", options->path_files, "FILE", "Likewise for each line, or NUL-ended path ('-': input)");
+  app.add_option("--in-order", options->order_file, "Finish and open each listed path in turn, and then the rest")
+      ->type_name("FILE")
+      ->excludes(path)
+      ->excludes(paths);
+  add_list("-e,--exclude", options->excludes, "PATTERN", "Leave out what matches this gitignore pattern");
+  add_list("--exclude-file", options->exclude_files, "FILE", "Read such patterns from a file");
+  CLI::Option* overwrite = app.add_option("--overwrite", options->overwrite,
+                                          "What to do where a name is taken; by default, keep and report it")
+                               ->check(CLI::IsMember(kOverwriteNames));
+  app.add_option("--suffix", options->suffix,
+                 "Where a name is taken by another file, restore beside it, with this added")
+      ->excludes(overwrite);
+  add_list("--map-uid", options->users, "OLD:NEW|FILE", "Give a user's files and ACL entries to another");
+  add_list("--map-gid", options->groups, "OLD:NEW|FILE", "Likewise for groups");
+  app.add_flag("-n,--dry-run", options->dry_run, "Only show what would be done");
   app.add_flag("--any-servers", options->any_servers, "Let the target choose the data servers of each file's stripes");
   app.add_flag("--no-layouts", options->no_layouts,
                "Restore no layouts and project ids, as for a target that has none");

@@ -22,6 +22,8 @@ struct Status {
   std::string subject;  // such as "backup of /home"
   std::map<std::string, std::vector<Bytes>> options;
   std::string rescan_reason;
+  std::vector<Bytes> order;  // of a restore
+  size_t under_way = 0;      // of those; their number for the rest
 };
 
 // A living lead keeps renewing its record.
@@ -47,6 +49,16 @@ void describe(Workspace& workspace, Status& status) {
     const auto parameters = decode<RestoreParameters>(run.parameters);
     status.subject =
         fmt::format("restore of snapshot {} to {}", parameters.snapshot.id, sheaf::quoted(parameters.target.location));
+    status.order = parameters.wishes.order;
+    if (!status.order.empty()) status.under_way = waveOf(parameters, loadStage(workspace, run));
+  }
+}
+
+// Each path of a restore in order, and at last the rest, which has none.
+void forEachTurn(const Status& status, const std::function<void(ByteView path, const char* state)>& visit) {
+  for (size_t turn = 0; !status.order.empty() && turn <= status.order.size(); ++turn) {
+    visit(turn < status.order.size() ? status.order[turn] : Bytes(),
+          turn < status.under_way ? "done" : (turn == status.under_way ? "under way" : "waiting"));
   }
 }
 
@@ -82,6 +94,11 @@ void printAsJson(const Status& status) {
   if (!status.rescan_reason.empty()) line["rescan_reason"] = status.rescan_reason;
   line.update(outlookJson(status.outlook));
   printJson(line);
+  forEachTurn(status, [&](ByteView path, const char* state) {
+    Json turn{{"type", "turn"}, {"run", status.run.id}, {"state", state}};
+    setBytes(turn, "path", path);
+    printJson(turn);
+  });
   for (const ShardState& shard : survey.open) {
     printJson({{"type", "shard"},
                {"run", run.id},
@@ -121,6 +138,9 @@ void printAsText(const Status& status) {
              formatBytes(counter(survey.counters, "bytes_read")), outlookText(status.outlook));
   if (!status.rescan_reason.empty()) fmt::print("  It looks at every entry, since {}.\n", status.rescan_reason);
   if (const std::string options = optionsText(status); !options.empty()) fmt::print("  Options: {}\n", options);
+  forEachTurn(status, [](ByteView path, const char* state) {
+    fmt::print("  {:<9}  {}\n", state, path.empty() ? "(the rest)" : sheaf::quoted(path));
+  });
   if (!status.running) fmt::print("  The same command resumes it, and `sheaf abort {}` gives it up.\n", run.name);
 }
 

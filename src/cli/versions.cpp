@@ -36,9 +36,9 @@ class History {
         cache_(repository.store(), repository.sealer()),
         contents_(repository.store(), repository.sealer()) {}
 
-  void look(Sighting& sighting, const Bytes& path) {
+  void look(Sighting& sighting, ByteView typed) {
     try {
-      sighting.entry = SnapshotReader(cache_, repository_.load(sighting.info)).find(path);
+      sighting.entry = SnapshotReader(cache_, repository_.load(sighting.info)).find(pathIn(sighting.info, typed));
     } catch (const Error& error) {
       if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
       sighting.failure = error.what();
@@ -87,14 +87,15 @@ std::vector<Version> groupVersions(History& history, const std::vector<Sighting>
 void printVersion(LinePrinter& out, bool json, const Version& version) {
   const auto& [info, entry, failure] = *version.first;
   if (!json) {
-    return out.print(fmt::format("{}  {}  {:>5}  {:<10}  {}", info.id, formatTime(info.time()),
-                                 version.snapshots.size(), version.change,
+    return out.print(fmt::format("{}  {}  {:<16}  {:>5}  {:<10}  {}", info.id, formatTime(info.time()),
+                                 entry ? version.snapshots.back() : "", version.snapshots.size(), version.change,
                                  entry ? formatDetails(entry->record.attributes) : ""));
   }
   Json line{{"type", "version"}, {"source", info.source}, {"change", version.change}, {"snapshots", version.snapshots}};
   line.update({{"from", formatTime(info.time())}, {"until", formatTime(version.until)}});
   if (entry) {
     const Attributes& a = entry->record.attributes;
+    line["last_snapshot"] = version.snapshots.back();
     line.update({{"id", formatId(entry->id)}, {"kind", kindName(a.type)}, {"mode", a.mode}, {"uid", a.uid}});
     line.update({{"gid", a.gid}, {"size", a.size}, {"mtime", formatTime(a.mtime, true)}});
   }
@@ -102,17 +103,17 @@ void printVersion(LinePrinter& out, bool json, const Version& version) {
 }
 
 Exit listVersions(Session& session, const VersionsOptions& options) {
-  const Bytes path = normalPath(options.path);
+  const Bytes& path = options.path;
   std::vector<Sighting> sightings;
   Exit exit = Exit::kComplete;
   const auto leave_out = [&](const std::string& cause) {
     warn(cause);
     exit = Exit::kPartial;
   };
-  for (SnapshotInfo& info : session.repository().snapshots([&](const Error& error) { leave_out(error.what()); })) {
-    if (options.source.empty() || info.source == options.source) sightings.push_back({std::move(info)});
+  for (SnapshotInfo& info :
+       snapshotsOf(session, options.source, path, [&](const Error& error) { leave_out(error.what()); })) {
+    sightings.push_back({std::move(info)});
   }
-  std::ranges::sort(sightings, {}, [](const Sighting& s) { return std::tie(s.info.source, s.info.sequence); });
   History history(session.repository());
   parallelFor(sightings.size(), kSnapshotsAtOnce, [&](size_t i) { history.look(sightings[i], path); });
   std::erase_if(sightings, [&](const Sighting& sighting) {
@@ -121,13 +122,13 @@ Exit listVersions(Session& session, const VersionsOptions& options) {
   });
 
   const std::vector<Version> versions = groupVersions(history, sightings);
-  if (versions.empty()) fail(Fault::kNotFound, "no snapshot has {} (paths are relative to the root)", shownPath(path));
+  if (versions.empty()) fail(Fault::kNotFound, "no snapshot has {}: `sheaf explain` tells why", shownPath(path));
   LinePrinter out;
   std::string source;
   for (const Version& version : versions) {
     if (!session.json && std::exchange(source, version.first->info.source) != version.first->info.source) {
-      out.print(fmt::format("{} in {}\n{:<16}  {:<20}  {:>5}  change", shownPath(path), source, "first snapshot",
-                            "time", "count"));
+      out.print(fmt::format("{} in {}\n{:<16}  {:<20}  {:<16}  {:>5}  change", shownPath(path), source,
+                            "first snapshot", "time", "last snapshot", "count"));
     }
     printVersion(out, session.json, version);
   }
@@ -138,13 +139,10 @@ Exit listVersions(Session& session, const VersionsOptions& options) {
 const Command kCommand("versions", "List the saved versions of a path, also after its deletion",
                        [](CLI::App& app) -> Action {
                          auto options = std::make_shared<VersionsOptions>();
-                         app.add_option("PATH", options->path, "Relative to the snapshots' root")->required();
+                         app.add_option("PATH", options->path, "Absolute, or from the snapshots' root")->required();
                          app.add_option("--source", options->source,
                                         "Only in the snapshots of the source with this name or location");
-                         return [options](Session& session) {
-                           options->source = session.sourceNamed(options->source);
-                           return listVersions(session, *options);
-                         };
+                         return [options](Session& session) { return listVersions(session, *options); };
                        });
 
 }  // namespace

@@ -1,1 +1,1 @@
-sheaf_library(restore sheaf_browse sheaf_engine sheaf_target)
+sheaf_library(restore sheaf_browse sheaf_engine sheaf_exclude sheaf_target)

@@ -52,22 +52,27 @@ class NameCheck {
     const size_t count = std::min(names.size(), 2 * kBatchRows);
     withDirectory(directory, [&](TargetObject& object) {
       parallelFor(count, context_.callsAtOnce(), [&](size_t i) {
-        if (!object.lookUp(names[i])) lose({directory.id, names[i]});
+        if (!object.lookUp(nameInTarget(directory, names[i]))) lose({directory.id, names[i]});
       });
     });
   }
 
  private:
   // At most one more than `most`. Damage has had its remark.
-  static std::vector<Bytes> read(const DirectoryTask& directory, const KeyRange& range, JoinCursor& cursor,
-                                 size_t most = kMostListed) {
+  std::vector<Bytes> read(const DirectoryTask& directory, const KeyRange& range, JoinCursor& cursor,
+                          size_t most = kMostListed) const {
     std::vector<Bytes> names;
     std::ignore = cursor.at(range.from, {}, [&](Cursor& rows) {
       for (; rows.row() != nullptr && range.contains(rows.row()->key) && names.size() <= most; rows.next()) {
-        if (wantedName(directory, *rows.row())) names.emplace_back(rows.row()->key.substr(kIdBytes));
+        if (wantedName(context_, directory, *rows.row())) names.emplace_back(rows.row()->key.substr(kIdBytes));
       }
     });
     return names;
+  }
+
+  Bytes nameInTarget(const DirectoryTask& directory, const Bytes& name) const {
+    Bytes other = context_.scope.otherName({directory.id, name});
+    return other.empty() ? name : other;
   }
 
   void withDirectory(const DirectoryTask& directory, const std::function<void(TargetObject&)>& work) {
@@ -90,7 +95,8 @@ class NameCheck {
       });
       std::ranges::sort(listed);
       for (size_t i = 0; listed_all && i < names.size(); ++i) {
-        if (!std::ranges::binary_search(listed, hashOf(names[i]))) lose({directory.id, names[i]});
+        if (!std::ranges::binary_search(listed, hashOf(nameInTarget(directory, names[i]))))
+          lose({directory.id, names[i]});
       }
     });
     if (!listed_all && context_.moment.interrupted && !context_.moment.new_process) {
@@ -132,7 +138,8 @@ void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directorie
     any(of_objects, idKey(directory.id), [&](const Note& note) { unlisted |= leavesDirectoryOpen(note); });
     if (unlisted) remark(step, {RestoreRemark::kMissing, directory.place, "some of what is in this directory"});
     any(of_names, idKey({}) + idKey(directory.id), [&](const Note& note) {
-      if (leavesNameOpen(note) && !context.snapshot.lookUp(directory.id, note.place.name)) {
+      const bool wanted = !context.scope.leavesOut(directory.state, nameKey(directory.id, note.place.name), {});
+      if (wanted && leavesNameOpen(note) && !context.snapshot.lookUp(directory.id, note.place.name)) {
         remark(step, {RestoreRemark::kMissing, note.place});
       }
     });

@@ -57,11 +57,12 @@ class NameSorter {
 
  private:
   void handOn(const DirectoryTask& directory, const Bytes& target, const Row& row) {
-    const std::optional<ChosenName> name = wantedName(directory, row);
+    const std::optional<ChosenName> name = wantedName(context_, directory, row);
     if (!name) return;
     bytes_ += kIdBytes + row.key.size() + target.size();
     if (name->row.type == FileType::kDirectory) {
-      below_.push_back({name->row.id, parseNameKey(row.key), directory.target, directory.depth + 1, name->whole});
+      below_.push_back({name->row.id, parseNameKey(row.key), directory.target, directory.depth + 1, name->whole,
+                        context_.scope.stateBelow(directory.state, row.key.substr(kIdBytes))});
     } else {
       step_.put(kWanted, idKey(name->row.id).append(row.key), target);
     }
@@ -111,14 +112,13 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
     }
     const Entering entering = decideOnDirectory(parameters.overwrite, saved, found, {parameters.own_user, task.whole});
     if (entering == Entering::kReopen || entering == Entering::kTakeOver) {
-      context.staging.requireUncleared({context.moment.pass, Area::kFiles});
+      context.staging.requireUncleared(context.moment.area(Area::kFiles));
     }
     const std::optional<Origin> origin = enter(*directory, found, entering, parameters.own_user);
-    if (!origin) {
-      return give_up(RestoreRemark::kFailed,
-                     fmt::format("a directory of user {} has the name, who could read what is put there", found.uid));
-    }
-    const bool may_be_beyond_border = entering != Entering::kAsUnfinished && context.target.habits().has_borders;
+    if (!origin) return give_up(RestoreRemark::kFailed, whyStayOut(found));
+    const bool made_by_earlier_wave = context.scope.wasPassed(task.id) && parameters.root.origin != Origin::kForeign;
+    const bool may_be_beyond_border =
+        entering != Entering::kAsUnfinished && !made_by_earlier_wave && context.target.habits().has_borders;
     return {{directory->handle(), *origin, task.target.stages_locally || may_be_beyond_border}};
   }
   throw TargetError{EBUSY};
@@ -134,7 +134,7 @@ bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<By
     attempt(step, task.place, [&] { made = makeOrEnter(context, task, saved, step); });
     if (!made) return false;
     task.target = std::move(*made);
-    step.count("directories");
+    if (!context.scope.wasPassed(task.id)) step.count("directories");
   }
   step.put(kDirectories, idKey(task.id), encode(MadeDirectory{task, record.value_or("")}));
   return true;
@@ -168,9 +168,10 @@ TableReader& namesOf(Context& context, const DirectoryTask& directory) {
   return directory.whole ? context.snapshot.names() : context.table(kChosen);
 }
 
-std::optional<ChosenName> wantedName(const DirectoryTask& directory, const Row& row) {
+std::optional<ChosenName> wantedName(const Context& context, const DirectoryTask& directory, const Row& row) {
   const ChosenName name = directory.whole ? ChosenName{true, decodeName(row.value)} : decode<ChosenName>(row.value);
-  return name.row.excluded ? std::nullopt : std::optional(name);
+  if (name.row.excluded || context.scope.leavesOut(directory.state, row.key, name.row.type)) return std::nullopt;
+  return name;
 }
 
 void spawnNames(Context& context, TaskKind kind, const DirectoryTask& directory, const KeyRange& range, size_t most,

@@ -86,33 +86,6 @@ void spoilOnTrouble(ObjectId id, Step& step, const std::function<void()>& work) 
 
 }  // namespace
 
-Match compareContents(Context& context, ObjectId id, const ObjectRecord& record, TargetObject& file, Span& range,
-                      uint64_t most_bytes, Step& step) try {
-  Match match = file.status().size == record.attributes.size ? Match::kSame : Match::kTorn;
-  const uint64_t end = range.offset + range.size;
-  for (uint64_t at = range.offset, compared = 0; at < end && compared < most_bytes; range = {at, end - at}) {
-    // Where both have a hole there is nothing to read.
-    const uint64_t saved_data = nextData(context.snapshot, id, record, at);
-    if (saved_data > at) at = std::min({file.nextData(at), saved_data, end});
-    const Span window{at, std::min<uint64_t>(kChunkBytes - at % kChunkBytes, end - at)};
-    if (window.size == 0) continue;
-    const Budget::Lease lease = context.admit(window.size, step);
-    const Bytes saved = readRange(context.snapshot, context.contents, id, record, window);
-    const Bytes found = file.read(window);
-    if (found != saved) {
-      if (!std::ranges::equal(found, saved, [](char is, char was) { return is == was || is == 0; })) {
-        return Match::kDifferent;
-      }
-      match = Match::kTorn;
-    }
-    at += window.size;
-    compared += window.size;
-  }
-  return match;
-} catch (const TargetError&) {
-  return Match::kUnreadable;
-}
-
 void makeFiles(Context& context, const RangeTask& task, Step& step) {
   const std::vector<File> files = takeFiles(context, task, step);
   const size_t run_files = std::clamp<size_t>(files.size() / context.callsAtOnce(), 1, kRunFiles);
@@ -147,9 +120,10 @@ void comparePart(Context& context, const PartTask& task, Step& step) {
     const std::unique_ptr<TargetObject> file = context.target.open(task.file, FileType::kRegular);
     PartTask rest = task;
     // The target may have data, if only zeros, all through a hole of the snapshot.
+    const ObjectRecord record = task.record();
     const Match match =
-        !file ? Match::kDifferent
-              : compareContents(context, task.id, task.record(), *file, rest.range, 4 * kContentBytesPerTask, step);
+        file ? compareContents(context.saved(task.id, record, step), *file, rest.range, 4 * kContentBytesPerTask)
+             : Match::kDifferent;
     // Of several rows the greatest counts, which is the worst.
     if (match != Match::kSame) step.put(kMismatched, idKey(task.id), encode(match));
     if (match <= Match::kTorn && rest.range.size > 0) step.spawn(makeTask(TaskKind::kCompare, rest, kPartWeight));

@@ -12,9 +12,11 @@ namespace {
 // Each costs lookups in the catalog and in the target.
 constexpr size_t kMostUnselectedNames = 16;
 
-FileWork workOf(const Batch::Entry& row, Bytes record = {}) {
-  return {keyId(row.key), parseNameKey(ByteView(row.key).substr(kIdBytes)), decode<TargetDirectory>(row.value),
-          std::move(record)};
+FileWork workOf(const Context& context, const Batch::Entry& row, Bytes record = {}) {
+  FileWork work{keyId(row.key), parseNameKey(ByteView(row.key).substr(kIdBytes)), decode<TargetDirectory>(row.value),
+                std::move(record)};
+  work.other_name = context.scope.otherName(work.place);
+  return work;
 }
 
 // Whether the name is likely to hold the file already.
@@ -22,8 +24,7 @@ bool seemsPresent(Context& context, const FileWork& work, const Attributes& save
   if (work.directory.origin == Origin::kNew) return false;
   bool present = false;
   std::ignore = catchTrouble({}, [&] {
-    const auto holder =
-        openObject(context.target, work.directory.handle, FileType::kDirectory)->lookUp(work.place.name);
+    const auto holder = openObject(context.target, work.directory.handle, FileType::kDirectory)->lookUp(work.name());
     if (!holder) return;
     const Attributes found = holder->status();
     present =
@@ -36,7 +37,9 @@ bool seemsPresent(Context& context, const FileWork& work, const Attributes& save
 std::optional<TargetDirectory> findInTarget(Context& context, ObjectId id) {
   std::unique_ptr<TargetObject> directory = openObject(context.target, context.target.root(), FileType::kDirectory);
   const Bytes path = context.snapshot.pathOf(id);
-  for (const ByteView name : splitPath(path)) {
+  const Bytes& top = context.parameters.wishes.top;
+  if (!pathWithin(path, top)) return std::nullopt;
+  for (const ByteView name : splitPath(ByteView(path).substr(top.size()))) {
     directory = directory->lookUp(name);
     if (!directory || directory->type() != FileType::kDirectory) return std::nullopt;
   }
@@ -68,12 +71,13 @@ std::optional<FileWork> findUnselectedName(Context& context, const FileWork& fir
 FileWork pickName(Context& context, const RowGroup& group, const Bytes& record, const Attributes& saved) {
   const bool several = group.rows.size() > 1 || group.goes_on;
   const RestoreParameters& parameters = context.parameters;
-  const bool has_unselected = parameters.selective && parameters.root.origin != Origin::kNew && !group.goes_on &&
+  const bool has_unselected = (parameters.selective || context.scope.mayOmitNames()) && !parameters.wishes.only_file &&
+                              (parameters.root.origin != Origin::kNew || context.moment.wave > 0) && !group.goes_on &&
                               saved.links > group.rows.size();
-  FileWork work = workOf(group.rows.front(), record);
+  FileWork work = workOf(context, group.rows.front(), record);
   if (!several && !has_unselected) return work;
   for (const Batch::Entry& row : group.rows) {
-    FileWork other = workOf(row, record);
+    FileWork other = workOf(context, row, record);
     other.linked = several;
     if (seemsPresent(context, other, saved)) return other;
   }
@@ -89,7 +93,7 @@ std::unique_ptr<TargetObject> openMadeFile(Context& context, const RestoredFile&
   if (work.directory.stages_locally && work.mode != FileWork::kAdopt) {
     context.staging.removeLocal(Area::kFiles, *directory);
   }
-  std::unique_ptr<TargetObject> file = directory->lookUp(work.place.name);
+  std::unique_ptr<TargetObject> file = directory->lookUp(work.name());
   const bool is_it =
       file && (file->handle().id == made.target_id || differingFields(saved, file->attributes()) == made.differences);
   requireSuccess(is_it ? 0 : ENOENT);
@@ -104,7 +108,7 @@ void linkGroup(Context& context, const RowGroup& group, Step& step) {
   std::unique_ptr<TargetObject> file;
   OpenDirectory directory(context, Area::kLinks);
   for (const Batch::Entry& name : group.rows) {
-    const FileWork work = workOf(name);
+    const FileWork work = workOf(context, name);
     attempt(step, work.place, [&] {
       if (!file) file = openMadeFile(context, made, record.attributes);
       Placement(context, directory.at(work.directory), work, record, step).link(*file);
@@ -128,7 +132,7 @@ void substituteInGroup(Context& context, RowGroup& group, Step& step) {
   OpenDirectory directory(context, Area::kFiles);
   for (size_t i = 0; i < group.rows.size() && !group.continued; ++i) {
     step.erase(kLinks, group.rows[i].key);
-    FileWork work = workOf(group.rows[i]);
+    FileWork work = workOf(context, group.rows[i]);
     const std::optional<Bytes> encoded = joinRecord(objects, id, work.place, step);
     if (!encoded) continue;
     work.record = *encoded;
@@ -182,8 +186,8 @@ void separateFiles(Context& context, const RangeTask& task, Step& step) {
           continue;
         } else if (mayReplace(context.parameters.overwrite, record.attributes, record.attributes)) {
           replaceLater(work, record, step);
-        } else {
-          remark(step, {RestoreRemark::kKept, work.place, "link"});
+        } else if (const std::optional<FileWork> beside = keepOrGoBeside(context, work, "link", step)) {
+          step.put(kWork, workKey(*beside, record.content), encode(*beside));
         }
         group.continued = true;
       }

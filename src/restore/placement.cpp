@@ -22,6 +22,12 @@ bool cannotLink(int error) {
   return error == EPERM || error == EMLINK || error == ENOTSUP || error == ENOSYS || error == EXDEV;
 }
 
+void countName(const FileWork& work, const ObjectRecord& record, Step& step) {
+  step.count("files");
+  if (record.old) remark(step, {RestoreRemark::kOld, work.place});
+  if (work.beside) remark(step, {RestoreRemark::kBeside, work.place, work.name()});
+}
+
 }  // namespace
 
 Bytes workKey(const FileWork& work, const ContentRef& content) {
@@ -42,7 +48,43 @@ void replaceLater(FileWork work, const ObjectRecord& record, Step& step) {
   step.put(kWork, workKey(work, record.content), encode(work));
 }
 
+std::optional<FileWork> keepOrGoBeside(const Context& context, const FileWork& work, std::string cause, Step& step) {
+  const Bytes& suffix = context.parameters.wishes.suffix;
+  if (work.mode == FileWork::kAdopt) return std::nullopt;
+  if (suffix.empty() || work.beside) {
+    remark(step, work.beside
+                     ? RestoreRemark{RestoreRemark::kFailed, work.place, "its name with the suffix is taken too"}
+                     : RestoreRemark{RestoreRemark::kKept, work.place, std::move(cause)});
+    return std::nullopt;
+  }
+  FileWork beside = work;
+  beside.mode = FileWork::kRestore;
+  beside.other_name = work.name() + suffix;
+  beside.beside = true;
+  return beside;
+}
+
 void Placement::begin() {
+  beginWithName();
+  goBesideLater();
+}
+
+void Placement::publish(const LargeFile& large, std::optional<Match> compared) {
+  publishToName(large, compared);
+  goBesideLater();
+}
+
+void Placement::goBesideLater() {
+  if (beside_) step_.put(kWork, workKey(*beside_, record_.content), encode(*beside_));
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): once
+void Placement::link(TargetObject& file) {
+  linkName(file);
+  if (beside_) Placement(context_, directory_, *beside_, record_, step_).link(file);
+}
+
+void Placement::beginWithName() {
   if (work_.mode == FileWork::kReplace) return isLarge() ? stage() : make(IfTaken::kReplace);
   // Asking costs a request, which is worth it only if the name may well be taken or the file is dear to make.
   const bool looks = work_.directory.origin != Origin::kNew || isLarge();
@@ -55,15 +97,17 @@ void Placement::begin() {
   isLarge() ? stage() : make(occupant ? IfTaken::kReplace : IfTaken::kFail);
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): once
 bool Placement::restoreNow(std::vector<std::string> known_differences) {
   at_once_ = true;
   known_differences_ = std::move(known_differences);
   const std::optional<Occupant> occupant = examine(directory_.object().lookUp(name()));
   if (!occupant || !settle(*occupant)) make(occupant ? IfTaken::kReplace : IfTaken::kFail);
-  return restored_;
+  const std::optional<FileWork> beside = std::exchange(beside_, std::nullopt);
+  return beside ? Placement(context_, directory_, *beside, record_, step_).restoreNow(known_differences_) : restored_;
 }
 
-void Placement::publish(const LargeFile& large, std::optional<Match> compared) {
+void Placement::publishToName(const LargeFile& large, std::optional<Match> compared) {
   std::unique_ptr<TargetObject> holder = directory_.object().lookUp(name());
   const bool holds = holder && holder->handle().id == large.file.id;
   if (!large.staging.id) {
@@ -89,12 +133,9 @@ void Placement::publish(const LargeFile& large, std::optional<Match> compared) {
   count(describe(*holder, read_back));
 }
 
-void Placement::link(TargetObject& file) {
+void Placement::linkName(TargetObject& file) {
   const auto is_file = [&](const auto& object) { return object && object->handle().id == file.handle().id; };
-  const auto linked = [&] {
-    step_.count("files");
-    if (record_.old) remark(step_, {RestoreRemark::kOld, work_.place});
-  };
+  const auto linked = [&] { countName(work_, record_, step_); };
   if (work_.directory.origin != Origin::kNew && is_file(directory_.object().lookUp(name()))) return linked();
   // By way of the staging area, so that a late walker cannot bring back a name that a user has removed.
   const Staging::Slot slot = directory_.stage(name());
@@ -143,7 +184,7 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
   const auto decide = [&] { return decideOnFile(context_.parameters.overwrite, saved_, occupant.found, evidence); };
   if (decide() == Decision::kCompare && (!isLarge() || at_once_)) {
     Span all{0, saved_.size};
-    evidence.contents = compareContents(context_, work_.id, record_, *occupant.object, all, UINT64_MAX, step_);
+    evidence.contents = compareContents(context_.saved(work_.id, record_, step_), *occupant.object, all);
   }
   occupant.decision = decide();
   return occupant;
@@ -167,9 +208,10 @@ bool Placement::isAsGoodAsNew(const Attributes& found) {
   }
 }
 
-// Nobody else can have written to it since.
+// Nobody else can have written to it since. A restore in order reads it back all the same.
 bool Placement::wasSeenInEarlierPass() {
-  return context_.moment.pass > 0 && work_.directory.origin != Origin::kForeign &&
+  return context_.moment.pass > 0 && context_.parameters.wishes.order.empty() &&
+         work_.directory.origin != Origin::kForeign &&
          !isRemarkedAsLacking(context_.table(kEarlierRemarks), work_.place);
 }
 
@@ -196,9 +238,7 @@ bool Placement::settle(const Occupant& occupant) {
   return true;
 }
 
-void Placement::keep(std::string cause) {
-  if (work_.mode != FileWork::kAdopt) remark(step_, {RestoreRemark::kKept, work_.place, std::move(cause)});
-}
+void Placement::keep(std::string cause) { beside_ = keepOrGoBeside(context_, work_, std::move(cause), step_); }
 
 std::unique_ptr<TargetObject> Placement::create(const Staging::Slot& slot) {
   Destination destination = directory_.destination(name());
@@ -310,10 +350,9 @@ void countRestored(Context& context, const RestoredFile& file, const ObjectRecor
       bytes += piece.chunk.content.size;
       return true;
     });
-    step.count("files");
+    countName(work, record, step);
     step.count("bytes", bytes);
     if (file.placed_anew) step.count("placed_anew");
-    if (record.old) remark(step, {RestoreRemark::kOld, work.place});
     remarkIfInexact(step, work.place, file.differences, file.error);
   }
   if (work.linked) step.put(kMade, idKey(work.id), encode(file));

@@ -7,11 +7,6 @@
 
 namespace sheaf::restoring {
 
-// How `range` of a file compares with the saved one. It looks at no more than about `most_bytes` of data, and leaves
-// the rest in `range`.
-Match compareContents(Context& context, ObjectId id, const ObjectRecord& record, TargetObject& file, Span& range,
-                      uint64_t most_bytes, Step& step);
-
 // Counts a restored name, remarks on what it lacks, and keeps it for the file's other names.
 void countRestored(Context& context, const RestoredFile& file, const ObjectRecord& record, Step& step);
 
@@ -39,7 +34,7 @@ class Placement {
     Decision decision = Decision::kKeep;
   };
 
-  const Bytes& name() const { return work_.place.name; }
+  const Bytes& name() const { return work_.name(); }
   bool isLarge() const { return record_.data == ObjectRecord::kChunked; }
 
   std::optional<Occupant> examine(std::unique_ptr<TargetObject> object, std::optional<Match> compared = {});
@@ -47,6 +42,10 @@ class Placement {
   bool wasSeenInEarlierPass();
   bool settle(const Occupant& occupant);
   void keep(std::string cause);
+  void goBesideLater();
+  void beginWithName();
+  void publishToName(const LargeFile& large, std::optional<Match> compared);
+  void linkName(TargetObject& file);
 
   std::unique_ptr<TargetObject> create(const Staging::Slot& slot);
   void stage();
@@ -66,9 +65,12 @@ class Placement {
   Step& step_;
   bool at_once_ = false;
   bool restored_ = false;
+  std::optional<FileWork> beside_;  // what is left to do, since the name stays taken
   std::vector<std::string> known_differences_;
 };
 
+// For a name whose holder stays. Remarks on it, or returns the same work under the name with the suffix.
+std::optional<FileWork> keepOrGoBeside(const Context& context, const FileWork& work, std::string cause, Step& step);
 // The key of kWork. Files of one block are neighbours, so that it is read once, and within it those of one directory.
 Bytes workKey(const FileWork& work, const ContentRef& content);
 // Has the next files stage replace what holds the name.

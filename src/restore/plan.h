@@ -25,9 +25,11 @@ enum ScratchTable : TableId {
   kClosed,                          // height, id            -> MadeDirectory that its owner may not enter
   kRemarks,                         // kind, parent, name    -> RestoreRemark
   kEarlierRemarks,                  // those of the pass before
+  kFinalRemarks,                    // those of the waves that are done
 };
 
 enum class TaskKind : uint8_t {
+  kSelectOne,        // a path
   kSelect,           // RangeTask: one name of each path
   kSelectAll,        // RangeTask: all of its names
   kMakeLevel,        // RangeTask
@@ -51,13 +53,17 @@ enum class TaskKind : uint8_t {
 // What the lead keeps between stages.
 struct Progress {
   StageCursor cursor;
-  uint32_t pass = 0;   // a second pass brings back what was removed from the target during the first
-  uint32_t level = 0;  // of the selected paths
-  uint64_t lead = 0;   // a number that the process has drawn which planned the last stage
+  uint32_t wave = 0;
+  uint32_t pass = 0;  // a second pass brings back what was removed during the first, and reads a wave back
+  Counters before_wave;
+  uint64_t checked = 0;  // the stamp at which the names were last checked
+  uint32_t level = 0;    // of the selected paths
+  uint64_t lead = 0;     // a number that the process has drawn which planned the last stage
   bool interrupted = false;
 };
 
 constexpr uint32_t kPasses = 2;
+inline Area areaOf(uint32_t wave, uint32_t pass, Area::Use use) { return {wave * kPasses + pass, use}; }
 // The counter of names that the target has lost.
 constexpr std::string_view kRemoved = "removed";
 
@@ -103,6 +109,7 @@ struct DirectoryTask {
   TargetDirectory target;  // the parent until it is made, and then itself
   uint32_t depth = 0;
   bool whole = true;  // or only the chosen names in it
+  Bytes state;        // for the excludes
 };
 
 struct ListTask {
@@ -128,6 +135,10 @@ struct FileWork {
   Bytes record;
   bool linked = false;  // more names follow
   Mode mode = kRestore;
+  Bytes other_name;  // in the target, if that is not the saved one
+  bool beside = false;
+
+  const Bytes& name() const { return other_name.empty() ? place.name : other_name; }
 };
 
 struct LargeFile {

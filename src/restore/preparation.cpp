@@ -22,13 +22,15 @@ Attributes savedRoot(Repository& repository, const RestoreParameters& parameters
   tolerate(Fault::kDamaged, [&] {
     SegmentCache cache(repository.store(), repository.sealer());
     SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
-    saved = snapshot.requireRecord(snapshot.root()).attributes;
+    const Scope scope(parameters.wishes, parameters.places, parameters.target.layouts);
+    saved = scope.wanted(snapshot.requireRecord(parameters.places.top).attributes);
   });
   return saved;
 }
 
 // Nothing if the restore must stay out of it.
 std::optional<Origin> enterRoot(TargetObject& root, const Attributes& saved, const RestoreParameters& parameters) {
+  if (parameters.wishes.only_file) return Origin::kForeign;
   const Attributes found = root.status();
   const Entering entering =
       decideOnDirectory(parameters.overwrite, saved, found, {parameters.own_user, /*whole=*/!parameters.selective});
@@ -52,18 +54,20 @@ Staging stagingOf(Target& target, const RestoreParameters& parameters) {
 }  // namespace restoring
 
 Attributes attributesOfNewRoot(Repository& repository, const RestoreParameters& parameters) {
-  const Layout layout = parameters.target.layouts ? restoring::savedRoot(repository, parameters).layout : Layout{};
+  if (parameters.wishes.only_file) return {.type = FileType::kDirectory, .mode = 0755};
+  const Layout layout = restoring::savedRoot(repository, parameters).layout;
   return {.type = FileType::kDirectory, .mode = restoring::kUnfinishedMode, .layout = layout};
 }
 
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters) {
   using namespace restoring;  // NOLINT(google-build-using-namespace)
   const Attributes saved = savedRoot(repository, parameters);
+  const auto passes = static_cast<uint32_t>(parameters.wishes.order.size() + 1) * kPasses;
   parameters.staging.attempt = randomName();
   parameters.root = {target.root(), Origin::kForeign};
   insist(parameters, "prepare", [&] {
     Staging staging(target, parameters.staging, Staging::RootTime::kKept);
-    std::optional<uint32_t> owner = staging.make(kPasses);
+    std::optional<uint32_t> owner = staging.make(passes);
     parameters.own_user = owner.value_or(::geteuid());
     const std::unique_ptr<TargetObject> root = openObject(target, target.root(), FileType::kDirectory);
     const std::optional<Origin> origin = enterRoot(*root, saved, parameters);
@@ -73,7 +77,7 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
            "the target {} belongs to user {}, who could read what is restored. --overwrite takes it over",
            parameters.target.location, root->status().uid);
     }
-    if (!owner && origin != Origin::kForeign) owner = staging.make(kPasses);
+    if (!owner && origin != Origin::kForeign) owner = staging.make(passes);
     // Chosen paths may go below a root that this user cannot write to.
     if (!owner) parameters.staging.attempt.clear();
     parameters.root = {target.root(), *origin, /*stages_locally=*/!owner};

@@ -9,9 +9,16 @@
 namespace sheaf {
 
 std::string_view remarkName(RestoreRemark::Kind kind) {
-  constexpr std::array<std::string_view, RestoreRemark::kKinds> kNames{"old",       "missing", "kept",  "inexact",
-                                                                       "not_found", "damaged", "failed"};
+  constexpr std::array<std::string_view, RestoreRemark::kKinds> kNames{"beside",  "old",       "missing", "kept",
+                                                                       "inexact", "not_found", "damaged", "failed"};
   return kNames.at(kind);
+}
+
+bool isComplete(const RestoreParameters& parameters, const Counters& counters) {
+  const auto any = [&](RestoreRemark::Kind kind) { return counter(counters, remarkName(kind)) > 0; };
+  return !any(RestoreRemark::kFailed) && !any(RestoreRemark::kDamaged) && !any(RestoreRemark::kNotFound) &&
+         !any(RestoreRemark::kInexact) && !any(RestoreRemark::kMissing) &&
+         (!any(RestoreRemark::kKept) || parameters.may_keep);
 }
 
 void forEachRemark(SegmentCache& cache, ByteView result, const std::function<void(const RestoreRemark&)>& visit) {
@@ -35,6 +42,10 @@ void remark(Step& step, const RestoreRemark& remark) {
 
 std::string listOf(const std::vector<std::string>& differences) {
   return fmt::format("{}", fmt::join(differences, ", "));
+}
+
+std::string whyStayOut(const Attributes& directory) {
+  return fmt::format("a directory of user {} has the name, who could read what is put there", directory.uid);
 }
 
 void remarkIfInexact(Step& step, const Place& place, const std::vector<std::string>& differences, int error) {

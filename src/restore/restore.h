@@ -7,6 +7,7 @@
 #include "engine/program.h"
 #include "repository/repository.h"
 #include "restore/rules.h"
+#include "restore/scope.h"
 #include "restore/staging.h"
 #include "table/buffered_sink.h"
 
@@ -25,7 +26,11 @@ struct RestoreParameters {
   SnapshotInfo snapshot;
   TargetOptions target;
   Overwrite overwrite = Overwrite::kNever;
+  bool may_keep = false;   // the user has said so, and then a name that is kept is no failure
   bool selective = false;  // the start stage is a RestoreSelection's
+  RestoreWishes wishes;
+  RestorePlaces places;
+  uint32_t first_wave = 0;  // the paths before it have receipts
   // These are set by prepareTarget(), but for the restore's name and the root's handle.
   restoring::StagingNames staging;
   TargetDirectory root;
@@ -36,6 +41,8 @@ struct RestoreParameters {
 Attributes attributesOfNewRoot(Repository& repository, const RestoreParameters& parameters);
 // Once, before a run opens: decides on the root and makes the staging areas. Throws if the root is another user's.
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters);
+// The wave that a restore in order is at: an index of `wishes.order`, or its size for the rest.
+size_t waveOf(const RestoreParameters& parameters, const Stage& stage);
 // Once a run is open: removes the staging areas of earlier runs of the same restore.
 void removeEarlierStaging(Target& target, const RestoreParameters& parameters);
 
@@ -67,6 +74,7 @@ class RestoreSelection {
 // A name that did not come back exactly as it was at the snapshot's time.
 struct RestoreRemark {
   enum Kind : uint8_t {
+    kBeside,    // restored, under its name with the suffix
     kOld,       // restored, from an earlier night than the snapshot's
     kMissing,   // the snapshot never read it, or not all of this directory
     kKept,      // the target holds something else under the name
@@ -84,6 +92,9 @@ struct RestoreRemark {
 // The name of the run's counter of that kind. The others are "files", "directories", "bytes", "files_written",
 // "bytes_read" and "placed_anew".
 std::string_view remarkName(RestoreRemark::Kind kind);
+
+// Whether a restore with these counters has brought all that was asked for.
+bool isComplete(const RestoreParameters& parameters, const Counters& counters);
 
 // The remarks of a restore that has ended with `result`. `cache` is the workspace's.
 void forEachRemark(SegmentCache& cache, ByteView result, const std::function<void(const RestoreRemark&)>& visit);

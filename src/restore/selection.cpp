@@ -77,12 +77,19 @@ void followOneName(Context& context, std::vector<Selected>& paths, Step& step) {
     path.parent = found->id;
     path.rest.remove_prefix(std::min(path.rest.size(), path.nextName().size() + 1));
     path.ended = path.rest.empty();
-    if (path.ended) choose(context.snapshot.root(), path.followed, step);
+    if (path.ended) choose(context.parameters.places.top, path.followed, step);
   }
   std::erase_if(paths, [](const Selected& path) { return path.ended; });
 }
 
 }  // namespace
+
+void selectPath(Context& context, Bytes path, Step& step) {
+  std::ranges::replace(path, '/', '\0');
+  for (std::vector<Selected> paths{{context.parameters.places.top, path}}; !paths.empty();) {
+    followOneName(context, paths, step);
+  }
+}
 
 void selectPaths(Context& context, TaskKind kind, const RangeTask& task, Step& step) {
   const std::vector<Batch::Entry> rows = takeBatch(context.table(inputOf(kPaths)), kind, task, step);
@@ -90,7 +97,7 @@ void selectPaths(Context& context, TaskKind kind, const RangeTask& task, Step& s
   for (const auto& [key, value] : rows) {
     const ObjectId parent = keyId(key);
     paths.push_back(
-        {parent ? parent : context.snapshot.root(), ByteView(key).substr(kIdBytes), decode<FollowedPath>(value)});
+        {parent ? parent : context.parameters.places.top, ByteView(key).substr(kIdBytes), decode<FollowedPath>(value)});
   }
   // Near the root all paths pass through the same few directories, and sorting them again gains nothing.
   const auto close_together = [&] {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/merge.h"
+#include "restore/receipts.h"
 #include "restore/worker.h"
 
 namespace sheaf {
@@ -14,9 +15,9 @@ constexpr size_t kSortedDepth = 6;
 constexpr size_t kFirstTasks = 256;
 
 struct Planner {
+  Repository& repository;
   const RestoreParameters& parameters;
   SegmentCache& cache;
-  std::function<ObjectId()> snapshot_root;
   Stage& stage;
   Progress& progress;
   StageCursor& cursor = progress.cursor;
@@ -29,12 +30,18 @@ struct Planner {
     planPartitions(cache, tableOf(stage.tables, table), batchesOf(kind, group_bytes, most_parts), stage.tasks);
   }
   void clear(std::optional<Area> area) const { stage.tasks.push_back(makeTask(TaskKind::kClear, area)); }
-  bool repeatsPass() const { return progress.pass + 1 < kPasses && counter(stage.counters, kRemoved) > 0; }
+  Area area(Area::Use use) const { return areaOf(progress.wave, progress.pass, use); }
+  const std::vector<Bytes>& order() const { return parameters.wishes.order; }
+  bool isLastWave() const { return progress.wave == order().size(); }
+  bool repeatsPass() const {
+    return progress.pass + 1 < kPasses && (counter(stage.counters, kRemoved) > 0 || !order().empty());
+  }
 };
 
 void beginPass(Planner& run) {
   run.stage.tables[kPaths] = tableOf(run.stage.tables, kSelection);
   run.progress.level = 0;
+  if (!run.isLastWave()) run.stage.tasks.push_back(makeTask(TaskKind::kSelectOne, run.order()[run.progress.wave]));
 }
 
 void planSelection(Planner& run) {
@@ -43,11 +50,24 @@ void planSelection(Planner& run) {
 }
 
 void planRoot(Planner& run) {
-  DirectoryTask root{.id = run.snapshot_root(), .target = run.parameters.root, .whole = !run.parameters.selective};
+  const RestoreParameters& parameters = run.parameters;
+  DirectoryTask root{.id = parameters.places.top,
+                     .target = parameters.root,
+                     .whole = !parameters.selective && run.isLastWave(),
+                     .state = Scope(parameters.wishes, parameters.places, parameters.target.layouts).topState()};
   if (run.progress.pass > 0) root.target.origin = std::max(root.target.origin, Origin::kUnfinished);
+  if (run.progress.wave > 0) root.target.origin = Origin::kForeign;
   if (root.whole || run.has(kChosen)) {
     run.stage.tasks.push_back(makeTask(TaskKind::kMakeDirectories, std::vector{root}, kBatchWeight));
   }
+}
+
+// The counters that tell what the target holds, and not what work it took.
+std::vector<std::string> resultCounters() {
+  std::vector<std::string> names{"files", "directories", "bytes", "placed_anew"};
+  for (uint8_t kind = 0; kind < RestoreRemark::kKinds; ++kind)
+    names.emplace_back(remarkName(RestoreRemark::Kind{kind}));
+  return names;
 }
 
 // The next pass finds every remark again, and counts every name again.
@@ -55,12 +75,31 @@ void forgetPass(Planner& run) {
   ++run.progress.pass;
   moveTable(run.stage.tables, kRemarks, kEarlierRemarks);
   for (const TableId table : {kChosen, kDirectories}) run.stage.tables.erase(table);
-  for (const std::string_view name : {"files", "directories", "bytes", "placed_anew"}) {
-    run.stage.counters.erase(std::string(name));
+  for (const std::string& name : resultCounters()) run.stage.counters[name] = counter(run.progress.before_wave, name);
+  run.stage.counters.erase(std::string(kRemoved));
+}
+
+void handOver(Planner& run) {
+  addTables(run.stage.tables, {{kFinalRemarks, tableOf(run.stage.tables, kRemarks)}});
+  for (const TableId table : {kChosen, kRemarks, kEarlierRemarks}) run.stage.tables.erase(table);
+  if (run.order().empty()) return;
+  const RestoreParameters& parameters = run.parameters;
+  Receipt receipt{parameters.snapshot.id, parameters.target.location};
+  if (!run.isLastWave()) receipt.path = run.order()[run.progress.wave];
+  receipt.position = run.progress.wave;
+  receipt.paths = run.order().size() + 1;
+  receipt.handed_over = wallClock();
+  for (const std::string& name : resultCounters()) {
+    receipt.counters[name] = counter(run.stage.counters, name) - counter(run.progress.before_wave, name);
   }
-  for (uint8_t kind = 0; kind < RestoreRemark::kKinds; ++kind) {
-    run.stage.counters.erase(std::string(remarkName(RestoreRemark::Kind{kind})));
-  }
+  receipt.complete = isComplete(parameters, receipt.counters);
+  storeReceipt(run.repository, parameters, receipt);
+}
+
+void beginNextWave(Planner& run) {
+  ++run.progress.wave;
+  run.progress.pass = 0;
+  run.progress.before_wave = run.stage.counters;
 }
 
 template <TableId kTable, TaskKind kKind, size_t kGroupBytes = 0>
@@ -69,7 +108,7 @@ void cover(Planner& run) {
 }
 
 const std::vector<StageRow<Planner>> kStages{
-    {.id = "begin", .finish = beginPass},
+    {.id = "begin", .shown = "selecting", .plan = beginPass},
     // The next three go down the tree, in a stage for each level.
     {.id = "select", .shown = "selecting", .drains = {kPaths}, .plan = planSelection, .repeats = true},
     {.id = "root", .shown = "directories", .reads = {kChosen}, .plan = planRoot},
@@ -104,7 +143,7 @@ const std::vector<StageRow<Planner>> kStages{
      .shown = "substituting",
      .reads = {kLinks, kMade},
      .plan = cover<kLinks, TaskKind::kSubstitute, kIdBytes>},
-    {.id = "clear files", .shown = "clearing", .plan = [](Planner& run) { run.clear(Area{run.progress.pass}); }},
+    {.id = "clear files", .shown = "clearing", .plan = [](Planner& run) { run.clear(run.area(Area::kFiles)); }},
     {.id = "links",
      .shown = "links",
      .drains = {kLinks, kMade},
@@ -113,14 +152,18 @@ const std::vector<StageRow<Planner>> kStages{
     {.id = "check",
      .shown = "checking",
      .reads = {kDirectories, kRemarks},
-     .plan = cover<kDirectories, TaskKind::kCheck>},
+     .plan = cover<kDirectories, TaskKind::kCheck>,
+     .finish = [](Planner& run) { run.progress.checked = run.stage.stamp; }},
     {.id = "repeat",
      .shown = "clearing",
-     .due = [](Planner& run) { return run.repeatsPass(); },
-     .plan = [](Planner& run) { run.clear(Area{run.progress.pass, Area::kLinks}); },
+     .due = [](Planner& run) { return run.repeatsPass() || !run.isLastWave(); },
+     .plan = [](Planner& run) { run.clear(run.area(Area::kLinks)); },
      .jumps = {{[](Planner& run) { return !run.repeatsPass(); }, "clear all"}}},
     {.id = "forget", .finish = forgetPass, .jumps = {{nullptr, "begin"}}},
-    {.id = "clear all", .shown = "clearing", .plan = [](Planner& run) { run.clear(std::nullopt); }},
+    {.id = "clear all",
+     .shown = "clearing",
+     .due = [](Planner& run) { return run.isLastWave(); },
+     .plan = [](Planner& run) { run.clear(std::nullopt); }},
     // Hands the directories over. Those that their owner may not enter come last, in one chain of tasks.
     {.id = "finish",
      .shown = "attributes",
@@ -131,7 +174,9 @@ const std::vector<StageRow<Planner>> kStages{
      .shown = "closing",
      .drains = {kClosed},
      .plan = [](Planner& run) { run.cover(inputOf(kClosed), TaskKind::kClose, 0, 1); }},
-    {.id = "end", .shown = "sorting", .reads = {kRemarks}, .plan = [](Planner& run) { run.stage.last = true; }},
+    {.id = "hand over", .finish = handOver, .jumps = {{[](Planner& run) { return run.isLastWave(); }, "end"}}},
+    {.id = "next wave", .finish = beginNextWave, .jumps = {{nullptr, "begin"}}},
+    {.id = "end", .shown = "sorting", .reads = {kFinalRemarks}, .plan = [](Planner& run) { run.stage.last = true; }},
 };
 
 bool isBefore(const StageCursor& cursor, std::string_view row) {
@@ -139,15 +184,20 @@ bool isBefore(const StageCursor& cursor, std::string_view row) {
   return cursor.row.empty() || position(cursor.row) < position(row);
 }
 
-Progress progressOf(const Stage& stage) { return stage.state.empty() ? Progress{} : decode<Progress>(stage.state); }
+Progress progressOf(const RestoreParameters& parameters, const Stage& stage) {
+  return stage.state.empty() ? Progress{.wave = parameters.first_wave, .before_wave = stage.counters}
+                             : decode<Progress>(stage.state);
+}
 
 // Whether someone has deleted the temporary files that the run still needs.
 bool hasLostStaging(const RestoreParameters& begun, const Stage& stage, Target& target) {
   if (stage.last) return false;
-  const Progress progress = progressOf(stage);
+  const Progress progress = progressOf(begun, stage);
   Staging staging = stagingOf(target, begun);
-  return (isBefore(progress.cursor, "clear files") && staging.isCleared({progress.pass, Area::kFiles})) ||
-         (isBefore(progress.cursor, "repeat") && staging.isCleared({progress.pass, Area::kLinks}));
+  const auto lacks = [&](uint32_t wave, Area::Use use) { return staging.isCleared(areaOf(wave, progress.pass, use)); };
+  return (isBefore(progress.cursor, "clear files") && lacks(progress.wave, Area::kFiles)) ||
+         (isBefore(progress.cursor, "repeat") && lacks(progress.wave, Area::kLinks)) ||
+         (progress.wave < begun.wishes.order.size() && lacks(progress.wave + 1, Area::kLinks));
 }
 
 class RestoreProgram final : public Program {
@@ -170,18 +220,19 @@ class RestoreProgram final : public Program {
   }
 
   void advance(Stage& stage) override {
-    Progress progress = progressOf(stage);
+    Progress progress = progressOf(parameters_, stage);
     progress.interrupted |= progress.lead != 0 && progress.lead != lead_;
     progress.lead = lead_;
-    Planner planner{parameters_, services_.cache, [this] { return snapshot().root; }, stage, progress};
+    Planner planner{repository_, parameters_, services_.cache, stage, progress};
     StageDriver<Planner>(kStages, planner).advance();
-    stage.state = stage.last ? encode(tableOf(stage.tables, kRemarks)) : encode(progress);
+    stage.state = stage.last ? encode(tableOf(stage.tables, kFinalRemarks)) : encode(progress);
   }
 
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
-    Progress progress = progressOf(stage);
-    if (first_row_.empty()) first_row_ = progress.cursor.row;
-    const Moment moment{progress.pass, progress.interrupted, /*new_process=*/!isBefore({first_row_}, "finish")};
+    Progress progress = progressOf(parameters_, stage);
+    if (first_stamp_ == 0) first_stamp_ = stage.stamp;
+    const bool new_process = !isBefore(progress.cursor, "finish") && first_stamp_ >= progress.checked;
+    const Moment moment{progress.wave, progress.pass, progress.interrupted, new_process};
     return restoring::makeWorker(
         {repository_, snapshot(), target(), parameters_, services_.cache, stage.tables, moment});
   }
@@ -210,11 +261,15 @@ class RestoreProgram final : public Program {
   std::optional<Snapshot> snapshot_;
   std::shared_ptr<Target> target_;
   uint64_t lead_ = randomNumber() | 1;
-  std::string first_row_;  // that this process has worked on
+  uint64_t first_stamp_ = 0;  // that this process has worked on
 };
 
 }  // namespace
 }  // namespace restoring
+
+size_t waveOf(const RestoreParameters& parameters, const Stage& stage) {
+  return stage.last ? parameters.wishes.order.size() : restoring::progressOf(parameters, stage).wave;
+}
 
 std::unique_ptr<Program> makeRestoreProgram(Repository& repository, const RestoreParameters& parameters,
                                             Services& services, std::function<std::shared_ptr<Target>()> open_target) {

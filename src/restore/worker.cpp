@@ -17,6 +17,8 @@ class RestoreWorker final : public Worker {
     changed_target_ |= !onlyReads(kind);
     const auto range = [&] { return decode<RangeTask>(task.state); };
     switch (kind) {
+      case TaskKind::kSelectOne:
+        return selectPath(context_, decode<Bytes>(task.state), step);
       case TaskKind::kSelect:
       case TaskKind::kSelectAll:
         return selectPaths(context_, kind, range(), step);
@@ -62,8 +64,8 @@ class RestoreWorker final : public Worker {
 
  private:
   static bool onlyReads(TaskKind kind) {
-    constexpr TaskKind kReaders[] = {TaskKind::kSelect,   TaskKind::kSelectAll, TaskKind::kPlan,
-                                     TaskKind::kSeparate, TaskKind::kCheck,     TaskKind::kCheckNames};
+    constexpr TaskKind kReaders[] = {TaskKind::kSelectOne, TaskKind::kSelect, TaskKind::kSelectAll, TaskKind::kPlan,
+                                     TaskKind::kSeparate,  TaskKind::kCheck,  TaskKind::kCheckNames};
     return std::ranges::find(kReaders, kind) != std::end(kReaders);
   }
 
@@ -82,10 +84,7 @@ std::unique_ptr<Worker> makeWorker(const WorkerSetting& setting) { return std::m
 
 ObjectRecord Context::wanted(ByteView encoded) const {
   ObjectRecord record = decodeRecord(encoded);
-  if (!parameters.target.layouts) {
-    record.attributes.layout = {};
-    record.attributes.project = 0;
-  }
+  record.attributes = scope.wanted(std::move(record.attributes));
   return record;
 }
 

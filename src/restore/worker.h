@@ -3,12 +3,16 @@
 // What the tasks of a restore share, and the tasks themselves.
 
 #include "base/budget.h"
+#include "restore/comparing.h"
 #include "restore/plan.h"
 
 namespace sheaf::restoring {
 
 // Where in its run a worker is.
 struct Moment {
+  Area area(Area::Use use) const { return areaOf(wave, pass, use); }
+
+  uint32_t wave = 0;
   uint32_t pass = 0;
   bool interrupted = false;  // the run has been, at some time
   bool new_process = false;  // it has started since the names were checked, so that may be long ago
@@ -38,6 +42,7 @@ struct Context : WorkerSetting {
   ContentReader contents{repository.store(), repository.sealer()};
   Budget content_bytes{kContentBytesInFlight};
   Staging staging = stagingOf(target, parameters);
+  Scope scope{parameters.wishes, parameters.places, parameters.target.layouts, moment.wave};
 
   TableReader& table(TableId id) { return readers.try_emplace(id, scratch, tableOf(tables, id)).first->second; }
   // A record as it is to be restored.
@@ -46,6 +51,9 @@ struct Context : WorkerSetting {
   size_t callsAtOnce() const { return std::max<size_t>(1, target.habits().width * kBatchWeight / kWidth); }
   // Waits until so many bytes may be read from the repository and held in memory.
   Budget::Lease admit(uint64_t bytes, Step& step);
+  SavedFile saved(ObjectId id, const ObjectRecord& record, Step& step) {
+    return {snapshot, contents, id, record, [this, &step](uint64_t bytes) { return admit(bytes, step); }};
+  }
 };
 
 struct Batch {
@@ -78,6 +86,7 @@ void remark(Step& step, const RestoreRemark& remark);
 // `differences` are names of attributes, and `error` is the errno that explains some, if any does.
 void remarkIfInexact(Step& step, const Place& place, const std::vector<std::string>& differences, int error);
 std::string listOf(const std::vector<std::string>& differences);
+std::string whyStayOut(const Attributes& directory);
 // Whether a remark in `remarks` says that the name was not restored.
 bool isRemarkedAsLacking(TableReader& remarks, const Place& place);
 // Runs work on one name. Damage in the repository and errors of the target cost only that name, and give a remark. A
@@ -89,7 +98,7 @@ bool attempt(Step& step, const Place& place, const std::function<void()>& work);
 // A directory of the target that is opened on first use, and again only if the one before was another. For one fiber.
 class OpenDirectory {
  public:
-  OpenDirectory(Context& context, Area::Use use) : context_(context), area_{context.moment.pass, use} {}
+  OpenDirectory(Context& context, Area::Use use) : context_(context), area_(context.moment.area(use)) {}
 
   // Throws TargetError.
   OpenDirectory& at(const TargetDirectory& directory);
@@ -130,7 +139,7 @@ std::optional<Bytes> joinRecord(JoinCursor& objects, ObjectId id, const Place& p
 
 // The names of a directory that are to be restored are in namesOf(). This decodes one, unless it is to be left out.
 TableReader& namesOf(Context& context, const DirectoryTask& directory);
-std::optional<ChosenName> wantedName(const DirectoryTask& directory, const Row& row);
+std::optional<ChosenName> wantedName(const Context& context, const DirectoryTask& directory, const Row& row);
 // Spawns ListTasks for a range of those, of about `most` names each.
 void spawnNames(Context& context, TaskKind kind, const DirectoryTask& directory, const KeyRange& range, size_t most,
                 Step& step);
@@ -140,6 +149,7 @@ bool takeOver(TargetObject& directory, const Attributes& found, uint32_t own_use
 // Carries out a decision on a directory. Nothing if the restore must stay out of it.
 std::optional<Origin> enter(TargetObject& directory, const Attributes& found, Entering entering, uint32_t own_user);
 
+void selectPath(Context& context, Bytes path, Step& step);
 void selectPaths(Context& context, TaskKind kind, const RangeTask& task, Step& step);
 
 void makeLevel(Context& context, const RangeTask& task, Step& step);

@@ -14,6 +14,10 @@ bool isPath(const std::string& location) {
 
 std::string resolveTarget(const std::string& typed) { return isPath(typed) ? posix::followPath(typed).text() : typed; }
 
+bool isTargetDirectory(const std::string& location) {
+  return isPath(location) ? std::filesystem::is_directory(location) : isSimfsDirectory(location);
+}
+
 std::unique_ptr<Target> openTarget(const TargetOptions& options, const std::optional<Attributes>& if_missing) {
   return isPath(options.location) ? openPosixTarget(options, if_missing) : openSimfsTarget(options, if_missing);
 }

@@ -110,6 +110,8 @@ class Target {
   virtual Handle root() const = 0;
   // Null if the object is not there any more.
   virtual std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) = 0;
+  // Nothing if the target does not tell.
+  virtual std::optional<uint64_t> freeBytes() { return std::nullopt; }
   // Makes durable whatever this process has done so far.
   virtual void sync() = 0;
   // The target pays for its own requests. Bytes are the caller's to pay for.
@@ -125,6 +127,8 @@ struct TargetOptions {
 // A location as every process can use it: a URL, or an absolute path without links. It need not exist. A link on
 // the way that belongs to neither this user nor root is refused.
 std::string resolveTarget(const std::string& typed);
+
+bool isTargetDirectory(const std::string& location);
 
 // If the root is missing, it is made with the mode and the layout of `if_missing`; without that, it throws
 // Error(kNotFound).

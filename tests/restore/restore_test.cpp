@@ -23,6 +23,38 @@ TEST(Restore, EqualsTheSourceAfterSeveralNightsThoughTasksRunTwice) {
   }
 }
 
+TEST(Restore, InOrderEqualsTheSourceHoweverThePathsOverlap) {
+  for (uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    simulate(
+        [&] {
+          Scene scene(seed, {.names = 8, .large_share = 0.1, .page_entries = 8});
+          MemoryFilesystem& filesystem = scene.site.filesystem;
+          const ObjectId first = scene.make(kRoot, "first", FileType::kDirectory);
+          filesystem.link(scene.make(first, "linked"), {kRoot, "again"});
+          for (int i = 0; i < 120; ++i) filesystem.change(kGrowingMix);
+          scene.backUp();
+          for (int i = 0; i < 4; ++i) {
+            Bytes path;
+            for (const auto* at = filesystem.find(kRoot);
+                 !at->children.empty() && (path.empty() || randomNumber() % 2 == 0);) {
+              const auto& [name, id] =
+                  *std::next(at->children.begin(), static_cast<long>(randomNumber() % at->children.size()));
+              path = joinPath(path, name);
+              at = filesystem.find(id);
+            }
+            if (!path.empty()) scene.wishes.order.push_back(path);
+          }
+          scene.restore();
+          scene.expectEqual();
+          EXPECT_THAT(scene.remarks, IsEmpty());
+          EXPECT_EQ(counter(scene.counters, "files"), scene.info.files);
+          EXPECT_EQ(counter(scene.counters, "directories"), scene.info.directories);
+        },
+        seed);
+  }
+}
+
 TEST(Restore, LargeDirectoriesAndLinkGroupsSpanBatches) {
   simulate([] {
     Scene scene;

@@ -79,6 +79,10 @@ struct Scene {
     RestoreSelection selection(sealer, *scratch, services.run);
     for (const Bytes& path : paths) selection.add(path);
     RestoreParameters parameters{.snapshot = info, .overwrite = overwrite, .selective = !paths.empty()};
+    parameters.wishes = wishes;
+    SegmentCache catalog(*site.store, sealer);
+    SnapshotReader snapshot(catalog, site.repository.load(info));
+    parameters.places = findPlaces(snapshot, wishes);
     prepareTarget(site.repository, *target, parameters);
     removeEarlierStaging(*target, parameters);
     Repeating program(makeRestoreProgram(site.repository, parameters, services, [&] { return target; }));
@@ -137,6 +141,7 @@ struct Scene {
   MemorySite site;
   SnapshotInfo info;
   std::shared_ptr<MemoryTarget> target = std::make_shared<MemoryTarget>();
+  RestoreWishes wishes;
   Overwrite overwrite = Overwrite::kNever;
   std::function<void(Repeating&, const std::string& name)> before_stage = [](Repeating&, const std::string&) {};
   Counters counters;

@@ -173,6 +173,7 @@ class Site {
   void restore() {
     RestoreParameters parameters{.snapshot = world_.pick(cluster_.truth.snapshots()),
                                  .overwrite = world_.chance(0.3) ? Overwrite::kAlways : Overwrite::kNever};
+    parameters.places.top = snapshots_.at(parameters.snapshot.sequence).root;
     target_.how = {.width = world_.between(1, 64), .shared_directory_stripes = world_.chance(0.5) ? 1U : 0U};
     target_.before_call = [] {};
     prepareTarget(cluster_.truth, target_, parameters);

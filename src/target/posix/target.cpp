@@ -1,6 +1,8 @@
 // A Handle's hint is a path from the root, which is followed without symlinks. Its id then proves that the object is
 // still the same.
 
+#include <sys/statvfs.h>
+
 #include "target/posix/object.h"
 #include "target/posix/path.h"
 #include "target/posix/posix.h"
@@ -54,6 +56,12 @@ class PosixTarget final : public Target {
       if (!object) take(root_.openBeneath(handle.hint, O_PATH));
     });
     return object;
+  }
+
+  std::optional<uint64_t> freeBytes() override {
+    struct statvfs about{};
+    offload([&] { ::fstatvfs(root_.fd(), &about); });
+    return about.f_blocks == 0 ? std::nullopt : std::optional(about.f_bavail * about.f_frsize);
   }
 
   void sync() override {

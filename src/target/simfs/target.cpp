@@ -283,6 +283,12 @@ class SimfsTarget final : public Target {
 
 }  // namespace
 
+bool isSimfsDirectory(const std::string& url) {
+  const simfs::Url parsed = simfs::parseUrl(url);
+  simfs::Entry entry;
+  return simfs::Client(parsed.address).resolve(parsed.path, entry) == 0 && entry.type == FileType::kDirectory;
+}
+
 std::unique_ptr<Target> openSimfsTarget(const TargetOptions& options, const std::optional<Attributes>& if_missing,
                                         Network& network) {
   return std::make_unique<SimfsTarget>(options, simfs::parseUrl(options.location), if_missing, network);

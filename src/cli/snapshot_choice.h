@@ -1,0 +1,41 @@
+#pragma once
+
+// Snapshots and paths as users name them.
+
+#include "cli/command.h"
+
+namespace sheaf {
+
+struct ChosenPath {
+  SnapshotInfo snapshot;
+  Bytes path;  // normal, and from its root
+};
+
+struct SnapshotChoice {
+  std::string name;  // an id, a prefix of one, "latest" or a date; perhaps with ":PATH"
+  std::string source;
+
+  // For commands that take no path.
+  SnapshotInfo find(Session& session) const;
+  // `typed` is a PATH argument. If it is absolute it also picks the source.
+  ChosenPath find(Session& session, ByteView typed) const;
+  // The snapshot and the path in `name`. `hint` is a path that may pick the source.
+  ChosenPath findTop(Session& session, ByteView hint) const;
+  // Whether it leaves open which of several sources is meant.
+  bool isAmbiguous(Session& session, ByteView hint) const;
+};
+
+// The SNAPSHOT argument, and --source.
+CLI::Option* addSnapshotChoice(CLI::App& app, SnapshotChoice& choice);
+bool looksLikeSnapshot(const std::string& text);
+
+// The part of an absolute path, or of a URL, that lies below the snapshot's source.
+std::optional<Bytes> belowSource(const SnapshotInfo& snapshot, ByteView typed);
+// That, or else `typed` as a path from `top`.
+Bytes pathIn(const SnapshotInfo& snapshot, ByteView typed, ByteView top = {});
+// The snapshots of the source of that name or location. Without one, of the source that holds `typed`, or else all.
+// They are in the order of their sources, and then the oldest first.
+std::vector<SnapshotInfo> snapshotsOf(Session& session, const std::string& source, ByteView typed,
+                                      const std::function<void(const Error&)>& damaged);
+
+}  // namespace sheaf

@@ -1,0 +1,199 @@
+#include "restore/preview.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "browse/difference.h"
+#include "browse/tree_walk.h"
+#include "restore/comparing.h"
+#include "restore/worker.h"
+
+namespace sheaf {
+namespace restoring {
+namespace {
+
+constexpr size_t kPageNames = 4096;
+constexpr size_t kAtOnce = 16;
+
+struct Directory {
+  ObjectId id;
+  Bytes path;
+  Bytes state;                   // for the excludes
+  std::optional<Handle> handle;  // if the target has it
+  Origin origin = Origin::kForeign;
+};
+
+struct Finding {
+  PlannedAction action;
+  std::optional<Directory> below;
+  ObjectId accepted;  // a file of the target that counts as the saved one
+};
+
+class Preview {
+ public:
+  Preview(Repository& repository, SnapshotReader& snapshot, const RestoreParameters& parameters, Target* target,
+          const std::function<void(const PlannedAction&)>& visit)
+      : snapshot_(snapshot),
+        contents_(repository.store(), repository.sealer()),
+        parameters_(parameters),
+        scope_(parameters.wishes, parameters.places, parameters.target.layouts),
+        target_(target),
+        visit_(visit) {}
+
+  Directory top() const {
+    return {parameters_.places.top, {}, scope_.topState(), target_ ? std::optional(target_->root()) : std::nullopt};
+  }
+
+  void walk(const Directory& first) {
+    for (std::vector<Directory> left{first}; !left.empty();) {
+      const Directory directory = std::move(left.back());
+      left.pop_back();
+      std::vector<Directory> below;
+      for (std::optional<KeyRange> rest = prefixRange(idKey(directory.id)); rest;) {
+        std::vector<ListedName> page;
+        rest = listPage(snapshot_, *rest, kPageNames, /*records=*/true, page);
+        std::vector<std::optional<Finding>> findings(page.size());
+        parallelFor(page.size(), kAtOnce, [&](size_t i) { findings[i] = examine(directory, page[i], /*whole=*/true); });
+        for (size_t i = 0; i < page.size(); ++i) {
+          if (findings[i]) report(*findings[i], page[i].row.id);
+          if (findings[i] && findings[i]->below) below.push_back(std::move(*findings[i]->below));
+        }
+      }
+      std::ranges::move(below | std::views::reverse, std::back_inserter(left));
+    }
+  }
+
+  void select(ByteView path) {
+    std::optional<Directory> directory = top();
+    const std::vector<ByteView> names = splitPath(path);
+    if (!snapshot_.find(joinPath(parameters_.wishes.top, path))) {
+      return visit_({PlannedAction::kFail, Bytes(path), {}, 0, "it is not in the snapshot"});
+    }
+    for (size_t i = 0; i < names.size() && directory; ++i) {
+      const NameRow row = snapshot_.lookUp(directory->id, names[i]).value();
+      const bool whole = i + 1 == names.size();
+      std::optional<Finding> finding =
+          examine(*directory, {Bytes(names[i]), row, encodeRecord(snapshot_.requireRecord(row.id))}, whole);
+      if (finding && (whole || passed_.insert(row.id).second)) report(*finding, row.id);
+      directory = finding ? std::move(finding->below) : std::nullopt;
+    }
+    if (directory) walk(*directory);
+  }
+
+ private:
+  // The names of one file must be one file in the target, and no other's.
+  void report(Finding& finding, ObjectId id) {
+    if (finding.accepted && (copies_.emplace(id, finding.accepted).first->second != finding.accepted ||
+                             originals_.emplace(finding.accepted, id).first->second != id)) {
+      const bool replaces = parameters_.overwrite >= Overwrite::kIfChanged;
+      finding.action.kind = replaces ? PlannedAction::kReplace : kindOfKept();
+      finding.action.cause = "link";
+    }
+    visit_(finding.action);
+  }
+
+  PlannedAction::Kind kindOfKept() const {
+    return parameters_.wishes.suffix.empty() ? PlannedAction::kKeep : PlannedAction::kBeside;
+  }
+
+  std::optional<Finding> examine(const Directory& parent, const ListedName& listed, bool whole) {
+    if (scope_.leavesOut(parent.state, nameKey(parent.id, listed.name), listed.row.type)) return std::nullopt;
+    ObjectRecord record = decodeRecord(listed.record);
+    record.attributes = scope_.wanted(std::move(record.attributes));
+    const Attributes& saved = record.attributes;
+    Finding finding{{PlannedAction::kCreate, joinPath(parent.path, listed.name), saved.type, saved.size}};
+    if (saved.type == FileType::kDirectory) {
+      finding.below = {listed.row.id, finding.action.path, scope_.stateBelow(parent.state, listed.name)};
+    }
+    const auto trouble = catchTrouble({}, [&] {
+      const Bytes other = scope_.otherName({parent.id, listed.name});
+      const auto occupant =
+          parent.handle
+              ? openObject(*target_, *parent.handle, FileType::kDirectory)->lookUp(other.empty() ? listed.name : other)
+              : nullptr;
+      if (occupant && finding.below) judgeDirectory(*occupant, saved, whole, finding);
+      if (occupant && saved.type != FileType::kDirectory) judgeFile(*occupant, listed.row.id, record, parent, finding);
+    });
+    if (trouble) finding = {{PlannedAction::kFail, finding.action.path, saved.type, saved.size, trouble->cause}};
+    return finding;
+  }
+
+  void judgeFile(TargetObject& occupant, ObjectId id, const ObjectRecord& record, const Directory& parent,
+                 Finding& finding) {
+    const Attributes& saved = record.attributes;
+    const Attributes found = occupant.attributes();
+    const std::vector<std::string> differences = differingFields(saved, found);
+    Evidence evidence{parent.origin, differences.empty(), /*dear_to_read=*/record.data == ObjectRecord::kChunked};
+    if (decideOnFile(parameters_.overwrite, saved, found, evidence) == Decision::kCompare) {
+      Span all{0, saved.size};
+      const auto admit = [](uint64_t /*bytes*/) { return Budget::Lease(); };
+      evidence.contents = compareContents({snapshot_, contents_, id, record, admit}, occupant, all);
+    }
+    const Decision decision = decideOnFile(parameters_.overwrite, saved, found, evidence);
+    if (decision == Decision::kAccept) {
+      finding.action.kind = PlannedAction::kNothing;
+      if (std::max(saved.links, found.links) > 1) finding.accepted = occupant.handle().id;
+      return;
+    }
+    finding.action.kind = decision == Decision::kReplace ? PlannedAction::kReplace : kindOfKept();
+    finding.action.cause = differences.empty() && evidence.contents ? "contents" : listOf(differences);
+  }
+
+  void judgeDirectory(TargetObject& occupant, const Attributes& saved, bool whole, Finding& finding) const {
+    const Attributes found = occupant.attributes();
+    const Overwrite rule = parameters_.overwrite;
+    PlannedAction& action = finding.action;
+    if (found.type != FileType::kDirectory) {
+      action.kind = mayReplace(rule, saved, found) ? PlannedAction::kReplace : PlannedAction::kKeep;
+      action.cause = "type";
+      if (action.kind == PlannedAction::kKeep) finding.below.reset();
+      return;
+    }
+    const Entering entering = decideOnDirectory(rule, saved, found, {::geteuid(), whole});
+    if (entering == Entering::kStayOut) {
+      finding = {{PlannedAction::kFail, action.path, saved.type, 0, whyStayOut(found)}};
+      return;
+    }
+    const bool foreign = entering == Entering::kAsForeign;
+    finding.below->handle = occupant.handle();
+    finding.below->origin = foreign ? Origin::kForeign : Origin::kUnfinished;
+    std::vector<std::string> differences = differingFields(saved, found);
+    std::erase(differences, "mtime");
+    if (foreign && !whole) differences.clear();
+    const bool keeps = foreign && rule == Overwrite::kNever;
+    action.kind = differences.empty() ? PlannedAction::kNothing
+                  : keeps             ? PlannedAction::kKeep
+                                      : PlannedAction::kAttributes;
+    action.cause = listOf(differences);
+  }
+
+  SnapshotReader& snapshot_;
+  ContentReader contents_;
+  const RestoreParameters& parameters_;
+  Scope scope_;
+  Target* target_;
+  const std::function<void(const PlannedAction&)>& visit_;
+  std::set<ObjectId> passed_;
+  std::map<ObjectId, ObjectId> copies_;
+  std::map<ObjectId, ObjectId> originals_;
+};
+
+}  // namespace
+}  // namespace restoring
+
+void previewRestore(Repository& repository, SnapshotReader& snapshot, const RestoreParameters& parameters,
+                    Target* target, std::vector<Bytes> paths, const std::function<void(const PlannedAction&)>& visit) {
+  restoring::Preview preview(repository, snapshot, parameters, target, visit);
+  if (paths.empty()) return preview.walk(preview.top());
+  std::ranges::sort(paths, {}, [](const Bytes& path) { return splitPath(path); });
+  const Bytes* last = nullptr;
+  for (const Bytes& path : paths) {
+    if (last != nullptr && pathWithin(path, *last)) continue;
+    preview.select(path);
+    last = &path;
+  }
+}
+
+}  // namespace sheaf

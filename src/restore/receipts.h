@@ -1,0 +1,35 @@
+#pragma once
+
+// What a restore in order has handed over, and when. Receipts lie in the repository, so that any machine can show them,
+// and so that a restore which starts anew leaves those paths to their users.
+
+#include "restore/restore.h"
+
+namespace sheaf {
+
+// These are stored for good.
+struct Receipt {
+  std::string snapshot;
+  std::string target;
+  Bytes path;             // empty for the rest, which comes last
+  uint64_t position = 0;  // in the order, from 0
+  uint64_t paths = 0;     // in the order, with the rest
+  Time handed_over;
+  bool complete = false;
+  Counters counters;  // of this path alone
+
+  void encodeTo(Encoder& out) const;
+  void decodeFrom(Decoder& in);
+};
+
+// If the store cannot be written to, it only warns.
+void storeReceipt(Repository& repository, const RestoreParameters& parameters, const Receipt& receipt);
+// Those of the same command and the same directory as a target: the last for each path, in order.
+std::vector<Receipt> receiptsOf(Repository& repository, const RestoreParameters& parameters);
+// Sets `first_wave` to the first path that has no receipt, and takes the snapshot of those before it.
+// Returns the sum of their counters.
+Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters);
+// By restore, and in order.
+std::vector<Receipt> allReceipts(Repository& repository);
+
+}  // namespace sheaf

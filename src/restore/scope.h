@@ -1,0 +1,74 @@
+#pragma once
+
+// What of a snapshot is restored, under which names and owners, and in which order.
+
+#include <map>
+#include <set>
+
+#include "browse/snapshot_reader.h"
+#include "exclude/exclude.h"
+
+namespace sheaf {
+
+// As the user gave it, and so the same for every snapshot.
+struct RestoreWishes {
+  struct Renaming {
+    Bytes from;
+    Bytes to;
+  };
+  Bytes top;                          // the directory that becomes the target; other paths start from it
+  std::optional<Renaming> only_file;  // one of its files is all that is restored, under that name
+  std::vector<std::string> excludes;  // as for a backup
+  Bytes suffix;                       // for a file whose name is taken by another
+  std::map<uint32_t, uint32_t> users;
+  std::map<uint32_t, uint32_t> groups;
+  std::vector<Bytes> order;  // each of these is finished before the next is begun, and then the rest
+};
+
+// Where those paths lead in one snapshot.
+struct RestorePlaces {
+  struct Ordered {
+    Place place;
+    std::vector<ObjectId> above;  // the directories between the top and it
+  };
+  ObjectId top;
+  std::vector<Ordered> order;
+};
+
+// Throws Error(kNotFound) for a path that it lacks.
+RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes);
+
+namespace restoring {
+
+// A restore in order has a wave for each listed path, and one for the rest. Any other has that one alone.
+class Scope {
+ public:
+  // The arguments must outlive it.
+  Scope(const RestoreWishes& wishes, const RestorePlaces& places, bool layouts, size_t wave = 0);
+
+  // The saved attributes, as they are to be restored.
+  Attributes wanted(Attributes saved) const;
+  // Empty if it is the saved one.
+  Bytes otherName(const Place& place) const;
+
+  // A directory's state stands for its path, as far as the exclude patterns care.
+  Bytes topState() const;
+  Bytes stateBelow(ByteView state, ByteView name) const { return excludes_.descend(state, name); }
+  // Whether it is excluded, or an earlier wave has handed it over. `key` is its nameKey().
+  bool leavesOut(ByteView state, ByteView key, FileType type) const;
+  // Whether an earlier wave has passed through the directory.
+  bool wasPassed(ObjectId directory) const { return passed_.contains(directory); }
+  // Whether a file may have names in the target that this wave does not restore.
+  bool mayOmitNames() const { return !excludes_.empty() || !handed_over_.empty() || !wishes_.top.empty(); }
+
+ private:
+  const RestoreWishes& wishes_;
+  ObjectId top_;
+  bool layouts_;
+  ExcludeRules excludes_;
+  std::set<Bytes, std::less<>> handed_over_;
+  std::set<ObjectId> passed_;
+};
+
+}  // namespace restoring
+}  // namespace sheaf

@@ -1,0 +1,112 @@
+"""`restore --in-order`: each listed path is finished, handed to its users, and never touched again."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from mounts import needs_root
+from programs import run
+from sample_tree import assert_same
+from trees import MIB, write
+
+JOBS = ("--jobs", 1, "--walkers", 2, "--checkpoint-interval", 0.05)
+ORDER = ["projects/c", "projects/a", "readme"]
+
+
+@pytest.fixture
+def source(repo, tmp_path):
+    source = tmp_path / "source"
+    for project in "abc":
+        for number in range(50):
+            write(source / "projects" / project / f"d{number % 3}" / str(number), os.urandom(2000))
+        write(source / "projects" / project / "large", os.urandom(5 * MIB))
+    write(source / "readme", b"x")
+    os.link(source / "projects/c/large", source / "projects/b/shared")
+    repo.backup(source, "--name", "source")
+    return source
+
+
+def command(tmp_path, out):
+    order = write(tmp_path / "order", "\n".join(ORDER).encode())
+    return ("restore", "latest", out, "--in-order", order, "--scratch", tmp_path / "scratch", *JOBS)
+
+
+def stop_after_the_first_path(repo, arguments):
+    """The cap makes the next path take seconds."""
+    restore = repo.start(*arguments, "--max-rate", "4M")
+    restore.wait_for("checkpoint", lambda line: line["saved"] > 51)
+    restore.signal_all(signal.SIGSTOP)
+    return restore
+
+
+def test_paths_come_in_turn_each_with_a_receipt(repo, source, tmp_path):
+    result = repo(*command(tmp_path, tmp_path / "out"), "--json")
+    assert_same(source, tmp_path / "out")
+    receipts = repo.json("receipts")
+    assert receipts == result.lines("receipt")
+    assert [(line["path"], line["verdict"], line["files"]) for line in receipts] == [
+        ("projects/c", "complete", 51), ("projects/a", "complete", 51), ("readme", "complete", 1), ("", "complete", 52)]
+    assert (result.summary["files"], result.summary["directories"]) == (155, 13)
+    repo("check")
+    repo("prune")
+    assert repo.json("receipts") == receipts
+
+
+@pytest.mark.parametrize("lose_the_scratch", [False, True])
+def test_what_users_do_to_a_finished_path_is_never_undone(repo, source, tmp_path, lose_the_scratch):
+    out = tmp_path / "out"
+    arguments = command(tmp_path, out)
+    stop_after_the_first_path(repo, arguments).kill()
+    status = repo("status", "--scratch", tmp_path / "scratch", "--json").lines("turn")
+    assert [line["state"] for line in status] == ["done", "under way", "waiting", "waiting"]
+    assert_same(source / "projects/c", out / "projects/c")
+    assert [path.stat().st_mode for path in (out, out / "projects")] == [
+        path.stat().st_mode for path in (source, source / "projects")]
+
+    for tree in (out, source):
+        shutil.rmtree(tree / "projects/c/d1")
+        (tree / "projects/c/d2").rename(tree / "projects/c/renamed")
+        os.utime(tree / "projects/c", (0, 0))
+    if lose_the_scratch:
+        shutil.rmtree(tmp_path / "scratch")
+    for _ in range(2):
+        repo.backup(out, "--name", "source", "--accept-new-filesystem")
+        assert repo(*arguments, "--max-rate", 0, "--json").summary["files"] == 155
+        assert_same(source, out)
+
+
+def test_contents_are_read_back_before_a_path_is_handed_over(repo, source, tmp_path):
+    out = tmp_path / "out"
+    restore = repo.start(*command(tmp_path, out), "--max-rate", "4M")
+    restore.wait_for("checkpoint", lambda line: line["phase"] == "files" and line["saved"] >= 50)
+    restore.signal_all(signal.SIGSTOP)
+    rotten = out / "projects/c/d0/0"
+    mtime = rotten.stat().st_mtime_ns
+    os.utime(write(rotten, b"?" * 2000), ns=(0, mtime))
+    restore.kill()
+    result = repo(*command(tmp_path, out), "--max-rate", 0, "--json", code=3)
+    assert [(line["path"], line["cause"]) for line in result.lines("remark")] == [("projects/c/d0/0", "contents")]
+    assert [line["verdict"] for line in result.lines("receipt")] == ["partial", "complete", "complete", "complete"]
+
+
+@needs_root
+def test_a_target_that_is_too_small_is_noticed_first_and_holds_whole_projects(repo, source, tmp_path):
+    out = tmp_path / "small"
+    out.mkdir()
+    run("mount", "-t", "tmpfs", "-o", "size=8M", "tmpfs", out)
+    try:
+        assert "too small" in repo(*command(tmp_path, out), code=4).stderr.splitlines()[0]
+        assert_same(source / "projects/c", out / "projects/c")
+        run("mount", "-o", "remount,size=64M", out)
+        repo(*command(tmp_path, out))
+        assert_same(source, out)
+    finally:
+        run("umount", "--lazy", out)
+
+
+def test_a_mistyped_path_starts_nothing(repo, source, tmp_path):
+    order = write(tmp_path / "order", b"projects/a\nprojects/typo\n")
+    assert "typo" in repo("restore", "latest", tmp_path / "out", "--in-order", order, code=1).stderr
+    assert not (tmp_path / "out").exists()
