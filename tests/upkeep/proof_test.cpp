@@ -71,6 +71,19 @@ TEST(PruneProof, ALedgerThatCannotAnswerForARunIsNamed) {
   });
 }
 
+TEST(PruneProof, ARunThatHasPublishedKeepsItsRecordsUntilTheLedgerShowsItsEnd) {
+  simulate(1, [] {
+    Site site;
+    openRunWithPack(site);
+    const std::string record = "runs/" + site.run + "/stage";
+    site.store.put(record, "x");
+    night(site);
+    site.ledger->remove("runs/backup-home");
+    site.prune();
+    EXPECT_TRUE(exists(site, record));
+  });
+}
+
 TEST(PruneProof, ARunThatWasGivenUpLosesItsPacksAlsoAfterTheNextHasOpened) {
   for (const bool reopened : {false, true}) {
     simulate(1, [&] {

@@ -135,6 +135,10 @@ Roots findRoots(Repository& repository, const std::set<std::string>& runs, bool 
         "rebuild-ledger`",
         run);
   }
+  // A run stays open for a moment after it has become the head.
+  for (const SnapshotInfo& head : reading.heads) {
+    if (!reading.has_all_runs) roots.pinned_runs.insert(head.id);
+  }
   roots.heads = reading.heads;
   addSnapshots(repository, reading, roots, kept);
   return roots;
