@@ -1,6 +1,7 @@
 #pragma once
 
 #include "backup/catchup/rule.h"
+#include "backup/closing/source.h"
 #include "backup/state.h"
 #include "backup/tables.h"
 #include "engine/partition.h"
@@ -12,7 +13,7 @@ namespace sheaf {
 // What all parts of a backup share in one process. It outlives them.
 class BackupContext {
  public:
-  BackupContext(Repository& repository, Source& source, Services& services, BackupParameters parameters)
+  BackupContext(Repository& repository, ClosingSource& source, Services& services, BackupParameters parameters)
       : repository(repository), source(source), services(services), parameters(std::move(parameters)) {}
 
   // The manifest that the run builds on, loaded once. It is empty in a full run.
@@ -20,7 +21,7 @@ class BackupContext {
   bool obeys(ChurnRule rule) const { return rule != omitted_rule; }
 
   Repository& repository;
-  Source& source;
+  ClosingSource& source;
   Services& services;
   const BackupParameters parameters;
   ChurnRule omitted_rule = ChurnRule::kNone;

@@ -2,6 +2,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
+#include "backup/closing/order.h"
 #include "backup/list/following.h"
 #include "backup/program.h"
 #include "backup/rolling/rolling.h"
@@ -15,6 +16,7 @@ constexpr uint32_t kMostRestartsWithLog = 3;
 
 std::optional<std::string> reasonToWalk(const BackupParameters& parameters, const BackupResume& resume) {
   if (parameters.rescan) return "--rescan was given";
+  if (resume.rescan_cut_short) return "the last run closed before its rescan had ended";
   if (resume.rules != describeRules(parameters)) return "the rules for what is left out have changed";
   return std::nullopt;
 }
@@ -27,6 +29,7 @@ void startFromBase(Planner& run) {
   for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable}) {
     run.stage.tables[id] = tableOf(run.context.base(run.state).tables, id);
   }
+  beginOrder(run);
   run.state.walk_began = wallClock();
 }
 
@@ -48,8 +51,9 @@ void openBackupRun(Planner& run) {
   if (head) {
     resume = resumeOf(context.repository, context.source, parameters, *head).value_or(BackupResume{});
     same_ids = context.source.kinship(resume.identity) == Kinship::kSame;
-    if (parameters.full || catalog_damaged || !same_ids) state.base.reset();
+    if ((parameters.full && !resume.full_goes_on) || catalog_damaged || !same_ids) state.base.reset();
   }
+  state.closing = {.must_finish_walk = state.base && resume.rescan_cut_short, .source = context.source.info()};
   const Snapshot& base = context.base(state);
   state.base_stamp = base.stamp;
   run.stage.stamp = std::max(run.stage.stamp, base.stamp + 1);

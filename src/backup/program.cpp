@@ -15,7 +15,7 @@ class Backup final : public Program {
   Backup(Repository& repository, Source* source, BackupParameters parameters, Services& services,
          ChurnRule omitted = {})
       : repository_(repository), services_(services), parameters_(std::move(parameters)) {
-    if (source) context_.emplace(repository_, *source, services_, parameters_).omitted_rule = omitted;
+    if (source) context_.emplace(repository_, closing_.emplace(*source), services_, parameters_).omitted_rule = omitted;
   }
 
   Resumption mayResume(ByteView begun, const Stage& stage) override {
@@ -53,7 +53,7 @@ class Backup final : public Program {
   void conclude(const Stage& last) override {
     const auto state = decode<BackupState>(last.state);
     repository_.publish(state.result);
-    if (!state.catch_up.logs.empty()) concludeLogs(context(state), state);
+    if (!state.catch_up.logs.empty() && !state.closing.blind) concludeLogs(context(state), state);
     const Snapshot published = repository_.load(state.result);
     repository_.removeUnusedSegments(published);
     if (hasRows(last.tables, kDamagedTable)) repository_.clearDamage(published, last.tables.at(kDamagedTable));
@@ -61,7 +61,11 @@ class Backup final : public Program {
 
  private:
   BackupContext& context(const BackupState& state) {
+    if (parameters_.without_source && !context_) {
+      context_.emplace(repository_, closing_.emplace(state.closing.source), services_, parameters_);
+    }
     BackupContext& opened = open();
+    opened.source.hideLog(state.closing.blind);
     // A log that is gone is a gap. But the tasks of a run that has one name objects by their ids alone.
     if (!state.logged || state.in("publish") || opened.source.info().trust.opensById()) return opened;
     fail(Fault::kFailed,
@@ -78,7 +82,7 @@ class Backup final : public Program {
       fail(Fault::kUnavailable, "{} is not the filesystem that the run began on: is it mounted here?",
            parameters_.location);
     }
-    return context_.emplace(repository_, *source_, services_, parameters_);
+    return context_.emplace(repository_, closing_.emplace(*source_), services_, parameters_);
   }
 
   Repository& repository_;
@@ -87,6 +91,7 @@ class Backup final : public Program {
   bool segments_checked_ = false;
   Budget opening_{1};
   std::unique_ptr<Source> source_;
+  std::optional<ClosingSource> closing_;
   std::optional<BackupContext> context_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/catchup/catch_up.h"
+#include "backup/closing/closing.h"
 #include "backup/open.h"
 #include "backup/rolling/rolling.h"
 #include "backup/tidy.h"
@@ -150,14 +151,17 @@ void stageSnapshot(Planner& run) {
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
   if (parameters.changes) snapshot.facts.list_token = parameters.changes->next;
   const Bytes logs = resumeLogs(state);
-  snapshot.resume = encode(BackupResume{parameters.identity, describeRules(parameters), logs, bytes, turns});
+  BackupResume resume{parameters.identity, describeRules(parameters), logs, bytes, turns};
+  describePending(run, snapshot.info, resume);
+  snapshot.resume = encode(resume);
   // What is carried over serves only a run that starts from the log, or from a list.
-  const TableId end = !logs.empty() ? kFirstScratchTable : kRevisitTable + (parameters.changes ? 1 : 0);
+  const TableId end = !resume.logs.empty() ? kFirstScratchTable : kRevisitTable + (parameters.changes ? 1 : 0);
   for (TableId id = 0; id < end; ++id) {
     if (id < kRevisitTable || hasRows(stage.tables, id)) snapshot.tables[id] = tableOf(stage.tables, id);
   }
   storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
                  tableOf(stage.tables, kPackPlacesTable));
+  if (run.has(kPendingTable)) snapshot.tables[kPendingTable] = stage.tables[kPendingTable];
   state.result = context.repository.stageManifest(snapshot);
   // What is left are the reports that the run has dealt with.
   std::erase_if(stage.tables[kDamagedTable],
@@ -172,6 +176,8 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
       auditor_(makeAuditor(context, stage, state)),
       reach_(context.services.cache, stage.tables),
       notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
+      pending_(context, stage),
+      left_unproved_(state.closing.blind || windDownOf(stage.counters) != WindDown::kNone),
       packs_(context, stage, catalog) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {
@@ -187,7 +193,8 @@ void Sealing::audit(const Task& task, Step& step) {
   const auto defect = [&](const Defect& found) {
     if (found.surplus_names && !state_.logged) return markUnsettled(found.id, 0, step);
     // A directory that is mounted twice is met twice.
-    if (found.surplus_names && (context_.parameters.cross_mounts || inUnlistedDirectory(catalog_, found.id)))
+    if (found.surplus_names &&
+        (context_.parameters.cross_mounts || left_unproved_ || inUnlistedDirectory(catalog_, found.id)))
       return keepOneName(step, found.id);
     if (found.surplus_names && !state_.catch_up.names_victims &&
         catalog_.record(found.id)->attributes.type != FileType::kDirectory)
@@ -238,6 +245,7 @@ void Sealing::sweepNotes(const KeyRange& range, Step& step) {
     const std::optional<ObjectRecord> record = note.id ? catalog_.record(note.id) : std::nullopt;
     if (!holds(note, stamp, record)) return;
     putNote(step, note);
+    if (note.isPending()) return pending_.add(note, record ? record->attributes.size : 0, step);
     step.count(note.isError() ? kErrors : kSkipped);
     if (!record || !explainsSkip(note.reason)) return;
     const ByteSum size = ByteSum::of(record->attributes.size);

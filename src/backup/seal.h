@@ -2,6 +2,7 @@
 
 // The end of a run: its notes are swept, its rows audited, and its manifest written.
 
+#include "backup/closing/pending.h"
 #include "backup/planner.h"
 #include "backup/stored_objects.h"
 #include "catalog/audit.h"
@@ -43,6 +44,8 @@ class Sealing {
   Auditor auditor_;
   Reach reach_;
   TableReader notes_;
+  PendingTally pending_;
+  const bool left_unproved_;  // the run is closing, so a name that has moved may still have its old row
   PackChecker packs_;
 };
 

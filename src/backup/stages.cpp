@@ -5,6 +5,8 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/logs.h"
+#include "backup/closing/closing.h"
+#include "backup/closing/order.h"
 #include "backup/damage.h"
 #include "backup/list/following.h"
 #include "backup/open.h"
@@ -57,6 +59,21 @@ const std::span<const Row> kRounds(kChores, 3);
 const std::span<const Row> kReading(kChores, 4);
 const std::span<const Row> kReadingAndTidying(kChores);
 
+// What a run with a deadline has set aside, the most urgent first (backup/closing/order.h).
+const Row kPostponedWork[] = {
+  kChores[0], kChores[1], kChores[2], kChores[3],
+  {.id = "first",            .due = owesFirst, .reads = {kCatalog, kNewDirectoriesTable, kOwedTable, kLargeFilesTable},
+                             .plan = planFirst},
+  {.id = "listings are due", .plan = stopPostponingListings},
+  {.id = "new directories",  .due = has<kNewDirectoriesTable>, .reads = {kCatalog}, .drains = {kNewDirectoriesTable},
+                             .plan = planNewDirectories},
+  {.id = "owed",             .due = has<kOwedTable>, .reads = {kCatalog}, .drains = {kOwedTable}, .plan = planOwed},
+  {.id = "files are due",    .plan = stopPostponing},
+  {.id = "queue",            .due = has<kLargeFilesTable>, .reads = {kCatalog}, .drains = {kLargeFilesTable},
+                             .plan = planQueueing},
+  {.id = "turn",             .due = has<kTurnsTable>, .reads = {kCatalog}, .drains = {kTurnsTable}, .plan = planTurn},
+};
+
 const Row kStages[] = {
   {.id = "open",                .shown = "open", .plan = openBackupRun,
                                 .jumps = {{fromList, "list/carry"}, {nullptr, "walk/tree"}}},
@@ -68,6 +85,8 @@ const Row kStages[] = {
   {.id = "walk/tree",           .shown = "walk", .due = walks, .plan = planWalk, .chores = kRounds},
   {.id = "walk/flatten",        .shown = "walk", .due = lacksBase, .plan = flattenCatalog, .repeats = true},
   {.id = "walk/damaged",        .shown = "walk", .due = fromLog, .plan = planStoreAgain, .chores = kReading,
+                                .jumps = {{walkWasCutShort, "open/after a gap"}, {fromLog, "walk/mend"}}},
+  {.id = "walk/later",          .shown = "walk", .chores = kPostponedWork,
                                 .jumps = {{walkWasCutShort, "open/after a gap"}}},
   {.id = "walk/mend",           .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying},
@@ -75,22 +94,23 @@ const Row kStages[] = {
                                 .plan = planBelowUnlisted, .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying,
-                                .jumps = {{walkWasCutShort, "open/after a gap"}, {isFrozen, "seal/merge"},
+                                .jumps = {{walkWasCutShort, "open/after a gap"}, {isFrozen, "seal/unproved"},
                                           {lacksLog, "relist/owed files"}}},
 
   // With a log: the catch-up (docs/churn.md).
   {.id = "catch-up/read",       .shown = "reading logs", .plan = readToTheCuts,
-                                .jumps = {{foundGap, "open/after a gap"}}},
+                                .jumps = {{gapStartsOver, "open/after a gap"}}},
   {.id = "catch-up/objects",    .shown = "refreshing", .due = has<kDirtyObjects>, .reads = {kCatalog},
                                 .drains = {kDirtyObjects}, .plan = planJoin<CatchUpTask::kJoinObjects>,
                                 .chores = kReading, .finish = endRefreshingObjects},
   {.id = "catch-up/names",      .shown = "refreshing", .due = has<kDirtyPlaces>, .reads = {kCatalog, kArrivals},
                                 .drains = {kDirtyPlaces}, .plan = planJoin<CatchUpTask::kJoinNames>,
                                 .chores = kReading},
+  {.id = "catch-up/later",      .shown = "refreshing", .chores = kPostponedWork},
   {.id = "catch-up/share",      .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
                                 .chores = kReading, .finish = endShare},
   {.id = "catch-up/read late",  .shown = "reading logs", .plan = readLateRecords,
-                                .jumps = {{foundGap, "open/after a gap"}}},
+                                .jumps = {{gapStartsOver, "open/after a gap"}}},
   {.id = "catch-up/judge share", .shown = "rolling rescan", .due = has<kDifferencesTable>,
                                 .reads = {kLateMarks, kLateWrites}, .drains = {kDifferencesTable},
                                 .plan = planJudgingShare, .jumps = {{missedAName, "open/after a miss"}}},
@@ -106,7 +126,7 @@ const Row kStages[] = {
                                 .plan = planJoin<CatchUpTask::kRankPlaces>, .finish = endRanking,
                                 .jumps = {{lookedUpNoLinks, "catch-up/places"}}},
   {.id = "catch-up/read again", .shown = "reading logs", .plan = readMovesSinceRanking,
-                                .jumps = {{foundGap, "open/after a gap"}}},
+                                .jumps = {{gapStartsOver, "open/after a gap"}}},
   {.id = "catch-up/places",     .shown = "settling", .due = has<kUnsettledDirectories>, .reads = {kCatalog},
                                 .drains = {kUnsettledDirectories}, .plan = planJoin<CatchUpTask::kCheckPlaces>},
   {.id = "catch-up/directories", .shown = "settling", .due = has<kCheckedDirectories>,
@@ -115,7 +135,7 @@ const Row kStages[] = {
                                 .reads = {kCatalog, kClaims, kLateMarks}, .drains = {kUnsettledFiles},
                                 .plan = planSettlingFiles, .repeats = true},
   {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying,
-                                .jumps = {{nullptr, "seal/merge"}}},
+                                .jumps = {{nullptr, "seal/unproved"}}},
 
   // With a list of changes: the walk starts from each of its paths (docs/change-lists.md).
   {.id = "list/carry",          .shown = "walk", .plan = planCarriedHints},
@@ -125,12 +145,13 @@ const Row kStages[] = {
                                 .plan = planHintedNames, .chores = kReading},
   {.id = "list/directories",    .shown = "walk", .reads = {kCatalog}, .drains = {kHintedDirectoriesTable},
                                 .plan = planHintedDirectories, .chores = kReading},
+  {.id = "list/later",          .shown = "walk", .chores = kPostponedWork},
   {.id = "list/mend",           .shown = "walk", .due = has<kOrphanTable>, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying},
   {.id = "list/share",          .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
                                 .chores = kReadingAndTidying, .finish = endShare},
   {.id = "list/judge share",    .shown = "rolling rescan", .drains = {kDifferencesTable}, .plan = planJudgingShare,
-                                .jumps = {{missedAName, "open/after a miss"}, {nullptr, "seal/merge"}}},
+                                .jumps = {{missedAName, "open/after a miss"}, {nullptr, "seal/unproved"}}},
 
   // With neither: passes that list again what has changed.
   {.id = "relist/owed files",   .shown = "list again", .due = has<kLossesTable>,
@@ -153,12 +174,13 @@ const Row kStages[] = {
   {.id = "relist/claims",       .shown = "settling", .due = has<kNameClaimsTable>, .reads = {kCatalog},
                                 .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying},
 
+  {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
   {.id = "seal/merge",          .shown = "seal", .plan = mergeForSnapshot, .repeats = true},
   {.id = "seal/audit",          .shown = "seal", .drains = {kNotesTable}, .plan = planAudit, .finish = endAudit,
                                 .jumps = {{sealFailed, "open/after the seal"}, {needsRepair, "seal/repair"},
                                           {nullptr, "seal/reach"}}},
   {.id = "seal/repair",         .shown = "seal", .plan = planRepair, .chores = kReadingAndTidying,
-                                .jumps = {{has<kUnsettledTable>, "relist/settle"}, {nullptr, "seal/merge"}}},
+                                .jumps = {{has<kUnsettledTable>, "relist/settle"}, {nullptr, "seal/unproved"}}},
   {.id = "seal/reach",          .shown = "seal", .plan = planCycleCheck, .repeats = true, .finish = endCycleCheck,
                                 .jumps = {{sealFailed, "open/after the seal"}}},
   {.id = "seal/packs",          .shown = "seal", .drains = {kPackUsesTable}, .plan = planPackCheck,

@@ -3,6 +3,7 @@
 // What a backup run keeps in its ledger record and its stages.
 
 #include "backup/catchup/state.h"
+#include "backup/closing/state.h"
 #include "backup/list/change_list.h"
 #include "backup/relist/state.h"
 #include "backup/rolling/turns.h"
@@ -40,6 +41,9 @@ struct BackupParameters {
   // For RunFacts.
   std::vector<Attributes> parents;
   std::map<std::string, std::vector<Bytes>> configuration;
+  std::vector<Bytes> first;  // paths from the root that go ahead of the rest
+  bool has_deadline = false;
+  bool without_source = false;  // only in the jobs of `abort --keep`
 };
 
 // Snapshot::resume. Snapshots store it, so fields may only be appended.
@@ -49,6 +53,8 @@ struct BackupResume {
   Bytes logs;                    // the catch-up's own; empty if the next run cannot start from the log
   std::optional<ByteSum> bytes;  // of which SnapshotInfo::bytes is the value
   std::optional<Turns> turns;
+  bool rescan_cut_short = false;  // the run closed before it had looked at all that its base held
+  bool full_goes_on = false;      // the run was a --full one, and has left work for the next
 };
 
 struct BackupState {
@@ -69,6 +75,7 @@ struct BackupState {
   RoundsState rounds;
   CatchUpState catch_up;
   RelistState relist;
+  ClosingState closing;
   RollingState rolling;
   uint32_t repairs = 0;
   Counters before_audit;
@@ -84,5 +91,6 @@ struct BackupState {
 constexpr uint8_t kFirstTidyKind = 48;
 constexpr uint8_t kFirstCatchUpKind = 64;
 constexpr uint8_t kFirstSealKind = 128;
+constexpr uint8_t kFirstClosingKind = 200;
 
 }  // namespace sheaf

@@ -12,6 +12,8 @@ namespace sheaf {
 // id -> encode(FileType): objects that the next run must visit whatever the log says. They are files
 // that were unsettled or skipped, and directories that could not be read. Some may be gone.
 constexpr TableId kRevisitTable = 3;
+// id -> encode(Pending): objects that a run closed before it had read or listed them.
+constexpr TableId kPendingTable = 7;
 constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 15
 
 // Work that a stage puts off, by id (backup/walk/deferred.h).
@@ -53,6 +55,12 @@ constexpr TableId kCarriedHintsTable = 41;
 constexpr TableId kHintsTable = 42;
 constexpr TableId kHintedNamesTable = 43;
 constexpr TableId kHintedDirectoriesTable = 44;
+// What a run with a deadline sets aside (backup/closing/order.h), and the last snapshot's kPendingTable.
+constexpr TableId kNewDirectoriesTable = 56;
+constexpr TableId kOwedTable = 57;
+constexpr TableId kLargeFilesTable = 58;
+constexpr TableId kTurnsTable = 59;
+constexpr TableId kLastPendingTable = 60;
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
 // id -> (empty): directories below which the exclude rules must be applied again, or whose cache tag has changed.
 constexpr TableId kMovedDirectories = kFirstCatchUpTable;
@@ -67,6 +75,10 @@ struct Arrival {
 std::optional<Arrival> arrivalOf(TableReader& arrivals, ObjectId id);
 // By kArrivals: its type, if it took a name before the second cut and the catalog had it.
 std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id);
+
+// What the source answers once the run is closing (backup/closing/source.h).
+constexpr Outcome kPostponed{Outcome::kFailed, Note::kPostponedErrno};
+inline bool isPostponed(Outcome outcome) { return outcome.error == kPostponed.error; }
 
 // Marks a directory whose listing failed, whatever ranges it has.
 void putUnlisted(Step& step, ObjectId id, int error);

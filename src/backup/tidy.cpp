@@ -23,7 +23,7 @@ struct DropTask {
   bool entries = false;  // `range` is of the names table, and otherwise of the rows of `id`
   KeyRange range;
   ObjectId id;
-  std::optional<uint64_t> keep_attempt;
+  std::vector<uint64_t> keep_attempts;
 };
 
 Partitioning tidying(SegmentCache& cache, const Tables& tables, size_t width) {
@@ -95,8 +95,10 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
       step.put(kObjectsTable, recordKey(id), encodeRecord(record));
     } else if (what == kChunks) {
       const std::optional<ObjectRecord> record = catalog_.record(id);
-      const bool chunked = record && record->data == ObjectRecord::kChunked;
-      dropRows(id, partRange(id, ObjectPart::kChunk), chunked ? std::optional(record->attempt) : std::nullopt, step);
+      std::vector<uint64_t> used;
+      if (record && record->data == ObjectRecord::kChunked) used.push_back(record->attempt);
+      if (record && record->unfinished) used.push_back(record->unfinished->attempt);
+      dropRows(id, partRange(id, ObjectPart::kChunk), used, step);
     } else if (id != catalog_.root) {
       dropIfDetached(id, step);
     }
@@ -108,7 +110,7 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
   const bool file = record && record->attributes.type != FileType::kDirectory;
   const std::vector<Place> places = catalog_.places(id, file ? 1 : kMostPlaces);
   if (places.empty()) {
-    dropRows(id, prefixRange(idKey(id)), std::nullopt, step);
+    dropRows(id, prefixRange(idKey(id)), {}, step);
     if (record && record->old) dropNote(id, step);
     if (!file) step.spawn(makeTask(TidyTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
     return;
@@ -127,19 +129,20 @@ void Tidier::takeName(ObjectId id, const Place& place, Step& step) {
 
 void Tidier::drop(ByteView task, Step& step) {
   const auto what = decode<DropTask>(task);
-  if (what.id) dropRows(what.id, what.entries ? prefixRange(idKey(what.id)) : what.range, what.keep_attempt, step);
+  if (what.id) dropRows(what.id, what.entries ? prefixRange(idKey(what.id)) : what.range, what.keep_attempts, step);
   if (what.entries) dropEntries(what.range, step);
 }
 
-void Tidier::dropRows(ObjectId id, const KeyRange& range, std::optional<uint64_t> keep_attempt, Step& step) {
+void Tidier::dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step) {
   size_t count = 0;
   for (Cursor rows = catalog_.objects.scan(range); rows.row(); rows.next()) {
     const ByteView key = rows.row()->key;
     if (++count > kRowsPerDrop) {
-      const DropTask rest{false, {Bytes(key), range.to}, id, keep_attempt};
+      const DropTask rest{false, {Bytes(key), range.to}, id, keep_attempts};
       return step.spawn(makeTask(TidyTask::kDrop, rest, shareOf(width_, 16)));
     }
-    if (!keep_attempt || parseObjectKey(key).first != *keep_attempt) step.erase(kObjectsTable, key);
+    if (keep_attempts.empty() || std::ranges::count(keep_attempts, parseObjectKey(key).first) == 0)
+      step.erase(kObjectsTable, key);
   }
 }
 

@@ -11,7 +11,7 @@ namespace sheaf {
 
 enum class TidyTask : uint8_t { kTidy = kFirstTidyKind, kDrop, kMendBacklinks, kStoreAgain };
 
-// Drops the chunks of every attempt but the record's.
+// Drops the chunks of every attempt but those that the record names.
 void dropUnusedChunks(Step& step, ObjectId id);
 // For a file that was read after it had lost names which the snapshot rightly has.
 void countLinksByNames(Step& step, ObjectId id);
@@ -33,7 +33,7 @@ class Tidier {
   void tidy(const KeyRange& range, Step& step);
   void drop(ByteView task, Step& step);
   void mendBacklinks(const KeyRange& range, Step& step);
-  void dropRows(ObjectId id, const KeyRange& range, std::optional<uint64_t> keep_attempt, Step& step);
+  void dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step);
   void dropIfDetached(ObjectId id, Step& step);
   void takeName(ObjectId id, const Place& place, Step& step);
   void dropEntries(const KeyRange& range, Step& step);

@@ -2,6 +2,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
+#include "backup/closing/closing.h"
 #include "backup/damage.h"
 #include "backup/list/following.h"
 #include "backup/relist/passes.h"
@@ -17,6 +18,7 @@ class BackupWorker final : public Worker {
   BackupWorker(BackupContext& context, const Stage& stage, ObjectSink& sink)
       : source_(context.source),
         state_(decode<BackupState>(stage.state)),
+        closer_(context.source, stage, state_),
         walk_(context, stage, state_, sink),
         tidier_(context.services.cache, stage, state_, walk_.catalog, width()),
         log_watch_(context, state_),
@@ -25,6 +27,7 @@ class BackupWorker final : public Worker {
     addRelistTasks(kinds_, walk_);
     addRollingTasks(kinds_, walk_);
     addListTasks(kinds_, walk_);
+    addClosingTasks(kinds_, walk_);
     addDamageTasks(kinds_, walk_);
     tidier_.addTasks(kinds_);
     if (state_.in("catch-up")) addCatchUpTasks(kinds_, catch_up_.emplace(context, stage, walk_));
@@ -34,8 +37,10 @@ class BackupWorker final : public Worker {
   size_t width() const override { return source_.info().width; }
 
   void run(const Task& task, Step& step) override {
-    if (!log_watch_.drops(task, step)) kinds_.run(task, step);
+    if (closer_.closing() ? closer_.admits(task, step) : !log_watch_.drops(task, step)) kinds_.run(task, step);
   }
+
+  void windDown(WindDown level) override { closer_.windDown(level); }
 
   void salvage(const Task& task, Step& step) override {
     if (!kinds_.salvage(task, step)) Worker::salvage(task, step);
@@ -53,6 +58,7 @@ class BackupWorker final : public Worker {
  private:
   Source& source_;
   BackupState state_;
+  Closer closer_;
   Walk walk_;
   Tidier tidier_;
   LogWatch log_watch_;

@@ -41,7 +41,8 @@ std::string_view keptName(const std::optional<ObjectRecord>& record) {
 }
 
 // One for each name that the note is about.
-std::vector<SkippedName> namesOf(SnapshotReader& snapshot, const Note& note) {
+std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
+  if (note.isPending()) note = {.reason = Note::kPending, .id = note.id, .place = note.place, .path = note.path};
   const ReasonText text = note.reason < kReasons.size() ? kReasons[note.reason] : ReasonText{"unknown", "was skipped"};
   const std::optional<ObjectRecord> record = note.id ? snapshot.record(note.id) : std::nullopt;
   const std::string_view kept = keptName(record);

@@ -143,6 +143,9 @@ void Object::add(const Row& row, const AuditHooks& hooks) {
     chunks_fit &= key.second == chunks_end && fits(chunk.content, chunk.spans, {key.second, chunk.size});
     chunks_end = key.second + chunk.size;
     if (hooks.content && chunk.content.size != 0) hooks.content(id, chunk.content);
+  } else if (record && record->unfinished && record->unfinished->attempt == key.first) {
+    const ContentRef content = decode<Chunk>(row.value).content;
+    if (hooks.content && content.size != 0) hooks.content(id, content);
   } else {
     unused_chunks = true;
   }

@@ -7,6 +7,7 @@
 #include "repository/places.h"
 #include "repository/reserve.h"
 #include "restore/restore.h"
+#include "runner/deadline.h"
 
 namespace sheaf {
 namespace {
@@ -56,8 +57,32 @@ Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
   return Exit::kComplete;
 }
 
-const Command kCommand("abort", "Give up the open run",
-                       [](CLI::App& app) -> Action { return onChosenRun(app, abort); });
+Exit keep(Session& session, Runner& runner, const RunChoice& choice) {
+  const RunReport report = closeWithoutSource(session, runner, choice.require(runner.workspace()));
+  if (report.exit != Exit::kComplete) fail(Fault::kFailed, "the run is still open: {}", report.failure);
+  const SnapshotInfo info = decode<BackupState>(report.run.result).result;
+  if (session.json) {
+    printJson({{"type", "aborted"},
+               {"run", report.run.id},
+               {"name", report.run.name},
+               {"snapshot", info.id},
+               {"verdict", verdictName(info.verdict)},
+               {"files", info.files},
+               {"pending", info.pending}});
+  } else {
+    fmt::print("snapshot {} is {}: it keeps the {} files that the run had saved\n", info.id, verdictName(info.verdict),
+               info.files);
+  }
+  return Exit::kComplete;
+}
+
+const Command kCommand("abort", "Give up the open run", [](CLI::App& app) -> Action {
+  auto keeps = std::make_shared<bool>();
+  app.add_flag("--keep", *keeps, "Publish what a backup has saved, as incomplete. It needs no source");
+  return onChosenRun(app, [keeps](Session& session, Runner& runner, const RunChoice& choice) {
+    return *keeps ? keep(session, runner, choice) : abort(session, runner, choice);
+  });
+});
 
 }  // namespace
 }  // namespace sheaf

@@ -14,6 +14,7 @@
 #include "cli/snapshot_output.h"
 #include "cli/source_name.h"
 #include "runner/backup_run.h"
+#include "runner/deadline.h"
 
 namespace sheaf {
 namespace {
@@ -57,6 +58,18 @@ uint64_t parsePeriod(const std::string& text) {
   if (error == std::errc() && unit != units.end()) return number * unit->second;
   fail(Fault::kUsage, "--rescan-every takes 0, or up to 65535 with s, min, h, d or w, as in 7d; not {}",
        sheaf::quoted(text));
+}
+
+// From the source's root, with no slash at either end.
+Bytes pathInSource(const std::string& location, const std::string& typed) {
+  fs::path path = fs::path(typed).lexically_normal();
+  if (path.is_absolute()) path = path.lexically_relative(location);
+  std::string text = path;
+  if (text.ends_with('/')) text.pop_back();
+  if (text.empty() || text == "." || *path.begin() == "..") {
+    fail(Fault::kUsage, "--first {} is not below {}", sheaf::quoted(typed), sheaf::quoted(location));
+  }
+  return text;
 }
 
 void printRule(const Session& session, const char* type, const DryRun::Rule& rule, Json line = {}) {
@@ -117,6 +130,10 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report) {
         "the source is live, so what a rename carried since the list was made can be missing until the next run\n");
   } else if (info.proof == Proof::kRelisting)
     fmt::print("with no change log, completeness was checked by listing again\n");
+  if (info.pending > 0) {
+    fmt::print("{} pending, with {} in the files among them: the next run goes on. See `sheaf skipped {}`\n",
+               info.pending, formatBytes(info.pending_bytes), info.id);
+  }
   if (info.skipped + info.errors > 0) {
     fmt::print("{} skipped, {} unreadable: see `sheaf skipped {}`\n", info.skipped, info.errors, info.id);
   }
@@ -145,7 +162,9 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
               {"directories", info.directories},
               {"bytes", info.bytes},
               {"skipped", info.skipped},
-              {"errors", info.errors}};
+              {"errors", info.errors},
+              {"pending", info.pending},
+              {"pending_bytes", info.pending_bytes}};
     for (const char* name : {"files_read", "bytes_read", "bytes_stored", "source_operations"}) {
       line[name] = counter(report.counters, name);
     }
@@ -155,7 +174,7 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
     line.update(trustJson(trust));
     line["seconds"] = report.seconds;
     printJson(line);
-  } else if (finished && (!session.quiet || info.verdict == Verdict::kPartial)) {
+  } else if (finished && (!session.quiet || info.verdict != Verdict::kComplete)) {
     printForPeople(info, report);
   }
   if (!session.json && !session.quiet) {
@@ -167,6 +186,7 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
     printTrust(trust);
   }
   if (!finished) return report.exit;
+  if (info.verdict == Verdict::kIncomplete) return Exit::kIncomplete;
   return info.verdict == Verdict::kComplete ? Exit::kComplete : Exit::kPartial;
 }
 
@@ -187,6 +207,7 @@ Exit backUp(Session& session, Options options) {
   warnOfForeignPatterns(parameters.excludes);
   const std::string typed = parameters.location;
   parameters.location = normalLocation(typed);
+  for (Bytes& path : parameters.first) path = pathInSource(parameters.location, path);
   refuseAbsolutePatterns(parameters, typed);
   if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
   const std::unique_ptr<Source> source = openSource({parameters.location, parameters.cross_mounts});
@@ -196,7 +217,9 @@ Exit backUp(Session& session, Options options) {
     return runDry(session, *source, parameters);
   }
 
+  parameters.has_deadline = options.runner.winds_down = !options.runner.stop_at.empty();
   Runner runner(session, options.runner);
+  finishClosing(session, runner, parameters.name);
   const OpenedRun opened = openBackupRun(session, runner, *source, parameters, options.changes);
   const Limits limits = applyLimits(runner.workspace(), opened, options.limits);
   if (opened.resumed && !session.quiet && !session.json) {
@@ -267,6 +290,10 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
       ->allow_extra_args(false);
   app.add_option("--exclude-file", options->exclude_files, "Read such patterns from a file")
       ->type_name("FILE")
+      ->allow_extra_args(false);
+  app.add_option("--first", parameters.first,
+                 "Save this ahead of the rest: a path from the source's root, or an absolute one")
+      ->type_name("PATH")
       ->allow_extra_args(false);
   app.add_flag("--exclude-caches", parameters.exclude_caches,
                "Leave out the contents of directories with a CACHEDIR.TAG");

@@ -8,7 +8,8 @@ Exit limit(Session& session, Runner& runner, const RunChoice& choice, const Limi
   const Run run = choice.require(runner.workspace());
   const Limits limits = options.over(readLimits(runner.workspace(), run.name));
   writeLimits(runner.workspace(), run.name, limits);
-  const auto [operations, bytes] = limits;
+  const uint64_t operations = limits.operations_per_second;
+  const uint64_t bytes = limits.bytes_per_second;
   if (session.json) {
     printJson({{"type", "limits"}, {"name", run.name}, {"max_ops", operations}, {"max_rate", bytes}});
   } else {

@@ -118,7 +118,8 @@ std::string optionsText(const Status& status) {
     }
     if (values.size() > kMaxValuesShown) words.push_back(fmt::format("(and {} more)", values.size() - kMaxValuesShown));
   }
-  const auto [operations, bytes] = status.limits;
+  const uint64_t operations = status.limits.operations_per_second;
+  const uint64_t bytes = status.limits.bytes_per_second;
   if (operations > 0) words.push_back(fmt::format("--max-ops {}", operations));
   if (bytes > 0) words.push_back(fmt::format("--max-rate {}", bytes));
   return fmt::format("{}", fmt::join(words, " "));

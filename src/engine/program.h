@@ -29,10 +29,14 @@ struct Services {
   SegmentCache& cache;  // likewise
 };
 
+// How near a run's deadline is. A program may use that to end early, with what it has.
+enum class WindDown : uint8_t { kNone, kBegun, kAtOnce };
+
 // Caps for a whole run. 0 is no cap.
 struct Limits {
   uint64_t operations_per_second = 0;  // to each metadata server
   uint64_t bytes_per_second = 0;
+  WindDown wind_down = WindDown::kNone;
   bool operator==(const Limits&) const = default;
 };
 
@@ -54,6 +58,8 @@ class Worker {
   virtual void flush(Step& /*step*/) {}
   // Called after flush(), before the report leaves: make effects outside the store durable. May wait.
   virtual void sync() {}
+  // Told with each order that it gets, while its tasks run.
+  virtual void windDown(WindDown /*level*/) {}
   // What holds its work to the run's caps, if they apply.
   virtual Throttle* throttle() { return nullptr; }
 };

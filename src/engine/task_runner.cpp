@@ -39,6 +39,7 @@ void TaskRunner::obey(WalkerOrder order) {
   }
   for (HeldTask& held : order.tasks) queue_.push_back({std::move(held), true});
   share_ = order.share;
+  output_.worker().windDown(order.limits.wind_down);
   report_now_ |= order.report_now;
   if (Throttle* throttle = output_.worker().throttle()) {
     throttle->cap(order.limits.operations_per_second > 0, order.limits.bytes_per_second > 0);

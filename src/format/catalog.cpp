@@ -22,7 +22,8 @@ enum RecordFlag : uint64_t {
   kHasNanoseconds = 1 << 11,
   kPartialContent = 1 << 12,
   kHasDigest = 1 << 13,
-  kFirstUnknownFlag = 1 << 14,
+  kHasUnfinished = 1 << 14,
+  kFirstUnknownFlag = 1 << 15,
 };
 constexpr int kDataShift = 3;
 // Below a digest's length, so that both take one byte.
@@ -72,6 +73,7 @@ uint64_t flagsOf(const ObjectRecord& record) {
   const Layout& layout = attributes.layout;
   uint64_t flags = static_cast<uint64_t>(attributes.type) | static_cast<uint64_t>(record.data) << kDataShift;
   if (record.content != ContentRef{}) flags |= kHasContent;
+  if (record.unfinished) flags |= kHasUnfinished;
   if (record.content != ContentRef{} && record.content.size != attributes.size) flags |= kPartialContent;
   if (!layout.extents.empty()) flags |= kHasExtents;
   if (!record.digest.empty()) flags |= kHasDigest;
@@ -233,6 +235,7 @@ Bytes encodeRecord(const ObjectRecord& record) {
     out.varint(record.digest.bytes.size() << kAlgorithmBits | record.digest.algorithm);
     out.raw(record.digest.bytes);
   }
+  if ((flags & kHasUnfinished) != 0) out.put(*record.unfinished);
   return value;
 }
 
@@ -282,6 +285,7 @@ ObjectRecord decodeRecord(ByteView value) {
     record.digest = {static_cast<ContentDigest::Algorithm>(head % (1 << kAlgorithmBits)),
                      Bytes(in.raw(head >> kAlgorithmBits))};
   }
+  if ((flags & kHasUnfinished) != 0) in.get(record.unfinished.emplace());
   if (!in.done()) Decoder::malformed();
   return record;
 }

@@ -32,6 +32,15 @@ struct NameRow {
   bool operator==(const NameRow&) const = default;
 };
 
+// An attempt at a large file that a run had to leave. Its Chunk rows are never restored. A later run goes on with them
+// if the file still has that version, and otherwise only compares their digests.
+struct Unfinished {
+  uint64_t attempt = 0;
+  uint64_t size = 0;
+  std::optional<uint64_t> version;  // unset if it does not vouch for them
+  bool operator==(const Unfinished&) const = default;
+};
+
 struct ObjectRecord {
   enum Data : uint8_t {
     kNone,     // not a regular file
@@ -48,6 +57,7 @@ struct ObjectRecord {
   ContentRef content;
   std::vector<Span> spans;  // where `content` goes; empty if it is the whole file, or nothing
   ContentDigest digest;     // of a kWhole file, as a chunk's; may be empty
+  std::optional<Unfinished> unfinished;
   bool operator==(const ObjectRecord&) const = default;
 };
 
@@ -91,9 +101,14 @@ struct Note {
   Bytes path;                    // where nothing in the catalog leads to it
   std::optional<bool> is_error;  // unset: as usual for its reason, which is then what is stored
 
+  // As an error, it means that the run closed before it got there.
+  static constexpr int kPostponedErrno = ETIME;
+
+  // Whether it makes a snapshot incomplete.
+  bool isPending() const { return reason == kPending || error == kPostponedErrno; }
   // Whether it makes a snapshot partial.
   bool isError() const {
-    return is_error.value_or(reason == kUnreadable || reason == kUnlisted || reason == kLookupFailed);
+    return !isPending() && is_error.value_or(reason == kUnreadable || reason == kUnlisted || reason == kLookupFailed);
   }
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);

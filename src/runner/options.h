@@ -13,6 +13,7 @@ struct RunnerOptions {
   // inside a directory, and is the repository's for S3.
   std::string scratch;
   double checkpoint_seconds = toSeconds(kDefaultCheckpointInterval);
+  bool winds_down = false;  // the program is told ahead of `stop_at`, and can end early
 };
 
 // This machine's jobs. They listen on loopback alone if no other machine can reach `ledger`.

@@ -10,6 +10,7 @@
 #include "base/warnings.h"
 #include "engine/survey.h"
 #include "repository/run_folders.h"
+#include "runner/deadline.h"
 #include "runner/supervisor.h"
 
 namespace sheaf {
@@ -92,6 +93,9 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
     caller.stop_requested = true;
     jobs.stop(false);
   });
+  if (!options.stop_at.empty() && options.winds_down && role == Role::kDrives) {
+    helpers.spawn([&] { windDownBefore(site.workspace(), run.name, timeUntil(options.stop_at)); });
+  }
   if (!options.stop_at.empty()) {
     helpers.spawn([&, wait = timeUntil(options.stop_at)] {
       sleepFor(wait);

@@ -91,7 +91,9 @@ SnapshotRows::SnapshotRows(Repository& repository, const SnapshotInfo& info) {
       const auto chunk = decode<Chunk>(row.value);
       append(contents[key.id], reader, chunk.content, chunk.spans, key.second);
     } else if (key.part == ObjectPart::kChunk) {
-      with_unused_chunks.insert(key.id);
+      const bool unfinished =
+          record != records.end() && record->second.unfinished && record->second.unfinished->attempt == key.first;
+      if (!unfinished) with_unused_chunks.insert(key.id);
     }
   });
   scan(kNotesTable, [&](const Row& row) { notes.push_back(decode<Note>(row.value)); });
@@ -187,7 +189,8 @@ std::set<Place> Oracle::placesInside(ObjectId id) const {
 std::string Oracle::check(Repository& repository, const SnapshotInfo& info) const {
   const SnapshotRows rows(repository, info);
   const bool complete = info.verdict == Verdict::kComplete;
-  if (complete == std::ranges::any_of(rows.notes, &Note::isError)) return "the verdict does not fit the notes";
+  if (complete == std::ranges::any_of(rows.notes, [](const Note& note) { return note.isError() || note.isPending(); }))
+    return "the verdict does not fit the notes";
   std::string broken = checkShape(rows, info);
   if (broken.empty() && complete) broken = checkNames(rows);
   for (const auto& [id, record] : rows.records) {

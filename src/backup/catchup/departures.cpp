@@ -54,6 +54,13 @@ void reportUnread(const CatchUpTools& tools, const Departure& departure, int err
 
 void follow(CatchUpTools& tools, Departure& departure, Step& step) {
   if (!leftListed(tools, departure)) return;
+  if (!tools.context.source.allows(ClosingSource::Calls::kNames)) {
+    // The next run reads its records again.
+    for (const Place& left : departure.places) {
+      putNote(step, {.reason = Note::kLookupFailed, .place = left, .error = kPostponed.error});
+    }
+    return;
+  }
   const FileType type = tools.excludes() ? tools.probeType(departure.id, FileType::kUnknown) : FileType::kUnknown;
   std::erase_if(departure.places, [&](const Place& place) { return tools.excluded(place, departure.id, type, step); });
   if (departure.places.empty()) return;

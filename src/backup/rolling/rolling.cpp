@@ -1,6 +1,7 @@
 #include "backup/rolling/rolling.h"
 
 #include "backup/catchup/marks.h"
+#include "backup/closing/closing.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/write.h"
 
@@ -94,7 +95,13 @@ void openRolling(Planner& run, const std::optional<Turns>& turns) {
       state.rolling.turns.due(std::chrono::seconds(run.context.parameters.rescan_seconds), state.walk_began);
 }
 
-bool hasShare(Planner& run) { return run.state.rolling.due.length > 0 && !looksAtAll(run.state.mode); }
+bool hasShare(Planner& run) {
+  return run.state.rolling.due.length > 0 && !looksAtAll(run.state.mode) && !isClosing(run);
+}
+
+bool isPartOfShare(const Task& task) {
+  return task.kind == AnyKind(RollingTask::kFind).value || task.kind == AnyKind(RollingTask::kLook).value;
+}
 
 void planShare(Planner& run) {
   run.partition(kNamesTable, finding(run.width));
@@ -107,7 +114,7 @@ void planShare(Planner& run) {
 
 void endShare(Planner& run) {
   RollingState& state = run.state.rolling;
-  state.turns.advance(state.due, run.state.walk_began);
+  if (!isClosing(run)) state.turns.advance(state.due, run.state.walk_began);
   state.due = {};
 }
 

@@ -35,6 +35,15 @@ void finish(Walk& walk, const Attempt& attempt, Step& step) {
 
 bool provedByVersion(const Attempt& attempt) { return !attempt.moved && !attempt.needs_second_read; }
 
+// Its rows can be taken up unread only if one version vouches for all of them.
+Unfinished unfinishedOf(const Walk& walk, const Attempt& attempt) {
+  const ObjectRecord& record = attempt.record;
+  const bool vouches = record.settled || walk.source.info().trust.exactVersions();
+  const bool plain =
+      provedByVersion(attempt) && attempt.old_digests_end == 0 && attempt.phase == Attempt::kFirstReading;
+  return {record.attempt, record.attributes.size, vouches && plain ? std::optional(record.version) : std::nullopt};
+}
+
 // The first and the last chunk were read again at the instant.
 void confirmOtherChunks(Walk& walk, Attempt attempt, Step& step) {
   const uint64_t from = std::max(kChunkBytes, attempt.old_digests_end);
@@ -80,10 +89,16 @@ void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const 
     // The instant reads the last chunk in any case.
     attempt.record.attributes.size = chunkStart(size);
   }
+  const bool usable = previous && !previous->damaged && !previous->detached && !file.attempted;
+  const std::optional<Unfinished> left = usable ? previous->record.unfinished : std::nullopt;
+  const bool goes_on = left && left->version == attempt.record.version && left->size == size && !file.grew;
+  if (goes_on) attempt.record.attempt = left->attempt;
   RangeTask ranges = attempt.range(RangeTask::kRead, 0, attempt.record.attributes.size);
+  if (left) ranges.unfinished = ChunkRows{previous->id, left->attempt};
   if (previous && previous->record.data == ObjectRecord::kChunked && !previous->damaged) {
     ranges.previous = ChunkRows{previous->id, previous->record.attempt, previous->detached};
-    if (!file.attempted && size > previous->record.attributes.size && (file.grew || writtenLately(attempt.record))) {
+    if (!file.attempted && !goes_on && size > previous->record.attributes.size &&
+        (file.grew || writtenLately(attempt.record))) {
       ranges.from = attempt.old_digests_end = chunkStart(previous->record.attributes.size);
       RangeTask old = attempt.range(RangeTask::kCopy, 0, attempt.old_digests_end);
       old.previous = ranges.previous;
@@ -116,6 +131,10 @@ void settleFile(Walk& walk, ObjectId id, DeferredFile& open, Step& step) {
   if (!open.attempts.empty()) {
     auto& [number, attempt] = *open.attempts.begin();
     const Outcome outcome = *open.findings[number].spoiled;
+    attempt.moved |= open.findings[number].grew;
+    if (isPostponed(outcome)) {
+      return skipObject(walk, attempt.file, outcome, attempt.record.attributes, step, unfinishedOf(walk, attempt));
+    }
     ++attempt.file.tries;
     attempt.file.attempted = true;
     // A file whose middle changed between two whole readings would cost two more.

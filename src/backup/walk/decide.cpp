@@ -1,5 +1,7 @@
 #include "backup/walk/decide.h"
 
+#include "backup/tables.h"
+
 namespace sheaf {
 namespace {
 
@@ -30,7 +32,7 @@ Decision leaveOut(const Policy& policy, const Facts& facts) {
 bool needsLookUp(const Policy& policy, const Facts& facts) {
   if (facts.looked_up) return false;
   if (facts.type == FileType::kUnknown && facts.rules_need_type) return true;
-  return !facts.id && (policy == kAddUnknown || facts.parent_filled);
+  return !facts.id && (policy == kAddUnknown || policy == kFillIn || facts.parent_filled);
 }
 
 // Where listings give no ids, a source can confirm the catalog's file far faster than it can capture it.
@@ -145,13 +147,14 @@ bool hasSameContents(const Capture& capture, const std::optional<Previous>& prev
 
 bool mayRetry(const FileTask& file, Outcome outcome) {
   return (outcome.code == Outcome::kBusy && file.tries < kBusyTries) ||
-         (outcome.code == Outcome::kFailed && file.tries < kFailedTries);
+         (outcome.code == Outcome::kFailed && !isPostponed(outcome) && file.tries < kFailedTries);
 }
 
 std::optional<Policy> policyBelow(const Policy& policy, const std::optional<Previous>& previous) {
   if (policy.enter_known || !previous || previous->detached) return policy;
   // The log covers its entries, unless its last listing failed.
-  return previous->listed && !previous->record.old ? std::nullopt : std::optional(kRescan);
+  if (previous->listed && !previous->record.old) return std::nullopt;
+  return policy == kFillIn ? kFillIn : kRescan;
 }
 
 Note::Reason reasonFor(Outcome outcome) {

@@ -28,6 +28,8 @@ constexpr Policy kRescanById{.enter_known = true, .remove_missing = true};
 constexpr Policy kAddUnknown{};
 // The same in a directory that the catalog lacks: only what may have moved there is worth a lookup.
 constexpr Policy kAddNew{.catalog_empty = true};
+// The same in a directory that an earlier night left pending.
+constexpr Policy kFillIn{.remove_missing = true};
 // A pass where there is no log. It adds what the walk missed, and drops nothing.
 constexpr Policy kPass{.enter_known = true, .remove_missing = true, .replace_names = false, .skip_held = true};
 // The names of a list of changes, and then the directories among them.

@@ -51,11 +51,14 @@ void spawnFrom(uint64_t from, Walk& walk, RangeTask task, Step& step) {
 }
 
 void read(Walk& walk, RangeTask task, Step& step) {
+  const std::optional<Chunk> left = task.unfinished ? task.unfinished->find(walk, task.from) : std::nullopt;
+  if (left && task.unfinished->attempt == task.chunks.attempt)
+    return spawnFrom(task.from + left->size, walk, task, step);
   const std::optional<Reading> reading = readFirstChunk(walk, task, step);
   if (!reading) return;
   const bool comparable = task.previous && !reading->contents.bytes.empty();
   Chunk chunk = storeChunk(walk, reading->range, reading->contents,
-                           comparable ? task.previous->find(walk, task.from) : std::nullopt);
+                           comparable && !left ? task.previous->find(walk, task.from) : left);
   chunk.size = reading->end - task.from;
   step.put(kObjectsTable, task.chunks.key(task.from), encode(chunk));
   spawnFrom(reading->end, walk, task, step);

@@ -22,7 +22,8 @@ struct RangeTask {
   uint64_t size = 0;
   uint64_t from = 0;
   uint64_t to = 0;
-  std::optional<ChunkRows> previous;  // whose contents may serve
+  std::optional<ChunkRows> previous;    // whose contents may serve
+  std::optional<ChunkRows> unfinished;  // likewise. If they are this attempt's own, they need no reading.
 };
 
 void spawnRanges(Walk& walk, const RangeTask& task, Step& step);

@@ -2,6 +2,7 @@
 
 // The states of the walk's tasks.
 
+#include "backup/closing/first.h"
 #include "backup/state.h"
 #include "backup/walk/policy.h"
 #include "source/source.h"
@@ -41,6 +42,7 @@ struct Node {
   bool distrusted = false;     // in a pass with no ids: the directory above it has changed
   bool filled = false;         // under kAddNew: it has gained entries lately
   ObjectId former;             // also of a file: what had its path in the last snapshot, if that has another id
+  Urgency urgency;             // of files too
 };
 
 // The last record of an object.

@@ -60,7 +60,7 @@ class Walk {
   // The last snapshot's catalog.
   CatalogView& base();
 
-  Source& source;
+  ClosingSource& source;
   Sealer& sealer;
   SegmentCache& cache;
   ObjectSink& sink;

@@ -1,5 +1,6 @@
 // From a decision about an entry to the rows of its name.
 
+#include "backup/closing/order.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
 
@@ -82,6 +83,7 @@ void writeName(Walk& walk, const Node& parent, const Facts& facts, const Decisio
 
 Node childOf(const Walk& walk, const Node& parent, const Facts& facts) {
   Node child{facts.capture.handle, parent.policy};
+  child.urgency = urgencyBelow(walk, parent, facts.entry->listed.name);
   if (facts.type != FileType::kDirectory) return child;
   child.rules = walk.filter.rules().descend(parent.rules, facts.entry->listed.name);
   child.distrusted = parent.distrusted;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/closing/order.h"
 #include "backup/tidy.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/sightings.h"
@@ -28,12 +29,13 @@ void enterDirectory(Walk& walk, Node node, const Capture* capture, std::optional
   if (walk.relists) noteVisit(walk, capture != nullptr ? visitOf(node, *capture) : DirectoryVisit{node}, step);
   ListTask listing{std::move(node)};
   if (capture != nullptr && id != walk.catalog.root) listing.changed = capture->attributes.ctime.seconds;
-  spawnListing(walk, listing, step);
+  if (!postponeListing(walk, listing, previous && !previous->detached, step)) spawnListing(walk, listing, step);
 }
 
 // Writes a record whose contents are those of `previous`.
 size_t keepContents(Walk& walk, const FileTask& file, ObjectRecord record, const std::optional<Previous>& previous,
                     Step& step) {
+  if (previous->detached) record.unfinished.reset();
   if (!previous->detached || record.data != ObjectRecord::kChunked) {
     countSaved(file, step);
     return putRecord(file.node.handle.id, record, previous, step);
@@ -88,6 +90,7 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       ObjectRecord record = previous->record;
       record.attributes = std::move(capture.attributes);
       record.old = false;
+      record.unfinished.reset();
       record.settled |= capture.settled;
       return keepContents(walk, file, std::move(record), previous, step);
     }
@@ -102,6 +105,7 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       spawnFile(walk, file, step);
       return 0;
     case ObjectAction::kReadInChunks:
+      if (postponeLargeFile(walk, file, capture.attributes, step)) return 0;
       step.count("files_read");
       readLargeFile(walk, file, recordOf(file, capture), capture, previous, step);
       return 0;
@@ -134,16 +138,17 @@ size_t putRecord(ObjectId id, const ObjectRecord& record, const std::optional<Pr
   if (!record.settled && record.attributes.type == FileType::kRegular) revisitNextRun(id, FileType::kRegular, step);
   if (previous && !previous->detached) {
     if (previous->record == record) return 0;
-    if (previous->record.data == ObjectRecord::kChunked && previous->record.attempt != record.attempt) {
-      dropUnusedChunks(step, id);
-    }
+    const ObjectRecord& last = previous->record;
+    const bool replaced = last.data == ObjectRecord::kChunked && last.attempt != record.attempt;
+    if (replaced || (last.unfinished && last.unfinished != record.unfinished)) dropUnusedChunks(step, id);
   }
   const Bytes value = encodeRecord(record);
   step.put(kObjectsTable, recordKey(id), value);
   return value.size();
 }
 
-void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attributes& attributes, Step& step) {
+void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attributes& attributes, Step& step,
+                const std::optional<Unfinished>& unfinished) {
   const ObjectId id = file.node.handle.id;
   std::optional<Previous> previous = walk.previous(id);
   if (!previous && outcome.code == Outcome::kOffline) previous = walk.copyOfOffline(file.node, attributes);
@@ -151,14 +156,21 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   if (previous && previous->record.data != ObjectRecord::kMissing) {
     ObjectRecord record = previous->record;
     record.old = true;
+    if (unfinished) record.unfinished = unfinished;
     // With no log, only this count keeps a file that moves from being given all the names that it has had.
     if (!walk.state.logged && file.links > 0) record.attributes.links = file.links;
     keepContents(walk, file, std::move(record), previous, step);
   } else {
     ObjectRecord record{attributes, directory ? ObjectRecord::kNone : ObjectRecord::kMissing, directory};
     if (attributes.type == FileType::kUnknown) record.attributes = {.type = file.type, .mode = 0700, .links = 0};
+    // A file that waits for its turn keeps what is known of it.
+    if (isPostponed(outcome) && previous && !previous->detached) {
+      if (attributes.type == FileType::kUnknown) record.attributes = previous->record.attributes;
+      record.unfinished = previous->record.unfinished;
+    }
+    if (unfinished) record.unfinished = unfinished;
     putRecord(id, record, previous, step);
-    countSaved(file, step);
+    if (!isPostponed(outcome)) countSaved(file, step);
   }
   putNote(step, {.reason = reasonFor(outcome), .id = id, .error = outcome.error});
   revisitNextRun(id, file.type, step);
@@ -187,7 +199,8 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   file.size = attributes.size;
   if (attributes.type != FileType::kUnknown) file.links = attributes.links;
   if (!outcome.ok()) ++file.tries;
-  if (!file.node.policy.enter_known) {
+  const bool owed = file.node.policy == kFillIn && previous && !previous->detached;
+  if (!file.node.policy.enter_known && !owed) {
     file.node.policy = kAddUnknown;
     if (!previous && outcome.ok()) walk.takeForNew(file.node, attributes);
   }

@@ -72,6 +72,9 @@ int judge(Options options) {
   if (facts.verdict == "complete" && std::ranges::any_of(skips, &Skip::error)) {
     findings.add("verdict", "/", "the snapshot is called complete, and lists errors");
   }
+  if ((facts.verdict == "incomplete") != (std::ranges::count(skips, "pending", &Skip::reason) > 0)) {
+    findings.add("verdict", "/", "a snapshot is incomplete if, and only if, it lists pending work");
+  }
   if (!facts.proved_by_log && logsWereSound(client, trial)) {
     findings.add("proof", "/", "the snapshot is not proved by the change log, though nothing was wrong with that");
   }

@@ -20,12 +20,13 @@ void Trial::weigh(const Skip& skip) {
   if (!wasTrue(skip))
     return object(subject, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
   if (skip.reason == "prefix") prefixes_.insert(skip.id);
-  if (skip.error) failed_.insert(subject);
+  if (skip.error || skip.reason == "pending") failed_.insert(subject);
   if (skip.id == 0 || skip.reason == "still_changing" || skip.reason == "slipped" || skip.reason == "prefix") return;
   (skip.reason == "renamed" ? renamed_ : skipped_).insert(skip.id);
 }
 
 bool Trial::wasTrue(const Skip& skip) const {
+  if (skip.reason == "pending") return true;
   if (skip.error && skip.error_number == EIO)
     return history.wasFailing(skip.id, window) || history.wasFailing(skip.parent, window);
   // Any other error must be that of a directory which could not be caught standing still.
@@ -67,6 +68,7 @@ bool Trial::unmoved(const Tenures& tenures) const {
 
 bool Trial::standIn(Id id, const Attributes& claimed) const {
   if (claimed.type != FileType::kDirectory || !skipped(id)) return false;
+  if (failed_.contains(id) && claimed.mode == 0700 && claimed.uid == 0) return true;
   const States states = statesOf(history, id, window);
   return !states.empty() && states.back().type == FileType::kDirectory && states.back().links == 0;
 }

@@ -49,7 +49,7 @@ class Trial : public Circumstances {
   bool skipped(Id id) const { return skipped_.contains(id); }
   // Whether the run lists the file as saved only in part, since it kept growing.
   bool prefix(Id id) const { return prefixes_.contains(id); }
-  // Whether it is a directory that was removed before it could be read, and is listed so. A snapshot
+  // Whether it is a directory that was removed or left pending before it could be read, and is listed so. A snapshot
   // may keep it, with attributes made up, as the place of children that outlived it.
   bool standIn(Id id, const Attributes& claimed) const;
   // Those that the run lists as stored under another name, since their own was taken.

@@ -1,0 +1,98 @@
+#include "backup/closing/closing.h"
+
+#include "backup/catchup/catch_up.h"
+#include "backup/closing/order.h"
+#include "backup/relist/tasks.h"
+#include "backup/rolling/rolling.h"
+
+namespace sheaf {
+namespace {
+
+using Calls = ClosingSource::Calls;
+
+constexpr std::string_view kClosingCounter = "closing";
+constexpr std::string_view kHurriedCounter = "closing_at_once";
+constexpr std::string_view kCutWalkCounter = "closing_in_walk";
+constexpr std::string_view kDroppedCounter = "closing_dropped";
+
+bool isOneOf(const Task& task, std::initializer_list<AnyKind> kinds) {
+  return std::ranges::count(kinds, task.kind, &AnyKind::value) > 0;
+}
+
+bool scansCatalog(const Task& task) {
+  return isOneOf(task, {WalkTask::kById, WalkTask::kFindUnlisted, WalkTask::kBelowUnlisted});
+}
+
+bool isPartOfAPass(const Task& task) {
+  return isOneOf(task,
+                 {WalkTask::kRevisit, RelistTask::kRoot, RelistTask::kById, RelistTask::kDescend, RelistTask::kOldNames,
+                  RelistTask::kOwedFiles, RelistTask::kFindStrays, RelistTask::kTakeStrays});
+}
+
+// The last row takes what the first has deferred.
+bool walksTheTree(const BackupState& state) {
+  return state.mode != BackupMode::kLog && (state.in("walk/tree") || state.in("walk/damaged"));
+}
+
+void markTree(Walk& walk, bool /*nothing*/, Step& step) {
+  putNote(step, {.reason = Note::kPending, .id = walk.catalog.root});
+}
+
+}  // namespace
+
+WindDown windDownOf(const Counters& counters) {
+  if (counter(counters, kHurriedCounter) > 0) return WindDown::kAtOnce;
+  return counter(counters, kClosingCounter) > 0 ? WindDown::kBegun : WindDown::kNone;
+}
+
+Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& state)
+    : source_(source), state_(state), lacks_listings_(hasRows(stage.tables, kUnlistedTable)) {
+  source_.hideLog(state.closing.blind);
+  source_.allow(Calls::kAll);
+  windDown(source_.gone() ? WindDown::kAtOnce : windDownOf(stage.counters));
+}
+
+void Closer::windDown(WindDown level) {
+  if (level <= level_ || (state_.closing.must_finish_walk && walksTheTree(state_) && !source_.gone())) return;
+  level_ = level;
+  // What puts names in their places goes on for as long as there is time. Passes prove nothing of a tree in part.
+  const bool names = state_.in("catch-up") && !takesPostponedWork(state_);
+  const bool passes = state_.in("relist") && !lacks_listings_;
+  if (level == WindDown::kAtOnce || (!names && !passes)) return source_.allow(Calls::kNone);
+  source_.allow(passes ? Calls::kListings : Calls::kNames);
+}
+
+bool Closer::admits(const Task& task, Step& step) const {
+  step.count(level_ == WindDown::kAtOnce ? kHurriedCounter : kClosingCounter);
+  if (isPartOfShare(task)) return false;
+  if (walksTheTree(state_) || scansCatalog(task)) step.count(kCutWalkCounter);
+  const bool dropped = scansCatalog(task) || (isPartOfAPass(task) && !source_.allows(Calls::kListings));
+  if (dropped) step.count(kDroppedCounter);
+  return !dropped;
+}
+
+bool isClosing(const Planner& run) { return windDownOf(run.stage.counters) != WindDown::kNone; }
+
+bool gapStartsOver(Planner& run) {
+  if (run.state.closing.blind || !foundGap(run)) return false;
+  run.state.closing.blind = run.context.source.gone() || isClosing(run);
+  return !run.state.closing.blind;
+}
+
+bool cutRescanShort(const Planner& run) { return run.state.base && counter(run.stage.counters, kCutWalkCounter) > 0; }
+
+bool leftTreeUnproved(Planner& run) {
+  return run.state.closing.blind || counter(run.stage.counters, kDroppedCounter) > 0;
+}
+
+void planMarkingTree(Planner& run) { run.stage.tasks.push_back(makeTask(ClosingTask::kMarkTree, true)); }
+
+void addClosingTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(ClosingTask::kMarkTree, walk, markTree);
+  kinds.add(ClosingTask::kFirst, walk, runFirst);
+  kinds.add(ClosingTask::kPostponed, walk, runPostponed);
+  kinds.add(ClosingTask::kQueue, walk, runQueueing);
+  kinds.add(ClosingTask::kTurn, walk, runTurn);
+}
+
+}  // namespace sheaf

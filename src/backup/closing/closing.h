@@ -1,0 +1,42 @@
+#pragma once
+
+// Ending a run before its work is done, with a snapshot that lists the rest as pending (docs/nights.md).
+
+#include "backup/closing/source.h"
+#include "backup/walk/walk.h"
+#include "engine/task_kinds.h"
+
+namespace sheaf {
+
+// How far a run has begun to close. Its tasks count that, so it lasts once one of them is committed.
+WindDown windDownOf(const Counters& counters);
+bool isClosing(const Planner& run);
+
+// One worker's part in closing.
+class Closer {
+ public:
+  Closer(ClosingSource& source, const Stage& stage, const BackupState& state);
+
+  void windDown(WindDown level);
+  bool closing() const { return level_ != WindDown::kNone; }
+  // Once it is: false for a task that only looks for more work: the whole tree is then pending.
+  bool admits(const Task& task, Step& step) const;
+
+ private:
+  ClosingSource& source_;
+  const BackupState& state_;
+  const bool lacks_listings_;
+  WindDown level_ = WindDown::kNone;
+};
+
+// For the table of stages.
+
+// A gap makes a run start over, unless it is closing. It then goes on without the log, and the next run rescans.
+bool gapStartsOver(Planner& run);
+bool cutRescanShort(const Planner& run);
+bool leftTreeUnproved(Planner& run);
+void planMarkingTree(Planner& run);
+
+void addClosingTasks(TaskKinds& kinds, Walk& walk);
+
+}  // namespace sheaf

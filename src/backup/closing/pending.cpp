@@ -1,0 +1,55 @@
+#include "backup/closing/pending.h"
+
+#include <charconv>
+
+#include "backup/closing/closing.h"
+
+namespace sheaf {
+namespace {
+
+// Then the second at which they became pending. There is one such counter for each night that has left some.
+constexpr std::string_view kPendingSince = "audit_pending_since_";
+constexpr std::string_view kPendingBytes = "audit_pending_bytes";
+constexpr std::string_view kPendingBytesHigh = "audit_pending_bytes_high";
+
+}  // namespace
+
+PendingTally::PendingTally(BackupContext& context, const Stage& stage)
+    : earlier_(context.services.cache, tableOf(stage.tables, kLastPendingTable)),
+      run_began_(context.parameters.started) {}
+
+void PendingTally::add(const Note& note, uint64_t bytes, Step& step) {
+  const std::optional<Bytes> row = note.id ? earlier_.get(idKey(note.id)) : std::nullopt;
+  const Pending pending = row ? decode<Pending>(*row) : Pending{run_began_.seconds};
+  step.count(*counter_names_.insert(fmt::format("{}{}", kPendingSince, pending.since)).first);
+  const ByteSum size = ByteSum::of(bytes);
+  step.count(kPendingBytes, size.low);
+  step.count(kPendingBytesHigh, size.high);
+  // A name is carried over with the catch-up's, and the whole tree by a rescan.
+  if (!note.id || note.reason == Note::kPending) return;
+  step.put(kPendingTable, idKey(note.id), encode(pending));
+  // It comes after the next day's changes, and not among them.
+  step.erase(kRevisitTable, idKey(note.id));
+}
+
+void describePending(Planner& run, SnapshotInfo& info, BackupResume& resume) {
+  const Counters& counters = run.stage.counters;
+  const auto swept = [&](std::string_view name) {
+    return counter(counters, name) - counter(run.state.before_audit, name);
+  };
+  for (const auto& [name, all_audits] : counters) {
+    if (!name.starts_with(kPendingSince) || swept(name) == 0) continue;
+    Time since;
+    std::from_chars(name.data() + kPendingSince.size(), name.data() + name.size(), since.seconds);
+    info.oldest_pending = std::min(info.oldest_pending.value_or(since), since);
+    info.pending += swept(name);
+  }
+  info.pending_bytes = ByteSum{swept(kPendingBytes), swept(kPendingBytesHigh)}.value();
+  if (run.state.closing.blind) resume.logs.clear();
+  if (info.pending == 0) return;
+  info.verdict = Verdict::kIncomplete;
+  resume.rescan_cut_short = cutRescanShort(run);
+  resume.full_goes_on = run.context.parameters.full;
+}
+
+}  // namespace sheaf

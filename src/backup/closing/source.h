@@ -1,0 +1,58 @@
+#pragma once
+
+// A source that answers "later" once its run closes. To the walk and the catch-up that is an error like any other, and
+// an error is never a deletion: what was saved before stays, and the object or the name is listed. The seal calls those
+// notes pending. So closing is safe at any moment, and each walker may begin it at a moment of its own.
+
+#include "base/fiber.h"
+#include "engine/program.h"
+#include "source/source.h"
+
+namespace sheaf {
+
+class ClosingSource final : public Source {
+ public:
+  // What still reaches the source.
+  enum class Calls : uint8_t { kAll, kListings, kNames, kNone };
+
+  // `real` must outlive this.
+  explicit ClosingSource(Source& real) : real_(&real), info_(real.info()) {}
+  // For a source that is gone.
+  explicit ClosingSource(SourceInfo info) : info_(std::move(info)), calls_(Calls::kNone) {}
+
+  // Calls that wait for a cap's credit, and are no longer allowed, end at once.
+  void allow(Calls calls);
+  bool allows(Calls calls) const { return calls_ <= calls; }
+  bool gone() const { return real_ == nullptr; }
+  void hideLog(bool hidden) { log_hidden_ = hidden; }
+
+  const SourceInfo& info() const override { return info_; }
+  Kinship kinship(ByteView identity) const override;
+  ChangeLog* changeLog() override { return gone() || log_hidden_ ? nullptr : real_->changeLog(); }
+  uint64_t numberOf(ObjectId id) const override { return gone() ? 0 : real_->numberOf(id); }
+  Handle handleAt(ObjectId id, const Place& place) const override;
+  Outcome parentOf(const Handle& directory, ObjectId& parent) override;
+  Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
+  Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override;
+  Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
+               uint64_t& next_data) override;
+  uint64_t operations() const override { return gone() ? 0 : real_->operations(); }
+  Throttle& throttle() override { return gone() ? no_throttle_ : real_->throttle(); }
+
+ private:
+  class ClosingDirectory;
+
+  template <typename Call>
+  Outcome ifAllowed(Calls kind, const Call& call);
+  template <typename Call>
+  Outcome captureIfAllowed(const CaptureRequest& request, Capture& capture, const Call& call);
+
+  Source* real_ = nullptr;
+  SourceInfo info_;
+  Calls calls_ = Calls::kAll;
+  bool log_hidden_ = false;
+  Signal narrowed_;
+  Throttle no_throttle_;
+};
+
+}  // namespace sheaf

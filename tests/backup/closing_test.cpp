@@ -1,0 +1,221 @@
+// Runs that are told to close at random moments, under churn, night after night.
+
+#include "backup/fixture.h"
+
+namespace sheaf {
+namespace {
+
+// One run, which closes after so many calls of the source.
+class Night final : public Program {
+ public:
+  struct Plan {
+    uint64_t begin = UINT64_MAX;
+    uint64_t hurry = UINT64_MAX;
+    bool loses_source = false;  // as `abort --keep`, from the first stage after `begin`
+  };
+
+  Night(MemorySite& site, const Plan& plan) : site_(site), plan_(plan) {}
+
+  SnapshotInfo run(const std::function<void()>& between_calls) {
+    const std::unique_ptr<Source> source = makeMemorySource(site_.filesystem);
+    SegmentCache cache(*site_.store, site_.repository.sealer());
+    Services services{randomName(), site_.repository.sealer(), cache};
+    BackupParameters parameters = site_.parameters;
+    parameters.started = wallClock();
+    parameters.has_deadline = plan_.begin != UINT64_MAX;
+    with_source_ = makeBackup(site_.repository, *source, parameters, services);
+    parameters.without_source = true;
+    without_source_ = openBackup(site_.repository, encode(parameters), services);
+    site_.filesystem.before_call = [&](std::string_view call) {
+      ++calls_;
+      reads += call == "read";
+      between_calls();
+      tell();
+    };
+    const Stage last = runLocally(*this, {}, services, *site_.store);
+    site_.filesystem.before_call = [](std::string_view) {};
+    counters = last.counters;
+    return decode<BackupState>(last.state).result;
+  }
+
+  Counters counters;
+  uint64_t reads = 0;
+
+ private:
+  Program& backup(const Stage& stage) {
+    return plan_.loses_source && calls_ >= plan_.begin && !stage.state.empty() ? *without_source_ : *with_source_;
+  }
+
+  void tell() {
+    if (worker_ == nullptr || plan_.loses_source || calls_ < plan_.begin) return;
+    worker_->windDown(calls_ >= plan_.hurry ? WindDown::kAtOnce : WindDown::kBegun);
+  }
+
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
+  void advance(Stage& stage) override {
+    worker_ = nullptr;
+    if (++stages_ > 5000) fail(Fault::kFailed, "the run does not end");
+    backup(stage).advance(stage);
+  }
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    std::unique_ptr<Worker> worker = backup(stage).makeWorker(stage, sink);
+    worker_ = worker.get();
+    tell();
+    return worker;
+  }
+  void conclude(const Stage& last) override { backup(last).conclude(last); }
+
+  MemorySite& site_;
+  Plan plan_;
+  std::unique_ptr<Program> with_source_;
+  std::unique_ptr<Program> without_source_;
+  Worker* worker_ = nullptr;
+  uint64_t calls_ = 0;
+  uint64_t stages_ = 0;
+};
+
+// The files that stay as they are, inside the root, through one run; and all the ways that have led to them.
+class Untouched {
+ public:
+  explicit Untouched(const MemoryFilesystem& filesystem) : filesystem_(filesystem) {
+    for (const auto& [id, object] : filesystem.objects()) {
+      if (object.attributes.type == FileType::kRegular) files_[id] = {object};
+    }
+    look();
+  }
+
+  void look() {
+    for (auto each = files_.begin(); each != files_.end();) {
+      auto& [id, file] = *each;
+      const MemoryFilesystem::Object* now = filesystem_.find(id);
+      const bool same = now != nullptr && now->version == file.was.version && now->places == file.was.places &&
+                        now->attributes == file.was.attributes && now->writers == 0;
+      each = same && climb(id, file) ? std::next(each) : files_.erase(each);
+    }
+  }
+
+  // Without a log, what is below a directory that moves is promised less.
+  void check(const SnapshotRows& rows, bool logged) const {
+    for (const auto& [id, file] : files_) {
+      if (!logged && file.ways.size() != file.first_ways) continue;
+      const auto covers = [&](const Note& note) {
+        if (!note.isPending()) return false;
+        return note.id == id || std::ranges::any_of(file.ways, [&](const Place& place) {
+                 return place.parent == note.id || place == note.place;
+               });
+      };
+      if (std::ranges::any_of(rows.notes, covers)) continue;
+      SCOPED_TRACE(formatId(id));
+      ASSERT_TRUE(rows.records.contains(id) && rows.backlinks.contains(id));
+      EXPECT_FALSE(rows.records.at(id).old);
+      EXPECT_EQ(rows.records.at(id).version, file.was.version);
+      EXPECT_LE(rows.backlinks.at(id).size(), file.was.places.size());
+    }
+  }
+
+ private:
+  struct File {
+    MemoryFilesystem::Object was;
+    std::set<Place> ways;
+    size_t first_ways = 0;
+  };
+
+  bool climb(ObjectId id, File& file) const {
+    const bool inside = reachesRoot(id, file.ways);
+    if (file.first_ways == 0) file.first_ways = file.ways.size();
+    return inside;
+  }
+
+  bool reachesRoot(ObjectId id, std::set<Place>& ways) const {
+    if (id == kRoot) return true;
+    const std::set<Place>& places = filesystem_.find(id)->places;
+    ways.insert(places.begin(), places.end());
+    const auto inside = [&](const Place& place) { return reachesRoot(place.parent, ways); };
+    return !places.empty() && std::ranges::count_if(places, inside) == std::ssize(places);
+  }
+
+  const MemoryFilesystem& filesystem_;
+  std::map<ObjectId, File> files_;
+};
+
+void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& incomplete) {
+  std::mt19937_64& random = filesystem.random;
+  if (random() % 3 == 0) site.parameters.first = {"b/a"};
+  change(filesystem, kGrowingMix, 20 + random() % 150);
+  const uint64_t churn_percent = std::array{0, 3, 30}[random() % 3];
+  for (int number = 0; number < 6 && !testing::Test::HasFailure(); ++number) {
+    SCOPED_TRACE(testing::Message() << "night " << number);
+    Night::Plan plan{.begin = random() % 150, .loses_source = random() % 8 == 0};
+    plan.hurry = plan.begin + random() % 60;
+    const Oracle oracle(filesystem);
+    Untouched untouched(filesystem);
+    const SnapshotInfo info = Night(site, plan).run([&] {
+      if (random() % 100 >= churn_percent) return;
+      filesystem.change(kEvenMix);
+      untouched.look();
+    });
+    EXPECT_EQ(oracle.check(site.repository, info), "");
+    EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::Not(testing::HasSubstr("audit")));
+    const SnapshotRows rows(site.repository, info);
+    EXPECT_EQ(info.verdict == Verdict::kIncomplete, std::ranges::any_of(rows.notes, &Note::isPending));
+    untouched.check(rows, filesystem.options.logged);
+    incomplete += info.verdict == Verdict::kIncomplete;
+    change(filesystem, kEvenMix, random() % 20);
+    // What takes the source away also closes its files.
+    if (filesystem.options.logged && (plan.loses_source || random() % 8 == 0)) filesystem.dropReaders(0);
+    site.parameters.first = random() % 3 == 0 ? std::vector<Bytes>{"a/b", "c"} : std::vector<Bytes>{};
+    site.parameters.rescan = random() % 12 == 0;
+  }
+  backUp(site);
+}
+
+TEST(Closing, EachUntouchedFileIsThereOrPendingAndTheLastNightIsExact) {
+  const char* wanted = std::getenv("SHEAF_SEEDS");
+  const char* first = std::getenv("SHEAF_FIRST_SEED");
+  const uint64_t start = first ? std::stoull(first) : 0;
+  uint64_t incomplete = 0;
+  for (uint64_t seed = start; seed < start + (wanted ? std::stoull(wanted) : 300) && !HasFailure(); ++seed) {
+    const MemoryFilesystem::Options options{.large_share = 0.15,
+                                            .logged = seed % 4 != 0,
+                                            .persistent = seed % 4 != 1 || seed % 8 == 1,
+                                            .page_entries = 1 + seed % 3,
+                                            .all_recent = seed % 5 == 0};
+    onSite(seed, options,
+           [&](MemorySite& site, MemoryFilesystem& filesystem) { closeAtRandom(site, filesystem, incomplete); });
+  }
+  EXPECT_GT(incomplete, 0);
+}
+
+TEST(Closing, ShortNightsAddUpAndReadNothingTwice) {
+  for (const bool logged : {true, false}) {
+    const auto fill = [](MemoryFilesystem& filesystem) {
+      for (int directory = 0; directory < 8; ++directory) {
+        const ObjectId parent = makeFiles(filesystem, {kRoot, std::to_string(directory)}, 4);
+        filesystem.make({parent, "large"}, FileType::kRegular, true);
+      }
+    };
+    uint64_t needed = 0;
+    onSite(1, {.logged = logged, .page_entries = 64}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      fill(filesystem);
+      needed = counter(backUp(site).counters, "bytes_read");
+    });
+    onSite(1, {.logged = logged, .page_entries = 64}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      fill(filesystem);
+      uint64_t read = 0;
+      int nights = 0;
+      for (Verdict verdict = Verdict::kIncomplete; verdict != Verdict::kComplete; ++nights) {
+        ASSERT_LT(nights, 40);
+        // With no log, each night begins with a rescan.
+        Night night(site, {.begin = logged ? 20U : 20U + 10 * nights});
+        verdict = night.run([] {}).verdict;
+        read += counter(night.counters, "bytes_read");
+      }
+      EXPECT_GT(nights, 3);
+      EXPECT_EQ(read, needed);
+      backUp(site);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace sheaf
