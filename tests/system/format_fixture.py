@@ -9,6 +9,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import stat
 import sys
 import tempfile
@@ -86,8 +87,10 @@ def back_up_simfs(repo: Sheaf, scratch: Path) -> dict[str, dict[str, Line]]:
             repo("restore", summary["snapshot"], scratch / mode, "--no-layouts")
             expected[summary["snapshot"]] = inventory(scratch / mode)
             simfs("churn", source, "--seconds", 1, "--rate", 10)
-        stopped = repo.backup(source, "--name", "open", "--max-ops", 12, "--stop-at", "3s", code=4)
-        assert stopped["files"] > 0
+        run = repo.start("backup", source, "--name", "open", "--max-ops", 12, "--checkpoint-interval", 0.5)
+        run.wait_for("checkpoint", lambda line: line["saved"] > 0)
+        run.process.send_signal(signal.SIGINT)
+        run.wait(4)
     finally:
         source.stop()
     return expected

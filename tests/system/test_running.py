@@ -64,10 +64,11 @@ def test_interrupted_run_resumes_without_reading_saved_files_again(repo, source)
     assert first["files_read"] + second["files_read"] <= FILES
 
 
-def test_stop_at_stops_joined_machines_too(repo, source):
+def test_stop_at_closes_the_run_on_joined_machines_too(repo, source):
     helper = repo.start("join", "--wait", *SMALL)
     assert repo.backup(source, *SMALL, "--max-ops", 500, "--stop-at", "4s", code=4)["verdict"] == "incomplete"
-    helper.wait(code=4)
+    assert helper.wait().lines("left")[0]["finished"]
+    assert [snapshot["verdict"] for snapshot in repo.json("snapshots")] == ["incomplete"]
     assert repo.backup(source, *SMALL, "--max-ops", 0)["files"] == FILES
 
 
