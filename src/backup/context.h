@@ -4,6 +4,7 @@
 #include "backup/closing/source.h"
 #include "backup/state.h"
 #include "backup/tables.h"
+#include "backup/walk/filter.h"
 #include "engine/partition.h"
 #include "repository/repository.h"
 #include "source/source.h"
@@ -24,6 +25,7 @@ class BackupContext {
   ClosingSource& source;
   Services& services;
   const BackupParameters parameters;
+  const Filter filter{parameters};
   ChurnRule omitted_rule = ChurnRule::kNone;
 
  private:

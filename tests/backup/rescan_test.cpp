@@ -29,6 +29,20 @@ TEST(Rescan, ReadsNothingOfARenamedDirectory) {
   });
 }
 
+TEST(Night, ReadsNothingOfADirectoryThatMovedIntoANewOneWhateverTheServersClock) {
+  for (const int64_t lag : {-1'000'000, 150, 1'000'000}) {
+    onSite(1, {.clock_lag = lag}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+      makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "a"}, 20), "below"}, 20);
+      backUp(site);
+      const ObjectId fresh = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "new"}, 0), "newer"}, 0);
+      filesystem.rename({kRoot, "a"}, {fresh, "a"});
+      const auto night = backUp(site);
+      EXPECT_EQ(night.info.mode, BackupMode::kLog);
+      EXPECT_EQ(counter(night.counters, "files_read"), 0);
+    });
+  }
+}
+
 TEST(Rescan, WritesNoRowWithoutAChange) {
   onSite(2, {.large_share = 0.1, .logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     change(filesystem, kGrowingMix, 300);

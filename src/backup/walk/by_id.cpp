@@ -42,8 +42,8 @@ size_t visitById(Walk& walk, ObjectId id, ByteView stored, Step& step) {
 
 }  // namespace
 
-bool canRescanById(const SourceInfo& source, const BackupParameters& parameters) {
-  return source.trust.opensById() && source.lists_ids && !ExcludeRules(parameters.excludes).dependsOnPath();
+bool canRescanById(const SourceInfo& source, const Filter& filter) {
+  return source.trust.opensById() && source.lists_ids && !filter.rules().dependsOnPath();
 }
 
 void planRescanById(Planner& run) {

@@ -4,7 +4,7 @@ namespace sheaf {
 namespace {
 
 bool goesById(const Planner& run) {
-  return run.state.base && canRescanById(run.context.source.info(), run.context.parameters);
+  return run.state.base && canRescanById(run.context.source.info(), run.context.filter);
 }
 
 }  // namespace

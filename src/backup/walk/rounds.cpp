@@ -8,7 +8,7 @@ namespace sheaf {
 namespace {
 
 // Timestamps may be whole seconds, from a server's clock.
-constexpr int64_t kClockSlackSeconds = 3;
+constexpr int64_t kRecentSeconds = 3;
 // Each round gets at least one level deeper. After so many, the rest is walked at the risk of repeats.
 constexpr uint32_t kMostRounds = 48;
 constexpr uint32_t kMostLevels = 10;
@@ -23,7 +23,7 @@ constexpr uint64_t kRowsPerTask = 64;
 Partitioning partitioning(size_t width) { return {WalkTask::kRound, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
 
 bool changedSince(const ListTask& task, Time time) {
-  return task.changed && *task.changed >= time.seconds - kClockSlackSeconds;
+  return task.changed && *task.changed >= time.seconds - kRecentSeconds;
 }
 
 size_t subdirectories(const DirectoryPage& page) {

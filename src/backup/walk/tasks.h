@@ -108,7 +108,7 @@ struct FileTask {
   uint32_t links = 0;                 // at its last capture, if any
   bool grew = false;                  // it is busy, and longer than at the last try
   bool attempted = false;             // an attempt at its chunks has been spoiled
-  std::optional<ObjectRecord> known;  // its record in this stage's catalog, which spares the lookup
+  std::optional<ObjectRecord> known;  // its record in this stage's catalog, which saves the lookup
 };
 
 // Some names of one directory.

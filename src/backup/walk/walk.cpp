@@ -19,7 +19,7 @@ Walk::Walk(BackupContext& context, const Stage& stage, const BackupState& state,
       state(state),
       tables(stage.tables),
       relists(!state.logged && state.mode != BackupMode::kList && !source.info().trust.frozen()),
-      filter(context.parameters),
+      filter(context.filter),
       catalog(cache, tables, source.info().root.id),
       contents(sealer, sink),
       requests(source.info().width),
@@ -81,14 +81,12 @@ void Walk::takeForNew(Node& node, const Attributes& attributes) const {
 std::optional<FileType> Walk::surelyKnown(ObjectId id) { return arrivedKnown(table(kArrivals), id); }
 
 bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {
-  const bool directory = attributes.type == FileType::kDirectory;
-  if (!directory && attributes.size > kChunkBytes) return true;
+  if (attributes.type == FileType::kDirectory || attributes.size > kChunkBytes) return true;
   // A first run has too many of these, and a small file costs less to read again than to look up.
-  if (!directory && !state.base) return false;
+  if (!state.base) return false;
   // The records of a late move have not been read yet.
   const bool late = attributes.ctime.seconds >= state.catch_up_began.seconds - kClockSlackSeconds;
-  if (late || (!directory && attributes.links > 1)) return true;
-  return attributes.ctime.seconds >= known_until_ && arrivedKnown(table(kArrivals), id).has_value();
+  return late || attributes.links > 1 || surelyKnown(id);
 }
 
 Previous Walk::asPrevious(ObjectId id, ObjectRecord record) {

@@ -40,7 +40,7 @@ class Walk {
   // Its type, if the catalog is sure to have it though nobody has looked.
   std::optional<FileType> surelyKnown(ObjectId id);
   // Whether an object in a directory that the catalog lacks is worth a lookup. To be known it must have
-  // another link, or have been moved there. If a clock hides that, the object is only read once more.
+  // another link, or have been moved there. A wrong clock can hide a late move, but only of a small file.
   bool mayBeKnown(ObjectId id, const Attributes& attributes);
   Previous asPrevious(ObjectId id, ObjectRecord record);
   std::optional<Previous> detachedRecord(ObjectId id);
@@ -68,7 +68,7 @@ class Walk {
   const Tables& tables;
   const bool relists;  // passes follow the walk (backup/walk/sightings.h)
   const bool has_losses = hasRows(tables, kLossesTable);
-  const Filter filter;
+  const Filter& filter;
   CatalogView catalog;
   ContentWriter contents;
 
@@ -122,7 +122,7 @@ bool spawnNameRanges(Walk& walk, TableReader& table, AnyKind kind, const NamesTa
 void runCompare(Walk& walk, const NamesTask& task, Step& step);
 
 // by_id.cpp
-bool canRescanById(const SourceInfo& source, const BackupParameters& parameters);
+bool canRescanById(const SourceInfo& source, const Filter& filter);
 void planRescanById(Planner& run);
 void salvageById(Walk& walk, const KeyRange& range, Step& step);
 void runById(Walk& walk, const KeyRange& range, Step& step);
