@@ -311,6 +311,20 @@ TEST(Mounts, ALinkIsNotDoubledByADirectoryThatNoPassReaches) {
   }
 }
 
+TEST_P(Mounts, OnlyADirectoryThatNoPassFoundStillIsListed) {
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.make_source = [&](MemoryFilesystem& mounted) { return makeMountedSource(mounted, GetParam()); };
+    site.before_stage = [&](const Stage& stage) {
+      const Place place{kRoot, std::to_string(decode<BackupState>(stage.state).relist.pass)};
+      if (!filesystem.at(place)) makeFiles(filesystem, place, 1);
+    };
+    const SnapshotRows rows(site.repository, site.backUp().info);
+    std::set<ObjectId> listed;
+    for (const Note& note : rows.notes) listed.insert(note.id);
+    EXPECT_EQ(listed, (std::set{kRoot, rows.at({"3"})}));
+  });
+}
+
 TEST(Mounts, ADirectoryOfTheLastSnapshotThatDodgesEveryListingIsFoundByItsId) {
   for (const bool excluded : {false, true}) {
     onSite(2, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {

@@ -27,6 +27,8 @@ void enterDirectory(Walk& walk, Node node, const Capture* capture, std::optional
   node.policy = *below;
   step.count("directories");
   if (walk.relists) noteVisit(walk, capture != nullptr ? visitOf(node, *capture) : DirectoryVisit{node}, step);
+  // Its one listing may lack a name that was being saved over. A later pass that finds it still takes this back.
+  if (!node.policy.replace_names) putNote(step, {.reason = Note::kStillChanging, .id = id});
   ListTask listing{std::move(node)};
   if (capture != nullptr && id != walk.catalog.root) listing.changed = capture->attributes.ctime.seconds;
   if (!postponeListing(walk, listing, previous && !previous->detached, step)) spawnListing(walk, listing, step);
