@@ -1,7 +1,7 @@
 #pragma once
 
 // A source with no change log. No walk can tell a removed directory from one that keeps moving, so these rules are as
-// strong as they can be while ordinary work still ends `complete`. journal/relisting.md says why each is needed.
+// strong as they can be while ordinary work still ends `complete`. journal/three-passes.md says why each is needed.
 //
 // 1. The walk is the first of three passes. A later one comes to every directory, and lists it again unless its stamp
 //    is as before. A pass that finds no change ends them (revisit.cpp). After each, files that left their path before
