@@ -36,8 +36,9 @@ bool releaseLog(const std::string& location, const std::string& reader) {
 std::vector<LogLag> logLag(Repository& repository, const std::string& repository_id, const SnapshotInfo& head) {
   const auto resume = decode<BackupResume>(repository.load(head).resume);
   if (resume.logs.empty()) return {};
-  return lagSince(head.location, resume.identity, logReader(repository_id, head.source),
-                  decode<LogsResume>(resume.logs));
+  const auto last = decode<LogsResume>(resume.logs);
+  return lagSince(head.location, resume.identity,
+                  last.reader.empty() ? logReader(repository_id, head.source) : last.reader, last);
 }
 
 std::vector<LogLag> logLag(const BackupParameters& parameters, const BackupState& state) {

@@ -68,7 +68,8 @@ void openBackupRun(Planner& run) {
   const BackupMode following = parameters.changes ? BackupMode::kList : BackupMode::kLog;
   state.mode = !state.base ? BackupMode::kFull : reason ? BackupMode::kRescan : following;
   // A first run has nothing to explain, unless a log that is there cannot be used.
-  if (!state.base) reason = !state.logged && log != nullptr ? no_log : std::nullopt;
+  const bool keeps_log = log != nullptr || !context.source.info().log_needs.empty();
+  if (!state.base) reason = !state.logged && keeps_log ? no_log : std::nullopt;
   if (state.rescan_reason.empty()) state.rescan_reason = reason.value_or("");
   if (state.mode != BackupMode::kLog) tables[kReusableTable] = tableOf(base.tables, kObjectsTable);
   startFromBase(run);

@@ -192,11 +192,11 @@ void Sealing::addTasks(TaskKinds& kinds) {
 void Sealing::audit(const Task& task, Step& step) {
   const auto defect = [&](const Defect& found) {
     if (found.surplus_names && !state_.logged) return markUnsettled(found.id, 0, step);
-    // A directory that is mounted twice is met twice.
-    if (found.surplus_names &&
-        (context_.parameters.cross_mounts || left_unproved_ || inUnlistedDirectory(catalog_, found.id)))
+    // A directory is met twice if it is mounted twice, or if its parent had two ids.
+    const bool met_twice = context_.parameters.cross_mounts || state_.catch_up.retakes == kMostRetakes;
+    if (found.surplus_names && (met_twice || left_unproved_ || inUnlistedDirectory(catalog_, found.id)))
       return keepOneName(step, found.id);
-    if (found.surplus_names && !state_.catch_up.names_victims &&
+    if (found.surplus_names && !state_.catch_up.traits.names_victims &&
         catalog_.record(found.id)->attributes.type != FileType::kDirectory)
       return countLinksByNames(step, found.id);
     step.put(kDefectsTable, idKey(found.id), found.what);

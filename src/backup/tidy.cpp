@@ -203,7 +203,7 @@ void Tidier::mendBacklinks(const KeyRange& range, Step& step) {
     if (parent_stays && !state_.logged && state_.in("seal")) return markUnsettled(id, 0, step);
     // A name that is simply missing is no such loser, and the audit must go on refusing it.
     // But the winner's row may have been taken back, if the log has hidden the loser's end.
-    if (!row && parent_stays && state_.catch_up.names_victims) return;
+    if (!row && parent_stays && state_.catch_up.traits.names_victims) return;
     if (const auto record = !row && parent_stays ? catalog_.record(id) : std::nullopt) {
       return putName(step, place, {id, record->attributes.type});
     }

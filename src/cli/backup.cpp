@@ -1,5 +1,6 @@
 #include <charconv>
 #include <filesystem>
+#include <regex>
 
 #include "backup/log_lag.h"
 #include "backup/program.h"
@@ -140,7 +141,8 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report) {
 }
 
 Exit printSummary(const Session& session, const RunReport& report, const std::string& source, const BackupState& state,
-                  const Trust& trust) {
+                  Trust trust) {
+  if (!state.logged && trust.changes != Trust::Changes::kList) trust.changes = Trust::Changes::kNone;
   const bool finished = report.exit == Exit::kComplete;
   SnapshotInfo info = finished ? state.result : SnapshotInfo{.mode = state.mode};
   if (!finished) {
@@ -301,6 +303,13 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
                "Go into other filesystems that are mounted below the source");
   app.add_flag("--accept-new-filesystem", parameters.accept_change,
                "Go on, with a full backup, if the source is not the filesystem that it was");
+  app.add_option("--changelog-user", parameters.reader,
+                 "Read Lustre's change logs as this user, or as one for each target")
+      ->type_name("clN[,clN...]")
+      ->check([](const std::string& users) {
+        return std::regex_match(users, std::regex("cl[0-9]{1,9}(,cl[0-9]{1,9})*")) ? ""
+                                                                                   : "give ids such as cl1 or cl1,cl4";
+      });
   app.add_flag("-n,--dry-run", options->dry_run, "Store nothing, and show what each rule would leave out");
   app.add_option("--time", options->time, "Date the snapshot so, and not now")->type_name("'YYYY-MM-DD[ HH:MM:SS]'");
   addRunnerOptions(app, options->runner);

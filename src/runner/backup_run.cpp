@@ -10,7 +10,7 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
                         const ListOrigin& changes) {
   const RepositoryAccess& access = caller.access();
   parameters.own_directories = ownDirectoryPatterns(parameters.location, {access.location, access.ledger});
-  parameters.reader = logReader(access.id, parameters.name);
+  if (parameters.reader.empty()) parameters.reader = logReader(access.id, parameters.name);
   const std::optional<SnapshotInfo> head = caller.repository().head(parameters.name);
   beginWriting(caller.repository(), Use::kWrite);
   const auto prepare = [&](NewRun& run) {

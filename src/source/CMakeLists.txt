@@ -1,1 +1,2 @@
-sheaf_library(source sheaf_posix sheaf_exclude sheaf_simfs_client)
+pkg_check_modules(SOURCE REQUIRED IMPORTED_TARGET absl_strings)
+sheaf_library(source sheaf_posix sheaf_exclude sheaf_simfs_client PkgConfig::SOURCE)

@@ -96,6 +96,8 @@ struct SourceInfo {
   bool captures_together = false;
   // How many captures one process should have in flight.
   size_t width = 1;
+  // What a change log would take, if the filesystem keeps one that this process cannot read.
+  std::string log_needs;
 };
 
 // How a source stands to the SourceInfo::identity of an earlier run.

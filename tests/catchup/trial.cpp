@@ -2,6 +2,7 @@
 
 #include "backup/catchup/tasks.h"
 #include "base/driver.h"
+#include "support/memory_lustre.h"
 
 namespace sheaf {
 namespace {
@@ -10,6 +11,9 @@ constexpr int kNights = 4;
 constexpr int kMostGapsPerNight = 2;
 // At several changes for each call, a tree can grow faster than any walk.
 constexpr int kMostChangesPerNight = 5000;
+// There each cut takes several calls.
+constexpr int kMostChangesOnLustre = 800;
+constexpr int kMostChangesOfAMigration = 400;
 
 class Trial {
  public:
@@ -24,7 +28,8 @@ class Trial {
     if (hazard(0.1)) gap_share_ = 0.01;
     if (hazard(0.1)) error_share_ = oneOf({0.05, 0.05, 0.25});
     // These logs leave nothing out, so a rolling rescan must find no gap. It takes no draw from the other hazards.
-    if (hazards == Hazards::kByLot && seed % 3 == 0) site_.parameters.rescan_seconds = seed % 2 == 0 ? 1 : 4 * 3600;
+    if (hazards != Hazards::kNone && seed % 3 == 0) site_.parameters.rescan_seconds = seed % 2 == 0 ? 1 : 4 * 3600;
+    if (hazards == Hazards::kLustre) becomeLustre();
   }
 
   std::string run(ChurnRule omitted, Counters& tally) {
@@ -44,6 +49,8 @@ class Trial {
     for (int night = 0; night < kNights; ++night) {
       rate_ = night == kNights - 1 ? 0 : oneOf<double>({0.05, 0.3, 0.7});
       changes_ = errors_ = gaps_ = 0;
+      mix_.migrate = migrate_;
+      migration_ends_ = migrate_ > 0 ? random_() % kMostChangesOfAMigration : 0;
       // Only its recent changes tell of a handle that was opened before the logs were.
       mix_.hold = filesystem.options.all_recent || (night > 0 && gap_share_ == 0) ? hold : 0;
       site_.parameters.rescan = hazard(0.05);
@@ -55,7 +62,7 @@ class Trial {
       }
       // Timestamps decide what is worth a lookup.
       if (chance(0.5)) sleepFor(1h);
-      for (uint64_t left = random_() % 15; left > 0; --left) filesystem.change(mix_);
+      passDay();
     }
     return {};
   }
@@ -67,6 +74,28 @@ class Trial {
   template <typename T>
   T oneOf(std::initializer_list<T> choices) {
     return choices.begin()[random_() % choices.size()];
+  }
+
+  void becomeLustre() {
+    lustre_.emplace(site_.filesystem);
+    for (int record = 0; record < 2; ++record) lustre_->mark();
+    lustre_->hole_share = oneOf({0., 0.3, 0.9});
+    site_.parameters.reader = MemoryLustre::kUser;
+    mix_.exchange = gap_share_ = 0;
+    // Only a file's recent changes tell of a handle that is open.
+    if (!site_.filesystem.options.all_recent) mix_.hold = 0;
+    migrate_ = oneOf({0., 0., 1., 6.});
+  }
+
+  // Some records of the day are lost, which shows once others follow.
+  void passDay() {
+    mix_.migrate = migrate_;
+    if (lustre_) lustre_->loss_share = chance(0.1) ? 0.2 : 0;
+    for (uint64_t left = random_() % 15; left > 0; --left) site_.filesystem.change(mix_);
+    if (!lustre_) return;
+    lustre_->loss_share = 0;
+    lustre_->mark();
+    if (lustre_->losses > 0) sleepFor(2h);
   }
 
   void drawRules() {
@@ -84,7 +113,7 @@ class Trial {
 
   MemoryFilesystem::Options drawOptions() {
     // As a mounted filesystem with fanotify has it.
-    const bool mounted = hazards_ == Hazards::kFanotify || hazard(0.2);
+    const bool mounted = hazards_ == Hazards::kFanotify || (hazards_ != Hazards::kLustre && hazard(0.2));
     return {.servers = mounted ? size_t{1} : 3,
             .skew = oneOf<double>({0, 0, 5, 1000}),
             .large_share = hazard(0.1) ? 0.2 : 0,
@@ -107,7 +136,9 @@ class Trial {
     MemoryFilesystem& filesystem = site_.filesystem;
     // Most of the rules are for changes that fall between the reads of one cut.
     const double rate = call == "end" && rate_ > 0 ? std::max(rate_, cut_rate_) : rate_;
-    for (; changes_ < kMostChangesPerNight && chance(rate); ++changes_) filesystem.change(mix_);
+    if (changes_ >= migration_ends_) mix_.migrate = 0;
+    for (; changes_ < (lustre_ ? kMostChangesOnLustre : kMostChangesPerNight) && chance(rate); ++changes_)
+      filesystem.change(mix_);
     if (rate_ == 0 || gaps_ == kMostGapsPerNight || !chance(gap_share_)) return;
     ++gaps_;
     const size_t log = random_() % filesystem.logs.size();
@@ -121,19 +152,27 @@ class Trial {
                         {"stages", night.stages.size()},
                         {"partial", night.info.verdict == Verdict::kPartial},
                         {"rescans", night.info.mode == BackupMode::kRescan}});
-    if (night.info.verdict == Verdict::kPartial && errors_ == 0) return "partial without an error";
+    const uint64_t retakes = counter(night.counters, kLateMigrationsCounter) > 0;
+    if (lustre_) addCounters(tally, {{"holes", std::exchange(lustre_->holes_seen, 0)}, {"late_migrations", retakes}});
+    const bool lost = lustre_ && std::exchange(lustre_->losses, 0) > 0;
+    if (!night.broken.empty()) return night.broken;
+    if (night.info.verdict == Verdict::kPartial && errors_ == 0 && night.retakes < kMostRetakes)
+      return "partial without an error";
     const bool asked =
         site_.parameters.rescan || site_.parameters.full || new_rules_ || !site_.filesystem.options.persistent;
-    if (number > 0 && gap_share_ == 0 && !asked && night.info.mode != BackupMode::kLog) {
+    if (number > 0 && gap_share_ == 0 && !lost && !asked && night.info.mode != BackupMode::kLog) {
       return "walked without a gap";
     }
-    return night.broken;
+    return {};
   }
 
   std::mt19937_64 random_;
   Hazards hazards_;
   MemorySite site_;
+  std::optional<MemoryLustre> lustre_;
   ChurnMix mix_;
+  double migrate_ = 0;
+  int migration_ends_ = 0;  // after so many changes of the night
   Duration longest_call_ = 1ms;
   double gap_share_ = 0;
   double error_share_ = 0;

@@ -9,6 +9,7 @@ namespace sheaf {
 enum class Hazards : uint8_t {
   kNone,
   kByLot,     // each of these in some seeds: excludes, gaps, errors, repeats, large and open files, other sources
+  kLustre,    // the same, with Lustre's logs: no opens, holes, lost records, and ids that change
   kFanotify,  // the same, on a source with one log that loses the victims of renames, and with many links
 };
 

@@ -32,9 +32,9 @@ MemoryFilesystem::MemoryFilesystem(uint64_t seed, const Options& options)
 }
 
 void MemoryFilesystem::change(const ChurnMix& mix) {
-  enum Kind { kCreate, kMkdir, kRename, kLink, kRemove, kWrite, kChgrp, kHold, kExchange };
-  const int kind = std::discrete_distribution(
-      {mix.create, mix.mkdir, mix.rename, mix.link, mix.remove, mix.write, mix.chgrp, mix.hold, mix.exchange})(random);
+  enum Kind { kCreate, kMkdir, kRename, kLink, kRemove, kWrite, kChgrp, kHold, kExchange, kMigrate };
+  const int kind = std::discrete_distribution({mix.create, mix.mkdir, mix.rename, mix.link, mix.remove, mix.write,
+                                               mix.chgrp, mix.hold, mix.exchange, mix.migrate})(random);
   std::vector<ObjectId> directories;
   for (const auto& [id, object] : objects_) {
     if (isDirectory(object)) directories.push_back(id);
@@ -50,6 +50,14 @@ void MemoryFilesystem::change(const ChurnMix& mix) {
   }
   const ObjectId id = pick(random, objects_).first;
   if (id <= kRoot) return;
+  if (kind == kMigrate) {
+    if (migrating_.empty()) migrating_.push_back(id);
+    const ObjectId next = migrating_.back();
+    migrating_.pop_back();
+    if (find(next) == nullptr) return;
+    for (const auto& [name, child] : find(next)->children) migrating_.push_back(child);
+    return migrate(next);
+  }
   const Object& object = objects_.at(id);
   const Place source = pick(random, object.places);
   if (kind == kRename) rename(source, target);
@@ -81,6 +89,7 @@ bool MemoryFilesystem::rename(const Place& from, const Place& to) {
   if (victim == id || holds(id, to.parent)) return false;
   if (victim && (isDirectory(*find(victim)) != isDirectory(*find(id)) || !find(victim)->children.empty())) return false;
   const size_t server = serverOf(victim ? victim : to.parent);
+  record_goes_on_ = static_cast<bool>(victim);
   if (victim) move(server, {Change::kOther, victim, to});
   // As fanotify has it: the victim's count of links has changed, and nothing says which it has lost.
   if (victim && options.hides_victims && random() % 2 == 0) logs[server].records.back().from.reset();
@@ -141,6 +150,20 @@ void MemoryFilesystem::close(ObjectId id) {
   record(serverOf(id), {Change::kClosedAfterWriting, id});
 }
 
+void MemoryFilesystem::migrate(ObjectId id) {
+  if (find(id)->places.size() != 1 || find(id)->writers > 0) return;
+  const Place place = *find(id)->places.begin();
+  record_goes_on_ = true;
+  record(0, {Change::kMigrated, id, place});
+  ++migrations_[id];
+  record(0, {Change::kOther, id, std::nullopt, place});
+  watch({Change::kMigrated});
+}
+
+ObjectId MemoryFilesystem::currentId(ObjectId id) const {
+  return migrations_.contains(id) ? ObjectId{id.high + migrations_.at(id), id.low} : id;
+}
+
 void MemoryFilesystem::closeAll() {
   for (auto& [id, object] : objects_) {
     while (object.writers > 0) close(id);
@@ -189,6 +212,15 @@ Contents MemoryFilesystem::contents(ObjectId id, uint64_t version, uint64_t size
 }
 
 void MemoryFilesystem::record(size_t server, const Change& change) {
+  const bool goes_on = std::exchange(record_goes_on_, false);
+  if (log_elsewhere) {
+    Change& own = unlogged_.emplace_back(change);
+    own.id = currentId(own.id);
+    if (own.from) own.from->parent = currentId(own.from->parent);
+    if (own.to) own.to->parent = currentId(own.to->parent);
+    if (!goes_on) log_elsewhere(std::exchange(unlogged_, {}));
+    return;
+  }
   Log& log = logs[server];
   log.records.push_back(change);
   log.records.back().time = {++clock_ + log.skew};

@@ -24,6 +24,7 @@ struct ChurnMix {
   double chgrp = 0;
   double hold = 0;  // opens a file for writing and leaves it open, or closes one
   double exchange = 0;
+  double migrate = 0;  // an object, and at the next such changes all that is below it
 };
 
 constexpr ChurnMix kGrowingMix{5, 4, 2, 1};
@@ -87,6 +88,11 @@ class MemoryFilesystem {
   void chgrp(ObjectId id);
   void openForWriting(ObjectId id);
   void close(ObjectId id);
+  // Changes the id by which sources and logs know an object, as `lfs migrate -m` does. The record has one of its names.
+  void migrate(ObjectId id);
+  // That id, and the one that this class goes on using.
+  ObjectId currentId(ObjectId id) const;
+  static ObjectId firstId(ObjectId id) { return id ? ObjectId{kRoot.high, id.low} : id; }
 
   // The two ways to a gap. They close all files, since nothing tells of a handle whose record is lost.
   void dropReaders(size_t log);
@@ -109,6 +115,9 @@ class MemoryFilesystem {
   std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
   uint64_t failures = 0;
   std::set<ObjectId> on_tape;
+  // If set, they get the changes of each record, and make a source's log, in the place of `logs`.
+  std::function<void(const std::vector<Change>&)> log_elsewhere;
+  std::function<std::unique_ptr<ChangeLog>()> open_other_log;
   // Runs after every change, logged or not, once the filesystem is whole again.
   std::function<void(const Change&)> watch = [](const Change&) {};
 
@@ -120,6 +129,10 @@ class MemoryFilesystem {
   void closeAll();
 
   std::map<ObjectId, Object> objects_;
+  std::map<ObjectId, uint64_t> migrations_;  // how many each object has had
+  std::vector<ObjectId> migrating_;
+  std::vector<Change> unlogged_;  // of the record that is being made
+  bool record_goes_on_ = false;
   uint64_t last_id_ = kRoot.low;
   int64_t clock_ = 0;
 };

@@ -88,6 +88,7 @@ MemorySite::Night MemorySite::backUp() {
   // A new walk would hide a fault of the first.
   const std::string reason = decode<BackupState>(last.state).rescan_reason;
   if (decode<BackupState>(last.state).failed_seals > 0 && !may_fail_seal) night.broken = "a seal failed; " + reason;
+  night.retakes = decode<BackupState>(last.state).catch_up.retakes;
   night.changes = oracle.changes();
   night.operations = source->operations();
   return night;

@@ -14,6 +14,7 @@ class MemorySite {
     Counters counters;
     std::string broken;  // what the oracle found, if anything
     uint64_t changes = 0;
+    uint32_t retakes = 0;             // of the cuts
     uint64_t operations = 0;          // on objects
     std::vector<std::string> stages;  // the names of those that had tasks
   };

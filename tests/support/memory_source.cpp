@@ -23,7 +23,7 @@ class MemoryLog : public ChangeLog {
     return names;
   }
   bool persistent() const override { return filesystem_.options.persistent; }
-  bool namesVictims() const override { return !filesystem_.options.hides_victims; }
+  LogTraits traits() const override { return {.names_victims = !filesystem_.options.hides_victims}; }
 
   std::optional<std::string> enroll(const std::string& reader) override {
     for (MemoryFilesystem::Log& log : filesystem_.logs) {
@@ -83,10 +83,10 @@ class MemorySource : public Source {
                         filesystem.options.all_recent ? Trust::Versions::kExact : Trust::Versions::kTimes},
               .lists_ids = filesystem.options.lists_ids,
               .width = filesystem.options.width},
-        log_(filesystem) {}
+        log_(filesystem.open_other_log ? filesystem.open_other_log() : std::make_unique<MemoryLog>(filesystem)) {}
 
   const SourceInfo& info() const override { return info_; }
-  ChangeLog* changeLog() override { return filesystem.options.logged ? &log_ : nullptr; }
+  ChangeLog* changeLog() override { return filesystem.options.logged ? log_.get() : nullptr; }
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
 
   Outcome capture(const Handle& handle, FileType /*type*/, const CaptureRequest& request, Capture& capture) override {
@@ -133,9 +133,10 @@ class MemorySource : public Source {
   Outcome reach(std::string_view call, ObjectId id, const MemoryFilesystem::Object*& object) {
     ++operations_;
     filesystem.before_call(call);
-    object = filesystem.find(id);
-    if (object == nullptr) return {Outcome::kDeleted};
-    if (!filesystem.failing(id)) return {};
+    const ObjectId first = MemoryFilesystem::firstId(id);
+    object = filesystem.currentId(first) == id ? filesystem.find(first) : nullptr;
+    if (object == nullptr) return {filesystem.open_other_log ? Outcome::kAbsent : Outcome::kDeleted};
+    if (!filesystem.failing(first)) return {};
     ++filesystem.failures;
     return {Outcome::kFailed, EIO};
   }
@@ -144,7 +145,7 @@ class MemorySource : public Source {
 
  private:
   SourceInfo info_;
-  MemoryLog log_;
+  std::unique_ptr<ChangeLog> log_;
   uint64_t operations_ = 0;
   Throttle throttle_;
 };
@@ -161,7 +162,8 @@ class MemoryDirectory : public Directory {
     std::map<uint64_t, DirectoryEntry> rest;
     for (const auto& [name, id] : directory->children) {
       const uint64_t own = cookieOf(id_, name);
-      if (own >= cookie) rest[own] = {name, source_.filesystem.find(id)->attributes.type, id, kCookieEnd};
+      if (own >= cookie)
+        rest[own] = {name, source_.filesystem.find(id)->attributes.type, source_.filesystem.currentId(id), kCookieEnd};
     }
     page = {};
     for (auto& [own, entry] : rest) {
@@ -181,9 +183,10 @@ class MemoryDirectory : public Directory {
     const MemoryFilesystem::Object* directory = nullptr;
     if (const Outcome outcome = source_.reach("lookUp", id_, directory); !outcome.ok())
       return outcome.gone() ? Outcome{Outcome::kAbsent} : outcome;
-    handle = {source_.filesystem.at({id_, Bytes(name)})};
+    handle = {source_.filesystem.at({MemoryFilesystem::firstId(id_), Bytes(name)})};
     if (!handle.id) return {Outcome::kAbsent};
     type = source_.filesystem.find(handle.id)->attributes.type;
+    handle.id = source_.filesystem.currentId(handle.id);
     return {};
   }
 

@@ -31,6 +31,27 @@ bool hasNote(const SnapshotRows& rows, ObjectId id, Note::Reason why) {
 
 Place withoutSuffix(const Place& place) { return {place.parent, place.name.substr(0, place.name.find('~'))}; }
 
+// Gives each object the id that it had before any migration. Returns one that is there under two, or zero.
+ObjectId undoMigrations(SnapshotRows& rows) {
+  const auto first = MemoryFilesystem::firstId;
+  ObjectId doubled;
+  for (auto& [id, record] : std::exchange(rows.records, {})) {
+    if (!rows.records.emplace(first(id), std::move(record)).second) doubled = id;
+  }
+  for (auto& [id, contents] : std::exchange(rows.contents, {})) rows.contents[first(id)] = std::move(contents);
+  rows.backlinks.clear();
+  for (const auto& [old, row] : std::exchange(rows.names, {})) {
+    const Place place{first(old.parent), old.name};
+    rows.names[place] = {first(row.id), row.type};
+    rows.backlinks[first(row.id)].insert(place);
+  }
+  for (Note& note : rows.notes) {
+    note.id = first(note.id);
+    note.place.parent = first(note.place.parent);
+  }
+  return doubled;
+}
+
 // Whether the rows are one tree, whatever the filesystem held.
 std::string checkShape(const SnapshotRows& rows, const SnapshotInfo& info) {
   std::map<ObjectId, std::set<Place>> mirror;
@@ -187,11 +208,14 @@ std::set<Place> Oracle::placesInside(ObjectId id) const {
 }
 
 std::string Oracle::check(Repository& repository, const SnapshotInfo& info) const {
-  const SnapshotRows rows(repository, info);
+  SnapshotRows rows(repository, info);
   const bool complete = info.verdict == Verdict::kComplete;
   if (complete == std::ranges::any_of(rows.notes, [](const Note& note) { return note.isError() || note.isPending(); }))
     return "the verdict does not fit the notes";
   std::string broken = checkShape(rows, info);
+  if (const ObjectId doubled = undoMigrations(rows); doubled && broken.empty()) {
+    return complete ? about(doubled, "appears under two ids") : "";
+  }
   if (broken.empty() && complete) broken = checkNames(rows);
   for (const auto& [id, record] : rows.records) {
     if (broken.empty()) broken = checkObject(rows, id, complete);

@@ -42,10 +42,10 @@ class Reading {
     state_.to_check.clear();
   }
 
-  // Counts a gap if there is none to be had.
+  // A cut after the last one that was checked. Counts a gap if there is none to be had.
   std::optional<Cut> cut() {
     if (run_.added(kGapsCounter) > 0) return std::nullopt;
-    std::optional<Cut> cut = logs.cut();
+    std::optional<Cut> cut = logs.cut(state_.to_check.back());
     if (cut) check(*cut);
     if (!cut) ++run_.stage.counters[std::string(kGapsCounter)];
     return cut;
@@ -76,12 +76,13 @@ class Reading {
 std::optional<std::string> openLogs(BackupContext& context, BackupState& state) {
   ChangeLog* log = context.source.changeLog();
   state.logged = false;
-  if (log == nullptr) return "the source has no change log";
+  const std::string& needs = context.source.info().log_needs;
+  if (log == nullptr) return needs.empty() ? "the source has no change log" : needs;
   CatchUpState& own = state.catch_up;
   own = {.logs = log->logs(),
          .reader = context.parameters.reader,
          .persistent = log->persistent(),
-         .names_victims = log->namesVictims(),
+         .traits = log->traits(),
          .epoch = randomName()};
   // The process that holds the lost registration may be asleep, so the lead makes one of its own.
   if (!own.persistent && state.restarts > 0) own.reader += "-" + own.epoch;
@@ -121,9 +122,11 @@ void readToTheCuts(Planner& run) {
   CatchUpState& state = run.state.catch_up;
   run.state.catch_up_began = wallClock();
   Reading reading(run);
-  LogCopies::Copied copied{state.opened};
-  if (run.state.mode != BackupMode::kLog)
-    copied = LogCopies(run.context, reading.logs, state.epoch, state.opened).stop();
+  const Cut from = state.retakes == 0 ? state.opened : state.first;
+  LogCopies::Copied copied{from};
+  if (run.state.mode != BackupMode::kLog && state.retakes == 0) {
+    copied = LogCopies(run.context, reading.logs, state.epoch, from).stop();
+  }
   reading.check(copied.end);
   // Some real instant lies between the two cuts.
   const std::optional<Cut> first = reading.cut();
@@ -131,9 +134,10 @@ void readToTheCuts(Planner& run) {
   if (!first || !second) return;
   state.first = state.read = *first;
   state.second = *second;
-  reading.read(state.opened, copied.end, copied.stretches, LogRead::kChanges | LogRead::kWriters);
+  reading.read(from, copied.end, copied.stretches, LogRead::kChanges | LogRead::kWriters);
   reading.read(copied.end, *first, LogRead::kChanges | LogRead::kWriters);
   reading.read(*first, *second, LogRead::kChanges);
+  if (state.retakes > 0) return;
   if (const Snapshot* last = predecessor(run.context, run.state)) carryIn(run, *last);
 }
 
@@ -143,8 +147,8 @@ void readLateRecords(Planner& run) {
   CatchUpState& state = run.state.catch_up;
   state.arrivals_stale = true;
   Reading reading(run);
-  reading.check(state.read);
   reading.check(state.second);
+  reading.check(state.read);
   const std::optional<Cut> departures = reading.cut();
   const std::optional<Cut> births = reading.cut();
   if (!departures || !births) return;
@@ -185,9 +189,28 @@ void endRefreshingObjects(Planner& run) {
   if (run.added("directories") > 0) run.state.catch_up.arrivals_stale = true;
 }
 
-void endFollowing(Planner& run) { ++run.state.catch_up.follow_rounds; }
+void endFollowing(Planner& run) {
+  ++run.state.catch_up.follow_rounds;
+  run.state.catch_up.followed = run.added(kFollowedCounter);
+}
 
-bool followedAny(Planner& run) { return run.added(kFollowedCounter) > 0; }
+bool followedAny(Planner& run) { return run.state.catch_up.followed > 0; }
+
+bool needsNewCuts(Planner& run) { return run.added(kLateMigrationsCounter) > 0; }
+
+void planNewCuts(Planner& run) {
+  CatchUpState& state = run.state.catch_up;
+  Tables& tables = run.stage.tables;
+  ++state.retakes;
+  // The catalog is now like a walk's: what is wrong in it has a record after the first cut, or was to be carried over.
+  for (const TableId table : {kLateMarks, kDeadObjects, kLateTags, kLateWrites, kMigrations, kLateMigrations})
+    tables.erase(table);
+  moveTable(tables, kCarriedWriters, kDirtyObjects);
+  moveTable(tables, kCarriedPlaces, kDirtyPlaces);
+  addTables(tables, {{kDirtyPlaces, tableOf(tables, kDoubtedPlaces)}});
+  tables.erase(kDoubtedPlaces);
+  state.follow_rounds = 0;
+}
 
 void endExcluding(Planner& run) { run.state.catch_up.rule_rounds += run.has(kDirtyPlaces); }
 
@@ -210,7 +233,7 @@ void endCatchUp(Planner& run) {
 
 Bytes resumeLogs(const BackupState& state) {
   const CatchUpState& own = state.catch_up;
-  return state.logged && own.persistent ? encode(LogsResume{own.logs, own.first}) : Bytes();
+  return state.logged && own.persistent ? encode(LogsResume{own.logs, own.first, own.reader}) : Bytes();
 }
 
 void closeLogs(BackupContext& context, const BackupState& state) {

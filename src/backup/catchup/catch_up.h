@@ -34,6 +34,9 @@ void endRefreshingObjects(Planner& run);
 void endFollowing(Planner& run);
 // A round that read nothing has left every row older than its cut.
 bool followedAny(Planner& run);
+bool needsNewCuts(Planner& run);
+// Makes all that has been logged so far early.
+void planNewCuts(Planner& run);
 void endExcluding(Planner& run);
 void endRanking(Planner& run);
 bool lookedUpNoLinks(Planner& run);

@@ -31,12 +31,13 @@ std::vector<Stretch> stretchesBetween(const Cut& from, const Cut& to) {
 Logs::Logs(BackupContext& context, const CatchUpState& state)
     : context_(context), log_(context.source.changeLog()), reader_(state.reader), names_(state.logs) {}
 
-std::optional<Cut> Logs::cut() {
+std::optional<Cut> Logs::cut(const Cut& known) {
   bool whole = log_ != nullptr && log_->logs() == names_;
   if (!whole) return std::nullopt;
   Cut cut(names_.size());
   parallelFor(cut.size(), kLogsAtOnce, [&](size_t log) {
-    const std::optional<LogPosition> end = log_->end(reader_, log);
+    const std::optional<LogPosition> end =
+        known.empty() ? log_->end(reader_, log) : log_->endAfter(reader_, log, known[log]);
     whole = whole && end;
     cut[log] = end.value_or(LogPosition{});
   });
@@ -116,7 +117,7 @@ LogCopies::Copied LogCopies::load() {
 }
 
 std::optional<Cut> LogCopies::copyFrom(const Cut& from) {
-  std::optional<Cut> to = logs_.cut();
+  std::optional<Cut> to = logs_.cut(from);
   if (!to || *to == from) return to;
   Batch batch{from, *to};
   for (const Stretch& whole : stretchesBetween(from, *to)) {
@@ -125,7 +126,7 @@ std::optional<Cut> LogCopies::copyFrom(const Cut& from) {
     }
   }
   bool whole = true;
-  parallelFor(batch.stretches.size(), kCopiesAtOnce, [&](size_t i) {
+  parallelFor(batch.stretches.size(), logs_.seekCheaply() ? kCopiesAtOnce : 1, [&](size_t i) {
     std::vector<Change> changes;
     const auto keep = [&](const std::vector<Change>& more) { changes.insert(changes.end(), more.begin(), more.end()); };
     if (whole && logs_.read(batch.stretches[i], keep)) {
@@ -172,7 +173,7 @@ void LogCopies::removeAll(BackupContext& context) {
 
 bool logsHaveGrown(BackupContext& context, const BackupState& state) {
   const CatchUpState& own = state.catch_up;
-  return Logs(context, own).cut().value_or(own.opened) != own.opened;
+  return Logs(context, own).cut(own.opened) != own.opened;
 }
 
 }  // namespace sheaf

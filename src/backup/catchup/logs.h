@@ -23,12 +23,14 @@ class Logs {
  public:
   Logs(BackupContext& context, const CatchUpState& state);
 
-  std::optional<Cut> cut();
+  // `known` is an earlier cut that has not been cleared past, or empty.
+  std::optional<Cut> cut(const Cut& known = {});
   // Whether no log has lost or rewritten what came before its position.
   bool continues(const Cut& cut);
   // Hands over the changes in order, some at a time.
   bool read(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
   void clear(const Cut& cut);
+  bool seekCheaply() const { return log_ != nullptr && log_->traits().seeks_cheaply; }
 
  private:
   BackupContext& context_;

@@ -27,7 +27,9 @@ void carryPlace(Step& step, const Place& place) { step.put(kCarriedPlaces, place
 void failLookup(Step& step, const Place& place, const std::optional<NameRow>& old, int error) {
   putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = error});
   carryPlace(step, place);
-  if (old && !old->excluded) markLate(step, old->id, {LateMark::kDoubted, place});
+  if (!old || old->excluded) return;
+  markLate(step, old->id, {LateMark::kDoubted, place});
+  step.put(kDoubtedPlaces, placeKey(place) + idKey(old->id), {});
 }
 
 void ObjectChanges::add(ByteView key, ByteView value) {

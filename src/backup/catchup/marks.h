@@ -36,6 +36,12 @@ enum : TableId {
   kLateTags,
   // idKey(): objects that changed in place after the first cut, if cache tags count.
   kLateWrites,
+  // idKey() -> idKey(): the old and new ids of what migrated up to the second cut.
+  kMigrations,
+  // placeKey(), old id: what migrated after the first.
+  kLateMigrations,
+  // Rows for kDirtyPlaces, should the cuts be taken again: the names that are marked kDoubted.
+  kDoubtedPlaces,
   kEndOfCatchUpTables,
 };
 

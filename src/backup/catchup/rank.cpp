@@ -98,7 +98,7 @@ const Place* standingPlace(const LateObject& object) {
 
 // If the row is another object's, the name changed hands late, and that one loses its row too. But a log may hide that.
 void takeBack(CatchUpTools& tools, ObjectId id, const Place& place, Step& step) {
-  if (tools.state.names_victims || tools.catalog.name(place).value_or(NameRow{}).id == id) {
+  if (tools.state.traits.names_victims || tools.catalog.name(place).value_or(NameRow{}).id == id) {
     eraseName(step, place, {id});
   } else {
     step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
@@ -164,7 +164,7 @@ void chooseLinks(CatchUpTools& tools, const LateObject& file, MovedObject& moved
     (held == false ? not_held : moved.choices).push_back(std::move(place));
   }
   // If it seems to have had no name at all, the log has not shown it lose one.
-  const bool lost_unseen = !tools.state.names_victims && moved.choices.empty() && moved.fixed_parents.empty();
+  const bool lost_unseen = !tools.state.traits.names_victims && moved.choices.empty() && moved.fixed_parents.empty();
   moved.held = lost_unseen ? 1 : moved.choices.size();
   moved.choices.insert(moved.choices.end(), not_held.begin(), not_held.end());
   if (moved.looked_up) step.count(kLinksCounter);

@@ -49,7 +49,24 @@ void noteMoves(const Change& change, Time time, bool counted, MovesById& moves, 
 // A name that always held a file can end with none, if both its holders get other places. The seal keeps the note then.
 void noteReplacement(const CatchUpTools& tools, const Change& change, const std::optional<Place>& freed, Step& step) {
   if (!change.from || !change.to) return;
-  if (change.to == freed || !tools.state.names_victims) putNote(step, {.reason = Note::kSlipped, .place = *change.to});
+  if (change.to == freed || !tools.state.traits.names_victims)
+    putNote(step, {.reason = Note::kSlipped, .place = *change.to});
+}
+
+void noteMigration(const Change& change, uint8_t uses, Step& step) {
+  if (uses & LogRead::kChanges) step.put(kMigrations, idKey(change.id), idKey(change.successor));
+  // Up to the further cut, since a dead id means death only once the logs have been read after it.
+  if (uses & (LogRead::kMoves | LogRead::kBirths))
+    step.put(kLateMigrations, placeKey(*change.from) + idKey(change.id), {});
+}
+
+// The logs have no common order, so a move can be late though the migration that followed it is not.
+void noteMoveBeforeMigration(CatchUpTools& tools, const Change& change, Step& step) {
+  const auto migrated = [&](ObjectId id) { return tools.table(kMigrations).get(idKey(id)).has_value(); };
+  for (const std::optional<Place>& place : {change.from, change.to}) {
+    if (!place || (!migrated(change.id) && !migrated(place->parent))) continue;
+    step.put(kLateMigrations, placeKey(*place) + idKey(change.id), {});
+  }
 }
 
 // Only cache tags and the rolling rescan ask for these.
@@ -74,7 +91,9 @@ void noteTags(const CatchUpTools& tools, const Change& change, Step& step) {
 std::vector<Task> logReadTasks(const BackupContext& context, const LogRead& read) {
   const uint32_t weight = taskWeight(context);
   const Stretch& whole = read.stretch;
-  if (!whole.copy.empty()) return {makeTask(CatchUpTask::kReadLog, read, weight)};
+  const ChangeLog* log = context.source.changeLog();
+  if (!whole.copy.empty() || (log != nullptr && !log->traits().seeks_cheaply))
+    return {makeTask(CatchUpTask::kReadLog, read, weight)};
   const uint64_t size = std::max(kRecordsPerTask, (whole.to - whole.from + kMostPieces - 1) / kMostPieces);
   std::vector<Task> tasks;
   for (uint64_t from = whole.from; from < whole.to; from += size) {
@@ -84,11 +103,16 @@ std::vector<Task> logReadTasks(const BackupContext& context, const LogRead& read
   return tasks;
 }
 
-void readLog(CatchUpTools& tools, const LogRead& read, Step& step) {
-  const Stretch& stretch = read.stretch;
+void readLog(CatchUpTools& tools, LogRead read, Step& step) {
+  Stretch& stretch = read.stretch;
   if (std::vector<Task> pieces = logReadTasks(tools.context, read); pieces.size() > 1) {
     for (Task& piece : pieces) step.spawn(std::move(piece));
     return;
+  }
+  if (stretch.copy.empty() && stretch.to - stretch.from > kRecordsPerTask) {
+    const LogRead rest{{stretch.log, stretch.from + kRecordsPerTask, stretch.to}, read.uses};
+    step.spawn(makeTask(CatchUpTask::kReadLog, rest, taskWeight(tools.context)));
+    stretch.to = rest.stretch.from;
   }
   ChangesById by_object;
   MovesById moves;
@@ -102,13 +126,15 @@ void readLog(CatchUpTools& tools, const LogRead& read, Step& step) {
       if (read.uses & LogRead::kMoves) {
         noteMoves(change, time, read.uses & LogRead::kBirths, moves, step);
         // It may lose its earlier places unseen, so the new one is its last choice.
-        if (!tools.state.names_victims && change.kind == Change::kOther && change.to) {
+        if (!tools.state.traits.names_victims && change.kind == Change::kOther && change.to) {
           markLate(step, change.id, {LateMark::kFallback, *change.to});
         }
         noteReplacement(tools, change, freed, step);
         noteWrites(tools, change, step);
         noteTags(tools, change, step);
       }
+      if (read.uses == LogRead::kMoves && tools.state.traits.ids_migrate) noteMoveBeforeMigration(tools, change, step);
+      if (change.kind == Change::kMigrated) noteMigration(change, read.uses, step);
       freed = change.to ? std::nullopt : change.from;
       if ((read.uses & LogRead::kBirths) && change.kind == Change::kBorn) markLate(step, change.id, {});
     }

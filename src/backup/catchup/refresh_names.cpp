@@ -53,7 +53,7 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
   }
   const Bytes rules = row.type == FileType::kRegular ? Bytes() : tools.ruleState(dirty.place);
   // One that has moved here may be open since before the log.
-  const bool watched = arrival && arrival->born;
+  const bool watched = tools.state.traits.logs_opens && arrival && arrival->born;
   const std::optional<FileType> type = visitObject(tools.walk, {row.id, row.type, nullptr, rules, watched}, step);
   return type ? std::optional(NameRow{row.id, *type}) : std::nullopt;
 }
@@ -129,6 +129,12 @@ void lookUpAgain(CatchUpTools& tools, const std::vector<DirtyPlace>& places, Ste
   tools.fanOut(ids.size(), [&](size_t i) {
     Parent& parent = parents.at(ids[i]);
     parent.outcome = tools.context.source.openDirectory({ids[i]}, parent.directory);
+    // A bare id can seem dead when it is not, and the directory's names would go.
+    if (parent.outcome.code != Outcome::kAbsent) return;
+    for (const Place& place : tools.catalog.places(ids[i], 1)) {
+      parent.outcome =
+          tools.context.source.openDirectory(tools.context.source.handleAt(ids[i], place), parent.directory);
+    }
   });
   tools.fanOut(places.size(),
                [&](size_t i) { refreshName(tools, places[i], parents.at(places[i].place.parent), step); });

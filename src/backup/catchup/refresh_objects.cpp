@@ -23,6 +23,8 @@ bool seekListed(Cursor& objects, ObjectId id) {
 // Only a record that moves an object can make one of its names wrong.
 void markMoved(const CatchUpTools& tools, const DirtyObject& object, Cursor& objects, Step& step) {
   const ObjectSummary summary = readSummary(objects, *object.record);
+  // It was followed after cuts that have been taken again.
+  if (summary.places.empty() && tools.state.retakes > 0) markUnnamed(step, object.id);
   if (tools.context.obeys(ChurnRule::kRecheckOldRows)) {
     for (const Place& place : summary.places) step.put(kDirtyPlaces, placeKey(place) + idKey(object.id), {});
   }
@@ -54,7 +56,12 @@ void markOld(const DirtyObject& object, const Note& why, Step& step) {
 void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
   const ObjectRecord& record = *object.record;
   const FileType type = record.attributes.type;
-  Visit visit{object.id, type, &record, {}, !(object.changes.flags & ObjectChanges::kRevisited), object.listed};
+  Visit visit{object.id,
+              type,
+              &record,
+              {},
+              tools.state.traits.logs_opens && !(object.changes.flags & ObjectChanges::kRevisited),
+              object.listed};
   const bool may_list = !object.listed || record.old;
   if (type == FileType::kDirectory && may_list && tools.rules_depend_on_path) {
     if (const std::set<Bytes> states = tools.ancestry.states(object.id); !states.empty()) visit.rules = *states.begin();
@@ -64,6 +71,8 @@ void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
   } else if (object.changes.flags & ObjectChanges::kChanged) {
     // If it died late it keeps a name.
     markOld(object, {.reason = Note::kVanished, .id = object.id}, step);
+    // It may only have seemed to.
+    step.put(kRevisitTable, idKey(object.id), encode(type));
   }
 }
 

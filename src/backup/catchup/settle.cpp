@@ -68,7 +68,8 @@ void useChoice(MovedObject& moved, Place& place) {
 
 uint64_t liveLinks(CatchUpTools& tools, ObjectId id) {
   const std::optional<Attributes> live = tools.probe(id);
-  return !live ? 0 : live->type == FileType::kUnknown ? UINT64_MAX : live->links;
+  if (!live) return tools.state.traits.ids_migrate ? 1 : 0;
+  return live->type == FileType::kUnknown ? UINT64_MAX : live->links;
 }
 
 // Its places are all taken. Only links that still exist are worth an odd name.

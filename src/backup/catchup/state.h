@@ -15,8 +15,8 @@ struct CatchUpState {
   std::vector<Bytes> logs;
   std::string reader;
   bool persistent = false;
-  bool names_victims = true;  // as ChangeLog has it
-  std::string epoch;          // names this opening's copies
+  LogTraits traits;
+  std::string epoch;  // names this opening's copies
   Cut opened;
   Cut first;
   Cut second;
@@ -24,8 +24,10 @@ struct CatchUpState {
   std::vector<Cut> to_check;  // the logs must still continue from these once the stage has read them
   uint64_t records_due = 0;   // what that stage must add to kRecordsCounter
   uint32_t follow_rounds = 0;
+  uint64_t followed = 0;  // objects, in the last round
   uint32_t rule_rounds = 0;
   uint32_t claim_rounds = 0;
+  uint32_t retakes = 0;         // of the cuts, since objects migrated after them
   bool arrivals_stale = false;  // the catalog may have gained some since kArrivals was written
 };
 
@@ -33,6 +35,7 @@ struct CatchUpState {
 struct LogsResume {
   std::vector<Bytes> logs;
   Cut position;
+  std::string reader;
 };
 
 }  // namespace sheaf

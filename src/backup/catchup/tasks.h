@@ -21,6 +21,10 @@ enum class CatchUpTask : uint8_t {
   kCheckPlaces,                  // kUnsettledDirectories
   kSettleDirectories,            // kCheckedDirectories, all of it
   kSettleFiles,                  // kUnsettledFiles
+  kJoinMigrations,               // kMigrations
+  kMarkOldEntries,               // a Migration
+  kOfferOldContents,             // a Migration
+  kCountLateMigrations,          // kLateMigrations
 };
 
 struct LogRead {
@@ -40,6 +44,11 @@ struct Slice {
   uint8_t cuts = 0;    // how often it has been cut by the catalog
 };
 
+struct Migration {
+  ObjectId successor;
+  KeyRange range;  // of the old id's rows
+};
+
 // What a join found in the catalog, so that the task that asks the source need not read it.
 struct DirtyObject {
   ObjectId id;
@@ -57,10 +66,13 @@ struct DirtyPlace {
 constexpr std::string_view kRecordsCounter = "log_records";
 constexpr std::string_view kGapsCounter = "log_gaps";
 constexpr std::string_view kFollowedCounter = "departures_followed";
+constexpr std::string_view kLateMigrationsCounter = "late_migrations";
 constexpr std::string_view kLinksCounter = "links_looked_up";
 
 // After so many rounds, what is still unread is reported as an error.
 constexpr uint32_t kMostFollowRounds = 100;
+// After so many, a migration that goes on is reported as an error.
+constexpr uint32_t kMostRetakes = 12;
 // After so many, a file that has lost every claim gets name~id.
 constexpr uint32_t kMostClaimRounds = 8;
 // After so many, a name that is still wrongly excluded is reported as an error.

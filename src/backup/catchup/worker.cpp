@@ -42,6 +42,8 @@ const std::map<CatchUpTask, SliceKind> kSliceKinds = {
     {CatchUpTask::kJoinNames, {inputOf(kDirtyPlaces), 0, joinNames, joinNames, &CatalogView::names, kJoinRows}},
     {CatchUpTask::kFollow,
      {kLateMarks, kIdBytes, followDepartures, giveUpDepartures, &CatalogView::objects, kFollowRows}},
+    {CatchUpTask::kJoinMigrations, {kMigrations, kIdBytes, joinMigrations}},
+    {CatchUpTask::kCountLateMigrations, {kLateMigrations, 0, countLateMigrations}},
     {CatchUpTask::kFindMoved, {kMovedDirectories, kIdBytes, findMoved}},
     {CatchUpTask::kApplyRules, {kNamesTable, 0, applyRules}},
     {CatchUpTask::kRankPlaces, {kLateMarks, kIdBytes, rankPlaces, rankPlaces, nullptr, kRankRows}},
@@ -118,6 +120,8 @@ void addCatchUpTasks(TaskKinds& kinds, CatchUpTools& tools) {
   kinds.add(CatchUpTask::kCapture, tools, captureAgain, takeApart<CatchUpTask::kCapture, DirtyObject>);
   kinds.add(CatchUpTask::kLookUp, tools, lookUpAgain, takeApart<CatchUpTask::kLookUp, DirtyPlace>);
   kinds.add(CatchUpTask::kSettleDirectories, [&tools](const Task&, Step& step) { settleDirectories(tools, step); });
+  kinds.add(CatchUpTask::kMarkOldEntries, tools, markOldEntries);
+  kinds.add(CatchUpTask::kOfferOldContents, tools, offerOldContents);
   for (const auto& [kind, how] : kSliceKinds) {
     kinds.add(kind, inBatches(tools, how.batch_rows, how.run), inBatches(tools, 1, how.give_up));
   }

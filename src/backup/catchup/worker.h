@@ -90,7 +90,7 @@ KeyRange idSpan(Rows rows);
 
 // read.cpp
 std::vector<Task> logReadTasks(const BackupContext& context, const LogRead& read);
-void readLog(CatchUpTools& tools, const LogRead& read, Step& step);
+void readLog(CatchUpTools& tools, LogRead read, Step& step);
 
 // refresh_objects.cpp. To give up is to act as if the source had failed, for what keeps killing its walker.
 void joinObjects(CatchUpTools& tools, Rows rows, Step& step);
@@ -111,6 +111,12 @@ void giveUpDepartures(CatchUpTools& tools, Rows rows, Step& step);
 std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory);
 void findMoved(CatchUpTools& tools, Rows rows, Step& step);
 void applyRules(CatchUpTools& tools, Rows rows, Step& step);
+
+// migrations.cpp
+void joinMigrations(CatchUpTools& tools, Rows rows, Step& step);
+void markOldEntries(CatchUpTools& tools, const Migration& task, Step& step);
+void offerOldContents(CatchUpTools& tools, const Migration& task, Step& step);
+void countLateMigrations(CatchUpTools& tools, Rows rows, Step& step);
 
 // rank.cpp
 void rankPlaces(CatchUpTools& tools, Rows rows, Step& step);

@@ -15,6 +15,7 @@ struct Change {
     kOpenedForWriting,
     kClosedAfterWriting,
     kStillOpen,  // for writing, through `handles` handles
+    kMigrated,   // it has left its place, and lives on as `successor`, whose arrival is the next change
   };
   Kind kind = kOther;
   ObjectId id;
@@ -22,6 +23,7 @@ struct Change {
   std::optional<Place> to;    // the name that it took
   Time time;                  // by the logging server's own clock
   uint32_t handles = 0;
+  ObjectId successor;
 };
 
 // The place between two records of one log.
@@ -29,6 +31,13 @@ struct LogPosition {
   uint64_t index = 0;  // how many records came before
   uint64_t hash = 0;   // of the record before, so that a rewritten tail is noticed
   bool operator==(const LogPosition&) const = default;
+};
+
+struct LogTraits {
+  bool names_victims = true;  // the object that a rename replaced always gets its change
+  bool logs_opens = true;     // a handle that can write is logged when it is opened, and not only at its close
+  bool seeks_cheaply = true;  // if not, one task at a time reads a log, from start to end
+  bool ids_migrate = false;   // so an id that cannot be opened may live on under another
 };
 
 // One log for each metadata server, in no order with one another. A record can be read before its
@@ -42,8 +51,7 @@ class ChangeLog {
   virtual std::vector<Bytes> logs() = 0;
   // Whether a registration outlives the run, so that the next one can start from the log.
   virtual bool persistent() const = 0;
-  // Whether the object that a rename replaced always gets its change.
-  virtual bool namesVictims() const { return true; }
+  virtual LogTraits traits() const { return {}; }
 
   // Keeps records for `reader` from now on. An existing registration stays as it is. A log that is not persistent
   // records only while this object lives, and for its latest reader. Returns nothing, or else why there is no
@@ -55,6 +63,10 @@ class ChangeLog {
 
   // Nothing means a gap: the registration is lost.
   virtual std::optional<LogPosition> end(const std::string& reader, size_t log) = 0;
+  // The same for a caller that knows an earlier position, which has not been cleared past.
+  virtual std::optional<LogPosition> endAfter(const std::string& reader, size_t log, LogPosition /*known*/) {
+    return end(reader, log);
+  }
   // Appends the changes of some records in [from, to), at least one, and returns the index reached.
   // Nothing means a gap: the records are gone.
   virtual std::optional<uint64_t> read(const std::string& reader, size_t log, uint64_t from, uint64_t to,

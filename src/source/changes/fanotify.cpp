@@ -172,7 +172,7 @@ class FanotifyLog : public ChangeLog {
   std::vector<Bytes> logs() override { return {"fanotify"}; }
   bool persistent() const override { return false; }
   // The kernel may merge a victim's event into an earlier one that is still queued.
-  bool namesVictims() const override { return false; }
+  LogTraits traits() const override { return {.names_victims = false}; }
 
   std::optional<std::string> enroll(const std::string& reader) override {
     if (!ask(reader, {}).gap) return std::nullopt;

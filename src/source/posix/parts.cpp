@@ -2,6 +2,7 @@
 
 #include "posix/rights.h"
 #include "source/changes/fanotify.h"
+#include "source/changes/lustre.h"
 #include "source/posix/frozen.h"
 #include "source/simfs/change_log.h"
 
@@ -69,6 +70,10 @@ std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root) {
     // The log misses writes through handles that are open, so the times would not do.
     if (parts.versions->trust() != Trust::Versions::kExact) return nullptr;
     return openSimfsChangeLog(parts.volume.mount().device, [](simfs::Id id) { return makeId(Volume::kOwn, id, 0); });
+  }
+  if (parts.traits().handles == Traits::kLustre) {
+    std::unique_ptr<LustreDevices> devices = openLustreDevices(parts.volume.mount());
+    return devices ? makeLustreLog(std::move(devices)) : nullptr;
   }
   // fanotify sees only what this kernel does.
   return parts.traits().local ? openFanotifyLog(root, parts.volume) : nullptr;

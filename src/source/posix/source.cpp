@@ -174,6 +174,9 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
            .root = first_->root().handle,
            .trust = trustOf(first_->parts(), log_.get(), options),
            .width = connection_.width()};
+  if (!log_ && first_->parts().traits().handles == Traits::kLustre) {
+    info_.log_needs = "Lustre's change log needs root, the devices /dev/changelog-*, and no --cross-mounts";
+  }
 }
 
 Kinship PosixSource::kinship(ByteView identity) const {

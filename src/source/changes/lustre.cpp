@@ -1,0 +1,203 @@
+#include "source/changes/lustre.h"
+
+#include <absl/strings/str_split.h>
+
+#include <map>
+
+#include "base/error.h"
+#include "base/fiber.h"
+#include "source/changes/lustre_records.h"
+
+namespace sheaf::posix {
+namespace {
+
+// It decides only between waiting and rescanning.
+constexpr Duration kHolePatience = 30s;
+constexpr Duration kFirstPause = 20ms;
+// A new reader passes over holes that are older than this.
+constexpr int64_t kLastingHoleSeconds = 3600;
+// Rule 3 needs a record before the one that rule 1 keeps.
+constexpr uint64_t kLeastPosition = 2;
+constexpr size_t kRecordsPerRead = 4096;
+
+// The records of one log, one at a time.
+class Records {
+ public:
+  Records(LustreDevices& devices, const Bytes& target, uint64_t index) : stream_(devices.open(target, index)) {}
+
+  std::optional<LustreRecord> next() {
+    if (taken_ == buffer_.size()) {
+      buffer_ = stream_->read();
+      taken_ = 0;
+    }
+    if (buffer_.empty()) return std::nullopt;
+    ByteView rest = ByteView(buffer_).substr(taken_);
+    LustreRecord record = takeLustreRecord(rest);
+    taken_ = buffer_.size() - rest.size();
+    return record;
+  }
+
+ private:
+  std::unique_ptr<LustreDevices::Stream> stream_;
+  Bytes buffer_;
+  size_t taken_ = 0;
+};
+
+// What one pass to a log's end saw.
+struct Scan {
+  LogPosition end;
+  std::optional<uint64_t> hole;  // the first
+};
+
+class LustreLog : public ChangeLog {
+ public:
+  explicit LustreLog(std::unique_ptr<LustreDevices> devices) : devices_(std::move(devices)) {}
+
+  std::vector<Bytes> logs() override { return devices_->targets(); }
+  bool persistent() const override { return true; }
+  LogTraits traits() const override { return {.logs_opens = false, .seeks_cheaply = false, .ids_migrate = true}; }
+
+  std::optional<std::string> enroll(const std::string& reader) override {
+    const std::vector<Bytes> targets = logs();
+    if (!userOf(reader, 0)) {
+      return fmt::format("--changelog-user does not name a user of each of Lustre's {} change logs. {}", targets.size(),
+                         howToRegister(targets.front(), "each metadata server, for each of its targets,"));
+    }
+    for (size_t log = 0; log < targets.size(); ++log) {
+      const Bytes& target = targets[log];
+      const Scan scan = scanAll(target);
+      if (!isRegistered(reader, log)) {
+        return fmt::format("{} is no user of the change log of {}. {}", *userOf(reader, log), target,
+                           howToRegister(target, "its server"));
+      }
+      if (scan.end.index < kLeastPosition) {
+        return fmt::format(
+            "the change log of {} has no records, so Sheaf cannot tell that it works. Make two, on a client: `lfs "
+            "mkdir "
+            "-i {} DIR && rmdir DIR`",
+            target, std::stoul(target.substr(target.rfind('T') + 1), nullptr, 16));
+      }
+      if (!fillHoles(target, scan))
+        return fmt::format("the change log of {} has lately lost record {}", target, *scan.hole);
+    }
+    return std::nullopt;
+  }
+
+  void withdraw(const std::string& /*reader*/) override {
+    fail(Fault::kUsage,
+         "only an administrator can remove a user of Lustre's change logs. On each metadata server, run `lctl --device "
+         "{} changelog_deregister USER` for each of its targets",
+         logs().front());
+  }
+
+  std::optional<LogPosition> end(const std::string& reader, size_t log) override {
+    return endOf(reader, log, scanAll(logs().at(log)));
+  }
+
+  std::optional<LogPosition> endAfter(const std::string& reader, size_t log, LogPosition known) override {
+    Records records(*devices_, logs().at(log), known.index);
+    if (!isAt(records.next(), known)) return std::nullopt;
+    return endOf(reader, log, scanOn(records, {known}, INT64_MIN));
+  }
+
+  std::optional<uint64_t> read(const std::string& /*reader*/, size_t log, uint64_t from, uint64_t to,
+                               std::vector<Change>& changes) override {
+    auto parked = parked_.extract(log);
+    const bool goes_on = parked && parked.mapped().first == from;
+    Records records = goes_on ? std::move(parked.mapped().second) : Records(*devices_, logs().at(log), from + 1);
+    uint64_t reached = from;
+    for (; reached < std::min(to, from + kRecordsPerRead); ++reached) {
+      std::optional<LustreRecord> record = records.next();
+      if (!record || record->index != reached + 1) {
+        if (reached > from) return reached;
+        // A cut has seen them all, but a stream that is older than it may not.
+        return goes_on ? read({}, log, from, to, changes) : std::nullopt;
+      }
+      std::ranges::move(record->changes, std::back_inserter(changes));
+    }
+    parked_.insert_or_assign(log, std::pair(reached, std::move(records)));
+    return reached;
+  }
+
+  // Whoever takes the next cut learns whether the user is still registered.
+  bool continues(const std::string& /*reader*/, size_t log, LogPosition position) override {
+    return isAt(Records(*devices_, logs().at(log), position.index).next(), position);
+  }
+
+  void clear(const std::string& reader, size_t log, uint64_t index) override {
+    const std::optional<std::string> user = userOf(reader, log);
+    if (user && index >= kLeastPosition) devices_->clear(logs().at(log), *user, index - 1);
+  }
+
+ private:
+  static std::string howToRegister(const Bytes& target, std::string_view where) {
+    return fmt::format(
+        "On {} run `lctl --device {} changelog_register`, and give the users that this prints, in the order of the "
+        "targets: --changelog-user cl1,cl1",
+        where, target);
+  }
+
+  static bool isAt(const std::optional<LustreRecord>& record, LogPosition position) {
+    return record && LogPosition{record->index, record->hash} == position;
+  }
+
+  std::optional<std::string> userOf(const std::string& reader, size_t log) {
+    const std::vector<std::string> users = absl::StrSplit(reader, ',');
+    if (!reader.starts_with("cl") || (users.size() != 1 && users.size() != logs().size())) return std::nullopt;
+    return users[users.size() == 1 ? 0 : log];
+  }
+
+  bool isRegistered(const std::string& reader, size_t log) {
+    const std::optional<std::string> user = userOf(reader, log);
+    if (!user) return false;
+    const Bytes target = logs().at(log);
+    const std::optional<LustreRecord> first = Records(*devices_, target, 0).next();
+    return devices_->clear(target, *user, first && first->index > 1 ? first->index - 1 : 1);
+  }
+
+  // Holes before a record that is older than `since` do not count.
+  static Scan scanOn(Records& records, Scan scan, int64_t since) {
+    while (const std::optional<LustreRecord> record = records.next()) {
+      const bool after_hole = scan.end.index > 0 && record->index != scan.end.index + 1;
+      if (after_hole && !scan.hole && record->time.seconds >= since) scan.hole = scan.end.index + 1;
+      scan.end = {record->index, record->hash};
+    }
+    return scan;
+  }
+
+  Scan scanAll(const Bytes& target) {
+    Records records(*devices_, target, 0);
+    return scanOn(records, {}, wallClock().seconds - kLastingHoleSeconds);
+  }
+
+  // Waits for every hole below the scan's end, without raising that: a busy log always has a newer one.
+  bool fillHoles(const Bytes& target, const Scan& scan) {
+    if (!scan.hole) return true;
+    uint64_t next = *scan.hole;
+    for (Duration pause = kFirstPause, waited{}; waited < kHolePatience; waited += pause, pause *= 2) {
+      sleepFor(pause);
+      Records records(*devices_, target, next);
+      for (auto record = records.next(); record && record->index == next; record = records.next()) {
+        if (++next > scan.end.index) return true;
+      }
+    }
+    return false;
+  }
+
+  std::optional<LogPosition> endOf(const std::string& reader, size_t log, const Scan& scan) {
+    const bool whole = scan.end.index >= kLeastPosition && fillHoles(logs().at(log), scan) && isRegistered(reader, log);
+    return whole ? std::optional(scan.end) : std::nullopt;
+  }
+
+  std::unique_ptr<LustreDevices> devices_;
+  // Where each log was last read to. A seek would scan what lies before.
+  std::map<size_t, std::pair<uint64_t, Records>> parked_;
+};
+
+}  // namespace
+
+std::unique_ptr<ChangeLog> makeLustreLog(std::unique_ptr<LustreDevices> devices) {
+  return std::make_unique<LustreLog>(std::move(devices));
+}
+
+}  // namespace sheaf::posix

@@ -1,0 +1,19 @@
+#pragma once
+
+// Lustre's change logs, read from a client (journal/lustre-logs.md).
+//
+// A reader is the users that an administrator has registered: "cl1" for all metadata targets, or "cl1,cl4" with one
+// for each. Reading shows no gap, so three rules find one:
+//
+// 1. The record before a position is never cleared. If it is gone, or is another, the log does not continue from there.
+// 2. Indexes have no holes but those that are about to fill. A cut waits for them, and one that stays is a gap.
+// 3. A clear that lets go of nothing new shows whether the user is still registered.
+
+#include "source/changes/change_log.h"
+#include "source/changes/lustre_devices.h"
+
+namespace sheaf::posix {
+
+std::unique_ptr<ChangeLog> makeLustreLog(std::unique_ptr<LustreDevices> devices);
+
+}  // namespace sheaf::posix

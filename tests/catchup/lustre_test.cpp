@@ -1,0 +1,117 @@
+// Nights from Lustre's change logs, through the real reader.
+
+#include "catchup/scene.h"
+#include "support/memory_lustre.h"
+
+namespace sheaf {
+namespace {
+
+using testing::HasSubstr;
+
+void playOnLustre(const std::function<void(Scene&, MemoryFilesystem&, MemoryLustre&)>& test) {
+  play(
+      [&](Scene& scene, MemoryFilesystem& fs) {
+        MemoryLustre lustre(fs);
+        scene.parameters.reader = MemoryLustre::kUser;
+        for (int record = 0; record < 2; ++record) lustre.mark();
+        test(scene, fs, lustre);
+      },
+      {.servers = 2, .lists_ids = false});
+}
+
+std::string reasonFor(Scene& scene, BackupMode mode, Proof proof) {
+  const SnapshotInfo info = scene.night(mode).info;
+  EXPECT_EQ(info.proof, proof);
+  return scene.repository.load(info).facts.rescan_reason;
+}
+
+TEST(Lustre, SaysWhatTheAdministratorMustType) {
+  playOnLustre([](Scene& scene, MemoryFilesystem&, MemoryLustre& lustre) {
+    scene.parameters.reader = "sheaf-by-default";
+    EXPECT_THAT(reasonFor(scene, BackupMode::kFull, Proof::kRelisting), HasSubstr("changelog_register"));
+    scene.parameters.reader = "cl1,cl2";
+    EXPECT_THAT(reasonFor(scene, BackupMode::kRescan, Proof::kRelisting), HasSubstr("fs-MDT0001 changelog_register"));
+    scene.parameters.reader = "cl1,cl1";
+    lustre.rollBack(1, 2);
+    EXPECT_THAT(reasonFor(scene, BackupMode::kRescan, Proof::kRelisting), HasSubstr("lfs mkdir -i 1"));
+    for (int record = 0; record < 2; ++record) lustre.mark();
+    EXPECT_THAT(reasonFor(scene, BackupMode::kRescan, Proof::kLog), HasSubstr("no place"));
+    EXPECT_EQ(reasonFor(scene, BackupMode::kLog, Proof::kLog), "");
+  });
+}
+
+TEST(Lustre, ANightLeavesOneRecordInEachLogAndSeeksSeldom) {
+  playOnLustre([](Scene& scene, MemoryFilesystem& fs, MemoryLustre& lustre) {
+    const ObjectId file = scene.create(kRoot, "file");
+    scene.night(BackupMode::kFull);
+    for (int record = 0; record < 150'000; ++record) fs.chgrp(file);
+    lustre.seeks = 0;
+    EXPECT_EQ(counter(scene.night(BackupMode::kLog).counters, "log_records"), 150'000);
+    EXPECT_EQ(lustre.heldRecords(), 2);
+    EXPECT_LT(lustre.seeks, 36);
+  });
+}
+
+TEST(Lustre, ALostRegistrationIsNoQuietLog) {
+  playOnLustre([](Scene& scene, MemoryFilesystem&, MemoryLustre& lustre) {
+    scene.night(BackupMode::kFull);
+    lustre.deregister(1);
+    scene.fill(kRoot, 20);
+    EXPECT_THAT(reasonFor(scene, BackupMode::kRescan, Proof::kRelisting), HasSubstr("changelog_register"));
+  });
+}
+
+TEST(Lustre, IndexesThatAreUsedAgainAreAGap) {
+  playOnLustre([](Scene& scene, MemoryFilesystem&, MemoryLustre& lustre) {
+    scene.fill(kRoot, 20);
+    scene.night(BackupMode::kFull);
+    lustre.rollBack(0, 1);
+    for (int record = 0; record < 2; ++record) lustre.mark();
+    EXPECT_THAT(reasonFor(scene, BackupMode::kRescan, Proof::kLog), HasSubstr("gap"));
+  });
+}
+
+TEST(Lustre, AHoleThatStaysIsAGapAndIsPassedOnlyOnceItIsOld) {
+  playOnLustre([](Scene& scene, MemoryFilesystem&, MemoryLustre& lustre) {
+    scene.night(BackupMode::kFull);
+    lustre.loss_share = 1;
+    scene.create(kRoot, "unlogged");
+    lustre.mark();
+    EXPECT_THAT(reasonFor(scene, BackupMode::kRescan, Proof::kRelisting), HasSubstr("lost record 3"));
+    sleepFor(2h);
+    reasonFor(scene, BackupMode::kRescan, Proof::kLog);
+    reasonFor(scene, BackupMode::kLog, Proof::kLog);
+  });
+}
+
+TEST(Lustre, AMigratedTreeIsNotReadAgain) {
+  playOnLustre([](Scene& scene, MemoryFilesystem& fs, MemoryLustre&) {
+    const ObjectId top = scene.mkdir(kRoot, "top");
+    std::vector<ObjectId> files = scene.fill(top, 10);
+    files.push_back(fs.make({top, "large"}, FileType::kRegular, true));
+    sleepFor(1h);
+    scene.night(BackupMode::kFull);
+    fs.migrate(top);
+    for (const ObjectId file : files) fs.migrate(file);
+    const Scene::Night night = scene.night(BackupMode::kLog);
+    EXPECT_EQ(night.info.files, 11);
+    EXPECT_EQ(counter(night.counters, "files_read"), 0);
+  });
+}
+
+TEST(Lustre, AMigrationThatNeverEndsMakesOneSnapshotPartial) {
+  playOnLustre([](Scene& scene, MemoryFilesystem& fs, MemoryLustre&) {
+    const ObjectId top = scene.mkdir(kRoot, "top");
+    scene.fill(top, 3);
+    scene.night(BackupMode::kFull);
+    fs.before_call = [&](std::string_view call) {
+      if (call == "end") fs.migrate(top);
+    };
+    scene.night(BackupMode::kLog, Verdict::kPartial);
+    fs.before_call = [](std::string_view) {};
+    EXPECT_EQ(scene.night(BackupMode::kLog).info.files, 3);
+  });
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,61 @@
+#pragma once
+
+// The change logs of a MemoryFilesystem as a Lustre client has them: in binary, without opens, with each record in any
+// log, and with records that are numbered before they can be read.
+
+#include <map>
+
+#include "source/changes/lustre_devices.h"
+#include "support/memory_filesystem.h"
+
+namespace sheaf {
+
+class MemoryLustre {
+ public:
+  static constexpr const char* kUser = "cl1";
+
+  // It takes over the filesystem's logging, and must outlive its sources.
+  explicit MemoryLustre(MemoryFilesystem& filesystem);
+
+  // Fills all holes, and adds a record that tells of no change to each log.
+  void mark();
+  // The user goes, and with it all records.
+  void deregister(size_t log);
+  // As after a crash: their indexes are used again.
+  void rollBack(size_t log, size_t records);
+  size_t heldRecords() const;
+
+  // For each record: that another is numbered before it, and is written later; that it is never written.
+  double hole_share = 0;
+  double loss_share = 0;
+  size_t holes_seen = 0;  // by readers
+  size_t seeks = 0;
+  size_t losses = 0;
+
+ private:
+  class Devices;
+  class Stream;
+
+  struct Log {
+    std::vector<Bytes> records;  // empty in a hole
+    uint64_t cleared = 0;
+    bool registered = true;
+  };
+  struct Hole {
+    size_t log = 0;
+    size_t slot = 0;
+    int looks = 0;
+    std::set<uint64_t> locked;  // objects that have changed since, so that its own change cannot be theirs
+  };
+
+  bool chance(double share);
+  void add(const std::vector<Change>& changes);
+  // Lets some holes fill with records that do not matter.
+  void passTime();
+
+  MemoryFilesystem& filesystem_;
+  std::vector<Log> logs_;
+  std::vector<Hole> holes_;
+};
+
+}  // namespace sheaf
