@@ -106,3 +106,16 @@ def test_seeded_churn(server, client, users):
     where = ["--users-at", server] if users == "on the server" else []
     run(sys.executable, SEEDS, "--seeds", 3, "--processes", 1, "--filesystem", client, *where, "--patience", 900,
         env={"SHEAF_BIN": str(BIN)}, timeout=2900)
+
+
+def test_attributes_that_change_behind_the_clients_caches(repo, server, tmp_path):
+    tree, client = server / "tree", Path("/nfs4", server.name, "tree")
+    os.link(write(tree / "a/linked", b"linked"), tree / "again")
+    write(tree / "a/single", b"single")
+    time.sleep(6)
+    for night in range(3):
+        assert repo.backup(client, *FEW)["verdict"] == "complete"
+        repo("restore", "latest", tmp_path / f"copy{night}", *FEW)
+        assert_identical(tree, tmp_path / f"copy{night}")
+        for name in ("a", "a/linked", "a/single"):
+            os.setxattr(tree / name, "user.night", b"%d" % night)
