@@ -114,7 +114,8 @@ class Judgement:
         now, before = ([node for node in dict.fromkeys(nodes) if node.kind == kind] for nodes in (now, before))
         if kind != "directory":
             empty = [node for node in now if held(node, b"", self.first_version(node))]
-            kept = [node for node in before if node not in empty and held(node, b"", 0)]
+            saved = dict.fromkeys([*before, *(node for node in now if node in self.last_paths)])
+            kept = [node for node in saved if node not in empty and held(node, b"", 0)]
             return empty + kept or now
         candidates = list(dict.fromkeys(now + before))
         if not candidates:  # it may have been found by its id, and named after that
@@ -233,7 +234,7 @@ class Judgement:
             if self.owners[above] and not any(node in there for node in owners) and not self.may_be_old(path):
                 if not (self.conditions.ids is Ids.NONE and self.moments(owners[0])):
                     yield Fault("misplaced", f"{path} is {self.describe(owners[0])}")
-            if "~" in name and not any(map(self.is_listed, owners)):
+            if "~" in name and not self.may_be_old(path):
                 yield Fault("misplaced", f"{path} is a made-up name, and is not listed")
             found = [self.check_version(path, entry, node) for node in owners]
             if all(found):
@@ -313,6 +314,7 @@ class Judgement:
                 yield Fault("dropped", f"{self.describe(node)} lived throughout")
         if node.kind == "file" and not moments and node not in self.night.not_only_appended:
             prefix = "prefix" in self.reasons.get(node, ())
-            fresh = paths and held(node, self.snapshot.entries[paths[0]].data, self.first_version(node), prefix)
+            fresh = any(held(node, self.snapshot.entries[path].data, self.first_version(node), prefix)
+                        for path in paths)
             if not fresh and self.is_listed(node) and not self.conditions.errors:
                 yield Fault("unsaved", f"{self.describe(node)} of {node.size} bytes was only appended to")
