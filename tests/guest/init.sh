@@ -22,7 +22,7 @@ mount -t sysfs sysfs /sys
 mount -t devtmpfs dev /dev
 ln -s /proc/self/fd /dev/fd
 mkdir /dev/shm
-for folder in /tmp /dev/shm; do mount -t tmpfs tmpfs $folder; done
+mount -t tmpfs -o size=80% tmpfs /run
 printf '#!/bin/sh\nexec /sbin/modprobe -d /packages "$@"\n' >/boot/modprobe
 chmod +x /boot/modprobe
 echo /boot/modprobe >/proc/sys/kernel/modprobe
@@ -34,9 +34,14 @@ printf 'tcp 6 TCP\nudp 17 UDP\n' >/etc/protocols
 printf '%s\n' 'sunrpc 111/tcp portmapper rpcbind' 'sunrpc 111/udp portmapper rpcbind' 'nfs 2049/tcp' >/etc/services
 echo '_rpc:x:990:65534::/run:/bin/false' >>/etc/passwd
 
-truncate --size=8G /tmp/export.image
-mkfs.ext4 -q -J size=32 /tmp/export.image
-mount -o loop,noinit_itable /tmp/export.image /srv
+# No tmpfs, since this kernel's takes no xattrs from users.
+for folder in /srv /tmp /dev/shm; do
+  image=/run/${folder##*/}.image
+  truncate --size=8G "$image"
+  mkfs.ext4 -q -J size=32 "$image"
+  mount -o loop,noinit_itable,discard "$image" $folder
+done
+chmod 1777 /tmp /dev/shm
 cat >/etc/exports <<END
 /srv 127.0.0.1(rw,fsid=0,no_subtree_check,no_root_squash) 127.0.0.2(rw,fsid=0,no_subtree_check,root_squash)
 END

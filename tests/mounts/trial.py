@@ -23,7 +23,7 @@ from volumes import LOCAL
 NOBODY = 65534
 ACCOUNTS = ("root", "root-without-log", "user")
 FAULTS = ("kill-walker", "kill", "interrupt", "outage", "hiccup", "bad-file", "bad-directory", "forbidden",
-          "deadline")
+          "deadline", "kill-and-keep")
 EXIT_CODES = {"complete": 0, "partial": 3, "incomplete": 4}
 FEW = ("--jobs", 1, "--walkers", 1)
 OUTAGE_SECONDS = 0.3
@@ -189,7 +189,7 @@ class Trial:
         self.tree.trace += [f"listed {json.dumps(line)}" for line in skipped]
         snapshot = Snapshot(entries, summary, skipped)
         self.last = Judgement(run.night, snapshot, self.conditions(summary, run.errors), self.last)
-        self.tally += self.last.tally
+        self.tally += self.last.tally + collections.Counter({f"snapshots {summary['verdict']}": 1})
         if self.last.faults:
             raise Failure(*self.last.faults)
 
@@ -219,6 +219,7 @@ class Run:
         self.due = {self.chance.randrange(trial.calls_last_night): fault for fault in faults}
         self.calls = self.steps = 0
         self.errors = False
+        self.keep = False  # whether the open run is to be published as it is
         self.has_deadline = "deadline" in self.due.values()
         self.stopped = False  # whether this command has been given a reason to end without a verdict
         self.broken: set[tuple[str, int]] = set()  # the verbs that fail, each on one inode
@@ -236,7 +237,9 @@ class Run:
             if not may_stop or code == 0:
                 kind = "audit" if "audit" in complaints else "failed"
                 raise Failure(Fault(kind, f"backup exits {code} with {summary}: {complaints[-600:]}"))
-            self.stopped, self.has_deadline, self.outage = False, False, None
+            if self.keep:  # it fails if the run was not yet open
+                self.trial.sheaf("abort", "--keep", codes=(0, 1, 4))
+            self.stopped, self.keep, self.has_deadline, self.outage = False, False, False, None
             for _ in range(self.chance.choice([0, 10])):
                 self.step(None)
         self.ended = time.monotonic()
@@ -308,10 +311,10 @@ class Run:
             if not is_walker(call.pid):
                 return 0
             os.kill(call.pid, signal.SIGKILL)
-        elif fault in ("kill", "interrupt", "outage") and self.stopped:
+        elif fault in ("kill", "kill-and-keep", "interrupt", "outage") and self.stopped:
             return 0
-        elif fault == "kill":
-            self.stopped = True
+        elif fault in ("kill", "kill-and-keep"):
+            self.stopped, self.keep = True, fault == "kill-and-keep"
             kill_session(self.process)
         elif fault == "interrupt":
             self.stopped = True
