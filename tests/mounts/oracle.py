@@ -66,6 +66,7 @@ class Judgement:
         self.night, self.snapshot, self.conditions = night, snapshot, conditions
         self.logged = snapshot.summary["proof"] in ("log", "frozen")
         self.complete = snapshot.summary["verdict"] == "complete"
+        self.cut_short = snapshot.summary["verdict"] == "incomplete"
         self.tally: collections.Counter[str] = collections.Counter()
         self.last_rows: dict[Place, list[Node]] = last.rows if last else {}
         self.last_paths: dict[Node, list[str]] = last.paths if last else {}
@@ -178,8 +179,7 @@ class Judgement:
         return False
 
     def may_be_missing(self, node: Node) -> bool:
-        pending = self.snapshot.summary["verdict"] == "incomplete"
-        return (self.conditions.errors or pending) and self.behind_error(node)
+        return (self.conditions.errors or self.cut_short) and self.behind_error(node)
 
     def may_be_old(self, path: str) -> bool:
         """Whether the entry may be what an earlier snapshot had."""
@@ -316,5 +316,5 @@ class Judgement:
             prefix = "prefix" in self.reasons.get(node, ())
             fresh = any(held(node, self.snapshot.entries[path].data, self.first_version(node), prefix)
                         for path in paths)
-            if not fresh and self.is_listed(node) and not self.conditions.errors:
+            if not fresh and self.is_listed(node) and not self.conditions.errors and not self.cut_short:
                 yield Fault("unsaved", f"{self.describe(node)} of {node.size} bytes was only appended to")

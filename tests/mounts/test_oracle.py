@@ -189,6 +189,12 @@ def test_an_error_is_partial_and_never_a_deletion(scene):
     assert scene.kinds(entries, verdict="partial", **options) == {"deleted"}
 
 
+def test_a_run_that_was_cut_short_owns_up_to_what_it_lacks(scene):
+    entries = without(scene.look(), "a/inner/")
+    assert scene.kinds(entries, verdict="incomplete", listed={"a/inner": "pending"}) == set()
+    assert scene.kinds(entries, verdict="incomplete", listed={"b": "pending"}) == {"lost"}
+
+
 def test_partial_needs_a_reason(scene):
     assert scene.kinds(scene.look(), verdict="partial", listed={"a/still": "unreadable"}) == {"verdict"}
 
