@@ -25,8 +25,9 @@ def main() -> None:
     parser.add_argument("--sizes", default="tiny")
     parser.add_argument("--skew", type=int, default=50)
     parser.add_argument("--rate", type=int, default=1000, help="changes a second")
+    parser.add_argument("--max-ops", type=int, default=0, help="a cap keeps the pace steady on a busy machine")
     options = parser.parse_args()
-    width = ("--jobs", 1, "--walkers", 2)
+    width = ("--jobs", 1, "--walkers", 2, "--max-ops", options.max_ops)
     with tempfile.TemporaryDirectory(prefix="sheaf-") as name:
         folder = Path(name)
         source = Simfs(folder / "source", "--files", options.files, "--sizes", options.sizes, "--skew", options.skew)

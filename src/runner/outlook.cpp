@@ -27,7 +27,7 @@ std::string outlookKey(const Run& run) { return "outlooks/" + run.name; }
 
 Duration sinceEpoch(Time time) { return time.seconds * 1s + std::chrono::nanoseconds(time.nanoseconds); }
 
-// For how long the run worked after the last work of `phase`. A pause in which it was stopped does not count.
+// For how long the run worked after the last work of `phase`, or in all if that is empty. A pause in which it was stopped does not count.
 Duration timeAfter(const History& history, const std::string& phase) {
   constexpr Duration kLongestGap = 1min;
   std::vector<std::pair<Duration, Duration>> spans;
@@ -60,7 +60,8 @@ Forecast forecastBackup(Repository& repository, const BackupParameters& paramete
   const auto alike = std::ranges::find(earlier.rbegin(), earlier.rend(), mode, &SnapshotInfo::mode);
   if (alike == earlier.rend()) return forecast;
   const History history = loadHistory(repository.store(), repository.sealer(), alike->id);
-  if (!history.empty()) forecast.rest = timeAfter(history, forecast.main_phase);
+  forecast.last_rest = timeAfter(history, forecast.main_phase);
+  forecast.last_main = timeAfter(history, "") - forecast.last_rest;
   return forecast;
 }
 
@@ -84,10 +85,16 @@ void Estimator::observe(const std::string& phase, const Counters& counters) {
   // A run that starts over counts its files again.
   if (reading.files < latest_.files) phases_.clear();
   const bool moved = reading.files != latest_.files || reading.bytes != latest_.bytes;
-  auto& [first, last] = phases_.try_emplace(phase, reading, reading).first->second;
-  if (moved) last = reading;
-  // The phase's last work is acknowledged as it ends.
-  if (phase != phase_ && phases_.contains(phase_)) phases_.at(phase_).second = reading;
+  const auto note = [&reading](Phase& seen) {
+    std::deque<Reading>& readings = seen.readings;
+    if (readings.size() > 2 && reading.time - readings[readings.size() - 2].time < 1s) readings.pop_back();
+    readings.push_back(reading);
+    while (readings.size() > 2 && readings[1].time - seen.began < (reading.time - seen.began) / 4) readings.pop_front();
+  };
+  Phase& seen = phases_.try_emplace(phase, Phase{reading.time}).first->second;
+  if (moved) note(seen);
+  // A phase's last work is acknowledged as it ends.
+  if (phase != phase_ && phases_.contains(phase_)) note(phases_.at(phase_));
   phase_ = phase;
   latest_ = reading;
 }
@@ -106,15 +113,19 @@ Outlook Estimator::outlook() const {
                      : Outlook{static_cast<uint32_t>(std::max(0.0, 1000 * (1 - left / whole))),
                                static_cast<uint64_t>(left) + 1};
   };
-  const double rest = toSeconds(forecast_.rest.value_or(Duration()));
-  if (forecast_.main_phase.empty()) return from(rest - toSeconds(now() - began_), rest);
+  const double last_rest = toSeconds(forecast_.last_rest);
+  if (forecast_.main_phase.empty()) return from(last_rest - toSeconds(now() - began_), last_rest);
   if (forecast_.files == 0 || !phases_.contains(forecast_.main_phase)) return {};
 
-  const auto& [first, last] = phases_.at(forecast_.main_phase);
+  const std::deque<Reading>& readings = phases_.at(forecast_.main_phase).readings;
+  if (readings.empty()) return {};
+  const Reading& first = readings.front();
+  const Reading& last = readings.back();
   const double share = shareAt(last);
   const double measured = share - shareAt(first);
   if (measured < kLeastMeasuredShare) return {.permille = static_cast<uint32_t>(std::min(999.0, 1000 * share))};
   const double main = toSeconds(last.time - first.time) / measured;
+  const double rest = forecast_.last_main > 0s ? main * last_rest / toSeconds(forecast_.last_main) : 0;
   // The source may have shrunk since the last snapshot, but a phase that is over has nothing left.
   const double main_left = phase_ == forecast_.main_phase ? main * (1 - share) : 0;
   return from(main_left + rest - toSeconds(now() - last.time), main + rest);

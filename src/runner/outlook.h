@@ -3,7 +3,10 @@
 // How far a run has come, and when it will end.
 //
 // Most of a run's time goes into one phase, whose work is known from an earlier snapshot and is measured by the
-// run's counters. What follows that phase is taken to last as long as it did in the last run of the same kind.
+// run's counters. What follows that phase is taken to be the same part of the whole as in the last run of the same
+// kind: what makes a walk slow makes the rest slow too, and leaves more changes to catch up with.
+
+#include <deque>
 
 #include "engine/run.h"
 #include "repository/repository.h"
@@ -15,8 +18,8 @@ struct Forecast {
   std::string main_phase;  // empty if it has none, as a backup from a change log
   uint64_t files = 0;      // the work of that phase; both 0 if it is unknown
   uint64_t bytes = 0;
-  std::optional<Duration> rest;  // of the run, after that phase
-  bool operator==(const Forecast&) const = default;
+  Duration last_main{};  // how long the last such run took until that phase ended; 0 if unknown
+  Duration last_rest{};  // and after it
 };
 
 // Reads the repository. `stage` is the one that the run is in.
@@ -46,8 +49,13 @@ class Estimator {
   Forecast forecast_;
   Instant began_ = now();
   std::string phase_;
-  // The phases that this command has seen, with the readings at their start and at their counters' last change.
-  std::map<std::string, std::pair<Reading, Reading>> phases_;
+  // For each phase that this command has seen. Counters lag behind the work, most of all at first, so a rate is taken
+  // between readings that showed a change, and without the phase's first quarter.
+  struct Phase {
+    Instant began;
+    std::deque<Reading> readings;
+  };
+  std::map<std::string, Phase> phases_;
   Reading latest_;
 };
 

@@ -20,10 +20,10 @@ void expectOutlook(const Estimator& estimator, double permille, double seconds_l
   EXPECT_NEAR(static_cast<double>(estimator.outlook().seconds_left.value()), seconds_left, 1);
 }
 
-TEST(Estimator, AddsWhatFollowedTheMainPhaseLastTime) {
+TEST(Estimator, AddsThePartThatFollowedTheMainPhaseLastTime) {
   runFibers(*makeVirtualDriver(1), [] {
     Estimator estimator;
-    estimator.expect({"walk", 8000, 0, 20s});
+    estimator.expect({"walk", 8000, 0, 40s, 10s});
     walk(estimator, 0, 4000);
     expectOutlook(estimator, 400, 60);
     walk(estimator, 4000, 8000);
