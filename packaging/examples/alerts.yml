@@ -45,3 +45,7 @@ groups:
         expr: sheaf_last_snapshot_files < 0.5 * max_over_time(sheaf_last_snapshot_files[3d])
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.source }} has lost over half of its files"}
+      - alert: SheafPendingTooLong
+        expr: sheaf_pending_age_seconds > 3 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "Some files of {{ $labels.source }} have waited three days for a backup: see sheaf status"}

@@ -7,6 +7,7 @@
 #include "browse/skipped.h"
 #include "browse/usage.h"
 #include "cli/browsing.h"
+#include "cli/pending_output.h"
 #include "monitor/charts.h"
 
 namespace sheaf {
@@ -23,7 +24,7 @@ constexpr const char* kHead = R"(<!DOCTYPE html>
 body { font: 15px/1.4 system-ui, sans-serif; color: #1c2430; background: #fff; max-width: 970px; margin: 2em auto; padding: 0 1em }
 h1 { font-size: 24px; margin: 0 } h2 { font-size: 17px; margin: 1.4em 0 .4em }
 p { color: #566173; margin: .3em 0; overflow-wrap: anywhere }
-.complete { color: #13753a } .partial { color: #b3261e }
+.complete { color: #13753a } .partial, .incomplete { color: #b3261e }
 dl { display: flex; flex-wrap: wrap; gap: .5em 2.2em } dt { color: #566173; font-size: 13px } dd { margin: 0; font-size: 19px }
 svg { width: 100% } svg text { font-size: 11px; fill: #566173 } .grid { stroke: #c9d0da; stroke-width: .5 }
 .area, .dealt { fill: #3f74b5; color: #3f74b5 } .stolen { fill: #4ba596; color: #4ba596 } .taken-over { fill: #d9730d; color: #d9730d }
@@ -109,6 +110,21 @@ std::string largestDirectories(const Origin& origin, SnapshotReader& snapshot) {
   return html + "</table>\n";
 }
 
+std::string pending(Repository& repository, const SnapshotInfo& info) {
+  if (info.pending == 0) return "";
+  const PendingWork work = describePendingWork(repository, info);
+  std::string html = "<h2>Pending</h2><p>" + escapeMarkup(pendingSentence(info, work)) + "</p>";
+  for (const auto& [heading, shares] : {std::pair("Directory", work.top_directories), {"User", work.owners}}) {
+    html += "<table class=\"pending\">" + row("th", {heading, "Entries", "Not yet listed", "Size", "Since"});
+    for (const auto& [name, entries, unlisted, bytes, since] : shares) {
+      html += row(
+          "td", {sheaf::quoted(name), grouped(entries), grouped(unlisted), formatBytes(bytes), formatLocalTime(since)});
+    }
+    html += "</table>\n";
+  }
+  return html;
+}
+
 std::string skipped(SnapshotReader& snapshot) {
   std::string rows;
   size_t count = 0;
@@ -131,7 +147,7 @@ Exit writeReport(Session& session, const Options& options) {
   if (!tolerate(Fault::kDamaged, [&] { history = loadHistory(repository.store(), repository.sealer(), info.id); })) {
     warn("the run's timeline is damaged, so the report has no charts");
   }
-  const std::string page = kHead + overview(info) + charts(history) +
+  const std::string page = kHead + overview(info) + pending(repository, info) + charts(history) +
                            largestDirectories(open.origin(session), open.reader) + skipped(open.reader) + "</html>\n";
   const std::string path = options.output.empty() ? fmt::format("sheaf-{}.html", info.id) : options.output;
   if (path == "-") {

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/retry.h"
+#include "runner/backup_run.h"
 
 namespace sheaf {
 namespace {
@@ -26,11 +27,13 @@ std::vector<std::unique_ptr<Runner>> RunChoice::places(Session& session) const {
   return found;
 }
 
+bool RunChoice::names(const Run& run) const {
+  return name.empty() || run.name == name || run.name == backupRunName(name) || run.id == name;
+}
+
 std::vector<Run> RunChoice::all(Workspace& workspace) const {
   std::vector<Run> runs = listRuns(workspace);
-  std::erase_if(runs, [&](const Run& run) {
-    return !run.live() || (!name.empty() && run.name != name && run.name != "backup-" + name && run.id != name);
-  });
+  std::erase_if(runs, [this](const Run& run) { return !run.live() || !names(run); });
   return runs;
 }
 

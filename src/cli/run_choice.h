@@ -14,6 +14,7 @@ struct RunChoice {
 
   // Where runs may be open: at --scratch, or else in the repository and in this account's own scratch directory.
   std::vector<std::unique_ptr<Runner>> places(Session& session) const;
+  bool names(const Run& run) const;
   // The live runs that it names.
   std::vector<Run> all(Workspace& workspace) const;
   // The only one, or nothing. Throws Error(kUsage) if there are several.

@@ -3,10 +3,12 @@
 #include "backup/state.h"
 #include "base/retry.h"
 #include "cli/output.h"
+#include "cli/pending_output.h"
 #include "cli/progress.h"
 #include "cli/run_choice.h"
 #include "engine/survey.h"
 #include "restore/restore.h"
+#include "runner/backup_run.h"
 
 namespace sheaf {
 namespace {
@@ -145,6 +147,23 @@ void printAsText(const Status& status) {
   if (!status.running) fmt::print("  The same command resumes it, and `sheaf abort {}` gives it up.\n", run.name);
 }
 
+// The newest snapshots that are incomplete. A run's record tells which it made or builds on, unless it was given up.
+std::vector<SnapshotInfo> incompleteHeads(Session& session, Workspace& workspace, const RunChoice& choice) {
+  std::vector<SnapshotInfo> heads;
+  for (const Run& run : listRuns(workspace)) {
+    if (run.kind != kBackupKind || run.revision != kRunRevision || !choice.names(run)) continue;
+    std::optional<SnapshotInfo> head;
+    if (run.state == Run::kClosed) head = decode<BackupState>(run.result).result;
+    if (run.state == Run::kAborted) head = session.repository().head(run.name.substr(backupRunName("").size()));
+    tolerate(Fault::kNotFound, [&] {
+      const Bytes state = run.live() ? loadStage(workspace, run).state : Bytes();
+      if (!state.empty()) head = decode<BackupState>(state).base;
+    });
+    if (head && head->pending > 0) heads.push_back(*head);
+  }
+  return heads;
+}
+
 Exit status(Session& session, const RunChoice& choice) {
   const std::vector<std::unique_ptr<Runner>> places = choice.places(session);
   std::vector<std::pair<Workspace*, Run>> runs;
@@ -157,6 +176,11 @@ Exit status(Session& session, const RunChoice& choice) {
   std::ranges::for_each(found, session.json ? printAsJson : printAsText);
   if (found.empty() && session.json) printJson({{"type", "status"}, {"verdict", nullptr}, {"run", nullptr}});
   if (found.empty() && !session.json) fmt::print("no run is open\n");
+  for (const SnapshotInfo& head : incompleteHeads(session, places.front()->workspace(), choice)) {
+    // Its source may have been removed since.
+    tolerate(Fault::kNotFound,
+             [&] { printPending(head, describePendingWork(session.repository(), head), session.json); });
+  }
   return Exit::kComplete;
 }
 

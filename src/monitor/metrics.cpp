@@ -1,9 +1,12 @@
 #include "monitor/metrics.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 #include "backup/log_lag.h"
 #include "engine/survey.h"
+#include "monitor/pending.h"
 #include "upkeep/check/notes.h"
 
 namespace sheaf {
@@ -39,7 +42,7 @@ void describeSource(Gauges& gauges, const std::vector<SnapshotInfo>& snapshots) 
   const SnapshotInfo& last = snapshots.back();
   const Labels source{{"source", last.source}};
   gauges.set("snapshots", "Snapshots kept", source, snapshots.size());
-  gauges.set("last_snapshot_complete", "1 if the newest snapshot is complete, 0 if it is partial", source,
+  gauges.set("last_snapshot_complete", "1 if the newest snapshot is complete, 0 if it is partial or incomplete", source,
              last.verdict == Verdict::kComplete);
   gauges.set("last_snapshot_duration_seconds", "From its run's start to its end", source,
              last.finished.seconds - last.started.seconds);
@@ -58,6 +61,29 @@ void describeSource(Gauges& gauges, const std::vector<SnapshotInfo>& snapshots) 
              complete->time().seconds);
   gauges.set("last_complete_snapshot_age_seconds", "The time since then", source,
              wallClock().seconds - complete->time().seconds);
+}
+
+void describePending(Gauges& gauges, Repository& repository, const SnapshotInfo& last) {
+  const Labels source{{"source", last.source}};
+  gauges.set("pending_entries", "What the newest snapshot's run did not get to", source, last.pending);
+  gauges.set("pending_bytes", "The size of that, as far as it is known", source, last.pending_bytes);
+  if (last.pending == 0) return;
+  const auto age = [](Time since) { return wallClock().seconds - since.seconds; };
+  gauges.set("pending_age_seconds", "For how long the oldest of it has waited", source,
+             age(last.oldest_pending.value_or(last.started)));
+  const PendingWork work = describePendingWork(repository, last);
+  if (work.nights_left)
+    gauges.set("pending_nights_left", "At least, at the last night's pace", source, *work.nights_left);
+  for (const auto& [kind, shares] : {std::pair("directory", work.top_directories), {"owner", work.owners}}) {
+    for (const PendingShare& share : shares) {
+      // A label must be UTF-8, and a path need not be.
+      const Labels labels{source.front(), {kind, absl::CHexEscape(share.name)}};
+      const std::string name = fmt::format("pending_{}_", kind);
+      gauges.set(name + "entries", "Pending entries, of the few with the most work", labels, share.entries);
+      gauges.set(name + "bytes", "Their size, as far as it is known", labels, share.bytes);
+      gauges.set(name + "age_seconds", "For how long the oldest of them has waited", labels, age(share.since));
+    }
+  }
 }
 
 void describeCheck(Gauges& gauges, const CheckRecord& check) {
@@ -123,6 +149,7 @@ std::vector<prometheus::MetricFamily> collectMetrics(const RepositoryAccess& acc
   attempt("store", "", [&] {
     for (const SnapshotInfo& info : repository.snapshots()) sources[info.source].push_back(info);
     if (const std::optional<CheckRecord> check = loadCheckRecord(repository)) describeCheck(gauges, *check);
+    for (const auto& [source, snapshots] : sources) describePending(gauges, repository, snapshots.back());
   });
   std::vector<Run> open_backups;
   attempt("ledger", "", [&] {

@@ -27,7 +27,8 @@ std::string outlookKey(const Run& run) { return "outlooks/" + run.name; }
 
 Duration sinceEpoch(Time time) { return time.seconds * 1s + std::chrono::nanoseconds(time.nanoseconds); }
 
-// For how long the run worked after the last work of `phase`, or in all if that is empty. A pause in which it was stopped does not count.
+// For how long the run worked after the last work of `phase`, or in all if that is empty. A pause in which it was
+// stopped does not count.
 Duration timeAfter(const History& history, const std::string& phase) {
   constexpr Duration kLongestGap = 1min;
   std::vector<std::pair<Duration, Duration>> spans;

@@ -1,10 +1,12 @@
 """What `status`, the progress and `snapshots` tell an administrator."""
 
+import os
 import signal
 
 import pytest
 
 from programs import wait_until
+from test_nights import until_published
 from trees import write
 
 SMALL = ["--jobs", 1, "--walkers", 2, "--checkpoint-interval", 0.2]
@@ -62,3 +64,26 @@ def test_the_metrics_tell_of_the_last_check(repo, tree):
     repo("check")
     metrics = repo("metrics").stdout
     assert "sheaf_last_check_problems 0" in metrics and "sheaf_last_snapshot_added_bytes{" in metrics
+
+
+def test_what_is_pending_is_told_by_directory_and_owner(repo, tmp_path):
+    root = tmp_path / "source"
+    write(root / "quiet" / "file", b"x")
+    repo.backup(root, *SMALL)
+    assert repo("status", "--json").lines("pending") == [] and "pending_age" not in repo("metrics").stdout
+    drop = root / 'lab "<b>' / "scans"
+    for number in range(8):
+        write(drop / str(number), os.urandom(8 << 20))
+    until_published(repo, root)
+
+    [pending] = repo("status", "--json").lines("pending")
+    assert pending["main_directory"] == '/lab "<b>/scans' and pending["nights_left"] >= 1
+    [directory], [owner] = pending["directories"], pending["owners"]
+    assert directory["path"] == '/lab "<b>' and owner["uid"] == str(os.geteuid())
+    assert directory["entries"] == owner["entries"] == pending["entries"] and directory["bytes"] == pending["bytes"]
+    assert 'Most of it is in /lab "<b>/scans' in repo("status").stdout
+    page = repo("report", "latest", "--output", "-").stdout
+    assert "<h2>Pending</h2>" in page and "<b>" not in page
+    assert f'sheaf_pending_owner_bytes{{source="{pending["source"]}",owner="{os.geteuid()}"}}' in repo("metrics").stdout
+    repo.backup(root, *SMALL)
+    assert repo("status", "--json").lines("pending") == []
