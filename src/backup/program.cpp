@@ -77,7 +77,13 @@ class Backup final : public Program {
   BackupContext& open() {
     const Budget::Lease turn = opening_.take();
     if (context_) return *context_;
-    source_ = openSource({parameters_.location, parameters_.cross_mounts, parameters_.recall, parameters_.view});
+    try {
+      source_ = openSource({parameters_.location, parameters_.cross_mounts, parameters_.recall, parameters_.view});
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNotFound) throw;
+      // It was there when the run was opened, so this machine has lost its mount, and others may not have.
+      fail(Fault::kUnavailable, "{}: is it mounted here?", error.what());
+    }
     if (source_->info().identity != parameters_.identity) {
       fail(Fault::kUnavailable, "{} is not the filesystem that the run began on: is it mounted here?",
            parameters_.location);

@@ -103,6 +103,18 @@ def test_a_repeated_command_leaves_the_caps_and_a_changed_one_sets_them(repo, sl
     assert repo.backup(slow_tree, "--max-ops", 0, *SMALL)["files"] == 1000
 
 
+def test_a_source_that_goes_away_under_a_run_is_an_outage(repo, slow_tree, tmp_path):
+    backup = repo.start("backup", slow_tree, "--max-ops", 20, *SMALL)
+    backup.wait_for("progress")
+    slow_tree.rename(tmp_path / "away")
+    [job] = backup.pids("job")
+    os.kill(job, signal.SIGKILL)  # its successor has to open the source
+    backup.wait_for("warning", lambda line: "is it mounted here?" in line["message"])
+    (tmp_path / "away").rename(slow_tree)
+    repo("limit", "--max-ops", 0)
+    assert backup.wait().summary["files"] == 1000
+
+
 def test_a_refused_resume_says_which_options_differ(repo, slow_tree):
     stop_a_run(repo, slow_tree, "--max-ops", 20, "--exclude", "*.old", "--exclude-caches")
     message = repo("backup", slow_tree, "--full", *SMALL, code=2).stderr
