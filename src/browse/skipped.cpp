@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/codec.h"
 #include "base/fiber.h"
@@ -46,7 +47,7 @@ std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
   const ReasonText text = note.reason < kReasons.size() ? kReasons[note.reason] : ReasonText{"unknown", "was skipped"};
   const std::optional<ObjectRecord> record = note.id ? snapshot.record(note.id) : std::nullopt;
   const std::string_view kept = keptName(record);
-  const bool leaves_gap =
+  const bool never_got =
       !note.id ? leavesNameOpen(note) && !snapshot.lookUp(note.place.parent, note.place.name)
                : record && (record->attributes.type == FileType::kDirectory ? leavesDirectoryOpen(note)
                                                                             : record->data == ObjectRecord::kMissing);
@@ -54,7 +55,7 @@ std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
   const auto add = [&](const Place& place) {
     Bytes path = place.parent ? snapshot.pathOf(place) : snapshot.pathOf(note.id);
     if (path.starts_with('<') && !note.path.empty()) path = note.path;
-    names.push_back({note, place, std::move(path), text.name, text.meaning, kept, leaves_gap});
+    names.push_back({note, place, std::move(path), text.name, text.meaning, kept, never_got || note.isPending()});
     return true;
   };
   if (!note.place.parent && note.id) snapshot.forEachPlace(note.id, add);
@@ -62,7 +63,33 @@ std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
   return names;
 }
 
+Cursor notesOn(SnapshotReader& snapshot, ObjectId id, const Place& place) {
+  return snapshot.notes().scan(prefixRange(id ? idKey(id) : idKey(id) + nameKey(place.parent, place.name) + '\0'));
+}
+
+bool anyIsPending(Cursor notes) {
+  while (notes.row() != nullptr && !decode<Note>(notes.row()->value).isPending()) notes.next();
+  return notes.row() != nullptr;
+}
+
 }  // namespace
+
+bool isPending(SnapshotReader& snapshot, ObjectId id, const Place& place) {
+  return anyIsPending(notesOn(snapshot, id, {})) || (place.parent && anyIsPending(notesOn(snapshot, {}, place)));
+}
+
+bool isInPendingTree(SnapshotReader& snapshot, ObjectId directory) {
+  for (std::set<ObjectId> seen; directory && seen.insert(directory).second;) {
+    Place place;
+    snapshot.forEachPlace(directory, [&](const Place& first) {
+      place = first;
+      return false;
+    });
+    if (isPending(snapshot, directory, place)) return true;
+    directory = place.parent;
+  }
+  return false;
+}
 
 bool leavesDirectoryOpen(const Note& note) {
   return note.reason == Note::kUnlisted || note.reason == Note::kUnreadable || note.reason == Note::kPending;
@@ -73,8 +100,7 @@ bool leavesNameOpen(const Note& note) {
 }
 
 std::optional<SkippedName> firstNoteOn(SnapshotReader& snapshot, ObjectId id, const Place& place) {
-  const Bytes prefix = id ? idKey(id) : idKey(id) + nameKey(place.parent, place.name) + '\0';
-  Cursor cursor = snapshot.notes().scan(prefixRange(prefix));
+  Cursor cursor = notesOn(snapshot, id, place);
   if (cursor.row() == nullptr) return std::nullopt;
   return namesOf(snapshot, decode<Note>(cursor.row()->value)).front();
 }

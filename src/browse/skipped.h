@@ -12,13 +12,18 @@ struct SkippedName {
   std::string_view reason;   // one word, for scripts
   std::string_view meaning;  // for people; it follows the path
   std::string_view kept;     // what the snapshot holds of it: "current", "old" or "none"
-  bool leaves_gap = false;   // the source has something there that no run has got
+  bool leaves_gap = false;   // the source has something there that no run has got, or may have
 };
 
 // Whether a directory with this note may hold more than the snapshot shows.
 bool leavesDirectoryOpen(const Note& note);
 // For a note without an id: whether the source has something under that name.
 bool leavesNameOpen(const Note& note);
+
+// Whether the snapshot's run closed before it got to the object, or to that name of it.
+bool isPending(SnapshotReader& snapshot, ObjectId id, const Place& place = {});
+// The same of the directory or of any above it.
+bool isInPendingTree(SnapshotReader& snapshot, ObjectId directory);
 
 // A note on the object; or, with a zero id, on the name.
 std::optional<SkippedName> firstNoteOn(SnapshotReader& snapshot, ObjectId id, const Place& place);

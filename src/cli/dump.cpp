@@ -93,17 +93,25 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
 // As a restore would remark on them.
 Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes& path) {
   constexpr uint64_t kShown = 20;
-  if (top.record.old) warn("this is an earlier version: the snapshot's run could not read the file");
-  if (!top.isDirectory()) return Exit::kComplete;
+  const size_t slash = path.rfind('/');
+  const Place place{snapshot.resolve(slash == path.npos ? "" : path.substr(0, slash)).id, path.substr(slash + 1)};
+  const bool pending = isPending(snapshot, top.id, place) || isInPendingTree(snapshot, place.parent);
+  if (pending) {
+    warn("this is what was last saved: the snapshot's run closed before it got there");
+  } else if (top.record.old) {
+    warn("this is an earlier version: the snapshot's run could not read the file");
+  }
+  if (!top.isDirectory()) return pending ? Exit::kPartial : Exit::kComplete;
   uint64_t gaps = 0;
   forEachSkipped(snapshot, [&](const SkippedName& skipped) {
     if (skipped.leaves_gap && pathWithin(skipped.path, path) && ++gaps <= kShown) {
-      warn(fmt::format("{} is not in the archive, or not whole: it {}", shownPath(skipped.path), skipped.meaning));
+      warn(fmt::format("{} is not in the archive, or not as it is in the source: it {}", shownPath(skipped.path),
+                       skipped.meaning));
     }
     return true;
   });
   if (gaps > kShown) warn(fmt::format("{} more: `sheaf skipped` lists them", gaps - kShown));
-  return gaps == 0 ? Exit::kComplete : Exit::kPartial;
+  return gaps == 0 && !pending ? Exit::kComplete : Exit::kPartial;
 }
 
 Exit dump(Session& session, DumpOptions options) {

@@ -95,6 +95,9 @@ ChosenPath SnapshotChoice::findTop(Session& session, ByteView hint) const {
   const bool by_time = which == "latest" || isDate(which);
   const std::string of = source.empty() && by_time ? sourceHolding(session, typed.empty() ? hint : typed) : source;
   const SnapshotInfo snapshot = isDate(which) ? lastBefore(session, which, of) : session.findSnapshot(which, of);
+  if (by_time && snapshot.verdict == Verdict::kIncomplete) {
+    warn(fmt::format("snapshot {0} is incomplete: `sheaf skipped {0}` lists what is pending", snapshot.id));
+  }
   return {snapshot, pathIn(snapshot, typed)};
 }
 

@@ -133,10 +133,16 @@ void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directorie
     });
   };
   for (const DirectoryTask& directory : directories) {
+    const bool pending =
+        context.parameters.snapshot.pending > 0 &&
+        (directory.id == context.parameters.places.top ? isInPendingTree(context.snapshot, directory.id)
+                                                       : isPending(context.snapshot, directory.id, directory.place));
+    if (pending) remark(step, {RestoreRemark::kPending, directory.place});
     if (!directory.whole) continue;
     bool unlisted = false;
     any(of_objects, idKey(directory.id), [&](const Note& note) { unlisted |= leavesDirectoryOpen(note); });
-    if (unlisted) remark(step, {RestoreRemark::kMissing, directory.place, "some of what is in this directory"});
+    if (unlisted && !pending)
+      remark(step, {RestoreRemark::kMissing, directory.place, "some of what is in this directory"});
     any(of_names, idKey({}) + idKey(directory.id), [&](const Note& note) {
       const bool wanted = !context.scope.leavesOut(directory.state, nameKey(directory.id, note.place.name), {});
       if (wanted && leavesNameOpen(note) && !context.snapshot.lookUp(directory.id, note.place.name)) {

@@ -4,6 +4,7 @@
 
 #include "browse/difference.h"
 #include "browse/file_reader.h"
+#include "browse/skipped.h"
 
 namespace sheaf::restoring {
 namespace {
@@ -22,9 +23,13 @@ bool cannotLink(int error) {
   return error == EPERM || error == EMLINK || error == ENOTSUP || error == ENOSYS || error == EXDEV;
 }
 
-void countName(const FileWork& work, const ObjectRecord& record, Step& step) {
+void countName(Context& context, const FileWork& work, const ObjectRecord& record, Step& step) {
   step.count("files");
-  if (record.old) remark(step, {RestoreRemark::kOld, work.place});
+  if (context.parameters.snapshot.pending > 0 && isPending(context.snapshot, work.id, work.place)) {
+    remark(step, {RestoreRemark::kPending, work.place});
+  } else if (record.old) {
+    remark(step, {RestoreRemark::kOld, work.place});
+  }
   if (work.beside) remark(step, {RestoreRemark::kBeside, work.place, work.name()});
 }
 
@@ -135,7 +140,7 @@ void Placement::publishToName(const LargeFile& large, std::optional<Match> compa
 
 void Placement::linkName(TargetObject& file) {
   const auto is_file = [&](const auto& object) { return object && object->handle().id == file.handle().id; };
-  const auto linked = [&] { countName(work_, record_, step_); };
+  const auto linked = [&] { countName(context_, work_, record_, step_); };
   if (work_.directory.origin != Origin::kNew && is_file(directory_.object().lookUp(name()))) return linked();
   // By way of the staging area, so that a late walker cannot bring back a name that a user has removed.
   const Staging::Slot slot = directory_.stage(name());
@@ -350,7 +355,7 @@ void countRestored(Context& context, const RestoredFile& file, const ObjectRecor
       bytes += piece.chunk.content.size;
       return true;
     });
-    countName(work, record, step);
+    countName(context, work, record, step);
     step.count("bytes", bytes);
     if (file.placed_anew) step.count("placed_anew");
     remarkIfInexact(step, work.place, file.differences, file.error);

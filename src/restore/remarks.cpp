@@ -9,15 +9,15 @@
 namespace sheaf {
 
 std::string_view remarkName(RestoreRemark::Kind kind) {
-  constexpr std::array<std::string_view, RestoreRemark::kKinds> kNames{"beside",  "old",       "missing", "kept",
-                                                                       "inexact", "not_found", "damaged", "failed"};
+  constexpr std::array<std::string_view, RestoreRemark::kKinds> kNames{
+      "beside", "old", "pending", "missing", "kept", "inexact", "not_found", "damaged", "failed"};
   return kNames.at(kind);
 }
 
 bool isComplete(const RestoreParameters& parameters, const Counters& counters) {
   const auto any = [&](RestoreRemark::Kind kind) { return counter(counters, remarkName(kind)) > 0; };
   return !any(RestoreRemark::kFailed) && !any(RestoreRemark::kDamaged) && !any(RestoreRemark::kNotFound) &&
-         !any(RestoreRemark::kInexact) && !any(RestoreRemark::kMissing) &&
+         !any(RestoreRemark::kInexact) && !any(RestoreRemark::kMissing) && !any(RestoreRemark::kPending) &&
          (!any(RestoreRemark::kKept) || parameters.may_keep);
 }
 

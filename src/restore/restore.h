@@ -76,6 +76,7 @@ struct RestoreRemark {
   enum Kind : uint8_t {
     kBeside,    // restored, under its name with the suffix
     kOld,       // restored, from an earlier night than the snapshot's
+    kPending,   // restored as it was last saved: the snapshot's run closed before it got there
     kMissing,   // the snapshot never read it, or not all of this directory
     kKept,      // the target holds something else under the name
     kInexact,   // the target does not hold all of its attributes, its layout or its links

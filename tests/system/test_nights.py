@@ -122,3 +122,21 @@ def test_abort_keeps_what_was_saved_when_the_source_is_gone(kind, repo, simfs_up
     restored = repo("restore", "latest", tmp_path / "restored", "--no-layouts", "--json", code=3).summary
     assert restored["files"] == kept["files"]
     repo("check", "--read-data")
+
+
+def test_a_pending_copy_is_no_plain_success(repo, tmp_path):
+    source = tmp_path / "source"
+    fill(source / "drop", 8, 10)
+    fill(source / "other", 1, 10)
+    repo.backup(source, *JOBS)
+    for file in (source / "drop").iterdir():
+        file.write_bytes(os.urandom(8 * MIB))
+    assert until_published(repo, source, rate="2M")["verdict"] == "incomplete"
+    path = max(path for path in pending(repo) if path.startswith("drop/"))
+    dumped = repo("dump", "latest", path, code=3)
+    assert len(dumped.out) == 10 and "is incomplete" in dumped.stderr
+    repo("dump", "latest", "drop", code=3)
+    remarks = repo("restore", "latest", tmp_path / "part", "--path", path, "--json", code=3).lines("remark")
+    assert ("pending", path) in [(line["kind"], line["path"]) for line in remarks]
+    if not pending(repo) & {"", ".", "other", "other/0"}:
+        repo("restore", "latest", tmp_path / "other", "--path", "other")
