@@ -35,7 +35,11 @@ void windDownBefore(Workspace& workspace, const std::string& run_name, Duration 
 void finishClosing(Caller& caller, Runner& runner, const std::string& source) {
   const std::optional<Run> run = findRun(runner.workspace(), backupRunName(source));
   if (!run || !run->live() || run->revision != kRunRevision) return;
-  if (windDownOf(surveyRun(runner.workspace(), *run).counters) == WindDown::kNone) return;
+  if (windDownOf(surveyRun(runner.workspace(), *run).counters) == WindDown::kNone) {
+    // It stopped before it could act on its deadline, which binds no later command.
+    if (readLimits(runner.workspace(), run->name).wind_down == WindDown::kNone) return;
+    return setWindDown(runner.workspace(), run->name, WindDown::kNone);
+  }
   beginWriting(caller.repository(), Use::kWrite);
   setWindDown(runner.workspace(), run->name, WindDown::kAtOnce);
   runner.drive(withParameters(runner.workspace(), *run));

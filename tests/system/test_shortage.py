@@ -3,6 +3,7 @@
 import os
 import random
 import resource
+import signal
 import time
 
 import pytest
@@ -30,7 +31,10 @@ def with_process_ids(count):
 
 
 def leave_open(repo, tree):
-    repo("backup", tree, "--jobs", 1, "--walkers", 1, "--max-ops", 10, "--stop-at", "0s", code=4)
+    backup = repo.start("backup", tree, "--jobs", 1, "--walkers", 1, "--max-ops", 10)
+    backup.wait_for("progress")
+    backup.process.send_signal(signal.SIGINT)
+    backup.wait(code=4)
     repo("limit", "--max-ops", 0)
 
 

@@ -62,13 +62,17 @@ void Closer::windDown(WindDown level) {
   source_.allow(passes ? Calls::kListings : Calls::kNames);
 }
 
-bool Closer::admits(const Task& task, Step& step) const {
+bool Closer::leavesUnproved(const Task& task) const {
+  return scansCatalog(task) || (isPartOfAPass(task) && !source_.allows(Calls::kListings));
+}
+
+bool Closer::admits(const Task& task) const { return !isPartOfShare(task) && !leavesUnproved(task); }
+
+void Closer::account(const Task& task, Step& step) const {
+  if (!closing()) return;
   step.count(level_ == WindDown::kAtOnce ? kHurriedCounter : kClosingCounter);
-  if (isPartOfShare(task)) return false;
   if (walksTheTree(state_) || scansCatalog(task)) step.count(kCutWalkCounter);
-  const bool dropped = scansCatalog(task) || (isPartOfAPass(task) && !source_.allows(Calls::kListings));
-  if (dropped) step.count(kDroppedCounter);
-  return !dropped;
+  if (leavesUnproved(task)) step.count(kDroppedCounter);
 }
 
 bool isClosing(const Planner& run) { return windDownOf(run.stage.counters) != WindDown::kNone; }

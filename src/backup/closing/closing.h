@@ -20,9 +20,13 @@ class Closer {
   void windDown(WindDown level);
   bool closing() const { return level_ != WindDown::kNone; }
   // Once it is: false for a task that only looks for more work: the whole tree is then pending.
-  bool admits(const Task& task, Step& step) const;
+  bool admits(const Task& task) const;
+  // After every task, since closing may have begun while it ran.
+  void account(const Task& task, Step& step) const;
 
  private:
+  bool leavesUnproved(const Task& task) const;
+
   ClosingSource& source_;
   const BackupState& state_;
   const bool lacks_listings_;

@@ -21,6 +21,7 @@ struct Sighting {
   uint64_t stamp = 0;
   bool current = false;    // the last listing has it there
   bool confirmed = false;  // and so does a lookup now
+  bool listed = false;     // that listing is this run's
 };
 
 struct Claim {
@@ -88,10 +89,13 @@ void settleFile(Walk& walk, ObjectId id, ObjectRecord record, std::span<const Ow
   std::vector<Sighting> sightings = sightingsOf(walk, id);
   // No listing tells which of its names has moved, and the others must not suffer for it.
   if (std::ranges::count(sightings, true, &Sighting::current) > links) {
-    for (Sighting& each : sightings) each.confirmed = each.current && findAt(walk, id, each.place).handle;
+    for (Sighting& each : sightings) {
+      each.confirmed = each.current && findAt(walk, id, each.place).handle;
+      each.listed = !visitsOf(walk, each.place.parent).empty() && walk.catalog.fullyListed(each.place.parent);
+    }
   }
   std::ranges::sort(sightings, std::greater(),
-                    [](const Sighting& each) { return std::tuple(each.current, each.confirmed, each.stamp); });
+                    [](const Sighting& each) { return std::tuple(each.current, each.confirmed, each.listed, each.stamp); });
   const Claim::Rank rank = record.data == ObjectRecord::kMissing ? Claim::kWithoutContents : Claim::kFile;
   for (size_t i = 0; i < sightings.size(); ++i) {
     const Sighting& sighting = sightings[i];
