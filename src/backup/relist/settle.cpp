@@ -94,8 +94,9 @@ void settleFile(Walk& walk, ObjectId id, ObjectRecord record, std::span<const Ow
       each.listed = !visitsOf(walk, each.place.parent).empty() && walk.catalog.fullyListed(each.place.parent);
     }
   }
-  std::ranges::sort(sightings, std::greater(),
-                    [](const Sighting& each) { return std::tuple(each.current, each.confirmed, each.listed, each.stamp); });
+  std::ranges::sort(sightings, std::greater(), [](const Sighting& each) {
+    return std::tuple(each.current, each.confirmed, each.listed, each.stamp);
+  });
   const Claim::Rank rank = record.data == ObjectRecord::kMissing ? Claim::kWithoutContents : Claim::kFile;
   for (size_t i = 0; i < sightings.size(); ++i) {
     const Sighting& sighting = sightings[i];
