@@ -161,3 +161,18 @@ Directories that are renamed during the walk have [an entry of their own](rounds
 
 The catch-up's work grows with its own duration, since changes that come meanwhile are late. With the CPU starved (load 110), it
 took 21 s after a walk of 87 s; at load 50 it took 5 s after 31 s.
+
+## How often each rule is needed
+
+From the seeded test of release 0.2.0.
+
+| Rules | Seeds | Fail |
+|---|---|---|
+| All | 100,000 | 0 |
+| All, with hazards | 100,000 | 0 |
+| Without the second cut | 10,000 | 41 |
+| Without looking up the catalog's names | 10,000 | 1,229 |
+| Without the carry-over | 10,000 | 9 |
+| Without following departures | 10,000 | 1,321 |
+| Without keeping dead parents | 10,000 | 89 |
+| Without doubting the rows of moved directories | 10,000 | 114 |

@@ -157,7 +157,7 @@ void Tidier::dropEntries(const KeyRange& range, Step& step) {
     const Place place = parseNameKey(rows.row()->key);
     eraseName(step, place, row);
     if (row.excluded) continue;
-    // Going down within the stage spares a deep tree one stage for each level.
+    // Going down within the stage saves a deep tree one stage for each level.
     if (row.type == FileType::kDirectory && row.id != catalog_.root &&
         catalog_.places(row.id, 2) == std::vector{place}) {
       step.spawn(makeTask(TidyTask::kDrop, DropTask{true, prefixRange(idKey(row.id)), row.id}, shareOf(width_, 64)));

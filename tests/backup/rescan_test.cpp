@@ -83,6 +83,31 @@ TEST(Rescan, AGapDuringAFullRunCostsNoSecondRead) {
   });
 }
 
+TEST(Rescan, ARunThatGivesUpItsLogUnderChurnDoublesNoName) {
+  for (uint64_t seed = 0; seed < 150; ++seed) {
+    onSite(seed, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+      change(filesystem, kGrowingMix, 80);
+      backUp(site);
+      std::map<ObjectId, size_t> links_before;
+      for (const auto& [id, object] : filesystem.objects()) links_before[id] = object.places.size();
+      int changes = 0;
+      site.before_stage = [&](const Stage&) { filesystem.dropReaders(0); };
+      site.parameters.rescan = true;
+      filesystem.before_call = [&](std::string_view) {
+        yield();
+        if (filesystem.random() % 4 == 0 && ++changes < 300)
+          filesystem.change({.create = 1, .mkdir = 1, .rename = 6, .remove = 1});
+      };
+      const MemorySite::Night night = site.backUp();
+      EXPECT_EQ(night.info.proof, Proof::kRelisting);
+      EXPECT_THAT(night.broken, testing::Not(testing::HasSubstr("seal")));
+      for (const auto& [id, places] : SnapshotRows(site.repository, night.info).backlinks) {
+        EXPECT_LE(places.size(), std::max(links_before[id], size_t{1})) << id.low;
+      }
+    });
+  }
+}
+
 TEST(Rescan, ALogThatKeepsLosingItsReaderGivesWayToPasses) {
   onSite(5, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     makeFiles(filesystem, {kRoot, "a"}, 3);

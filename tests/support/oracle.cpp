@@ -161,7 +161,9 @@ void Oracle::observe(const Change& change) {
   if (change.from) forgetLeavers(change.id);
   if (change.from) {
     const MemoryFilesystem::Object* holder = filesystem_.find(filesystem_.at(*change.from));
-    if (holder == nullptr || holder->attributes.type == FileType::kDirectory) filled_.erase(*change.from);
+    // A log that has swaps must say that it hides victims.
+    const bool swapped = change.to && !filesystem_.options.hides_victims;
+    if (holder == nullptr || swapped || holder->attributes.type == FileType::kDirectory) filled_.erase(*change.from);
   }
   for (const ObjectId directory : caches) forgetLeavers(directory);
 }

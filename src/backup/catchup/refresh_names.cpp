@@ -72,6 +72,11 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
     // Settling may take the name away.
     if (row && !row->excluded) tools.notePathChanged(row->id, row->type, step);
   }
+  // Lustre fails some lookups while an object migrates. Its record has then brought the name up again.
+  const Bytes failure = noteKey({.reason = Note::kLookupFailed, .place = dirty.place});
+  if (tools.state.traits.ids_migrate && (outcome.ok() || outcome.gone()) && tools.table(kNotesTable).get(failure)) {
+    step.erase(kNotesTable, failure);
+  }
   const auto holds = [](const std::optional<NameRow>& name, ObjectId id) {
     return name && !name->excluded && name->id == id;
   };
@@ -101,7 +106,7 @@ void joinNames(CatchUpTools& tools, Rows rows, Step& step) {
     if (names.row() == nullptr || !names.row()->key.starts_with(parent)) without_rows.push_back(directories.size());
     directories.push_back(seekPlaces(names, group));
   }
-  // A directory that has rows is listed, which spares most joins the objects table.
+  // A directory that has rows is listed, so most joins need not read the objects table.
   tools.fanOut(without_rows.size(), [&](size_t i) {
     std::vector<DirtyPlace>& places = directories[without_rows[i]];
     const std::optional<ObjectRecord> record = tools.catalog.record(places[0].place.parent);

@@ -7,7 +7,7 @@
 
 namespace sheaf {
 
-// A hint to look again. A rename over an existing name is two changes: the victim's, then the mover's.
+// A hint to look again. A rename over an existing name is two changes: the victim's, then the renamed object's.
 struct Change {
   enum Kind : uint8_t {
     kOther,  // renamed, linked, unlinked, or changed in its attributes or contents
@@ -34,7 +34,7 @@ struct LogPosition {
 };
 
 struct LogTraits {
-  bool names_victims = true;  // the object that a rename replaced always gets its change
+  bool names_victims = true;  // the object that a rename replaced always gets its change, and no names are swapped
   bool logs_opens = true;     // a handle that can write is logged when it is opened, and not only at its close
   bool seeks_cheaply = true;  // if not, one task at a time reads a log, from start to end
   bool ids_migrate = false;   // so an id that cannot be opened may live on under another

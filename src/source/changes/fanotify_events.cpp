@@ -101,17 +101,17 @@ void EventTranslator::findVictim(const Event& event, Time time, std::vector<Chan
   if ((event.mask & FAN_RENAME) != 0 && event.to) {
     // Threads that ended right after a merged event leave their entries behind.
     if (renames_.size() >= kMostOpenRenames) renames_.clear();
-    renames_[event.thread] = {.mover = event.id, .to = *event.to};
+    renames_[event.thread] = {.moved = event.id, .to = *event.to};
     return;
   }
   const auto open = renames_.find(event.thread);
   if (open == renames_.end()) return;
   Rename& rename = open->second;
-  if (!rename.victim && (event.mask & FAN_ATTRIB) != 0 && !event.place && event.id != rename.mover) {
+  if (!rename.victim && (event.mask & FAN_ATTRIB) != 0 && !event.place && event.id != rename.moved) {
     rename.victim = event.id;
     return;
   }
-  if (rename.victim && (event.mask & FAN_MOVE_SELF) != 0 && event.id == rename.mover) {
+  if (rename.victim && (event.mask & FAN_MOVE_SELF) != 0 && event.id == rename.moved) {
     changes.push_back({Change::kOther, rename.victim, rename.to, std::nullopt, time});
   }
   renames_.erase(open);

@@ -29,9 +29,9 @@ class EventTranslator {
     ObjectId id;
     std::optional<Place> place, from, to;
   };
-  // A rename is three events of one thread: itself, the victim's link count if any, and the mover's own.
+  // A rename is three events of one thread: itself, the victim's link count if any, and the renamed object's own.
   struct Rename {
-    ObjectId mover;
+    ObjectId moved;
     Place to;
     ObjectId victim;
   };
