@@ -177,7 +177,7 @@ void CommandLine::apply(const std::vector<Setting>& settings) {
 
 const Action& CommandLine::configure(const Configuration& configuration, const ConfiguredSource* source) {
   session_.typed_options = valuesOf(*command_);
-  if (!configuration.sources.empty()) session_.last_configured_name = configuration.sources.back().name;
+  session_.configured_sources = configuration.sources.size();
   session_.configured_source = source != nullptr ? source->path : configuration.value("backup", "source");
   session_.configured_name = source != nullptr ? source->name : configuration.value("backup", "name");
   const bool is_last = source == turns(configuration).back();

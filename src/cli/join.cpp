@@ -1,8 +1,8 @@
+#include "backup/state.h"
 #include "base/retry.h"
 #include "cli/output.h"
 #include "cli/run_choice.h"
 #include "cli/source_name.h"
-#include "runner/backup_run.h"
 
 namespace sheaf {
 namespace {
@@ -35,12 +35,8 @@ std::optional<Run> findReplacement(Workspace& workspace, const Run& run) {
   return latest && latest->id != run.id ? latest : std::nullopt;
 }
 
-// The run of the configuration's next source, unless this one was of its last.
-std::optional<Run> findSuccessor(const Session& session, Workspace& workspace, const RunChoice& choice,
-                                 const Run& run) {
-  const std::string& last = session.last_configured_name;
+std::optional<Run> awaitNextSource(Workspace& workspace, const RunChoice& choice) {
   std::optional<Run> next;
-  if (!choice.name.empty() || last.empty() || run.kind != kBackupKind || run.name == backupRunName(last)) return next;
   within(kNextSourceGap, [&] { next = awaitRun(workspace, choice); });
   return next;
 }
@@ -66,10 +62,13 @@ Exit join(Session& session, Runner& runner, RunChoice choice, bool wait) {
   RunReport report = lend(session, runner,
                           wait ? awaitRun(workspace, choice)
                                : choice.require(workspace, "; start one with 'sheaf backup', or give --wait"));
-  while (wait && (report.exit == Exit::kFailed || report.exit == Exit::kComplete)) {
-    const std::optional<Run> next = report.exit == Exit::kFailed
-                                        ? findReplacement(workspace, report.run)
-                                        : findSuccessor(session, workspace, choice, report.run);
+  for (size_t sources_done = 0; wait;) {
+    std::optional<Run> next;
+    if (report.exit == Exit::kFailed) next = findReplacement(workspace, report.run);
+    if (report.exit == Exit::kComplete && report.run.kind == kBackupKind && choice.name.empty() &&
+        ++sources_done < session.configured_sources) {
+      next = awaitNextSource(workspace, choice);
+    }
     if (!next) break;
     report = lend(session, runner, *next);
   }

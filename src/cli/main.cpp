@@ -71,6 +71,24 @@ Exit worseOf(Exit one, Exit other) {
   return *std::max(std::ranges::find(kOrder, one), std::ranges::find(kOrder, other));
 }
 
+// A source that has no whole snapshot yet, or owes work, may take all of the night. So the others go before it.
+std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
+                                                    const std::vector<const ConfiguredSource*>& sources) {
+  std::vector<const ConfiguredSource*> quick;
+  std::vector<const ConfiguredSource*> slow;
+  Repository& repository = session.repository();
+  for (const ConfiguredSource* source : sources) {
+    std::optional<SnapshotInfo> head;
+    try {
+      head = repository.head(source->name);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the source's own turn tells it
+    }
+    (head && head->verdict != Verdict::kIncomplete ? quick : slow).push_back(source);
+  }
+  quick.insert(quick.end(), slow.begin(), slow.end());
+  return quick;
+}
+
 // One source's failure holds up no other. An interrupt or --stop-at ends them all.
 Exit runForEach(Session& session, const std::vector<std::string>& arguments, const Configuration& configuration,
                 const std::vector<const ConfiguredSource*>& sources) {
@@ -103,9 +121,14 @@ Exit runCommand(const std::vector<std::string>& arguments) {
     // Jobs and walkers get all that they need from their parent.
     const bool configured = !session.config_file.empty() && !app.get_subcommands().front()->get_group().empty();
     const Configuration configuration = configured ? loadConfiguration(session.config_file) : Configuration();
-    const std::vector<const ConfiguredSource*> sources = command_line.turns(configuration);
+    std::vector<const ConfiguredSource*> sources = command_line.turns(configuration);
     Exit exit = Exit::kFailed;
     runFibers([&] {
+      if (sources.size() > 1 && app.got_subcommand("backup")) {
+        // The repository may be named in the file.
+        command_line.configure(configuration, sources.front());
+        if (!session.options.contains("dry-run")) sources = quickOnesFirst(session, sources);
+      }
       exit = sources.size() > 1 ? runForEach(session, arguments, configuration, sources)
                                 : command_line.configure(configuration, sources.front())(session);
     });

@@ -22,7 +22,7 @@ class Session : public Caller {
   // The configuration's source, whatever the command: the one whose turn it is, or its only one.
   std::string configured_source;
   std::string configured_name;
-  std::string last_configured_name;  // of its [[source]] tables
+  size_t configured_sources = 0;  // its [[source]] tables
 
   // From --password-file or SHEAF_PASSWORD; empty without either.
   Bytes givenPassword();

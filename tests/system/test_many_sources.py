@@ -49,6 +49,11 @@ def test_one_source_is_chosen_by_its_name_or_its_path(site, tmp_path):
     assert sources(site) == ["home", "home"] and site.paths() == []
 
 
+def test_a_new_source_comes_after_those_that_need_only_a_night(site):
+    site("backup", "lab")
+    assert [line["source"] for line in site("backup", "--json").lines("summary")] == ["lab", "home"]
+
+
 def test_a_source_that_fails_holds_up_no_other(site, tmp_path):
     (tmp_path / "home").rename(tmp_path / "away")
     assert "cannot back up" in site("backup", code=1).stderr
