@@ -55,8 +55,6 @@ struct Capture {
   // A filesystem was mounted on this directory (`known_id`), and now other entries show in its place. If none do,
   // the outcome is kHidden.
   bool lost_mount = false;
-  // Where ids stand for paths: names with the same key, other than 0, are links to one file if their bytes agree too.
-  uint64_t link_key = 0;
 };
 
 struct EntryCapture {

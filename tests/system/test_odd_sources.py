@@ -59,6 +59,9 @@ def test_inode_numbers_of_an_unknown_filesystem_are_not_believed(repo, owned, qu
     names = [f"top/{side}/{number}" for side in "ab" for number in range(10, 30)]
     for name in names:
         os.utime(write(mock.shown / name, name.encode()), (10**9, 10**9))
+    for name in names[:2]:
+        os.link(mock.shown / name, mock.shown / f"{name}-link")
+    names += [f"{name}-link" for name in names[:2]]
     for order in (names, names[::-1]):
         numbers = [(mock.path / name).stat().st_ino for name in order]
         assert numbers == sorted(numbers)

@@ -124,7 +124,6 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   copyStatus(found.status, attributes);
   capture.version = version.number ^ mark;
   capture.settled = version.settled;
-  if (attributes.links > 1 && parts.identity->trust() == Trust::Ids::kByPath) capture.link_key = version.number;
   if (attributes.type != FileType::kRegular || known == version.number) return {};
   if (!online) refuse(Outcome::kOffline);
   requireReadable(found);

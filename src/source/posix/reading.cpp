@@ -11,28 +11,36 @@ constexpr uint64_t kLargestHiddenSize = uint64_t{1} << 44;
 constexpr size_t kBlock = 4 * kKiB;
 constexpr size_t kFirstStep = 128 * kKiB;
 constexpr size_t kLongestStep = kMiB;
+constexpr uint64_t kLongestRead = 4 * kMiB;
 constexpr size_t kCompareBytes = 32 * kKiB;
 
 bool allZero(ByteView bytes) { return bytes[0] == 0 && bytes.substr(1) == bytes.substr(0, bytes.size() - 1); }
 
-void appendWithoutZeroBlocks(uint64_t at, ByteView bytes, Contents& contents) {
-  while (!bytes.empty()) {
-    const ByteView block = bytes.substr(0, kBlock - at % kBlock);
+// The bytes from `start` on are the file's from `at` on, and have no spans yet. Those of a dense file stay where they are.
+void dropZeroBlocks(Contents& contents, size_t start, uint64_t at) {
+  Bytes& bytes = contents.bytes;
+  size_t kept = start;
+  for (size_t next = start; next < bytes.size();) {
+    const ByteView block = ByteView(bytes).substr(next, kBlock - at % kBlock);
     if (!allZero(block)) {
       if (endOf(contents) != at || contents.spans.empty()) contents.spans.push_back({at, 0});
       contents.spans.back().size += block.size();
-      contents.bytes += block;
+      if (kept != next) std::memmove(bytes.data() + kept, block.data(), block.size());
+      kept += block.size();
     }
-    bytes.remove_prefix(block.size());
+    next += block.size();
     at += block.size();
   }
+  bytes.resize(kept);
 }
 
 Contents withoutZeroBlocks(const Contents& dense) {
   Contents sparse;
   ByteView rest = dense.bytes;
   for (const Span& span : dense.spans) {
-    appendWithoutZeroBlocks(span.offset, rest.substr(0, span.size), sparse);
+    const size_t start = sparse.bytes.size();
+    sparse.bytes += rest.substr(0, span.size);
+    dropZeroBlocks(sparse, start, span.offset);
     rest.remove_prefix(span.size);
   }
   return sparse;
@@ -53,13 +61,14 @@ Contents readSpans(const Node& file, std::vector<Span> spans) {
 // Seeking for a hole scans the file as far as the next one, which for every range of a large file would
 // take quadratic time. So this seeks only for data, and finds where it ends by its zeros. Returns how
 // far it got. `at` is where data is thought to start.
-uint64_t readUpToHoles(const Node& file, uint64_t at, uint64_t end, Contents& contents) {
-  Bytes part;
-  for (size_t step = kFirstStep; at < end;) {
-    part.resize(std::min(step, end - at));
-    if (!file.readAt(at, part.data(), part.size())) refuse(Outcome::kBusy);
-    appendWithoutZeroBlocks(at, part, contents);
-    at += part.size();
+uint64_t readUpToHoles(const Node& file, uint64_t at, uint64_t end, size_t first_step, Contents& contents) {
+  for (size_t step = first_step; at < end;) {
+    const size_t start = contents.bytes.size();
+    const size_t size = std::min(step, end - at);
+    contents.bytes.resize(start + size);
+    if (!file.readAt(at, contents.bytes.data() + start, size)) refuse(Outcome::kBusy);
+    dropZeroBlocks(contents, start, at);
+    at += size;
     const bool in_data = endOf(contents) == at;
     step = in_data ? std::min(4 * step, kLongestStep) : kFirstStep;
     if (!in_data && at < end) at = nextData(file, at);
@@ -91,13 +100,14 @@ Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_
   // Seeking would go by the size that is shown.
   if (size != file.status.stx_size) return withoutZeroBlocks(readSpans(file.node, {range}));
 
-  const bool sparse = size > kBlock && (traits.hides_holes || file.status.stx_blocks * 512 < size);
+  const bool looks_dense = file.status.stx_blocks * 512 >= size;
+  const bool sparse = size > kBlock && (traits.hides_holes || !looks_dense);
   // On a server, seeking costs a request. Here it is also what waits for a write.
   const uint64_t start =
       traits.local || (sparse && range.size < size) ? nextData(file.node, range.offset) : range.offset;
   Contents contents;
   if (sparse || start > range.offset) {
-    next = readUpToHoles(file.node, start, end, contents);
+    next = readUpToHoles(file.node, start, end, looks_dense ? std::min(range.size, kLongestRead) : kFirstStep, contents);
   } else {
     contents = readSpans(file.node, {range});
   }
