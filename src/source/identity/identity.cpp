@@ -136,7 +136,7 @@ class SnapshotIdentity : public InodeIdentity {
  private:
   // ZFS and NFS show the snapshot's own name as part of the device.
   Bytes name(const Node& root) const {
-    const Bytes whole = filesystemName(volume_, root);
+    Bytes whole = filesystemName(volume_, root);
     if (volume_.traits().local || volume_.mount().device.starts_with("/dev/")) return whole;
     return whole.substr(0, std::min({whole.find('@'), whole.find("/.snap"), whole.find("/.zfs/")}));
   }

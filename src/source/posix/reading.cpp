@@ -16,7 +16,8 @@ constexpr size_t kCompareBytes = 32 * kKiB;
 
 bool allZero(ByteView bytes) { return bytes[0] == 0 && bytes.substr(1) == bytes.substr(0, bytes.size() - 1); }
 
-// The bytes from `start` on are the file's from `at` on, and have no spans yet. Those of a dense file stay where they are.
+// The bytes from `start` on are the file's from `at` on, and have no spans yet. Those of a dense file stay where they
+// are.
 void dropZeroBlocks(Contents& contents, size_t start, uint64_t at) {
   Bytes& bytes = contents.bytes;
   size_t kept = start;
@@ -107,7 +108,8 @@ Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_
       traits.local || (sparse && range.size < size) ? nextData(file.node, range.offset) : range.offset;
   Contents contents;
   if (sparse || start > range.offset) {
-    next = readUpToHoles(file.node, start, end, looks_dense ? std::min(range.size, kLongestRead) : kFirstStep, contents);
+    next =
+        readUpToHoles(file.node, start, end, looks_dense ? std::min(range.size, kLongestRead) : kFirstStep, contents);
   } else {
     contents = readSpans(file.node, {range});
   }
