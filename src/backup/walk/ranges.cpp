@@ -5,16 +5,19 @@
 namespace sheaf {
 namespace {
 
-// The parts that one range is cut into. Each reads one chunk before it is cut again, so a hole of any
+// The most parts that one range is cut into. Each reads one chunk before it is cut again, so a hole of any
 // length costs a few reads.
 constexpr uint64_t kFanOut = 16;
+// A part that starts in a hole wastes a read, so in a sparse file each is to hold about this many extents.
+constexpr uint64_t kExtentsPerPart = 8;
 constexpr uint64_t kChunksPerCopy = 8192;
 
 // The first chunk of a task's range.
 struct Reading {
   Span range;
   Contents contents;
-  uint64_t end = 0;  // of the range, or of the hole that it begins
+  uint64_t end = 0;       // of the range, or of the hole that it begins
+  uint64_t hole_end = 0;  // of a hole that follows, or else `end`
 };
 
 bool hasGrown(Walk& walk, const RangeTask& task) {
@@ -39,10 +42,21 @@ std::optional<Reading> readFirstChunk(Walk& walk, RangeTask& task, Step& step) {
   step.count("bytes_read", reading.contents.bytes.size());
   reading.end = task.from + reading.range.size;
   // The first chunk, and a last one that is not whole, keep rows of their own: they are replaced if the file grows.
-  if (reading.contents.bytes.empty() && task.from > 0) {
-    reading.end = std::max(reading.end, chunkStart(std::min(next_data, task.to)));
-  }
+  reading.hole_end = std::max(reading.end, chunkStart(std::min(next_data, task.to)));
+  if (reading.contents.bytes.empty() && task.from > 0) reading.end = reading.hole_end;
   return reading;
+}
+
+void spawnParts(Walk& walk, const RangeTask& task, uint64_t most, Step& step) {
+  if (task.from >= task.to) return;
+  const uint64_t chunks = (task.to - task.from - 1) / kChunkBytes + 1;
+  const uint64_t parts = std::min(chunks, most);
+  // The lowest part is spawned last, and so is read first.
+  RangeTask part = task;
+  for (uint64_t index = parts; index-- > 0; part.to = part.from) {
+    part.from = task.from + chunks * index / parts * kChunkBytes;
+    step.spawn(makeTask(WalkTask::kRange, part, walk.weighBytes(kChunkBytes)));
+  }
 }
 
 void spawnFrom(uint64_t from, Walk& walk, RangeTask task, Step& step) {
@@ -61,7 +75,13 @@ void read(Walk& walk, RangeTask task, Step& step) {
                            comparable && !left ? task.previous->find(walk, task.from) : left);
   chunk.size = reading->end - task.from;
   step.put(kObjectsTable, task.chunks.key(task.from), encode(chunk));
-  spawnFrom(reading->end, walk, task, step);
+  if (reading->hole_end > reading->end) {
+    step.put(kObjectsTable, task.chunks.key(reading->end), encode(Chunk{.size = reading->hole_end - reading->end}));
+  }
+  const uint64_t stride = reading->hole_end - task.from;
+  task.from = reading->hole_end;
+  const uint64_t extents = (task.to - task.from) / stride;
+  spawnParts(walk, task, stride <= kChunkBytes ? kFanOut : std::clamp<uint64_t>(extents / kExtentsPerPart, 1, kFanOut), step);
 }
 
 void copy(Walk& walk, const RangeTask& task, Step& step) {
@@ -113,15 +133,7 @@ void confirm(Walk& walk, RangeTask task, Step& step) {
 }  // namespace
 
 void spawnRanges(Walk& walk, const RangeTask& task, Step& step) {
-  if (task.from >= task.to) return;
-  const uint64_t chunks = (task.to - task.from - 1) / kChunkBytes + 1;
-  const uint64_t parts = task.action == RangeTask::kCopy ? 1 : std::min(chunks, kFanOut);
-  // The lowest part is spawned last, and so is read first.
-  RangeTask part = task;
-  for (uint64_t index = parts; index-- > 0; part.to = part.from) {
-    part.from = task.from + chunks * index / parts * kChunkBytes;
-    step.spawn(makeTask(WalkTask::kRange, part, walk.weighBytes(kChunkBytes)));
-  }
+  spawnParts(walk, task, task.action == RangeTask::kCopy ? 1 : kFanOut, step);
 }
 
 void runRange(Walk& walk, RangeTask task, Step& step) {

@@ -1,5 +1,7 @@
 #include "source/simfs/capture.h"
 
+#include "simfs/client/layout.h"
+
 namespace sheaf {
 namespace {
 
@@ -9,6 +11,7 @@ using simfs::Errno;
 
 // The most that is read before the size is known, which saves most files two round trips.
 constexpr uint64_t kMostEagerBytes = kMiB;
+constexpr uint64_t kLargestKeptHead = 64 * kKiB;
 // Covers whole-second times and ordinary skew. The proof of a copy does not depend on it.
 constexpr int64_t kLatelySeconds = 30;
 // No log mentions a handle that is older than the registration, so only its file's time can betray it.
@@ -65,7 +68,8 @@ class Capturer {
     eager_bytes_ = wanted() && open_ && !capped ? eagerBytes() : 0;
     batch_.getData(file_, before_);
     if (eager_bytes_ > 0) {
-      batch_.read(file_, {0, eager_bytes_}, capture_.contents.emplace());
+      if (eager_bytes_ > kLargestKeptHead) head_ = connection_.takeHead(file_.id);
+      batch_.read(file_, {head_.end, eager_bytes_ - head_.end}, capture_.contents.emplace());
       batch_.getData(file_, after_);
     }
     next_ = capped ? &Capturer::payForContents : &Capturer::takeFirstLook;
@@ -93,15 +97,33 @@ class Capturer {
     capture_.version = before_.version;
     capture_.settled = !within(kMayBeOpenSeconds, before_.ctime);
     if (error != 0 || !wanted() || request_.known_version == before_.version) return finish(error);
+    if (head_.end > 0 && head_.version != before_.version) {
+      head_ = {};
+      eager_bytes_ = 0;
+    }
     if (before_.size > request_.read_limit) {
+      if (eager_bytes_ > 0 && eager_bytes_ <= kLargestKeptHead && after_.version == before_.version) {
+        connection_.keepHead(file_.id, {before_.version, eager_bytes_, std::move(*capture_.contents)});
+      }
       capture_.contents.reset();
       after_ = before_;
     } else if (eager_bytes_ == 0 || before_.size > eager_bytes_) {
+      if (eager_bytes_ > 0) {
+        prependHead();
+        head_ = {before_.version, eager_bytes_, std::move(*capture_.contents)};
+      }
       capture_.contents.emplace();
       look_again_ = true;
       if (before_.size > 0) return open_ ? readWhole(0) : openLate();
     }
     takeContents(0);
+  }
+
+  void prependHead() {
+    if (head_.end == 0 || !capture_.contents) return;
+    for (const Span& span : capture_.contents->spans) simfs::appendSpan(head_.contents.spans, span);
+    head_.contents.bytes += capture_.contents->bytes;
+    capture_.contents = std::exchange(head_, {}).contents;
   }
 
   void openLate() {
@@ -112,12 +134,13 @@ class Capturer {
   void readWhole(Errno error) {
     if (error != 0) return finish(error);
     open_ = true;
-    batch_.read(file_, {0, before_.size}, *capture_.contents);
+    batch_.read(file_, {head_.end, before_.size - head_.end}, *capture_.contents);
     next_ = &Capturer::takeContents;
   }
 
   void takeContents(Errno error) {
     if (error != 0) return finish(error);
+    prependHead();
     // A write that spans stripes lands piece by piece. A smaller file has only one piece.
     if (before_.size >= simfs::kStripeAlignment && within(kLatelySeconds, before_.ctime)) {
       still_until_ = now() + kStandStill;
@@ -149,6 +172,7 @@ class Capturer {
   }
 
   SimfsConnection& connection_;
+  FileHead head_;  // what precedes the bytes that are being read
   const CaptureRequest& request_;
   Capture& capture_;
   Outcome& outcome_;

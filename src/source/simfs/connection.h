@@ -1,9 +1,19 @@
 #pragma once
 
+#include <deque>
+#include <map>
+
 #include "model/attributes.h"
 #include "simfs/client/client.h"
 
 namespace sheaf {
+
+// The start of a file, as it was at `version`.
+struct FileHead {
+  uint64_t version = 0;
+  uint64_t end = 0;
+  Contents contents;
+};
 
 // A client, and the translation between simfs's terms and Sheaf's.
 class SimfsConnection : public simfs::Client {
@@ -13,6 +23,25 @@ class SimfsConnection : public simfs::Client {
   ObjectId objectId(simfs::Id id) const { return {cluster().filesystem, id}; }
   // An object of another filesystem becomes zero, which no server holds.
   simfs::Id localId(ObjectId id) const { return id.high == cluster().filesystem ? id.low : 0; }
+
+  // A capture reads before it knows the size. If the file proves too large for it, the next capture can use that much.
+  void keepHead(simfs::Id id, FileHead head) {
+    heads_[id] = std::move(head);
+    order_.push_back(id);
+    if (order_.size() <= kMostHeads) return;
+    heads_.erase(order_.front());
+    order_.pop_front();
+  }
+  FileHead takeHead(simfs::Id id) {
+    auto kept = heads_.extract(id);
+    return kept ? std::move(kept.mapped()) : FileHead();
+  }
+
+ private:
+  static constexpr size_t kMostHeads = 256;
+
+  std::map<simfs::Id, FileHead> heads_;
+  std::deque<simfs::Id> order_;
 };
 
 inline Outcome outcomeOf(simfs::Errno error) {
