@@ -15,6 +15,7 @@
 #include "cli/snapshot_output.h"
 #include "cli/source_name.h"
 #include "runner/backup_run.h"
+#include "runner/backup_view.h"
 #include "runner/deadline.h"
 
 namespace sheaf {
@@ -29,6 +30,7 @@ struct Options {
   std::string time;
   std::string rescan_every = "7d";
   ListOrigin changes;
+  ViewCommands view;
   RunnerOptions runner;
   LimitOptions limits;
 };
@@ -192,27 +194,10 @@ Exit printSummary(const Session& session, const RunReport& report, const std::st
   return info.verdict == Verdict::kComplete ? Exit::kComplete : Exit::kPartial;
 }
 
-Exit backUp(Session& session, Options options) {
+Exit backUpSource(Session& session, Options& options) {
   BackupParameters& parameters = options.parameters;
-  checkName(parameters.name);
-  parameters.configuration = session.options;
-  parameters.typed_excludes = session.typed_options["exclude"];
-  parameters.started = options.time.empty() ? wallClock() : parsePastTime(options.time);
-  parameters.rescan_seconds = parsePeriod(options.rescan_every);
-  parameters.dated = !options.time.empty();
-  if (parameters.started > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
-  std::vector<Bytes> patterns;
-  for (const std::string& file : options.exclude_files)
-    std::ranges::move(readExcludeFile(file), std::back_inserter(patterns));
-  parameters.excludes.insert(parameters.excludes.begin(), patterns.begin(), patterns.end());
-  const ExcludeRules checked(parameters.excludes);
-  warnOfForeignPatterns(parameters.excludes);
-  const std::string typed = parameters.location;
-  parameters.location = normalLocation(typed);
-  for (Bytes& path : parameters.first) path = pathInSource(parameters.location, path);
-  refuseAbsolutePatterns(parameters, typed);
-  if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
-  const std::unique_ptr<Source> source = openSource({parameters.location, parameters.cross_mounts});
+  const std::unique_ptr<Source> source =
+      openSource({parameters.location, parameters.cross_mounts, parameters.recall, parameters.view});
   parameters.identity = source->info().identity;
   if (options.dry_run) {
     parameters.own_directories = ownDirectoryPatterns(parameters.location, {session.location});
@@ -235,6 +220,32 @@ Exit backUp(Session& session, Options options) {
   }
   return printSummary(session, report, parameters.name, stateOf(session, runner, report.run, parameters),
                       source->info().trust);
+}
+
+Exit backUp(Session& session, Options options) {
+  BackupParameters& parameters = options.parameters;
+  checkName(parameters.name);
+  parameters.configuration = session.options;
+  parameters.typed_excludes = session.typed_options["exclude"];
+  parameters.started = options.time.empty() ? wallClock() : parsePastTime(options.time);
+  parameters.rescan_seconds = parsePeriod(options.rescan_every);
+  parameters.dated = !options.time.empty();
+  if (parameters.started > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
+  std::vector<Bytes> patterns;
+  for (const std::string& file : options.exclude_files)
+    std::ranges::move(readExcludeFile(file), std::back_inserter(patterns));
+  parameters.excludes.insert(parameters.excludes.begin(), patterns.begin(), patterns.end());
+  const ExcludeRules checked(parameters.excludes);
+  warnOfForeignPatterns(parameters.excludes);
+  const std::string typed = parameters.location;
+  parameters.location = normalLocation(typed);
+  for (Bytes& path : parameters.first) path = pathInSource(parameters.location, path);
+  refuseAbsolutePatterns(parameters, typed);
+  if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
+  if (options.view.make.empty() || options.dry_run) return backUpSource(session, options);
+  Exit exit = Exit::kFailed;
+  withView(Runner(session, {}).workspace(), options.view, parameters, [&] { exit = backUpSource(session, options); });
+  return exit;
 }
 
 Exit release(Session& session, BackupParameters parameters) {
@@ -301,6 +312,14 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
                "Leave out the contents of directories with a CACHEDIR.TAG");
   app.add_flag("--cross-mounts", parameters.cross_mounts,
                "Go into other filesystems that are mounted below the source");
+  app.add_flag("--recall", parameters.recall, "Read files that are on tape, and so bring them back to disk");
+  CLI::Option* make_view =
+      app.add_option("--make-view", options->view.make,
+                     "Read the snapshot of the source that this shell command makes, and whose path it prints")
+          ->type_name("COMMAND");
+  app.add_option("--release-view", options->view.release, "Run this when the run has ended; $SHEAF_VIEW is that path")
+      ->type_name("COMMAND")
+      ->needs(make_view);
   app.add_flag("--accept-new-filesystem", parameters.accept_change,
                "Go on, with a full backup, if the source is not the filesystem that it was");
   app.add_option("--changelog-user", parameters.reader,

@@ -56,7 +56,7 @@ def test_a_fresh_snapshot_is_an_incremental(repo, home, names):
 def test_a_snapshot_goes_on_from_the_live_tree_but_not_from_another(repo, home):
     repo.backup(home, "--name", "home", *FEW)
     view = snapshot(home, "view")
-    assert repo.backup(view, "--name", "home", *FEW)["verdict"] == "complete"
+    assert repo.backup(view, "--name", "home", *FEW)["bytes_stored"] < 9 * MIB
     assert_holds(repo, view)
     run("btrfs", "subvolume", "create", home.parent / "other")
     assert "not the same" in repo("backup", snapshot(home.parent / "other", "view"), "--name", "home", code=1).stderr
@@ -77,6 +77,66 @@ def test_a_run_does_not_mix_two_snapshots(repo, home):
     assert_holds(repo, view)
 
 
+def configure_view(repo, make, release):
+    """Returns the options, and a function that tells which commands have run."""
+    log, configuration = repo.folder / "commands", repo.folder / "sheaf.toml"
+    log.touch()
+    configuration.write_text(f"""
+        [backup]
+        make-view = '''test -z "$SHEAF_PASSWORD" && echo make >> {log} && {make}'''
+        release-view = '''echo release >> {log} && {release}'''
+    """)
+    return ("--config", configuration), lambda: log.read_text().split()
+
+
+def test_commands_make_a_view_that_lasts_as_long_as_its_run(repo, home):
+    make = 'v="$SHEAF_SOURCE_PATH-$$" && btrfs subvolume snapshot -r "$SHEAF_SOURCE_PATH" "$v" && echo "$v"'
+    options, commands = configure_view(repo, make, 'btrfs subvolume delete "$SHEAF_VIEW"')
+    then = snapshot(home, "then")
+    interrupt(repo, home, *options)
+    write(home / "late", b"text")
+    assert repo.backup(home, *options, *FEW, "--max-ops", 0)["proof"] == "frozen"
+    assert commands() == ["make", "release"]
+    assert_holds(repo, then)
+
+    interrupt(repo, home, *options, "--full")
+    repo("abort")
+    assert repo.backup(home, *options, *FEW)["files_read"] == 1
+    assert commands() == ["make", "release"] * 3
+    assert list(home.parent.glob("home-*")) == []
+    assert_holds(repo, home)
+
+
+def test_a_snapshot_of_a_whole_device_is_frozen(repo, owned, tmp_path):
+    disk = owned(Local, "ext4")
+    make_plain_tree(disk.path / "tree")
+    time.sleep(0.1)
+    (tmp_path / "view").mkdir()
+    make = (f"fsfreeze -f {disk.path} && cp --sparse=always {disk.image} {tmp_path}/copy; fsfreeze -u {disk.path} && "
+            f"mount -o ro {tmp_path}/copy {tmp_path}/view && echo {tmp_path}/view/tree")
+    options, commands = configure_view(repo, make, f"umount {tmp_path}/view")
+    repo.backup(disk.path / "tree", *FEW)
+    write(disk.path / "tree/new", b"text")
+    summary = repo.backup(disk.path / "tree", *options, *FEW)
+    assert (summary["proof"], summary["files_read"], commands()) == ("frozen", 1, ["make", "release"])
+    assert not (tmp_path / "view").is_mount()
+    assert_holds(repo, disk.path / "tree")
+
+
+@pytest.mark.parametrize("make, cause, ran", [("exit 7", "exited with 7", ["make"]),
+                                              ("echo done", "absolute path", ["make"]),
+                                              ("echo /no/such/view", "/no/such/view", ["make", "release"])])
+def test_no_backup_comes_of_a_view_that_fails(repo, tmp_path, make, cause, ran):
+    options, commands = configure_view(repo, make, "true")
+    assert cause in repo("backup", write(tmp_path / "tree/file").parent, *options, code=1).stderr
+    assert (repo.json("snapshots"), commands()) == ([], ran)
+
+
+def test_a_view_that_can_be_written_is_not_frozen(repo, tmp_path):
+    options, _ = configure_view(repo, 'echo "$SHEAF_SOURCE_PATH"', "true")
+    assert repo.backup(write(tmp_path / "tree/file").parent, *options, *FEW)["proof"] != "frozen"
+
+
 def test_a_stub_is_not_recalled(repo, owned):
     tree = owned(Local, "ext4").path / "tree"
     saved, unsaved = (write(tree / name, os.urandom(MIB)) for name in ("saved", "unsaved"))
@@ -95,3 +155,5 @@ def test_a_stub_is_not_recalled(repo, owned):
     assert repo("dump", "latest", "saved").out == contents
     assert repo("skipped", "latest", "-0").out.split(b"\0")[:-1] in ([b"saved", b"unsaved"], [b"unsaved", b"saved"])
     assert repo("dump", "latest", "sparse").out == bytes(MIB)
+    assert repo.backup(tree, "--recall", *FEW)["skipped"] == 0
+    assert repo("dump", "latest", "unsaved").out == bytes(MIB)
