@@ -1,5 +1,7 @@
 #include "backup/walk/ranges.h"
 
+#include <algorithm>
+
 #include "backup/walk/deferred.h"
 
 namespace sheaf {
@@ -47,6 +49,14 @@ std::optional<Reading> readFirstChunk(Walk& walk, RangeTask& task, Step& step) {
   return reading;
 }
 
+// How many parts to make of the rest, if that is as sparse as what was just read.
+uint64_t partsAfter(const Reading& reading, uint64_t to) {
+  if (reading.contents.bytes.empty()) return 1;
+  if (reading.hole_end == reading.end) return kFanOut;
+  const uint64_t extents = (to - reading.hole_end) / (reading.hole_end - reading.range.offset);
+  return std::clamp<uint64_t>(extents / kExtentsPerPart, 1, kFanOut);
+}
+
 void spawnParts(Walk& walk, const RangeTask& task, uint64_t most, Step& step) {
   if (task.from >= task.to) return;
   const uint64_t chunks = (task.to - task.from - 1) / kChunkBytes + 1;
@@ -78,10 +88,9 @@ void read(Walk& walk, RangeTask task, Step& step) {
   if (reading->hole_end > reading->end) {
     step.put(kObjectsTable, task.chunks.key(reading->end), encode(Chunk{.size = reading->hole_end - reading->end}));
   }
-  const uint64_t stride = reading->hole_end - task.from;
+  const uint64_t parts = partsAfter(*reading, task.to);
   task.from = reading->hole_end;
-  const uint64_t extents = (task.to - task.from) / stride;
-  spawnParts(walk, task, stride <= kChunkBytes ? kFanOut : std::clamp<uint64_t>(extents / kExtentsPerPart, 1, kFanOut), step);
+  spawnParts(walk, task, parts, step);
 }
 
 void copy(Walk& walk, const RangeTask& task, Step& step) {
