@@ -43,7 +43,7 @@ Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
     });
   } else {
     abandoned = runner.abandon(run);
-    if (abandoned && run.kind == kRestoreKind) releaseForRestore(repository, run.name);
+    if (abandoned && run.kind == kRestoreKind) releaseForRun(repository, run.name);
   }
   if (!abandoned) {
     fail(Fault::kFailed, "{} has done all of its work; 'sheaf join' finishes it", run.name);

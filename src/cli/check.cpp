@@ -16,6 +16,8 @@ constexpr uint64_t kMostInstalments = 10000;
 struct Options {
   bool read_data = false;
   bool repair = false;
+  std::string from;
+  std::string from_password_file;
   uint64_t instalments = 0;
   RunnerOptions runner;
 };
@@ -92,17 +94,6 @@ void printSummary(const Session& session, const RunReport& report, size_t snapsh
              totals.files > 0 ? " The next backup stores again what the newest snapshots have lost." : "");
 }
 
-// The findings stand even if the repository is full or read-only.
-bool tryWriting(const char* what, const std::function<void()>& write) {
-  try {
-    write();
-    return true;
-  } catch (const Error& error) {
-    warn(fmt::format("cannot note {} in the repository: {}", what, error.what()));
-    return false;
-  }
-}
-
 // The damaged packs that this run has found, and those that another has found since this one began.
 std::set<PackId> suspectsAfter(Repository& repository, const RunReport& report, CheckFindings& findings) {
   std::set<PackId> suspects = findings.damagedPacks();
@@ -113,6 +104,12 @@ std::set<PackId> suspectsAfter(Repository& repository, const RunReport& report, 
   return suspects;
 }
 
+std::string copyToMendFrom(Session& session, const Options& options) {
+  const RepositoryAccess other = unlockRepository(options.from, otherPassword(session, options.from_password_file));
+  if (other.key.secret == session.access().key.secret) return other.location;
+  fail(Fault::kFailed, "{} is neither a copy of this repository nor its origin", options.from);
+}
+
 Exit runCheck(Session& session, const Options& options) {
   Repository& repository = session.repository();
   CheckParameters parameters{0, options.read_data ? kRingSize : 0, session.access().location};
@@ -121,6 +118,7 @@ Exit runCheck(Session& session, const Options& options) {
     parameters.read_size = (kRingSize + options.instalments - 1) / options.instalments;
   }
   parameters.repair = options.repair;
+  if (!options.from.empty()) parameters.copy = copyToMendFrom(session, options);
   if (options.repair) beginRepair(repository);
   const CheckRecord last = loadCheckRecord(repository).value_or(CheckRecord{});
   parameters.suspects.insert(last.damaged_packs.begin(), last.damaged_packs.end());
@@ -138,7 +136,8 @@ Exit runCheck(Session& session, const Options& options) {
     if (parameters.read_size == 0) missed.clear();
     const RunReport first = report;
     report = scratch.drive(
-        {name, kCheckKind, encode(CheckParameters{0, 0, parameters.location, suspects, missed, options.repair})});
+        {name, kCheckKind,
+         encode(CheckParameters{0, 0, parameters.location, suspects, missed, options.repair, parameters.copy})});
     if (report.exit != Exit::kComplete) {
       tryWriting("the damage", [&] { findings->tellBackups(); });
       return reportUnfinished(session, report);
@@ -171,7 +170,14 @@ const Command kCommand("check", "Audit the repository, and name what is damaged"
                  "Read only the next Nth of the contents; N checks in a row read all")
       ->check(CLI::Range(uint64_t{1}, kMostInstalments))
       ->excludes(all);
-  app.add_flag("--repair", options->repair, "Write again whatever is lost or damaged and has a sound twin");
+  CLI::Option* repair =
+      app.add_flag("--repair", options->repair, "Write again whatever is lost or damaged and has a sound twin");
+  CLI::Option* from = app.add_option("--from", options->from, "Also mend contents, from this copy or origin")
+                          ->type_name("REPO")
+                          ->needs(repair);
+  app.add_option("--from-password-file", options->from_password_file, "Its password, if that is another")
+      ->type_name("FILE")
+      ->needs(from);
   addScratchOptions(app, options->runner);
   return [options](Session& session) { return runCheck(session, *options); };
 });

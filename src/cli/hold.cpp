@@ -40,12 +40,12 @@ Exit hold(Session& session, const Options& options) {
     return Exit::kComplete;
   }
   if (options.reason.size() > kMostReasonBytes) fail(Fault::kUsage, "--reason takes up to {} bytes", kMostReasonBytes);
-  if (options.snapshot == "latest" && source.empty() && session.sourceNames().size() > 1) {
+  if (session.isAmbiguous(options.snapshot, options.source)) {
     fail(Fault::kUsage, "there are several sources: say whose latest with --source");
   }
   Repository& repository = session.repository();
   beginWriting(repository, options.release ? Use::kDelete : Use::kWrite);
-  const SnapshotInfo info = repository.findSnapshot(options.snapshot, source);
+  const SnapshotInfo info = session.findSnapshot(options.snapshot, options.source);
   if (options.release) {
     const Listed listed = findListed(repository.listing(), info.id);
     if (listed.holds.empty()) fail(Fault::kNotFound, "snapshot {} is not held", info.id);

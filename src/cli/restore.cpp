@@ -229,7 +229,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
   const Counters handed_over = skipWhatIsHandedOver(repository, *target, parameters);
   if (parameters.first_wave > parameters.wishes.order.size()) {
     warn("this restore has handed everything over, and is not repeated. Without --in-order it would be");
-    releaseForRestore(repository, name);
+    releaseForRun(repository, name);
     return conclude(session, parameters, {.counters = handed_over});
   }
 
@@ -247,11 +247,12 @@ Exit restore(Session& session, const RestoreOptions& options) {
   parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare}));
   parameters.may_keep = may_keep;
   scratch.limit(options.limits);
-  if (!request.small) holdForRestore(repository, parameters.snapshot, name, parameters.target.location);
+  if (!request.small)
+    holdForRun(repository, parameters.snapshot, name, "being restored to " + parameters.target.location);
   removeEarlierStaging(*target, parameters);
   const RunReport report = scratch.drive();
   if (report.exit == Exit::kComplete) {
-    if (!request.small) releaseForRestore(repository, name);
+    if (!request.small) releaseForRun(repository, name);
     printRemarks(session, parameters, scratch.cache(), report.run.result);
   } else {
     warn(report.failure + "; the same command resumes the restore");

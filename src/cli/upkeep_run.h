@@ -1,6 +1,6 @@
 #pragma once
 
-// What check, prune and forget --prune share.
+// What the commands of upkeep share.
 
 #include "cli/command.h"
 #include "cli/runner_options.h"
@@ -11,6 +11,26 @@ namespace sheaf {
 
 // Tells the user of a run that has not finished, and returns its exit code.
 Exit reportUnfinished(Session& session, const RunReport& report);
+
+// Only warns if it fails, since findings stand even if the repository is full or read-only.
+bool tryWriting(const char* what, const std::function<void()>& write);
+
+// Asks for the password of a second repository: that in the file, or else the session's.
+std::function<Bytes()> otherPassword(Session& session, const std::string& password_file);
+
+// A second repository, on whose behalf the session drives a run.
+class OtherRepository final : public Caller {
+ public:
+  OtherRepository(Session& session, const RepositoryAccess& access) : session_(session), repository_(access) {}
+
+  const RepositoryAccess& access() override { return repository_.access(); }
+  Repository& repository() override { return repository_; }
+  ShowNotice watchRun(const Run& run) override { return session_.watchRun(run); }
+
+ private:
+  Session& session_;
+  Repository repository_;
+};
 
 struct PruneOptions {
   PruneParameters parameters;

@@ -151,6 +151,7 @@ struct Schema<Hold> {
     visit(optional(2), &Hold::reason);
     visit(optional(3), &Hold::since);
     visit(optional(4), &Hold::host);
+    visit(optional(5), &Hold::of_a_run);
   }
 };
 
@@ -161,6 +162,17 @@ struct Schema<CheckRecord> {
     visit(optional(2), &CheckRecord::problems);
     visit(optional(3), &CheckRecord::damaged_files);
     visit(optional(4), &CheckRecord::damaged_packs);
+  }
+};
+
+template <>
+struct Schema<DrillRecord> {
+  static void fields(const auto& visit) {
+    visit(optional(1), &DrillRecord::finished);
+    visit(optional(2), &DrillRecord::snapshot);
+    visit(optional(3), &DrillRecord::pieces);
+    visit(optional(4), &DrillRecord::pieces_compared);
+    visit(optional(5), &DrillRecord::failures);
   }
 };
 
@@ -283,6 +295,9 @@ void PackPlace::decodeFrom(Decoder& in) { tagged::get(in, *this); }
 
 void TableRoot::encodeTo(Encoder& out) const { tagged::put(out, *this); }
 void TableRoot::decodeFrom(Decoder& in) { tagged::get(in, *this); }
+
+void DrillRecord::encodeTo(Encoder& out) const { tagged::put(out, *this); }
+void DrillRecord::decodeFrom(Decoder& in) { tagged::get(in, *this); }
 
 void Hold::encodeTo(Encoder& out) const { tagged::put(out, *this); }
 void Hold::decodeFrom(Decoder& in) { tagged::get(in, *this); }

@@ -13,6 +13,7 @@ struct Hold {
   std::string reason;
   Time since;
   std::string host;
+  bool of_a_run = false;  // a restore or a copy, which releases it
 
   bool operator==(const Hold&) const = default;
   void encodeTo(Encoder& out) const;
@@ -27,6 +28,19 @@ struct CheckRecord {
   std::vector<PackId> damaged_packs;  // every check reads them again
 
   bool operator==(const CheckRecord&) const = default;
+  void encodeTo(Encoder& out) const;
+  void decodeFrom(Decoder& in);
+};
+
+// What a source's last restore drill found.
+struct DrillRecord {
+  Time finished;
+  std::string snapshot;
+  uint64_t pieces = 0;
+  uint64_t pieces_compared = 0;
+  uint64_t failures = 0;
+
+  bool operator==(const DrillRecord&) const = default;
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);
 };

@@ -92,6 +92,12 @@ void describeCheck(Gauges& gauges, const CheckRecord& check) {
   gauges.set("last_check_damaged_files", "The damaged files that it found", {}, check.damaged_files);
 }
 
+void describeDrill(Gauges& gauges, const std::string& source, const DrillRecord& drill) {
+  const Labels labels{{"source", source}};
+  gauges.set("last_drill_timestamp_seconds", "When the last restore drill ended", labels, drill.finished.seconds);
+  gauges.set("last_drill_failures", "The files that failed in it", labels, drill.failures);
+}
+
 void describeLooks(Gauges& gauges, const std::string& source, const RunFacts& facts) {
   const Labels labels{{"source", source}};
   gauges.set("last_snapshot_missed_changes", "Changes that its rolling rescan found, and the log had not shown", labels,
@@ -149,7 +155,11 @@ std::vector<prometheus::MetricFamily> collectMetrics(const RepositoryAccess& acc
   attempt("store", "", [&] {
     for (const SnapshotInfo& info : repository.snapshots()) sources[info.source].push_back(info);
     if (const std::optional<CheckRecord> check = loadCheckRecord(repository)) describeCheck(gauges, *check);
-    for (const auto& [source, snapshots] : sources) describePending(gauges, repository, snapshots.back());
+    for (const auto& [source, snapshots] : sources) {
+      describePending(gauges, repository, snapshots.back());
+      if (const std::optional<DrillRecord> drill = loadDrillRecord(repository, source))
+        describeDrill(gauges, source, *drill);
+    }
   });
   std::vector<Run> open_backups;
   attempt("ledger", "", [&] {

@@ -54,6 +54,25 @@ std::string notedLedger(Store& store, const RepositoryAccess& access) {
   }
 }
 
+RepositoryAccess initWithKey(const std::string& location, const std::string& ledger, const MasterKey& key,
+                             ByteView password) {
+  RepositoryAccess access{storeLocation(location).absolute(), {}, randomName(), key};
+  access.ledger = resolveLedger(access.location, ledger);
+  if (key.encrypt && password.empty()) fail(Fault::kUsage, "the password is empty: give one, or --no-encryption");
+  Repository repository(access);
+  Store& store = repository.store();
+  requireUnused(store, storeLocation(location));
+
+  // The note comes first and the config last: in between, init may simply be repeated.
+  recordLedger(store, access);
+  repository.rebuildHeads();
+  adoptPlace(repository);
+  removeWithTwins(store, listKeys(store, "keys/"));
+  if (!password.empty()) addKey(store, access, password);
+  writeConfig(store, {kRepositoryFormat, access.id, key.encrypt, key.encrypt ? "" : key.secret, ownFeatures()});
+  return access;
+}
+
 }  // namespace
 
 bool RepositoryAccess::hasLedgerInside() const { return ledger == location + "/ledger"; }
@@ -84,21 +103,38 @@ void recordLedger(Store& store, const RepositoryAccess& access) {
 
 RepositoryAccess initRepository(const std::string& location, const std::string& ledger, bool encrypt,
                                 ByteView password) {
-  RepositoryAccess access{storeLocation(location).absolute(), {}, randomName(), {randomBytes(kSecretBytes), encrypt}};
-  access.ledger = resolveLedger(access.location, ledger);
-  if (encrypt && password.empty()) fail(Fault::kUsage, "the password is empty: give one, or --no-encryption");
-  Repository repository(access);
-  Store& store = repository.store();
-  requireUnused(store, storeLocation(location));
+  return initWithKey(location, ledger, {randomBytes(kSecretBytes), encrypt}, password);
+}
 
-  // The note comes first and the config last: in between, init may simply be repeated.
-  recordLedger(store, access);
-  repository.rebuildHeads();
-  adoptPlace(repository);
-  removeWithTwins(store, listKeys(store, "keys/"));
-  if (!password.empty()) addKey(store, access, password);
-  writeConfig(store, {kRepositoryFormat, access.id, encrypt, encrypt ? "" : access.key.secret, ownFeatures()});
-  return access;
+RepositoryAccess openCopy(const RepositoryAccess& origin, const std::string& location, const std::string& ledger,
+                          const std::function<Bytes()>& password) {
+  const std::unique_ptr<Store> store = openStore(storeLocation(location).absolute());
+  const std::optional<Config> config = readConfig(*store);
+  if (config && config->id == origin.id) {
+    fail(Fault::kFailed, "{} is this same repository, or a copy of its files. Copy to a new place", location);
+  }
+  if (config && config->encrypted != origin.key.encrypt) {
+    fail(Fault::kFailed, "a copy must be encrypted if its origin is, and only then, but {} is {}", location,
+         config->encrypted ? "encrypted" : "not");
+  }
+  const Bytes secret = origin.key.encrypt ? password() : Bytes();
+  if (!config) return initWithKey(location, ledger, origin.key, secret);
+  RepositoryAccess access = unlockRepository(location, [&] { return secret; });
+  if (!ledger.empty()) access.ledger = ledger;
+  if (access.key.secret == origin.key.secret) return access;
+
+  Repository repository(access);
+  if (!readListing(*store).empty() || !repository.ledger().list("runs/").empty() ||
+      listKeys(*store, "keys/").size() > 1) {
+    fail(Fault::kFailed,
+         "{} has backups or further passwords of its own, and so cannot take this repository's master key, which a "
+         "copy needs. Copy to a new place",
+         location);
+  }
+  for (const char* folder : {"checks/", "findings/"}) store->remove(listKeys(*store, folder));
+  store->remove({"reserve"});
+  removeWithTwins(*store, {"config"});
+  return initWithKey(location, access.hasLedgerInside() ? "" : access.ledger, origin.key, secret);
 }
 
 void requireMadeWith(const RepositoryAccess& access, ByteView password) {

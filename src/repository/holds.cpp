@@ -13,8 +13,8 @@
 namespace sheaf {
 namespace {
 
-void putHold(Repository& repository, const std::string& key, const SnapshotInfo& snapshot, const std::string& reason) {
-  putSealed(repository.store(), repository.sealer(), key, Hold{snapshot, reason, wallClock(), hostName()});
+Hold newHold(const SnapshotInfo& snapshot, const std::string& reason) {
+  return {snapshot, reason, wallClock(), hostName()};
 }
 
 // A prune may have begun to delete a snapshot that has a tombstone, so the hold must not bring it back.
@@ -28,16 +28,16 @@ void withdrawIfLate(Store& store, const std::string& key, const SnapshotInfo& sn
 }
 
 // The last part of a key has no dash.
-std::string holderOf(std::string restore) {
-  std::ranges::replace(restore, '-', '.');
-  return restore;
+std::string holderOf(std::string run) {
+  std::ranges::replace(run, '-', '.');
+  return run;
 }
 
 }  // namespace
 
 void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason) {
   const std::string key = holdKey(snapshot, randomName());
-  putHold(repository, key, snapshot, reason);
+  putSealed(repository.store(), repository.sealer(), key, newHold(snapshot, reason));
   outwaitListingLag(repository.store(), "so that no forget overlooks the hold");
   withdrawIfLate(repository.store(), key, snapshot);
 }
@@ -55,30 +55,32 @@ std::vector<Hold> readHolds(Repository& repository, const Listed& listed) {
   return holds;
 }
 
-void holdForRestore(Repository& repository, const SnapshotInfo& snapshot, const std::string& restore,
-                    const std::string& target) {
+void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std::string& run,
+                const std::string& reason) {
   Store& store = repository.store();
-  const std::string key = holdKey(snapshot, holderOf(restore));
+  const std::string key = holdKey(snapshot, holderOf(run));
   try {
     // Release 0.2.0 would take a hold for a damaged entry.
     if (readConfig(store).value_or(Config{}).format < kRepositoryFormat) return;
     if (tolerate(Fault::kNotFound, [&] { store.getRange(key, 0, 1); })) return;
-    putHold(repository, key, snapshot, "being restored to " + target);
+    Hold hold = newHold(snapshot, reason);
+    hold.of_a_run = true;
+    putSealed(store, repository.sealer(), key, hold);
   } catch (const Error& error) {
-    return warnUser(fmt::format("cannot hold snapshot {} for the restore, so see to it that nobody forgets it: {}",
+    return warnUser(fmt::format("cannot hold snapshot {}, so see to it that nobody forgets it meanwhile: {}",
                                 snapshot.id, error.what()));
   }
   withdrawIfLate(store, key, snapshot);
 }
 
-void releaseForRestore(Repository& repository, const std::string& restore) {
+void releaseForRun(Repository& repository, const std::string& run) {
   try {
     for (const Listed& listed : readListing(repository.store())) {
-      const std::string key = holdKey({listed.id, listed.source, listed.sequence}, holderOf(restore));
+      const std::string key = holdKey({listed.id, listed.source, listed.sequence}, holderOf(run));
       if (std::ranges::count(listed.holds, key) > 0) removeWithTwins(repository.store(), {key});
     }
   } catch (const Error& error) {
-    warnUser(fmt::format("the snapshot may still be held for the restore: {}", error.what()));
+    warnUser(fmt::format("the snapshot may still be held for the run: {}", error.what()));
   }
 }
 

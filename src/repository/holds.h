@@ -15,10 +15,10 @@ void releaseHolds(Repository& repository, const Listed& listed);
 // One that is damaged has only a reason that says so.
 std::vector<Hold> readHolds(Repository& repository, const Listed& listed);
 
-// Holds a snapshot for as long as the restore of that name is open, if the store can be written. Bears repeating.
-void holdForRestore(Repository& repository, const SnapshotInfo& snapshot, const std::string& restore,
-                    const std::string& target);
+// Holds a snapshot for as long as the run of that name is open, if the store can be written. Bears repeating.
+void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std::string& run,
+                const std::string& reason);
 // Only warns if it cannot.
-void releaseForRestore(Repository& repository, const std::string& restore);
+void releaseForRun(Repository& repository, const std::string& run);
 
 }  // namespace sheaf

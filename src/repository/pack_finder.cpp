@@ -14,14 +14,20 @@ constexpr int kMostLookups = 4;
 PackFinder::PackFinder(Store& store, Sealer& sealer, size_t cache_bytes)
     : store_(store), sealer_(sealer), tables_(store, sealer), copies_(cache_bytes), whole_(kMiB) {}
 
+std::string PackFinder::latestKey(const PackId& pack) {
+  std::string key = packKey(pack);
+  store_.list(movedFolder(pack), [&](const Store::Entry& entry) {
+    if (isLaterCopy(entry.key, key)) key = entry.key;
+  });
+  return key;
+}
+
 PackCopy PackFinder::findOutsideBundles(const PackId& pack) {
   std::string key = packKey(pack);
   Bytes header;
   const auto read = [&] { header = store_.getRange(key, 0, kPackHeaderBytes); };
   if (!tolerate(Fault::kNotFound, read)) {
-    store_.list(movedFolder(pack), [&](const Store::Entry& entry) {
-      if (isLaterCopy(entry.key, key)) key = entry.key;
-    });
+    key = latestKey(pack);
     read();
   }
   return {key, PackHeader(sealer_, pack, header)};
@@ -65,8 +71,17 @@ void PackFinder::reading(const PackId& pack, const std::function<void(const Pack
   try {
     if (awaitListed(store_, "a pack that is in use", succeeds)) return;
   } catch (const Error& error) {
-    if (error.fault() == Fault::kDamaged) fail(Fault::kDamaged, "{}: {}", tried, error.what());
-    throw;
+    if (error.fault() != Fault::kDamaged) throw;
+    // A repair leaves a later copy beside the damaged one.
+    const std::string latest = latestKey(pack);
+    const auto readLatest = [&] {
+      read({latest, PackHeader(sealer_, pack, store_.getRange(latest, 0, kPackHeaderBytes))});
+    };
+    bool mended = false;
+    if (latest != tried && latest != name)
+      tolerate(Fault::kDamaged, [&] { mended = tolerate(Fault::kNotFound, readLatest); });
+    if (mended) return;
+    fail(Fault::kDamaged, "{}: {}", tried, error.what());
   }
   fail(Fault::kDamaged, "{} is missing", tried);
 }

@@ -22,11 +22,14 @@ class PackFinder {
   PackFinder(Store& store, Sealer& sealer, size_t cache_bytes = kMiB);
 
   PackTables& tables() { return tables_; }
-  // Calls `read` with a copy, and again with another if that one vanishes. Whatever is missing in the end, or
-  // unsound, is thrown as an Error(kDamaged) that names the pack.
+  // Calls `read` with a copy, and again with another if that one vanishes or is damaged. Whatever is missing in the
+  // end, or unsound, is thrown as an Error(kDamaged) that names the pack.
   void reading(const PackId& pack, const std::function<void(const PackCopy&)>& read);
   // The header of a copy that is as long as it should be. Throws likewise.
   PackHeader headerOfWhole(const PackId& pack);
+
+  // The key of the pack's latest copy outside a bundle, or else packKey().
+  std::string latestKey(const PackId& pack);
 
  private:
   enum class Look : uint8_t { kFirst, kAgain };

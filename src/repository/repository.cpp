@@ -305,17 +305,23 @@ std::vector<SnapshotInfo> Repository::rebuildHeads() {
   return changed;
 }
 
-SnapshotInfo Repository::stageManifest(const Snapshot& snapshot) {
+SnapshotInfo Repository::stageManifest(const Snapshot& snapshot, const std::string& run) {
   SnapshotInfo info = snapshot.info;
   info.manifest = fmt::format("manifests/{}/{}", info.id, randomName());
   completeSegments(store_, snapshot);
   // Prune writes the fence and then looks for a manifest, so one of the two sees the other.
   putSealed(store_, sealer_, info.manifest, snapshot);
-  if (!tolerate(Fault::kNotFound, [&] { store_.get(fenceKey(info.id)); })) return info;
+  if (!tolerate(Fault::kNotFound, [&] { store_.get(fenceKey(run)); })) return info;
   removeWithTwins(store_, {info.manifest});
   fail(Fault::kDamaged,
        "a prune has deleted what this run stored, since its ledger did not know the run. Give it up with `sheaf "
        "abort`, and see to it that all commands use one ledger");
+}
+
+std::set<std::string> Repository::fencedRuns() {
+  std::set<std::string> runs;
+  for (const std::string& key : listKeys(store_, fenceKey(""))) runs.insert(key.substr(fenceKey("").size()));
+  return runs;
 }
 
 void Repository::fenceRun(const std::string& run) { store_.put(fenceKey(run), {}); }

@@ -27,6 +27,11 @@ RepositoryAccess initRepository(const std::string& location, const std::string& 
 // `password` is asked only if the repository needs one.
 RepositoryAccess unlockRepository(const std::string& location, const std::function<Bytes()>& password);
 
+// Unlocks a copy of `origin`, which has the same master key and nothing else in common with it. If the place is
+// empty, or holds a repository that has never been used, it is made one first.
+RepositoryAccess openCopy(const RepositoryAccess& origin, const std::string& location, const std::string& ledger,
+                          const std::function<Bytes()>& password);
+
 // Whoever gives a password expects secrecy, and anybody who can write the store can put an unencrypted
 // repository in its place. So this throws unless the unencrypted one was made with that password.
 void requireMadeWith(const RepositoryAccess& access, ByteView password);
@@ -73,9 +78,12 @@ class Repository {
 
   // Stores a manifest, which is no snapshot yet, and the twins of its segments. Returns its info with `manifest` set.
   // Throws Error(kDamaged) if one of its segments is missing, or its run has been fenced.
-  SnapshotInfo stageManifest(const Snapshot& snapshot);
+  SnapshotInfo stageManifest(const Snapshot& snapshot) { return stageManifest(snapshot, snapshot.info.id); }
+  // For a run that is not the snapshot's own.
+  SnapshotInfo stageManifest(const Snapshot& snapshot, const std::string& run);
   // Whatever manifest the run stores from now on will not become a snapshot.
   void fenceRun(const std::string& run);
+  std::set<std::string> fencedRuns();
   // Makes it the source's head in the ledger, then lists it in the store. Bears repeating.
   void publish(const SnapshotInfo& info);
   // Gives the heads that only the ledger tells of an entry in the store. A second entry does no harm.

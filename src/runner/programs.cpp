@@ -4,7 +4,9 @@
 #include "browse/source_diff.h"
 #include "restore/restore.h"
 #include "upkeep/check/check.h"
+#include "upkeep/copy/copy.h"
 #include "upkeep/prune/prune.h"
+#include "upkeep/verify/verify.h"
 
 namespace sheaf {
 namespace {
@@ -27,7 +29,8 @@ struct ProgramKind {
 
 constexpr ProgramKind kPrograms[] = {
     {kBackupKind, openBackup},  //
-    {kRestoreKind, makeRestore}, {"diff", makeDiff}, {kCheckKind, makeCheck}, {kPruneKind, makePrune},
+    {kRestoreKind, makeRestore}, {"diff", makeDiff},    {kCheckKind, makeCheck},
+    {kPruneKind, makePrune},     {kCopyKind, makeCopy}, {kVerifyKind, makeVerify},
 };
 
 }  // namespace

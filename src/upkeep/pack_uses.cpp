@@ -103,8 +103,7 @@ void visitPacks(TableReader& table, const Task& task, Step& step, const std::fun
 
 PackUse readPackUse(TableReader& table, const PackId& pack) {
   Cursor cursor = table.scan(prefixRange(packRowKey(pack)));
-  SHEAF_ASSERT(cursor.row() != nullptr);
-  return takePack(cursor);
+  return cursor.row() != nullptr ? takePack(cursor) : PackUse{pack};
 }
 
 ByteView sealedBlock(const BlockSlot& slot, ByteView copy) {

@@ -112,6 +112,8 @@ TEST(Golden, Note) {
 TEST(Golden, RecordsOfUpkeep) {
   expectBytes(Hold{{.id = "i", .removed = true}, "r", {1, 2}, "h"},
               "00030900030201692b0101000402017206030202020802016800");
+  expectBytes(Hold{.of_a_run = true}, "000a010100");
+  expectBytes(DrillRecord{{1, 2}, "s", 3, 4, 5}, "000203020202040201730601030801040a010500");
   expectBytes(CheckRecord{{1, 2}, 3, 4, {{5, 6, 7}}}, "0002030202020401030601040805010305060700");
 }
 

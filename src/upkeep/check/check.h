@@ -25,6 +25,7 @@ struct CheckParameters {
   std::set<PackId> suspects;
   std::set<std::string> runs;
   bool repair = false;  // writes a segment or its twin anew from the other
+  std::string copy;     // the location of a repository with the same master key, from which packs are mended
 };
 
 // Its run counts these, and "bytes_read".

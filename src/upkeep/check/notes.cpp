@@ -1,5 +1,7 @@
 #include "upkeep/check/notes.h"
 
+#include <algorithm>
+
 #include "base/retry.h"
 #include "repository/sealed_object.h"
 #include "upkeep/check/check.h"
@@ -49,5 +51,15 @@ std::optional<CheckRecord> loadCheckRecord(Repository& repository) {
 }
 
 void saveCheckRecord(Repository& repository, const CheckRecord& record) { replaceNotes(repository, kRecords, record); }
+
+std::optional<DrillRecord> loadDrillRecord(Repository& repository, const std::string& source) {
+  const std::vector<DrillRecord> records = loadNotes<DrillRecord>(repository, fmt::format("drills/{}/", source));
+  if (records.empty()) return std::nullopt;
+  return std::ranges::max(records, {}, &DrillRecord::finished);
+}
+
+void saveDrillRecord(Repository& repository, const std::string& source, const DrillRecord& record) {
+  replaceNotes(repository, fmt::format("drills/{}/", source), record);
+}
 
 }  // namespace sheaf

@@ -1,6 +1,7 @@
 #pragma once
 
-// What one check leaves in the repository for the next. A note that is lost or damaged costs only its memory.
+// What a check or a drill leaves in the repository, for the next and for the metrics. A note that is lost or damaged
+// costs only its memory.
 
 #include "format/upkeep.h"
 #include "repository/repository.h"
@@ -14,5 +15,8 @@ void saveCheckPlace(Repository& repository, uint64_t place);
 // Nothing before the first check.
 std::optional<CheckRecord> loadCheckRecord(Repository& repository);
 void saveCheckRecord(Repository& repository, const CheckRecord& record);
+
+std::optional<DrillRecord> loadDrillRecord(Repository& repository, const std::string& source);
+void saveDrillRecord(Repository& repository, const std::string& source, const DrillRecord& record);
 
 }  // namespace sheaf

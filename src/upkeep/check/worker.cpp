@@ -7,6 +7,7 @@
 #include "upkeep/check/pairs.h"
 #include "upkeep/check/state.h"
 #include "upkeep/pack_uses.h"
+#include "upkeep/prune/compact.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
 #include "upkeep/versions.h"
@@ -29,6 +30,13 @@ std::optional<std::pair<TableId, Bytes>> rowOfBundle(const std::string& key) {
   return {{kBundles, key}};
 }
 
+struct OpenCopy {
+  explicit OpenCopy(const RepositoryAccess& access) : repository(access) {}
+
+  Repository repository;
+  PackFinder finder{repository.store(), repository.sealer()};
+};
+
 class CheckWorker final : public Worker {
  public:
   CheckWorker(Repository& repository, CheckParameters parameters, const Stage& stage, Services& services,
@@ -45,7 +53,10 @@ class CheckWorker final : public Worker {
         bundles_(services.cache, tableOf(stage.tables, kBundles)),
         packs_(services.cache, tableOf(stage.tables, kPacks)),
         lost_(services.cache, tableOf(stage.tables, kLostBlocks)),
-        reach_(services.cache, stage.tables) {}
+        reach_(services.cache, stage.tables) {
+    if (!parameters_.copy.empty())
+      copy_.emplace(RepositoryAccess{.location = parameters_.copy, .key = repository.access().key});
+  }
 
   size_t width() const override { return kUpkeepWidth; }
 
@@ -180,34 +191,65 @@ class CheckWorker final : public Worker {
     return bytes;
   }
 
-  void readPack(const PackUse& use, Step& step) {
-    std::optional<PackCopy> copy;
-    Bytes bytes;
-    const auto whole_damage = damageIn([&] {
-      finder_.reading(use.pack, [&](const PackCopy& found) {
-        copy = found;
-        bytes = readByRanges(found);
-      });
-    });
-    step.count(kPacksRead);
+  struct Losses {
+    std::map<uint32_t, Loss> used;  // by block
+    std::vector<std::string> unused;
+  };
+
+  Losses readCopy(const PackUse& use, const PackCopy& copy, Step& step) {
+    const Bytes bytes = readByRanges(copy);
     step.count("bytes_read", bytes.size());
     const auto lossOf = [&](uint32_t number, const std::vector<Extent>& extents) -> std::optional<Loss> {
-      if (whole_damage) return Loss{*whole_damage};
       std::optional<ContentBlock> block;
       const auto damage = damageIn([&] {
-        block = openBlock(sealer_, use.pack, number, copy->header.slot(number), bytes);
+        block = openBlock(sealer_, use.pack, number, copy.header.slot(number), bytes);
         requireExtents(*block, extents);
       });
       if (!damage) return std::nullopt;
-      return Loss{fmt::format("{}: {}", copy->key, *damage), block ? block->extents() : std::vector<Extent>()};
+      return Loss{fmt::format("{}: {}", copy.key, *damage), block ? block->extents() : std::vector<Extent>()};
     };
+    Losses losses;
     for (const auto& [number, extents] : use.extents) {
-      if (const auto loss = lossOf(number, extents)) step.put(kLostBlocks, blockKey(use.pack, number), encode(*loss));
+      if (const auto loss = lossOf(number, extents)) losses.used[number] = *loss;
     }
-    for (uint32_t number = 0; number < kMostBlocksInPack && !whole_damage; ++number) {
-      if (copy->header.slots[number].stored_size == 0 || use.extents.contains(number)) continue;
-      if (const auto loss = lossOf(number, {})) report(step, loss->message, kNoSnapshot);
+    for (uint32_t number = 0; number < kMostBlocksInPack; ++number) {
+      if (copy.header.slots[number].stored_size == 0 || use.extents.contains(number)) continue;
+      if (const auto loss = lossOf(number, {})) losses.unused.push_back(loss->message);
     }
+    return losses;
+  }
+
+  // None that matter if some copy holds all that is in use. Otherwise those of the first that could be read.
+  Losses findLosses(const PackUse& use, Step& step) {
+    std::optional<Losses> losses;
+    const auto damage = damageIn([&] {
+      finder_.reading(use.pack, [&](const PackCopy& copy) {
+        const Losses found = readCopy(use, copy, step);
+        if (!losses || found.used.empty()) losses = found;
+        if (!found.used.empty()) Decoder::malformed();
+      });
+    });
+    if (losses) return *losses;
+    Losses all;
+    for (const auto& [number, extents] : use.extents) all.used[number] = {damage.value()};
+    return all;
+  }
+
+  bool mendFromCopy(const PackUse& use, Step& step) {
+    if (!copy_) return false;
+    Bytes sound;
+    if (damageIn([&] { sound = readCompacted(copy_->repository, copy_->finder, use); })) return false;
+    store_.put(successorKey(finder_.latestKey(use.pack)), sound);
+    return findLosses(use, step).used.empty();
+  }
+
+  void readPack(const PackUse& use, Step& step) {
+    const Losses losses = findLosses(use, step);
+    step.count(kPacksRead);
+    if (!losses.used.empty() && mendFromCopy(use, step))
+      return report(step, losses.used.begin()->second.message, kMended);
+    for (const auto& [number, loss] : losses.used) step.put(kLostBlocks, blockKey(use.pack, number), encode(loss));
+    for (const std::string& message : losses.unused) report(step, message, kNoSnapshot);
   }
 
   void blame(const Task& task, Step& step) {
@@ -245,6 +287,7 @@ class CheckWorker final : public Worker {
   TableReader packs_;
   TableReader lost_;
   Reach reach_;
+  std::optional<OpenCopy> copy_;
   Budget opening_{1};
   std::unique_ptr<Auditor> auditor_;
 };

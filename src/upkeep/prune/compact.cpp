@@ -28,4 +28,13 @@ Bytes compactCopy(Sealer& sealer, const PackUse& use, const PackHeader& header, 
   return compacted.finish();
 }
 
+Bytes readCompacted(Repository& repository, PackFinder& finder, const PackUse& use) {
+  Bytes compacted;
+  finder.reading(use.pack, [&](const PackCopy& copy) {
+    const Bytes bytes = repository.store().getRange(copy.key, copy.offset, copy.header.copySize());
+    compacted = compactCopy(repository.sealer(), use, copy.header, bytes);
+  });
+  return compacted;
+}
+
 }  // namespace sheaf

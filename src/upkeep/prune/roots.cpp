@@ -6,6 +6,7 @@
 #include "repository/reserve.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
+#include "upkeep/copy/copy.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf::prune {
@@ -80,8 +81,10 @@ bool mayBeSnapshot(Repository& repository, const Reading& reading, const std::st
 
 // Returns those that can no longer become snapshots.
 std::set<std::string> fence(Repository& repository, std::set<std::string> runs) {
+  const std::set<std::string> earlier = repository.fencedRuns();
   std::erase_if(runs, [&](const std::string& run) {
-    return !tolerate(Fault::kNoSpace, [&] { withReserve(repository.store(), [&] { repository.fenceRun(run); }); });
+    return !earlier.contains(run) &&
+           !tolerate(Fault::kNoSpace, [&] { withReserve(repository.store(), [&] { repository.fenceRun(run); }); });
   });
   return runs;
 }
@@ -116,12 +119,18 @@ Roots findRoots(Repository& repository, const std::set<std::string>& runs, bool 
     Reading reading(repository);
     for (const Run& run : reading.runs) {
       if (run.live()) roots.pinned_runs.insert(run.id);
+      if (!run.live() || run.kind != kCopyKind) continue;
+      // It stores objects under the names of the runs that it copies.
+      roots.pinned_runs.insert(runs.begin(), runs.end());
+      roots.doubt = "a copy into this repository is open, so nothing is deleted until it has ended or is given up";
     }
     return reading;
   };
   Reading reading = read();
   std::set<std::string> fenced;
-  if (reading.has_all_runs) fenced = dry_run ? reading.unknownOf(runs) : fence(repository, reading.unknownOf(runs));
+  if (reading.has_all_runs && roots.doubt.empty()) {
+    fenced = dry_run ? reading.unknownOf(runs) : fence(repository, reading.unknownOf(runs));
+  }
   if (!fenced.empty() && !dry_run) {
     outwaitListingLag(repository.store(), "before deleting what an unfinished run has left");
     reading = read();

@@ -1,0 +1,84 @@
+#include "upkeep/copy/copy.h"
+
+#include "base/retry.h"
+#include "cli/output.h"
+#include "cli/upkeep_run.h"
+#include "repository/holds.h"
+#include "upkeep/scratch.h"
+#include "upkeep/writing.h"
+
+namespace sheaf {
+namespace {
+
+struct Options {
+  std::string to;
+  std::string to_ledger;
+  std::string to_password_file;
+  std::string source;
+  RunnerOptions runner;
+};
+
+void printSummary(Session& session, const RepositoryAccess& to, const RunReport& report, size_t holds) {
+  const auto counted = [&](std::string_view name) { return counter(report.run.counters, name); };
+  if (!session.json) {
+    fmt::print("Copied {} snapshots, {} holds and {} to {}.\n", counted(kSnapshotsCopied), holds,
+               formatBytes(counted("bytes_stored")), sheaf::quoted(to.location));
+    return;
+  }
+  Json line = {{"type", "summary"}, {"verdict", "complete"}, {"holds", holds}};
+  for (const std::string_view name :
+       {kSnapshotsCopied, kPacksCopied, kSegmentsCopied, std::string_view("bytes_stored")}) {
+    line[std::string(name)] = counted(name);
+  }
+  line["seconds"] = report.seconds;
+  printJson(line);
+}
+
+Exit runCopy(Session& session, const Options& options) {
+  const RepositoryAccess& from = session.access();
+  Repository& origin = session.repository();
+  const std::string source = session.sourceNamed(options.source);
+  OtherRepository to(session,
+                     openCopy(from, options.to, options.to_ledger, otherPassword(session, options.to_password_file)));
+  Repository& destination = to.repository();
+  beginWriting(destination, Use::kWrite);
+
+  Runner runner(to, options.runner);
+  const std::string name = "copy-" + to.access().id;
+  const std::vector<SnapshotInfo> due = snapshotsToCopy(origin, destination, source);
+  const std::vector<Run> runs = listRuns(runner.workspace());
+  for (const SnapshotInfo& info : due) {
+    if (std::ranges::any_of(runs, [&](const Run& run) { return isOpenBackup(run, info.source); })) {
+      fail(Fault::kFailed, "the copy has an open backup of {} of its own", info.source);
+    }
+    tolerate(Fault::kNotFound, [&] { holdForRun(origin, info, name, "being copied to " + to.access().location); });
+  }
+  const RunRequest request{kCopyKind, kCopyKind, encode(CopyParameters{from.location, from.ledger, from.id, source})};
+  const OpenedRun opened = runner.open(request);
+  RunReport report = runner.drive(opened.run);
+  if (opened.outdated && report.exit == Exit::kComplete) {
+    const Counters earlier = report.run.counters;
+    report = runner.drive(runner.open(request).run);
+    addCounters(report.run.counters, earlier);
+  }
+  if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
+  releaseForRun(origin, name);
+  // It throws if a backup has taken their place.
+  snapshotsToCopy(origin, destination, source);
+  printSummary(session, to.access(), report, copyHolds(origin, destination));
+  return Exit::kComplete;
+}
+
+const Command kCommand("copy", "Bring another repository up to date with this one", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<Options>();
+  app.add_option("--to", options->to, "The copy, which is made if need be")->type_name("REPO")->required();
+  app.add_option("--to-ledger", options->to_ledger, "Its ledger, which a new one in S3 needs");
+  app.add_option("--to-password-file", options->to_password_file, "Its password, if that is another")
+      ->type_name("FILE");
+  app.add_option("--source", options->source, "Only the source with this name or location");
+  addRunnerOptions(app, options->runner);
+  return [options](Session& session) { return runCopy(session, *options); };
+});
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,118 @@
+#include "upkeep/verify/verify.h"
+
+#include <charconv>
+#include <cmath>
+
+#include "backup/state.h"
+#include "cli/browsing.h"
+#include "cli/upkeep_run.h"
+#include "upkeep/check/notes.h"
+
+namespace sheaf {
+namespace {
+
+// By default a hundredth, but all of a small snapshot.
+constexpr uint64_t kUsualSample = kWholeSample / 100;
+constexpr uint64_t kLeastFiles = 1000;
+
+struct Options {
+  SnapshotChoice snapshot;
+  std::string sample;
+  bool no_compare = false;
+  RunnerOptions runner;
+};
+
+uint64_t sampleOf(const std::string& text, const SnapshotInfo& info) {
+  if (text.empty()) return std::clamp(kWholeSample * kLeastFiles / (info.files + 1), kUsualSample, kWholeSample);
+  const bool percent = text.ends_with('%');
+  const char* end = text.data() + text.size() - (percent ? 1 : 0);
+  double share = 0;
+  const bool parsed = std::from_chars(text.data(), end, share).ptr == end;
+  share /= percent ? 100 : 1;
+  if (parsed && share > 0 && share <= 1) return static_cast<uint64_t>(std::ceil(share * kWholeSample));
+  fail(Fault::kUsage, "--sample takes a share above 0 and up to 1, such as 0.05 or 5%");
+}
+
+// The drill goes on without a source that is not there, as after a disaster.
+std::optional<SourceOptions> liveSource(Repository& repository, const SnapshotInfo& info) {
+  const Bytes identity = decode<BackupResume>(repository.load(info).resume).identity;
+  std::string why = "it is another filesystem now";
+  try {
+    if (openSource({info.location})->kinship(identity) == Kinship::kSame) return SourceOptions{info.location};
+  } catch (const Error& error) {
+    why = error.what();
+  }
+  warn(fmt::format("nothing is compared with {}: {}", sheaf::quoted(info.location), why));
+  return std::nullopt;
+}
+
+void printReport(Session& session, const VerifyParameters& parameters, const RunReport& report,
+                 const DrillRecord& drill) {
+  const SnapshotInfo& info = parameters.snapshot;
+  const uint64_t bytes = counter(report.run.counters, "bytes_read");
+  const double share = static_cast<double>(parameters.sample) / kWholeSample;
+  if (session.json) {
+    return printJson({{"type", "summary"},
+                      {"verdict", drill.failures == 0 ? "passed" : "failed"},
+                      {"time", formatTime(drill.finished)},
+                      {"repository", session.access().id},
+                      {"snapshot", info.id},
+                      {"source", info.source},
+                      {"sample", share},
+                      {"pieces", drill.pieces},
+                      {"pieces_compared", drill.pieces_compared},
+                      {"bytes_read", bytes},
+                      {"failures", drill.failures},
+                      {"seconds", report.seconds}});
+  }
+  fmt::print("Restore drill of {}, in repository {}\n", formatTime(drill.finished), session.access().id);
+  fmt::print("Snapshot {} of {}, from {}\n", info.id, info.source, formatTime(info.time()));
+  fmt::print("Read {:g}% of it: {} small files and chunks, {}. Compared {} of those with the source.\n", share * 100,
+             drill.pieces, formatBytes(bytes), drill.pieces_compared);
+  fmt::print("{}\n", drill.failures == 0 ? "It passed." : fmt::format("It failed for {} files.", drill.failures));
+}
+
+Exit runVerify(Session& session, const Options& options) {
+  Repository& repository = session.repository();
+  VerifyParameters parameters{.snapshot = options.snapshot.find(session), .seed = randomNumber()};
+  const SnapshotInfo& info = parameters.snapshot;
+  parameters.sample = sampleOf(options.sample, info);
+  if (!options.no_compare) parameters.source = liveSource(repository, info);
+  ScratchRun scratch(session, options.runner, ScratchRun::isSmall(info.files, info.bytes));
+  const RunReport report = scratch.drive({"verify-" + info.source, kVerifyKind, encode(parameters)});
+  if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
+
+  DrillRecord drill{wallClock(), info.id, counter(report.run.counters, kPiecesRead),
+                    counter(report.run.counters, kPiecesCompared)};
+  LinePrinter out;
+  forEachFailure(scratch.cache(), report.run.result, [&](ByteView path, ByteView why) {
+    ++drill.failures;
+    if (!session.json) return out.print(fmt::format("failed: {}: {}", shownPath(path), why));
+    Json line = {{"type", "failure"}};
+    setBytes(line, "path", path);
+    setBytes(line, "message", why);
+    out.print(line);
+  });
+  out.flush();
+  if (drill.pieces + drill.failures == 0 && info.bytes > 0 && parameters.sample < kWholeSample) {
+    fail(Fault::kFailed, "the sample holds no file, so it proves nothing: give a larger --sample");
+  }
+  tryWriting("the drill", [&] { saveDrillRecord(repository, info.source, drill); });
+  printReport(session, parameters, report, drill);
+  return drill.failures == 0 ? Exit::kComplete : Exit::kFailed;
+}
+
+const Command kCommand("verify", "Drill a restore: read a sample, and compare it with the source",
+                       [](CLI::App& app) -> Action {
+                         auto options = std::make_shared<Options>();
+                         addSnapshotChoice(app, options->snapshot);
+                         app.add_option("--sample", options->sample,
+                                        "The share to read, such as 5%; by default 1%, or about 1,000 files")
+                             ->type_name("SHARE");
+                         app.add_flag("--no-compare", options->no_compare, "Leave the source alone");
+                         addScratchOptions(app, options->runner);
+                         return [options](Session& session) { return runVerify(session, *options); };
+                       });
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,187 @@
+#include "upkeep/copy/copy.h"
+
+#include <algorithm>
+
+#include "base/retry.h"
+#include "engine/merge.h"
+#include "engine/partition.h"
+#include "repository/holds.h"
+#include "upkeep/copy/state.h"
+#include "upkeep/scratch.h"
+#include "upkeep/versions.h"
+
+namespace sheaf {
+namespace {
+
+using namespace copy;
+
+std::map<std::string, SnapshotInfo> headsBySource(Repository& repository) {
+  std::map<std::string, SnapshotInfo> heads;
+  for (SnapshotInfo& head : repository.heads()) heads[head.source] = std::move(head);
+  return heads;
+}
+
+std::vector<SnapshotInfo> snapshotsAfter(Repository& origin, const std::map<std::string, SnapshotInfo>& heads,
+                                         const std::string& source) {
+  const std::vector<Listed> all = origin.listing();
+  std::vector<Listed> wanted;
+  for (const Listed& listed : all) {
+    if (listed.forgotten() || (!source.empty() && listed.source != source)) continue;
+    if (const auto head = heads.find(listed.source); head != heads.end()) {
+      const auto common = std::ranges::find(all, head->second.id, &Listed::id);
+      if (common == all.end()) {
+        fail(Fault::kFailed,
+             "the copy's newest snapshot of {}, {}, is not from this repository. Choose other sources with --source, "
+             "or copy to a new repository",
+             listed.source, head->second.id);
+      }
+      if (listed.sequence <= common->sequence) continue;
+    }
+    wanted.push_back(listed);
+  }
+  return origin.describe(wanted);
+}
+
+class CopyProgram final : public Program {
+ public:
+  CopyProgram(std::unique_ptr<Repository> own_origin, Repository& origin, Repository& destination, ByteView parameters,
+              Services& services)
+      : destination_(destination),
+        parameters_(decode<CopyParameters>(parameters)),
+        own_origin_(std::move(own_origin)),
+        origin_(origin),
+        services_(services) {}
+
+  Resumption mayResume(ByteView begun, const Stage& stage) override {
+    if (begun != encode(parameters_)) return {Resumption::kReplace};
+    if (stage.state.empty()) return {};
+    const std::vector<SnapshotInfo> due = snapshotsToCopy(origin_, destination_, parameters_.source);
+    const std::vector<SnapshotInfo> planned = decode<State>(stage.state).snapshots;
+    const auto isDue = [&](const SnapshotInfo& info) { return std::ranges::count(due, info) > 0; };
+    if (!std::ranges::all_of(planned, isDue)) return {Resumption::kReplace};
+    return {due.size() > planned.size() ? Resumption::kFinishFirst : Resumption::kResume};
+  }
+
+  void advance(Stage& stage) override {
+    auto state = stage.state.empty() ? State() : decode<State>(stage.state);
+    if (planMerges(stage, {kWanted, kPresent, kSegments}, kMostScratchDepth)) return;
+    if (state.phase == Phase::kStart) {
+      stage.name = "catalogs";
+      state.phase = Phase::kCatalogs;
+      state.bases = headsBySource(destination_);
+      state.snapshots = snapshotsAfter(origin_, state.bases, parameters_.source);
+      planCatalogs(stage, state);
+    } else if (state.phase == Phase::kCatalogs) {
+      stage.name = "contents";
+      state.phase = Phase::kPacks;
+      for (const SnapshotInfo& info : state.snapshots) stage.tasks.push_back(makeTask(kTranslate, info, kPackWeight));
+      if (hasRows(stage.tables, kWanted)) stage.tasks.push_back(makeTask(kPlanPacks, KeyRange(), kPackWeight));
+    } else {
+      stage.last = true;
+    }
+    stage.state = encode(state);
+  }
+
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
+    return copy::makeWorker(origin_, destination_, stage, services_);
+  }
+
+  // The destination counts its snapshots itself, so those that the origin has forgotten leave no gap.
+  void conclude(const Stage& last) override {
+    auto state = decode<State>(last.state);
+    TableReader manifests(services_.cache, tableOf(last.tables, kManifests));
+    for (const SnapshotInfo& original : state.snapshots) {
+      SnapshotInfo& base = state.bases[original.source];
+      const SnapshotInfo head = headsBySource(destination_)[original.source];
+      if (head.id == original.id) destination_.publish(head);
+      // Otherwise an earlier call has published it, or a backup has taken its place.
+      if (head.id == base.id) {
+        auto snapshot = decode<Snapshot>(manifests.get(original.id).value());
+        snapshot.info.sequence = head.sequence + 1;
+        destination_.publish(destination_.stageManifest(snapshot, services_.run));
+      }
+      base.id = original.id;
+    }
+  }
+
+ private:
+  void planCatalogs(Stage& stage, const State& state) {
+    VersionPlanner wanted;
+    VersionPlanner present;
+    std::set<std::string> sources;
+    std::map<std::string, Table> copies;
+    std::set<std::string> planned;
+    for (size_t place = 0; place < state.snapshots.size(); ++place) {
+      const SnapshotInfo& info = state.snapshots[place];
+      const auto base = state.bases.find(info.source);
+      if (sources.insert(info.source).second && base != state.bases.end() && !base->second.removed) {
+        const Snapshot head = destination_.load(base->second);
+        present.add(place, head);
+        copies.merge(copiesIn(head));
+      }
+      const Snapshot snapshot = origin_.load(info);
+      wanted.add(place, snapshot);
+      std::map<std::string, Table> kept;
+      for (const auto& [id, table] : snapshot.tables) {
+        for (const Segment& segment : table) {
+          if (segment.object.empty() || !planned.insert(segment.object).second) continue;
+          // A copy may have ended in an inlined part, which has no key to be known by.
+          if (const Table& found = copies[originOf(segment)]; rowCount(found) == segment.rows) {
+            kept[originOf(segment)] = found;
+          } else {
+            stage.tasks.push_back(makeTask(kCopySegment, segment, kPackWeight));
+          }
+        }
+      }
+      if (!kept.empty()) stage.tasks.push_back(makeTask(kKeepSegments, kept));
+    }
+    for (const VersionRange& range : wanted.finish()) stage.tasks.push_back(makeTask(kMarkWanted, range, kScanWeight));
+    for (const VersionRange& range : present.finish())
+      stage.tasks.push_back(makeTask(kMarkPresent, range, kScanWeight));
+  }
+
+  Repository& destination_;
+  CopyParameters parameters_;
+  std::unique_ptr<Repository> own_origin_;
+  Repository& origin_;
+  Services& services_;
+};
+
+}  // namespace
+
+std::unique_ptr<Program> makeCopy(Repository& destination, ByteView parameters, Services& services) {
+  const auto from = decode<CopyParameters>(parameters);
+  auto own =
+      std::make_unique<Repository>(RepositoryAccess{from.location, from.ledger, from.id, destination.access().key});
+  Repository& origin = *own;
+  return std::make_unique<CopyProgram>(std::move(own), origin, destination, parameters, services);
+}
+
+std::unique_ptr<Program> makeCopyFrom(Repository& origin, Repository& destination, ByteView parameters,
+                                      Services& services) {
+  return std::make_unique<CopyProgram>(nullptr, origin, destination, parameters, services);
+}
+
+std::vector<SnapshotInfo> snapshotsToCopy(Repository& origin, Repository& destination, const std::string& source) {
+  return snapshotsAfter(origin, headsBySource(destination), source);
+}
+
+size_t copyHolds(Repository& origin, Repository& destination) {
+  size_t placed = 0;
+  const std::vector<Listed> copies = destination.listing();
+  for (const Listed& listed : origin.listing()) {
+    const auto copied = std::ranges::find(copies, listed.id, &Listed::id);
+    if (listed.holds.empty() || copied == copies.end() || copied->forgotten()) continue;
+    const std::vector<Hold> has = readHolds(destination, *copied);
+    for (const Hold& hold : readHolds(origin, listed)) {
+      if (hold.of_a_run || std::ranges::count(has, hold.reason, &Hold::reason) > 0) continue;
+      placed +=
+          tolerate(Fault::kNotFound, [&] { placeHold(destination, destination.findSnapshot(listed.id), hold.reason); })
+              ? 1
+              : 0;
+    }
+  }
+  return placed;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,44 @@
+#pragma once
+
+// Copy brings another repository, with the same master key, up to date. It is a run of the destination, and is safe
+// beside backups and prunes of both:
+//
+// 1. It copies only the snapshots after the destination's head, and relies only on what that head uses.
+// 2. All that it writes has a key of its own, so a prune that has listed an earlier attempt deletes none of it.
+// 3. While it is open, the destination's prune keeps everything.
+// 4. It authenticates what it copies, so the origin's prune can stop it, but not spoil it.
+
+#include "engine/program.h"
+#include "repository/repository.h"
+
+namespace sheaf {
+
+constexpr const char* kCopyKind = "copy";
+
+struct CopyParameters {
+  // Of the origin.
+  std::string location;
+  std::string ledger;
+  std::string id;
+  std::string source;  // empty for all
+};
+
+// Its run counts these, and "bytes_read" and "bytes_stored".
+constexpr std::string_view kSnapshotsCopied = "snapshots";
+constexpr std::string_view kPacksCopied = "packs";
+constexpr std::string_view kSegmentsCopied = "segments";
+
+// `parameters` is an encoded CopyParameters. The run's workspace must be the destination.
+std::unique_ptr<Program> makeCopy(Repository& destination, ByteView parameters, Services& services);
+
+// Over the caller's origin, which must outlive it.
+std::unique_ptr<Program> makeCopyFrom(Repository& origin, Repository& destination, ByteView parameters,
+                                      Services& services);
+
+// Those that come after the destination's heads, oldest first. Throws if it has others of the same source.
+std::vector<SnapshotInfo> snapshotsToCopy(Repository& origin, Repository& destination, const std::string& source);
+
+// Gives the destination's snapshots the holds that an administrator has placed in the origin. Returns how many.
+size_t copyHolds(Repository& origin, Repository& destination);
+
+}  // namespace sheaf

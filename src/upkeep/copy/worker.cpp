@@ -1,0 +1,165 @@
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "engine/partition.h"
+#include "repository/pack_finder.h"
+#include "table/buffered_sink.h"
+#include "upkeep/copy/state.h"
+#include "upkeep/prune/compact.h"
+#include "upkeep/scratch.h"
+
+namespace sheaf::copy {
+namespace {
+
+// Names its segments "segments/<run>/<origin>.<writer>-<number>".
+class SegmentCopySink final : public BufferedSink {
+ public:
+  SegmentCopySink(const std::string& run, std::string origin) : BufferedSink(run), origin_(std::move(origin)) {}
+  std::string newKey(std::string_view kind) override {
+    std::string key = BufferedSink::newKey(kind);
+    return key.insert(key.rfind('/') + 1, origin_ + '.');
+  }
+
+ private:
+  std::string origin_;
+};
+
+bool covers(const PackUse& present, const PackUse& wanted) {
+  return std::ranges::all_of(wanted.extents, [&](const auto& block) {
+    const auto found = present.extents.find(block.first);
+    return found != present.extents.end() && std::ranges::all_of(block.second, [&](Extent extent) {
+             return findExtent(found->second, extent).has_value();
+           });
+  });
+}
+
+class CopyWorker final : public Worker {
+ public:
+  CopyWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services)
+      : destination_(destination),
+        origin_(origin),
+        services_(services),
+        origin_cache_(origin_.store(), origin_.sealer(), kCatalogCacheBytes),
+        finder_(origin_.store(), origin_.sealer()),
+        wanted_(services.cache, tableOf(stage.tables, kWanted)),
+        present_(services.cache, tableOf(stage.tables, kPresent)),
+        segments_(services.cache, tableOf(stage.tables, kSegments)) {}
+
+  size_t width() const override { return kUpkeepWidth; }
+
+  void run(const Task& task, Step& step) override {
+    if (const auto damage = damageIn([&] { dispatch(task, step); })) {
+      fail(Fault::kDamaged,
+           "cannot copy: {}. If `sheaf check --read-data` finds a snapshot damaged, mend or forget it, and copy again",
+           *damage);
+    }
+  }
+
+ private:
+  void dispatch(const Task& task, Step& step) {
+    switch (task.kind) {
+      case kMarkWanted:
+        return markUses(origin_cache_, task, step, kWanted);
+      case kMarkPresent:
+        return markUses(services_.cache, task, step, kPresent);
+      case kCopySegment:
+        return copySegment(decode<Segment>(task.state), step);
+      case kKeepSegments:
+        for (const auto& [origin, copies] : decode<std::map<std::string, Table>>(task.state)) {
+          step.put(kSegments, origin, encode(copies));
+        }
+        return;
+      case kPlanPacks:
+        return visitPacks(wanted_, task, step, [&](const PackUse& use) { planPack(use, step); });
+      case kCopyPack:
+        return copyPack(readPackUse(wanted_, decode<PackId>(task.state)), step);
+      case kTranslate:
+        return translate(decode<SnapshotInfo>(task.state), step);
+      default:
+        Decoder::malformed();
+    }
+  }
+
+  // Its blocks are sealed to its key, so its rows are written anew.
+  void copySegment(const Segment& segment, Step& step) {
+    SegmentCopySink sink(services_.run, originOf(segment));
+    SegmentWriter writer(destination_.sealer(), sink);
+    TableReader reader(origin_cache_, {segment});
+    for (Cursor rows = reader.scanWhole({}, Deletions::kShow); rows.row() != nullptr; rows.next())
+      writer.add(*rows.row());
+    Table copies = writer.finish();
+    for (Segment& part : copies) part.layer = segment.layer;
+    sink.storeIn(destination_.store());
+    step.put(kSegments, originOf(segment), encode(copies));
+    step.count(kSegmentsCopied);
+    step.count("bytes_read", segment.size);
+    step.count("bytes_stored", storedBytes(copies));
+  }
+
+  void planPack(const PackUse& use, Step& step) {
+    const PackUse present = readPackUse(present_, use.pack);
+    if (present.extents.empty()) return step.spawn(makeTask(kCopyPack, use.pack, kPackWeight));
+    // Rule 2 of upkeep/prune/prune.h forbids it.
+    if (!covers(present, use))
+      fail(Fault::kDamaged, "a snapshot uses more of {} than the one before", packKey(use.pack));
+  }
+
+  void copyPack(const PackUse& use, Step& step) {
+    const Bytes compacted = readCompacted(origin_, finder_, use);
+    destination_.store().put(successorKey(packKey(use.pack)), compacted);
+    step.count(kPacksCopied);
+    step.count("bytes_read", compacted.size());
+    step.count("bytes_stored", compacted.size());
+  }
+
+  void translate(const SnapshotInfo& info, Step& step) {
+    Snapshot snapshot = origin_.load(info);
+    snapshot.info.manifest.clear();
+    for (auto& [id, table] : snapshot.tables) {
+      Table translated;
+      for (const Segment& segment : table) {
+        const Table parts =
+            segment.object.empty() ? Table{segment} : decode<Table>(segments_.get(originOf(segment)).value());
+        translated.insert(translated.end(), parts.begin(), parts.end());
+      }
+      table = std::move(translated);
+    }
+    step.put(kManifests, info.id, encode(snapshot));
+    step.count(kSnapshotsCopied);
+  }
+
+  Repository& destination_;
+  Repository& origin_;
+  Services& services_;
+  SegmentCache origin_cache_;
+  PackFinder finder_;
+  TableReader wanted_;
+  TableReader present_;
+  TableReader segments_;
+};
+
+}  // namespace
+
+std::string originOf(const Segment& segment) {
+  const XXH128_hash_t hash = XXH3_128bits(segment.object.data(), segment.object.size());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+std::map<std::string, Table> copiesIn(const Snapshot& snapshot) {
+  std::map<std::string, Table> copies;
+  for (const auto& [id, table] : snapshot.tables) {
+    for (const Segment& segment : table) {
+      const std::string name = segment.object.substr(segment.object.rfind('/') + 1);
+      if (const size_t dot = name.find('.'); dot != std::string::npos) copies[name.substr(0, dot)].push_back(segment);
+    }
+  }
+  return copies;
+}
+
+std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage,
+                                   Services& services) {
+  return std::make_unique<CopyWorker>(origin, destination, stage, services);
+}
+
+}  // namespace sheaf::copy

@@ -1,0 +1,172 @@
+#include "upkeep/verify/verify.h"
+
+#include <xxhash.h>
+
+#include "browse/file_reader.h"
+#include "engine/partition.h"
+#include "upkeep/scratch.h"
+
+namespace sheaf {
+namespace {
+
+constexpr TableId kFailures = kFirstScratchTable;  // path -> why
+constexpr uint64_t kRowsInTask = 16384;
+constexpr size_t kPiecesInTask = 32;
+constexpr size_t kPiecesAtOnce = 8;
+
+enum TaskKind : uint8_t { kDraw, kRead };
+
+struct Piece {
+  ObjectId id;
+  Span range;
+};
+
+Partitioning drawing() { return {kDraw, kRowsInTask, 0, kPackWeight}; }
+
+class VerifyWorker final : public Worker {
+ public:
+  VerifyWorker(Repository& repository, const VerifyParameters& parameters)
+      : parameters_(parameters),
+        catalog_(repository.store(), repository.sealer()),
+        snapshot_(catalog_, repository.load(parameters.snapshot)),
+        contents_(repository.store(), repository.sealer()),
+        source_(parameters.source ? openSource(*parameters.source) : nullptr) {}
+
+  size_t width() const override { return kUpkeepWidth; }
+
+  void run(const Task& task, Step& step) override {
+    if (task.kind == kDraw) {
+      if (const auto damage = damageIn([&] { draw(decode<KeyRange>(task.state), step); }))
+        step.put(kFailures, {}, *damage);
+      return;
+    }
+    const auto pieces = decode<std::vector<Piece>>(task.state);
+    parallelFor(pieces.size(), kPiecesAtOnce, [&](size_t i) {
+      Bytes path;
+      const auto read = [&] {
+        path = snapshot_.pathOf(pieces[i].id);
+        verify(pieces[i], path, step);
+      };
+      if (const auto damage = damageIn(read)) step.put(kFailures, path, *damage);
+    });
+  }
+
+ private:
+  void draw(const KeyRange& range, Step& step) {
+    if (spawnPartitions(snapshot_.objects(), range, drawing(), step)) return;
+    std::vector<Piece> pieces;
+    uint64_t bytes = 0;
+    const auto spawn = [&] {
+      if (!pieces.empty()) step.spawn(makeTask(kRead, pieces, kPackWeight));
+      pieces.clear();
+      bytes = 0;
+    };
+    for (Cursor rows = snapshot_.objects().scan(range); rows.row() != nullptr; rows.next()) {
+      const Row& row = *rows.row();
+      if (XXH3_64bits_withSeed(row.key.data(), row.key.size(), parameters_.seed) % kWholeSample >= parameters_.sample)
+        continue;
+      const ObjectKey key = parseObjectKey(row.key);
+      if (key.part == ObjectPart::kRecord) {
+        const ObjectRecord record = decodeRecord(row.value);
+        if (record.data != ObjectRecord::kWhole) continue;
+        pieces.push_back({key.id, {0, record.attributes.size}});
+      } else if (key.part == ObjectPart::kChunk) {
+        const auto chunk = decode<Chunk>(row.value);
+        // Those of another attempt belong to a file that is still pending.
+        const ObjectRecord record = snapshot_.record(key.id).value_or(ObjectRecord{});
+        if (chunk.content.size == 0 || record.data != ObjectRecord::kChunked || record.attempt != key.first) continue;
+        pieces.push_back({key.id, {key.second, chunk.size}});
+      } else {
+        continue;
+      }
+      bytes += pieces.back().range.size;
+      if (pieces.size() == kPiecesInTask || bytes >= 2 * kChunkBytes) spawn();
+    }
+    spawn();
+  }
+
+  // What has that path now, unless anything is in the way.
+  std::optional<Capture> captureLive(ByteView path) {
+    Capture live{.handle = source_->info().root};
+    for (const ByteView name : splitPath(path)) {
+      std::unique_ptr<Directory> directory;
+      if (!source_->openDirectory(live.handle, directory).ok()) return std::nullopt;
+      live = {};
+      if (!directory->capture({Bytes(name)}, {}, live).ok()) return std::nullopt;
+    }
+    return live;
+  }
+
+  void verify(const Piece& piece, const Bytes& path, Step& step) {
+    const std::optional<SnapshotEntry> entry = snapshot_.find(path);
+    if (!entry || entry->id != piece.id) fail(Fault::kDamaged, "its name does not lead to it");
+    const Bytes saved = readRange(snapshot_, contents_, piece.id, entry->record, piece.range);
+    step.count(kPiecesRead);
+    step.count("bytes_read", saved.size());
+
+    const std::optional<Capture> live = source_ && !saved.empty() ? captureLive(path) : std::nullopt;
+    if (!live || !isUnchanged(entry->record, piece.id, *live)) return;
+    Contents contents;
+    uint64_t next_data = 0;
+    if (!source_->read(live->handle, live->version, piece.range, contents, next_data).ok()) return;
+    Bytes bytes(saved.size(), '\0');
+    overlay(contents, piece.range.offset, bytes);
+    step.count(kPiecesCompared);
+    if (bytes != saved) step.put(kFailures, path, "it differs from the source, which shows no change");
+  }
+
+  static bool isUnchanged(const ObjectRecord& record, ObjectId id, const Capture& live) {
+    return live.handle.id == id && record.settled && !record.old && live.version == record.version &&
+           live.attributes.size == record.attributes.size;
+  }
+
+  VerifyParameters parameters_;
+  SegmentCache catalog_;
+  SnapshotReader snapshot_;
+  ContentReader contents_;
+  std::unique_ptr<Source> source_;
+};
+
+class Verify final : public Program {
+ public:
+  Verify(Repository& repository, ByteView parameters)
+      : repository_(repository), parameters_(decode<VerifyParameters>(parameters)) {}
+
+  Resumption mayResume(ByteView begun, const Stage& /*stage*/) override {
+    auto other = decode<VerifyParameters>(begun);
+    other.seed = parameters_.seed;
+    return {encode(other) == encode(parameters_) ? Resumption::kResume : Resumption::kReplace};
+  }
+
+  void advance(Stage& stage) override {
+    if (stage.name.empty()) {
+      stage.name = "verify";
+      stage.tasks.push_back(makeTask(kDraw, KeyRange(), kPackWeight));
+    } else if (!planMerges(stage, {kFailures}, kMostScratchDepth)) {
+      stage.state = encode(tableOf(stage.tables, kFailures));
+      stage.last = true;
+    }
+  }
+
+  std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
+    return std::make_unique<VerifyWorker>(repository_, parameters_);
+  }
+
+ private:
+  Repository& repository_;
+  VerifyParameters parameters_;
+};
+
+}  // namespace
+
+std::unique_ptr<Program> makeVerify(Repository& repository, ByteView parameters, Services& /*services*/) {
+  return std::make_unique<Verify>(repository, parameters);
+}
+
+void forEachFailure(SegmentCache& cache, ByteView result,
+                    const std::function<void(ByteView path, ByteView why)>& visit) {
+  TableReader failures(cache, decode<Table>(result));
+  for (Cursor rows = failures.scan({}); rows.row() != nullptr; rows.next()) visit(rows.row()->key, rows.row()->value);
+}
+
+}  // namespace sheaf

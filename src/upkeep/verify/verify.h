@@ -1,0 +1,33 @@
+#pragma once
+
+// A restore drill without a target. It draws a share of a snapshot's small files and of the chunks of its large ones,
+// reads them as a restore would, and compares them with the live source where that has not changed.
+
+#include "engine/program.h"
+#include "repository/repository.h"
+#include "source/source.h"
+
+namespace sheaf {
+
+constexpr const char* kVerifyKind = "verify";
+constexpr uint64_t kWholeSample = 1'000'000;
+
+struct VerifyParameters {
+  SnapshotInfo snapshot;
+  uint64_t sample = kWholeSample;  // in millionths
+  std::optional<SourceOptions> source;
+  uint64_t seed = 0;
+};
+
+// Its run counts these, and "bytes_read". A piece is a small file or a chunk.
+constexpr std::string_view kPiecesRead = "pieces";
+constexpr std::string_view kPiecesCompared = "pieces_compared";
+
+// `parameters` is an encoded VerifyParameters. The run's workspace should be outside the repository.
+std::unique_ptr<Program> makeVerify(Repository& repository, ByteView parameters, Services& services);
+
+// The files that failed in a run that has ended with `result`, in path order. `cache` is the workspace's.
+void forEachFailure(SegmentCache& cache, ByteView result,
+                    const std::function<void(ByteView path, ByteView why)>& visit);
+
+}  // namespace sheaf

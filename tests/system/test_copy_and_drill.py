@@ -1,0 +1,115 @@
+"""A second repository, mending from it, and restore drills."""
+
+import os
+import shutil
+import time
+
+import pytest
+
+from programs import Sheaf
+from trees import assert_identical, flip, make_plain_tree, write
+
+SMALL = ("--jobs", 1, "--walkers", 2)
+
+
+@pytest.fixture
+def tree(tmp_path):
+    make_plain_tree(tmp_path / "tree", 100)
+    write(tmp_path / "tree" / "large", os.urandom(9 << 20))
+    return tmp_path / "tree"
+
+
+def ids(repo):
+    return [line["id"] for line in repo.json("snapshots")]
+
+
+@pytest.mark.parametrize("made_by_init", [False, True])
+def test_a_copy_outlives_its_origin(made_by_init, owned, repo, tree, tmp_path):
+    copy = owned(Sheaf, tmp_path / "copy", {"SHEAF_PASSWORD": "another"})
+    if made_by_init:
+        copy("init")
+    to = ("copy", "--to", copy.path, "--to-password-file", write(tmp_path / "password", b"another"), *SMALL, "--json")
+    repo.backup(tree, *SMALL)
+    repo("hold", "latest", "--reason", "audit")
+    assert repo(*to).summary["bytes_stored"] > 9 << 20
+    for night in range(2):
+        write(tree / "new", bytes([night]))
+        last = repo.backup(tree, *SMALL)["snapshot"]
+    repo("forget", "--keep-last", 1, "--prune")
+    night = repo(*to).summary
+    assert night["snapshots"] == 1 and night["bytes_stored"] < 100000
+    assert ids(copy) == ids(repo)
+    assert [line["reason"] for line in copy.json("hold")] == [line["reason"] for line in repo.json("hold")] == ["audit"]
+
+    shutil.rmtree(repo.path)
+    copy("prune")
+    assert copy("check", "--read-data").stderr == ""
+    copy("restore", last, tmp_path / "out")
+    assert_identical(tree, tmp_path / "out")
+    assert copy.backup(tree, *SMALL)["bytes_stored"] < 100000
+
+
+def test_a_killed_copy_to_s3_resumes(owned, repo, minio, tree, tmp_path):
+    for number in range(12):
+        write(tree / str(number), os.urandom(10 << 20))
+    repo.backup(tree, *SMALL)
+    repo.env.update(minio.env)
+    to = ("copy", "--to", minio.location(), "--to-ledger", tmp_path / "ledger", *SMALL)
+    first = repo.start(*to, "--checkpoint-interval", 0.01)
+    first.wait_for("checkpoint", lambda line: line["phase"] == "catalogs")
+    first.kill()
+    copy = owned(Sheaf, minio.location(), minio.env)
+    assert not ids(copy) and "being copied" in repo("hold").stdout
+    assert "a copy into this repository is open" in copy("prune", code=3).stderr
+    repo(*to)
+    assert repo("hold").stdout == ""
+    copy("restore", "latest", tmp_path / "out")
+    assert_identical(tree, tmp_path / "out")
+
+
+def test_a_repository_with_backups_of_its_own_is_no_copy(owned, repo, tree, tmp_path):
+    other = owned(Sheaf, tmp_path / "other")
+    other("init")
+    other.backup(tree, *SMALL)
+    assert "Copy to a new place" in repo("copy", "--to", other.path, code=1).stderr
+    assert "this same repository" in repo("copy", "--to", repo.path, code=1).stderr
+    assert "neither a copy" in repo("check", "--repair", "--from", other.path, code=1).stderr
+    other("check")
+
+
+@pytest.mark.parametrize("damage", [flip, os.unlink])
+def test_contents_are_mended_from_a_copy(damage, repo, tree, tmp_path):
+    repo.backup(tree, *SMALL)
+    repo("copy", "--to", tmp_path / "copy", *SMALL)
+    damage(max(repo.path.glob("packs/*/*"), key=lambda path: path.stat().st_size))
+    repo("check", "--read-data", "--repair", code=1)
+    assert repo("check", "--repair", "--from", tmp_path / "copy", "--json").summary["repaired"] > 0
+    shutil.rmtree(tmp_path / "copy")
+    for target in ("before", "after"):
+        repo("restore", "latest", tmp_path / target)
+        assert_identical(tree, tmp_path / target)
+        repo("check", "--read-data")
+        repo("prune")
+
+
+def test_a_drill_reads_a_sample_and_compares_what_is_unchanged(repo, tmp_path):
+    tree = tmp_path / "tree"
+    for number in range(200):
+        write(tree / f"d{number % 7}" / str(number), os.urandom(1000))
+    write(tree / "large", os.urandom(9 << 20))
+    time.sleep(0.1)
+    repo.backup(tree, *SMALL)
+    whole = repo("verify", "latest", "--json").summary
+    assert (whole["verdict"], whole["pieces"], whole["pieces_compared"]) == ("passed", 203, 203)
+    assert 50 < repo("verify", "latest", "--sample", "50%", *SMALL, "--json").summary["pieces"] < 150
+    repo("verify", "latest", "--sample", "7", code=2)
+    write(tree / "d0" / "0", b"changed")
+    assert repo("verify", "latest", "--json").summary["pieces_compared"] == 202
+
+    shutil.rmtree(tree)
+    flip(max(repo.path.glob("packs/*/*"), key=lambda path: path.stat().st_size))
+    failed = repo("verify", "latest", "--json", code=1)
+    assert "nothing is compared" in failed.stderr
+    damaged = repo("check", "--read-data", "--json", code=1).lines("damaged_file")
+    assert {line["path"] for line in failed.lines("failure")} == {line["path"] for line in damaged} != set()
+    assert f'"}} {len(damaged)}\n' in repo("metrics").stdout.split("sheaf_last_drill_failures{")[1][:80]

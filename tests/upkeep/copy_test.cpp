@@ -1,0 +1,131 @@
+// Copying to another repository.
+
+#include "upkeep/copy/copy.h"
+
+#include "base/retry.h"
+#include "base/warnings.h"
+#include "repository/holds.h"
+#include "upkeep/site.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kFiles = 100;
+
+// As the engine does it: no other run of the name starts before conclude() has returned.
+Counters copyTo(Site& copy, Site& origin) {
+  const Run run = openRun(copy.workspace, kCopyKind, kCopyKind, {});
+  SegmentCache cache(copy.store, copy.repository.sealer());
+  Services services{run.id, copy.repository.sealer(), cache};
+  const auto program = makeCopyFrom(origin.repository, copy.repository, encode(CopyParameters{}), services);
+  Counters counters = runLocally(*program, {}, services, copy.store).counters;
+  abortRun(copy.workspace, kCopyKind);
+  copy.saved = origin.saved;
+  return counters;
+}
+
+void playNights(Site& site, int nights) {
+  for (int night = 0; night < nights; ++night) {
+    site.changeSome(kFiles);
+    site.publish();
+  }
+}
+
+void begin(Site& site) {
+  for (uint64_t file = 0; file < kFiles; ++file) site.write(file, 2000);
+  site.publish();
+}
+
+std::string latest(Site& site) { return site.repository.findSnapshot("latest").id; }
+
+TEST(Copy, ANightsCopyMovesOnlyWhatIsNew) {
+  simulate(1, [] {
+    Site origin;
+    Site copy;
+    begin(origin);
+    placeHold(origin.repository, origin.repository.findSnapshot("latest"), "kept");
+    holdForRun(origin.repository, origin.repository.findSnapshot("latest"), "restore-1", "being restored");
+    EXPECT_EQ(counter(copyTo(copy, origin), kPacksCopied), 4);
+    EXPECT_EQ(copyHolds(origin.repository, copy.repository), 1);
+    EXPECT_EQ(copyHolds(origin.repository, copy.repository), 0);
+    origin.write(7, 2000);
+    origin.publish();
+    const Counters night = copyTo(copy, origin);
+    EXPECT_EQ(counter(night, kPacksCopied), 1);
+    EXPECT_LT(counter(night, "bytes_stored"), 4000);
+    EXPECT_EQ(counter(copyTo(copy, origin), "bytes_stored"), 0);
+    EXPECT_EQ(copy.repository.snapshots().size(), 2);
+    copy.expectAllRestore();
+  });
+}
+
+TEST(Copy, RefusesASourceThatHasGoneItsOwnWay) {
+  simulate(1, [] {
+    Site origin;
+    Site copy;
+    begin(origin);
+    begin(copy);
+    EXPECT_THAT(errorOf([&] { copyTo(copy, origin); }).what(), testing::HasSubstr("is not from this repository"));
+  });
+}
+
+// Store calls stall for long, so that prunes of both overtake the copies, of which many are killed and given up.
+void playBeside(uint64_t seed, int& killed) {
+  Site origin;
+  Site copy;
+  begin(origin);
+  const auto stall = [] { sleepFor((randomNumber() % 40 == 0 ? randomNumber() % 5000 : 1) * 1ms); };
+  origin.store.before = [&](auto, auto&) { stall(); };
+  std::optional<uint64_t> puts_left;
+  copy.store.before = [&](std::string_view call, const std::string& key) {
+    stall();
+    if (call == "put" && key.starts_with("moved/") && puts_left && (*puts_left)-- == 0) fail(Fault::kUsage, "killed");
+  };
+  bool copying = true;
+  Group group;
+  for (Site* site : {&origin, &copy}) {
+    group.spawn([&, site] {
+      while (copying) {
+        site->keepLast(1 + seed % 3);
+        tolerate(Fault::kUsage, [&] { site->prune(0); });
+      }
+    });
+  }
+  for (int night = 0; night < 8; ++night) {
+    origin.startRun(openRun(origin.workspace, "backup-home", "backup", {}).id);
+    playNights(origin, 1);
+    abortRun(origin.workspace, "backup-home");
+    puts_left = randomNumber() % 2 == 0 ? std::optional(randomNumber() % 4) : std::nullopt;
+    try {
+      copyTo(copy, origin);
+    } catch (const Error& error) {
+      // Or the origin has forgotten a snapshot meanwhile, since nothing holds them here.
+      killed += error.fault() == Fault::kUsage ? 1 : 0;
+      abortRun(copy.workspace, kCopyKind);
+    }
+  }
+  puts_left.reset();
+  copying = false;
+  group.wait();
+  copyTo(copy, origin);
+  EXPECT_EQ(latest(copy), latest(origin));
+  origin.store.remove(listKeys(origin.store, ""));
+  EXPECT_EQ(decode<PruneResult>(copy.prune().state).refusal, "");
+  copy.expectAllRestore();
+  copy.expectLittleWaste();
+  EXPECT_TRUE(copy.check().empty());
+}
+
+TEST(Copy, IsSafeUnderKillsAndBesidePrunesOfBoth) {
+  const WarningListener quiet([](const std::string&) {});
+  const char* seeds = std::getenv("SHEAF_PRUNE_SEEDS");
+  int killed = 0;
+  for (uint64_t seed = 0; seed < (seeds != nullptr ? std::stoull(seeds) : 20) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    simulate(seed, [&] { playBeside(seed, killed); });
+  }
+  EXPECT_GT(killed, 10);
+}
+
+}  // namespace
+}  // namespace sheaf
