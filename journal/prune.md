@@ -56,7 +56,7 @@ a single file was unreadable. So a partial snapshot also stays for a period that
 
 ## A year
 
-`bench/year.py` was run twice; [the manual](../docs/upkeep.md#figures) has the second run. The first compared nights 359 to
+`bench/year.py` was run twice; the last section has the second run. The first compared nights 359 to
 365 with nights 2 to 8, and missed: 1.97 times the time for each file, where the target is 1.5. Those nights were
 eighteen minutes apart on a shared machine whose load had gone from about 60 to over 150. The late ones also made 1.74
 times the calls to the source, which we put down to files that changed lately being looked at again: with a night every
@@ -77,3 +77,25 @@ days, and the whole played year lies within those. Now a twin site plays its own
 That showed 1.29 times the time, and 1.89 times the requests. The surplus had grown for 200 nights and then stood at 3,000. It was
 the same two days again: in a trial each night of 2,000 changes left 60 more requests for all later ones, and one backup with its clock
 three days on took them to 0. The benchmark now lets those days pass before the nights that it compares, and shows 0.99.
+
+## A year of nights, as release 0.2.0 measured it
+
+All were taken on a 32-core AMD EPYC virtual machine that other work kept at a load of 40 to 90, with a directory
+repository, in one run.
+
+`bench/year.py` plays 365 uneven nights on 100,000 `small` files. It keeps 30 daily and 12 monthly snapshots, and kills
+`forget --prune` and `check` at random: 188 times in this run. Turn about with the last seven nights, a twin site plays its
+first seven after a full backup, with 1% changed in each. Before those, one backup runs with its clock three days on: without
+that, files that are watched for two days after a change never age, and the requests come to 1.9 times the twin's.
+
+| After a year | |
+|---|---|
+| Kept snapshots that pass the judge | 40 of 40 |
+| A late night's time, CPU, requests and stored bytes, over an early one's | 1.15, 0.96, 0.99, 0.76 |
+| The repository's size over its live data | 1.07 |
+| The rate of restoring the newest snapshot, over that of a fresh full backup | 0.73 (three pairs: 0.56 to 1.44) |
+| `versions` | 0.14 s |
+
+Live data is every version of every file in a kept snapshot, at the compression of the first backup.
+
+The time of each command, at 10,000 and 20 million files, is in [browse.md](../docs/browse.md).
