@@ -41,6 +41,10 @@ groups:
         expr: time() - sheaf_last_check_timestamp_seconds > 15 * 86400
         labels: {severity: warning}
         annotations: {summary: "The repository has not been checked for 15 days"}
+      - alert: SheafDrillFailed
+        expr: sheaf_last_drill_failures > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} files of {{ $labels.source }} failed the last restore drill"}
       - alert: SheafSourceShrank
         expr: sheaf_last_snapshot_files < 0.5 * max_over_time(sheaf_last_snapshot_files[3d])
         labels: {severity: warning}

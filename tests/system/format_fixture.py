@@ -88,7 +88,7 @@ def back_up_simfs(repo: Sheaf, scratch: Path) -> dict[str, dict[str, Line]]:
             expected[summary["snapshot"]] = inventory(scratch / mode)
             simfs("churn", source, "--seconds", 1, "--rate", 10)
         run = repo.start("backup", source, "--name", "open", "--max-ops", 12, "--checkpoint-interval", 0.5)
-        run.wait_for("checkpoint", lambda line: line["saved"] > 0)
+        run.wait_for("checkpoint", lambda line: int(line["saved"]) > 0)
         run.process.send_signal(signal.SIGINT)
         run.wait(4)
     finally:
