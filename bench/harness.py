@@ -120,8 +120,8 @@ class Site:
 
 
 class Bench:
-    def __init__(self, folder: Path, scale: float, judged: bool = True) -> None:
-        self.folder, self.scale, self.judged = folder, scale, judged
+    def __init__(self, folder: Path, scale: float, judged: bool = True, against: Path | None = None) -> None:
+        self.folder, self.scale, self.judged, self.against = folder, scale, judged, against
 
     def scaled(self, count: int) -> int:
         return max(1, int(count * self.scale))

@@ -10,10 +10,14 @@ import traceback
 from pathlib import Path
 
 import peers
+import rates
 import simulated
+import spread
+import users
 from harness import Bench, Figures
 
-BENCHMARKS = {function.__name__: function for function in (*simulated.BENCHMARKS, *peers.BENCHMARKS)}
+MODULES = (simulated, rates, users, spread, peers)
+BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 
 def number(value: float) -> str:
@@ -31,20 +35,21 @@ def describe(runs: list[Figures]) -> str:
 
 
 def main() -> int:
-    listing = "\n".join(f"  {name:9}{function.__doc__}" for name, function in BENCHMARKS.items())
+    listing = "\n".join(f"  {name:15}{function.__doc__}" for name, function in BENCHMARKS.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=listing, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("names", nargs="*", metavar="NAME", help="by default all")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the number of files")
     parser.add_argument("--repeat", type=int, default=1)
     parser.add_argument("--dir", type=Path, default=Path("/var/tmp"), help="on a disk with 30 GB free")
     parser.add_argument("--no-judge", action="store_true", help="trust a backup's own verdict, to tune faster")
+    parser.add_argument("--against", type=Path, metavar="BIN", help="another build, to take turns with in rate_*")
     options = parser.parse_args()
     if unknown := set(options.names) - set(BENCHMARKS):
         parser.error(f"no such benchmark: {', '.join(sorted(unknown))}")
 
     failed = False
     with tempfile.TemporaryDirectory(prefix="sheaf-bench-", dir=options.dir) as folder:
-        bench = Bench(Path(folder), options.scale, not options.no_judge)
+        bench = Bench(Path(folder), options.scale, not options.no_judge, options.against)
         for name in options.names or BENCHMARKS:
             try:
                 started = time.monotonic()

@@ -36,6 +36,7 @@ class Backup final : public Program {
     }
     segments_checked_ = true;
     state.stage_began = wallClock();
+    stage.bundles_packs = true;
     Planner run{context(state), stage, state};
     StageDriver(backupStages(), run).advance();
     stage.state = encode(state);

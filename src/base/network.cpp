@@ -5,6 +5,8 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <array>
+#include <cstring>
 #include <system_error>
 
 #include "base/error.h"
@@ -28,7 +30,7 @@ class SocketStream : public Stream {
 
   size_t read(char* out, size_t capacity) override {
     while (true) {
-      const ssize_t count = recv(socket_.get(), out, capacity, MSG_DONTWAIT);
+      const ssize_t count = receive(out, capacity);
       if (count >= 0) return count;
       if (errno != EAGAIN && errno != EINTR) failConnection("connection lost");
       waitReadable(socket_.get());
@@ -49,8 +51,29 @@ class SocketStream : public Stream {
     setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
   }
 
+  void timeArrivals() override { enable(socket_, SOL_SOCKET, SO_TIMESTAMPNS); }
+  Duration lastWait() const override { return last_wait_; }
+
  private:
+  ssize_t receive(char* out, size_t capacity) {  // NOLINT(readability-non-const-parameter)
+    iovec buffer{out, capacity};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+    msghdr message{
+        .msg_iov = &buffer, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+    const ssize_t count = recvmsg(socket_.get(), &message, MSG_DONTWAIT);
+    last_wait_ = {};
+    if (const cmsghdr* stamp = count > 0 ? CMSG_FIRSTHDR(&message) : nullptr) {
+      timespec came{};
+      timespec present{};
+      std::memcpy(&came, CMSG_DATA(stamp), sizeof came);
+      clock_gettime(CLOCK_REALTIME, &present);
+      last_wait_ = std::max<Duration>(1s * (present.tv_sec - came.tv_sec) + 1ns * (present.tv_nsec - came.tv_nsec), 0s);
+    }
+    return count;
+  }
+
   Descriptor socket_;
+  Duration last_wait_{};
 };
 
 class TcpListener : public Listener {

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/descriptor.h"
+#include "base/time.h"
 
 namespace sheaf {
 
@@ -19,6 +20,9 @@ class Stream {
   // Makes a close, also by the death of the process, drop what has not been delivered. Otherwise
   // the kernel goes on trying for minutes.
   virtual void dropUndeliveredOnClose() {}
+  // After timeArrivals(), for how long the last bytes that were read had lain in this machine.
+  virtual void timeArrivals() {}
+  virtual Duration lastWait() const { return {}; }
 
   void readExactly(char* out, size_t size);
 };

@@ -1,6 +1,7 @@
 #include "base/process.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <malloc.h>
 #include <sched.h>
 #include <spawn.h>
@@ -24,9 +25,12 @@ namespace sheaf {
 namespace {
 
 constexpr int kParentSocket = 3;
+constexpr int kParentMemory = 4;
 constexpr Duration kDeathWait = 200ms;
 constexpr Duration kDescendantsWait = 3s;
 constexpr int kSocketBufferBytes = 4 * kMiB;
+constexpr int kLargestHeapBlock = 32 * kMiB;
+constexpr int kMostSpareHeap = 64 * kMiB;
 constexpr rlim_t kSpareDescriptors = 32;
 
 // Killed children that no thread could be started to wait for. Each holds a process id until it is reaped.
@@ -46,7 +50,8 @@ void requireSpareDescriptors(const Descriptor& newest) {
 
 class ChildProcess : public Process {
  public:
-  ChildProcess(pid_t pid, Descriptor socket) : pid_(pid), stream_(socketStream(std::move(socket))) {}
+  ChildProcess(pid_t pid, Descriptor socket, Descriptor memory)
+      : pid_(pid), stream_(socketStream(std::move(socket))), memory_(std::move(memory)) {}
   ~ChildProcess() override {
     if (pid_ == 0) return;
     kill(pid_, SIGKILL);
@@ -59,6 +64,7 @@ class ChildProcess : public Process {
   }
 
   Stream& stream() override { return *stream_; }
+  const Descriptor* sharedMemory() override { return &memory_; }
 
   bool stop() override {
     if (pid_ == 0) return false;
@@ -74,11 +80,12 @@ class ChildProcess : public Process {
  private:
   pid_t pid_;
   std::unique_ptr<Stream> stream_;
+  Descriptor memory_;
 };
 
 }  // namespace
 
-std::unique_ptr<Process> spawnSelf(const std::vector<std::string>& arguments) {
+std::unique_ptr<Process> spawnSelf(const std::vector<std::string>& arguments, Descriptor shared_memory) {
   std::erase_if(unreaped(), [](pid_t pid) { return waitpid(pid, nullptr, WNOHANG) != 0; });
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) failSystem("cannot make a socket");
@@ -94,12 +101,17 @@ std::unique_ptr<Process> spawnSelf(const std::vector<std::string>& arguments) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, theirs.get(), kParentSocket);
+  if (shared_memory) {
+    posix_spawn_file_actions_adddup2(&actions, shared_memory.get(), kParentMemory);
+  } else {
+    posix_spawn_file_actions_addopen(&actions, kParentMemory, "/", O_PATH, 0);
+  }
   pid_t pid = 0;
   const int code = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, argv.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
   if (code == EAGAIN) fail(Fault::kUnavailable, "cannot start a process: {}", kNoProcessIds);
   if (code != 0) failSystem("cannot start a process", code);
-  return std::make_unique<ChildProcess>(pid, std::move(ours));
+  return std::make_unique<ChildProcess>(pid, std::move(ours), std::move(shared_memory));
 }
 
 std::unique_ptr<Stream> parentStream() {
@@ -113,7 +125,15 @@ std::unique_ptr<Stream> parentStream() {
   // A child's threads only make blocking calls for its fibers. With a heap each, every one of them
   // would hold on to the buffers that the fibers have freed.
   mallopt(M_ARENA_MAX, 1);
+  // Chunks come and go by the thousand a second. Fresh pages for each would cost more than encrypting it.
+  mallopt(M_MMAP_THRESHOLD, kLargestHeapBlock);
+  mallopt(M_TRIM_THRESHOLD, kMostSpareHeap);
   return socketStream(Descriptor(kParentSocket));
+}
+
+Descriptor parentMemory() {
+  Descriptor memory(kParentMemory);
+  return fcntl(memory.get(), F_GET_SEALS) > 0 ? std::move(memory) : Descriptor();
 }
 
 void awaitDescendants(const std::function<void()>& kill_children) {

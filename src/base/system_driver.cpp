@@ -14,6 +14,7 @@
 #include "base/descriptor.h"
 #include "base/driver.h"
 #include "base/error.h"
+#include "base/load.h"
 
 namespace sheaf {
 namespace {
@@ -23,6 +24,16 @@ constexpr Duration kPauseAfterNoThread = 1s;
 constexpr Duration kTimeSlice = 5ms;
 // While fibers are ready, looking for events more often than this only burns system calls.
 constexpr Duration kLookInterval = 50us;
+
+constexpr Duration kLoadMemory = 200ms;
+constexpr double kLeastSpareTime = 0.25;
+
+// A fading mean of the share of its time that this thread has waited.
+thread_local double idle_share = 1;
+
+void noteIdleTime(Duration idle, Duration all) {
+  idle_share = (idle_share * toSeconds(kLoadMemory) + toSeconds(idle)) / toSeconds(kLoadMemory + all);
+}
 
 // Runs blocking calls, on as many threads as there are calls, or as the machine gives. With none, the caller
 // runs them.
@@ -147,7 +158,9 @@ class SystemDriver : public Driver {
     const int count = awaitEvents(events, deadline ? &timeout : nullptr);
     // No fiber is running, so there is nobody to throw to.
     SHEAF_ASSERT(count >= 0 || errno == EINTR);
-    polled_ = now();
+    const Instant woke = now();
+    noteIdleTime(wait > 0s || !deadline ? woke - time : 0s, woke - polled_);
+    polled_ = woke;
     for (int i = 0; i < count; ++i) dispatch(events[i].data.fd, events[i].events);
   }
 
@@ -200,6 +213,8 @@ class SystemDriver : public Driver {
 };
 
 }  // namespace
+
+bool isCpuBound() { return idle_share < kLeastSpareTime; }
 
 Instant Environment::now() { return std::chrono::steady_clock::now(); }
 

@@ -90,4 +90,29 @@ void Throttle::grant(const Credit& credit) {
   needed_.notifyAll();
 }
 
+std::optional<WindowShare> Throttle::shareOf(Meter meter) const {
+  if (!shares_) return std::nullopt;
+  return meter < shares_->size() ? (*shares_)[meter] : WindowShare{};
+}
+
+Window& Throttle::window(Meter meter) {
+  while (windows_.size() <= meter) {
+    const std::optional<WindowShare> share = shareOf(windows_.size());
+    windows_.emplace_back().setShare(share);
+  }
+  return windows_[meter];
+}
+
+void Throttle::shareWindows(std::optional<std::vector<WindowShare>> shares) {
+  shares_ = std::move(shares);
+  for (Meter meter = 0; meter < windows_.size(); ++meter) windows_[meter].setShare(shareOf(meter));
+}
+
+std::vector<Delays> Throttle::takeDelays() {
+  std::vector<Delays> delays;
+  for (Window& each : windows_) delays.push_back(each.takeDelays());
+  while (!delays.empty() && delays.back().walkers == 0) delays.pop_back();
+  return delays;
+}
+
 }  // namespace sheaf

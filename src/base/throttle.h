@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/budget.h"
+#include "base/window.h"
 
 namespace sheaf {
 
@@ -26,7 +27,7 @@ struct CreditRequest {
 // How often credit is asked for while it is in use.
 constexpr Duration kCreditTick = 50ms;
 
-// One process's credit, shared by its fibers in the order of their arrival.
+// One process's credit, shared by its fibers in the order of their arrival, and its windows.
 class Throttle {
  public:
   // Nothing is capped at first. Lifting a cap frees those who wait.
@@ -46,6 +47,12 @@ class Throttle {
   CreditRequest nextRequest();
   void grant(const Credit& credit);
 
+  // It stays where it is. That of kByteMeter is for large reads from a mount.
+  Window& window(Meter meter);
+  // By meter. Without any, as at first, no window holds anything back.
+  void shareWindows(std::optional<std::vector<WindowShare>> shares);
+  std::vector<Delays> takeDelays();
+
  private:
   struct Purse {
     int64_t balance = 0;
@@ -57,12 +64,15 @@ class Throttle {
 
   Purse& purse(Meter meter);
   uint64_t pay(Meter meter, uint64_t least, uint64_t most);
+  std::optional<WindowShare> shareOf(Meter meter) const;
   bool isIdle() const;
   bool isNewlyNeeded() const;
 
   bool requests_ = false;
   bool bytes_ = false;
   std::deque<Purse> purses_;
+  std::deque<Window> windows_;
+  std::optional<std::vector<WindowShare>> shares_;
   Instant next_tick_;
   Signal granted_;
   Signal needed_;

@@ -10,12 +10,14 @@ Exit limit(Session& session, Runner& runner, const RunChoice& choice, const Limi
   writeLimits(runner.workspace(), run.name, limits);
   const uint64_t operations = limits.operations_per_second;
   const uint64_t bytes = limits.bytes_per_second;
+  const bool greedy = limits.greedy;
   if (session.json) {
-    printJson({{"type", "limits"}, {"name", run.name}, {"max_ops", operations}, {"max_rate", bytes}});
+    printJson(
+        {{"type", "limits"}, {"name", run.name}, {"max_ops", operations}, {"max_rate", bytes}, {"greedy", greedy}});
   } else {
-    fmt::print("{}: requests to each metadata server {}; reading {}\n", run.name,
+    fmt::print("{}: requests to each metadata server {}; reading {}{}\n", run.name,
                operations == 0 ? "not capped" : fmt::format("at most {}/s", operations),
-               bytes == 0 ? "not capped" : fmt::format("at most {}/s", formatBytes(bytes)));
+               bytes == 0 ? "not capped" : fmt::format("at most {}/s", formatBytes(bytes)), greedy ? "; greedy" : "");
   }
   return Exit::kComplete;
 }

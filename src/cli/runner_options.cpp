@@ -41,6 +41,9 @@ void addLimitOptions(CLI::App& app, LimitOptions& options) {
   app.add_option("--max-rate", options.bytes, "Most bytes read a second, over all jobs, such as 500M; 0 is no cap")
       ->type_name("SIZE")
       ->transform([](const std::string& text) { return std::to_string(parseSize(text)); });
+  app.add_flag_function(
+      "--greedy,!--no-greedy", [&options](int64_t count) { options.greedy = count > 0; },
+      "Take all that the filesystem's servers can give, however long other users then wait");
 }
 
 }  // namespace sheaf

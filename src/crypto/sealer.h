@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "base/bytes.h"
+#include "base/buffer.h"
 
 namespace sheaf {
 
@@ -24,11 +24,14 @@ class Sealer {
   // block belongs, such as its object's key and its number: it opens under no other.
   void seal(ByteView context, ByteView plain, Bytes& out);
   Bytes seal(ByteView context, ByteView plain);
+  // Likewise for the contents of files. While the CPU is the limit, those that hardly shrink are left as they are.
+  void sealContents(ByteView context, ByteView plain, Buffer& out);
   // Throws Error(kDamaged), or kNewer for a newer format.
   Bytes open(ByteView context, ByteView sealed);
 
-  // A keyed cryptographic hash, which decides whether two chunks are equal.
+  // Keyed cryptographic hashes: HMAC-SHA-256, and for bulk data BLAKE3 of the parts, end to end.
   Bytes digest(ByteView bytes);
+  Bytes digestContents(std::initializer_list<ByteView> parts);
   // A key for another use, such as one connection between jobs. It always encrypts.
   MasterKey derive(ByteView purpose) const;
 

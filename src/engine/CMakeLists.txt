@@ -1,1 +1,1 @@
-sheaf_library(engine sheaf_table sheaf_ledger)
+sheaf_library(engine sheaf_repository sheaf_table sheaf_ledger)

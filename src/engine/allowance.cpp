@@ -72,6 +72,25 @@ void CreditRelay::grant(const Credit& credit) {
   }
 }
 
+void CreditRelay::hear(Walker& walker, std::vector<Delays> delays) {
+  if (walker.delays.empty()) walker.notify();
+  delays_.hear(walker.delays, std::move(delays));
+  asked_signal_.notifyAll();
+}
+
+void CreditRelay::shareWindows(std::vector<WindowShare> windows) {
+  if (windows.empty() || windows == windows_) return;
+  windows_ = std::move(windows);
+  for (const Walker* walker : walkers_) {
+    if (!walker->delays.empty()) walker->notify();
+  }
+}
+
+void CreditRelay::forget(Walker& walker) {
+  walker.account = {};
+  delays_.hear(walker.delays, {});
+}
+
 void CreditIssuer::deal(const Limits& limits, const std::vector<Account*>& accounts) {
   const Instant instant = now();
   const double seconds = toSeconds(instant - std::exchange(earned_until_, instant));

@@ -6,6 +6,7 @@
 
 #include "base/throttle.h"
 #include "engine/program.h"
+#include "engine/window_control.h"
 
 namespace sheaf {
 
@@ -20,12 +21,13 @@ struct Account {
 // many part payments for large reads would all fall due at once.
 void dealCredit(Credit& pool, const std::vector<Account*>& accounts);
 
-// A job's credit, on its way between the lead and the walkers.
+// A job's credit and windows, on their way between the lead and the walkers.
 class CreditRelay {
  public:
   struct Walker {
     Account account;
-    std::function<void()> notify;  // of new limits or credit
+    std::vector<Delays> delays;    // the last that it told of
+    std::function<void()> notify;  // of new limits, credit or windows
   };
 
   // `asked` is notified when asked() becomes true.
@@ -42,12 +44,21 @@ class CreditRelay {
   void limit(const Limits& limits);
   void grant(const Credit& credit);
 
+  void hear(Walker& walker, std::vector<Delays> delays);
+  DelaySums& delays() { return delays_; }
+  const std::vector<WindowShare>& windows() const { return windows_; }
+  void shareWindows(std::vector<WindowShare> windows);
+  // For a walker that has ended.
+  void forget(Walker& walker);
+
  private:
   Signal& asked_signal_;
   std::vector<Walker*> walkers_;
   Limits limits_;
   Credit unspent_;  // to go back to the lead
   bool asked_ = false;
+  DelaySums delays_;
+  std::vector<WindowShare> windows_;
 };
 
 // The lead's credit.

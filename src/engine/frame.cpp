@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/buffer.h"
 #include "base/codec.h"
 
 namespace sheaf {
@@ -46,7 +47,9 @@ Frame FrameStream::receive() {
   if (record_bytes + payload_bytes > max_bytes_) {
     fail(Fault::kDamaged, "a frame of {} bytes is over the limit of {}", record_bytes + payload_bytes, max_bytes_);
   }
-  Frame frame{Bytes(record_bytes, '\0'), Bytes(payload_bytes, '\0')};
+  Frame frame;
+  resizeUninitialized(frame.record, record_bytes);
+  resizeUninitialized(frame.payload, payload_bytes);
   stream_.readExactly(frame.record.data(), record_bytes);
   stream_.readExactly(frame.payload.data(), payload_bytes);
   if (in.fixed64() != checksum(frame.record, frame.payload)) fail(Fault::kDamaged, "a frame fails its checksum");

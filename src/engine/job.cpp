@@ -24,6 +24,7 @@ class Job::State {
                 records_,
                 {host,
                  workspace.store,
+                 workspace.sealer,
                  reachability_,
                  credit_,
                  {run.id, run.kind, run.parameters, options_.checkpoint_interval_ms}},
@@ -96,12 +97,15 @@ class Job::State {
       status_.impaired = reachability_.impaired();
       status_.stalled = reachability_.stalled();
       status_.credit = credit_.takeRequest();
+      status_.delays = credit_.delays().take();
       const Bytes message = encode(status_);
       status_.committed.clear();
       status_due_ = false;
       link.send(message);
-      changed_.awaitFor(kCreditTick, [this] { return status_due_; });
-      changed_.awaitFor(kHeartbeat - kCreditTick, [this] { return status_due_ || credit_.asked(); });
+      const Duration pause = std::min(windowTick(jobs_), kHeartbeat);
+      changed_.awaitFor(pause, [this] { return status_due_; });
+      changed_.awaitFor(kHeartbeat - pause,
+                        [this] { return status_due_ || credit_.asked() || !credit_.delays().empty(); });
     }
   }
 
@@ -111,6 +115,8 @@ class Job::State {
       for (const Notice& notice : order.notices) host_.notify(notice);
       if (order.limits) credit_.limit(*order.limits);
       credit_.grant(order.credit);
+      credit_.shareWindows(std::move(order.windows));
+      jobs_ = order.jobs;
       for (size_t i = 0; i < kSlots; ++i) slots()[i]->obey(std::move(order.slots.at(i)));
       if (order.stop && !status_.stopping) stop(/*all=*/false);
       ended_ = std::move(order.ended);
@@ -152,6 +158,7 @@ class Job::State {
 
   JobStatus status_;
   bool status_due_ = false;
+  size_t jobs_ = 0;  // of the run
   Instant back_off_until_;
   Duration next_back_off_ = kFirstBackOff;
   std::optional<Run> ended_;

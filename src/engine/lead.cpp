@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/retry.h"
+#include "engine/merge.h"
 #include "engine/obsolete_segments.h"
 #include "engine/stage_scheduler.h"
 #include "engine/timing.h"
@@ -14,6 +15,7 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kTransfersAtOnce = 32;
+constexpr size_t kLeastDealtTasks = 2;
 
 class Lead {
  public:
@@ -27,7 +29,7 @@ class Lead {
         jobs_(term_.listener, term_.link_sealer, term_.run.id, [this](Member* member) { hear(member); }) {}
 
   LeadEnd run() {
-    race({[this] { jobs_.serve(); }, [this] { dealCredit(); },
+    race({[this] { jobs_.serve(); }, [this] { governor_.run(); },
           [this] {
             race({[this] { keepRole(); }, [this] { showProgress(); }, [this] { runStagesUnlessOvertaken(); }});
             if (run_.record.live()) return;
@@ -40,11 +42,7 @@ class Lead {
  private:
   void hear(Member* member) {
     if (scheduler_ != nullptr) scheduler_->hear(member);
-    if (member == nullptr) return;
-    if (!member->order.limits) member->order.limits = limits_;
-    member->account.wanted = member->status.credit.wanted;
-    credit_.takeBack(member->status.credit.returned);
-    heard_.notifyAll();
+    if (member != nullptr) governor_.hear(*member);
   }
 
   void keepRole() {
@@ -65,29 +63,7 @@ class Lead {
     }
   }
 
-  void readCaps() {
-    limits_ = readLimits(workspace_, term_.run.name);
-    shareLimits();
-  }
-
-  void dealCredit() {
-    while (true) {
-      heard_.waitFor(kCreditTick);
-      if (limits_.value_or(Limits{}) != Limits{}) shareLimits();
-      sleepFor(kPausePerMember * jobs_.members().size());
-    }
-  }
-
-  void shareLimits() {
-    if (!limits_) return;
-    std::vector<Account*> accounts;
-    for (Member* member : jobs_.members()) accounts.push_back(&member->account);
-    credit_.deal(*limits_, accounts);
-    for (Member* member : jobs_.members()) {
-      if (member->order.limits.value_or(Limits{}) != *limits_ || !member->account.granted.empty()) member->post();
-      member->order.limits = limits_;
-    }
-  }
+  void readCaps() { governor_.limit(readLimits(workspace_, term_.run.name)); }
 
   // Whether the run has ended, or another lead has moved it on.
   bool overtaken() {
@@ -137,6 +113,7 @@ class Lead {
     for (bool fresh = false; run_.record.state == Run::kOpen; fresh = true) {
       if (!plan_.shards.empty()) runStage(fresh);
       std::vector<std::string> merged = obsolete_.takeUnused({}, {&plan_.stage.tables});
+      plan_.stage.merge_fan_in = mergeFanIn(workspace_.store);
       advanceStage(*program_, plan_.stage);
       obsolete_.watch(plan_.stage.tasks);
       if (!commitStage()) return;
@@ -153,7 +130,8 @@ class Lead {
 
   // Returns the last checkpoints of the stage's shards.
   std::vector<std::string> schedule(bool fresh) {
-    StageScheduler scheduler(records_, jobs_, credit_, term_.record.record.job, plan_, run_.record.stage_object, fresh);
+    StageScheduler scheduler(records_, jobs_, governor_, term_.record.record.job, plan_, run_.record.stage_object,
+                             fresh);
     scheduler_ = &scheduler;
     const absl::Cleanup leave = [this] { scheduler_ = nullptr; };
     announceProgress();
@@ -187,7 +165,20 @@ class Lead {
     }
   }
 
-  // Deals the new stage's tasks into one shard for each job, and commits it.
+  // A shard costs some requests however little it holds. So each is to have a task for every walker of its job, and if
+  // those turn out large, steals spread them.
+  size_t shardsFor(size_t tasks) const {
+    size_t shards = 0;
+    size_t walkers = 0;
+    for (const Member* member : jobs_.available()) {
+      if (walkers >= tasks) break;
+      ++shards;
+      walkers += std::max<size_t>(member->status.walkers, kLeastDealtTasks);
+    }
+    return std::max<size_t>(shards, 1);
+  }
+
+  // Deals the new stage's tasks into shards, and commits it.
   bool commitStage() {
     Run next = run_.record;
     next.stage_object = randomName();
@@ -201,7 +192,7 @@ class Lead {
     }
     std::vector<std::function<void()>> puts;
     plan_.shards.clear();
-    for (size_t shards = std::max<size_t>(jobs_.available().size(), 1); !tasks.empty(); --shards) {
+    for (size_t shards = shardsFor(tasks.size()); !tasks.empty(); --shards) {
       plan_.shards.push_back(randomName());
       puts.emplace_back(records_.preparePut(plan_.shards.back(), Checkpoint{takeEvery(tasks, shards)}));
     }
@@ -231,9 +222,7 @@ class Lead {
   Services services_;
   ObsoleteSegments obsolete_;
   Membership jobs_;
-  Signal heard_;
-  std::optional<Limits> limits_;  // once they have been read
-  CreditIssuer credit_;
+  Governor governor_{jobs_};
   StageScheduler* scheduler_ = nullptr;  // during a stage
   Notice progress_;                      // at the end of the last one
   std::array<Duration, 2> put_times_{};  // of the last two stages

@@ -36,8 +36,9 @@ struct JobStatus {
   bool stop_all = false;
   std::vector<ShardState> committed;  // since the last message
   CreditRequest credit;
-  uint32_t commit_ms = 0;  // how long its slower checkpoints have lately taken
-  uint32_t ledger_ms = 0;  // likewise, for one request to the ledger
+  std::vector<Delays> delays;  // by meter, since the last message
+  uint32_t commit_ms = 0;      // how long its slower checkpoints have lately taken
+  uint32_t ledger_ms = 0;      // likewise, for one request to the ledger
 };
 
 struct Assignment {
@@ -59,15 +60,17 @@ struct SlotOrder {
 struct LeadOrder {
   std::vector<SlotOrder> slots = std::vector<SlotOrder>(kSlots);
   std::optional<Limits> limits;  // once the lead has read them
+  uint64_t jobs = 0;
   bool stop = false;
   std::optional<Run> ended;
   // These are said once.
   std::vector<Notice> notices;
   Credit credit;
+  std::vector<WindowShare> windows;
 
   // What is left to say after this has been sent.
   LeadOrder lasting() const {
-    LeadOrder next{.limits = limits, .stop = stop, .ended = ended};
+    LeadOrder next{.limits = limits, .jobs = jobs, .stop = stop, .ended = ended};
     for (size_t i = 0; i < kSlots; ++i) next.slots[i] = {slots[i].thieves, slots[i].quota};
     return next;
   }

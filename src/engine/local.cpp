@@ -53,7 +53,8 @@ Stage runLocally(Program& program, Stage start, Services& services, Store& store
     std::vector<Task> tasks = std::exchange(stage.tasks, {});
     Results results;
     race({[&] {
-            Output output(program, stage, services);
+            SharedBufferPool none;
+            Output output(program, stage, services, none);
             results = runTasks(output, std::move(tasks), store);
           },
           [&] {

@@ -10,9 +10,9 @@
 namespace sheaf {
 namespace {
 
-// The most overlapping segments that one merge reads. A step asks the store for its part of each, so
-// with more the parts would be too small to be worth their requests.
-constexpr size_t kFanIn = 64;
+constexpr size_t kMostFanIn = 1024;
+// Each checkpoint lists all of a shard's segments.
+constexpr size_t kMostInTier = 256;
 constexpr size_t kFanOut = 64;
 constexpr uint64_t kLeastStayingWork = 256 * kKiB;
 // A shard's layers of one tier differ in size by less than 2^kTierBits.
@@ -59,9 +59,9 @@ Table segmentsOf(std::span<const Layer> layers) {
   return table;
 }
 
-size_t mergesFor(size_t depth) { return (depth + kFanIn - 1) / kFanIn; }
+size_t mergesFor(size_t depth, size_t fan_in) { return (depth + fan_in - 1) / fan_in; }
 
-// One merge, whose inputs are at most kFanIn deep. Large segments that overlap no other stay, and
+// One merge, whose inputs are no deeper than the fan-in. Large segments that overlap no other stay, and
 // each stretch between them is a task.
 void addMerge(std::vector<Task>& tasks, TableId output, Table inputs, std::optional<uint64_t> hidden_stamp) {
   Merge staying{output, hidden_stamp, randomNumber() | 1};
@@ -88,12 +88,12 @@ void addMerge(std::vector<Task>& tasks, TableId output, Table inputs, std::optio
 }
 
 // The fewest of the smallest layers whose merging leaves the table no deeper than `depth`.
-size_t layersToMerge(std::span<const Layer> layers, size_t depth) {
+size_t layersToMerge(std::span<const Layer> layers, size_t depth, size_t fan_in) {
   size_t too_few = 0;
   size_t enough = layers.size();
   while (too_few + 1 < enough) {
     const size_t count = (too_few + enough) / 2;
-    const bool fits = overlapDepth(segmentsOf(layers.subspan(count))) + mergesFor(count) <= depth;
+    const bool fits = overlapDepth(segmentsOf(layers.subspan(count))) + mergesFor(count, fan_in) <= depth;
     (fits ? enough : too_few) = count;
   }
   return enough;
@@ -101,9 +101,13 @@ size_t layersToMerge(std::span<const Layer> layers, size_t depth) {
 
 }  // namespace
 
-std::vector<Task> mergeTasks(TableId output, Table inputs, Deletions deletions, uint64_t hidden_stamp) {
+size_t mergeFanIn(const Store& store) {
+  return std::clamp(kLeastFanIn * kMiB / std::max<size_t>(store.requestCostBytes(), 1), kLeastFanIn, kMostFanIn);
+}
+
+std::vector<Task> mergeTasks(TableId output, Table inputs, size_t fan_in, Deletions deletions, uint64_t hidden_stamp) {
   const std::vector<Table> chains = splitIntoChains(std::move(inputs));
-  std::vector<Table> groups(mergesFor(chains.size()));
+  std::vector<Table> groups(mergesFor(chains.size(), fan_in));
   for (size_t i = 0; i < chains.size(); ++i) append(groups[i % groups.size()], chains[i]);
   const bool hides = deletions == Deletions::kHide && groups.size() == 1;
   std::vector<Task> tasks;
@@ -114,6 +118,7 @@ std::vector<Task> mergeTasks(TableId output, Table inputs, Deletions deletions, 
 
 bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole, uint64_t hidden_stamp) {
   SHEAF_ASSERT(depth > 0);
+  const size_t fan_in = stage.merge_fan_in;
   const auto found = stage.tables.find(table);
   if (found == stage.tables.end() || overlapDepth(found->second) <= depth) return false;
   const std::vector<Layer> all = layersOf(found->second);
@@ -121,30 +126,31 @@ bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole, ui
 
   // A layer that is no larger than all below it goes along. Sizes then grow geometrically, and a row
   // is rewritten a logarithmic number of times.
-  size_t count = layersToMerge(layers, depth);
+  size_t count = layersToMerge(layers, depth, fan_in);
   uint64_t work = 0;
   for (size_t i = 0; i < layers.size(); work += layers[i++].work) {
     if (i >= count && layers[i].work <= work) count = i + 1;
   }
   // With two passes to go, the first rewrites only as much as makes the second fit. If that is most
   // of the layers it takes all of their size, since each one less saves the second pass requests.
-  if (overlapDepth(segmentsOf(layers.first(count))) > kFanIn) {
-    const size_t needed = layersToMerge(layers.first(count), kFanIn);
+  if (overlapDepth(segmentsOf(layers.first(count))) > fan_in) {
+    const size_t needed = layersToMerge(layers.first(count), fan_in, fan_in);
     if (2 * needed < count) count = needed;
     while (layers[count - 1].work >> kTierBits > layers[needed - 1].work) --count;
   }
 
   found->second = segmentsOf(layers.subspan(count));
   const Deletions deletions = found->second.empty() ? if_whole : Deletions::kShow;
-  for (Task& task : mergeTasks(table, segmentsOf(layers.first(count)), deletions, hidden_stamp))
+  for (Task& task : mergeTasks(table, segmentsOf(layers.first(count)), fan_in, deletions, hidden_stamp))
     stage.tasks.push_back(std::move(task));
   return true;
 }
 
-std::vector<Task> takeTierMerges(Tables& tables) {
+std::vector<Task> takeTierMerges(Tables& tables, size_t fan_in) {
+  fan_in = std::min(fan_in, kMostInTier);
   std::vector<Task> tasks;
   for (auto& [id, table] : tables) {
-    if (table.size() < kFanIn) continue;
+    if (table.size() < fan_in) continue;
     std::map<int, std::vector<Layer>> tiers;
     for (Layer& layer : layersOf(table)) {
       tiers[static_cast<int>(std::bit_width(layer.work)) / kTierBits].push_back(std::move(layer));
@@ -152,9 +158,9 @@ std::vector<Task> takeTierMerges(Tables& tables) {
     table.clear();
     for (const auto& [tier, layers] : tiers) {
       const uint64_t work = layers.front().work;
-      const size_t count = work > kMostTieredLayer ? 0 : layers.size() / kFanIn * kFanIn;
+      const size_t count = work > kMostTieredLayer ? 0 : layers.size() / fan_in * fan_in;
       append(table, segmentsOf(std::span(layers).subspan(count)));
-      for (Task& task : mergeTasks(id, segmentsOf(std::span(layers).first(count)), Deletions::kShow)) {
+      for (Task& task : mergeTasks(id, segmentsOf(std::span(layers).first(count)), fan_in, Deletions::kShow)) {
         tasks.push_back(std::move(task));
       }
     }

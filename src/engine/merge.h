@@ -10,11 +10,17 @@ namespace sheaf {
 
 constexpr uint8_t kMergeKind = kFirstEngineKind;
 
+// The most overlapping segments that one merge reads. A step asks the store for its part of each, so with more the
+// parts would be too small to be worth their requests. Where requests are cheap, one pass takes the place of two.
+constexpr size_t kLeastFanIn = 64;
+size_t mergeFanIn(const Store& store);
+
 // Tasks that rewrite `inputs` as segments of table `output`. Stamps stay. If `inputs` is deeper than
 // one merge can take, the result is shallower but not yet flat. Deletions may be dropped
 // (Deletions::kHide) only where no other segment can hold an older row; a merge that is not the
 // last pass keeps them regardless.
-std::vector<Task> mergeTasks(TableId output, Table inputs, Deletions deletions, uint64_t hidden_stamp = UINT64_MAX);
+std::vector<Task> mergeTasks(TableId output, Table inputs, size_t fan_in, Deletions deletions,
+                             uint64_t hidden_stamp = UINT64_MAX);
 
 // For advance(): if the table is deeper than `depth`, moves segments of it into merge tasks of
 // `stage`, keeping deletions, and returns true. Ask again after that stage. Large flat parts stay.
@@ -26,7 +32,7 @@ bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole = D
 
 // For a shard: takes small segments out of `tables` once there are many of one size, and returns
 // the tasks that merge them.
-std::vector<Task> takeTierMerges(Tables& tables);
+std::vector<Task> takeTierMerges(Tables& tables, size_t fan_in = kLeastFanIn);
 
 // The objects that the merges among `tasks` read or pass on.
 std::set<std::string> mergeInputs(const std::vector<Task>& tasks);

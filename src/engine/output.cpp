@@ -3,9 +3,14 @@
 #include "engine/merge.h"
 
 namespace sheaf {
+namespace {
 
-Output::Output(Program& program, const Stage& stage, Services& services)
-    : services_(services), stamp_(stage.stamp), worker_(program.makeWorker(stage, *this)) {}
+constexpr size_t kFewRowBytes = kMiB;
+
+}  // namespace
+
+Output::Output(Program& program, const Stage& stage, Services& services, SharedBufferPool& buffers)
+    : services_(services), buffers_(buffers), stamp_(stage.stamp), worker_(program.makeWorker(stage, *this)) {}
 
 size_t Output::weight(const Task& task) const {
   const size_t width = worker_->width();
@@ -15,7 +20,6 @@ size_t Output::weight(const Task& task) const {
 std::vector<Task> Output::run(const Task& task, bool salvage) {
   Step step(stamp_);
   if (task.kind == kMergeKind) {
-    if (salvage) worker_->Worker::salvage(task, step);
     runMerge(task, step, services_, *this);
   } else if (salvage) {
     worker_->salvage(task, step);
@@ -39,12 +43,17 @@ void Output::keep(const Step& step) {
   }
 }
 
-Results Output::seal() {
+Results Output::seal(PackedRows* few) {
   Step step(stamp_);
   worker_->flush(step);
   keep(step);
   for (auto& [table, rows] : rows_) {
-    if (!rows.empty()) addTables(results_.tables, {{table, rows.drain(services_.sealer, *this)}});
+    if (rows.empty()) continue;
+    if (few != nullptr && rows.memoryBytes() < kFewRowBytes) {
+      few->emplace(table, rows.takePacked());
+    } else {
+      addTables(results_.tables, {{table, rows.drain(services_.sealer, *this)}});
+    }
   }
   row_bytes_ = 0;
   return std::exchange(results_, {});
@@ -59,7 +68,7 @@ std::string Output::newKey(std::string_view kind) {
   return fmt::format("{}/{}/{}-{}", kind, services_.run, writer_, next_object_++);
 }
 
-void Output::add(std::string key, Bytes bytes) {
+void Output::add(std::string key, Buffer bytes) {
   results_.counters["bytes_stored"] += bytes.size();
   object_bytes_ += bytes.size();
   objects_.push_back({std::move(key), std::move(bytes)});

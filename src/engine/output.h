@@ -1,13 +1,14 @@
 #pragma once
 
 #include "base/fiber.h"
+#include "base/shared_memory.h"
 #include "engine/program.h"
 
 namespace sheaf {
 
 struct Object {
   std::string key;
-  Bytes bytes;
+  Buffer bytes;
 };
 
 // What finished tasks have left, once it is sealed.
@@ -21,11 +22,14 @@ struct Results {
   }
 };
 
+// Rows that are not worth a segment of their own, by RowBuffer::takePacked().
+using PackedRows = std::map<TableId, Bytes>;
+
 // One stage's worker, and what its finished tasks have written but not yet handed on.
 class Output : public ObjectSink {
  public:
   // The arguments must outlive it.
-  Output(Program& program, const Stage& stage, Services& services);
+  Output(Program& program, const Stage& stage, Services& services, SharedBufferPool& buffers);
 
   Worker& worker() { return *worker_; }
   size_t width() const { return worker_->width(); }
@@ -35,8 +39,9 @@ class Output : public ObjectSink {
   // the end of the task and the return.
   std::vector<Task> run(const Task& task, bool salvage = false);
 
-  // Seals the rows and contents of all finished tasks into objects. It does not wait.
-  Results seal();
+  // Seals the rows and contents of all finished tasks into objects. It does not wait. With `few`, tables
+  // with few rows are put there instead.
+  Results seal(PackedRows* few = nullptr);
   std::vector<Object> takeObjects();
   size_t objectBytes() const { return object_bytes_; }
   size_t rowBytes() const { return row_bytes_; }
@@ -44,12 +49,14 @@ class Output : public ObjectSink {
   Signal& filled() { return filled_; }
 
   std::string newKey(std::string_view kind) override;
-  void add(std::string key, Bytes bytes) override;
+  void add(std::string key, Buffer bytes) override;
+  Buffer takeBuffer(size_t bytes) override { return buffers_.take(bytes); }
 
  private:
   void keep(const Step& step);
 
   Services& services_;
+  SharedBufferPool& buffers_;
   uint64_t stamp_;
   std::string writer_ = randomName();
   uint32_t next_object_ = 0;

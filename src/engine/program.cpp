@@ -2,9 +2,7 @@
 
 namespace sheaf {
 
-void Worker::salvage(const Task& task, Step& /*step*/) {
-  fail(Fault::kFailed, "a task of kind {} keeps killing its walker", task.kind);
-}
+void Worker::salvage(const Task& task, Step& step) { run(task, step); }
 
 void advanceStage(Program& program, Stage& stage) {
   ++stage.stamp;

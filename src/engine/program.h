@@ -13,13 +13,15 @@
 namespace sheaf {
 
 struct Stage {
-  std::string name;         // the phase that users see
-  uint64_t stamp = 1;       // the engine adds one for each stage
-  Bytes state;              // the program's own; small
-  std::vector<Task> tasks;  // empty when advance() is called
-  Tables tables;            // the engine adds what each stage wrote
-  Counters counters;        // likewise; they run on through the stages
-  bool last = false;        // the run is over, and `state` is its result
+  std::string name;            // the phase that users see
+  uint64_t stamp = 1;          // the engine adds one for each stage
+  Bytes state;                 // the program's own; small
+  std::vector<Task> tasks;     // empty when advance() is called
+  Tables tables;               // the engine adds what each stage wrote
+  Counters counters;           // likewise; they run on through the stages
+  bool last = false;           // the run is over, and `state` is its result
+  bool bundles_packs = false;  // jobs then join them, and say where in kPackPlacesTable (repository/bundles.h)
+  uint64_t merge_fan_in = 64;  // how many overlapping segments one merge may read; the engine sets it by the store
 };
 
 // What a process offers to the program. It outlives programs and workers.
@@ -32,11 +34,16 @@ struct Services {
 // How near a run's deadline is. A program may use that to end early, with what it has.
 enum class WindDown : uint8_t { kNone, kBegun, kAtOnce };
 
-// Caps for a whole run. 0 is no cap.
+// What holds a whole run back. 0 is no cap.
 struct Limits {
   uint64_t operations_per_second = 0;  // to each metadata server
   uint64_t bytes_per_second = 0;
   WindDown wind_down = WindDown::kNone;
+  // No windows. It is faster, most of all where cores are the limit, and makes other users wait up to a thousand times
+  // as long. Turn it on only for a filesystem that nobody else is using (journal/windows.md).
+  bool greedy = false;
+
+  bool capped() const { return operations_per_second > 0 || bytes_per_second > 0; }
   bool operator==(const Limits&) const = default;
 };
 
@@ -51,7 +58,7 @@ class Worker {
   // stops this job, and leaves the run to be resumed.
   virtual void run(const Task& task, Step& step) = 0;
   // Called instead of run() for a task that keeps killing its walker: spawn its halves, or report
-  // its one entry as an error.
+  // its one entry as an error. By default it is run again, and if that goes on killing walkers the job stops.
   virtual void salvage(const Task& task, Step& step);
   // Called before finished tasks are reported: hand the sink all that their rows refer to. It must
   // not wait. Counters that belong to no one task go to `step`.

@@ -1,6 +1,14 @@
 #include "engine/shard_runner.h"
 
 namespace sheaf {
+namespace {
+
+constexpr uint64_t kWantedBundleBytes = 128 * kMiB;
+
+// A steal costs about two checkpoints, so steals at a faster pace cannot pay, and a store that slows down gets fewer.
+Duration keepTime(Duration store_time) { return std::clamp<Duration>(2 * store_time, kJobKeepsWork, kLongestKeep); }
+
+}  // namespace
 
 ShardRunner::ShardRunner(RunRecords& records, WalkerPool& pool, Reachability& reachability, ShardOrder& order,
                          Options options)
@@ -35,6 +43,7 @@ ShardRunner::End ShardRunner::run(const Assignment& assignment) {
 }
 
 void ShardRunner::begin(const Assignment& assignment) {
+  const Instant began = now();
   obsolete_.forget();
   Checkpoint checkpoint;
   Group reads;
@@ -51,7 +60,7 @@ void ShardRunner::begin(const Assignment& assignment) {
   inherited_ = checkpoint.results.counters;
   // A successor shows that it has the shard before any upload can hold its checkpoint up.
   commit_at_ = now() + (assignment.origin == WorkPeriod::kTakenOver ? 0s : options_.checkpoint_interval);
-  keep_until_ = now() + kJobKeepsWork;
+  keep_until_ = now() + keepTime(now() - began);
   committed_ = {checkpoint.tasks, checkpoint.results, history_};
   pool_.begin(stage_, std::move(checkpoint.tasks), std::move(checkpoint.results));
 }
@@ -75,10 +84,17 @@ std::vector<Task> ShardRunner::awaitCheckpoint() {
       if (!stolen.empty()) return stolen;
       continue;
     }
-    if (now() >= commit_at_) break;
-    pool_.changed().waitFor((now() < keep_until_ ? std::min(keep_until_, commit_at_) : commit_at_) - now());
+    const Instant due = checkpointTime();
+    if (now() >= due) break;
+    pool_.changed().waitFor((now() < keep_until_ ? std::min(keep_until_, due) : due) - now());
   }
   return {};
+}
+
+Instant ShardRunner::checkpointTime() const {
+  const uint64_t bundled = pool_.uploader().bundledBytes();
+  const bool nearly_large = bundled >= kWantedBundleBytes / 4 && bundled < kWantedBundleBytes;
+  return commit_at_ + (nearly_large ? options_.checkpoint_interval * 3 / 2 : 0s);
 }
 
 std::optional<Instant> ShardRunner::commitTime() {
@@ -120,6 +136,7 @@ std::optional<Checkpoint> ShardRunner::cutFromCommitted(std::vector<Task>& stole
 bool ShardRunner::commit(std::vector<Task> stolen) {
   const Instant started = now();
   // Nothing waits until the puts are spawned, so the checkpoint shows one instant.
+  pool_.sealResults();
   addSample(history_.back(), sample());
   if (!swapTo({pool_.tasks(), pool_.results(), history_}, std::move(stolen), pool_.uploader().mark())) return false;
   commit_duration_.note(now() - started);
@@ -150,7 +167,7 @@ bool ShardRunner::swapTo(Checkpoint checkpoint, std::vector<Task> stolen, uint64
   }
   // Nothing refers to these objects before the swap, so they may be written in any order.
   puts.wait();
-  pool_.uploader().awaitDurable(mark);
+  if (!pool_.uploader().awaitDurable(mark)) return false;
   const Instant durable = now();
   const auto version = reachability_.insist(
       prepareSwap(records_.workspace(), records_.shardKey(state_.stamp, state_.id), state_.version, record));
@@ -171,8 +188,7 @@ bool ShardRunner::swapTo(Checkpoint checkpoint, std::vector<Task> stolen, uint64
   // The lead renews the request if it still has idle jobs.
   if (robbed) order_.thieves = 0;
   options_.committed(state_);
-  // A steal costs the thief about two checkpoints, so steals at a faster pace cannot pay.
-  if (robbed) keep_until_ = now() + std::clamp<Duration>(now() - started, kJobKeepsWork, 10 * kJobKeepsWork);
+  if (robbed) keep_until_ = now() + keepTime(now() - started);
   return true;
 }
 

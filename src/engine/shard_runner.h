@@ -51,12 +51,14 @@ class ShardRunner {
   void begin(const Assignment& assignment);
   // Waits until a checkpoint is due, and returns the tasks that it is to give away.
   std::vector<Task> awaitCheckpoint();
+  // A checkpoint ends the bundles, so it waits a little for one that will soon be large.
+  Instant checkpointTime() const;
   // During a trial: when this side may commit, if it has met its quota or finished.
   std::optional<Instant> commitTime();
   // If the last checkpoint holds most of the stolen, returns it without those tasks, and leaves only them
   // in `stolen`. Such a steal waits for no upload.
   std::optional<Checkpoint> cutFromCommitted(std::vector<Task>& stolen);
-  // Each is false if the shard now belongs to another job.
+  // Each is false if the shard now belongs to another job, or the store has dropped an upload.
   bool commit(std::vector<Task> stolen);
   // The checkpoint needs the uploads before `mark`.
   bool swapTo(Checkpoint checkpoint, std::vector<Task> stolen, uint64_t mark);

@@ -5,6 +5,9 @@
 namespace sheaf {
 namespace {
 
+// Of one victim at a time. A stage then spreads to more jobs only for as long as it lasts.
+constexpr size_t kMostThieves = 3;
+
 // The quickest last.
 std::vector<MemberSlot*> idleSlots(const std::vector<Member*>& members, SlotIndex index) {
   std::vector<MemberSlot*> idle;
@@ -17,10 +20,10 @@ std::vector<MemberSlot*> idleSlots(const std::vector<Member*>& members, SlotInde
 
 }  // namespace
 
-StageScheduler::StageScheduler(RunRecords& records, Membership& jobs, const CreditIssuer& credit,
-                               const std::string& lead, const StagePlan& plan, std::string stage_object, bool fresh)
+StageScheduler::StageScheduler(RunRecords& records, Membership& jobs, const Governor& governor, const std::string& lead,
+                               const StagePlan& plan, std::string stage_object, bool fresh)
     : jobs_(jobs),
-      credit_(credit),
+      governor_(governor),
       stage_(plan.stage),
       stage_object_(std::move(stage_object)),
       shards_(fresh ? ShardTracker(plan.stage.stamp, plan.shards, true) : ShardTracker::load(records, plan)),
@@ -49,8 +52,8 @@ void StageScheduler::schedule() {
   }
   std::vector<MemberSlot*> idle = idleSlots(jobs_.available(), kMainSlot);
   assignFreeShards(idle, holders);
-  // A cap that is used up makes every job slow, and a copy would spend the holder's share.
-  speculation_.update(holders, jobs_.members().size(), !idle.empty() && !credit_.scarce());
+  // A cap that is used up, or a busy server, makes every job slow, and a copy would spend the holder's share.
+  speculation_.update(holders, jobs_.members().size(), !idle.empty() && !governor_.holdsBack());
   startCopies(idle, holders);
   arrangeSteals(idle.size(), holders);
 }
@@ -159,7 +162,8 @@ void StageScheduler::arrangeSteals(size_t idle, const Holders& holders) {
     return std::tuple(slot->status().spare_tasks > 0, slot->order().thieves > 0, slot->status().spare_tasks);
   });
   for (size_t i = 0; i < victims.size(); ++i) {
-    const auto thieves = static_cast<uint32_t>(i < 2 * idle ? (idle + victims.size() - 1) / victims.size() : 0);
+    const size_t due = std::min((idle + victims.size() - 1) / victims.size(), kMostThieves);
+    const auto thieves = static_cast<uint32_t>(i < 2 * idle ? due : 0);
     Member& job = victims[i]->job();
     // A job forgets the request with each steal that it commits.
     const bool renew = thieves > 0 && !job.status.committed.empty();

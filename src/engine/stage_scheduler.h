@@ -1,6 +1,7 @@
 #pragma once
 
 #include "engine/fencer.h"
+#include "engine/governor.h"
 #include "engine/speculation.h"
 
 namespace sheaf {
@@ -9,7 +10,7 @@ namespace sheaf {
 class StageScheduler {
  public:
   // `fresh`: this lead has just committed the stage. Otherwise the shards are read from the ledger.
-  StageScheduler(RunRecords& records, Membership& jobs, const CreditIssuer& credit, const std::string& lead,
+  StageScheduler(RunRecords& records, Membership& jobs, const Governor& governor, const std::string& lead,
                  const StagePlan& plan, std::string stage_object, bool fresh);
 
   // Returns once every shard is done.
@@ -36,7 +37,7 @@ class StageScheduler {
   void arrangeSteals(size_t idle, const Holders& holders);
 
   Membership& jobs_;
-  const CreditIssuer& credit_;
+  const Governor& governor_;
   const Stage& stage_;
   std::string stage_object_;
   ShardTracker shards_;

@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kReportRowBytes = 20 * kMiB;
 constexpr size_t kMaxRowBytes = 24 * kMiB;
 // No task starts while this much waits for the daemon: a slow store slows the walker down.
-constexpr size_t kMaxUnsentBytes = 32 * kMiB;
+constexpr size_t kMaxUnsentBytes = 40 * kMiB;
+constexpr size_t kLeastSharedBytes = 512 * kKiB;
 constexpr uint64_t kIsolatedTasks = 1000;
 constexpr ptrdiff_t kLeastKnownTasks = 4;
 
@@ -24,12 +25,37 @@ void DaemonConnection::send(WalkerMessage message, ByteView payload) {
   frames.send(encode(message), payload);
 }
 
+void DaemonConnection::sendObject(Object object) {
+  const std::optional<uint64_t> slot = buffers.slotOf(object.bytes);
+  if (!slot) return send({.object = object.key}, object.bytes);
+  const SharedObject shared{*slot, object.bytes.size()};
+  // Copying a small one is cheaper than holding up a slot.
+  if (shared.size < kLeastSharedBytes) return send({.object = object.key}, object.bytes);
+  lent.emplace(*slot, std::move(object.bytes));
+  send({.object = object.key, .shared = shared});
+}
+
+WalkerOrder DaemonConnection::receive() {
+  auto order = decode<WalkerOrder>(frames.receive().record);
+  for (const uint64_t slot : order.stored_slots) lent.erase(slot);
+  return order;
+}
+
+size_t DaemonConnection::lentBytes() const {
+  size_t bytes = 0;
+  for (const auto& [slot, buffer] : lent) bytes += buffer.size();
+  return bytes;
+}
+
 TaskRunner::TaskRunner(DaemonConnection& daemon, Program& program, Services& services, Stage stage)
-    : daemon_(daemon), stage_(std::move(stage)), output_(program, stage_, services) {}
+    : daemon_(daemon), stage_(std::move(stage)), output_(program, stage_, services, daemon.buffers) {}
 
 // Nobody fetches credit until the next runner runs.
 TaskRunner::~TaskRunner() {
-  if (Throttle* throttle = output_.worker().throttle()) throttle->cap(false, false);
+  if (Throttle* throttle = output_.worker().throttle()) {
+    throttle->cap(/*requests=*/false, /*bytes=*/false);
+    throttle->shareWindows(std::nullopt);
+  }
 }
 
 void TaskRunner::obey(WalkerOrder order) {
@@ -44,19 +70,32 @@ void TaskRunner::obey(WalkerOrder order) {
   if (Throttle* throttle = output_.worker().throttle()) {
     throttle->cap(order.limits.operations_per_second > 0, order.limits.bytes_per_second > 0);
     throttle->grant(order.credit);
+    throttle->shareWindows(order.limits.greedy ? std::nullopt : std::optional(std::move(order.windows)));
   }
   changed_.notifyAll();
   output_.filled().notifyAll();
 }
 
 void TaskRunner::run() {
-  race({[this] { dispatch(); }, [this] { deliver(); }, [this] { handBack(); }, [this] { askForCredit(); }});
+  race({[this] { dispatch(); }, [this] { deliver(); }, [this] { handBack(); }, [this] { askForCredit(); },
+        [this] { reportDelays(); }});
 }
 
 void TaskRunner::askForCredit() {
   Throttle* throttle = output_.worker().throttle();
   if (throttle == nullptr) return Signal().wait();
   while (true) daemon_.send({.credit = throttle->nextRequest()});
+}
+
+void TaskRunner::reportDelays() {
+  Throttle* throttle = output_.worker().throttle();
+  if (throttle == nullptr) return Signal().wait();
+  for (bool was_using = true;; sleepFor(kWindowTick)) {
+    std::vector<Delays> delays = throttle->takeDelays();
+    const bool is_using = !delays.empty();
+    if (is_using || was_using) daemon_.send({.delays = std::move(delays)});
+    was_using = is_using;
+  }
 }
 
 void TaskRunner::dispatch() {
@@ -126,7 +165,8 @@ void TaskRunner::handBack() {
 
 bool TaskRunner::canStart() const {
   if (queue_.empty()) return false;
-  if (output_.objectBytes() + sending_bytes_ > kMaxUnsentBytes || output_.rowBytes() > kMaxRowBytes) return false;
+  const size_t unstored = output_.objectBytes() + sending_bytes_ + daemon_.lentBytes();
+  if (unstored > kMaxUnsentBytes || output_.rowBytes() > kMaxRowBytes) return false;
   if (daemon_.setup.isolating) return running_.empty();
   return busy_weight_ + output_.weight(queue_.back().held.task) <= output_.width();
 }
@@ -184,7 +224,8 @@ bool TaskRunner::reportDue() const {
 void TaskRunner::report(uint64_t starting) {
   const Budget::Lease turn = delivery_.take();
   // Nothing waits until the report is whole, so it shows one instant.
-  Report report{.finished = std::exchange(finished_, {}), .results = output_.seal(), .starting = starting};
+  Report report{.finished = std::exchange(finished_, {}), .starting = starting};
+  report.results = output_.seal(&report.rows);
   const auto introduce = [&report](auto& entries) {
     for (Entry& entry : entries) {
       if (!entry.reported) report.created.push_back(entry.held);
@@ -209,8 +250,9 @@ void TaskRunner::report(uint64_t starting) {
 void TaskRunner::sendObjects(std::vector<Object> objects) {
   for (const Object& object : objects) sending_bytes_ += object.bytes.size();
   for (Object& object : objects) {
-    daemon_.send({.object = object.key}, object.bytes);
-    sending_bytes_ -= std::exchange(object.bytes, {}).size();
+    const size_t size = object.bytes.size();
+    daemon_.sendObject(std::move(object));
+    sending_bytes_ -= size;
   }
   changed_.notifyAll();
 }

@@ -10,12 +10,17 @@ namespace sheaf {
 // A walker's line to its daemon, and what outlasts its stages.
 struct DaemonConnection {
   FrameStream frames;
+  SharedBufferPool buffers;
+  std::map<uint64_t, Buffer> lent;  // by slot, until the daemon has stored them
   WalkerSetup setup;
   uint64_t queued = 0;
   uint64_t tasks_run = 0;
   bool ready = false;
 
   void send(WalkerMessage message, ByteView payload = {});
+  void sendObject(Object object);
+  WalkerOrder receive();
+  size_t lentBytes() const;
 };
 
 // One walker's work in one stage: its queue, its running tasks, and the reports of both.
@@ -44,6 +49,7 @@ class TaskRunner {
   void runTask(Running::iterator entry);
 
   void askForCredit();
+  void reportDelays();
   void deliver();
   bool reportDue() const;
   void report(uint64_t starting = 0);

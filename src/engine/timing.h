@@ -2,7 +2,9 @@
 
 // Every interval and timeout of the engine. They decide how soon things happen, never what is right.
 
-#include "base/time.h"
+#include <algorithm>
+
+#include "base/window.h"
 
 namespace sheaf {
 
@@ -35,9 +37,13 @@ constexpr Duration kLonelyLead = 5s;
 // With many jobs the lead takes messages in batches, as each of its rounds looks at every job.
 constexpr Duration kPausePerMember = 10us;
 
+// Likewise, they tell it less often of their delays.
+inline Duration windowTick(size_t jobs) { return std::max<Duration>(kWindowTick, 250us * jobs); }
+
 // Work stays where it is for this long before part of it is given away, so small stages stay put.
 constexpr Duration kWalkerKeepsWork = 5ms;
 constexpr Duration kJobKeepsWork = 30ms;
+constexpr Duration kLongestKeep = 2s;
 // How long a robbed job waits for its slower walkers to hand in their halves.
 constexpr Duration kGatherShares = 50ms;
 // And how much longer for those that are known to have tasks to spare.

@@ -7,6 +7,10 @@ constexpr size_t kMaxBytesOnTheirWay = 192 * kMiB;
 // A put may take a thread. A machine of many small jobs must not run out of them when the store is slow.
 constexpr size_t kPutsForEachWalker = 12;
 constexpr size_t kMaxPuts = 96;
+constexpr uint64_t kMostBundleBytes = 512 * kMiB;
+// A bundle is written by one stream. Another is begun once this much waits for each.
+constexpr size_t kBusyBundleBytes = 24 * kMiB;
+constexpr size_t kLeastStreams = 3;
 
 }  // namespace
 
@@ -14,19 +18,26 @@ Uploader::Uploader(Store& store, Reachability& reachability, size_t walkers)
     : store_(store),
       reachability_(reachability),
       bytes_(kMaxBytesOnTheirWay),
-      least_charge_(kMaxBytesOnTheirWay / std::clamp(walkers * kPutsForEachWalker, kPutsForEachWalker, kMaxPuts)) {}
+      least_charge_(kMaxBytesOnTheirWay / std::clamp(walkers * kPutsForEachWalker, kPutsForEachWalker, kMaxPuts)),
+      most_bundles_(std::max(walkers, kLeastStreams)) {}
 
 void Uploader::add(Object object) {
-  struct Put {
-    Budget::Lease lease;
-    Object object;
-  };
   Budget::Lease lease = bytes_.take(std::max(object.bytes.size(), least_charge_));
+  put(std::move(object), std::move(lease));
+}
+
+void Uploader::put(Object object, Budget::Lease lease) {
+  start([this, held = std::make_shared<std::pair<Object, Budget::Lease>>(std::move(object), std::move(lease))] {
+    reachability_.insist([&] { store_.put(held->first.key, held->first.bytes); });
+  });
+}
+
+void Uploader::start(std::function<void()> write) {
   const uint64_t number = next_++;
   pending_.insert(number);
-  puts_.spawn([this, number, put = std::make_shared<Put>(Put{std::move(lease), std::move(object)})] {
+  puts_.spawn([this, number, write = std::move(write)] {
     try {
-      reachability_.insist([&] { store_.put(put->object.key, put->object.bytes); });
+      write();
       pending_.erase(number);
     } catch (const std::exception&) {
       failure_ = std::current_exception();
@@ -35,13 +46,61 @@ void Uploader::add(Object object) {
   });
 }
 
-void Uploader::awaitDurable(uint64_t mark) {
-  changed_.await([&] { return pending_.empty() || *pending_.begin() >= mark; });
+void Uploader::addPack(Object pack, const std::string& run) {
+  Budget::Lease lease = bytes_.take(pack.bytes.size());
+  // Nothing will be committed, so the walkers need only be kept going until that is noticed.
+  if (!dropped_) bundleWithRoom(run).add(std::move(pack), std::move(lease));
+}
+
+Bundle& Uploader::bundleWithRoom(const std::string& run) {
+  Bundle* idlest = nullptr;
+  size_t taking = 0;
+  for (const std::shared_ptr<Bundle>& bundle : open_) {
+    if (bundle->size() >= kMostBundleBytes) continue;
+    ++taking;
+    if (idlest == nullptr || bundle->unwrittenBytes() < idlest->unwrittenBytes()) idlest = bundle.get();
+  }
+  if (idlest != nullptr && (idlest->unwrittenBytes() < kBusyBundleBytes || taking >= most_bundles_)) return *idlest;
+  const auto bundle = open_.emplace_back(std::make_shared<Bundle>(store_, reachability_, newBundleKey(run)));
+  start([this, bundle] {
+    try {
+      bundle->write();
+    } catch (const Cancelled&) {
+      bundle->dropParts();
+      aborts_.spawn([bundle] { bundle->abort(); });
+      throw;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNotFound) throw;
+      reachability_.noteFailure(error.what());
+      bundle->dropParts();
+      dropped_ = true;
+    }
+  });
+  return *bundle;
+}
+
+RowBuffer Uploader::closeBundles(Sealer& sealer, uint64_t stamp) {
+  RowBuffer rows;
+  for (const std::shared_ptr<Bundle>& bundle : std::exchange(open_, {})) rows.append(bundle->close(sealer, stamp));
+  return rows;
+}
+
+uint64_t Uploader::bundledBytes() const {
+  uint64_t bytes = 0;
+  for (const std::shared_ptr<Bundle>& bundle : open_) bytes += bundle->size();
+  return bytes;
+}
+
+bool Uploader::awaitDurable(uint64_t mark) {
+  changed_.await([&] { return dropped_ || pending_.empty() || *pending_.begin() >= mark; });
+  return !dropped_;
 }
 
 void Uploader::discard() {
   puts_.cancel();
   pending_.clear();
+  open_.clear();
+  dropped_ = false;
 }
 
 void Uploader::awaitFailure() {

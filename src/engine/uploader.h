@@ -2,9 +2,7 @@
 
 #include <set>
 
-#include "base/budget.h"
-#include "engine/output.h"
-#include "engine/reachability.h"
+#include "engine/bundle.h"
 
 namespace sheaf {
 
@@ -13,25 +11,43 @@ class Uploader {
  public:
   Uploader(Store& store, Reachability& reachability, size_t walkers);
 
-  // Waits only while too many bytes, or too many objects for that many walkers, are on their way.
+  // These wait only while too many bytes, or too many objects for that many walkers, are on their way.
   void add(Object object);
-  // Stands for everything that has been added so far.
+  // Into a bundle of that run.
+  void addPack(Object pack, const std::string& run);
+  // Never waits, for the few objects that the daemon makes itself.
+  void addAtOnce(Object object) { put(std::move(object), {}); }
+
+  // Ends all bundles, and returns the rows that say where their packs lie. It does not wait.
+  RowBuffer closeBundles(Sealer& sealer, uint64_t stamp);
+  uint64_t bundledBytes() const;
+
+  // Stands for everything that has been added so far. Bundles must be closed.
   uint64_t mark() const { return next_; }
-  void awaitDurable(uint64_t mark);
+  // False if the store has dropped some of it, which must then be made again.
+  [[nodiscard]] bool awaitDurable(uint64_t mark);
   // Gives up on all that is on its way. No checkpoint may refer to it.
   void discard();
   // Throws the first lasting error of the store.
   void awaitFailure();
 
  private:
+  void put(Object object, Budget::Lease lease);
+  void start(std::function<void()> write);
+  Bundle& bundleWithRoom(const std::string& run);
+
   Store& store_;
   Reachability& reachability_;
   Budget bytes_;
   size_t least_charge_;  // bounds the number of puts
+  size_t most_bundles_;  // that take packs at once
   uint64_t next_ = 0;
   std::set<uint64_t> pending_;
+  std::vector<std::shared_ptr<Bundle>> open_;
+  bool dropped_ = false;
   std::exception_ptr failure_;
   Signal changed_;
+  Group aborts_;
   Group puts_;
 };
 

@@ -14,16 +14,15 @@ void work(DaemonConnection& daemon, Store& store, Sealer& sealer, const ProgramF
   daemon.ready = true;
   daemon.send({});
 
-  const auto receive = [&] { return decode<WalkerOrder>(daemon.frames.receive().record); };
-  WalkerOrder order = receive();
-  while (!order.stage) order = receive();
+  WalkerOrder order = daemon.receive();
+  while (!order.stage) order = daemon.receive();
   while (true) {
     TaskRunner runner(daemon, *program, services, decode<Stage>(*order.stage));
     race({[&] { runner.run(); },
           [&] {
             do {
               runner.obey(std::move(order));
-              order = receive();
+              order = daemon.receive();
             } while (!order.stage);
           }});
   }
@@ -31,8 +30,9 @@ void work(DaemonConnection& daemon, Store& store, Sealer& sealer, const ProgramF
 
 }  // namespace
 
-void runWalker(Stream& stream, Store& store, Sealer& sealer, const ProgramFactory& factory, std::string* warning) {
-  DaemonConnection daemon{FrameStream(stream)};
+void runWalker(Stream& stream, Store& store, Sealer& sealer, const ProgramFactory& factory, std::string* warning,
+               const Descriptor& shared_memory) {
+  DaemonConnection daemon{FrameStream(stream), SharedBufferPool(shared_memory)};
   tolerate(Fault::kUnavailable, [&] {
     daemon.setup = decode<WalkerSetup>(daemon.frames.receive().record);
     race({[&] {

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "repository/contents.h"
+
 namespace sheaf {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr unsigned kCrashBlame = 5;
 constexpr unsigned kKillBlame = 1;
 // Walkers begin to isolate tasks at this much, and a task is salvaged.
 constexpr unsigned kEnoughBlame = 10;
+constexpr unsigned kHopelessBlame = 100;
+constexpr size_t kMostCombinedBytes = 16 * kMiB;
 constexpr unsigned kMaxFailedStarts = 50;
 
 }  // namespace
@@ -57,11 +61,11 @@ void WalkerConnection::abandon() {
 void WalkerConnection::run() {
   const absl::Cleanup gone = [this] {
     ready_ = false;
-    credit_.account = {};
+    state_.credit.forget(credit_);
   };
   while (true) {
     const std::unique_ptr<Process> walker = state_.host.startWalker();
-    const End end = serve(walker->stream());
+    const End end = serve(*walker);
     if (failure_) throw Error(failure_->fault, failure_->message);
     const bool was_ready = std::exchange(ready_, false);
     reclaimTasks(end, walker->stop());
@@ -74,14 +78,15 @@ void WalkerConnection::run() {
   }
 }
 
-WalkerConnection::End WalkerConnection::serve(Stream& stream) {
+WalkerConnection::End WalkerConnection::serve(Process& walker) {
+  life_ = std::make_shared<std::monostate>();
   order_ = {};
   order_due_ = abandoned_ = reporting_ = unreachable_ = productive_ = false;
-  stamp_ = queued_ = running_alone_ = 0;
-  FrameStream frames(stream);
+  stamp_ = borrowed_ = queued_ = running_alone_ = 0;
+  FrameStream frames(walker.stream());
   End end = End::kAbandoned;
   try {
-    race({[&] { sendOrders(frames); }, [&] { end = receiveMessages(frames); },
+    race({[&] { sendOrders(frames); }, [&] { end = receiveMessages(frames, walker); },
           [&] { wake_.await([this] { return abandoned_; }); }});
   } catch (const Error& error) {
     if (error.fault() != Fault::kUnavailable && error.fault() != Fault::kDamaged) throw;
@@ -104,6 +109,7 @@ void WalkerConnection::sendOrders(FrameStream& frames) {
       wake_.await([this] { return order_due_; });
       order_due_ = false;
       order_.limits = state_.credit.limits();
+      order_.windows = state_.credit.windows();
       order_.credit = std::exchange(credit_.account.granted, {});
       frames.send(encode(std::exchange(order_, {.share = order_.share})));
     }
@@ -111,7 +117,7 @@ void WalkerConnection::sendOrders(FrameStream& frames) {
   Signal().wait();
 }
 
-WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames) {
+WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Process& walker) {
   uint64_t tasks_run = 0;
   Duration fruitless{};
   while (true) {
@@ -139,20 +145,45 @@ WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames) {
     if (unreachable_) state_.reachability.noteFailure(message.failure->message);
     queued_ = message.queued;
     if (message.credit) state_.credit.hear(credit_, std::move(*message.credit));
+    if (message.delays) state_.credit.hear(credit_, std::move(*message.delays));
     if (message.report) apply(std::move(*message.report));
     takeBack(message.returned);
     dry_ = message.running_dry || (dry_ && queued_ == 0);
     const bool moved = message.report || !message.returned.empty() || message.running_dry;
     const bool was_ready = std::exchange(ready_, message.ready);
     if (was_ready != ready_ || moved) state_.changed();
-    if (!message.object.empty()) state_.uploader.add({std::move(message.object), std::move(frame.payload)});
+    if (!message.object.empty()) {
+      Buffer bytes = message.shared ? borrow(walker, *message.shared) : Buffer(std::move(frame.payload));
+      upload({std::move(message.object), std::move(bytes)});
+    }
+    if (state_.rows.bytes() > kMostCombinedBytes) state_.sealRows();
     yieldIfBusy();
   }
 }
 
+void WalkerConnection::upload(Object object) {
+  if (!state_.bundles_packs || !parsePackKey(object.key)) return state_.uploader.add(std::move(object));
+  state_.uploader.addPack(std::move(object), state_.walker.run);
+}
+
+Buffer WalkerConnection::borrow(Process& walker, SharedObject object) {
+  const Descriptor none;
+  const Descriptor* memory = walker.sharedMemory();
+  ++borrowed_;
+  return mapSharedSlot(memory != nullptr ? *memory : none, object.slot, object.size,
+                       [this, life = std::weak_ptr(life_), slot = object.slot] {
+                         if (life.expired()) return;
+                         --borrowed_;
+                         order_.stored_slots.push_back(slot);
+                         sendOrderSoon();
+                       });
+}
+
 bool WalkerConnection::isExcused(const WalkerMessage& message) const {
   const Credit& wanted = message.credit ? message.credit->wanted : credit_.account.wanted;
-  return !busy() || !message.object.empty() || std::ranges::any_of(wanted, std::identity());
+  const bool held_back = std::ranges::any_of(credit_.delays, &Delays::held_back);
+  return !busy() || held_back || !message.object.empty() || borrowed_ > 0 ||
+         std::ranges::any_of(wanted, std::identity());
 }
 
 void WalkerConnection::apply(Report report) {
@@ -162,6 +193,7 @@ void WalkerConnection::apply(Report report) {
   if (!std::ranges::all_of(report.finished, known) || !std::ranges::all_of(report.returned, known)) {
     fail(Fault::kDamaged, "it reported a task that it does not hold");
   }
+  state_.rows.add(report.rows);
   for (HeldTask& held : report.created) tasks_.emplace(held.number, std::move(held.task));
   for (const uint64_t number : report.finished) tasks_.erase(number);
   takeBack(report.returned);
@@ -191,13 +223,16 @@ void WalkerConnection::reclaimTasks(End end, bool crashed) {
   } else if (end == End::kDied && busy() && !unreachable_) {
     const unsigned blame = crashed ? kCrashBlame : kKillBlame;
     (crashed ? crash_blame_ : kill_blame_) += blame;
-    if (const auto task = tasks_.find(running_alone_); task != tasks_.end())
-      state_.blame[encode(task->second)] += blame;
+    if (const auto task = tasks_.find(running_alone_); task != tasks_.end()) {
+      unsigned& sum = state_.blame[encode(task->second)];
+      sum += blame;
+      if (sum >= kHopelessBlame) fail(Fault::kFailed, "a task of kind {} keeps killing its walker", task->second.kind);
+    }
   }
   copyTasks(state_.unassigned);
   tasks_.clear();
   order_.share = reporting_ = false;
-  credit_.account = {};
+  state_.credit.forget(credit_);
   state_.changed();
 }
 

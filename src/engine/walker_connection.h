@@ -1,7 +1,10 @@
 #pragma once
 
+#include <variant>
+
 #include "engine/allowance.h"
 #include "engine/frame.h"
+#include "engine/row_combiner.h"
 #include "engine/uploader.h"
 #include "engine/walker_messages.h"
 
@@ -11,6 +14,7 @@ namespace sheaf {
 struct PoolSetup {
   Host& host;
   Store& store;
+  Sealer& sealer;
   Reachability& reachability;
   CreditRelay& credit;
   WalkerSetup walker;
@@ -20,8 +24,10 @@ struct PoolSetup {
 // consistent whenever a fiber waits.
 struct PoolState : PoolSetup {
   Uploader& uploader;
+  RowCombiner rows{sealer, walker.run};  // they belong to `results`
   uint64_t stamp = 0;
   Bytes stage;
+  bool bundles_packs = false;
   std::vector<Task> unassigned;  // tasks that no walker holds, oldest first
   Results results;
   uint64_t tasks_run = 0;           // over all shards
@@ -29,6 +35,10 @@ struct PoolState : PoolSetup {
   // What a task found missing or unsound. It counts only if the shard is still this job's.
   std::optional<Failure> damage;
   std::function<void()> changed;
+
+  void sealRows() {
+    for (Object& object : rows.seal(results)) uploader.addAtOnce(std::move(object));
+  }
 };
 
 // The daemon's side of one walker: it mirrors the walker's tasks, and replaces it when it dies.
@@ -59,9 +69,11 @@ class WalkerConnection {
   enum class End : uint8_t { kDied, kStuck, kAbandoned };
 
   void sendOrderSoon();
-  End serve(Stream& stream);
+  End serve(Process& walker);
   void sendOrders(FrameStream& frames);
-  End receiveMessages(FrameStream& frames);
+  End receiveMessages(FrameStream& frames, Process& walker);
+  void upload(Object object);
+  Buffer borrow(Process& walker, SharedObject object);
   // Whether the walker may go without finishing a task.
   bool isExcused(const WalkerMessage& message) const;
   void apply(Report report);
@@ -76,6 +88,7 @@ class WalkerConnection {
   Signal wake_;
 
   // Of the present walker.
+  std::shared_ptr<std::monostate> life_;  // uploads may outlast it
   bool ready_ = false;
   bool abandoned_ = false;
   bool dry_ = false;
@@ -85,6 +98,7 @@ class WalkerConnection {
   CreditRelay::Walker credit_{.notify = [this] { sendOrderSoon(); }};
   uint64_t stamp_ = 0;
   uint64_t queued_ = 0;
+  uint64_t borrowed_ = 0;  // slots of its shared memory
   uint64_t running_alone_ = 0;
   std::optional<Failure> failure_;
 

@@ -30,6 +30,8 @@ struct WalkerOrder {
   bool report_now = false;
   Limits limits;
   Credit credit;
+  std::vector<WindowShare> windows;
+  std::vector<uint64_t> stored_slots;  // of the shared memory, which the walker may use again
 };
 
 // The change to a walker's tasks, with all that the finished ones wrote. The objects that it refers
@@ -39,6 +41,7 @@ struct Report {
   std::vector<HeldTask> created;
   std::vector<uint64_t> returned;
   Results results;
+  PackedRows rows;        // for the daemon to seal
   uint64_t starting = 0;  // from an isolating walker: the task that it runs next
 };
 
@@ -47,15 +50,23 @@ struct Failure {
   std::string message;
 };
 
+// An object that lies in the shared memory, and not in a frame's payload.
+struct SharedObject {
+  uint64_t slot = 0;
+  uint64_t size = 0;
+};
+
 // With nothing else set, a sign of life.
 struct WalkerMessage {
   uint64_t queued = 0;
   uint64_t tasks_run = 0;
   bool ready = false;
-  std::string object;  // the key of the frame's payload
+  std::string object;  // the key of the frame's payload, or of `shared`
+  std::optional<SharedObject> shared;
   std::optional<Report> report;
   std::optional<Failure> failure;  // kUnavailable passes; any other stops the job
   std::optional<CreditRequest> credit;
+  std::optional<std::vector<Delays>> delays;
   // Waiting tasks that the daemon knows. Handing these back needs no report, and so seals nothing.
   std::vector<uint64_t> returned;
   bool running_dry = false;  // its queue is empty, and it has room for more

@@ -22,6 +22,7 @@ void WalkerPool::begin(const Stage& stage, std::vector<Task> tasks, Results resu
   if (state_.stamp != stage.stamp) {
     state_.stamp = stage.stamp;
     state_.stage = encode(stage);
+    state_.bundles_packs = stage.bundles_packs;
     state_.blame.clear();
   }
   state_.unassigned = std::move(tasks);
@@ -34,9 +35,15 @@ void WalkerPool::begin(const Stage& stage, std::vector<Task> tasks, Results resu
 void WalkerPool::abandon() {
   for (WalkerConnection& walker : walkers_) walker.abandon();
   uploader_.discard();
+  state_.rows.clear();
   state_.unassigned.clear();
   state_.stamp = 0;
   feed();
+}
+
+void WalkerPool::sealResults() {
+  state_.rows.add(kPackPlacesTable, uploader_.closeBundles(state_.sealer, state_.stamp));
+  state_.sealRows();
 }
 
 size_t WalkerPool::busyWalkers() const { return std::ranges::count_if(walkers_, &WalkerConnection::busy); }
@@ -130,7 +137,7 @@ void WalkerPool::mergeTiers(Tables durable, ObsoleteSegments& obsolete) {
   if (walker == walkers_.end()) return;
   Tables later = state_.results.tables;
   for (const auto& [id, table] : durable) later[id].erase(later[id].begin(), later[id].begin() + std::ssize(table));
-  std::vector<Task> merges = takeTierMerges(durable);
+  std::vector<Task> merges = takeTierMerges(durable, mergeFanIn(state_.store));
   if (merges.empty()) return;
   addTables(durable, later);
   state_.results.tables = std::move(durable);

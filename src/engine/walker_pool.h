@@ -29,6 +29,8 @@ class WalkerPool {
   // About how many tasks are waiting.
   uint64_t spareTasks() const;
   std::vector<Task> tasks() const;
+  // Before results() goes into a checkpoint. It does not wait.
+  void sealResults();
   const Results& results() const { return state_.results; }
   const std::optional<Failure>& damage() const { return state_.damage; }
 

@@ -16,6 +16,9 @@ class Dispatcher {
   // How many calls one process should have in flight.
   size_t width() const { return local_ ? kLocalWidth : kRemoteWidth; }
 
+  // A local filesystem has no server whose users a window could spare.
+  bool local() const { return local_; }
+
   // Returns what `call` refuses with, if it does.
   template <typename Call>
   Outcome run(Call&& call) {

@@ -15,7 +15,8 @@ constexpr size_t kPackBytes = 16 * kMiB;
 
 struct ContentWriter::State {
   PackBuilder& openPack() {
-    if (!pack) pack.emplace(sealer, parsePackKey(sink.newKey("packs")).value(), kPackBytes + kBlockBytes);
+    if (!pack)
+      pack.emplace(sealer, parsePackKey(sink.newKey("packs")).value(), sink.takeBuffer(kPackBytes + kBlockBytes));
     return *pack;
   }
 
@@ -67,12 +68,12 @@ void ContentWriter::flush() {
 }
 
 struct ContentReader::State {
-  std::shared_ptr<const ContentBlock> loadBlock(const PackId& pack, uint32_t number) {
-    std::shared_ptr<const ContentBlock> block;
+  std::shared_ptr<ContentBlock> loadBlock(const PackId& pack, uint32_t number) {
+    std::shared_ptr<ContentBlock> block;
     packs.reading(pack, [&](const PackCopy& copy) {
       const BlockSlot& slot = copy.header.slot(number);
-      block = std::make_shared<const ContentBlock>(
-          sealer, pack, number, slot, store.getRange(copy.key, copy.offset + slot.offset, slot.stored_size));
+      block = std::make_shared<ContentBlock>(sealer, pack, number, slot,
+                                             store.getRange(copy.key, copy.offset + slot.offset, slot.stored_size));
     });
     return block;
   }
@@ -92,11 +93,14 @@ Bytes ContentReader::read(const ContentRef& ref) {
   if (ref.size == 0) return {};
   State& state = *state_;
   const auto load = [&] { return state.loadBlock(ref.pack, ref.block); };
+  const Extent extent{ref.offset, ref.size};
   // Contents of this size have their block to themselves, and nobody else will ask for it.
-  const auto block = ref.size >= kBlockBytes ? load() : state.blocks.get(encode(std::pair(ref.pack, ref.block)), load);
-  const std::optional<ByteView> bytes = block->find({ref.offset, ref.size});
+  std::optional<Bytes> bytes =
+      ref.size >= kBlockBytes
+          ? std::move(*load()).take(extent)
+          : std::optional<Bytes>(state.blocks.get(encode(std::pair(ref.pack, ref.block)), load)->find(extent));
   if (!bytes) fail(Fault::kDamaged, "{}: block {} lacks the bytes at {}", packKey(ref.pack), ref.block, ref.offset);
-  return Bytes(*bytes);
+  return std::move(*bytes);
 }
 
 void ContentReader::useOpenRun(const std::string& run, const Table& places) {

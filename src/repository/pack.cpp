@@ -135,9 +135,15 @@ std::optional<ByteView> ContentBlock::find(Extent extent) const {
   return ByteView(plain_).substr(starts_[*place] + extent.offset - extents_[*place].offset, extent.size);
 }
 
-PackBuilder::PackBuilder(Sealer& sealer, const PackId& pack, size_t expected_bytes) : sealer_(sealer), pack_(pack) {
+std::optional<Bytes> ContentBlock::take(Extent extent) && {
+  const std::optional<ByteView> bytes = find(extent);
+  if (!bytes) return std::nullopt;
+  return bytes->size() == plain_.size() ? std::move(plain_) : Bytes(*bytes);
+}
+
+PackBuilder::PackBuilder(Sealer& sealer, const PackId& pack, Buffer room)
+    : sealer_(sealer), pack_(pack), bytes_(std::move(room)) {
   header_.push_back(kPackVersion);
-  bytes_.reserve(kPackHeaderBytes + expected_bytes);
   bytes_.resize(kPackHeaderBytes);
 }
 
@@ -162,13 +168,14 @@ void PackBuilder::addExtents(const ContentBlock& block, std::span<const Extent> 
 
 void PackBuilder::addSealed(const BlockSlot& slot, ByteView sealed) {
   SHEAF_ASSERT(sealed.size() == slot.stored_size);
-  bytes_ += sealed;
+  bytes_.resize(bytes_.size() + sealed.size());
+  sealed.copy(bytes_.data() + bytes_.size() - sealed.size(), sealed.size());
   addSlot(slot);
 }
 
 void PackBuilder::seal(ByteView plain, uint32_t content_size, bool forwarded) {
   const size_t offset = bytes_.size();
-  sealer_.seal(contextOf(pack_, blocks_, forwarded), plain, bytes_);
+  sealer_.sealContents(contextOf(pack_, blocks_, forwarded), plain, bytes_);
   addSlot({offset, static_cast<uint32_t>(bytes_.size() - offset), content_size, forwarded});
 }
 
@@ -181,7 +188,7 @@ void PackBuilder::addSlot(const BlockSlot& slot) {
   out.fixed32(slot.forwarded ? kForwardedBit : 0);
 }
 
-Bytes PackBuilder::finish() {
+Buffer PackBuilder::finish() {
   header_.resize(kPackHeaderBytes - kHeaderTagBytes);
   header_ += headerTag(sealer_, pack_, header_);
   header_.copy(bytes_.data(), header_.size());

@@ -58,6 +58,8 @@ class ContentBlock {
 
   // Nothing if the block does not hold all of it.
   std::optional<ByteView> find(Extent extent) const;
+  // Like find(), but gives its bytes away if they are all that is wanted.
+  std::optional<Bytes> take(Extent extent) &&;
   const std::vector<Extent>& extents() const { return extents_; }
   size_t memoryBytes() const { return plain_.size() + extents_.size() * (sizeof(Extent) + sizeof(uint32_t)); }
 
@@ -70,7 +72,8 @@ class ContentBlock {
 // Builds a copy, block after block.
 class PackBuilder {
  public:
-  PackBuilder(Sealer& sealer, const PackId& pack, size_t expected_bytes);
+  // It is built in `room`, which must be empty.
+  PackBuilder(Sealer& sealer, const PackId& pack, Buffer room = {});
 
   const PackId& pack() const { return pack_; }
   uint32_t blocks() const { return blocks_; }
@@ -81,7 +84,7 @@ class PackBuilder {
   void addExtents(const ContentBlock& block, std::span<const Extent> extents);
   // A block of another copy of this pack, as it is. An empty slot leaves the number unused.
   void addSealed(const BlockSlot& slot, ByteView sealed);
-  Bytes finish();
+  Buffer finish();
 
  private:
   void seal(ByteView plain, uint32_t content_size, bool forwarded);
@@ -91,7 +94,7 @@ class PackBuilder {
   PackId pack_;
   uint32_t blocks_ = 0;
   Bytes header_;
-  Bytes bytes_;
+  Buffer bytes_;
 };
 
 }  // namespace sheaf

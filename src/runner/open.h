@@ -40,10 +40,13 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
 struct LimitOptions {
   std::optional<uint64_t> operations;
   std::optional<uint64_t> bytes;
+  std::optional<bool> greedy;
 
   // `limits`, but for the caps that were given.
   Limits over(const Limits& limits) const {
-    return {operations.value_or(limits.operations_per_second), bytes.value_or(limits.bytes_per_second)};
+    return {.operations_per_second = operations.value_or(limits.operations_per_second),
+            .bytes_per_second = bytes.value_or(limits.bytes_per_second),
+            .greedy = greedy.value_or(limits.greedy)};
   }
 };
 

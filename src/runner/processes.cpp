@@ -5,6 +5,7 @@
 
 #include "backup/state.h"
 #include "base/retry.h"
+#include "base/shared_memory.h"
 #include "base/warnings.h"
 #include "engine/frame.h"
 #include "engine/walker.h"
@@ -29,6 +30,7 @@ class CountedProcess : public Process {
 
   Stream& stream() override { return process_->stream(); }
   bool stop() override { return process_->stop(); }
+  const Descriptor* sharedMemory() override { return process_->sharedMemory(); }
 
  private:
   std::unique_ptr<Process> process_;
@@ -77,7 +79,7 @@ class ProcessHost : public Host {
   std::unique_ptr<Process> awaitProcess() {
     for (Duration waited{};;) {
       try {
-        return spawnSelf({"walker", launch_.options.name});
+        return spawnSelf({"walker", launch_.options.name}, makeSharedMemory());
       } catch (const Error& error) {
         if (error.fault() != Fault::kUnavailable) throw;
         starved_ = walkers_ == 0 && waited >= kPatienceWithoutWalkers;
@@ -143,13 +145,14 @@ void runJobProcess() {
 
 void runWalkerProcess() {
   const std::unique_ptr<Stream> daemon = parentStream();
+  const Descriptor memory = parentMemory();
   Frame first;
   // A short run may end before all of its walkers have started.
   if (!tolerate(Fault::kUnavailable, [&] { first = FrameStream(*daemon).receive(); })) return;
   Site site(decode<SiteAddress>(first.record));
   std::string warning;
   const WarningListener listener([&](const std::string& message) { warning = message; });
-  runWalker(*daemon, site.workspace().store, site.workspace().sealer, site.factory(), &warning);
+  runWalker(*daemon, site.workspace().store, site.workspace().sealer, site.factory(), &warning, memory);
 }
 
 }  // namespace sheaf

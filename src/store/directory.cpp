@@ -1,7 +1,7 @@
 // An object is a file. It is written as a draft, synced, and linked to its key. The draft goes once
 // the key's folder is synced too, so a file with a second link may not be durable yet.
 
-#include "base/fiber.h"
+#include "base/retry.h"
 #include "store/backends.h"
 #include "store/file_tree.h"
 #include "store/key.h"
@@ -62,6 +62,74 @@ class Listing {
   std::set<std::string> unsynced_;
 };
 
+// False if the draft or the folder has gone.
+bool place(const FileTree& tree, const std::string& draft, const std::string& key) {
+  if (tree.link(draft, key)) return true;
+  // A put that is repeated. The earlier one may have ended before its sync.
+  return tree.syncFolder(parentOf(key)) && tree.rename(draft, key);
+}
+
+// A draft that grows. It is never written twice: after an error, nobody knows what the kernel has kept of it.
+class DirectoryUpload final : public Upload {
+ public:
+  DirectoryUpload(FileTree& tree, std::string draft, std::string key)
+      : tree_(tree), draft_(std::move(draft)), key_(std::move(key)) {}
+
+  size_t alignment() const override { return FileTree::kPageBytes; }
+
+  void append(ByteView part) override {
+    orDrop([&] {
+      for (int attempt = 0; !file_ && attempt < kMaxPutAttempts; ++attempt) {
+        tree_.makeFolder(parentOf(draft_), attempt > 0);
+        file_ = tree_.createFile(draft_);
+      }
+      if (!file_) fail(Fault::kUnavailable, "its folder keeps vanishing");
+      tree_.writeAt(file_, draft_, next_offset_, part);
+    });
+    next_offset_ = roundUp(next_offset_ + part.size(), alignment());
+  }
+
+  void commit() override {
+    orDrop([&] {
+      tree_.syncFile(file_, draft_);
+      file_ = {};
+      for (int attempt = 0; attempt < kMaxPutAttempts; ++attempt) {
+        tree_.makeFolder(parentOf(key_), attempt > 0);
+        if (place(tree_, draft_, key_) && tree_.syncFolder(parentOf(key_))) return tree_.removeFile(draft_);
+      }
+      fail(Fault::kUnavailable, "its draft has been swept away");
+    });
+  }
+
+  void abort() override {
+    offload([this] { discard(); });
+  }
+
+ private:
+  void discard() {
+    file_ = {};
+    tree_.removeFile(draft_);
+  }
+
+  void orDrop(const std::function<void()>& step) {
+    offload([&] {
+      try {
+        step();
+      } catch (const Error& error) {
+        tolerate(Fault::kUnavailable, [this] { discard(); });
+        if (error.fault() != Fault::kUnavailable) throw;
+        fail(Fault::kNotFound, "cannot finish {}: {}", tree_.absolute(key_), error.what());
+      }
+    });
+  }
+
+  FileTree& tree_;
+  std::string draft_;
+  std::string key_;
+  Descriptor file_;
+  uint64_t next_offset_ = 0;
+};
+
 class DirectoryStore final : public Store {
  public:
   explicit DirectoryStore(const std::string& path) : tree_(path) {}
@@ -77,6 +145,13 @@ class DirectoryStore final : public Store {
       }
       fail(Fault::kUnavailable, "cannot write {}: its folder keeps vanishing", tree_.absolute(key));
     });
+  }
+
+  std::unique_ptr<Upload> begin(const std::string& key) override {
+    checkKey(key);
+    const std::string token = randomName();
+    if (drafts_.empty()) drafts_ = fmt::format("{}/{}", FileTree::kDrafts, token);
+    return std::make_unique<DirectoryUpload>(tree_, fmt::format("{}/{}", drafts_, token), key);
   }
 
   Bytes get(const std::string& key) override { return read(key, 0, UINT64_MAX); }
@@ -131,20 +206,13 @@ class DirectoryStore final : public Store {
     bool placed = false;
     try {
       tree_.makeFolder(folder, again);
-      placed = place(draft, key) && tree_.syncFolder(folder);
+      placed = place(tree_, draft, key) && tree_.syncFolder(folder);
     } catch (const Error&) {
       tree_.removeFile(draft);
       throw;
     }
     tree_.removeFile(draft);
     return placed;
-  }
-
-  // False if the draft or the folder has gone.
-  bool place(const std::string& draft, const std::string& key) const {
-    if (tree_.link(draft, key)) return true;
-    // A put that is repeated. The earlier one may have ended before its sync.
-    return tree_.syncFolder(parentOf(key)) && tree_.rename(draft, key);
   }
 
   Bytes read(const std::string& key, uint64_t offset, uint64_t size) {

@@ -11,6 +11,8 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/buffer.h"
+
 namespace sheaf {
 namespace {
 
@@ -45,6 +47,13 @@ void writeAll(int file, ByteView bytes, const std::string& path) {
 // Returns the tail that is left for the page cache: all of it where the filesystem has no direct I/O.
 ByteView writeDirectly(int file, ByteView bytes, const std::string& path) {
   if (bytes.size() < kDirectFromBytes || fcntl(file, F_SETFL, O_DIRECT) != 0) return bytes;
+  if (reinterpret_cast<uintptr_t>(bytes.data()) % FileTree::kPageBytes == 0) {
+    const ssize_t written = ::write(file, bytes.data(), bytes.size() / kDirectAlignment * kDirectAlignment);
+    if ((written < 0 && errno != EINTR && errno != EINVAL) || fcntl(file, F_SETFL, 0) != 0) {
+      failFile("cannot write " + path);
+    }
+    return bytes.substr(std::max<ssize_t>(written, 0));
+  }
   // Not from the heap, where aligned buffers among the objects left more in gaps than in use.
   size_t mapped = 2 * kDirectWriteBytes;
   void* buffer = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -133,7 +142,7 @@ int readAll(int file, uint64_t offset, uint64_t size, Bytes& bytes) {
     const auto length = static_cast<uint64_t>(status.st_size);
     size = std::min(size, length - std::min(length, offset));
   }
-  bytes.resize(size);
+  resizeUninitialized(bytes, size);
   for (size_t filled = 0; filled < bytes.size();) {
     const ssize_t got = pread(file, bytes.data() + filled, size - filled, static_cast<off_t>(offset + filled));
     if (got < 0 && errno != EINTR) return errno;
@@ -191,17 +200,31 @@ FileTree::FileTree(const std::string& root, int given_levels) : given_levels_(gi
   while (root_.size() > 1 && root_.ends_with('/')) root_.pop_back();
 }
 
-bool FileTree::writeFile(const std::string& path, ByteView bytes) const {
-  const std::string name = absolute(path);
+Descriptor FileTree::createFile(const std::string& path) const {
   Descriptor file;
-  const int code = create(name, S_IFREG, Place::kInside, file);
-  if (code == ENOENT) return false;
-  if (code != 0) failFile("cannot create " + name, code);
+  const int code = create(absolute(path), S_IFREG, Place::kInside, file);
+  if (code != 0 && code != ENOENT) failFile("cannot create " + absolute(path), code);
+  return code == 0 ? std::move(file) : Descriptor();
+}
+
+void FileTree::writeAt(const Descriptor& file, const std::string& path, uint64_t offset, ByteView bytes) const {
+  const std::string name = absolute(path);
+  if (lseek(file.get(), static_cast<off_t>(offset), SEEK_SET) < 0) failFile("cannot write " + name);
+  writeAll(file.get(), writeDirectly(file.get(), bytes, name), name);
+}
+
+void FileTree::syncFile(const Descriptor& file, const std::string& path) const {
+  if (fsync(file.get()) != 0) failFile("cannot write " + absolute(path));
+}
+
+bool FileTree::writeFile(const std::string& path, ByteView bytes) const {
+  const Descriptor file = createFile(path);
+  if (!file) return false;
   try {
-    writeAll(file.get(), writeDirectly(file.get(), bytes, name), name);
-    if (fsync(file.get()) != 0) failFile("cannot write " + name);
+    writeAt(file, path, 0, bytes);
+    syncFile(file, path);
   } catch (const Error&) {
-    callInFolder(name, [](int folder, const char* last) { return unlinkat(folder, last, 0); });
+    callInFolder(absolute(path), [](int folder, const char* last) { return unlinkat(folder, last, 0); });
     throw;
   }
   return true;

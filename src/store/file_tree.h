@@ -49,6 +49,7 @@ class FileTree {
   // Holds what is not yet, or no longer, under its real name. Whatever a crash leaves there is
   // swept away later, so a writer that was paused may find its draft gone, and must start again.
   static constexpr const char* kDrafts = "~drafts";
+  static constexpr size_t kPageBytes = 4 * kKiB;
 
   // A root that the superuser makes is its own, but for the last `given_levels` folders of that path.
   explicit FileTree(const std::string& root, int given_levels = 0);
@@ -57,6 +58,10 @@ class FileTree {
 
   // Makes a new file and syncs its contents, or leaves nothing. False if its folder is missing.
   bool writeFile(const std::string& path, ByteView bytes) const;
+  // The same in steps: an empty descriptor if its folder is missing; bytes at a multiple of kPageBytes; and the sync.
+  Descriptor createFile(const std::string& path) const;
+  void writeAt(const Descriptor& file, const std::string& path, uint64_t offset, ByteView bytes) const;
+  void syncFile(const Descriptor& file, const std::string& path) const;
   // Up to `size` bytes, fewer only at the end of the file. Nothing if there is no such file.
   std::optional<Bytes> readFile(const std::string& path, uint64_t offset = 0, uint64_t size = UINT64_MAX) const;
   // A missing file is no error.

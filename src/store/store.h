@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/fiber.h"
+#include "store/upload.h"
 
 namespace sheaf {
 
@@ -27,6 +28,8 @@ class Store {
 
   // Durable on return. Readers see the whole object or none of it.
   virtual void put(const std::string& key, ByteView bytes) = 0;
+  // For a large object whose bytes are not all there yet. It does not wait. By default they gather in memory.
+  virtual std::unique_ptr<Upload> begin(const std::string& key);
   virtual Bytes get(const std::string& key) = 0;
   // Exactly `size` bytes; an object that is too short throws kDamaged.
   virtual Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) = 0;

@@ -16,7 +16,7 @@ class BufferedSink : public ObjectSink {
   std::string newKey(std::string_view kind) override {
     return fmt::format("{}/{}/{}-{}", kind, run_, writer_, next_++);
   }
-  void add(std::string key, Bytes bytes) override { objects_.emplace_back(std::move(key), std::move(bytes)); }
+  void add(std::string key, Buffer bytes) override { objects_.emplace_back(std::move(key), std::move(bytes)); }
 
   void storeIn(Store& store) {
     for (const auto& [key, bytes] : std::exchange(objects_, {})) store.put(key, bytes);
@@ -26,7 +26,7 @@ class BufferedSink : public ObjectSink {
   std::string run_;
   std::string writer_ = randomName();
   uint32_t next_ = 0;
-  std::vector<std::pair<std::string, Bytes>> objects_;
+  std::vector<std::pair<std::string, Buffer>> objects_;
 };
 
 }  // namespace sheaf

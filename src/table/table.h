@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/buffer.h"
 
 namespace sheaf {
 
@@ -69,7 +69,9 @@ class ObjectSink {
   // A key that nobody else will use: "<kind>/<run>/<writer>-<number>". The run and the writer are
   // 16 hexadecimal digits, and the number is decimal.
   virtual std::string newKey(std::string_view kind) = 0;
-  virtual void add(std::string key, Bytes bytes) = 0;
+  virtual void add(std::string key, Buffer bytes) = 0;
+  // An empty buffer for an object of up to this size, which add() can pass on with no copy.
+  virtual Buffer takeBuffer(size_t /*bytes*/) { return {}; }
 };
 
 }  // namespace sheaf

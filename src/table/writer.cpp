@@ -156,6 +156,14 @@ void RowBuffer::append(const RowBuffer& other) {
   packed_ += other.packed_;
 }
 
+void RowBuffer::addPacked(ByteView packed) {
+  for (Decoder in(packed); !in.done();) {
+    const Row row = unpack(in.raw(sizeof(PackedRow)).data());
+    in.raw(row.key.size() + row.value.size());
+  }
+  packed_ += packed;
+}
+
 Table RowBuffer::drain(Sealer& sealer, ObjectSink& sink) {
   const Bytes packed = std::exchange(packed_, {});
   std::vector<SortEntry> entries;

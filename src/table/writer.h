@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "crypto/sealer.h"
 #include "table/table.h"
@@ -29,6 +30,9 @@ class RowBuffer {
   size_t memoryBytes() const { return packed_.size(); }
   // Sorts the rows, writes the winner of each key, and is empty afterwards.
   Table drain(Sealer& sealer, ObjectSink& sink);
+  // For another process of the same machine and build. addPacked() throws Error(kDamaged) unless it gets whole rows.
+  Bytes takePacked() { return std::exchange(packed_, {}); }
+  void addPacked(ByteView packed);
 
  private:
   Bytes packed_;

@@ -38,8 +38,8 @@ TEST(Uploader, HasFewerPutsUnderWayForFewerWalkers) {
       Surroundings surroundings;
       Reachability reachability(surroundings);
       Uploader uploader(surroundings, reachability, walkers);
-      for (int i = 0; i < 200; ++i) uploader.add({std::to_string(i), "x"});
-      uploader.awaitDurable(uploader.mark());
+      for (int i = 0; i < 200; ++i) uploader.add({std::to_string(i), Bytes("x")});
+      EXPECT_TRUE(uploader.awaitDurable(uploader.mark()));
       EXPECT_EQ(surroundings.most_puts, puts);
     });
   }

@@ -42,7 +42,7 @@ void readForwardedBlock(ByteView input) {
 
 std::vector<Bytes> seeds() {
   Sealer sealer(key());
-  PackBuilder pack(sealer, kId, 0);
+  PackBuilder pack(sealer, kId);
   for (uint32_t block = 0; block < kBlocks; ++block) pack.add(contents(block));
   // Two extents, each as its gap and its size, and then their bytes.
   return {seedFor(kPack, pack.finish()),

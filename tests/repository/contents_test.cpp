@@ -89,7 +89,7 @@ TEST(Contents, AReaderFollowsAPackThatMovesUnderIt) {
     const std::string key = packKey(live.pack);
     const Bytes old = packs.store.get(key);
     const BlockSlot slot = PackHeader(packs.sealer, live.pack, old).slots[1];
-    PackBuilder copy(packs.sealer, live.pack, 0);
+    PackBuilder copy(packs.sealer, live.pack);
     copy.addSealed({}, {});
     copy.addExtents({packs.sealer, live.pack, 1, slot, old.substr(slot.offset)},
                     std::vector<Extent>{{live.offset, live.size}});

@@ -38,6 +38,28 @@ TEST_P(StoreContract, StartsEmpty) {
   });
 }
 
+TEST_P(StoreContract, ShowsAnUploadOnlyOnceItIsCommitted) {
+  runFibers([&] {
+    store_->put("config", "x");
+    const std::unique_ptr<Upload> upload = store_->begin("packs/run/a");
+    Bytes whole;
+    for (const size_t size : {Upload::kLeastPartBytes + 1, Upload::kLeastPartBytes, size_t{3}}) {
+      const Bytes part = randomBytes(size);
+      upload->append(part);
+      whole.resize(roundUp(whole.size(), upload->alignment()));
+      whole += part;
+    }
+    EXPECT_EQ(listed("packs/"), Sizes());
+    upload->commit();
+    EXPECT_TRUE(store_->get("packs/run/a") == whole);
+
+    const std::unique_ptr<Upload> aborted = store_->begin("packs/run/b");
+    aborted->append("x");
+    aborted->abort();
+    EXPECT_EQ(listed("packs/").size(), 1U);
+  });
+}
+
 TEST_P(StoreContract, ReturnsObjectsOfEverySize) {
   runFibers([&] {
     for (const size_t size : {size_t{0}, size_t{1}, 64 * kKiB, 8 * kMiB, 11 * kMiB + 4097}) {

@@ -1,15 +1,12 @@
 #include "backup/walk/chunks.h"
 
+#include "repository/content_digest.h"
+
 namespace sheaf {
 namespace {
 
 TableReader& tableWith(Walk& walk, const ChunkRows& rows) {
   return rows.detached ? walk.table(kReusableTable) : walk.catalog.objects;
-}
-
-// `spans` as a row has them.
-ContentDigest digestOf(Walk& walk, const std::vector<Span>& spans, ByteView bytes) {
-  return {.bytes = walk.sealer.digest(encode(spans) + walk.sealer.digest(bytes))};
 }
 
 Bytes withZeros(const Contents& contents, Span range) {
@@ -52,17 +49,18 @@ bool holds(Walk& walk, const Chunk& stored, Span range, const Contents& contents
   if (stored.content.size == 0) return stored.size >= range.size && within({}, contents, range);
   if (stored.size != range.size) return false;
   const std::vector<Span> spans = stored.spans.empty() ? std::vector{range} : stored.spans;
-  if (spans == contents.spans) return stored.digest == digestOf(walk, stored.spans, contents.bytes);
+  if (spans == contents.spans) return isDigestOf(walk.sealer, stored.digest, stored.spans, contents.bytes);
   const std::optional<Bytes> bytes = within(spans, contents, range);
-  return bytes && stored.digest == digestOf(walk, stored.spans, *bytes);
+  return bytes && isDigestOf(walk.sealer, stored.digest, stored.spans, *bytes);
 }
 
 Chunk storeChunk(Walk& walk, Span range, const Contents& contents, const std::optional<Chunk>& earlier) {
   Chunk chunk{.size = range.size};
   if (contents.bytes.empty()) return chunk;
   chunk.spans = storedSpans(contents.spans, range);
-  chunk.digest = digestOf(walk, chunk.spans, contents.bytes);
-  const bool same = earlier && earlier->size == chunk.size && earlier->digest == chunk.digest;
+  chunk.digest = digestOf(walk.sealer, chunk.spans, contents.bytes);
+  const bool same = earlier && earlier->size == chunk.size &&
+                    isDigestOf(walk.sealer, earlier->digest, chunk.spans, contents.bytes, chunk.digest);
   chunk.content = same ? earlier->content : walk.contents.add(contents.bytes);
   return chunk;
 }

@@ -1,5 +1,6 @@
 #include "simfs/client/channel.h"
 #include "simfs/client/layout.h"
+#include "simfs/client/split_read.h"
 
 namespace sheaf::simfs {
 namespace {
@@ -32,43 +33,6 @@ void readRuns(ByteView reply, void* result) {
 
 }  // namespace
 
-// Puts the parts of a read together. One that comes in its turn is copied only once.
-class Batch::SplitRead {
- public:
-  struct Part {
-    SplitRead* read;
-    std::optional<Bytes> early;
-  };
-
-  SplitRead(Contents& whole, size_t count, uint64_t size) : parts(count, {this}), whole_(whole), size_(size) {}
-
-  static void receive(ByteView reply, void* result) {
-    Part& part = *static_cast<Part*>(result);
-    SplitRead& read = *part.read;
-    if (&part != &read.parts[read.next_]) {
-      part.early = Bytes(reply);
-      return;
-    }
-    read.append(reply);
-    while (read.next_ < read.parts.size() && read.parts[read.next_].early) {
-      read.append(*std::exchange(read.parts[read.next_].early, {}));
-    }
-  }
-
-  std::vector<Part> parts;
-
- private:
-  void append(ByteView reply) {
-    // A full first part suggests that the range holds neither holes nor the file's end.
-    if (next_++ == 0 && reply.size() > size_ / parts.size()) whole_.bytes.reserve(size_);
-    readRuns(reply, &whole_);
-  }
-
-  Contents& whole_;
-  uint64_t size_;
-  size_t next_ = 0;
-};
-
 Batch::~Batch() { forget(); }
 
 void Batch::forget() {
@@ -81,7 +45,7 @@ void Batch::forget() {
 Errno Batch::wait() {
   done_.await([this] { return waiting_ == 0; });
   forget();
-  split_reads_.clear();
+  for (const auto& read : std::exchange(split_reads_, {})) read->finish();
   const Errno error = std::exchange(error_, 0);
   if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
   return error;
@@ -152,12 +116,11 @@ void Batch::read(const File& file, Span range, Contents& contents) {
   }
   size_t parts = 0;
   forEachPart(file.attributes.layout, range, [&](uint32_t, uint32_t, Span) { ++parts; });
-  if (parts > 1) split_reads_.push_back(std::make_shared<SplitRead>(contents, parts, range.size));
-  size_t index = 0;
+  if (parts > 1) split_reads_.push_back(std::make_shared<SplitRead>(contents, range));
   forEachPart(file.attributes.layout, range, [&](uint32_t object, uint32_t server, Span part) {
     const DataRequest<Op::kRead> request{file.id, object, part.offset, part.size};
     if (parts == 1) return send(client_->dataServer(server), request, readRuns, &contents);
-    send(client_->dataServer(server), request, SplitRead::receive, &split_reads_.back()->parts[index++]);
+    send(client_->dataServer(server), request, SplitRead::receive, split_reads_.back().get());
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simfs/client/split_read.h"
+
 namespace sheaf::simfs {
 namespace {
 
@@ -35,6 +37,7 @@ uint64_t Channel::submit(size_t start, Op op, Call call) {
     calls_.resize(2 * calls_.size());
     std::copy_n(calls_.begin(), end_ - oldest_, calls_.begin() + static_cast<ptrdiff_t>(end_ - oldest_));
   }
+  call.timed = op >= Op::kLookUp;
   call.position = dropped_bytes_ + start;
   call.size = messages_.size() - start;
   callAt(end_) = call;
@@ -80,14 +83,20 @@ void Channel::converse() {
     stream = options_.network->connect(peer_.address);
     // A change that was given up must not land when a cut heals, long after others have finished its work.
     stream->dropUndeliveredOnClose();
+    if (window_ != nullptr) stream->timeArrivals();
+    const Instant greeted = now();
     greet(*stream, reader.emplace(*stream));
+    if (window_ != nullptr) window_->noteNetwork(now() - greeted - stream->lastWait());
   });
   if (gave_up_waiting_) fail(Fault::kUnavailable, "it does not answer");
   in_flight_ = 0;
   due_again_.clear();
   timed_.reset();
   next_to_send_ = oldest_;
-  race({[&] { sendRequests(*stream); }, [&] { receiveReplies(*reader); }, [this] { watch(); }});
+  const absl::Cleanup leave_window = [this] {
+    if (window_ != nullptr) window_->noteLost(std::exchange(in_window_, 0));
+  };
+  race({[&] { sendRequests(*stream); }, [&] { receiveReplies(*stream, *reader); }, [this] { watch(); }});
 }
 
 void Channel::greet(Stream& stream, MessageReader& reader) const {
@@ -110,16 +119,21 @@ void Channel::sendRequests(Stream& stream) {
   Bytes out;
   while (true) {
     work_.await([this] { return unsent() > 0; });
-    gather();
-    size_t left = throttle_ != nullptr ? throttle_->takeSome(meter_, unsent()) : unsent();
+    if (window_ == nullptr || window_->hasRoom(unsent())) gather();
+    size_t left = unsent();
+    if (throttle_ != nullptr) left = throttle_->takeSome(meter_, window_->awaitRoom(left));
     sent_at_ = now();
     if (!timed_ && due_again_.empty()) timed_ = {next_to_send_, sent_at_};
     for (out.clear(); left > 0 && unsent() > 0 && out.size() < kSendBytes; --left) {
-      const Call& call = callAt(due_again_.empty() ? next_to_send_++ : due_again_.front());
+      Call& call = callAt(due_again_.empty() ? next_to_send_++ : due_again_.front());
       if (!due_again_.empty()) due_again_.pop_front();
       if (call.size == 0) continue;
       out.append(messages_.data() + (call.position - dropped_bytes_), call.size);
       ++in_flight_;
+      call.sent = call.timed && window_ != nullptr && window_->limited() ? std::optional(sent_at_) : std::nullopt;
+      if (!call.sent) continue;
+      window_->noteSent();
+      ++in_window_;
     }
     sent_.notifyOne();
     stream.write(out);
@@ -141,18 +155,17 @@ void Channel::gather() {
   }
 }
 
-void Channel::receiveReplies(MessageReader& reader) {
+void Channel::receiveReplies(const Stream& stream, MessageReader& reader) {
   while (true) {
     reader.fill();
     ++replies_;
+    // What a reply waits for here is no delay of the server's.
+    received_at_ = now() - stream.lastWait();
     Header header;
     for (ByteView body; reader.next(header, body);) {
-      const uint64_t number = oldest_ + static_cast<uint32_t>(header.tag - oldest_);
+      const uint64_t number = numberOf(header);
       const Call& call = callAt(number);
-      if (number >= next_to_send_ || call.size == 0) Decoder::malformed();
-      --in_flight_;
-      if (timed_ && number >= timed_->first)
-        round_trip_ += (now() - std::exchange(timed_, {})->second - round_trip_) / 8;
+      noteReply(number);
       if (header.code == EAGAIN) {
         repeatLater(number);
         continue;
@@ -160,8 +173,45 @@ void Channel::receiveReplies(MessageReader& reader) {
       if (header.code == 0 && call.batch != nullptr && call.reader != nullptr) call.reader(body, call.result);
       finish(number, header.code);
     }
+    receiveInPlace(reader);
     dropAnswered();
   }
+}
+
+// Takes a long reply that is one run of data from the socket straight to its place.
+void Channel::receiveInPlace(MessageReader& reader) {
+  Header header;
+  ByteView start;
+  if (!reader.peekLong(header, start) || header.code != 0) return;
+  const uint64_t number = numberOf(header);
+  if (callAt(number).batch == nullptr || callAt(number).reader != Batch::SplitRead::receive) return;
+  Decoder in(start);
+  const Span run{in.varint(), in.varint()};
+  if (start.size() - in.rest().size() + run.size != header.size) return;
+  // Its batch may be given up meanwhile.
+  const auto read = static_cast<Batch::SplitRead*>(callAt(number).result)->shared_from_this();
+  char* place = read->place(run);
+  reader.readRest(place + in.rest().copy(place, run.size));
+  read->noteFilled(run);
+  noteReply(number);
+  finish(number, 0);
+}
+
+uint64_t Channel::numberOf(const Header& reply) {
+  const uint64_t number = oldest_ + static_cast<uint32_t>(reply.tag - oldest_);
+  if (number >= next_to_send_ || callAt(number).size == 0) Decoder::malformed();
+  return number;
+}
+
+void Channel::noteReply(uint64_t number) {
+  --in_flight_;
+  if (const std::optional<Instant> sent = callAt(number).sent) {
+    window_->noteAnswered(received_at_ - *sent);
+    --in_window_;
+  }
+  if (!timed_ || number < timed_->first) return;
+  round_trip_ += (now() - timed_->second - round_trip_) / 8;
+  timed_.reset();
 }
 
 void Channel::watch() {

@@ -33,6 +33,7 @@ class Channel {
   void payFrom(Throttle& throttle, Meter meter) {
     throttle_ = &throttle;
     meter_ = meter;
+    window_ = &throttle.window(meter);
   }
 
   // Sends one request, and waits. `reply` must own its bytes.
@@ -68,8 +69,10 @@ class Channel {
     Batch* batch = nullptr;  // null once nobody waits for it
     Batch::Reader reader = nullptr;
     void* result = nullptr;
-    uint64_t position = 0;  // of its message, among all bytes that were ever in `messages_`
-    uint32_t size = 0;      // 0 once it is answered
+    uint64_t position = 0;        // of its message, among all bytes that were ever in `messages_`
+    uint32_t size = 0;            // 0 once it is answered
+    bool timed = false;           // it takes a slot of the server
+    std::optional<Instant> sent;  // while it counts against the window
   };
   struct Refusals {
     Instant since = now();
@@ -88,7 +91,11 @@ class Channel {
   void greet(Stream& stream, MessageReader& reader) const;
   void sendRequests(Stream& stream);
   void gather();
-  void receiveReplies(MessageReader& reader);
+  void receiveReplies(const Stream& stream, MessageReader& reader);
+  void receiveInPlace(MessageReader& reader);
+  // The number of the request that a reply answers.
+  uint64_t numberOf(const Header& reply);
+  void noteReply(uint64_t number);
   void watch();
   void repeatLater(uint64_t number);
   void finish(uint64_t number, Errno error, const std::exception_ptr& failure = nullptr);
@@ -114,7 +121,10 @@ class Channel {
   bool gave_up_waiting_ = false;
   Throttle* throttle_ = nullptr;
   Meter meter_ = 0;
+  Window* window_ = nullptr;
+  size_t in_window_ = 0;
   Instant sent_at_;
+  Instant received_at_;
   std::optional<std::pair<uint64_t, Instant>> timed_;  // a request, and when it left
   Duration round_trip_{};                              // smoothed
   Signal work_;

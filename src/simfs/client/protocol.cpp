@@ -7,6 +7,9 @@
 namespace sheaf::simfs {
 namespace {
 
+constexpr size_t kLongMessageBytes = 64 * kKiB;
+constexpr size_t kLeastPeekedBytes = 64;
+constexpr size_t kReadAfterLongBytes = 4 * kKiB;
 constexpr size_t kLeastBufferBytes = 32 * kKiB;
 constexpr int kEpochBits = 63 - kOpaqueHashBits;
 constexpr uint64_t kEpochMask = (uint64_t{1} << kEpochBits) - 1;
@@ -61,13 +64,30 @@ bool MessageReader::next(Header& header, ByteView& body) {
   return true;
 }
 
+bool MessageReader::peekLong(Header& header, ByteView& start) const {
+  if (wanted_ < kLongMessageBytes || end_ - begin_ < kLeastPeekedBytes) return false;
+  std::memcpy(&header, buffer_.data() + begin_, sizeof header);
+  start = ByteView(buffer_).substr(begin_ + sizeof header, end_ - begin_ - sizeof header);
+  return true;
+}
+
+void MessageReader::readRest(char* out) {
+  const size_t rest = wanted_ - (end_ - begin_);
+  begin_ = end_ = wanted_ = 0;
+  after_long_ = true;
+  stream_.readExactly(out, rest);
+}
+
 void MessageReader::fill() {
   if (wanted_ > kMaxMessageBytes) fail(Fault::kUnavailable, "the other end does not speak simfs's protocol");
   const bool was_full = end_ == buffer_.size() && end_ < kMaxTransferBytes / 4;
   if (begin_ > 0) std::memmove(buffer_.data(), buffer_.data() + begin_, end_ - begin_);
   end_ -= std::exchange(begin_, 0);
   buffer_.resize(std::max({kLeastBufferBytes, wanted_, buffer_.size() * (was_full ? 2 : 1)}));
-  const size_t count = stream_.read(buffer_.data() + end_, buffer_.size() - end_);
+  // After one long message another is likely, and should not pass through this buffer.
+  const size_t most = after_long_ ? kReadAfterLongBytes : buffer_.size();
+  const size_t count = stream_.read(buffer_.data() + end_, std::min(most, buffer_.size() - end_));
+  if (count == most) after_long_ = false;
   if (count == 0) fail(Fault::kUnavailable, "the connection was closed");
   end_ += count;
 }

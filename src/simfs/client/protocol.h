@@ -235,6 +235,10 @@ class MessageReader {
   bool next(Header& header, ByteView& body);
   // Waits for more bytes. Throws Error(kUnavailable) at the end, or for a message that is too long.
   void fill();
+  // The start of a long message of which next() has seen only a part.
+  bool peekLong(Header& header, ByteView& start) const;
+  // Drops that start, and reads the rest of the message straight to `out`.
+  void readRest(char* out);
 
  private:
   Stream& stream_;
@@ -242,6 +246,7 @@ class MessageReader {
   size_t begin_ = 0;
   size_t end_ = 0;
   size_t wanted_ = 0;  // the size of the message that has begun to arrive
+  bool after_long_ = false;
 };
 
 }  // namespace sheaf::simfs

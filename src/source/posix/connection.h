@@ -17,6 +17,7 @@ class Connection {
   const Bytes& identity() const { return identity_; }
   size_t width() const { return dispatcher_.width(); }
 
+  bool local() const { return dispatcher_.local(); }
   // Runs a blocking call on `tree`, and returns what it refuses with. That is the object's doing only if the mount
   // then shows itself well; if not, this throws Error(kUnavailable). The call may be repeated.
   template <typename Call>

@@ -57,10 +57,11 @@ class PosixSource : public Source {
 
   // One operation: a capture, a lookup, a page or a range.
   template <typename Call>
-  Outcome run(const Tree& tree, Pace pace, Call&& call) {
+  Outcome run(const Tree& tree, Pace pace, Call&& call, Meter window = meterOfServer(0)) {
     pace == Pace::kUrgent ? throttle_.settle(meterOfServer(0), 0, 1) : throttle_.take(meterOfServer(0));
     ++operations_;
-    return connection_.run(tree, call);
+    const auto perform = [&] { return connection_.run(tree, call); };
+    return pace == Pace::kUrgent || connection_.local() ? perform() : throttle_.window(window).run(perform);
   }
   template <typename Find>
   Outcome captureFrom(const Tree& tree, Pace pace, Find find, const CaptureRequest& request, Capture& capture);
@@ -269,10 +270,13 @@ Outcome PosixSource::read(const Handle& handle, std::optional<uint64_t> version,
   const TreePointer tree = connection_.tree();
   throttle_.take(kByteMeter, range.size);
   const Outcome outcome = outlastLease([&] {
-    return run(*tree, Pace::kCapped, [&] {
-      Found found = tree->find(handle, FileType::kRegular);
-      contents = readVersion(found, version, range, next_data);
-    });
+    return run(
+        *tree, Pace::kCapped,
+        [&] {
+          Found found = tree->find(handle, FileType::kRegular);
+          contents = readVersion(found, version, range, next_data);
+        },
+        kByteMeter);
   });
   throttle_.settle(kByteMeter, range.size, outcome.ok() ? contents.bytes.size() : 0);
   return outcome;

@@ -7,7 +7,7 @@ namespace sheaf {
 namespace {
 
 // Requests that are made together travel together, so a wide process also spends less on each.
-constexpr size_t kCapturesInFlight = 1024;
+constexpr size_t kCapturesInFlight = 3072;
 
 class SimfsDirectory final : public Directory {
  public:

@@ -1,4 +1,4 @@
-// Plain S3: no conditional writes, and no multipart uploads.
+// Plain S3: no conditional writes.
 
 #include <fmt/format.h>
 #include <isa-l/crc.h>
@@ -19,6 +19,7 @@
 #include "store/key.h"
 #include "store/s3/address.h"
 #include "store/s3/reply.h"
+#include "store/s3/upload.h"
 
 namespace sheaf {
 namespace {
@@ -117,7 +118,7 @@ class S3Store final : public Store {
   void put(const std::string& key, ByteView bytes) override {
     if (bytes.size() > kMaxObjectBytes) fail(Fault::kFailed, "object {} is larger than S3's limit of 5 GiB", key);
     HttpRequest upload = objectRequest("PUT", key, bytes);
-    compute(bytes, [&] { upload.headers.push_back(md5_ ? md5Header(bytes) : crc32cHeader(bytes)); });
+    upload.headers.push_back(checksumHeader(bytes));
     upload.weight = bytes.size() + 1;
     HttpResponse response = send(upload);
     // A new repository gets its bucket, as it would its directory. One that was lost must be noticed.
@@ -131,6 +132,27 @@ class S3Store final : public Store {
       response = send(upload);
     }
     if (response.status != 200) S3Error(response).raise("write " + key);
+  }
+
+  std::unique_ptr<Upload> begin(const std::string& key) override {
+    const auto send_for_key = [this, key](const char* method, const std::string& query,
+                                          std::vector<std::string> headers, ByteView body) {
+      const bool is_part = std::string_view(method) == "PUT";
+      // A part's checksum is signed. Hashing it as well would cost as much as all else that is done to its bytes.
+      HttpRequest made = request(method, address_.objectTarget(key) + "?" + query, is_part ? ByteView() : body);
+      if (is_part) {
+        made.headers.front() = "x-amz-content-sha256: UNSIGNED-PAYLOAD";
+        made.body = body;
+        made.weight = body.size();
+        made.of_object = true;
+      }
+      std::ranges::move(headers, std::back_inserter(made.headers));
+      return send(made);
+    };
+    const auto exists = [this, key](uint64_t size) {
+      return tolerate(Fault::kNotFound, [&] { getRange(key, size - 1, 1); });
+    };
+    return makeS3Upload({key, !md5_, send_for_key, [this](ByteView part) { return checksumHeader(part); }, exists});
   }
 
   Bytes get(const std::string& key) override {
@@ -255,6 +277,12 @@ class S3Store final : public Store {
       fail(Fault::kFailed, "the S3 store has sent another part of {} than was asked for", key);
     }
     return response.body.size() == size ? std::move(response.body) : response.body.substr(offset - range.offset, size);
+  }
+
+  std::string checksumHeader(ByteView bytes) const {
+    std::string header;
+    compute(bytes, [&] { header = md5_ ? md5Header(bytes) : crc32cHeader(bytes); });
+    return header;
   }
 
   HttpRequest objectRequest(const char* method, const std::string& key, ByteView body = {}) const {

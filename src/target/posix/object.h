@@ -29,7 +29,9 @@ class TargetMounts {
   template <typename Call>
   void run(uint64_t requests, Call&& call) {
     throttle.take(meterOfServer(0), requests);
-    if (const Outcome outcome = dispatcher_.run(call); !outcome.ok()) throw TargetError{outcome.error};
+    const auto perform = [&] { return dispatcher_.run(call); };
+    const Outcome outcome = dispatcher_.local() ? perform() : throttle.window(meterOfServer(0)).run(perform);
+    if (!outcome.ok()) throw TargetError{outcome.error};
   }
   size_t width() const { return dispatcher_.width(); }
 

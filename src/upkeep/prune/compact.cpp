@@ -13,7 +13,7 @@ uint64_t unusedBytes(const PackHeader& header, const PackUse& use) {
 }
 
 Bytes compactCopy(Sealer& sealer, const PackUse& use, const PackHeader& header, ByteView copy) {
-  PackBuilder compacted(sealer, use.pack, copy.size());
+  PackBuilder compacted(sealer, use.pack);
   for (const auto& [number, extents] : use.extents) {
     const BlockSlot& slot = header.slot(number);
     const ContentBlock block = openBlock(sealer, use.pack, number, slot, copy);
@@ -25,7 +25,7 @@ Bytes compactCopy(Sealer& sealer, const PackUse& use, const PackHeader& header, 
       compacted.addExtents(block, extents);
     }
   }
-  return compacted.finish();
+  return Bytes(ByteView(compacted.finish()));
 }
 
 Bytes readCompacted(Repository& repository, PackFinder& finder, const PackUse& use) {

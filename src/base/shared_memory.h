@@ -1,0 +1,42 @@
+#pragma once
+
+// Memory in which a child process fills buffers, and its parent reads them with no copy. It is a file in memory, cut
+// into slots. Who may use which slot is for the two to agree.
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/descriptor.h"
+
+namespace sheaf {
+
+constexpr size_t kSharedSlotBytes = 18 * kMiB;
+// Only those that have been used take memory.
+constexpr size_t kSharedSlots = 6;
+
+// The parent's side. An empty descriptor if the machine gives none.
+Descriptor makeSharedMemory();
+// Maps the first `size` bytes of a slot, for reading. They stay if the child dies. Throws Error(kDamaged) if there are
+// no such bytes.
+Buffer mapSharedSlot(const Descriptor& memory, uint64_t slot, uint64_t size, std::function<void()> release);
+
+// The child's side. It must outlive its buffers.
+class SharedBufferPool {
+ public:
+  // Without `memory` it has no buffers.
+  explicit SharedBufferPool(const Descriptor& memory = {});
+  SharedBufferPool(const SharedBufferPool&) = delete;
+  ~SharedBufferPool();
+
+  // An empty buffer with room for `bytes`: in the slot that was used last, or on the heap if none is free.
+  Buffer take(size_t bytes);
+  std::optional<uint64_t> slotOf(ByteView buffer) const;
+
+ private:
+  std::span<char> memory_;
+  std::vector<size_t> free_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/bytes.h"
+
+namespace sheaf {
+
+// zstd, with as little effort as stores about the same (journal/compression.md). For one thread.
+class Compressor {
+ public:
+  Compressor();
+  ~Compressor();
+
+  static size_t bound(size_t plain_bytes);
+  // Writes at most bound() bytes, and returns how many. Nothing if `plain` is better stored as it is. While `hurried`,
+  // a small saving is not worth any effort.
+  std::optional<size_t> compress(ByteView plain, char* out, bool hurried);
+  // Throws Error(kDamaged).
+  Bytes decompress(ByteView packed, size_t most_bytes);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sheaf

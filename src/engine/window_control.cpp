@@ -1,0 +1,118 @@
+#include "engine/window_control.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kLeastSamples = 32;
+constexpr double kLeastWindow = 2;
+constexpr double kLargestWindow = 1e7;
+// The mean wait that the run may add: a share of the time of service, but at least what nobody notices.
+constexpr double kAllowedShare = 0.3;
+constexpr double kAllowedSeconds = 400e-6;
+// A window goes to the walkers in about so many pieces. Smaller ones would make each request a packet of its own.
+constexpr double kPieces = 6;
+constexpr double kLargestPiece = 64;
+// Probes go by the wall clock, so that separate runs hold back together.
+constexpr int64_t kProbeSeconds = 5;
+constexpr int kProbeDecisions = 3;
+constexpr double kProbeShare = 0.25;
+constexpr int kStrangeDecisions = 3;
+constexpr double kStandardErrors = 3;
+constexpr double kRoundTripsInTurn = 8;
+// A cap is spread evenly by a window that only just lets it through.
+constexpr double kWindowOverCap = 1.2;
+constexpr Duration kCongestionMemory = 2s;
+
+int64_t probePeriod() { return wallClock().seconds / kProbeSeconds; }
+
+}  // namespace
+
+void WindowControl::hear(const Delays& delays) {
+  // Before its first share a walker has no epoch.
+  if (delays.epoch == heard_.epoch) heard_.add(delays);
+}
+
+void WindowControl::tick(uint64_t most_rate) {
+  if (heard_.count < kLeastSamples) return;
+  const Delays heard = std::exchange(heard_, {.epoch = heard_.epoch, .network = heard_.network});
+  const auto count = static_cast<double>(heard.count);
+  const double mean = static_cast<double>(heard.sum) / count;
+  const double variance = std::max(static_cast<double>(heard.sum_of_squares) / count - mean * mean, 0.0);
+  const Estimate delay{std::max(mean, 1.0) / 1e6, std::sqrt(variance / count) / 1e6};
+  probes_left_ > 0 ? probe(delay) : adjust(delay, heard.held_back);
+  if (most_rate > 0) window_ = std::min(window_, kWindowOverCap * static_cast<double>(most_rate) * quiet_.mean);
+  window_ = std::clamp(window_, kLeastWindow, kLargestWindow);
+}
+
+// The queue drains during the first decision, and the lowest delay counts.
+void WindowControl::probe(const Estimate& delay) {
+  if (first_probe_ || delay.mean < quiet_.mean) quiet_ = delay;
+  first_probe_ = false;
+  probed_period_ = probePeriod();
+  if (--probes_left_ == 0) ++heard_.epoch;
+}
+
+void WindowControl::adjust(const Estimate& delay, bool held_back) {
+  if (delay.mean + kStandardErrors * delay.error < quiet_.mean) {
+    if (delay.mean < 0.8 * quiet_.mean) probed_period_.reset();
+    quiet_ = delay;
+  }
+  const double network = static_cast<double>(heard_.network) / 1e6;
+  const double allowed = std::max(kAllowedShare * (quiet_.mean - network), kAllowedSeconds);
+  const double noise = kStandardErrors * std::hypot(quiet_.error, delay.error);
+  double factor = std::clamp(std::sqrt((quiet_.mean + std::max(allowed, noise)) / delay.mean), 0.5, 1.15);
+  clear_ = delay.mean - quiet_.mean < std::max(allowed / 2, noise) ? clear_ + 1 : 0;
+  if (clear_ > 0) {
+    factor = starting_ ? 1.5 : std::max(factor, std::min(1 + 0.02 * clear_, 1.1));
+  } else if (starting_ && factor < 1) {
+    factor = 0.7;
+    starting_ = false;
+  }
+  window_ *= held_back ? factor : std::min(factor, 1.0);
+  if (held_back && clear_ == 0) congested_until_ = now() + kCongestionMemory;
+
+  // The server itself may have become slower.
+  strange_ = delay.mean < 2 * quiet_.mean + noise ? 0 : strange_ + 1;
+  starting_ |= strange_ >= kStrangeDecisions;
+  if (strange_ >= kStrangeDecisions || probed_period_ != probePeriod()) beginProbe();
+}
+
+void WindowControl::beginProbe() {
+  probes_left_ = kProbeDecisions;
+  first_probe_ = true;
+  strange_ = clear_ = 0;
+  ++heard_.epoch;
+}
+
+WindowShare WindowControl::share(size_t walkers) const {
+  const double window = std::max(kLeastWindow, probes_left_ > 0 ? kProbeShare * window_ : window_);
+  const double each = window / static_cast<double>(std::max<size_t>(walkers, 1));
+  return {.epoch = heard_.epoch,
+          .requests = static_cast<uint64_t>(each * WindowShare::kUnit),
+          .piece = static_cast<uint64_t>(std::clamp(window / kPieces, 1.0, kLargestPiece)),
+          .turn_us = static_cast<uint64_t>(std::clamp(kRoundTripsInTurn * quiet_.mean, 1e-3, 0.2) * 1e6)};
+}
+
+void DelaySums::hear(std::vector<Delays>& last, std::vector<Delays> delays) {
+  if (last.empty() && delays.empty()) return;
+  sums_.resize(std::max(sums_.size(), delays.size()));
+  for (Meter meter = 0; meter < last.size(); ++meter) sums_[meter].walkers -= last[meter].walkers;
+  for (Meter meter = 0; meter < delays.size(); ++meter) {
+    sums_[meter].add(delays[meter]);
+    sums_[meter].walkers += delays[meter].walkers;
+  }
+  last = std::move(delays);
+  news_ = true;
+}
+
+std::vector<Delays> DelaySums::take() {
+  std::vector<Delays> sums = sums_;
+  for (Delays& each : sums_) each = {.walkers = each.walkers};
+  news_ = false;
+  return sums;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,56 @@
+#pragma once
+
+// Sets each server's window (base/window.h) so that the run takes what is spare, and users hardly notice. It asks how
+// much longer requests take than when the run holds back (journal/windows.md).
+
+#include "base/throttle.h"
+
+namespace sheaf {
+
+// One server's window.
+class WindowControl {
+ public:
+  void hear(const Delays& delays);
+  // Decides, if it has heard enough. Under a cap that is used up, `most_rate` is that cap, and otherwise 0.
+  void tick(uint64_t most_rate);
+  WindowShare share(size_t walkers) const;
+  // Whether the server has lately been what the run waits for.
+  bool congested() const { return now() < congested_until_; }
+
+ private:
+  // A mean delay, and its standard error, in seconds.
+  struct Estimate {
+    double mean = 0;
+    double error = 0;
+  };
+
+  void probe(const Estimate& delay);
+  void adjust(const Estimate& delay, bool held_back);
+  void beginProbe();
+
+  double window_ = 16;
+  Delays heard_{.epoch = randomNumber()};
+  Estimate quiet_{1e-3};  // the delay without a queue of the run's own making
+  int probes_left_ = 1;   // decisions for which the window is cut, to measure `quiet_`
+  bool first_probe_ = true;
+  std::optional<int64_t> probed_period_;
+  bool starting_ = true;  // it grows fast, until a queue shows
+  int clear_ = 0;         // decisions in a row that saw no queue
+  int strange_ = 0;       // and those that saw twice the quiet delay
+  Instant congested_until_;
+};
+
+// Sums of reports, on their way from walkers to the lead.
+class DelaySums {
+ public:
+  // `last` is what the same sender said before, and is replaced.
+  void hear(std::vector<Delays>& last, std::vector<Delays> delays);
+  bool empty() const { return !news_; }
+  std::vector<Delays> take();
+
+ private:
+  std::vector<Delays> sums_;
+  bool news_ = false;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "store/http/message.h"
+#include "store/upload.h"
+
+namespace sheaf {
+
+// What a multipart upload needs of its store, for one key.
+struct S3Object {
+  std::string key;
+  bool crc32c = true;  // or else parts carry an MD5
+  // Sends a request for the object. `query` is escaped, and its parameters are in order.
+  std::function<HttpResponse(const char* method, const std::string& query, std::vector<std::string> headers,
+                             ByteView body)>
+      send;
+  // The header that guards a part.
+  std::function<std::string(ByteView part)> checksum;
+  std::function<bool(uint64_t size)> exists;
+};
+
+std::unique_ptr<Upload> makeS3Upload(S3Object object);
+
+}  // namespace sheaf

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "base/bytes.h"
+
+namespace sheaf {
+
+// One large object, written in parts. Nobody sees any of it before commit() has been called.
+//
+// For one fiber. A call that throws Error(kUnavailable) may be repeated. Error(kNotFound) means that the store has
+// dropped the parts, as it may after a long pause, and that the object must be written anew under another key.
+class Upload {
+ public:
+  // Of every part but the last.
+  static constexpr size_t kLeastPartBytes = 5 * kMiB;
+
+  virtual ~Upload() = default;
+  // Parts start at the next multiple of this after the one before. What lies between them reads as zeros.
+  virtual size_t alignment() const { return 1; }
+  virtual void append(ByteView part) = 0;
+  // Durable on return, like Store::put().
+  virtual void commit() = 0;
+  // Frees the parts, in place of commit(). Otherwise the store does so in the end.
+  virtual void abort() {}
+};
+
+inline uint64_t roundUp(uint64_t size, uint64_t multiple) { return (size + multiple - 1) / multiple * multiple; }
+
+}  // namespace sheaf
