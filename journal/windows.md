@@ -1,0 +1,29 @@
+# Sparing the users
+
+With no limit, 8 walkers raised the users' p99 on two small metadata servers about a thousand times. A cap helps only who knows the right number.
+
+## Why one window for a run
+
+A model of 32 slots compared three designs. With a window in each walker and at least one request out, 1,000 walkers gave 177 to 827 times the
+users' p99. Fractional windows in each walker failed where the network is slow or requests differ in cost: each walker sees too few
+samples, and they took 0 to 12% of what was spare. One window for the run, set by the lead from everyone's delays, stayed below 3 times, with 78% or more.
+
+## What changed in building it
+
+Reports and shares travel through the real daemon and lead, some 75 ms around. An epoch on both keeps the delays from before a probe out of its result.
+
+The first version met its aim on slow servers: 2.3 times the p99, with 81 to 88% of what was spare, and 1.09 times the time of `--greedy` with no users.
+But where the cores are the limit it took **15 times** as long. The throwaway patch had cost 2.4, so we had guessed wrong that its receive stamps did not
+matter. Three changes went in together, and were not measured apart:
+
+- A delay ends when the kernel received the reply. Before, a walker that was busy compressing took its own lateness for the server's queue, and the
+  faster it went, the more the window shrank.
+- The window is dealt in about six pieces. With a request or two for each walker, every request was a packet, and simfs's thread gave out.
+- The run may always add 0.4 ms. On servers of 150 µs that is more than the aim of 3 times allows in theory, but nobody notices it.
+
+On 8 cores of a crowded machine that brought 16 times down to 1.6.
+
+## Left out
+
+Data servers of simfs have no window, since their delays depend on a read's size. A mount cannot tell the network's part of a delay, or a call that was
+answered from the cache. Sends are not paced within a round trip, which the model wanted for walkers 3 ms away.
