@@ -18,6 +18,7 @@ constexpr size_t kAtOnce = 16;
 constexpr size_t kRowsPerDrop = 16384;
 // An object is met in one more place only if it moves while it is walked.
 constexpr size_t kMostPlaces = 1024;
+constexpr size_t kMostRemembered = 250'000;
 
 struct DropTask {
   bool entries = false;  // `range` is of the names table, and otherwise of the rows of `id`
@@ -116,9 +117,27 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
     return;
   }
   // Directories that were listed at different times can hold one another.
-  if (file || catalog_.depth(id) != SIZE_MAX) return;
+  if (file || isReached(id)) return;
   for (const Place& place : places) takeName(id, place, step);
   dropIfNameless(step, id);
+}
+
+// By any way up. It remembers the ways that it finds, or renaming each directory of a deep tree would cost its square.
+bool Tidier::isReached(ObjectId directory) {
+  std::map<ObjectId, ObjectId> came_from{{directory, {}}};
+  for (std::vector<ObjectId> open{directory}; !open.empty();) {
+    const ObjectId id = open.back();
+    open.pop_back();
+    if (id == catalog_.root || reached_.contains(id)) {
+      if (reached_.size() > kMostRemembered) reached_.clear();
+      for (ObjectId below = id; below; below = came_from.at(below)) reached_.insert(below);
+      return true;
+    }
+    for (const Place& place : catalog_.places(id, kMostPlaces)) {
+      if (came_from.try_emplace(place.parent, id).second) open.push_back(place.parent);
+    }
+  }
+  return false;
 }
 
 void Tidier::takeName(ObjectId id, const Place& place, Step& step) {

@@ -3,6 +3,8 @@
 // Removing rows that have become useless. A stage names the objects in kOrphanTable, and a later one,
 // with no walk under way, looks at each. dropIfNameless() is in tables.h.
 
+#include <set>
+
 #include "backup/planner.h"
 #include "backup/summaries.h"
 #include "engine/task_kinds.h"
@@ -35,6 +37,7 @@ class Tidier {
   void mendBacklinks(const KeyRange& range, Step& step);
   void dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step);
   void dropIfDetached(ObjectId id, Step& step);
+  bool isReached(ObjectId directory);
   void takeName(ObjectId id, const Place& place, Step& step);
   void dropEntries(const KeyRange& range, Step& step);
   void trimNames(ObjectId id, Step& step);
@@ -45,6 +48,7 @@ class Tidier {
   TableReader changed_;
   Summaries summaries_;
   Partitioning tidying_;
+  std::set<ObjectId> reached_;
   size_t width_;
 };
 

@@ -218,6 +218,17 @@ void endRanking(Planner& run) { run.stage.tables.erase(kLateMarks); }
 
 bool lookedUpNoLinks(Planner& run) { return run.added(kLinksCounter) == 0; }
 
+bool hasManyUnsettledDirectories(Planner& run) {
+  const uint64_t rows = rowCount(tableOf(run.stage.tables, kUnsettledDirectories));
+  // Each round goes one level down, which is too slow for a long chain.
+  return rows > kMostSettledAtOnce && rows + kMostSettledAtOnce / 4 < run.state.catch_up.unsettled;
+}
+
+void planGivingFirstPlaces(Planner& run) {
+  run.state.catch_up.unsettled = rowCount(run.stage.tables[inputOf(kUnsettledDirectories)]);
+  planJoin(run, CatchUpTask::kGiveFirstPlaces);
+}
+
 void planSettlingDirectories(Planner& run) { run.stage.tasks = {makeTask(CatchUpTask::kSettleDirectories, Slice{})}; }
 
 void planSettlingFiles(Planner& run) {

@@ -40,6 +40,9 @@ void planNewCuts(Planner& run);
 void endExcluding(Planner& run);
 void endRanking(Planner& run);
 bool lookedUpNoLinks(Planner& run);
+// One task settles the directories. While they are too many for it, rounds place those whose first choice is free.
+bool hasManyUnsettledDirectories(Planner& run);
+void planGivingFirstPlaces(Planner& run);
 void planSettlingDirectories(Planner& run);
 void planSettlingFiles(Planner& run);
 // The catalog is a tree, once the orphans have been dropped.

@@ -74,12 +74,14 @@ struct LateObject : ObjectSummary {
 
 // Where a lookup failed, a listing may have given the name to its present holder, which need not be late.
 void dropLostNames(CatalogView& catalog, LateObject& object, Step& step) {
+  std::set<Place> lost;
   for (const Place& place : object.moves.doubted) {
     const std::optional<NameRow> row = catalog.name(place);
     if (row && !row->excluded && row->id == object.id) continue;
     step.erase(kObjectsTable, backlinkKey(object.id, place.parent, place.name));
-    std::erase(object.places, place);
+    lost.insert(place);
   }
+  std::erase_if(object.places, [&](const Place& place) { return lost.contains(place); });
 }
 
 // A row at a place where the object did not arrive late was true at the instant between the cuts, like
@@ -135,7 +137,7 @@ std::vector<Place> rankChoices(const LateObject& object, std::vector<Place> take
 std::optional<bool> heldAtCut(CatchUpTools& tools, const LateObject& file, const Place& place, MovedObject& moved) {
   const Moves& moves = file.moves;
   if (std::ranges::count(moves.inherited, place) > 0) return std::nullopt;
-  if (std::ranges::count(file.places, place) > 0 && !moves.arrived.contains(place)) return true;
+  if (std::ranges::binary_search(file.places, place) && !moves.arrived.contains(place)) return true;
   const auto at = [&](const std::map<Place, Tally>& tallies) {
     return tallies.contains(place) ? tallies.at(place) : Tally{{INT64_MAX}};
   };
@@ -209,6 +211,7 @@ void rankPlaces(CatchUpTools& tools, Rows rows, Step& step) {
     }
     if (!summary || id == tools.catalog.root) continue;
     LateObject object{std::move(*summary), id, Moves(group)};
+    std::ranges::sort(object.places);
     dropLostNames(tools.catalog, object, step);
     if (object.linked()) object.moves.doubted.clear();
     if (const Place* place = standingPlace(object)) {

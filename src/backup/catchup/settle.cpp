@@ -116,6 +116,18 @@ void settleFile(CatchUpTools& tools, ObjectId id, MovedObject moved, Step& step)
 
 }  // namespace
 
+// These are the choices that settleDirectories() would grant first.
+void giveFirstPlaces(CatchUpTools& tools, Rows rows, Step& step) {
+  tools.fanOut(rows.size(), [&](size_t i) {
+    const auto [place, id] = parsePlaceKey(rows[i].key);
+    const bool first =
+        tools.table(inputOf(kUnsettledDirectories)).scan(prefixRange(placeKey(place))).row()->key == rows[i].key;
+    if (first && usable(tools, place) && !taken(tools.catalog, place))
+      return giveName(step, place, {id, FileType::kDirectory});
+    step.put(kUnsettledDirectories, rows[i].key, rows[i].value);
+  });
+}
+
 void checkPlaces(CatchUpTools& tools, Rows rows, Step& step) {
   tools.fanOut(rows.size(), [&](size_t i) {
     auto moved = decode<MovedObject>(rows[i].value);

@@ -25,6 +25,7 @@ enum class CatchUpTask : uint8_t {
   kMarkOldEntries,               // a Migration
   kOfferOldContents,             // a Migration
   kCountLateMigrations,          // kLateMigrations
+  kGiveFirstPlaces,              // kUnsettledDirectories
 };
 
 struct LogRead {
@@ -71,6 +72,8 @@ constexpr std::string_view kLinksCounter = "links_looked_up";
 
 // After so many rounds, what is still unread is reported as an error.
 constexpr uint32_t kMostFollowRounds = 100;
+// Directories, at about 1 KiB each.
+constexpr uint64_t kMostSettledAtOnce = 16384;
 // After so many, a migration that goes on is reported as an error.
 constexpr uint32_t kMostRetakes = 12;
 // After so many, a file that has lost every claim gets name~id.

@@ -49,6 +49,8 @@ const std::map<CatchUpTask, SliceKind> kSliceKinds = {
     {CatchUpTask::kRankPlaces, {kLateMarks, kIdBytes, rankPlaces, rankPlaces, nullptr, kRankRows}},
     {CatchUpTask::kSettleFiles,
      {inputOf(kUnsettledFiles), 0, settleFiles, settleFiles, &CatalogView::names, kSettleRows}},
+    {CatchUpTask::kGiveFirstPlaces,
+     {inputOf(kUnsettledDirectories), 0, giveFirstPlaces, giveFirstPlaces, &CatalogView::names, kSettleRows}},
     {CatchUpTask::kCheckPlaces,
      {inputOf(kUnsettledDirectories), 0, checkPlaces, checkPlaces, &CatalogView::names, kSettleRows}},
 };

@@ -122,6 +122,7 @@ void countLateMigrations(CatchUpTools& tools, Rows rows, Step& step);
 void rankPlaces(CatchUpTools& tools, Rows rows, Step& step);
 
 // settle.cpp
+void giveFirstPlaces(CatchUpTools& tools, Rows rows, Step& step);
 void checkPlaces(CatchUpTools& tools, Rows rows, Step& step);
 void settleDirectories(CatchUpTools& tools, Step& step);
 void settleFiles(CatchUpTools& tools, Rows rows, Step& step);

@@ -1,0 +1,53 @@
+// Late moves by the ten thousand.
+
+#include "backup/catchup/tasks.h"
+#include "catchup/scene.h"
+
+namespace sheaf {
+namespace {
+
+// Moves each name by day, so that the catch-up looks it up, and again just before it does.
+void renameTwice(Scene& scene, const std::vector<Place>& places) {
+  const auto renameAll = [&scene, places](const Bytes& from, const Bytes& to) {
+    for (const Place& place : places)
+      scene.filesystem.rename({place.parent, place.name + from}, {place.parent, place.name + to});
+  };
+  renameAll("", "x");
+  scene.during("refreshing", [renameAll] { renameAll("x", "y"); });
+}
+
+TEST(ManyMoves, NoOneTaskSettlesAllDirectories) {
+  play([](Scene& scene, MemoryFilesystem&) {
+    std::vector<Place> places;
+    for (size_t top = 0; places.size() < kMostSettledAtOnce * 5 / 4; ++top) {
+      const ObjectId parent = scene.mkdir(kRoot, std::to_string(top));
+      for (int below = 0; below < 100; ++below)
+        scene.mkdir(parent, places.emplace_back(Place{parent, std::to_string(below)}).name);
+    }
+    scene.night(BackupMode::kFull);
+    renameTwice(scene, places);
+    uint64_t settled_at_once = 0;
+    scene.before_stage = [&, change = scene.before_stage](const Stage& stage) {
+      change(stage);
+      settled_at_once += rowCount(tableOf(stage.tables, inputOf(kCheckedDirectories)));
+    };
+    EXPECT_EQ(scene.rows(BackupMode::kLog).names.count({places[0].parent, "0x"}), 1);
+    EXPECT_EQ(settled_at_once, 0);
+  });
+}
+
+TEST(ManyMoves, AFileKeepsAllOfItsLinks) {
+  play(
+      [](Scene& scene, MemoryFilesystem& fs) {
+        const ObjectId file = scene.create(kRoot, "file");
+        std::vector<Place> places;
+        for (int link = 0; link < 500; ++link) fs.link(file, places.emplace_back(Place{kRoot, std::to_string(link)}));
+        scene.night(BackupMode::kFull);
+        renameTwice(scene, places);
+        EXPECT_EQ(scene.rows(BackupMode::kLog).backlinks.at(file).size(), 501);
+      },
+      {.servers = 1});
+}
+
+}  // namespace
+}  // namespace sheaf
