@@ -62,6 +62,13 @@ class Site:
         started.callback(self.sheaf.stop)
         self.sheaf("init", "--ledger", folder / "ledger")
 
+    def lose_member(self) -> float:
+        """At one instant, as when a machine is destroyed: a partition alone takes its links one by one."""
+        self.last_member.signal_all(signal.SIGSTOP)
+        lost = time.monotonic()
+        self.hosts.partition(self.hosts.jobs[-1:], ["source", *self.hosts.jobs[:-1]])
+        return lost
+
     def curl(self, body: str) -> list[object]:
         return [*self.client, "curl", "-fs", "-m", MOST_SECONDS, "-X", "PUT", "--data-binary", body,
                 "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{Minio.USER}:{Minio.SECRET}",
@@ -79,10 +86,7 @@ def measure_locks(site: Site, folder: Path) -> dict[str, Any]:
                          "-w", "%{stderr}%{url} %{http_code}\n",
                          f"http://{site.addresses[-1]}:9000/sheaf/lost/[1-1000000]"], folder / "writer")
     time.sleep(3)
-    # At one instant, as when a machine is destroyed: a partition takes its links one by one.
-    site.last_member.signal_all(signal.SIGSTOP)
-    site.hosts.partition(site.hosts.jobs[-1:], ["source", *site.hosts.jobs[:-1]])
-    cut = time.monotonic()
+    cut = site.lose_member()
     time.sleep(SETTLING_SECONDS)
     answered = {int(number) for number in re.findall(r"/lost/(\d+) 200", writer.err.read_text())}
     writer.kill()
@@ -102,8 +106,7 @@ def measure_locks(site: Site, folder: Path) -> dict[str, Any]:
 def measure(site: Site, warm_seconds: float) -> dict[str, Any]:
     backup = site.sheaf.start("backup", site.source, "--jobs", 2, "--walkers", 1, "--max-ops", 20000)
     backup.wait_for("checkpoint", lambda line: bool(line["seconds"] > warm_seconds and line["saved"] > 0))
-    site.hosts.partition(site.hosts.jobs[-1:], ["source", *site.hosts.jobs[:-1]])
-    cut = time.monotonic()
+    cut = site.lose_member()
     figures: dict[str, Any] = {}
     saved = 0
     with concurrent.futures.ThreadPoolExecutor(2 * MOST_SECONDS) as pool:

@@ -45,15 +45,15 @@ RowBuffer Bundle::close(Sealer& sealer, uint64_t stamp) {
 void Bundle::write() {
   changed_.await([this] { return !unwritten_.empty(); });
   if (closed_ && unwritten_.size() == 1) {
-    return reachability_.insist([this] { store_.put(key_, unwritten_.front().bytes); });
+    return reachability_.write([this] { store_.put(key_, unwritten_.front().bytes); });
   }
   while (!unwritten_.empty()) {
-    reachability_.insist([this] { upload_->append(unwritten_.front().bytes); });
+    reachability_.write([this] { upload_->append(unwritten_.front().bytes); });
     unwritten_bytes_ -= unwritten_.front().bytes.size();
     unwritten_.pop_front();
     changed_.await([this] { return !unwritten_.empty() || closed_; });
   }
-  reachability_.insist([this] { upload_->commit(); });
+  reachability_.write([this] { upload_->commit(); });
 }
 
 void Bundle::abort() {

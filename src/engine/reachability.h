@@ -6,6 +6,7 @@
 #include "base/retry.h"
 #include "engine/host.h"
 #include "engine/timing.h"
+#include "store/write_blocked.h"
 
 namespace sheaf {
 
@@ -35,6 +36,20 @@ class Reachability {
       if (!failed) ++stalled_calls_;
       failed = true;
       noteFailure(error.what());
+    });
+  }
+
+  // insist(), for a write that no checkpoint refers to yet. If the store keeps its key blocked, it throws
+  // Error(kNotFound) as for an upload that the store has dropped, and the work is done again under new keys.
+  template <typename Call>
+  void write(const Call& call) {
+    insist([&] {
+      try {
+        call();
+      } catch (const WriteBlocked& blocked) {
+        noteFailure(blocked.what());
+        throw Error(Fault::kNotFound, blocked.what());
+      }
     });
   }
 

@@ -158,7 +158,7 @@ bool ShardRunner::swapTo(Checkpoint checkpoint, std::vector<Task> stolen, uint64
   obsolete_.spare(stolen);
   Group puts;
   const auto put = [&](const std::string& name, const Checkpoint& object) {
-    puts.spawn([this, call = records_.preparePut(name, object)] { reachability_.insist(call); });
+    puts.spawn([this, call = records_.preparePut(name, object)] { reachability_.write(call); });
   };
   put(record.checkpoint, checkpoint);
   for (size_t thieves = std::max<size_t>(order_.thieves, 1); !stolen.empty(); --thieves) {
@@ -166,8 +166,7 @@ bool ShardRunner::swapTo(Checkpoint checkpoint, std::vector<Task> stolen, uint64
     put(record.spawned.back(), {takeEvery(stolen, thieves)});
   }
   // Nothing refers to these objects before the swap, so they may be written in any order.
-  puts.wait();
-  if (!pool_.uploader().awaitDurable(mark)) return false;
+  if (!tolerate(Fault::kNotFound, [&] { puts.wait(); }) || !pool_.uploader().awaitDurable(mark)) return false;
   const Instant durable = now();
   const auto version = reachability_.insist(
       prepareSwap(records_.workspace(), records_.shardKey(state_.stamp, state_.id), state_.version, record));

@@ -28,7 +28,8 @@ void Uploader::add(Object object) {
 
 void Uploader::put(Object object, Budget::Lease lease) {
   start([this, held = std::make_shared<std::pair<Object, Budget::Lease>>(std::move(object), std::move(lease))] {
-    reachability_.insist([&] { store_.put(held->first.key, held->first.bytes); });
+    const auto write = [&] { store_.put(held->first.key, held->first.bytes); };
+    if (!tolerate(Fault::kNotFound, [&] { reachability_.write(write); })) dropped_ = true;
   });
 }
 

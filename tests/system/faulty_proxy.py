@@ -31,6 +31,7 @@ class FaultyProxy(ThreadingHTTPServer):
         # Requests wait for as long as their paths hold any of these.
         self.held: list[str] = []
         self.ever_held = 0
+        self.before_write: Callable[[str], None] = lambda path: None
         # May change the status and the headers of the server's answers.
         self.rewrite: Callable[[int, Headers], tuple[int, Headers]] = lambda status, headers: (status, headers)
         # The method, the path and the headers of each request.
@@ -55,6 +56,8 @@ class Handler(BaseHTTPRequestHandler):
 
     def relay(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.command == "PUT":
+            self.server.before_write(self.path)
         self.server.ever_held += any(part in self.path for part in self.server.held)
         while any(part in self.path for part in self.server.held):
             time.sleep(0.05)

@@ -1,12 +1,15 @@
-"""A store that is overloaded gets fewer requests, and never more."""
+"""A store that is overloaded gets fewer requests, and never more. A key that it keeps blocked is walked around."""
 
+import os
 import threading
 import time
 
 import pytest
 
 from faulty_proxy import FaultyProxy
+from programs import Sheaf
 from test_backends import contract
+from trees import write
 
 ENDPOINTS = 4
 WINDOW = 32
@@ -69,3 +72,27 @@ def test_a_store_that_slows_down_under_load_gets_fewer_requests_at_once(minio, t
     assert len(writes) - len(set(writes)) + len(probes) <= BUDGET + overload.seconds + prompt_answers / 5
     waiting = [count for _, count in overload.arrivals]
     assert max(waiting) > WINDOW * 3 / 4 and waiting[-1] < WINDOW * 3 / 4
+
+
+@pytest.mark.parametrize("size, skipped", [(1 << 10, 0), (1 << 10, 1), (24 << 20, None)],
+                         ids=["a stage's object", "a checkpoint", "contents"])
+def test_a_key_that_stays_locked_does_not_hold_a_run_up(owned, minio, tmp_path, size, skipped):
+    """As MinIO does with each key that a lost member was writing."""
+    proxy = owned(FaultyProxy, minio.address, lambda *_: None)
+    repo = owned(Sheaf, f"s3:http://{proxy.address}/sheaf", minio.env)
+    repo("init", "--ledger", tmp_path / "ledger")
+    contents = os.urandom(size)
+    write(tmp_path / "tree" / "file", contents)
+    seen = []
+
+    def lock_one(path):
+        key = path.partition("?")[0]
+        if proxy.held or ("/packs/" if skipped is None else "/runs/") not in key:
+            return
+        seen.append(key)
+        if len(seen) > 2 * (skipped or 0):  # a stage begins with two objects
+            proxy.held = [key]
+
+    proxy.before_write = lock_one
+    assert repo.backup(tmp_path / "tree", "--jobs", 1, "--walkers", 1)["verdict"] == "complete"
+    assert proxy.ever_held > 0 and repo("dump", "latest", "file").out == contents
