@@ -43,6 +43,22 @@ waiting file gives the same freedom from starvation with none.
 - A rescan that is cut short owes every directory that it did not reach. Taking only those the next night would miss changes in the
   others; starting again could be cut short at the same place for ever. So the second rescan does not close inside its walk.
 
+## What 100,000 seeds and real mounts found
+
+46 of the seeds failed, and the seeded test of mounts had three more kinds.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A live name lost to a stale one, with no log | Settling confirms names by a lookup, which a closed source refuses | A name from a listing of this run beats a kept one |
+| A file neither stored nor listed | Closing began inside the last task of a pass, so nothing recorded it | Tasks are accounted for after they end |
+| The next command closed at once | The level outlived its command in the run's caps | It is cleared unless a task has acted on it |
+| `complete` without a file that had replaced another | It had no contents yet, so it lost the name, and its note with it | The name is pending |
+| A cycle, and the night begun again (13) | The log's moves were applied among the old names of a cut rescan | No lookups after such a rescan |
+| Stale contents (21) | The test opened files before the log's reader was registered, which no log can show | The test opens them afterwards |
+
+For the cycle, going on without the log was tried first. It made 13 seeds of 13,000 stale, since the log also carries the open
+writers from night to night. That is worse than a lost night, and it was taken back.
+
 ## Wrong guesses
 
 - That the catch-up could simply be skipped when closing. A directory that moved during the walk is then doubled or lost. Names

@@ -26,9 +26,8 @@ class Night final : public Program {
     with_source_ = makeBackup(site_.repository, *source, parameters, services);
     parameters.without_source = true;
     without_source_ = openBackup(site_.repository, encode(parameters), services);
-    site_.filesystem.before_call = [&](std::string_view call) {
+    site_.filesystem.before_call = [&](std::string_view /*call*/) {
       ++calls_;
-      reads += call == "read";
       between_calls();
       tell();
     };
@@ -39,7 +38,7 @@ class Night final : public Program {
   }
 
   Counters counters;
-  uint64_t reads = 0;
+  bool opened = false;
 
  private:
   Program& backup(const Stage& stage) {
@@ -60,6 +59,7 @@ class Night final : public Program {
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
     std::unique_ptr<Worker> worker = backup(stage).makeWorker(stage, sink);
     worker_ = worker.get();
+    opened = true;
     tell();
     return worker;
   }
@@ -109,7 +109,8 @@ class Untouched {
       ASSERT_TRUE(rows.records.contains(id) && rows.backlinks.contains(id));
       EXPECT_FALSE(rows.records.at(id).old);
       EXPECT_EQ(rows.records.at(id).version, file.was.version);
-      EXPECT_LE(rows.backlinks.at(id).size(), file.was.places.size());
+      const auto vouched = [&](const Place& place) { return !isPending(rows, place); };
+      EXPECT_LE(std::ranges::count_if(rows.backlinks.at(id), vouched), std::ssize(file.was.places));
     }
   }
 
@@ -119,6 +120,15 @@ class Untouched {
     std::set<Place> ways;
     size_t first_ways = 0;
   };
+
+  // The name itself, or a directory above it in the snapshot.
+  static bool isPending(const SnapshotRows& rows, const Place& place) {
+    const auto covers = [&](const Note& note) {
+      return note.isPending() && (note.place == place || note.id == place.parent);
+    };
+    if (std::ranges::any_of(rows.notes, covers)) return true;
+    return place.parent != rows.root && isPending(rows, *rows.backlinks.at(place.parent).begin());
+  }
 
   bool climb(ObjectId id, File& file) const {
     const bool inside = reachesRoot(id, file.ways);
@@ -149,9 +159,13 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
     plan.hurry = plan.begin + random() % 60;
     const Oracle oracle(filesystem);
     Untouched untouched(filesystem);
-    const SnapshotInfo info = Night(site, plan).run([&] {
+    Night night(site, plan);
+    const SnapshotInfo info = night.run([&] {
       if (random() % 100 >= churn_percent) return;
-      filesystem.change(kEvenMix);
+      // No log shows a file that is opened before its reader is registered.
+      ChurnMix mix = kEvenMix;
+      if (!night.opened) mix.hold = 0;
+      filesystem.change(mix);
       untouched.look();
     });
     EXPECT_EQ(oracle.check(site.repository, info), "");

@@ -46,7 +46,10 @@ WindDown windDownOf(const Counters& counters) {
 }
 
 Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& state)
-    : source_(source), state_(state), lacks_listings_(hasRows(stage.tables, kUnlistedTable)) {
+    : source_(source),
+      state_(state),
+      lacks_listings_(hasRows(stage.tables, kUnlistedTable)),
+      keeps_old_names_(state.base && counter(stage.counters, kCutWalkCounter) > 0) {
   source_.hideLog(state.closing.blind);
   source_.allow(Calls::kAll);
   windDown(source_.gone() ? WindDown::kAtOnce : windDownOf(stage.counters));
@@ -55,8 +58,9 @@ Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& sta
 void Closer::windDown(WindDown level) {
   if (level <= level_ || (state_.closing.must_finish_walk && walksTheTree(state_) && !source_.gone())) return;
   level_ = level;
-  // What puts names in their places goes on for as long as there is time. Passes prove nothing of a tree in part.
-  const bool names = state_.in("catch-up") && !takesPostponedWork(state_);
+  // What puts names in their places goes on for as long as there is time. Passes prove nothing of a tree in part,
+  // and a move among the old names of an unfinished rescan could close a cycle.
+  const bool names = state_.in("catch-up") && !takesPostponedWork(state_) && !keeps_old_names_;
   const bool passes = state_.in("relist") && !lacks_listings_;
   if (level == WindDown::kAtOnce || (!names && !passes)) return source_.allow(Calls::kNone);
   source_.allow(passes ? Calls::kListings : Calls::kNames);

@@ -30,6 +30,7 @@ class Closer {
   ClosingSource& source_;
   const BackupState& state_;
   const bool lacks_listings_;
+  const bool keeps_old_names_;
   WindDown level_ = WindDown::kNone;
 };
 

@@ -127,13 +127,16 @@ std::optional<Claim> claimOfHolder(Walk& walk, const Place& place) {
   return claim;
 }
 
-void lose(const Claim& claim, Step& step) {
+void lose(Walk& walk, const Claim& claim, Step& step) {
   step.erase(kObjectsTable, backlinkKey(claim.id, claim.place.parent, claim.place.name));
   if (claim.rank <= Claim::kListedFile) {
     putName(step, {claim.place.parent, withIdSuffix(claim.place.name, claim.id)}, {claim.id, claim.type});
     putNote(step, {.reason = Note::kRenamed, .id = claim.id});
   } else {
-    putNote(step, {.reason = Note::kSlipped, .place = claim.place});
+    // The run may have closed before it could read the file that has the name now.
+    const bool owed = claim.rank == Claim::kListedWithoutContents && !walk.source.allows(ClosingSource::Calls::kAll);
+    if (owed) putNote(step, {.reason = Note::kLookupFailed, .place = claim.place, .error = kPostponed.error});
+    if (!owed) putNote(step, {.reason = Note::kSlipped, .place = claim.place});
     dropIfNameless(step, claim.id);
   }
 }
@@ -157,7 +160,7 @@ void runClaims(Walk& walk, const KeyRange& range, Step& step) {
     const Claim& winner = *claims.begin();
     putName(step, winner.place, {winner.id, winner.type});
     for (const Claim& claim : claims) {
-      if (claim.id != winner.id) lose(claim, step);
+      if (claim.id != winner.id) lose(walk, claim, step);
     }
   });
 }
