@@ -178,6 +178,23 @@ TEST(ChangeList, WhatCouldNotBeReadIsTriedAgainWithoutBeingNamed) {
   });
 }
 
+TEST(ChangeList, ADirectoryWhoseOldParentMovedAfterTheListIsNotLost) {
+  onSite(4, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Ids::kStable);
+    const ObjectId from = makeFiles(filesystem, {kRoot, "from"}, 0);
+    const ObjectId to = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "deep"}, 0), "to"}, 0);
+    makeFiles(filesystem, {from, "d"}, 2);
+    site.parameters.changes = parse(site, "from\nend 1\n");
+    site.backUp();
+    filesystem.rename({from, "d"}, {to, "d"});
+    site.parameters.changes = parse(site, "from 1\nlook from/d\nbelow deep/to/d\nend 2\n");
+    filesystem.rename({kRoot, "from"}, {kRoot, "later"});
+    site.backUp();
+    site.parameters.changes = parse(site, "from 2\nlook from\nbelow later\nend 3\n");
+    EXPECT_EQ(storedTree(site, site.backUp().info), liveTree(filesystem));
+  });
+}
+
 TEST(ChangeList, OneThatCannotBeTrustedMeansARescan) {
   const std::pair<Bytes, const char*> cases[] = {
       {"from 0\nend 2\n", "starts from '0'"},

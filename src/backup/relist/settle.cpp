@@ -77,7 +77,10 @@ void settleDirectory(Walk& walk, ObjectId id, std::span<const OwnedRow> marks, S
     sightings.push_back({place, 0, hasName(walk, place, id)});
   }
   for (const Sighting& each : sightings) {
-    if (home == nullptr || each.place != home->place) giveUp(id, each, step);
+    if (home != nullptr && each.place == home->place) continue;
+    giveUp(id, each, step);
+    // It may be the true one, which no later list would name. The next run looks at what is listed.
+    if (walk.state.mode == BackupMode::kList) putNote(step, {.reason = Note::kSlipped, .place = each.place});
   }
   if (home != nullptr && !home->current)
     putClaim({Claim::kDirectory, home->stamp, id, FileType::kDirectory, home->place}, step);
