@@ -77,6 +77,17 @@ TEST(SimfsSource, RangesBelongToOneVersion) {
   });
 }
 
+TEST(SimfsSource, ParentsLeadToTheTop) {
+  VirtualCluster::run(kEmpty, [](VirtualCluster& cluster) {
+    const Id directory = make(*cluster.client, cluster.client->cluster().root, "d", FileType::kDirectory);
+    const auto source = sourceOn(cluster);
+    ObjectId parent;
+    ASSERT_TRUE(source->parentOf(handleOf(*source, directory), parent).ok());
+    EXPECT_EQ(parent, source->info().root.id);
+    EXPECT_EQ(source->parentOf(source->info().root, parent).code, Outcome::kMountPoint);
+  });
+}
+
 TEST(SimfsSource, AKnownVersionCostsOneOperation) {
   VirtualCluster::run(kEmpty, [](VirtualCluster& cluster) {
     const File file = makeFile(*cluster.client, "file", 1);

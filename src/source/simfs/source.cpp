@@ -80,6 +80,15 @@ class SimfsSource final : public Source {
   const SourceInfo& info() const override { return info_; }
   ChangeLog* changeLog() override { return log_.get(); }
 
+  Outcome parentOf(const Handle& directory, ObjectId& parent) override {
+    simfs::Entry above;
+    if (const simfs::Errno error = connection_.lookUp(connection_.localId(directory.id), "..", above)) {
+      return outcomeOf(error);
+    }
+    parent = connection_.objectId(above.id);
+    return {parent == directory.id ? Outcome::kMountPoint : Outcome::kOk};
+  }
+
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override {
     directory = std::make_unique<SimfsDirectory>(connection_, connection_.localId(handle.id));
     return {};
