@@ -8,9 +8,10 @@ import os
 import shutil
 import sys
 import tempfile
+import time
 from pathlib import Path
 
-from harness import Sheaf, Simfs, simfs
+from harness import Bench, Sheaf, Simfs, simfs
 from mounts import SimfsMount
 from programs import Line
 
@@ -115,6 +116,19 @@ def drill(folder: Path, through_mount: bool, options: argparse.Namespace) -> boo
         cluster.stop()
 
 
+def time_closing(folder: Path, files: int, window: float) -> None:
+    """A first run at full speed that its window cuts short."""
+    with Bench(folder, 1).site(files) as site:
+        began = time.monotonic()
+        run = site.repo.start("backup", site.source, "--greedy", "--stop-at", f"{window}s")
+        summary = run.wait(code=4, seconds=2 * window).summary
+        seconds = time.monotonic() - began
+        assert summary["snapshot"], f"the night has no restore point: {summary}"
+        walked = min(line["seconds"] for line in run.lines("checkpoint") if line["saved"] >= 0.999 * summary["files"])
+        print(f"{summary['files']} files saved, {summary['pending']} pending: closing took {seconds - walked:.1f} s, "
+              f"and ended {window - seconds:.1f} s before the deadline")
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--source", choices=["simfs", "mount"], action="append", help="by default both")
@@ -122,7 +136,11 @@ def main() -> int:
     parser.add_argument("--huge-file", default="256M")
     parser.add_argument("--window", type=float, default=10, help="seconds")
     parser.add_argument("--dir", type=Path, default=Path("/var/tmp"))
+    parser.add_argument("--closing", action="store_true", help="only time the closing of a run of so many tiny files")
     options = parser.parse_args()
+    if options.closing:
+        time_closing(options.dir, options.files, options.window)
+        return 0
     held = True
     for source in options.source or ["simfs", "mount"]:
         print(source)

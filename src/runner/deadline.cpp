@@ -12,6 +12,8 @@ namespace {
 // Closing begins a tenth of the window before its end, within these bounds.
 constexpr Duration kLeastClosingTime = 2500ms;
 constexpr Duration kMostClosingTime = 20min;
+// Or sooner, if there is much to merge and audit. That takes less than half as long as the walk did.
+constexpr Duration kClosingTimeOfAFile = 2us;
 
 void setWindDown(Workspace& workspace, const std::string& run_name, WindDown level) {
   Limits limits = readLimits(workspace, run_name);
@@ -21,15 +23,22 @@ void setWindDown(Workspace& workspace, const std::string& run_name, WindDown lev
 
 }  // namespace
 
-void windDownBefore(Workspace& workspace, const std::string& run_name, Duration deadline) {
-  const Instant end = now() + deadline;
-  const Duration closing = std::clamp(deadline / 10, std::min(kLeastClosingTime, deadline / 2), kMostClosingTime);
-  // Names get the first part of that time, and merging and sealing the rest.
-  for (const auto& [level, ahead] :
-       {std::pair(WindDown::kBegun, closing), std::pair(WindDown::kAtOnce, closing * 2 / 3)}) {
-    sleepFor(end - ahead - now());
+void windDownBefore(Workspace& workspace, const std::string& run_name, Duration deadline, const uint64_t& files) {
+  const Instant began = now();
+  const Instant end = began + deadline;
+  const Duration least = std::clamp(deadline / 10, std::min(kLeastClosingTime, deadline / 2), kMostClosingTime);
+  const auto closing = [&] {
+    return std::max(least, std::min(kClosingTimeOfAFile * static_cast<int64_t>(files), (now() - began) / 2));
+  };
+  const auto tell = [&](WindDown level) {
     while (!tolerate(Fault::kUnavailable, [&] { setWindDown(workspace, run_name, level); })) sleepFor(1s);
-  }
+  };
+  while (now() + closing() < end) sleepFor(std::min<Duration>(end - closing() - now(), 1s));
+  // Names get the first part of that time, and merging and sealing the rest.
+  const Instant hurry = now() + (end - now()) / 3;
+  tell(WindDown::kBegun);
+  sleepFor(hurry - now());
+  tell(WindDown::kAtOnce);
 }
 
 void finishClosing(Caller& caller, Runner& runner, const std::string& source) {

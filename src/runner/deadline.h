@@ -7,7 +7,8 @@
 namespace sheaf {
 
 // Waits, and tells the run's walkers as the deadline comes near.
-void windDownBefore(Workspace& workspace, const std::string& run_name, Duration deadline);
+// The caller keeps `files` at the number that the run has saved.
+void windDownBefore(Workspace& workspace, const std::string& run_name, Duration deadline, const uint64_t& files);
 
 // If the source's open run was stopped while it closed, publishes it.
 void finishClosing(Caller& caller, Runner& runner, const std::string& source);

@@ -80,7 +80,9 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
     launches.push_back({address, run, std::move(job)});
   }
   Estimator estimator;
-  Supervisor jobs(std::move(launches), [&estimator, show = caller.watchRun(run)](const Notice& notice) {
+  uint64_t files = 0;
+  Supervisor jobs(std::move(launches), [&, show = caller.watchRun(run)](const Notice& notice) {
+    files = std::max(files, counter(notice.counters, "files"));
     if (notice.kind == Notice::kProgress || notice.kind == Notice::kCheckpoint)
       estimator.observe(notice.phase, notice.counters);
     show(notice, estimator.outlook());
@@ -94,7 +96,7 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
     jobs.stop(false);
   });
   if (!options.stop_at.empty() && options.winds_down && role == Role::kDrives) {
-    helpers.spawn([&] { windDownBefore(site.workspace(), run.name, timeUntil(options.stop_at)); });
+    helpers.spawn([&] { windDownBefore(site.workspace(), run.name, timeUntil(options.stop_at), files); });
   }
   if (!options.stop_at.empty()) {
     helpers.spawn([&, wait = timeUntil(options.stop_at)] {
