@@ -70,7 +70,8 @@ std::optional<Bytes> belowSource(const SnapshotInfo& snapshot, ByteView typed) {
   std::filesystem::path above;
   for (const std::filesystem::path& name : std::filesystem::path(typed)) {
     std::error_code missing;
-    if (std::filesystem::canonical(above /= name, missing) == snapshot.location) return below(above.native(), typed);
+    above /= name;
+    if (std::filesystem::canonical(above, missing) == snapshot.location) return below(above.native(), typed);
     if (missing) break;
   }
   return std::nullopt;

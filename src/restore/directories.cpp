@@ -144,6 +144,7 @@ void makeAndList(Context& context, std::vector<DirectoryTask> directories, size_
   if (directories.empty()) return;
   const ObjectId last = directories.back().id;
   std::vector<std::optional<Bytes>> records;
+  records.reserve(directories.size());
   JoinCursor objects(context.snapshot.objects(), last);
   for (const DirectoryTask& directory : directories) {
     records.push_back(joinRecord(objects, directory.id, directory.place, step));

@@ -400,6 +400,7 @@ const TargetMounts::Mounted& TargetMounts::of(const Node& node, const Status& st
 void TargetMounts::syncAll() {
   std::vector<Durability*> all;
   std::unique_lock lock(mutex_);
+  all.reserve(mounted_.size());
   for (const auto& [id, mounted] : mounted_) all.push_back(mounted.durability.get());
   lock.unlock();
   for (Durability* durability : all) durability->all();
