@@ -22,7 +22,7 @@ struct Traits {
   bool known = true;
   // Only this kernel writes to it, and seeking for a hole waits for a write that is under way.
   bool local = false;
-  // A change may leave a ctime as it is for this long, with the skew of other machines' clocks.
+  // A change may leave a ctime as it is for this long, with the usual skew of writers' clocks.
   Duration tick = 5s;
   bool data_versions = false;  // by Lustre's ioctl, if a probe agrees
   bool coherent = false;       // its page cache is never behind the server

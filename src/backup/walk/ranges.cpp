@@ -52,7 +52,8 @@ std::optional<Reading> readFirstChunk(Walk& walk, RangeTask& task, Step& step) {
 // How many parts to make of the rest, if that is as sparse as what was just read.
 uint64_t partsAfter(const Reading& reading, uint64_t to) {
   if (reading.contents.bytes.empty()) return 1;
-  if (reading.hole_end == reading.end) return kFanOut;
+  // It may be only the start of an extent.
+  if (reading.hole_end == reading.end) return reading.contents.bytes.size() == reading.range.size ? kFanOut : 2;
   const uint64_t extents = (to - reading.hole_end) / (reading.hole_end - reading.range.offset);
   return std::clamp<uint64_t>(extents / kExtentsPerPart, 1, kFanOut);
 }
