@@ -18,6 +18,9 @@ The id is a hash of the path and the type, so the walk sees unique ids and needs
 after a remount that renumbers. But sshfs has no ctime, so without it two trees with equal sizes and mtimes that are swapped by rename
 would then vouch for each other.
 
+Hard links become separate files there. Giving names with one number and equal attributes one id would keep them, but a filesystem that repeats numbers would then swap
+contents again. Only comparing all bytes is safe, and that needs a stage of its own after the reading, which was not built.
+
 ## A stale handle
 
 `open_by_handle_at` turns every error into `ESTALE`, so an unreadable inode looks deleted. A handle now carries its last place (parent and name), which has the
@@ -75,3 +78,13 @@ A rescan costs 3 + 2 a file, against 1 + 1 by `stat` alone. The data version nee
 
 A btrfs snapshot keeps inode numbers, generations and ctimes, so only the subvolume had to leave the id. We first let `frozen` count as exact. It is not, between two
 nights: a file written just before a snapshot and again just after can show one ctime in both. So a file is settled only if it is a tick older than the snapshot.
+
+## Costs
+
+Each row is a full run with one job. The simfs rows were restored and judged.
+
+| Work | Before | After | How |
+|---|---|---|---|
+| Bytes that simfs sends over those needed, 20,000 `small` files | 1.19 | 1.003 | A capture reads 64 KiB before it knows the size. For a larger file that is now kept for the second capture. Reading less at first would cost a fifth of the files a round trip. |
+| Data requests for each extent, 20 `large` files on 8 servers | 330 | 65 | A chunk that ends in a hole skips it, and the rest is cut by the distance between extents. Cutting into 16 after an extent that straddles two chunks alone cost 150. |
+| CPU for 2.1 GB of random bytes, from the page cache to a disk, on a crowded machine | 8.4 to 10.0 s (0.2.0) | 4.3 to 4.4 s | The gain is that of the digest, the cipher and the buffers. The source takes 13.5% of it, and `pread` alone 12.7%, so only direct I/O could save more. Not zeroing its buffer made no difference that could be measured. |

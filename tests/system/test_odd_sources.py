@@ -139,6 +139,25 @@ def test_a_lost_mount_is_waited_for(repo, owned):
     assert_restores_as(repo, mock.shown)
 
 
+def test_the_work_of_a_machine_that_loses_its_mount_moves(repo, owned):
+    ours, theirs = owned(Quirky), owned(Quirky)
+    for number in range(600):
+        write(ours.shown / f"{number % 30}/{number}", b"%d" % number)
+    theirs.stop()
+    theirs.shown = ours.shown
+    theirs.mount()
+    # The command's machine has its own mount at the source's path, and is the one to lose it.
+    elsewhere = ["unshare", "--mount", "sh", "-c", f'mount --bind {theirs.path} {ours.path} && exec "$@"', "sh"]
+    backup = repo.start("backup", ours.path, *FEW, "--max-ops", 100, prefix=elsewhere)
+    backup.wait_for("progress", lambda line: line["bytes_read"] > 0)
+    theirs.daemon.kill()
+    wait_until(lambda: "cannot reach the source" in backup.err.read_text() + backup.out.read_text(), "the outage")
+    repo.start("join", *FEW)
+    summary = backup.wait().summary
+    assert (summary["verdict"], summary["files"], summary["skipped"]) == ("complete", 600, 0)
+    assert_restores_as(repo, ours.shown)
+
+
 def test_a_private_mount_is_a_mount_point(repo, owned):
     tree = owned(Local, "tmpfs").path
     (tree / "private").mkdir()

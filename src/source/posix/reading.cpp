@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/buffer.h"
+
 namespace sheaf::posix {
 namespace {
 
@@ -50,7 +52,8 @@ Contents withoutZeroBlocks(const Contents& dense) {
 Contents readSpans(const Node& file, std::vector<Span> spans) {
   uint64_t total = 0;
   for (const Span& span : spans) total += span.size;
-  Contents contents{std::move(spans), Bytes(total, '\0')};
+  Contents contents{.spans = std::move(spans)};
+  resizeUninitialized(contents.bytes, total);
   char* out = contents.bytes.data();
   for (const Span& span : contents.spans) {
     if (!file.readAt(span.offset, out, span.size)) refuse(Outcome::kBusy);
@@ -66,7 +69,7 @@ uint64_t readUpToHoles(const Node& file, uint64_t at, uint64_t end, size_t first
   for (size_t step = first_step; at < end;) {
     const size_t start = contents.bytes.size();
     const size_t size = std::min(step, end - at);
-    contents.bytes.resize(start + size);
+    resizeUninitialized(contents.bytes, start + size);
     if (!file.readAt(at, contents.bytes.data() + start, size)) refuse(Outcome::kBusy);
     dropZeroBlocks(contents, start, at);
     at += size;
