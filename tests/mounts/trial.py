@@ -232,8 +232,10 @@ class Run:
         while True:
             code, summary, complaints = self.invoke()
             may_stop = self.stopped or self.has_deadline
-            if summary and summary["snapshot"] and code == EXIT_CODES[summary["verdict"]] and (code != 4 or may_stop):
-                break
+            if summary and summary["snapshot"] and code == EXIT_CODES[summary["verdict"]]:
+                # What an earlier run left pending may stay so, behind a directory that cannot be listed.
+                if code != 4 or may_stop or self.errors and summary["errors"]:
+                    break
             if not may_stop or code == 0:
                 kind = "audit" if "audit" in complaints else "failed"
                 raise Failure(Fault(kind, f"backup exits {code} with {summary}: {complaints[-600:]}"))
