@@ -105,6 +105,8 @@ std::optional<Previous> Walk::detachedRecord(ObjectId id) { return has_reusable_
 std::optional<Previous> Walk::reusableRecord(ObjectId id) {
   std::optional<ObjectRecord> record = findRecord(table(kReusableTable), id);
   if (!record) return std::nullopt;
+  // The table holds the rows of several walks. One may have dropped the chunks, and a later one kept the record.
+  if (record->data == ObjectRecord::kChunked && !table(kReusableTable).get(chunkKey(id, record->attempt, 0))) return {};
   Previous previous = asPrevious(id, std::move(*record));
   previous.detached = true;
   return previous;
