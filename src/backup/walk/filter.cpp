@@ -78,6 +78,15 @@ std::vector<Bytes> Filter::ruleNames() const {
   return names;
 }
 
+std::string_view ruleCounter(size_t rule) {
+  static const auto kNames = [] {
+    std::array<std::string, kCountedRules> names;
+    for (size_t i = 0; i < names.size(); ++i) names[i] = fmt::format("left_out_by_{}", i);
+    return names;
+  }();
+  return kNames.at(rule);
+}
+
 Bytes describeRules(const BackupParameters& parameters) {
   return encode(parameters.excludes) + encode(parameters.exclude_caches) + encode(parameters.cross_mounts) +
          encode(parameters.own_directories);

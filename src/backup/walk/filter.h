@@ -32,7 +32,8 @@ class Filter {
 
 // For so many of the user's first patterns, the run counts the entries that each leaves out.
 constexpr size_t kCountedRules = 64;
-inline std::string ruleCounter(size_t rule) { return fmt::format("left_out_by_{}", rule); }
+// The name lasts for ever, as a step needs.
+std::string_view ruleCounter(size_t rule);
 
 // BackupResume::rules.
 Bytes describeRules(const BackupParameters& parameters);
