@@ -56,8 +56,8 @@ class Backup final : public Program {
     repository_.publish(state.result);
     if (!state.catch_up.logs.empty() && !state.closing.blind) concludeLogs(context(state), state);
     const Snapshot published = repository_.load(state.result);
-    repository_.removeUnusedSegments(published);
     if (hasRows(last.tables, kDamagedTable)) repository_.clearDamage(published, last.tables.at(kDamagedTable));
+    repository_.removeUnusedSegments(published);
   }
 
  private:

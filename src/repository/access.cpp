@@ -117,7 +117,7 @@ RepositoryAccess openCopy(const RepositoryAccess& origin, const std::string& loc
     fail(Fault::kFailed, "a copy must be encrypted if its origin is, and only then, but {} is {}", location,
          config->encrypted ? "encrypted" : "not");
   }
-  const Bytes secret = origin.key.encrypt ? password() : Bytes();
+  Bytes secret = origin.key.encrypt ? password() : Bytes();
   if (!config) return initWithKey(location, ledger, origin.key, secret);
   RepositoryAccess access = unlockRepository(location, [&] { return secret; });
   if (!ledger.empty()) access.ledger = ledger;

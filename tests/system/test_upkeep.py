@@ -74,7 +74,7 @@ def cut(path):
 
 
 @pytest.mark.parametrize("damage, options", [
-    (flip, ["--read-data"]), (flip, ["--read-data", *JOBS]), (lambda path: flip(path, 5), []),
+    (flip, ["--read-data"]), (flip, ["--read-data", *JOBS]),
     (cut, []), (os.unlink, []),
 ])
 def test_check_names_damaged_files_and_the_next_backup_stores_them_again(repo, tree, damage, options):
@@ -323,3 +323,16 @@ def test_repair_mends_an_object_from_its_twin(repo, tree):
         assert len(repo("check", "--json", code=1).lines("problem")) == len(victims)
         assert repo("check", "--repair", "--json").summary["repaired"] == len(victims)
         assert repo("check").stderr == ""
+
+
+def test_a_damaged_header_in_a_bundle_costs_nothing(repo, tree):
+    tree.write(names(0, 30))
+    tree.backup()
+    tree.write(names(0, 30, 2))
+    for bundle in objects(repo, "packs"):
+        flip(bundle, 5)
+    tree.backup()
+    tree.verify()
+    assert repo("forget", "--keep-last", 1, "--prune", "--json").summary["packs_rewritten"] > 0
+    repo("check", "--read-data")
+    tree.verify()
