@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/fiber.h"
-#include "repository/catalog.h"
+#include "format/catalog.h"
 #include "repository/repository.h"
 #include "table/buffered_sink.h"
 #include "table/reader.h"

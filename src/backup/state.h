@@ -10,8 +10,8 @@
 #include "backup/walk/state.h"
 #include "catalog/byte_sum.h"
 #include "engine/stage_table.h"
-#include "repository/catalog.h"
-#include "repository/snapshot.h"
+#include "format/catalog.h"
+#include "format/snapshot.h"
 #include "source/view.h"
 
 namespace sheaf {

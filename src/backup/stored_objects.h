@@ -5,6 +5,7 @@
 
 #include "backup/planner.h"
 #include "engine/task_kinds.h"
+#include "repository/contents.h"
 
 namespace sheaf {
 

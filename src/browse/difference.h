@@ -2,7 +2,7 @@
 
 // How one name differs between a snapshot and a later state.
 
-#include "repository/catalog.h"
+#include "format/catalog.h"
 
 namespace sheaf {
 

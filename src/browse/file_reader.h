@@ -3,6 +3,7 @@
 // The bytes of a snapshot's regular files. Whatever is missing or does not authenticate throws Error(kDamaged).
 
 #include "browse/snapshot_reader.h"
+#include "repository/contents.h"
 
 namespace sheaf {
 

@@ -8,7 +8,7 @@
 #include <mutex>
 
 #include "base/descriptor.h"
-#include "repository/snapshot.h"
+#include "format/snapshot.h"
 #include "store/store.h"
 
 namespace sheaf {

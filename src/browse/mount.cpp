@@ -14,6 +14,7 @@
 #include "browse/pax.h"
 #include "browse/tree_walk.h"
 #include "fuse/session.h"
+#include "repository/contents.h"
 #include "table/loading_cache.h"
 
 namespace sheaf {

@@ -6,6 +6,7 @@
 
 #include "browse/local_copy.h"
 #include "browse/snapshot_reader.h"
+#include "repository/contents.h"
 #include "repository/repository.h"
 
 namespace sheaf {

@@ -3,6 +3,7 @@
 // Output that is made on many threads and written in order, in bounded memory.
 
 #include "browse/parallel_scan.h"
+#include "repository/contents.h"
 
 namespace sheaf {
 

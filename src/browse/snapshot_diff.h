@@ -5,6 +5,7 @@
 
 #include "browse/difference.h"
 #include "browse/parallel_scan.h"
+#include "repository/contents.h"
 
 namespace sheaf {
 

@@ -4,8 +4,8 @@
 
 #include <unordered_map>
 
-#include "repository/catalog.h"
-#include "repository/snapshot.h"
+#include "format/catalog.h"
+#include "format/snapshot.h"
 #include "table/reader.h"
 
 namespace sheaf {

@@ -8,6 +8,7 @@
 #include "browse/tree_walk.h"
 #include "engine/merge.h"
 #include "engine/partition.h"
+#include "repository/contents.h"
 
 namespace sheaf {
 namespace {

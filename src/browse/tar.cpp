@@ -7,6 +7,7 @@
 #include "browse/file_reader.h"
 #include "browse/ordered_listing.h"
 #include "browse/pax.h"
+#include "repository/contents.h"
 #include "table/loading_cache.h"
 
 namespace sheaf {

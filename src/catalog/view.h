@@ -3,8 +3,8 @@
 // Reading and changing the catalog that a run is building.
 
 #include "engine/partition.h"
-#include "repository/catalog.h"
-#include "repository/snapshot.h"
+#include "format/catalog.h"
+#include "format/snapshot.h"
 
 namespace sheaf {
 

@@ -10,6 +10,7 @@
 #include "browse/source_diff.h"
 #include "cli/browsing.h"
 #include "cli/runner_options.h"
+#include "repository/contents.h"
 #include "runner/scratch_run.h"
 
 namespace sheaf {

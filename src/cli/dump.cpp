@@ -7,6 +7,7 @@
 #include "browse/skipped.h"
 #include "browse/tar.h"
 #include "cli/browsing.h"
+#include "repository/contents.h"
 #include "target/posix/path.h"
 
 namespace sheaf {

@@ -4,6 +4,7 @@
 #include "browse/id_listing.h"
 #include "browse/ordered_listing.h"
 #include "cli/browsing.h"
+#include "repository/contents.h"
 
 namespace sheaf {
 namespace {

@@ -3,7 +3,7 @@
 // How commands show a snapshot.
 
 #include "cli/output.h"
-#include "repository/snapshot.h"
+#include "format/snapshot.h"
 
 namespace sheaf {
 

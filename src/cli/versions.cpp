@@ -3,6 +3,7 @@
 #include "base/fiber.h"
 #include "browse/snapshot_diff.h"
 #include "cli/browsing.h"
+#include "repository/contents.h"
 
 namespace sheaf {
 namespace {

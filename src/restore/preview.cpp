@@ -7,6 +7,7 @@
 
 #include "browse/difference.h"
 #include "browse/tree_walk.h"
+#include "repository/contents.h"
 #include "restore/comparing.h"
 #include "restore/worker.h"
 

@@ -3,6 +3,7 @@
 // What the tasks of a restore share, and the tasks themselves.
 
 #include "base/budget.h"
+#include "repository/contents.h"
 #include "restore/comparing.h"
 #include "restore/plan.h"
 

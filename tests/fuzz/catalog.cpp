@@ -1,9 +1,9 @@
 // A stored segment, and what lies inside its seals: blocks, keys, rows and manifests.
 
-#include "repository/catalog.h"
+#include "format/catalog.h"
 
+#include "format/snapshot.h"
 #include "fuzz/fuzz.h"
-#include "repository/snapshot.h"
 #include "table/block.h"
 #include "table/buffered_sink.h"
 #include "table/reader.h"

@@ -1,4 +1,4 @@
-#include "repository/catalog.h"
+#include "format/catalog.h"
 
 #include "table/fixture.h"
 

@@ -1,7 +1,6 @@
 #include "repository/repository.h"
 
 #include "format/catalog.h"
-#include "repository/catalog.h"
 #include "repository/damage.h"
 #include "repository/listing.h"
 #include "repository/sealed_object.h"

@@ -5,6 +5,7 @@
 #include "browse/id_listing.h"
 #include "browse/snapshot_diff.h"
 #include "browse/tree_walk.h"
+#include "repository/contents.h"
 #include "support/memory_site.h"
 
 namespace sheaf {

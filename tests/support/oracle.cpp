@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "repository/contents.h"
 #include "table/reader.h"
 
 namespace sheaf {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "exclude/exclude.h"
-#include "repository/catalog.h"
+#include "format/catalog.h"
 #include "repository/repository.h"
 #include "support/memory_filesystem.h"
 

@@ -5,6 +5,7 @@
 #include "backup/planner.h"
 #include "backup/walk/filter.h"
 #include "base/budget.h"
+#include "repository/contents.h"
 
 namespace sheaf {
 

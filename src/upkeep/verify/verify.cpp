@@ -4,6 +4,7 @@
 
 #include "browse/file_reader.h"
 #include "engine/partition.h"
+#include "repository/content_digest.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -27,6 +28,7 @@ class VerifyWorker final : public Worker {
  public:
   VerifyWorker(Repository& repository, const VerifyParameters& parameters)
       : parameters_(parameters),
+        sealer_(repository.sealer()),
         catalog_(repository.store(), repository.sealer()),
         snapshot_(catalog_, repository.load(parameters.snapshot)),
         contents_(repository.store(), repository.sealer()),
@@ -97,10 +99,25 @@ class VerifyWorker final : public Worker {
     return live;
   }
 
+  Bytes readSaved(const Piece& piece, const ObjectRecord& record) {
+    Bytes saved(piece.range.size, '\0');
+    forEachPiece(snapshot_, piece.id, record, piece.range, [&](const FilePiece& stored) {
+      const Contents contents = readPiece(contents_, stored);
+      // Whoever has the master key can seal other bytes under the same name.
+      const ContentDigest& digest = record.data == ObjectRecord::kWhole ? record.digest : stored.chunk.digest;
+      if (!digest.empty() && !isDigestOf(sealer_, digest, stored.chunk.spans, contents.bytes)) {
+        fail(Fault::kDamaged, "its stored bytes at offset {} do not match their digest", stored.offset);
+      }
+      overlay(contents, piece.range.offset, saved);
+      return true;
+    });
+    return saved;
+  }
+
   void verify(const Piece& piece, const Bytes& path, Step& step) {
     const std::optional<SnapshotEntry> entry = snapshot_.find(path);
     if (!entry || entry->id != piece.id) fail(Fault::kDamaged, "its name does not lead to it");
-    const Bytes saved = readRange(snapshot_, contents_, piece.id, entry->record, piece.range);
+    const Bytes saved = readSaved(piece, entry->record);
     step.count(kPiecesRead);
     step.count("bytes_read", saved.size());
 
@@ -121,6 +138,7 @@ class VerifyWorker final : public Worker {
   }
 
   VerifyParameters parameters_;
+  Sealer& sealer_;
   SegmentCache catalog_;
   SnapshotReader snapshot_;
   ContentReader contents_;

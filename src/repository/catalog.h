@@ -1,4 +1,0 @@
-#pragma once
-
-#include "format/catalog.h"
-#include "repository/contents.h"
