@@ -116,6 +116,26 @@ POSIX_TEST(Reading, WriteInTheSameTickIsNotSettled) {
   source_.reset();
 }
 
+POSIX_TEST(Reading, FileWithNoDataVersionIsKnownByItsTimes) {
+  posix::Traits lustre{.handles = posix::Traits::kLustre, .tick = 1h, .data_versions = true};
+  put("a", "one");
+  open(&lustre);
+  ASSERT_TRUE(source_->info().trust.exactVersions());
+  const auto is_read_again = [&] {
+    Capture first;
+    Capture again;
+    EXPECT_EQ(capture("a", first), Outcome::kOk);
+    EXPECT_EQ(first.contents.value().bytes, "one");
+    EXPECT_EQ(capture("a", again, {.read_limit = 10, .known_version = first.version}), Outcome::kOk);
+    return again.contents.has_value();
+  };
+  EXPECT_TRUE(is_read_again());
+  lustre.tick = 0s;
+  EXPECT_FALSE(is_read_again());
+  top_.reset();
+  source_.reset();
+}
+
 POSIX_TEST(Reading, KnownDirectoryIsExaminedAgainOnceItChanges) {
   fs::create_directory(root_ / "a");
   open();

@@ -80,6 +80,16 @@ def test_another_directory_of_an_unknown_filesystem_is_another_source(repo, owne
     assert "not the same" in repo("backup", mock.path / "two", "--name", "source", code=1).stderr
 
 
+def test_dated_views_of_an_unknown_filesystem_are_one_source(repo, owned):
+    mock = owned(Quirky)
+    write(mock.shown / "live/file", b"live")
+    repo.backup(mock.path / "live", *FEW)
+    for day in ("monday", "tuesday"):
+        write(mock.shown / day / "file", day.encode())
+        assert repo.backup(mock.path / "live", "--make-view", f"echo {mock.path / day}", *FEW)["mode"] == "rescan"
+        assert saved(repo, "file") == day.encode()
+
+
 @pytest.mark.parametrize("quirk", ["empty", "page"])
 def test_contents_are_saved_whatever_the_size_says(repo, owned, quirk):
     mock = owned(Quirky, quirk)

@@ -147,7 +147,7 @@ class SnapshotIdentity : public InodeIdentity {
 
 class PathIdentity : public Identity {
  public:
-  explicit PathIdentity(const Volume& volume) : volume_(volume) {}
+  PathIdentity(const Volume& volume, RootKind root) : volume_(volume), root_(root) {}
 
   Trust::Ids trust() const override { return Trust::Ids::kByPath; }
   // The entries of one directory get close ids.
@@ -159,13 +159,17 @@ class PathIdentity : public Identity {
   }
   uint64_t numberOf(ObjectId /*id*/) const override { return 0; }
 
-  Bytes source(const Node& root) const override { return filesystemName(volume_, root) + placeOf(volume_, root); }
+  Bytes source(const Node& root) const override {
+    return filesystemName(volume_, root) + (root_ == RootKind::kView ? Bytes(kPathMark) : placeOf(volume_, root));
+  }
   Kinship kinship(const Node& root, ByteView earlier) const override {
+    if (root_ == RootKind::kView) return earlier.starts_with(source(root)) ? Kinship::kSame : Kinship::kOther;
     return kinshipByPlace(volume_, root, earlier, source(root));
   }
 
  private:
   const Volume& volume_;
+  RootKind root_;
 };
 
 }  // namespace
@@ -182,6 +186,8 @@ std::unique_ptr<Identity> snapshotIdentity(const Volume& volume, Bytes origin, B
   return std::make_unique<SnapshotIdentity>(volume, std::move(origin), std::move(instance));
 }
 
-std::unique_ptr<Identity> pathIdentity(const Volume& volume) { return std::make_unique<PathIdentity>(volume); }
+std::unique_ptr<Identity> pathIdentity(const Volume& volume, RootKind root) {
+  return std::make_unique<PathIdentity>(volume, root);
+}
 
 }  // namespace sheaf::posix

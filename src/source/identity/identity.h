@@ -41,6 +41,8 @@ std::unique_ptr<Identity> fidIdentity(const Volume& volume, const Node* mount);
 // this snapshot from others, where anything does.
 std::unique_ptr<Identity> snapshotIdentity(const Volume& volume, Bytes origin, Bytes instance);
 // Paths, for a filesystem whose numbers may change with a mount, or repeat within one.
-std::unique_ptr<Identity> pathIdentity(const Volume& volume);
+// The root of a view is the same wherever it lies.
+enum class RootKind : uint8_t { kLive, kView };
+std::unique_ptr<Identity> pathIdentity(const Volume& volume, RootKind root = RootKind::kLive);
 
 }  // namespace sheaf::posix

@@ -52,9 +52,13 @@ Parts::Parts(const Node& root, const Mount& mount, const Traits& traits, const S
       traits.handles == Traits::kBtrfs ? frozen.has_value() : !options.view.path.empty() && !traits.rebuildsHandles();
   // An id does not tell which mount it is on, and where nothing is renamed, a path is as good.
   const bool by_id = !options.cross_mounts && !frozen;
-  identity = in_snapshot && traits.known
-                 ? snapshotIdentity(volume, frozen ? frozen->origin : "", frozen ? frozen->id : "")
-                 : chooseIdentity(volume, root, by_id ? &root : nullptr);
+  if (!in_snapshot) {
+    identity = chooseIdentity(volume, root, by_id ? &root : nullptr);
+  } else if (traits.known) {
+    identity = snapshotIdentity(volume, frozen ? frozen->origin : "", frozen ? frozen->id : "");
+  } else {
+    identity = pathIdentity(volume, RootKind::kView);
+  }
   versions = frozen ? frozenVersions(volume, frozen->made) : chooseVersions(volume, &root);
 }
 

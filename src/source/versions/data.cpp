@@ -15,10 +15,11 @@ constexpr Duration kMayBeOpen = 48h;
 // A write lands stripe by stripe, and no stripe is smaller.
 constexpr uint64_t kSmallestStripe = 64 * kKiB;
 
-uint64_t dataVersion(const Node& file) {
+// Nothing for a file that has none, as one with data on a metadata server that does not tell it.
+std::optional<uint64_t> dataVersion(const Node& file) {
   const std::optional<uint64_t> version = askDataVersion(file);
-  if (!version) refuseErrno();
-  return XXH3_64bits(&*version, sizeof *version);
+  if (!version && errno != ENOTSUP && errno != ENOTTY) refuseErrno();
+  return version ? std::optional(XXH3_64bits(&*version, sizeof *version)) : std::nullopt;
 }
 
 uint64_t hashOfSizeAndMtime(const Status& status) {
@@ -36,10 +37,11 @@ class DataVersions : public TimeVersions {
   Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const override {
     if (!S_ISREG(status.stx_mode) || node.pathOnly()) return TimeVersions::of(node, status, moment, known);
     if (!traits_.coherent) writeBack(node);
-    const uint64_t data = dataVersion(node);
+    const std::optional<uint64_t> data = dataVersion(node);
+    if (!data) return byTimes(node, status, moment);
     // Only a size that is taken after the version belongs to it.
     status = node.status();
-    return {.number = joinHalves(hashOfSizeAndMtime(status), data),
+    return {.number = joinHalves(hashOfSizeAndMtime(status), *data),
             .settled = ageOf(timeOf(status.stx_ctime), moment.wall) > kMayBeOpen};
   }
 
@@ -56,7 +58,16 @@ class DataVersions : public TimeVersions {
   }
 
   bool holds(const Node& file, uint64_t number) const override {
-    return joinHalves(number, dataVersion(file)) == number;
+    const std::optional<uint64_t> data = dataVersion(file);
+    return joinHalves(number, data ? *data : versionOf(file.status(AT_STATX_FORCE_SYNC))) == number;
+  }
+
+ private:
+  // The next run believes an equal number here even if it was not settled, so such a number must not come again.
+  Version byTimes(const Node& file, Status& status, Moment moment) const {
+    Version version = TimeVersions::of(file, status, moment, std::nullopt);
+    version.number = joinHalves(version.settled ? hashOfSizeAndMtime(status) : randomNumber(), version.number);
+    return version;
   }
 };
 
