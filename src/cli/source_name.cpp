@@ -1,6 +1,6 @@
 #include "cli/source_name.h"
 
-#include <unistd.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -20,7 +20,9 @@ bool fitsName(char c) { return (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') 
 
 std::string normalLocation(const std::string& typed) {
   const Location location = parseLocation(typed, "a source", {Location::kPath, Location::kSimfs});
-  if (location.isPath() && ::access(typed.c_str(), F_OK) != 0) {
+  // Not access(2), which ignores a plain user's capabilities.
+  struct stat status;
+  if (location.isPath() && ::stat(typed.c_str(), &status) != 0) {
     const int code = errno;
     failSystem(fmt::format("cannot back up {}", sheaf::quoted(typed)), code);
   }

@@ -99,11 +99,11 @@ def test_snapshot_with_unreadable_files_keeps_its_verdict_and_list(repo, simfs_u
 
 
 def test_write_in_the_same_tick_as_the_read_is_found_by_the_next_run(repo, simfs_up, owned):
-    """The mount's times are whole seconds."""
+    """The mount's times are whole seconds. Its data versions tell; test_odd_sources.py has one without them."""
     mount = owned(SimfsMount, simfs_up("--preset", "empty")).path
     write(mount / "file", b"old")
     assert repo.backup(mount, *FEW)["files_read"] == 1
-    assert repo.backup(mount, *FEW)["files_read"] == 1
+    assert repo.backup(mount, *FEW)["files_read"] == 0
     write(mount / "file", b"new")
     repo.backup(mount, *FEW)
     assert repo("dump", "latest", "file").out == b"new"

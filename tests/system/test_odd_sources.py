@@ -100,6 +100,16 @@ def test_contents_are_saved_whatever_the_size_says(repo, owned, quirk):
     assert_restores_as(repo, mock.shown)
 
 
+def test_a_file_that_was_read_in_the_tick_of_its_change_is_read_again(repo, owned):
+    mock = owned(Quirky, "whole-seconds")
+    write(mock.shown / "file", b"old")
+    assert repo.backup(mock.path, *FEW)["files_read"] == 1
+    assert repo.backup(mock.path, *FEW)["files_read"] == 1
+    write(mock.shown / "file", b"new")
+    repo.backup(mock.path, *FEW)
+    assert saved(repo, "file") == b"new"
+
+
 def test_a_write_in_the_same_second_of_a_slow_server_is_not_missed(repo, owned):
     mock = owned(Quirky, "slow-clock")
     file = write(mock.shown / "file", b"one")

@@ -31,7 +31,7 @@ std::optional<Frozen> probeBtrfs(const Node& root) {
 bool refusesWriting(const Node& root) {
   struct statvfs about;
   checked(::fstatvfs(root.fd(), &about));
-  return (about.f_flag & ST_RDONLY) != 0 || (::faccessat(root.fd(), ".", W_OK, 0) != 0 && errno == EROFS);
+  return (about.f_flag & ST_RDONLY) != 0 || (::faccessat(root.fd(), ".", W_OK, AT_EACCESS) != 0 && errno == EROFS);
 }
 
 }  // namespace

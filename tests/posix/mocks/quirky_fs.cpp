@@ -4,6 +4,7 @@
 //   one-number      every file has the same inode number
 //   empty, page     every file shows the size 0, or 4096
 //   no-xattrs       listing a file's xattrs is refused
+//   whole-seconds   times have no fraction
 //   slow-clock      times are whole seconds, of a clock that is an hour behind
 //   old-pages       times never move, and the kernel keeps a file's pages between opens
 
@@ -35,6 +36,7 @@ void* start(fuse_conn_info* connection, fuse_config* config) {
 int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (::fstatat(folder, below(path), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
   if (quirks.contains("lookup-numbers")) status->st_ctim = status->st_mtim;
+  if (quirks.contains("whole-seconds")) status->st_ctim.tv_nsec = status->st_mtim.tv_nsec = 0;
   if (quirks.contains("slow-clock")) status->st_ctim = status->st_mtim = {status->st_mtim.tv_sec - 3600, 0};
   if (quirks.contains("old-pages")) status->st_ctim = status->st_mtim = {1, 1};
   if (!S_ISREG(status->st_mode)) return 0;
