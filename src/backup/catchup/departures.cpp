@@ -58,6 +58,8 @@ void follow(CatchUpTools& tools, Departure& departure, Step& step) {
     // The next run reads its records again.
     for (const Place& left : departure.places) {
       putNote(step, {.reason = Note::kLookupFailed, .place = left, .error = kPostponed.error});
+      // A note in a dead directory may go with it.
+      if (isDead(tools, left.parent)) putNote(step, {.reason = Note::kPending, .id = tools.catalog.root});
     }
     return;
   }
