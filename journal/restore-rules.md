@@ -61,3 +61,9 @@ of one project after another keep their links.
 
 `test_restore_seeded.py` restores random trees over damaged copies, with each rule and with kills, and compares with Python's own calls. On 0.2.0 each of
 the first three seeds failed in its first rounds.
+
+## What it cost
+
+A million tiny files onto simfs, with two jobs, `--greedy` and a busy machine: 53 to 59 s of CPU, against 37 to 40 s in 0.2.0, for 3% more metadata requests. Only 0.2.0 was built
+with link-time optimisation, so part of the gap is the build's. The profile is flat: more copies of attributes and deeper stacks, on fibers that already miss the cache. With 256, 512
+or 1,024 calls in flight in place of 2,048 it was about the same.
