@@ -12,6 +12,7 @@ from format_fixture import inventory
 from trees import write
 
 FILES = 600
+LONE_USER = random.SystemRandom().randrange(1 << 20, 1 << 30)  # one, as a repository has one owner
 MANY = ["--jobs", 4, "--walkers", 3]
 
 
@@ -25,8 +26,7 @@ def tree(tmp_path):
 def with_process_ids(count):
     """The limit counts all processes of the real user, and spares root. So this is a user that nobody else is, who may
     read and write as root does."""
-    user = random.SystemRandom().randrange(1 << 20, 1 << 30)
-    return ["setpriv", f"--reuid={user}", "--inh-caps=+dac_override", "--ambient-caps=+dac_override",
+    return ["setpriv", f"--reuid={LONE_USER}", "--inh-caps=+dac_override", "--ambient-caps=+dac_override",
             "prlimit", f"--nproc={count}"]
 
 
