@@ -7,11 +7,12 @@ import os
 import random
 import re
 import threading
+from pathlib import Path
 
 import pytest
 
 from programs import run
-from test_lustre import FEW, Tree, lfs
+from test_lustre import FEW, Tree, drop_locks, lfs
 from trees import MIB, write
 
 pytestmark = pytest.mark.skipif("SHEAF_LUSTRE" not in os.environ, reason="set SHEAF_LUSTRE to a directory on Lustre")
@@ -99,6 +100,9 @@ def test_nights_under_churn_and_migrations(repo, tree, owned, tmp_path):
     kept = sorted(path.name for path in tree.theirs.rglob("kept-*"))
     repo.backup(tree.path, *option, *FEW)
     for number in range(NIGHTS):
+        # A client that has cached a file can give EIO for it, to any program, once both kinds of migration have moved it.
+        drop_locks()
+        Path("/proc/sys/vm/drop_caches").write_text("2")
         over = threading.Event()
         changes = []
 

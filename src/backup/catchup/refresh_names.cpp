@@ -72,11 +72,6 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
     // Settling may take the name away.
     if (row && !row->excluded) tools.notePathChanged(row->id, row->type, step);
   }
-  // Lustre fails some lookups while an object migrates. Its record has then brought the name up again.
-  const Bytes failure = noteKey({.reason = Note::kLookupFailed, .place = dirty.place});
-  if (tools.state.traits.ids_migrate && (outcome.ok() || outcome.gone()) && tools.table(kNotesTable).get(failure)) {
-    step.erase(kNotesTable, failure);
-  }
   const auto holds = [](const std::optional<NameRow>& name, ObjectId id) {
     return name && !name->excluded && name->id == id;
   };
