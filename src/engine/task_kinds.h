@@ -15,7 +15,7 @@ class TaskKinds {
 
   // Without `salvage`, a task that keeps killing its walker stops the run.
   void add(AnyKind kind, Handler run, Handler salvage = {}) {
-    const bool added = kinds_.try_emplace(kind.value, std::move(run), std::move(salvage)).second;
+    const bool added = kinds_.insert({kind.value, {std::move(run), std::move(salvage)}}).second;
     SHEAF_ASSERT(added);
   }
 

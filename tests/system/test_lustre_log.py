@@ -100,7 +100,7 @@ def test_nights_under_churn_and_migrations(repo, tree, owned, tmp_path):
     kept = sorted(path.name for path in tree.theirs.rglob("kept-*"))
     repo.backup(tree.path, *option, *FEW)
     for number in range(NIGHTS):
-        # A client that has cached a file can give EIO for it, to any program, once both kinds of migration have moved it.
+        # A client that has cached a file can give any program EIO for it, once both kinds of migration have moved it.
         drop_locks()
         Path("/proc/sys/vm/drop_caches").write_text("2")
         over = threading.Event()
