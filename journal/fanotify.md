@@ -24,6 +24,9 @@ the merging. So the catch-up does without: it lists a late rename's new name if 
 a row away only if it is the object's own. A seeded test that hides half of all victims failed 7 of 1,000 seeds with the first two rules in part, and 1 of 4,000 with all. In that one a file lost its only
 name in the snapshot's directories unseen, and that name was listed, which the test now accepts.
 
+That is not enough for directories: in 12 of 100,000 seeds a file left one for a newborn directory, and was lost when the empty one was replaced unseen. So the recorder
+remembers the directories that have events in the queue. If one came to the name that a rename takes, it is the victim. If its place is unknown and it is dead, that is a gap.
+
 In a container every thread outside it has the number 0, and victims would be swapped, which is worse than lost. Such a rename is a gap. Having no log in any container would
 cost those whose users are all inside.
 

@@ -194,8 +194,8 @@ const Row kStages[] = {
                                 .jumps = {{sealFailed, "open/after the seal"}}},
   {.id = "seal/packs",          .shown = "seal", .drains = {kPackUsesTable}, .plan = planPackCheck,
                                 .jumps = {{foundAllPacks, "publish"}}},
-  {.id = "seal/lost files",     .shown = "seal", .plan = planFindingLostFiles,
-                                .jumps = {{nullptr, "open/after the seal"}}},
+  {.id = "seal/lost files",     .shown = "seal", .plan = planFindingLostFiles, .finish = endFindingLostFiles,
+                                .jumps = {{sealFailed, "open/after the seal"}, {nullptr, "seal/merge"}}},
   {.id = "publish",             .shown = "publish", .plan = stageSnapshot},
 };
 

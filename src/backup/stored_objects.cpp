@@ -8,6 +8,8 @@ namespace sheaf {
 namespace {
 
 constexpr std::string_view kLostPacksCounter = "packs_lost";
+constexpr std::string_view kToReadCounter = "lost_files_to_read";
+constexpr std::string_view kGivenUpCounter = "lost_files_given_up";
 constexpr size_t kRequestsAtOnce = 16;
 // All of a large snapshot's packs are a matter for `sheaf check`. A sample shows a store that has lost many.
 constexpr uint64_t kSampledRows = 4096;
@@ -67,9 +69,12 @@ void planPackCheck(Planner& run) {
 
 bool foundAllPacks(Planner& run) { return run.added(kLostPacksCounter) == 0; }
 
-void planFindingLostFiles(Planner& run) {
-  run.state.seal_failure = "the store has lost contents that the snapshot needs";
-  run.partition(kObjectsTable, finding(run.width));
+void planFindingLostFiles(Planner& run) { run.partition(kObjectsTable, finding(run.width)); }
+
+void endFindingLostFiles(Planner& run) {
+  if (run.added(kToReadCounter) > 0 || run.added(kGivenUpCounter) == 0) {
+    run.state.seal_failure = "the store has lost contents that the snapshot needs";
+  }
 }
 
 bool wasWrittenBy(const Segment& segment, const std::string& run) {
@@ -96,6 +101,7 @@ std::optional<std::string> lostSegment(Store& store, const Tables& tables, const
 PackChecker::PackChecker(BackupContext& context, const Stage& stage, CatalogView& catalog)
     : catalog_(catalog),
       uses_(context.services.cache, tableOf(stage.tables, inputOf(kPackUsesTable))),
+      damaged_(context.services.cache, tableOf(stage.tables, kDamagedTable)),
       contents_(context.repository.store(), context.repository.sealer()),
       width_(context.source.info().width) {
   contents_.useOpenRun(context.services.run, tableOf(stage.tables, kPackPlacesTable));
@@ -131,10 +137,27 @@ void PackChecker::checkSample(const KeyRange& range, Step& step) {
   check(sample, step);
 }
 
+// The run has had its chance to read the file again. The next one tries too.
+void PackChecker::giveUp(ObjectId id, Step& step) {
+  const ObjectRecord record{.attributes = catalog_.record(id)->attributes, .data = ObjectRecord::kMissing};
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  putNote(step, {.reason = Note::kUnreadable, .id = id, .error = EIO});
+  step.put(kRevisitTable, idKey(id), encode(FileType::kRegular));
+  step.count(kGivenUpCounter);
+}
+
 void PackChecker::findLostFiles(const KeyRange& range, Step& step) {
   if (spawnPartitions(catalog_.objects, range, finding(width_), step)) return;
+  ObjectId last_lost;
   forEachContent(catalog_.objects, range, [&](ObjectId id, const ContentRef& content) {
-    if (!contents_.holds(content)) step.put(kDamagedTable, idKey(id), {});
+    if (id == last_lost || contents_.holds(content)) return true;
+    last_lost = id;
+    if (damaged_.get(idKey(id))) {
+      giveUp(id, step);
+    } else {
+      step.put(kDamagedTable, idKey(id), {});
+      step.count(kToReadCounter);
+    }
     return true;
   });
 }

@@ -22,8 +22,10 @@ class PackUses {
 // Looks for each pack that a row of this run refers to, once, and for some of the last snapshot's.
 void planPackCheck(Planner& run);
 bool foundAllPacks(Planner& run);
-// Adds every file with contents that are missing to kDamagedTable.
+// Adds every file with contents that are missing to kDamagedTable, which fails the seal. One that is there already
+// could not be read again, and is listed as an error, without contents.
 void planFindingLostFiles(Planner& run);
+void endFindingLostFiles(Planner& run);
 
 // The first that is missing of the segments which that run wrote.
 std::optional<std::string> lostSegment(Store& store, const Tables& tables, const std::string& run);
@@ -38,10 +40,12 @@ class PackChecker {
   void check(const std::vector<ContentRef>& contents, Step& step);
   void checkUses(const KeyRange& range, Step& step);
   void checkSample(const KeyRange& range, Step& step);
+  void giveUp(ObjectId id, Step& step);
   void findLostFiles(const KeyRange& range, Step& step);
 
   CatalogView& catalog_;
   TableReader uses_;
+  TableReader damaged_;
   ContentReader contents_;
   size_t width_;
 };

@@ -49,6 +49,21 @@ TEST_P(LostPacks, OfTheLastSnapshotAreStoredAgainAndNoOthers) {
   });
 }
 
+TEST_P(LostPacks, OfFilesThatCannotBeReadMakeOneSnapshotPartial) {
+  onSite(2, {.logged = GetParam()}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId closed = makeFiles(filesystem, {kRoot, "a"}, 2);
+    const ObjectId large = filesystem.make({kRoot, "large"}, FileType::kRegular, true);
+    backUp(site);
+    ASSERT_GT(removeAll(*site.store, "packs/"), 0);
+    filesystem.failing = [&](ObjectId id) { return id == large || id == closed || filesystem.at({closed, "0"}) == id; };
+    site.may_fail_seal = true;
+    backUp(site, Verdict::kPartial);
+    EXPECT_GT(filesystem.failures, 0);
+    filesystem.failing = [](ObjectId) { return false; };
+    EXPECT_EQ(backUp(site).info.files, 3);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(WithALog, LostPacks, testing::Bool());
 
 TEST(LostSegments, MakeAResumedRunStartAgain) {

@@ -78,6 +78,30 @@ POSIX_TEST(Watching, ClearedOrLostRecordsAreAGap) {
   EXPECT_FALSE(log.continues(root_, 0, end));
 }
 
+POSIX_TEST(Watching, NoDirectoryIsReplacedUnnoticedWhenEventsAreMerged) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) fs::create_directory(root_ / name);
+  const posix::Node root(::open(root_.c_str(), O_RDONLY), O_RDONLY);
+  const posix::Mount mount = posix::mountOf(root.status());
+  const posix::Volume volume(root, mount, posix::traitsOf(mount.type));
+  if (!posix::canWatchFilesystem(root)) GTEST_SKIP() << "fanotify needs root and a local filesystem";
+  // Whether the log has no gap, and then whether it tells of a victim at "target".
+  const auto tells = [&](const std::function<void()>& act) -> std::optional<bool> {
+    const Descriptor watch = posix::watchFilesystem(root);
+    act();
+    Bytes events(16 * kMiB, '\0');
+    events.resize(::read(watch.get(), events.data(), events.size()));
+    std::vector<Change> changes;
+    if (!posix::EventTranslator(root, volume).translate(events, {}, changes)) return std::nullopt;
+    return std::ranges::any_of(changes,
+                               [](const Change& each) { return each.from && each.from->name == "target" && !each.to; });
+  };
+  const auto move = [&](const char* from, const char* to) { fs::rename(root_ / from, root_ / to); };
+  EXPECT_NE(tells([&] { move("a", "target"), move("b", "target"); }), false);
+  EXPECT_NE(tells([&] { move("c", "c2"), move("c2", "target"); }), false);
+  EXPECT_NE(tells([&] { fs::permissions(root_ / "target", fs::perms::owner_all), move("d", "target"); }), false);
+  EXPECT_NE(tells([&] { fs::permissions(root_ / "e", fs::perms::owner_all), move("f", "free"); }), true);
+}
+
 POSIX_TEST(Watching, OverflowOfTheKernelsQueueIsNoticed) {
   const posix::Node root(::open(root_.c_str(), O_RDONLY), O_RDONLY);
   const Descriptor watch = posix::watchFilesystem(root);
@@ -88,7 +112,7 @@ POSIX_TEST(Watching, OverflowOfTheKernelsQueueIsNoticed) {
   for (size_t i = 0; i <= queue; ++i) fs::rename(root_ / std::to_string(i), root_ / std::to_string(i + 1));
   const posix::Mount mount = posix::mountOf(root.status());
   const posix::Volume volume(root, mount, posix::traitsOf(mount.type));
-  posix::EventTranslator translator(volume);
+  posix::EventTranslator translator(root, volume);
   Bytes events(16 * kMiB, '\0');
   events.resize(::read(watch.get(), events.data(), events.size()));
   std::vector<Change> changes;

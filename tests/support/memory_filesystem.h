@@ -51,7 +51,7 @@ class MemoryFilesystem {
     bool hides_ids = false;  // in listings
     bool hides_types = false;
     double tag_share = 0;        // of new files, which hold a cache tag. The last of `names` is then that of a tag.
-    bool hides_victims = false;  // half of those of renames, from its log
+    bool hides_victims = false;  // half of the files that renames replace, from its log
     std::string_view identity = "memory";
     bool all_recent = false;  // as simfs has it for two days: versions are exact, but no file counts as settled
   };

@@ -19,7 +19,6 @@ namespace {
 constexpr size_t kMostKeptBytes = 512 * kMiB;
 constexpr size_t kReplyBytes = 128 * kKiB;
 constexpr size_t kLargestPacket = kReplyBytes + 4 * kKiB;
-constexpr size_t kReadBytes = 256 * kKiB;
 // A drain stops here even if events keep coming. By then it has read far more than the queue holds.
 constexpr size_t kMostDrainedBytes = 256 * kMiB;
 // Waking for every event would cost more than the events do.
@@ -79,10 +78,10 @@ Bytes receivePacket(const Descriptor& socket, size_t largest) {
 class Recorder {
  public:
   // Indexes start at the time of day, so that they lie beyond those of any earlier registration.
-  Recorder(Descriptor listener, Descriptor watch, const Volume& volume)
+  Recorder(Descriptor listener, Descriptor watch, const Node& root, const Volume& volume)
       : listener_(std::move(listener)),
         watch_(std::move(watch)),
-        translator_(volume),
+        translator_(root, volume),
         epoch_(randomNumber()),
         first_(static_cast<uint64_t>(wallClock().seconds) * 1'000'000'000 + wallClock().nanoseconds),
         thread_([this](const std::stop_token& stop) { serve(stop); }) {}
@@ -157,7 +156,7 @@ class Recorder {
   Descriptor listener_;
   Descriptor watch_;  // closed after a gap
   EventTranslator translator_;
-  Bytes buffer_ = Bytes(kReadBytes, '\0');
+  Bytes buffer_ = Bytes(EventTranslator::kReadBytes, '\0');
   uint64_t epoch_;
   uint64_t first_;
   std::deque<Bytes> records_;
@@ -171,7 +170,7 @@ class FanotifyLog : public ChangeLog {
 
   std::vector<Bytes> logs() override { return {"fanotify"}; }
   bool persistent() const override { return false; }
-  // The kernel may merge a victim's event into an earlier one that is still queued.
+  // The kernel may merge the event of a file that is replaced into an earlier one that is still queued.
   LogTraits traits() const override { return {.names_victims = false}; }
 
   std::optional<std::string> enroll(const std::string& reader) override {
@@ -184,7 +183,7 @@ class FanotifyLog : public ChangeLog {
         ::listen(listener.get(), SOMAXCONN) != 0) {
       return fmt::format("fanotify cannot be used: {}", std::generic_category().message(errno));
     }
-    recorder_.emplace(std::move(listener), std::move(watch), volume_);
+    recorder_.emplace(std::move(listener), std::move(watch), root_, volume_);
     recorded_for_ = reader;
     return std::nullopt;
   }

@@ -1,6 +1,8 @@
 #include "source/changes/fanotify_events.h"
 
+#include <fcntl.h>
 #include <sys/fanotify.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <cstring>
@@ -53,12 +55,14 @@ EventTranslator::Event EventTranslator::parse(ByteView records) const {
     ByteView record = records.substr(0, header.len).substr(sizeof(fanotify_event_info_fid));
     records.remove_prefix(header.len);
     const auto handle = headerOf<file_handle>(record);
+    const ByteView whole_handle = record.substr(0, sizeof handle + handle.handle_bytes);
     record.remove_prefix(sizeof handle);
     const ObjectId id = volume_.idOf(handle.handle_type, record.substr(0, handle.handle_bytes));
     record.remove_prefix(handle.handle_bytes);
     const ByteView name = record.substr(0, record.find('\0'));
     if (header.info_type == FAN_EVENT_INFO_TYPE_FID || name == ".") {
       event.id = id;
+      event.handle = whole_handle;
     } else if (header.info_type == FAN_EVENT_INFO_TYPE_DFID_NAME) {
       event.place = {id, Bytes(name)};
     } else if (header.info_type == FAN_EVENT_INFO_TYPE_OLD_DFID_NAME) {
@@ -71,6 +75,7 @@ EventTranslator::Event EventTranslator::parse(ByteView records) const {
 }
 
 bool EventTranslator::translate(ByteView events, Time time, std::vector<Change>& changes) {
+  const bool emptied_queue = events.size() < kReadBytes / 2;
   while (!events.empty()) {
     const auto header = headerOf<fanotify_event_metadata>(events);
     if ((header.mask & FAN_Q_OVERFLOW) != 0) return false;
@@ -83,6 +88,7 @@ bool EventTranslator::translate(ByteView events, Time time, std::vector<Change>&
     if (!event.id) continue;
 
     findVictim(event, time, changes);
+    if ((event.mask & FAN_ONDIR) != 0 && !findMergedVictim(event, time, changes)) return false;
     // link(2) first reports the count, without a name, and then the same event as a new file.
     if ((event.mask & FAN_ATTRIB) != 0 && !event.place) rememberLinked(event.id);
     if ((event.mask & FAN_CREATE) != 0) {
@@ -94,7 +100,8 @@ bool EventTranslator::translate(ByteView events, Time time, std::vector<Change>&
     if ((event.mask & FAN_RENAME) != 0) changes.push_back({Change::kOther, event.id, event.from, event.to, time});
     if ((event.mask & (FAN_ATTRIB | FAN_CLOSE_WRITE)) != 0) changes.push_back({.id = event.id, .time = time});
   }
-  return true;
+  if (emptied_queue) queued_.clear();
+  return queued_.size() < kMostOpenRenames;
 }
 
 void EventTranslator::findVictim(const Event& event, Time time, std::vector<Change>& changes) {
@@ -113,8 +120,40 @@ void EventTranslator::findVictim(const Event& event, Time time, std::vector<Chan
   }
   if (rename.victim && (event.mask & FAN_MOVE_SELF) != 0 && event.id == rename.moved) {
     changes.push_back({Change::kOther, rename.victim, rename.to, std::nullopt, time});
+    queued_.erase(rename.victim);
   }
   renames_.erase(open);
+}
+
+// What has just left a directory needs that directory's place, so no such victim may go unnoticed.
+bool EventTranslator::findMergedVictim(const Event& event, Time time, std::vector<Change>& changes) {
+  Queued& own = queued_[event.id];
+  const auto rename = renames_.find(event.thread);
+  if ((event.mask & FAN_RENAME) != 0 && event.to) {
+    rename->second.may_lack_own = own.threads.contains(event.thread);
+    for (const auto& [id, other] : queued_) {
+      if (id == event.id || !other.threads.contains(event.thread)) continue;
+      if (other.places.contains(*event.to)) changes.push_back({Change::kOther, id, event.to, std::nullopt, time});
+      if (other.places.empty() && !isAlive(other.handle)) return false;
+    }
+    own.places.insert(*event.to);
+  } else if (event.place) {
+    own.places.insert(*event.place);
+  } else {
+    own.threads.insert(event.thread);
+    own.handle = event.handle;
+    const bool unconfirmed =
+        rename != renames_.end() && rename->second.victim == event.id && rename->second.may_lack_own;
+    if (unconfirmed && !isAlive(own.handle)) return false;
+  }
+  return true;
+}
+
+bool EventTranslator::isAlive(Bytes handle) const {
+  const Descriptor opened(
+      ::open_by_handle_at(root_.fd(), reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
+  struct stat status{};
+  return opened && ::fstat(opened.get(), &status) == 0 && status.st_nlink > 0;
 }
 
 void EventTranslator::rememberLinked(ObjectId id) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -17,7 +19,10 @@ bool canWatchFilesystem(const Node& root);
 // whether a name was created or linked, and what a rename replaced.
 class EventTranslator {
  public:
-  explicit EventTranslator(const Volume& volume) : volume_(volume) {}
+  // What one read(2) should have room for.
+  static constexpr size_t kReadBytes = 256 * kKiB;
+
+  EventTranslator(const Node& root, const Volume& volume) : root_(root), volume_(volume) {}
 
   // `events` is what one read(2) gave. False if the kernel has dropped events, or they cannot be told apart.
   bool translate(ByteView events, Time time, std::vector<Change>& changes);
@@ -27,6 +32,7 @@ class EventTranslator {
     uint64_t mask = 0;
     int32_t thread = 0;
     ObjectId id;
+    ByteView handle;  // its struct file_handle
     std::optional<Place> place, from, to;
   };
   // A rename is three events of one thread: itself, the victim's link count if any, and the renamed object's own.
@@ -34,13 +40,25 @@ class EventTranslator {
     ObjectId moved;
     Place to;
     ObjectId victim;
+    bool may_lack_own = false;  // that event may have been merged into an earlier one
+  };
+  // A directory with events in the queue. The kernel merges a thread's later ones into those, a victim's too.
+  struct Queued {
+    std::set<int32_t> threads;
+    std::set<Place> places;  // that it has come to
+    Bytes handle;
   };
 
   Event parse(ByteView records) const;
   void findVictim(const Event& event, Time time, std::vector<Change>& changes);
+  // False if the rename may have replaced a directory, and there is no telling.
+  bool findMergedVictim(const Event& event, Time time, std::vector<Change>& changes);
+  bool isAlive(Bytes handle) const;
   void rememberLinked(ObjectId id);
 
+  const Node& root_;
   const Volume& volume_;
+  std::map<ObjectId, Queued> queued_;
   std::unordered_map<int32_t, Rename> renames_;
   // The files whose link counts changed lately, in two generations.
   std::unordered_set<uint64_t> linked_[2];
