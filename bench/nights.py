@@ -40,8 +40,8 @@ class Drill:
 
     def night(self) -> Line:
         rate = int(self.bytes_a_window / (self.window - CLOSING_SECONDS))
-        summary = self.repo.backup(self.source, *WIDTH, *self.options, "--max-rate", rate, "--stop-at", f"{self.window}s",
-                                   code=None)
+        summary = self.repo.backup(self.source, *WIDTH, *self.options, "--max-rate", rate, "--stop-at",
+                                   f"{self.window}s", code=None)
         assert summary["snapshot"], f"the night has no restore point: {summary}"
         print(f"  {summary['verdict']}, {summary['mode']}, {summary['seconds']:.1f} s: {summary['files']} files saved, "
               f"{summary['pending']} pending, {self.compare(summary)} compared", flush=True)
@@ -87,10 +87,12 @@ class Drill:
 
     def drop(self) -> None:
         (self.mount / "drop").mkdir()
+        size = self.bytes_a_window * DROP_WINDOWS // DROP_FILES
         for number in range(DROP_FILES):
-            (self.mount / "drop" / str(number)).write_bytes(os.urandom(self.bytes_a_window * DROP_WINDOWS // DROP_FILES))
+            (self.mount / "drop" / str(number)).write_bytes(os.urandom(size))
         for night in range(1, 3 * DROP_WINDOWS):
-            edits = {f"user-{user}/day-{night}": os.urandom(1000) for user in range(5)} | {"user-0/notes": os.urandom(9)}
+            edits = {f"user-{user}/day-{night}": os.urandom(1000) for user in range(5)}
+            edits["user-0/notes"] = os.urandom(9)
             for name, contents in edits.items():
                 (self.mount / name).parent.mkdir(exist_ok=True)
                 (self.mount / name).write_bytes(contents)
