@@ -9,14 +9,14 @@ import time
 import traceback
 from pathlib import Path
 
+import latency
 import peers
 import rates
 import simulated
 import spread
-import users
 from harness import Bench, Figures
 
-MODULES = (simulated, rates, users, spread, peers)
+MODULES = (simulated, rates, latency, spread, peers)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 
