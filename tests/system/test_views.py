@@ -107,8 +107,10 @@ def test_commands_make_a_view_that_lasts_as_long_as_its_run(repo, home):
     assert_holds(repo, home)
 
 
-def test_a_snapshot_of_a_whole_device_is_frozen(repo, owned, tmp_path):
-    disk = owned(Local, "ext4")
+@pytest.mark.parametrize("kind", ["ext4", "ext3"])
+def test_a_snapshot_of_a_whole_device_is_frozen(repo, owned, tmp_path, kind):
+    """Sheaf knows nothing of ext3's file handles, as of those of ZFS, so there the first view is matched by path."""
+    disk = owned(Local, kind)
     make_plain_tree(disk.path / "tree")
     time.sleep(0.1)
     (tmp_path / "view").mkdir()
@@ -116,9 +118,13 @@ def test_a_snapshot_of_a_whole_device_is_frozen(repo, owned, tmp_path):
             f"mount -o ro {tmp_path}/copy {tmp_path}/view && echo {tmp_path}/view/tree")
     options, commands = configure_view(repo, make, f"umount {tmp_path}/view")
     repo.backup(disk.path / "tree", *FEW)
+    first = repo.backup(disk.path / "tree", *options, *FEW)
+    assert (first["files_read"] == 0) == (kind == "ext4")
+    (disk.path / "tree/d0").rename(disk.path / "tree/d1/moved")
     write(disk.path / "tree/new", b"text")
     summary = repo.backup(disk.path / "tree", *options, *FEW)
-    assert (summary["proof"], summary["files_read"], commands()) == ("frozen", 1, ["make", "release"])
+    assert (summary["proof"], commands()) == ("frozen", ["make", "release"] * 2)
+    assert summary["files_read"] == 1
     assert not (tmp_path / "view").is_mount()
     assert_holds(repo, disk.path / "tree")
 
