@@ -124,7 +124,8 @@ def test_a_snapshot_of_a_whole_device_is_frozen(repo, owned, tmp_path, kind):
     write(disk.path / "tree/new", b"text")
     summary = repo.backup(disk.path / "tree", *options, *FEW)
     assert (summary["proof"], commands()) == ("frozen", ["make", "release"] * 2)
-    assert summary["files_read"] == 1
+    # Where the clock may be a server's, the newest files of the first view are read once more.
+    assert summary["files_read"] == 1 if kind == "ext4" else summary["files_read"] < first["files_read"]
     assert not (tmp_path / "view").is_mount()
     assert_holds(repo, disk.path / "tree")
 
