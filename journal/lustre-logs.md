@@ -26,6 +26,8 @@ The seeded test found three holes in that, each in a few of 5,000 seeds:
 - A failed lookup marks its old row as doubted among the late marks, which new cuts threw away.
 - After giving up, a directory can be under both ids of its parent. The seal now leaves it one name.
 
+One seed in 100,000 found a fourth. A directory migrated outside the tree, and was then met under its new id, while the late records of its entries had the old one.
+
 The real Lustre showed two more things. A file with several links does get a new FID if another link is on the target, and only one of its names is logged. Looking up all of
 the old id's names covers that. And a night ended `partial`, with EIO for one file, after `lfs migrate` of its data and then of its inode. The first guess was a
 race, and code was added to take such an error back. But `wc` on that client failed too, until its caches were dropped, and the other client read the file. So the verdict was

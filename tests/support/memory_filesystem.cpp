@@ -92,7 +92,7 @@ bool MemoryFilesystem::rename(const Place& from, const Place& to) {
   record_goes_on_ = static_cast<bool>(victim);
   if (victim) move(server, {Change::kOther, victim, to});
   // As fanotify has it: the victim's count of links has changed, and nothing says which it has lost.
-  if (victim && !isDirectory(*find(id)) && options.hides_victims && random() % 2 == 0)
+  if (victim && options.hides_victims && random() % 2 == 0 && !isDirectory(*find(id)))
     logs[server].records.back().from.reset();
   move(server, {Change::kOther, id, from, to});
   if (victim) watch({Change::kOther, victim, to});

@@ -97,6 +97,7 @@ def test_a_migrated_tree_is_not_stored_again(repo, tree, owned, tmp_path):
 def test_nights_under_churn_and_migrations(repo, tree, owned, tmp_path):
     option = owned(Registration, tree).option
     dice = random.Random(1)
+    codes = []
     kept = sorted(path.name for path in tree.theirs.rglob("kept-*"))
     repo.backup(tree.path, *option, *FEW)
     for number in range(NIGHTS):
@@ -110,7 +111,8 @@ def test_nights_under_churn_and_migrations(repo, tree, owned, tmp_path):
             while not over.wait(0.2):
                 changes.append(change(tree.theirs, dice))
                 if len(changes) == 10 and number % 2 == 1:
-                    lfs("migrate", "-m", number // 2 % 2, tree.theirs / "d1")
+                    # Lustre refuses some.
+                    codes.append(run("lfs", "migrate", "-m", number // 2 % 2, tree.theirs / "d1", code=None).code)
                 elif len(changes) == 10:
                     lfs("migrate", "-c", 2, dice.choice(sorted(tree.theirs.rglob("kept-*"))))
 
@@ -124,5 +126,6 @@ def test_nights_under_churn_and_migrations(repo, tree, owned, tmp_path):
         assert len(changes) > 10
         assert (night["verdict"], night["mode"]) == ("complete", "log")
         assert sorted(re.findall(r"kept-d\d-\d", repo("ls", "latest", "-R").stdout)) == kept
+    assert 0 in codes
     assert repo.backup(tree.path, *option, *FEW)["mode"] == "log"
     assert_restores(repo, tree, tmp_path / "copy")

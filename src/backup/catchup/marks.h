@@ -38,7 +38,7 @@ enum : TableId {
   kLateWrites,
   // idKey() -> idKey(): the old and new ids of what migrated up to the second cut.
   kMigrations,
-  // placeKey(), old id: what migrated after the first.
+  // placeKey(), old or new id: what migrated after the first.
   kLateMigrations,
   // Rows for kDirtyPlaces, should the cuts be taken again: the names that are marked kDoubted.
   kDoubtedPlaces,

@@ -56,8 +56,9 @@ void noteReplacement(const CatchUpTools& tools, const Change& change, const std:
 void noteMigration(const Change& change, uint8_t uses, Step& step) {
   if (uses & LogRead::kChanges) step.put(kMigrations, idKey(change.id), idKey(change.successor));
   // Up to the further cut, since a dead id means death only once the logs have been read after it.
-  if (uses & (LogRead::kMoves | LogRead::kBirths))
-    step.put(kLateMigrations, placeKey(*change.from) + idKey(change.id), {});
+  if ((uses & (LogRead::kMoves | LogRead::kBirths)) == 0) return;
+  for (const ObjectId id : {change.id, change.successor})
+    step.put(kLateMigrations, placeKey(*change.from) + idKey(id), {});
 }
 
 // The logs have no common order, so a move can be late though the migration that followed it is not.
