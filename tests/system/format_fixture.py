@@ -96,10 +96,21 @@ def back_up_simfs(repo: Sheaf, scratch: Path) -> dict[str, dict[str, Line]]:
     return expected
 
 
+def cut_short(repo: Sheaf, root: Path) -> None:
+    """A held snapshot with a large file that is pending, and some of its chunks."""
+    write(root / "saved", b"saved\n")
+    write(root / "pending", b"pending\n" * (8 * MIB))
+    summary = repo.backup(root, "--name", "short", "--jobs", 1, "--walkers", 1, "--max-rate", "2M", "--stop-at", "20s",
+                          code=4)
+    assert summary["pending"] == 1 and summary["bytes_read"] > 4 * MIB, summary
+    repo("hold", summary["snapshot"])
+
+
 def make(folder: Path, scratch: Path) -> None:
     repo, root = Sheaf(scratch, scratch / "repository"), scratch / SOURCE
     repo("init")
     repo("key", "add", "--new-password-file", write(scratch / "password", SECOND_PASSWORD.encode()))
+    cut_short(repo, scratch / "short")
     striped = back_up_simfs(repo, scratch)
     expected = {}
     for night in (plant, thin, change):
@@ -112,7 +123,7 @@ def make(folder: Path, scratch: Path) -> None:
     repo("forget", oldest, "--prune", "--max-unused", 0)
     repo("check", "--instalments", 3)
     expected = {**striped, **expected}
-    shutil.copytree(repo.path, folder / "repository")
+    shutil.copytree(repo.path, folder / "repository", ignore=shutil.ignore_patterns("reserve"))
     (folder / "contents.json").write_text(json.dumps(expected, indent=0) + "\n")
 
 

@@ -10,10 +10,11 @@ import pytest
 from format_fixture import SECOND_PASSWORD, SOURCE, inventory
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
-RELEASES = ["release-0.1.0", "release-0.2.0"]
+FORMAT_1_RELEASES = ["release-0.1.0", "release-0.2.0"]
+FORMAT_2_RELEASES = ["release-0.3.0"]
 
 
-@pytest.fixture(params=["format-1", *RELEASES])
+@pytest.fixture(params=["format-1", *FORMAT_1_RELEASES, *FORMAT_2_RELEASES])
 def expected(request, sheaf):
     """Puts a copy of the repository in place, and gives what each of its snapshots holds."""
     shutil.copytree(FIXTURES / request.param / "repository", sheaf.path)
@@ -32,7 +33,7 @@ def format_of(sheaf):
 
 def test_it_opens_checks_and_restores(sheaf, expected, tmp_path):
     assert list(sheaf.path.glob("moved/*/*/*")) and list(sheaf.path.glob("snapshots/*/*.forgotten"))
-    assert [line["id"] for line in sheaf.json("snapshots")] == list(expected)
+    assert [line["id"] for line in sheaf.json("snapshots") if line["verdict"] == "complete"] == list(expected)
     assert sheaf("check", "--read-data", "--json").summary["verdict"] == "sound"
     assert "password" in sheaf("snapshots", env={"SHEAF_PASSWORD": "wrong"}, code=1).stderr
     for snapshot, contents in expected.items():
@@ -41,6 +42,7 @@ def test_it_opens_checks_and_restores(sheaf, expected, tmp_path):
 
 @pytest.mark.parametrize("ledger_lost", [False, True])
 def test_it_takes_a_new_backup_and_a_prune(ledger_lost, sheaf, expected, tmp_path):
+    had_twins = format_of(sheaf) >= 2
     if ledger_lost:
         shutil.rmtree(sheaf.path / "ledger")
         sheaf("rebuild-ledger")
@@ -54,7 +56,7 @@ def test_it_takes_a_new_backup_and_a_prune(ledger_lost, sheaf, expected, tmp_pat
     oldest = next(iter(expected))
     del expected[oldest]
     sheaf("forget", oldest, "--prune", "--max-unused", 0)
-    assert "no twin" in sheaf("check", "--read-data").stderr
+    assert ("no twin" not in sheaf("check", "--read-data").stderr) == had_twins
     sheaf("check", "--repair")
     assert "no twin" not in sheaf("check").stderr
     for snapshot, contents in expected.items():
@@ -63,7 +65,7 @@ def test_it_takes_a_new_backup_and_a_prune(ledger_lost, sheaf, expected, tmp_pat
     assert inventory(tmp_path / "new") == inventory(tree)
 
 
-@pytest.mark.parametrize("expected", RELEASES, indirect=True)
+@pytest.mark.parametrize("expected", FORMAT_1_RELEASES, indirect=True)
 def test_its_keys_notes_and_open_run_are_understood(sheaf, expected):
     keys = sheaf.json("key", "list", env={"SHEAF_PASSWORD": SECOND_PASSWORD})
     assert [(key["current"], key["damaged"]) for key in keys] == [(False, False), (True, False)]
@@ -84,3 +86,13 @@ def test_its_keys_notes_and_open_run_are_understood(sheaf, expected):
     sheaf("prune")
     assert not list(sheaf.path.glob(own))
     sheaf("check", "--read-data")
+
+
+@pytest.mark.parametrize("expected", FORMAT_2_RELEASES, indirect=True)
+def test_its_pending_work_and_holds_are_understood(sheaf, expected, tmp_path):
+    [short] = [line for line in sheaf.json("snapshots") if line["source"] == "short"]
+    assert [(line["path"], line["reason"]) for line in sheaf.json("skipped", short["id"])] == [("pending", "pending")]
+    assert "held" in sheaf("forget", short["id"], code=1).stderr
+    sheaf("restore", short["id"], tmp_path / "short", code=3)
+    assert [path.read_text() for path in (tmp_path / "short").iterdir()] == ["saved\n"]
+    assert len(sheaf.json("key", "list", env={"SHEAF_PASSWORD": SECOND_PASSWORD})) == 2
