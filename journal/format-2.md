@@ -45,3 +45,10 @@ make it a stage.
 Prune splits a sparse bundle into thinned packs under `moved/`, which readers already knew. So the table is never rewritten, and two prunes
 need no lock. The price: compacted packs are objects of 16 MiB at most again, and their headers are read again.
 `Bundles.APlainCheckAndPrunesPlanReadNoPack` holds that no others are.
+
+## Digests of whole files
+
+Format 1 had digests only for chunks, so `chmod -R` on 30 MiB of files up to 4 MiB stored all 30 again: the ctime is part of the version.
+Files of 2 KiB or more now carry 16 bytes of BLAKE3, and one whose digest equals that of its last version, by id or by path, keeps its
+stored contents. The same test stores under 1 MiB. Smaller files hold about a fiftieth of the bytes of the `small` sizes, and would pay the most for
+17 bytes that do not compress.

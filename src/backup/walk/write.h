@@ -7,6 +7,9 @@
 
 namespace sheaf {
 
+// Smaller files hold too few of the bytes to be worth a digest in their rows.
+constexpr size_t kLeastBytesWithDigest = 2 * kKiB;
+
 // Returns the bytes of rows and contents that it cost.
 size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decision, Step& step);
 

@@ -97,8 +97,8 @@ size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decisi
   if (decision.below) file.node.policy = *decision.below;
   const bool hinted = parent.policy == kLookAt && facts.type == FileType::kDirectory && !decision.below;
   if (hinted && facts.captured->ok()) listAgainLater(file.node, step);
-  // A file that came with its entry is too small for a digest to save anything.
-  if (!facts.previous && !facts.capture.contents && (parent.former || facts.entry->held)) {
+  const bool may_match = !facts.capture.contents || facts.capture.contents->bytes.size() >= kLeastBytesWithDigest;
+  if (!facts.previous && may_match && (parent.former || facts.entry->held)) {
     file.node.former = walk.formerAt(parent, facts.entry->listed.name, facts.entry->held, {facts.id, facts.type});
     if (facts.type == FileType::kRegular) facts.previous = walk.matchByPath(file.node);
   }

@@ -7,11 +7,13 @@
 #include "backup/walk/deferred.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
+#include "repository/content_digest.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kMostLinks = 65536;
+constexpr size_t kFileDigestBytes = 16;
 constexpr ByteView kRootsXattrs = "trusted.";
 
 void revisitNextRun(ObjectId id, FileType type, Step& step) { step.put(kRevisitTable, idKey(id), encode(type)); }
@@ -65,14 +67,25 @@ ObjectRecord recordOf(const FileTask& file, Capture& capture) {
           .version = capture.version};
 }
 
+// A file whose version has moved, as with chmod, or that an equal copy has replaced, keeps its stored contents.
+void storeWhole(Walk& walk, ByteView bytes, const std::optional<Previous>& previous, ObjectRecord& record) {
+  if (bytes.size() >= kLeastBytesWithDigest) {
+    record.digest = digestOf(walk.sealer, record.spans, bytes);
+    record.digest.bytes.resize(kFileDigestBytes);
+  }
+  const bool same =
+      !record.digest.empty() && previous && !previous->damaged && previous->record.digest == record.digest;
+  record.content = same ? previous->record.content : walk.contents.add(bytes);
+}
+
 size_t store(Walk& walk, const FileTask& file, Capture& capture, const std::optional<Previous>& previous, Step& step) {
   ObjectRecord record = recordOf(file, capture);
   countSaved(file, step);
   size_t bytes = 0;
   if (capture.contents) {
     bytes = capture.contents->bytes.size();
-    if (bytes > 0) record.content = walk.contents.add(capture.contents->bytes);
     record.spans = storedSpans(std::move(capture.contents->spans), {0, file.size});
+    storeWhole(walk, capture.contents->bytes, previous, record);
     step.count("files_read");
     step.count("bytes_read", bytes);
   }
