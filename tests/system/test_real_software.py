@@ -44,15 +44,16 @@ def test_installed_software_through_an_upgrade(repo, owned, tmp_path):
     mount = tmp_path if LONG else owned(Local, "ext4").path
     tree, original = mount / "tree", "/usr" if LONG else os.path.dirname(os.__file__)
     run("cp", "-a", original, tree, timeout=3000)
-    run("cp", "-a", tree, mount / "before", timeout=3000)
-    first = repo.backup(tree)
-    files = upgrade(tree)
-    second = repo.backup(tree)
-    print(first, second, sep="\n")
-    assert first["verdict"] == second["verdict"] == "complete"
-    assert CHANGES // 3 < second["files_read"] < files // 2
-    for summary, expected in ((first, mount / "before"), (second, tree)):
-        repo("restore", summary["snapshot"], mount / "copy")
-        assert_identical(expected, mount / "copy")
+
+    def back_up_and_compare():
+        print(summary := repo.backup(tree))
+        assert summary["verdict"] == "complete"
+        repo("restore", "latest", mount / "copy")
+        assert_identical(tree, mount / "copy")
         shutil.rmtree(mount / "copy")
+        return summary
+
+    back_up_and_compare()
+    files = upgrade(tree)
+    assert CHANGES // 3 < back_up_and_compare()["files_read"] < files // 2
     repo("check", "--read-data")
