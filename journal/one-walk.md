@@ -9,6 +9,9 @@ does not make: none for a known object in the catch-up, one status for an unchan
 next thing that it needs, and is called again. It is a few comparisons, up to six times for an entry. Fetching for a whole batch stays
 outside it, as answers that are already there when it asks.
 
+Side by side with release 0.2.0 on simfs, a full run and a rescan make exactly the same requests. In a profile of a million tiny files the
+functions that handle an entry take 2.3% of the samples, against 1.8%. The machine was too loaded for times to show a difference that small.
+
 The rolling rescan and lists of changes were the test of the shape. They took three more fields of the policy and about 20 lines of
 `decide.cpp`, and inherit the splitting of huge directories, the quick check by status and the handling of errors.
 

@@ -43,3 +43,20 @@ names only in directories whose mtime is older than the last run.
 
 The example for btrfs reads the binary send stream, since the text dump escapes some paths and not others. A path in the stream holds only at
 its place there, and new objects pass through made-up names, so the script keeps its findings in a tree that follows the renames.
+
+**What a list saves.** A million empty files in 100,000 directories on btrfs, 1% rewritten, 4 walkers, on a machine of 32 cores at a
+load of 70 to 120:
+
+| | Calls | CPU | Time, three runs |
+|---|---|---|---|
+| Rescan of the snapshot | 1,330,000 | 45 to 59 s | 7.2, 3.9, 5.5 s |
+| From a list | 55,000 | 8 s | 2.8, 1.6, 2.0 s |
+| Making that list (`btrfs send`) | | | 8.7, 6.5, 7.1 s |
+
+The aim was a tenth of the time, and it was missed. The calls fall 24-fold, but on a local disk a call is so cheap that starting, reading
+most of the catalog's blocks and the stages' commits weigh more. With cold caches the ratio was 1.7. Here `btrfs send` alone takes longer than
+the rescan. A list pays where calls are slow or capped.
+
+**Found by 40,000 seeds of lists.** On a live tree a directory had two names, since its old parent was renamed after the list was made. The
+old name was kept, the next night removed it, and no list ever named the new one again. The place that is given up is now listed, and
+the next run looks at all that is listed.

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from mounts import Local, needs_root
-from programs import run
+from programs import run, simfs
 from sample_tree import assert_same, make_many
 
 BTRFS_CHANGES = Path(__file__).parents[2] / "packaging" / "examples" / "btrfs_changes.py"
@@ -82,3 +82,14 @@ def test_nights_from_the_differences_of_btrfs_snapshots(repo, owned, tmp_path):
         summary = repo.backup(view, "--name", "home", "--changes-command", BTRFS_CHANGES, "--rescan-every", "0")
         assert (summary["mode"], summary["proof"]) == ({0: "full", 4: "rescan"}.get(night, "list"), "frozen")
         assert_restores(repo, view, tmp_path / f"copy{night}")
+
+
+def test_the_rolling_rescan_takes_no_churn_for_a_gap(repo, simfs_up):
+    fs = simfs_up("--files", 10000, "--sizes", "tiny")
+    full = repo.backup(fs)
+    fs.start_churn("--seconds", 600, "--rate", 500)
+    time.sleep(1)
+    night = repo.backup(fs, "--rescan-every", "1s")
+    assert (night["mode"], night["verdict"]) == ("log", "complete")
+    assert night["source_operations"] > 10000 and night["oldest_look"] > full["oldest_look"]
+    simfs("judge", fs, env=repo.env)
