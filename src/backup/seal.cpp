@@ -230,7 +230,7 @@ bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<Object
   if (record || !note.path.empty()) return true;
   if (!note.place.parent || !catalog_.record(note.place.parent)) return false;
   // With no log, another file may have taken the name of one that lives on unsaved.
-  const bool if_free = note.reason == Note::kVanished || (note.reason == Note::kSlipped && state_.logged);
+  const bool if_free = state_.logged && (note.reason == Note::kVanished || note.reason == Note::kSlipped);
   return !if_free || !catalog_.name(note.place);
 }
 

@@ -21,7 +21,7 @@ struct ReasonText {
 
 constexpr std::array<ReasonText, 14> kReasons{{
     {"busy", "kept changing while it was read"},
-    {"vanished", "was deleted before it was read"},
+    {"vanished", "was deleted or renamed before it was read"},
     {"offline", "is on tape"},
     {"mount_point", "is another filesystem"},
     {"renamed", "is stored under this name, since its own was taken"},

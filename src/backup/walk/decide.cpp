@@ -162,7 +162,6 @@ Note::Reason reasonFor(Outcome outcome) {
     case Outcome::kBusy:
       return Note::kBusy;
     case Outcome::kAbsent:
-      return Note::kSlipped;
     case Outcome::kDeleted:
       return Note::kVanished;
     case Outcome::kOffline:
