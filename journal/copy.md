@@ -16,3 +16,10 @@ the copy may have listed the leftovers of an aborted attempt as dead, pause, and
 
 `Copy.IsSafeUnderKillsAndBesidePrunesOfBoth` kills and gives up copies while both sides forget and prune with stalls of seconds, and
 then destroys the origin.
+
+## Rate
+
+1 GiB of random bytes, from one directory to another, with one job of four walkers, on a 32-core machine at a load of about 150. Three
+runs in turn: the backup took 3.5, 3.7 and 3.3 s, and the first copy 3.9, 4.6 and 3.7 s, which includes making the repository and its key.
+So a copy runs at about 0.9 of the backup's rate, and takes about 1.7 times the CPU. Most of the difference is in the kernel. It was not
+profiled; the likely cause is that each pack is read into fresh memory, where a backup reuses its buffers.

@@ -53,7 +53,7 @@ std::vector<std::string>& keysLike(Listed& listed, std::string_view key) {
   return key.ends_with(kForgotten) ? listed.tombstones : listed.entries;
 }
 
-// Nothing vouches for it: neither an entry that authenticates, nor a manifest.
+// It has neither an entry that authenticates, nor a manifest.
 bool isUnfounded(Store& store, Sealer& sealer, const Listed& listed) {
   return !tolerate(Fault::kDamaged, [&] { readListed(store, sealer, listed); }) &&
          listKeys(store, fmt::format("manifests/{}/", listed.id)).empty();

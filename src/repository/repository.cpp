@@ -142,7 +142,7 @@ struct Joined {
     });
   }
 
-  std::string complaint() const {
+  std::string describeAbsence() const {
     return fmt::format("the store is older than the ledger: it lacks snapshot {}", *absent.begin());
   }
 
@@ -202,7 +202,7 @@ std::vector<Listed> Repository::readerListing(const std::string& source, bool aw
   std::vector<SnapshotInfo> heads = headsIfAnswered();
   Joined joined(store_, sealer_, source, heads, await_gaps);
   if (joined.absent.empty()) return std::move(joined.listing);
-  warnUser(joined.complaint());
+  warnUser(joined.describeAbsence());
   std::erase_if(heads, [&](const SnapshotInfo& head) { return joined.absent.contains(head.id); });
   return cleanListing(store_, sealer_, source, heads);
 }
@@ -213,7 +213,7 @@ std::vector<Listed> Repository::listingUpTo(const std::vector<SnapshotInfo>& hea
   Joined joined(store_, sealer_, {}, heads, true);
   if (joined.absent.empty()) return std::move(joined.listing);
   fail(Fault::kFailed, "{}. If it was put back from a copy, run `sheaf rebuild-ledger` with a new --ledger",
-       joined.complaint());
+       joined.describeAbsence());
 }
 
 std::vector<SnapshotInfo> Repository::describe(const std::vector<Listed>& listing,
