@@ -77,9 +77,10 @@ const Row kPostponedWork[] = {
 const Row kStages[] = {
   {.id = "open",                .shown = "open", .plan = openBackupRun,
                                 .jumps = {{fromList, "list/carry"}, {nullptr, "walk/tree"}}},
-  {.id = "open/after a miss",   .shown = "open", .plan = startOverAfterMiss, .jumps = {{nullptr, "walk/tree"}}},
-  {.id = "open/after a gap",    .shown = "open", .plan = startOverAfterGap, .jumps = {{nullptr, "walk/tree"}}},
+  {.id = "open/after a miss",   .shown = "open", .plan = startOverAfterMiss, .jumps = {{nullptr, "open/merge"}}},
+  {.id = "open/after a gap",    .shown = "open", .plan = startOverAfterGap, .jumps = {{nullptr, "open/merge"}}},
   {.id = "open/after the seal", .shown = "open", .plan = startOverAfterFailedSeal},
+  {.id = "open/merge",          .shown = "open", .plan = mergeReusable, .repeats = true},
 
   // A full run or a rescan walks. A run from the log only reads again what was found damaged.
   {.id = "walk/tree",           .shown = "walk", .due = walks, .plan = planWalk, .chores = kRounds},

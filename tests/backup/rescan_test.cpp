@@ -1,4 +1,5 @@
 #include "backup/fixture.h"
+#include "backup/planner.h"
 
 namespace sheaf {
 namespace {
@@ -106,6 +107,28 @@ TEST(Rescan, ARunThatGivesUpItsLogUnderChurnDoublesNoName) {
       }
     });
   }
+}
+
+TEST(Rescan, AfterAGapTheRowsOfTheWalkBeforeAreCheapToLookUp) {
+  onSite(4, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "a"}, 3);
+    for (int night = 0; night < 7; ++night) {
+      for (const char* name : {"0", "2"}) filesystem.write(filesystem.at({directory, name}));
+      backUp(site);
+    }
+    site.parameters.rescan = true;
+    bool merged = false;
+    site.before_stage = [&](const Stage& stage) {
+      const auto state = decode<BackupState>(stage.state);
+      merged |= state.in("open/merge");
+      if (!state.in("walk/tree")) return;
+      EXPECT_LE(overlapDepth(tableOf(stage.tables, kReusableTable)), kSnapshotDepth);
+      for (const char* name : {"0", "2"}) filesystem.write(filesystem.at({directory, name}));
+      filesystem.dropReaders(0);
+    };
+    backUp(site);
+    EXPECT_TRUE(merged);
+  });
 }
 
 TEST(Rescan, ALogThatKeepsLosingItsReaderGivesWayToPasses) {

@@ -9,6 +9,8 @@ bool goesById(const Planner& run) {
 
 }  // namespace
 
+void mergeReusable(Planner& run) { planMerges(run.stage, {kReusableTable}, kSnapshotDepth); }
+
 void planWalk(Planner& run) {
   run.state.has_more_rights =
       run.context.source.info().trust.all_xattrs && !run.context.base(run.state).facts.trust.all_xattrs;

@@ -8,6 +8,9 @@
 
 namespace sheaf {
 
+// After a run has started over. The rows of the walks before lie in many layers, and each lookup would take a fiber for
+// every one: with all of a walker's entries under way, more than a process can have.
+void mergeReusable(Planner& run);
 // A full run or a rescan.
 void planWalk(Planner& run);
 // The catch-up takes whatever the catalog has for current, wherever it turns up. So after a rescan that went down the
