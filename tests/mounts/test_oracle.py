@@ -64,7 +64,7 @@ def test_the_tree_of_any_instant_passes(tmp_path, monkeypatch, seed):
     chance, tree, last = random.Random(seed), Tree(tmp_path), None
     users = Users(tree, chance)
     users.populate(8, 30)
-    users.mix = HARSH
+    users.mix, users.renames_over_directories = HARSH, True
     for _ in range(2):
         night, instant = tree.begin_night(), chance.randrange(300)
         for night.moment in range(300):

@@ -51,6 +51,7 @@ class Plan:
     most_moves: int | None = None
     faults: tuple[str, ...] = ()
     days_pass: bool = False  # whether Sheaf sees a day go by before each night
+    renames_over_directories: bool = False
     patience_seconds: float = 300
 
 
@@ -65,7 +66,8 @@ def draw_plan(seed: int) -> Plan:
         max_ops=chance.choices([0, 1000], [9, 1])[0], mix=chance.choice([ORDINARY, HARSH, HARSH, few, few]),
         steps_per_call=chance.choice([0.01, 0.03, 0.1, 0.3, 0.6]), spite=chance.choice([0, 0.3, 0.9]),
         most_moves=chance.choice([None, 2]), days_pass=chance.random() < 0.7,
-        faults=tuple(chance.sample(FAULTS, chance.choices([0, 1, 2], [5, 3, 2])[0])))
+        faults=tuple(chance.sample(FAULTS, chance.choices([0, 1, 2], [5, 3, 2])[0])),
+        renames_over_directories=seed % 4 == 1)
 
 
 def is_walker(pid: int) -> bool:
@@ -148,6 +150,7 @@ class Trial:
         self.sheaf("init", "--no-encryption")
         self.users.populate(plan.directories, plan.files, plan.large, plan.crowd)
         self.users.mix, self.users.most_moves = plan.mix, plan.most_moves
+        self.users.renames_over_directories = plan.renames_over_directories
         with contextlib.closing(self.lockstep):
             for number in range(plan.nights + 1):
                 self.pass_day(self.chance.choice([0, 5, 40]) if number else 0)

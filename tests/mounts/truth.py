@@ -11,7 +11,7 @@ import errno
 import os
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Iterator, Literal, NamedTuple
+from typing import Callable, Iterator, Literal, NamedTuple
 
 RECORD_BYTES = 32
 RENAME_EXCHANGE = 2
@@ -22,6 +22,17 @@ Kind = Literal["directory", "file", "symlink"]
 
 def record(serial: int, write: int) -> bytes:
     return b"%015d %015d\n" % (serial, write)
+
+
+def unless_not_empty(change: Callable[[], None]) -> bool:
+    """NFS keeps a removed file that Sheaf has open, as .nfsNNNN, so a directory may not be as empty as it should."""
+    try:
+        change()
+    except OSError as error:
+        if error.errno != errno.ENOTEMPTY:
+            raise
+        return False
+    return True
 
 
 class Write(NamedTuple):
@@ -230,28 +241,27 @@ class Tree:
 
     def remove(self, place: Place) -> None:
         if (node := place.holder()) and not node.children:
-            try:
-                (os.rmdir if node.kind == "directory" else os.unlink)(self.path(place))
-            except OSError as error:
-                if error.errno == errno.ENOTEMPTY:  # NFS keeps a removed file that Sheaf has open, as .nfsNNNN
-                    return
-                raise
+            remove = os.rmdir if node.kind == "directory" else os.unlink
+            if not unless_not_empty(lambda: remove(self.path(place))):
+                return
             self.log("remove", node, place)
             self.night.move(self.detach(place))
             self.night.not_always_filled.add(place)
             self.night.removed_directories += node.kind == "directory"
 
     def rename(self, old: Place, new: Place) -> None:
-        """May replace a file by a file."""
+        """May replace a file by a file, or an empty directory by a directory."""
         node, victim = old.holder(), new.holder()
         if not node or node is victim or not new.directory.places or node in new.directory.chain():
             return
-        if victim and "directory" in (node.kind, victim.kind):
+        if victim and (victim.children or (node.kind == "directory") != (victim.kind == "directory")):
+            return
+        if not unless_not_empty(lambda: os.rename(self.path(old), self.path(new))):
             return
         self.log("rename", node, old, new, detail=f"over {victim}" if victim else "")
-        os.rename(self.path(old), self.path(new))
         if victim:
             self.night.move(self.detach(new))
+            self.night.removed_directories += victim.kind == "directory"
         self.attach(self.detach(old), new)
         self.night.not_always_filled.add(old)
 

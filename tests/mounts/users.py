@@ -29,6 +29,7 @@ class Users:
         self.near: Node | None = None  # what Sheaf is about to look at, which the next program then prefers
         self.most_moves: int | None = None  # of any directory in one night, counting those above it
         self.sizes = SIZES
+        self.renames_over_directories = False
         self.numbers = itertools.count()
         self.directories = [tree.root]
         self.files: list[Node] = []
@@ -229,14 +230,17 @@ class Users:
             self.tree.rename(beside, place)
 
     def dissolve(self) -> Program:
-        """Moves what a directory holds elsewhere, and removes it."""
+        """Moves what a directory holds elsewhere, and removes it or renames another over it."""
         if not (directory := (place := self.pick_directory()).holder()) or len(directory.children) > 20:
             return
         for name, child in list(directory.children.items()):
             if child.kind != "directory" or self.may_move(Place(directory, name)):
                 self.tree.rename(Place(directory, name), self.new_place("d" if child.kind == "directory" else "f"))
             yield
-        self.tree.remove(place)
+        if self.renames_over_directories and self.may_move(other := self.pick_directory()):
+            self.tree.rename(other, place)
+        else:
+            self.tree.remove(place)
 
     def exchange(self) -> None:
         if self.chance.random() < 0.5:
