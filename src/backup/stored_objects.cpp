@@ -27,9 +27,8 @@ void forEachContent(TableReader& objects, const KeyRange& range, Visit visit) {
     ContentRef content;
     if (key.part == ObjectPart::kRecord) {
       const ObjectRecord record = decodeRecord(rows.row()->value);
-      // A file that could not be read is listed as such, and cannot be stored again, so its loss stops no snapshot.
-      attempt = record.data == ObjectRecord::kChunked && !record.old ? std::optional(record.attempt) : std::nullopt;
-      if (!record.old) content = record.content;
+      attempt = record.data == ObjectRecord::kChunked ? std::optional(record.attempt) : std::nullopt;
+      content = record.content;
     } else if (key.part == ObjectPart::kChunk && key.first == attempt) {
       content = decode<Chunk>(rows.row()->value).content;
     }

@@ -131,7 +131,7 @@ void Object::add(const Row& row, const AuditHooks& hooks) {
   has_rows = true;
   if (key.part == ObjectPart::kRecord) {
     record = decodeRecord(row.value);
-    if (hooks.content && !record->old && record->content.size != 0) hooks.content(id, record->content);
+    if (hooks.content && record->content.size != 0) hooks.content(id, record->content);
   } else if (key.part == ObjectPart::kBacklink) {
     ++names;
     parent = key.parent;
@@ -142,7 +142,7 @@ void Object::add(const Row& row, const AuditHooks& hooks) {
     const auto chunk = decode<Chunk>(row.value);
     chunks_fit &= key.second == chunks_end && fits(chunk.content, chunk.spans, {key.second, chunk.size});
     chunks_end = key.second + chunk.size;
-    if (hooks.content && !record->old && chunk.content.size != 0) hooks.content(id, chunk.content);
+    if (hooks.content && chunk.content.size != 0) hooks.content(id, chunk.content);
   } else if (record && record->unfinished && record->unfinished->attempt == key.first) {
     const ContentRef content = decode<Chunk>(row.value).content;
     if (hooks.content && content.size != 0) hooks.content(id, content);

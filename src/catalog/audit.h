@@ -19,7 +19,7 @@ struct Defect {
 
 struct AuditHooks {
   std::function<void(const Defect&)> defect;
-  // Optional: for the contents of each file that is audited, but not for an old version that stands in for one.
+  // Optional: for the contents of each file that is audited.
   std::function<void(ObjectId, const ContentRef&)> content;
   // Optional: for a file with more names than it had links when it was last seen. Only a change log can tell whether
   // it has been linked since, or has moved.
