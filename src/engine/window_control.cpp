@@ -14,11 +14,13 @@ constexpr double kAllowedShare = 0.3;
 constexpr double kAllowedSeconds = 400e-6;
 // A window goes to the walkers in about so many pieces. Smaller ones would make each request a packet of its own.
 constexpr double kPieces = 6;
-constexpr double kLargestPiece = 64;
+constexpr double kLargestPiece = 32;
 // Probes go by the wall clock, so that separate runs hold back together.
 constexpr int64_t kProbeSeconds = 5;
 constexpr int kProbeDecisions = 3;
 constexpr double kProbeShare = 0.25;
+constexpr double kSuspectRise = 1.5;
+constexpr double kMostUnusedWindow = 12;
 constexpr int kStrangeDecisions = 3;
 constexpr double kStandardErrors = 3;
 constexpr double kRoundTripsInTurn = 8;
@@ -42,7 +44,10 @@ void WindowControl::tick(uint64_t most_rate) {
   const double mean = static_cast<double>(heard.sum) / count;
   const double variance = std::max(static_cast<double>(heard.sum_of_squares) / count - mean * mean, 0.0);
   const Estimate delay{std::max(mean, 1.0) / 1e6, std::sqrt(variance / count) / 1e6};
-  probes_left_ > 0 ? probe(delay) : adjust(delay, heard.held_back);
+  // Walkers that are short of CPU hold their shares without using them, and would one day all use them at once.
+  const double in_flight = static_cast<double>(heard.sum) / 1e6 / std::max(toSeconds(now() - decided_at_), 1e-3);
+  decided_at_ = now();
+  probes_left_ > 0 ? probe(delay) : adjust(delay, heard.held_back && window_ < kMostUnusedWindow * in_flight);
   if (most_rate > 0) window_ = std::min(window_, kWindowOverCap * static_cast<double>(most_rate) * quiet_.mean);
   window_ = std::clamp(window_, kLeastWindow, kLargestWindow);
 }
@@ -52,7 +57,13 @@ void WindowControl::probe(const Estimate& delay) {
   if (first_probe_ || delay.mean < quiet_.mean) quiet_ = delay;
   first_probe_ = false;
   probed_period_ = probePeriod();
-  if (--probes_left_ == 0) ++heard_.epoch;
+  if (--probes_left_ > 0) return;
+  ++heard_.epoch;
+  // Either the server has become slower, or even the probe left a queue. Only a smaller window tells.
+  if (earlier_quiet_ > 0 && quiet_.mean > kSuspectRise * earlier_quiet_ && window_ > kLeastWindow / kProbeShare) {
+    window_ *= 2 * kProbeShare;
+    beginProbe();
+  }
 }
 
 void WindowControl::adjust(const Estimate& delay, bool held_back) {
@@ -63,12 +74,12 @@ void WindowControl::adjust(const Estimate& delay, bool held_back) {
   const double network = static_cast<double>(heard_.network) / 1e6;
   const double allowed = std::max(kAllowedShare * (quiet_.mean - network), kAllowedSeconds);
   const double noise = kStandardErrors * std::hypot(quiet_.error, delay.error);
-  double factor = std::clamp(std::sqrt((quiet_.mean + std::max(allowed, noise)) / delay.mean), 0.5, 1.15);
+  double factor = std::clamp(std::sqrt((quiet_.mean + std::max(allowed, noise)) / delay.mean), 0.5, 1.08);
   clear_ = delay.mean - quiet_.mean < std::max(allowed / 2, noise) ? clear_ + 1 : 0;
   if (clear_ > 0) {
-    factor = starting_ ? 1.5 : std::max(factor, std::min(1 + 0.02 * clear_, 1.1));
-  } else if (starting_ && factor < 1) {
-    factor = 0.7;
+    factor = starting_ ? 1.35 : std::max(factor, std::min(1 + 0.02 * clear_, 1.08));
+  } else if (starting_) {
+    factor = std::min(factor, 0.8);
     starting_ = false;
   }
   window_ *= held_back ? factor : std::min(factor, 1.0);
@@ -76,11 +87,11 @@ void WindowControl::adjust(const Estimate& delay, bool held_back) {
 
   // The server itself may have become slower.
   strange_ = delay.mean < 2 * quiet_.mean + noise ? 0 : strange_ + 1;
-  starting_ |= strange_ >= kStrangeDecisions;
   if (strange_ >= kStrangeDecisions || probed_period_ != probePeriod()) beginProbe();
 }
 
 void WindowControl::beginProbe() {
+  earlier_quiet_ = quiet_.mean;
   probes_left_ = kProbeDecisions;
   first_probe_ = true;
   strange_ = clear_ = 0;

@@ -33,6 +33,8 @@ class WindowControl {
   Estimate quiet_{1e-3};  // the delay without a queue of the run's own making
   int probes_left_ = 1;   // decisions for which the window is cut, to measure `quiet_`
   bool first_probe_ = true;
+  double earlier_quiet_ = 0;  // before this probe
+  Instant decided_at_ = now();
   std::optional<int64_t> probed_period_;
   bool starting_ = true;  // it grows fast, until a queue shows
   int clear_ = 0;         // decisions in a row that saw no queue
