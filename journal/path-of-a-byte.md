@@ -31,3 +31,25 @@ leaves them on small pages, which the patch found 12% dearer than huge ones.
 are busy, so a slow job makes one bundle for each checkpoint and a fast one several. Every pack's offset is fixed when it is queued, so a
 checkpoint can hold the rows at once and still show one instant. A part's memory is freed once it is written. So an upload that the store
 drops cannot be repeated, and costs the job its work since the last checkpoint.
+
+## Against 0.2.0
+
+In turn on 32 quiet cores, into memory, as ratios of the rate and of Sheaf's CPU. Neither machine that we were given had AVX-512, so the wide cipher is in none
+of these. The first series is one run each at full size, before bundles. The second has them, at about half the size, as medians of three.
+
+| Work | First: rate | CPU | Second: rate | CPU | Aim |
+|---|---|---|---|---|---|
+| `real` | 1.79 | 0.50 | 1.49 (1.46-1.79) | 0.56 | 1.55; 0.55 |
+| Random | 2.53 | 0.36 | 2.10 (1.81-2.14) | 0.45 | 2.5 |
+| Floats | 1.94 | 0.50 | 1.58, one run | 0.63 | 2.5 |
+| `small` | 1.27 | 0.72 | 1.19 (1.14-1.25) | 0.76 | 1.2 |
+| One file | | | 1.29 (1.21-1.30) | 0.61 | 1.5 |
+| Headers and programs, where 0.2.0 also read each file twice | 1.45 | 0.65 | | | CPU 0.8 |
+| Tiny files | 1.35 | 0.85 | 1.23 (1.22-1.25) | 0.93 | 1.35 |
+| Random, mounted, to the disk; to MinIO; one run | | | 0.97; 1.51 | 0.60; 0.59 | CPU 0.4 |
+| Restore of `real`; from MinIO; one run | | | 1.59; 0.96 | 0.76; 0.94 | |
+
+The second series misses the aims that the first met. We did not find out how much of that is the shorter runs, the bundles, or the other changes
+that came between, such as twin copies. In a profile of random bytes, 27% of all cycles were the kernel's copy into new pages of tmpfs, 6% OpenSSL,
+7% Sheaf's own code with BLAKE3, and 19% idle. The disk took 1.4 GB/s where it can take 5.2, which is the first thing to look at: direct writes come from the
+small pages of the shared memory, one stream to a bundle.

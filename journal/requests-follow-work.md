@@ -11,7 +11,8 @@ On 87 machines, 0.2.0 grew slower past 64 jobs, and 1,024 killed the store's ser
 | A victim feeds three thieves at most | A short stage ends before it has spread to a thousand jobs, and a long one gets there in five steps |
 | A job keeps its work for twice the time of its last steal, up to 2 s | A store that slows down is asked less |
 
-Without bundles, 8 walkers made 1,283 requests and 256 made 4,429, of which 2,253 were packs. The steps were not measured apart.
+Without bundles, 8 walkers made 1,283 requests and 256 made 4,429, of which 2,253 were packs. With them, on 1.2 million files, it was 438 and 1,186: 2.7 times, where 0.2.0 had 8.7
+and the aim is 2. What is left are the checkpoints of 32 jobs, and the merge of their segments. The steps were not measured apart, and nothing ran on several machines.
 
 We did not try segments that share an object. It would change the format, and what removes merged segments would have to count references.
 

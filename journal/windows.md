@@ -23,6 +23,15 @@ matter. Three changes went in together, and were not measured apart:
 
 On 8 cores of a crowded machine that brought 16 times down to 1.6.
 
+On a quiet machine that cost 1.25 times `--greedy`, but on the default servers the users' p99 was then **69 times** its own. The lead decides every
+25 ms and its loop takes 75, so growing by half overshot threefold. The probe at a quarter still left a queue, that became the quiet delay, and so on upwards.
+Walkers that are short of CPU also hold shares that they do not use, so the window stood at 20 times what was really in flight. Now:
+
+- A probe that finds the quiet delay half as long again halves the window, and is repeated.
+- A window grows by 8% a decision at most, or 35% at the start, and not at all beyond 12 times what is in flight.
+
+That gave 0.8 times the p99 with 73% of what is spare, in three runs. It raised the cost where cores are the limit to 1.6 times, and where servers are, to 1.2.
+
 ## Left out
 
 Data servers of simfs have no window, since their delays depend on a read's size. A mount cannot tell the network's part of a delay, or a call that was
