@@ -110,6 +110,7 @@ void Throttle::shareWindows(std::optional<std::vector<WindowShare>> shares) {
 
 std::vector<Delays> Throttle::takeDelays() {
   std::vector<Delays> delays;
+  delays.reserve(windows_.size());
   for (Window& each : windows_) delays.push_back(each.takeDelays());
   while (!delays.empty() && delays.back().walkers == 0) delays.pop_back();
   return delays;

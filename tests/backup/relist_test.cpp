@@ -51,7 +51,7 @@ class Watch {
   Watch(MemorySite& site, Ids ids) : site_(site), ids_(ids), before_(site.filesystem.objects()) {
     site.make_source = [ids](MemoryFilesystem& filesystem) { return makeMountedSource(filesystem, ids); };
     whole_run_ = stayed_[1] = linksOf(site.filesystem);
-    for (Link link : whole_run_) always_named_.insert({link.path, link.directories});
+    for (const Link& link : whole_run_) always_named_.insert({link.path, link.directories});
     site.before_stage = [this](const Stage& stage) {
       pass_ = decode<BackupState>(stage.state).relist.pass;
       if (!stayed_.contains(pass_)) stayed_[pass_] = linksOf(site_.filesystem);

@@ -43,6 +43,7 @@ TEST(Rolling, FindsAndCountsWhatTheLogLeftOutWithinThePeriod) {
   onSite(1, {.page_entries = 16}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     site.parameters.rescan_seconds = 168 * kHour;
     std::vector<ObjectId> files;
+    files.reserve(60);
     for (int i = 0; i < 60; ++i)
       files.push_back(filesystem.at({makeFiles(filesystem, {kRoot, std::to_string(i)}, 3), "1"}));
     const uint64_t whole = backUp(site).operations;

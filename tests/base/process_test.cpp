@@ -78,6 +78,7 @@ TEST(Process, GrandchildrenAreWaitedFor) {
 }
 
 TEST(Process, FibersRunOnAKernelWithoutEpollPwait2) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // a plain fork would inherit the fibers of earlier tests
   EXPECT_EXIT(waitWithoutEpollPwait2(), testing::ExitedWithCode(0), "");
 }
 

@@ -438,7 +438,8 @@ TEST(CatchUp, AWalkWhoseLogHasEndedIsCutShortAndLosesNoContents) {
         fs.before_call = [&](std::string_view call) {
           if (call != "list") return;
           sleepFor(20s);
-          if (++listings == 20 || listings == 25) fs.dropReaders(0);
+          ++listings;
+          if (listings == 20 || listings == 25) fs.dropReaders(0);
         };
         const Scene::Night night = scene.night(BackupMode::kFull);
         EXPECT_EQ(night.info.proof, Proof::kLog);

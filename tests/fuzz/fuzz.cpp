@@ -32,6 +32,7 @@ extern "C" int LLVMFuzzerInitialize(int* /*argc*/, char*** /*argv*/) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace sheaf;
-  tolerate(Fault::kDamaged, [&] { fuzz::readInput({reinterpret_cast<const char*>(data), size}); });
+  const auto read = [&] { fuzz::readInput({reinterpret_cast<const char*>(data), size}); };
+  tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNewer, read); });
   return 0;
 }
