@@ -75,12 +75,12 @@ void writePiece(Context& context, const PartTask& task, const FilePiece& piece, 
 }
 
 // A name that is not selected gets no remark.
-void attemptOn(Step& step, const FileWork& work, const std::function<void()>& call) {
+void attemptOn(Step& step, const FileWork& work, absl::FunctionRef<void()> call) {
   const std::optional<RestoreRemark> trouble = catchTrouble(work.place, call);
   if (trouble && work.mode != FileWork::kAdopt) remark(step, *trouble);
 }
 
-void spoilOnTrouble(ObjectId id, Step& step, const std::function<void()>& work) {
+void spoilOnTrouble(ObjectId id, Step& step, absl::FunctionRef<void()> work) {
   if (const auto trouble = catchTrouble({}, work)) step.put(kSpoiled, idKey(id), encode(*trouble));
 }
 

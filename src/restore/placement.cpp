@@ -320,7 +320,7 @@ int Placement::moveIn(TargetObject& file, TargetObject& staging, const Bytes& te
 }
 
 // A directory that passes its project on takes no file of another, so the file has that project for the moment.
-int Placement::acrossProjects(TargetObject& file, TargetObject& directory, const std::function<int()>& call) {
+int Placement::acrossProjects(TargetObject& file, TargetObject& directory, absl::FunctionRef<int()> call) {
   const bool has_project = context_.parameters.target.layouts && saved_.type == FileType::kRegular;
   int error = call();
   if (error != EXDEV || !has_project) return error;

@@ -53,7 +53,7 @@ class Placement {
   void make(TargetObject::IfTaken if_taken);
   void complete(TargetObject& file, TargetObject& staging, const Bytes& temporary, TargetObject::IfTaken if_taken);
   int moveIn(TargetObject& file, TargetObject& staging, const Bytes& temporary, TargetObject::IfTaken if_taken);
-  int acrossProjects(TargetObject& file, TargetObject& directory, const std::function<int()>& call);
+  int acrossProjects(TargetObject& file, TargetObject& directory, absl::FunctionRef<int()> call);
   RestoredFile describe(const TargetObject& file, const ReadBack& read_back) const;
   void count(const RestoredFile& file);
 

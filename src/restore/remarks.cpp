@@ -60,7 +60,7 @@ bool isRemarkedAsLacking(TableReader& remarks, const Place& place) {
   return std::ranges::any_of(kLacking, [&](auto kind) { return remarks.get(remarkKey(kind, place)).has_value(); });
 }
 
-std::optional<RestoreRemark> catchTrouble(const Place& place, const std::function<void()>& work) {
+std::optional<RestoreRemark> catchTrouble(const Place& place, absl::FunctionRef<void()> work) {
   try {
     work();
     return std::nullopt;
@@ -73,7 +73,7 @@ std::optional<RestoreRemark> catchTrouble(const Place& place, const std::functio
   }
 }
 
-bool attempt(Step& step, const Place& place, const std::function<void()>& work) {
+bool attempt(Step& step, const Place& place, absl::FunctionRef<void()> work) {
   const std::optional<RestoreRemark> trouble = catchTrouble(place, work);
   if (trouble) remark(step, *trouble);
   return !trouble;

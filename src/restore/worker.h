@@ -2,6 +2,8 @@
 
 // What the tasks of a restore share, and the tasks themselves.
 
+#include <absl/functional/function_ref.h>
+
 #include "base/budget.h"
 #include "repository/contents.h"
 #include "restore/comparing.h"
@@ -92,9 +94,9 @@ std::string whyStayOut(const Attributes& directory);
 bool isRemarkedAsLacking(TableReader& remarks, const Place& place);
 // Runs work on one name. Damage in the repository and errors of the target cost only that name, and give a remark. A
 // full target throws Error(kNoSpace), which leaves the restore to be resumed.
-std::optional<RestoreRemark> catchTrouble(const Place& place, const std::function<void()>& work);
+std::optional<RestoreRemark> catchTrouble(const Place& place, absl::FunctionRef<void()> work);
 // The same, and it makes the remark. True if all went well.
-bool attempt(Step& step, const Place& place, const std::function<void()>& work);
+bool attempt(Step& step, const Place& place, absl::FunctionRef<void()> work);
 
 // A directory of the target that is opened on first use, and again only if the one before was another. For one fiber.
 class OpenDirectory {

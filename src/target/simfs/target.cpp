@@ -13,8 +13,9 @@ using simfs::Batch;
 using simfs::Errno;
 using simfs::Id;
 
-// Far more than the servers have slots for: requests that wait together share a system call.
-constexpr size_t kCallsInFlight = 2048;
+// Far more than the servers have slots for: requests that wait together share a system call. Each needs a fiber,
+// and more stacks cost more than they save (journal/restore-speed.md).
+constexpr size_t kCallsInFlight = 1024;
 constexpr size_t kListedAtOnce = 4096;
 
 struct Shared {
@@ -59,7 +60,10 @@ class SimfsObject final : public TargetObject {
 
   ReadBack setAttributes(const Attributes& wanted) override {
     // A create sets everything, and its answer tells what came of that. No write moves the mtime.
-    if (created_) return {shown(*std::exchange(created_, std::nullopt))};
+    if (just_created_) {
+      just_created_ = false;
+      return {shown(std::move(file_.attributes))};
+    }
     ReadBack result{attributes()};
     const Attributes& now = result.attributes;
     const auto note = [&](Errno error) { result.error = result.error != 0 ? result.error : error; };
@@ -114,29 +118,33 @@ class SimfsObject final : public TargetObject {
 
   void write(const Contents& contents, uint64_t size) override {
     if (size == 0 && contents.spans.empty()) return;
-    if (!writing_) {
-      simfs::File file;
-      requireSuccess(connection_.open(id_, Access::kWrite, file));
-      writing_ = std::move(file);
+    if (file_.access != Access::kWrite) {
+      simfs::File opened;
+      requireSuccess(connection_.open(id_, Access::kWrite, opened));
+      file_ = std::move(opened);
+      just_created_ = false;
     }
     Batch batch(connection_);
     ByteView rest = contents.bytes;
     uint64_t end = 0;
     for (const Span& span : contents.spans) {
-      batch.write(*writing_, span.offset, rest.substr(0, span.size), /*keep_mtime=*/true);
+      batch.write(file_, span.offset, rest.substr(0, span.size), /*keep_mtime=*/true);
       rest.remove_prefix(span.size);
       if (span.size > 0) end = span.offset + span.size;
     }
-    if (end < size) batch.truncate(*writing_, size, /*keep_mtime=*/true);
+    if (end < size) batch.truncate(file_, size, /*keep_mtime=*/true);
     if (const Errno error = batch.wait()) {
       close();
       throw TargetError{error};
     }
-    if (created_) created_->size = std::max({created_->size, end, size});
+    file_.attributes.size = std::max({file_.attributes.size, end, size});
   }
 
   void close() override {
-    if (writing_) requireSuccess(connection_.close(*std::exchange(writing_, std::nullopt)));
+    if (file_.access != Access::kWrite) return;
+    const Errno error = connection_.close(file_);
+    file_.access = Access::kRead;
+    requireSuccess(error);
   }
 
   std::unique_ptr<TargetObject> lookUp(ByteView name) override {
@@ -172,12 +180,11 @@ class SimfsObject final : public TargetObject {
     if (error == EEXIST) return nullptr;
     requireSuccess(error);
     auto made = std::make_unique<SimfsObject>(shared_, file.id, attributes.type);
-    if (attributes.type != FileType::kDirectory) {
-      made->created_ = file.attributes;
-      made->created_->link_target = attributes.link_target;
-      made->created_->xattrs = attributes.xattrs;
-    }
-    if (access == Access::kWrite) made->writing_ = std::move(file);
+    if (attributes.type == FileType::kDirectory) return made;
+    file.attributes.link_target = attributes.link_target;
+    file.attributes.xattrs = attributes.xattrs;
+    made->file_ = std::move(file);
+    made->just_created_ = true;
     return made;
   }
 
@@ -228,8 +235,8 @@ class SimfsObject final : public TargetObject {
   Id id_;
   FileType type_;
   Handle handle_;
-  std::optional<Attributes> created_;
-  std::optional<simfs::File> writing_;
+  simfs::File file_;           // it is open while its access is kWrite
+  bool just_created_ = false;  // `file_` has all its attributes
 };
 
 class SimfsTarget final : public Target {
