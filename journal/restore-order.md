@@ -61,7 +61,8 @@ cores would have to spend 6.3 s on; the busiest server's floor was 3.9 s, for 3.
 
 Fewer calls in flight were expected to save cache misses, and cost system calls instead. The same restore, at a load of 45 to 85,
 took 11.6 to 13.0 s with 256 calls for each walker, 9.5 and 10.8 s with 512, 8.4 to 10.5 s with 1,024, 9.0 to 10.5 s with 2,048 and 8.1 to
-10.6 s with 4,096. The last three are within the noise; the servers' CPU time was lower with 2,048 than with 1,024 in three pairs of three, so it has that.
+10.6 s with 4,096. The last three are within the noise; the servers' CPU time was lower with 2,048 than with 1,024 in three pairs of three, so it got that.
+It has 1,024 [since](restore-speed.md).
 
 On ext4, 476,216 files of 2.3 GiB took 15 s at a load of 85, and 51 s of CPU. Of that, 78% was in system calls: 25% creating,
 21% writing, and 18% renaming the temporary to its real name. Renaming takes the directory's lock a second time.

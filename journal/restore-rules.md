@@ -66,4 +66,4 @@ the first three seeds failed in its first rounds.
 
 A million tiny files onto simfs, with two jobs, `--greedy` and a busy machine: 53 to 59 s of CPU, against 37 to 40 s in 0.2.0, for 3% more metadata requests. Only 0.2.0 was built
 with link-time optimisation, so part of the gap is the build's. The profile is flat: more copies of attributes and deeper stacks, on fibers that already miss the cache. With 256, 512
-or 1,024 calls in flight in place of 2,048 it was about the same.
+or 1,024 calls in flight in place of 2,048 it was about the same. [Later work](restore-speed.md) told the causes apart.
