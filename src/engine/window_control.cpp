@@ -21,6 +21,8 @@ constexpr int kProbeDecisions = 3;
 constexpr double kProbeShare = 0.25;
 constexpr double kSuspectRise = 1.5;
 constexpr double kMostUnusedWindow = 12;
+constexpr double kMostJitter = 3;  // in round trips
+constexpr double kJitterMemory = 0.7;
 constexpr int kStrangeDecisions = 3;
 constexpr double kStandardErrors = 3;
 constexpr double kRoundTripsInTurn = 8;
@@ -43,7 +45,7 @@ void WindowControl::tick(uint64_t most_rate) {
   const auto count = static_cast<double>(heard.count);
   const double mean = static_cast<double>(heard.sum) / count;
   const double variance = std::max(static_cast<double>(heard.sum_of_squares) / count - mean * mean, 0.0);
-  const Estimate delay{std::max(mean, 1.0) / 1e6, std::sqrt(variance / count) / 1e6};
+  const Estimate delay{std::max(mean, 1.0) / 1e6, std::sqrt(variance / count) / 1e6, std::sqrt(variance) / 1e6};
   // Walkers that are short of CPU hold their shares without using them, and would one day all use them at once.
   const double in_flight = static_cast<double>(heard.sum) / 1e6 / std::max(toSeconds(now() - decided_at_), 1e-3);
   decided_at_ = now();
@@ -55,12 +57,17 @@ void WindowControl::tick(uint64_t most_rate) {
 // The queue drains during the first decision, and the lowest delay counts.
 void WindowControl::probe(const Estimate& delay) {
   if (first_probe_ || delay.mean < quiet_.mean) quiet_ = delay;
+  if (!first_probe_ || probes_left_ == 1) {
+    // More than the network can explain is a queue.
+    jitter_ = std::min(std::max(kJitterMemory * jitter_, delay.deviation), kMostJitter * network());
+  }
   first_probe_ = false;
   probed_period_ = probePeriod();
   if (--probes_left_ > 0) return;
   ++heard_.epoch;
   // Either the server has become slower, or even the probe left a queue. Only a smaller window tells.
-  if (earlier_quiet_ > 0 && quiet_.mean > kSuspectRise * earlier_quiet_ && window_ > kLeastWindow / kProbeShare) {
+  if (earlier_quiet_ > 0 && quiet_.mean > kSuspectRise * earlier_quiet_ + jitter_ &&
+      window_ > kLeastWindow / kProbeShare) {
     window_ *= 2 * kProbeShare;
     beginProbe();
   }
@@ -71,10 +78,12 @@ void WindowControl::adjust(const Estimate& delay, bool held_back) {
     if (delay.mean < 0.8 * quiet_.mean) probed_period_.reset();
     quiet_ = delay;
   }
-  const double network = static_cast<double>(heard_.network) / 1e6;
-  const double allowed = std::max(kAllowedShare * (quiet_.mean - network), kAllowedSeconds);
+  const double allowed = allowedWait();
   const double noise = kStandardErrors * std::hypot(quiet_.error, delay.error);
-  double factor = std::clamp(std::sqrt((quiet_.mean + std::max(allowed, noise)) / delay.mean), 0.5, 1.08);
+  double factor = std::min(std::sqrt((quiet_.mean + std::max(allowed, noise)) / delay.mean), 1.08);
+  // One long delay may be a stall of a slow network, and says little.
+  queued_ = factor < 1 ? queued_ + 1 : 0;
+  if (queued_ > 0 && network() > kAllowedSeconds) factor = std::max({factor, 1.1 - 0.15 * queued_, 0.5});
   clear_ = delay.mean - quiet_.mean < std::max(allowed / 2, noise) ? clear_ + 1 : 0;
   if (clear_ > 0) {
     factor = starting_ ? 1.35 : std::max(factor, std::min(1 + 0.02 * clear_, 1.08));
@@ -86,8 +95,18 @@ void WindowControl::adjust(const Estimate& delay, bool held_back) {
   if (held_back && clear_ == 0) congested_until_ = now() + kCongestionMemory;
 
   // The server itself may have become slower.
-  strange_ = delay.mean < 2 * quiet_.mean + noise ? 0 : strange_ + 1;
+  strange_ = delay.mean < quiet_.mean + std::max(quiet_.mean, 2 * allowed) + noise ? 0 : strange_ + 1;
   if (strange_ >= kStrangeDecisions || probed_period_ != probePeriod()) beginProbe();
+}
+
+// A mount hides how much of a delay is the network's, so all of it may be.
+double WindowControl::network() const {
+  return heard_.network == 0 ? quiet_.mean : static_cast<double>(heard_.network) / 1e6;
+}
+
+// A queue that is shorter than the network's own delay and jitter cannot be told from them.
+double WindowControl::allowedWait() const {
+  return std::max({kAllowedShare * (quiet_.mean - network()), kAllowedSeconds, network() + jitter_});
 }
 
 void WindowControl::beginProbe() {

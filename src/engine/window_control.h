@@ -22,16 +22,22 @@ class WindowControl {
   struct Estimate {
     double mean = 0;
     double error = 0;
+    double deviation = 0;  // of single requests
   };
 
   void probe(const Estimate& delay);
   void adjust(const Estimate& delay, bool held_back);
   void beginProbe();
+  double network() const;
+  // The mean wait that the run may add.
+  double allowedWait() const;
 
   double window_ = 16;
   Delays heard_{.epoch = randomNumber()};
   Estimate quiet_{1e-3};  // the delay without a queue of the run's own making
   int probes_left_ = 1;   // decisions for which the window is cut, to measure `quiet_`
+  double jitter_ = 0;     // the deviation that probes have lately seen, which is not of the run's making either
+  int queued_ = 0;        // decisions in a row that saw too long a queue
   bool first_probe_ = true;
   double earlier_quiet_ = 0;  // before this probe
   Instant decided_at_ = now();

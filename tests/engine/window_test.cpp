@@ -20,6 +20,7 @@ struct Scene {
   size_t walkers = 0;
   double load = 0.5;  // the users' share of the capacity
   bool greedy = false;
+  Duration network = 50us;  // the walkers' least round trip. It is up to twice that, and now and then ten times.
 };
 
 struct Outcome {
@@ -36,9 +37,10 @@ class Site {
     fibers.spawn([this] { useServer(); });
     if (!scene_.greedy) fibers.spawn([this] { control(); });
     for (Window& window : windows_) {
-      for (size_t i = 0; i < 1 + 64 / scene_.walkers; ++i) {
+      window.noteNetwork(scene_.network);
+      for (size_t i = 0; i < 1 + 256 / scene_.walkers; ++i) {
         fibers.spawn([this, &window] {
-          while (true) window.run([this] { sleepFor(book(walkers_served_)); });
+          while (true) window.run([this] { sleepFor(book(walkers_served_) + roundTrip()); });
         });
       }
     }
@@ -58,6 +60,12 @@ class Site {
     Instant& free_at = *std::ranges::min_element(slots_);
     free_at = std::max(free_at, now()) + kService;
     return free_at - now();
+  }
+
+  Duration roundTrip() const {
+    const int64_t spell = now().time_since_epoch() / 40ms;
+    const bool stalled = spell % 5 == 0;
+    return scene_.network * (stalled ? 10 : 1) + scene_.network * static_cast<int64_t>(randomNumber() % 100) / 100;
   }
 
   void useServer() {
@@ -100,6 +108,10 @@ TEST(Window, UsersHardlyNoticeAndMostOfWhatIsSpareIsTaken) {
     }
     EXPECT_GT(play({1000, load, /*greedy=*/true}).users_p99, 50 * alone);
   }
+}
+
+TEST(Window, AnUnevenNetworkIsNotTakenForAQueue) {
+  EXPECT_GT(play({.walkers = 64, .load = 0.25, .network = 3ms}).share, 0.6);
 }
 
 }  // namespace
