@@ -1,4 +1,4 @@
-"""What a backup with default settings costs the filesystem's other users, and what sparing them costs the backup."""
+"""What a backup with --no-greedy costs the filesystem's other users, and what sparing them costs the backup."""
 
 import json
 import time
@@ -17,7 +17,7 @@ def beside_users(bench: Bench, share: float, servers: tuple[object, ...], *optio
     """The users' p99 over the least without a backup, and the backup's share of what they leave."""
     with bench.site(20_000_000, *servers, mds=2) as site:
         alone = min(load(site, share, 2)["p99"] for _ in range(3))
-        backup = site.repo.start("backup", site.source, *options)
+        backup = site.repo.start("backup", site.source, "--no-greedy", *options)
         time.sleep(4)
         beside = load(site, share, 10)
         assert backup.running()
@@ -38,11 +38,11 @@ def over_greedy(bench: Bench, files: int, mds: int, *servers: object) -> float:
     def seconds(*options: object) -> float:
         with bench.site(files, *servers, mds=mds) as site:
             return site.backup(*options).seconds
-    return seconds() / seconds("--greedy")
+    return seconds("--no-greedy") / seconds("--greedy")
 
 
 def gentle(bench: Bench) -> Figures:
-    """The time by default over that with --greedy, with no users: where the servers are the limit, and the cores."""
+    """The time with --no-greedy over that without, with no users: where the servers are the limit, and the cores."""
     return {"servers": over_greedy(bench, 200_000, 4, *SLOW_SERVERS), "cores": over_greedy(bench, 6_000_000, 32)}
 
 
@@ -50,7 +50,7 @@ def slow_server(bench: Bench) -> Figures:
     """One of 4 metadata servers at a tenth of its speed for 5 s: the time over the floor, and requests a file."""
     with bench.site(200_000, *SLOW_SERVERS, mds=4) as site:
         started = time.monotonic()
-        backup = site.repo.start("backup", site.source)
+        backup = site.repo.start("backup", site.source, "--no-greedy")
         for pause, latency in ((3, 15000), (5, 1500)):
             time.sleep(pause)
             simfs("set", site.source, "--server", "mds1", "--latency-us", latency)

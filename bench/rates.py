@@ -1,4 +1,4 @@
-"""Rates and CPU costs of backups with --greedy and of restores, into memory unless a store is named.
+"""Rates and CPU costs of backups and restores, into memory unless a store is named.
 
 With --against, another build takes turns with this one on the same source, and each figure comes with its ratio to
 that build's. Sheaf's CPU is that of all its processes, without simfs's. Each snapshot is restored and compared."""
@@ -48,8 +48,7 @@ class Build:
         run(self.sheaf, "init", *(["--ledger", folder / "ledger"] if store else []), env=self.env)
 
     def measure(self, verb: str, *arguments: object) -> tuple[Line, float, float]:
-        greedy = ["--greedy"] if "--greedy" in run(self.sheaf, verb, "--help").stdout else []
-        command = [str(word) for word in (self.sheaf, verb, *arguments, *greedy, "--json", "--quiet")]
+        command = [str(word) for word in (self.sheaf, verb, *arguments, "--json", "--quiet")]
         with multiprocessing.Pool(1) as process:
             return process.apply(run_and_count, (command, environment(self.env)))
 

@@ -32,6 +32,17 @@ Walkers that are short of CPU also hold shares that they do not use, so the wind
 
 That gave 0.8 times the p99 with 73% of what is spare, in three runs. It raised the cost where cores are the limit to 1.6 times, and where servers are, to 1.2.
 
+## Why they are off by default
+
+All of that was on one machine. On real machines, with 64 walkers, 16 metadata servers and uneven round trips of 3 ms, the windows sat at their floor: 10,000
+files a second, where the same run without them did over 400,000. Through mounts it was a third of the rate. The quiet delay is a minimum, and the network's
+jitter was several times the 0.4 ms allowed above it. The model's network had 5% of jitter, and so never showed this.
+
+So a run may now add the network's own delay and jitter, and one long delay hardly shrinks a far window. That gave 170,000 to 280,000 files a second against
+1,640,000, after 12 s at almost nothing. With no bound on what counts as jitter it also brought back the 69 times on near servers, so it is now at most three
+round trips; that bound has not run on real machines. A default that can cost six times is wrong, so windows are opt-in. Delay alone may be the wrong signal for far
+walkers. The next thing to try is a walker near the servers that probes for all, or the servers' own queue lengths.
+
 ## Left out
 
 Data servers of simfs have no window, since their delays depend on a read's size. A mount cannot tell the network's part of a delay, or a call that was

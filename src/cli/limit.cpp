@@ -17,7 +17,8 @@ Exit limit(Session& session, Runner& runner, const RunChoice& choice, const Limi
   } else {
     fmt::print("{}: requests to each metadata server {}; reading {}{}\n", run.name,
                operations == 0 ? "not capped" : fmt::format("at most {}/s", operations),
-               bytes == 0 ? "not capped" : fmt::format("at most {}/s", formatBytes(bytes)), greedy ? "; greedy" : "");
+               bytes == 0 ? "not capped" : fmt::format("at most {}/s", formatBytes(bytes)),
+               greedy ? "" : "; yielding to users");
   }
   return Exit::kComplete;
 }

@@ -39,9 +39,10 @@ struct Limits {
   uint64_t operations_per_second = 0;  // to each metadata server
   uint64_t bytes_per_second = 0;
   WindDown wind_down = WindDown::kNone;
-  // No windows. It is faster, most of all where cores are the limit, and makes other users wait up to a thousand times
-  // as long. Turn it on only for a filesystem that nobody else is using (journal/windows.md).
-  bool greedy = false;
+  // No windows. With them, users of a busy server near the walkers wait about twice as long as without a run, and not
+  // hundreds of times. They are off by default, since over an uneven network they have made a run 6 times slower.
+  // Turn them on (--no-greedy) where users matter more than the run's length: journal/windows.md.
+  bool greedy = true;
 
   bool capped() const { return operations_per_second > 0 || bytes_per_second > 0; }
   bool operator==(const Limits&) const = default;

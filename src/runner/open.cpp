@@ -76,7 +76,7 @@ Limits applyLimits(Workspace& workspace, const OpenedRun& opened, LimitOptions g
     tolerate(Fault::kDamaged, [&] { asked = readLimits(workspace, asked_name); });
     if (given.operations == asked.operations_per_second) given.operations.reset();
     if (given.bytes == asked.bytes_per_second) given.bytes.reset();
-    if (given.greedy && *given.greedy && asked.greedy) given.greedy.reset();
+    if (given.greedy == false && !asked.greedy) given.greedy.reset();
   }
   limits = given.over(limits);
   writeLimits(workspace, name, limits);

@@ -117,3 +117,8 @@ def test_a_change_log_is_kept_only_for_a_run_that_can_use_it(repo, simfs_up):
     assert repo("release", fs, "--json").summary["released"]
     assert readers() == 0
     assert judged(repo, fs)["mode"] == "rescan"
+
+
+def test_a_run_that_yields_to_users_saves_everything(repo, simfs_up):
+    fs = simfs_up("--files", 5000, "--sizes", "tiny")
+    assert judged(repo, fs, "--no-greedy")["verdict"] == "complete"
