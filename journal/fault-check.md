@@ -246,3 +246,31 @@ The four machines of 8 walkers ran these, on 891fa5b: a full backup of 3 million
 | No fault | 28.3, 31.2, 28.2 s | 14.4, 16.1, 14.1 s |
 | One machine at 5 Mbit/s | 36.3, 33.2, 35.6 s | 16.6, 16.1, 16.1 s |
 | The machine that began both drops to 5 Mbit/s after 4 s | 36.9, 32.9, 37.4 s | 20.0, 19.0, 22.0 s |
+
+## For release 0.3.0, with mounted sources
+
+Counts could not show a wrong entry on a mount, and `simfs judge` knows files by simfs's ids. So `tests/mounts/witness.py` makes the
+tree itself, works in it through a mount during each run, restores the whole snapshot, and gives it to [the oracle](testing-mounts.md).
+The machines were virtual, with 8 cores each. Their network is tunnelled, slow and uneven, so times are rough.
+
+Rounds on four job machines, beside simfs, one MinIO and one etcd, while the code was still changing:
+
+| Round | Faults | Result |
+|---|---|---|
+| Mounted, 300,000 files, full | Walkers and leads killed; a machine cut off from the source, one paused, one cut off from the store | passed |
+| `simfs://`: a full run of 1.5 million and a restore of 1 million, beside it | The same | passed |
+| The next night of both | Power lost on all job, store and ledger machines; then the mount lost where `backup` runs | Both snapshots right, but see below |
+| Mounted, a million files | The mount lost halfway, once on a joined machine and once where `backup` runs | passed |
+
+What broke:
+
+- **The machine that ran `backup` lost its mount, and the command gave up** with exit code 1, while the others finished the run. A
+  source that was missing when a job opened it counted as a mistake in the command. It is now an outage of that machine.
+- **Windows made a default run 100 times as slow on separate machines.** They had been tuned on one machine. With 100 million tiny files, 64 walkers and a round
+  trip of 3 ms, a run made 10,000 to 13,000 files a second, and 1,250,000 after `sheaf limit --greedy`. Allowing for the network's jitter gave
+  170,000 to 280,000, against 1,640,000. So windows are off by default. The mounted million had shown it first, at a third of its earlier speed.
+
+That full run ended `complete` after 285 s, of which 62 were spent under the windows: a walk of 112 s more, 57 s of catching up with
+5,000 changes a second, and 54 s of sealing, mostly beside a second run. The next night, with about 1.5 million changes, took 110 s, the
+first 15 or so under windows and all beside a `check`; 45 s of it were the seal. The judge passed both, though its sample of the first had only 6 files. Neither is a benchmark: the build was
+not optimised across files, and each ran once.

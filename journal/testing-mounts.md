@@ -59,3 +59,19 @@ file under `complete`.
 
 - A failed audit was expected without a log, where it had first been seen. No seed showed it there: all nine had
   fanotify.
+- The oracle first told directories by their names. A directory that a run finds by its id gets a made-up name, and was then
+  taken for another. Each directory now carries its serial number as its group. Empty files are still told by name, and three more
+  false alarms came from them.
+
+## What it found in the mends
+
+The share of failing seeds fell from 48% to 7.5% with the rules for a source with no log, and then to 0.2%. The last faults were
+each in one seed of a few hundred or thousand:
+
+- A file that slipped from its name while it was read was kept under the last snapshot's name and under tonight's.
+- A name kept from the last snapshot won a file's one link against the name under which it had just been read. That came
+  once behind a directory that could not be listed, and again in runs that were closed at a deadline.
+- One ESTALE from `open_by_handle_at` was taken for a deletion, and a subtree went missing under `complete`.
+- btrfs fixes the end of a listing when the directory is opened. A name that was saved over between the open and the `statx` was in no
+  listing, though the ctime covered it.
+- One failed probe made a walker choose other ids than its run had, which ended the run.
