@@ -39,8 +39,9 @@ files a second, where the same run without them did over 400,000. Through mounts
 jitter was several times the 0.4 ms allowed above it. The model's network had 5% of jitter, and so never showed this.
 
 So a run may now add the network's own delay and jitter, and one long delay hardly shrinks a far window. That gave 170,000 to 280,000 files a second against
-1,640,000, after 12 s at almost nothing. With no bound on what counts as jitter it also brought back the 69 times on near servers, so it is now at most three
-round trips; that bound has not run on real machines. A default that can cost six times is wrong, so windows are opt-in. Delay alone may be the wrong signal for far
+1,640,000, after 12 s at almost nothing. It also brought back the 69 times on the fast servers. We blamed the jitter, and bounded it at three
+round trips, but the next run gave 96 times, so that was not the cause, or not all of it. The one version that held there took 73% of what was spare, and all that failed
+after it took 89% or more, so simfs's one thread may give out before its slots do. That is not mended, and the bound has not run on real machines. A default that can cost six times is wrong, so windows are opt-in. Delay alone may be the wrong signal for far
 walkers. The next thing to try is a walker near the servers that probes for all, or the servers' own queue lengths.
 
 ## Left out
