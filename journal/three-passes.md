@@ -49,3 +49,10 @@ The model keeps everything in memory, and sees its own writes at once. A stage d
 
 A quiet run costs two passes. The second makes one call for each directory, and no listing.
 Under ordinary work at 200 changes a second, 100 of 100 runs of a plain user on ext4 ended `complete`.
+
+## A link that never moved
+
+The judge once found a name listed as `slipped` in a directory that nobody had touched. The file had gained a link after it was read, a
+pass saw the new name, and settling kept as many names as the record had links: the newest. Now settling asks for the live count between two
+lookups of each name, and of names that are still there the oldest wins. A first fix, the live count alone, failed at seed 270 of
+`LinksThatComeAndGoCostAFileNoNameThatStays`, where the link went between the lookup and the count.

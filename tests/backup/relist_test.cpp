@@ -347,6 +347,22 @@ TEST(Mounts, ADirectoryOfTheLastSnapshotThatDodgesEveryListingIsFoundByItsId) {
   }
 }
 
+TEST(Mounts, LinksThatComeAndGoCostAFileNoNameThatStays) {
+  for (uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    onSite(seed, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId file = filesystem.at({makeFiles(filesystem, {kRoot, "still"}, 1), "0"});
+      const std::array busy{makeFiles(filesystem, {kRoot, "a"}, 1), makeFiles(filesystem, {kRoot, "z"}, 1)};
+      if (seed % 2 == 0) site.backUp();
+      filesystem.before_call = [&](std::string_view) {
+        if (filesystem.random() % 4 != 0) return;
+        const Place place{busy[filesystem.random() % 2], "link"};
+        filesystem.at(place) ? filesystem.remove(place) : filesystem.link(file, place);
+      };
+      EXPECT_EQ(SnapshotRows(site.repository, site.backUp().info).at({"still", "0"}), file);
+    });
+  }
+}
+
 TEST(Mounts, WithNoIdsATreeThatTakesAnothersPathIsListedAgain) {
   onSite(3, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId old_tree = makeFiles(filesystem, {kRoot, "a"}, 0);

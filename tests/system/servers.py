@@ -97,10 +97,13 @@ class SeaweedFs(Server):
                    "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0",
                    "-master.volumeSizeLimitMB=256", "-volume.max=30", "-volume.minFreeSpace=10MiB",
                    *(f"{option}={port}" for option, port in ports.items())]
-        super().__init__(folder, command, {"HOME": str(folder), "TMPDIR": str(folder)}, ())
+        super().__init__(folder, command, {"HOME": str(folder), "TMPDIR": str(folder),
+                                           "WEED_MASTER_VOLUME_GROWTH_COPY_1": "1"}, ())
         self._sockets = [Path(f"/tmp/seaweedfs-{part}-{port}.sock") for port in ports.values()
                          for part in ("filer", "s3", "master-grpc", "volume-grpc", "filer-grpc", "s3-grpc")]
         self.wait_for_answer(f"{self.url}/healthz")
+        # For its first 15 s it holds writes that need a new volume, so the bucket's is made here.
+        self.wait_for_answer(f"http://127.0.0.1:{ports['-master.port']}/dir/assign?collection=sheaf")
 
     def stop(self) -> None:
         super().stop()

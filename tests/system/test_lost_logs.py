@@ -63,7 +63,8 @@ def test_no_job_waits_for_the_command_that_records_fanotify(repo, owned, overflo
                 for number in range(int(limit.read()) + 1):
                     os.mkdir(mount / "neighbour" / str(number))
             backup.process.send_signal(signal.SIGCONT)
-        repo("limit", "--max-ops", 0)
+        # Making all those directories can take longer than the run.
+        repo("limit", "--max-ops", 0, code=None if overflow else 0)
         if not overflow:
             repo("join", "--walkers", 1)
     finally:

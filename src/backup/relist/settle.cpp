@@ -86,19 +86,32 @@ void settleDirectory(Walk& walk, ObjectId id, std::span<const OwnedRow> marks, S
     putClaim({Claim::kDirectory, home->stamp, id, FileType::kDirectory, home->place}, step);
 }
 
+// Looks up each current name, and returns how many names the file may keep. It may have gained links since it was read.
+uint32_t confirm(Walk& walk, ObjectId id, uint32_t links, std::vector<Sighting>& sightings) {
+  uint32_t confirmed = 0;
+  bool linked = false;
+  for (Sighting& each : sightings) {
+    each.listed = !visitsOf(walk, each.place.parent).empty() && walk.catalog.fullyListed(each.place.parent);
+    const std::optional<Handle> handle = each.current ? findAt(walk, id, each.place).handle : std::nullopt;
+    if (!handle) continue;
+    Capture now;
+    const bool counted = walk.source.capture(*handle, FileType::kUnknown, {}, now).ok() && now.handle.id == id;
+    linked |= counted && now.attributes.links > 1;
+    // The count says something only of a name that outlasted it.
+    each.confirmed = findAt(walk, id, each.place).handle.has_value();
+    confirmed += each.confirmed;
+  }
+  return linked ? std::max(links, confirmed) : links;
+}
+
 void settleFile(Walk& walk, ObjectId id, ObjectRecord record, std::span<const OwnedRow> marks, Step& step) {
   uint32_t links = std::max(record.attributes.links, 1U);
   for (const OwnedRow& mark : marks) links = std::max(links, decode<uint32_t>(ByteView(mark.key).substr(kIdBytes + 1)));
   std::vector<Sighting> sightings = sightingsOf(walk, id);
   // No listing tells which of its names has moved, and the others must not suffer for it.
-  if (std::ranges::count(sightings, true, &Sighting::current) > links) {
-    for (Sighting& each : sightings) {
-      each.confirmed = each.current && findAt(walk, id, each.place).handle;
-      each.listed = !visitsOf(walk, each.place.parent).empty() && walk.catalog.fullyListed(each.place.parent);
-    }
-  }
+  if (std::ranges::count(sightings, true, &Sighting::current) > links) links = confirm(walk, id, links, sightings);
   std::ranges::sort(sightings, std::greater(), [](const Sighting& each) {
-    return std::tuple(each.current, each.confirmed, each.listed, each.stamp);
+    return std::tuple(each.current, each.confirmed, each.listed, each.confirmed ? ~each.stamp : each.stamp);
   });
   const Claim::Rank rank = record.data == ObjectRecord::kMissing ? Claim::kWithoutContents : Claim::kFile;
   for (size_t i = 0; i < sightings.size(); ++i) {
