@@ -274,3 +274,22 @@ That full run ended `complete` after 285 s, of which 62 were spent under the win
 5,000 changes a second, and 54 s of sealing, mostly beside a second run. The next night, with about 1.5 million changes, took 110 s, the
 first 15 or so under windows and all beside a `check`; 45 s of it were the seal. The judge passed both, though its sample of the first had only 6 files. Neither is a benchmark: the build was
 not optimised across files, and each ran once.
+
+### The last check
+
+On "Make windows opt-in", each once:
+
+| Check | Result |
+|---|---|
+| `./dev mounts --seeds 10000`: 20,009 runs under churn, 16 million changes | all passed |
+| `--churn ordinary`, 200 changes a second: 100 runs each on ext4 as root, ext4 as a plain user and a btrfs subvolume; 104 on the simfs mount (160 to 200 a second); 16 on NFS 3 and 4.2 (15 to 100 a second, under emulation) | all `complete` and right |
+| `--churn harsh`: 100 runs each on the first three, 78 on the simfs mount | all `complete` and right; 55 names and files hid, as the proof allows |
+| 1.17 million names on four mounts, with 138 changes a second, one mount lost at 502,448 files, and walkers killed | `complete` in 134 s; the oracle passed the restore |
+| 16 campaigns on one machine each, with a million files: 60 runs and checks | all passed; the slowest successor took 5.0 s |
+| All of `/usr`, 139,606 files and 8.7 GB, before and after an upgrade | restored identically |
+| `simulate tally`, `nights` and `straggler`, 100,000 seeds each | all passed |
+| `catchup_test`, four sets of 100,000 seeds | one failed: 97893, with fanotify's log, skips a file that can be read |
+| `Closing.Each*`, 100,000 seeds | one failed: 51644 lacks a file; the 200 or so seeds after it in its range did not run |
+
+One more fix to the settling followed, and 9,487 of the seeds of mounts ran again. Two failed that had passed just before, so they depend on
+the order of calls. In 5913 a run on the simfs mount that was cut short lacked a file of the last snapshot. In 8162 a file had older bytes and was not listed. Neither is mended.
