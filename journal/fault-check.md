@@ -292,4 +292,6 @@ On "Make windows opt-in", each once:
 | `Closing.Each*`, 100,000 seeds | one failed: 51644 lacks a file; the 200 or so seeds after it in its range did not run |
 
 One more fix to the settling followed, and 9,487 of the seeds of mounts ran again. Two failed that had passed just before, so they depend on
-the order of calls. In 5913 a run on the simfs mount that was cut short lacked a file of the last snapshot. In 8162 a file had older bytes and was not listed. Neither is mended.
+the order of calls. In 5913, on the simfs mount, an `incomplete` snapshot lacked some 30 untouched files below a pending directory, which the snapshot before it had.
+In 8162, a `partial` one, a file with one link in a directory that could not be listed kept its old bytes under its other link too, which was readable and is not listed.
+Neither is mended.
