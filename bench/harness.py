@@ -62,7 +62,8 @@ class Measured:
 
     def phases(self) -> Figures:
         """How the seconds of a full run divide."""
-        walked = min(line["seconds"] for line in self.checkpoints if line["saved"] >= self.summary["files"])
+        saved = max(line["saved"] for line in self.checkpoints)
+        walked = min(line["seconds"] for line in self.checkpoints if line["saved"] == saved)
         merged = max(line["seconds"] for line in self.checkpoints if line["phase"] != "seal")
         return {"walk_s": walked, "merge_s": merged - walked, "rest_s": self.seconds - merged}
 

@@ -126,7 +126,9 @@ def time_closing(folder: Path, files: int, window: float) -> None:
         summary = run.wait(code=4, seconds=2 * window).summary
         seconds = time.monotonic() - began
         assert summary["snapshot"], f"the night has no restore point: {summary}"
-        walked = min(line["seconds"] for line in run.lines("checkpoint") if line["saved"] >= 0.999 * summary["files"])
+        checkpoints = run.lines("checkpoint")
+        saved = max(line["saved"] for line in checkpoints)
+        walked = min(line["seconds"] for line in checkpoints if line["saved"] >= 0.999 * saved)
         print(f"{summary['files']} files saved, {summary['pending']} pending: closing took {seconds - walked:.1f} s, "
               f"and ended {window - seconds:.1f} s before the deadline")
 

@@ -56,3 +56,9 @@ The judge once found a name listed as `slipped` in a directory that nobody had t
 pass saw the new name, and settling kept as many names as the record had links: the newest. Now settling asks for the live count between two
 lookups of each name, and of names that are still there the oldest wins. A first fix, the live count alone, failed at seed 270 of
 `LinksThatComeAndGoCostAFileNoNameThatStays`, where the link went between the lookup and the count.
+
+## A file that only a pass meets
+
+A pass gave a name to any file that the catalog had, taking it for read tonight. One seed in 9,500 had the file's other link in a
+directory that could not be listed, so the record was last night's. A pass now reads such a file if its size or mtime differs. It does not go
+by the version, since a rename alone changes that where versions are times, and every moved file would be read again.

@@ -363,6 +363,23 @@ TEST(Mounts, LinksThatComeAndGoCostAFileNoNameThatStays) {
   }
 }
 
+TEST(Mounts, AChangedFileThatOnlyAPassMeetsIsRead) {
+  onSite(5, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 1);
+    const ObjectId file = filesystem.at({closed, "0"});
+    site.make_source = [](MemoryFilesystem& mounted) { return makeMountedSource(mounted, Ids::kStable); };
+    const SnapshotRows before(site.repository, site.backUp().info);
+    filesystem.write(file);
+    filesystem.failing = [&](ObjectId id) { return id == closed; };
+    const Place added{kRoot, "added"};
+    site.before_stage = [&](const Stage& stage) {
+      if (stage.name == "list again" && !filesystem.at(added)) filesystem.link(file, added);
+    };
+    const SnapshotRows after(site.repository, site.backUp().info);
+    EXPECT_NE(after.contents.at(after.at({"added"})), before.contents.at(before.at({"closed", "0"})));
+  });
+}
+
 TEST(Mounts, WithNoIdsATreeThatTakesAnothersPathIsListedAgain) {
   onSite(3, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId old_tree = makeFiles(filesystem, {kRoot, "a"}, 0);

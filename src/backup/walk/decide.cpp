@@ -73,6 +73,13 @@ bool isOtherThanHeld(const Facts& facts) {
   return facts.id && (!held || held->id != facts.id);
 }
 
+// The record may be the last snapshot's, if the file's other name lies in a directory that could not be listed.
+bool wasWrittenSinceSaved(const Facts& facts) {
+  const Attributes& saved = facts.previous->record.attributes;
+  const Attributes& now = facts.capture.attributes;
+  return now.type == FileType::kRegular && (now.mtime != saved.mtime || now.size != saved.size);
+}
+
 Next afterCapture(const Policy& policy, const Facts& facts) {
   const Outcome outcome = *facts.captured;
   const Entry& entry = *facts.entry;
@@ -91,7 +98,7 @@ Next afterCapture(const Policy& policy, const Facts& facts) {
   if (policy.rescan_moved && facts.type == FileType::kDirectory && entry.held != NameRow{facts.id, facts.type}) {
     return Decision{.name = Name::kPut, .object = Object::kTake, .below = kRescan};
   }
-  if (policy.visit_known || !isCatalogued(facts)) {
+  if (policy.visit_known || !isCatalogued(facts) || (!policy.replace_names && wasWrittenSinceSaved(facts))) {
     return Decision{isCatalogued(facts) && !policy.replace_names ? Name::kPutKnown : Name::kPut, Object::kTake};
   }
   const bool revisits = !policy.replace_names && facts.type == FileType::kDirectory && outcome.ok();
