@@ -11,8 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness import Bench, Sheaf, Simfs, simfs
-from mounts import SimfsMount
+from harness import Bench, Sheaf, Simfs, run, simfs
 from programs import Line
 
 FIRST_RUN_WINDOWS = 10
@@ -106,15 +105,17 @@ class Drill:
 
 def drill(folder: Path, through_mount: bool, options: argparse.Namespace) -> bool:
     cluster = Simfs(folder / "simfs", "--files", options.files, "--sizes", "small", "--huge-file", options.huge_file)
-    mount = SimfsMount(folder / "mount", cluster)
+    mount = folder / "mount"
+    mount.mkdir()
     try:
-        site = Drill(folder, cluster, mount.path, mount.path if through_mount else cluster, options.window)
+        simfs("mount", cluster, mount)
+        site = Drill(folder, cluster, mount, mount if through_mount else cluster, options.window)
         held = site.first_run()
         site.drop()
         site.repo("check", "--read-data")
         return held
     finally:
-        mount.stop()
+        run("fusermount3", "-uz", mount, code=None)
         cluster.stop()
 
 
@@ -122,11 +123,11 @@ def time_closing(folder: Path, files: int, window: float) -> None:
     """A first run at full speed that its window cuts short."""
     with Bench(folder, 1).site(files) as site:
         began = time.monotonic()
-        run = site.repo.start("backup", site.source, "--greedy", "--stop-at", f"{window}s")
-        summary = run.wait(code=4, seconds=2 * window).summary
+        backup = site.repo.start("backup", site.source, "--greedy", "--stop-at", f"{window}s")
+        summary = backup.wait(code=4, seconds=2 * window).summary
         seconds = time.monotonic() - began
         assert summary["snapshot"], f"the night has no restore point: {summary}"
-        checkpoints = run.lines("checkpoint")
+        checkpoints = backup.lines("checkpoint")
         saved = max(line["saved"] for line in checkpoints)
         walked = min(line["seconds"] for line in checkpoints if line["saved"] >= 0.999 * saved)
         print(f"{summary['files']} files saved, {summary['pending']} pending: closing took {seconds - walked:.1f} s, "

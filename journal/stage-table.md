@@ -30,3 +30,18 @@ at most, and takes the stored contents along, but for those of the faulty object
 
 The sample finds a store that was put back from an older disk, and any loss in a small repository. One lost pack among millions of old ones is for `check` to find.
 Once any is missing, the whole catalog is searched, and a rescan stores those files again. Reading them by id would be cheaper, but not every source can.
+
+## Against 0.2.0, side by side
+
+`bench/run.py full churn --scale 0.5 --no-judge`, 10 million tiny files, three runs of each in turn on an idle machine of 32 cores. Seconds.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| Full | 9.5, 9.7, 10.0 | 9.9, 9.9, 10.0 |
+| Under churn | 12, 12, 12 | 12.1, 11.4, 11.8 |
+| No change | 0.18, 0.19, 0.21 | 0.46, 0.42, 0.50 |
+| 1% changed | 0.86, 0.82, 0.91 | 1.17, 1.18, 1.19 |
+| Rescan | 6.0, 5.9, 5.9 | 6.8, 7.1, 7.2 |
+
+The full run is level and the others are slower. Both nights lose the same 0.3 s, which fits the dearer hashing of the password, but that was not
+measured apart. The rescan's loss has not been traced.

@@ -3,6 +3,7 @@
 import json
 import random
 import socket
+import time
 from pathlib import Path
 from typing import Sequence
 
@@ -82,7 +83,7 @@ class Minio(Server):
 
 
 class SeaweedFs(Server):
-    """A second S3 server, with all of its parts in one process. It has no bucket yet. `env` is what a client needs."""
+    """A second S3 server, in one process, and without the bucket `sheaf`. `env` is what a client needs."""
 
     def __init__(self, folder: Path) -> None:
         self.env = {"AWS_ACCESS_KEY_ID": Minio.USER, "AWS_SECRET_ACCESS_KEY": Minio.SECRET}
@@ -97,13 +98,17 @@ class SeaweedFs(Server):
                    "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0",
                    "-master.volumeSizeLimitMB=256", "-volume.max=30", "-volume.minFreeSpace=10MiB",
                    *(f"{option}={port}" for option, port in ports.items())]
-        super().__init__(folder, command, {"HOME": str(folder), "TMPDIR": str(folder),
-                                           "WEED_MASTER_VOLUME_GROWTH_COPY_1": "1"}, ())
+        super().__init__(folder, command, {"HOME": str(folder), "TMPDIR": str(folder)}, ())
         self._sockets = [Path(f"/tmp/seaweedfs-{part}-{port}.sock") for port in ports.values()
                          for part in ("filer", "s3", "master-grpc", "volume-grpc", "filer-grpc", "s3-grpc")]
         self.wait_for_answer(f"{self.url}/healthz")
-        # For its first 15 s it holds writes that need a new volume, so the bucket's is made here.
-        self.wait_for_answer(f"http://127.0.0.1:{ports['-master.port']}/dir/assign?collection=sheaf")
+        # Soon after its start it holds all writes for 15 to 20 s, whoever the client is.
+        put = ["curl", "-fsS", "-m", 120, "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user",
+               f"{Minio.USER}:{Minio.SECRET}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        run(*put, f"{self.url}/warm-up")
+        for number in range(10):
+            time.sleep(1)
+            run(*put, "--data-binary", "x", f"{self.url}/warm-up/{number}")
 
     def stop(self) -> None:
         super().stop()

@@ -55,7 +55,9 @@ def test_no_job_waits_for_the_command_that_records_fanotify(repo, owned, overflo
         (mount / name).mkdir()
         for number in range(count):
             (mount / name / str(number)).touch()
-    backup = start_slowly(repo, mount / "tree", 100)
+    # The files of one directory are saved together, so a checkpoint with any of them would come too late.
+    backup = repo.start("backup", mount / "tree", *FEW, "--max-ops", 10)
+    backup.wait_for("progress", lambda line: line["phase"] == "walk")
     backup.process.send_signal(signal.SIGSTOP)
     try:
         if overflow:
@@ -63,8 +65,7 @@ def test_no_job_waits_for_the_command_that_records_fanotify(repo, owned, overflo
                 for number in range(int(limit.read()) + 1):
                     os.mkdir(mount / "neighbour" / str(number))
             backup.process.send_signal(signal.SIGCONT)
-        # Making all those directories can take longer than the run.
-        repo("limit", "--max-ops", 0, code=None if overflow else 0)
+        repo("limit", "--max-ops", 0)
         if not overflow:
             repo("join", "--walkers", 1)
     finally:
