@@ -34,22 +34,6 @@ struct Options {
   LimitOptions limits;
 };
 
-// A pattern that starts with the source's own path would silently match nothing, unless that path is
-// repeated below the source.
-void refuseAbsolutePatterns(const BackupParameters& parameters, const std::string& typed) {
-  for (std::string root : {parameters.location, typed}) {
-    while (root.ends_with('/')) root.pop_back();
-    std::error_code error;
-    if (!root.starts_with('/') || fs::exists(parameters.location + root, error)) continue;
-    for (const Bytes& pattern : parameters.excludes) {
-      const size_t start = pattern.starts_with('!') ? 1 : 0;
-      if (!pattern.substr(start).starts_with(root + '/')) continue;
-      fail(Fault::kUsage, "the exclude pattern {} matches nothing, since a leading / stands for the source: write {}",
-           sheaf::quoted(pattern), sheaf::quoted(pattern.substr(0, start) + pattern.substr(start + root.size())));
-    }
-  }
-}
-
 uint64_t parsePeriod(const std::string& text) {
   // `forget` has m for months.
   const std::map<std::string_view, uint64_t> units{{"s", 1}, {"min", 60}, {"h", 3600}, {"d", 86400}, {"w", 604800}};
@@ -120,7 +104,12 @@ Exit backUp(Session& session, Options options) {
   const std::string typed = parameters.location;
   parameters.location = normalLocation(typed);
   for (Bytes& path : parameters.first) path = pathInSource(parameters.location, path);
-  refuseAbsolutePatterns(parameters, typed);
+  for (const std::string& root : {parameters.location, typed}) {
+    refuseAbsolutePatterns(parameters.excludes, root, {}, [&](ByteView path) {
+      std::error_code error;
+      return fs::exists(parameters.location + Bytes(path), error);
+    });
+  }
   if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
   if (options.view.make.empty() || options.dry_run) return backUpSource(session, options);
   Exit exit = Exit::kFailed;

@@ -46,6 +46,19 @@ void warnOfSome(const std::vector<std::string>& messages) {
 
 }  // namespace
 
+void refuseAbsolutePatterns(const std::vector<Bytes>& patterns, std::string root, ByteView top,
+                            const std::function<bool(ByteView path)>& has) {
+  while (root.ends_with('/')) root.pop_back();
+  if (!root.starts_with('/')) return;
+  for (const Bytes& pattern : patterns) {
+    const size_t start = pattern.starts_with('!') ? 1 : 0;
+    if (!pattern.substr(start).starts_with(root + '/') || has(root)) continue;
+    const Bytes meant = fmt::format("{}{}{}{}", pattern.substr(0, start), top.empty() ? "" : "/", top, pattern.substr(start + root.size()));
+    fail(Fault::kUsage, "the exclude pattern {} matches nothing, since a leading / stands for the source: write {}",
+         sheaf::quoted(pattern), sheaf::quoted(meant));
+  }
+}
+
 void warnOfForeignPatterns(const std::vector<Bytes>& patterns) {
   std::vector<std::string> messages;
   for (const Bytes& pattern : patterns) {

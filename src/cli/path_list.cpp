@@ -34,7 +34,7 @@ void PathList::add(ByteView path) {
       path.starts_with("simfs://") ? Bytes(path) : (path.starts_with('/') ? "/" : "") + normalPath(path);
   has_root_ |= normal.empty();
   if (size_++ == 0) first_ = normal;
-  fingerprint_ = XXH3_64bits_withSeed(normal.data(), normal.size(), fingerprint_);
+  fingerprint_ += XXH3_64bits(normal.data(), normal.size());
   held_.append(normal).push_back('\0');
   if (held_.size() < kLongestPath) return;
   if (!spool_) spool_.reset(std::tmpfile());

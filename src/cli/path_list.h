@@ -22,7 +22,7 @@ class PathList {
   // Empty if there is none.
   const Bytes& first() const { return first_; }
   uint64_t size() const { return size_; }
-  // Equal for equal lists.
+  // Equal for the same paths in any order.
   uint64_t fingerprint() const { return fingerprint_; }
   void forEach(const std::function<void(ByteView)>& visit);
 

@@ -3,9 +3,11 @@
 #include "base/retry.h"
 #include "browse/tree_walk.h"
 #include "cli/criteria.h"
+#include "cli/exclude_advice.h"
 #include "cli/id_map.h"
 #include "cli/path_list.h"
 #include "cli/restore_output.h"
+#include "cli/restore_scratch.h"
 #include "cli/runner_options.h"
 #include "repository/holds.h"
 #include "repository/listing.h"
@@ -46,7 +48,9 @@ const std::map<std::string, Overwrite> kOverwriteNames{{"never", Overwrite::kNev
 struct Request {
   RestoreParameters parameters;
   PathList paths;  // from the top
+  EarlierRun earlier;
   bool small = false;
+  bool names_link = false;  // TARGET is a link that is to be judged itself
 };
 
 PathList typedPaths(const RestoreOptions& options) {
@@ -78,7 +82,33 @@ RestoreWishes wishesOf(const RestoreOptions& options) {
   }
   std::ranges::copy(options.excludes, std::back_inserter(wishes.excludes));
   const ExcludeRules checked(wishes.excludes);
+  warnOfForeignPatterns(wishes.excludes);
   return wishes;
+}
+
+// A pattern that misses what it was meant for would leave that to be overwritten.
+void checkExcludes(SnapshotReader& snapshot, const RestoreOptions& options, const RestoreParameters& parameters) {
+  const RestoreWishes& wishes = parameters.wishes;
+  const auto has = [&](ByteView path) { return snapshot.find(normalPath(path)).has_value(); };
+  refuseAbsolutePatterns(wishes.excludes, parameters.snapshot.location, {}, has);
+  for (const std::string& target : {parameters.target.location, options.target}) {
+    refuseAbsolutePatterns(wishes.excludes, target, wishes.top, has);
+  }
+  for (const Bytes& pattern : wishes.excludes) {
+    const bool plain = pattern.starts_with('/') && pattern.find("..") == Bytes::npos;
+    if (wishes.top.empty() || !plain || has(pattern) || !has(wishes.top + pattern)) continue;
+    fail(Fault::kUsage, "the exclude pattern {} matches nothing, since a leading / stands for the source: write {}",
+         sheaf::quoted(pattern), sheaf::quoted('/' + wishes.top + pattern));
+  }
+}
+
+// Whether TARGET is a link that stands where the file is to be, and is not the way to a directory that takes it in.
+bool namesLink(Session& session, const ChosenPath& top, const std::string& typed) {
+  if (top.path.empty() || !isTargetLink(typed)) return false;
+  const std::optional<SnapshotEntry> entry = OpenSnapshot(session.repository(), top.snapshot).reader.find(top.path);
+  if (!entry || entry->isDirectory()) return false;
+  const bool same_name = typed.substr(typed.rfind('/') + 1) == entry->place.name;
+  return same_name || entry->record.attributes.type == FileType::kSymlink || !isTargetDirectory(typed);
 }
 
 // A file that is to become the target is the one chosen path of its directory. As with cp, a target that is a directory
@@ -93,7 +123,7 @@ void chooseOneFile(const Bytes& path, const std::string& typed_target, Request& 
   parameters.wishes.only_file = {name, name};
   request.paths.add(name);
   std::string& location = parameters.target.location;
-  if (typed_target.ends_with('/') || isTargetDirectory(location)) return;
+  if (typed_target.ends_with('/') || (!request.names_link && isTargetDirectory(location))) return;
   const size_t slash = location.rfind('/');
   parameters.wishes.only_file->to = location.substr(slash + 1);
   location.resize(std::max<size_t>(slash, 1));
@@ -120,9 +150,6 @@ bool isSmall(SnapshotReader& snapshot, const Bytes& top, PathList& paths) {
 }
 
 void checkChoice(Session& session, const RestoreOptions& options, const RestoreParameters& parameters, ByteView hint) {
-  if (session.isInRepository(parameters.target.location)) {
-    fail(Fault::kUsage, "the target {} is part of the repository", sheaf::quoted(options.target));
-  }
   // The newest snapshot of all may be another source's than was meant.
   if (parameters.overwrite != Overwrite::kNever && options.snapshot.isAmbiguous(session, hint)) {
     fail(Fault::kUsage, "there are several sources. With --overwrite, give --source or an id");
@@ -142,23 +169,27 @@ void findInSnapshot(Session& session, const RestoreOptions& options, Request& re
   RestoreParameters& parameters = request.parameters;
   const RestoreWishes& wishes = parameters.wishes;
   OpenSnapshot open(session.repository(), parameters.snapshot);
-  if (!wishes.top.empty() && !open.reader.resolve(wishes.top).isDirectory()) {
+  if (!wishes.top.empty() && !wishes.only_file && !open.reader.resolve(wishes.top).isDirectory()) {
     chooseOneFile(Bytes(wishes.top), options.target, request);
   }
   parameters.selective = !request.paths.everything();
-  parameters.places = findPlaces(open.reader, wishes);
-  const bool needs_checkpoints = options.limits.operations || options.limits.bytes || !wishes.order.empty();
+  parameters.places = findPlaces(open.reader, wishes, sparedPaths(session, options.runner, parameters.target.location));
+  if (!wishes.only_file) checkExcludes(open.reader, options, parameters);
+  const bool needs_checkpoints = options.limits.operations || options.limits.bytes || !wishes.order.empty() || request.earlier.open;
   request.small = isSmall(open.reader, wishes.top, request.paths) && !needs_checkpoints;
 }
 
 Request makeRequest(Session& session, const RestoreOptions& options) {
   PathList typed = typedPaths(options);
   const ChosenPath top = options.snapshot.findTop(session, typed.first());
+  const bool names_link = namesLink(session, top, options.target);
+  const std::string location = resolveTarget(options.target, names_link ? LastLink::kKept : LastLink::kFollowed);
   Request request{{.snapshot = top.snapshot,
-                   .target = {resolveTarget(options.target), /*layouts=*/!options.no_layouts, options.any_servers},
+                   .target = {location, /*layouts=*/!options.no_layouts, options.any_servers},
                    .overwrite = options.overwrite.empty() ? Overwrite::kNever : kOverwriteNames.at(options.overwrite),
                    .may_keep = options.overwrite == "never" || options.overwrite == "if-newer",
                    .wishes = wishesOf(options)}};
+  request.names_link = names_link;
   RestoreParameters& parameters = request.parameters;
   RestoreWishes& wishes = parameters.wishes;
   checkChoice(session, options, parameters, typed.first());
@@ -171,11 +202,13 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
   const Bytes command = encode(options.snapshot) + encode(parameters.target) + encode(parameters.overwrite) +
                         encode(wishes) + encode(request.paths.fingerprint());
   parameters.staging.restore = "restore-" + toHex(session.repository().sealer().digest(command).substr(0, 8));
+  if (!options.dry_run) request.earlier = findEarlierRun(session, options.runner, parameters.staging.restore);
   try {
     findInSnapshot(session, options, request);
   } catch (const Error& error) {
     // And that one may lack the paths, as a backup of the half-restored target does.
-    const auto begun = beingRestoredTo(session.repository(), parameters.target.location);
+    const std::optional<RestoreParameters>& open = request.earlier.parameters;
+    const auto begun = open ? open->snapshot : beingRestoredTo(session.repository(), parameters.target.location);
     if (error.fault() != Fault::kNotFound || !begun || !options.snapshot.name.starts_with("latest") ||
         begun->source != parameters.snapshot.source)
       throw;
@@ -209,7 +242,30 @@ void warnIfTooSmall(Target& target, const RestoreParameters& parameters) {
                    formatBytes(*room), formatBytes(parameters.snapshot.bytes)));
 }
 
-Exit conclude(Session& session, const RestoreParameters& parameters, RestoreSummary summary) {
+// Takes over from the attempts before this one what they have done, and their snapshot. An open run has its own, and
+// outranks all of that. Returns the counters of the paths that have been handed over.
+Counters takeUp(Session& session, const RestoreOptions& options, Target& target, Request& request) {
+  RestoreParameters& parameters = request.parameters;
+  Repository& repository = session.repository();
+  const EarlierRun& run = request.earlier;
+  const std::string asked = parameters.snapshot.id;
+  parameters.record = run.parameters ? run.parameters->record : recordInTarget(target, parameters).value_or(parameters.record);
+  if (const std::string& begun = parameters.record.snapshot; !run.open && !run.aborted && !begun.empty()) {
+    tolerate(Fault::kNotFound, [&] { parameters.snapshot = repository.findSnapshot(begun); });
+  }
+  Counters handed_over = skipWhatIsHandedOver(repository, target, parameters);
+  if (parameters.snapshot.id == asked) return handed_over;
+  if (!run.open) warn(fmt::format("going on with snapshot {}, which this restore began with", parameters.snapshot.id));
+  findInSnapshot(session, options, request);
+  return handed_over;
+}
+
+Exit conclude(Session& session, Target& target, const RestoreParameters& parameters, RestoreSummary summary) {
+  if (summary.exit == Exit::kComplete) {
+    const std::vector<RestoreRemark> gone = pathsGoneSince(session.repository(), target, parameters);
+    printRemarks(session, parameters, gone);
+    summary.counters[std::string(remarkName(RestoreRemark::kFailed))] += gone.size();
+  }
   if (!parameters.wishes.order.empty() && !session.quiet) {
     for (const Receipt& receipt : receiptsOf(session.repository(), parameters)) printReceipt(session, receipt);
   }
@@ -226,15 +282,12 @@ Exit restore(Session& session, const RestoreOptions& options) {
   const std::string name = parameters.staging.restore;
   const std::unique_ptr<Target> target = openTarget(parameters.target, attributesOfNewRoot(repository, parameters));
   parameters.root.handle = target->root();
-  const Counters handed_over = skipWhatIsHandedOver(repository, *target, parameters);
-  if (parameters.first_wave > parameters.wishes.order.size()) {
-    warn("this restore has handed everything over, and is not repeated. Without --in-order it would be");
-    releaseForRun(repository, name);
-    return conclude(session, parameters, {.counters = handed_over});
-  }
-
+  const bool was_begun = recordInTarget(*target, parameters).has_value();
+  const Counters handed_over = takeUp(session, options, *target, request);
   ScratchRun scratch(session, options.runner, request.small);
+  struct AllHandedOver {};
   const auto prepare = [&](NewRun& run) {
+    if (parameters.first_wave > parameters.wishes.order.size()) throw AllHandedOver();
     RestoreSelection selection(scratch.workspace().sealer, scratch.workspace().store, run.id);
     if (parameters.selective) request.paths.forEach([&](ByteView path) { selection.add(path); });
     run.start = selection.startStage();
@@ -244,7 +297,13 @@ Exit restore(Session& session, const RestoreOptions& options) {
     run.parameters = encode(parameters);
   };
   const bool may_keep = parameters.may_keep;
-  parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare}));
+  try {
+    parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare}));
+  } catch (const AllHandedOver&) {
+    warn("this restore has handed everything over, and is not repeated. Without --in-order it would be");
+    releaseForRun(repository, name);
+    return conclude(session, *target, parameters, {.counters = handed_over});
+  }
   parameters.may_keep = may_keep;
   scratch.limit(options.limits);
   if (!request.small)
@@ -252,7 +311,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
   removeEarlierStaging(*target, parameters);
   const RunReport report = scratch.drive();
   if (report.exit == Exit::kComplete) {
-    if (!request.small) releaseForRun(repository, name);
+    if (!request.small || was_begun) releaseForRun(repository, name);
     printRemarks(session, parameters, scratch.cache(), report.run.result);
   } else {
     warn(report.failure + "; the same command resumes the restore");
@@ -261,7 +320,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
     warn(fmt::format("the snapshot is {}: `sheaf skipped {}` lists what it lacks",
                      verdictName(parameters.snapshot.verdict), parameters.snapshot.id));
   }
-  return conclude(session, parameters,
+  return conclude(session, *target, parameters,
                   {report.exit, report.run.counters, counter(report.counters, "files_written"), report.seconds});
 }
 

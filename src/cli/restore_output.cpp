@@ -62,14 +62,14 @@ std::string countsText(const Counters& counters) {
                      formatBytes(counter(counters, "bytes")));
 }
 
-}  // namespace
+using VisitRemark = std::function<void(const RestoreRemark&)>;
 
-void printRemarks(Session& session, const RestoreParameters& parameters, SegmentCache& scratch, ByteView result) {
+void printEach(Session& session, const RestoreParameters& parameters, const std::function<void(const VisitRemark&)>& for_each) {
   std::optional<OpenSnapshot> open;
   LinePrinter out;
   std::array<uint64_t, RestoreRemark::kKinds> counts{};
   std::set<std::string_view> advice;
-  forEachRemark(scratch, result, [&](const RestoreRemark& remark) {
+  for_each([&](const RestoreRemark& remark) {
     noteAdvice(remark, parameters, advice);
     if (++counts.at(remark.kind) > kRemarksShown && !session.json) return;
     if (!open) open.emplace(session.repository(), parameters.snapshot);
@@ -90,6 +90,16 @@ void printRemarks(Session& session, const RestoreParameters& parameters, Segment
                      remarkName(static_cast<RestoreRemark::Kind>(kind))));
   }
   for (const std::string_view each : advice) warn(std::string(each));
+}
+
+}  // namespace
+
+void printRemarks(Session& session, const RestoreParameters& parameters, SegmentCache& scratch, ByteView result) {
+  printEach(session, parameters, [&](const VisitRemark& visit) { forEachRemark(scratch, result, visit); });
+}
+
+void printRemarks(Session& session, const RestoreParameters& parameters, const std::vector<RestoreRemark>& remarks) {
+  printEach(session, parameters, [&](const VisitRemark& visit) { std::ranges::for_each(remarks, visit); });
 }
 
 void printSummary(Session& session, const RestoreParameters& parameters, const RestoreSummary& summary) {

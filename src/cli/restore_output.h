@@ -10,6 +10,7 @@ namespace sheaf {
 
 // `result` is the ended run's, and `scratch` its workspace's.
 void printRemarks(Session& session, const RestoreParameters& parameters, SegmentCache& scratch, ByteView result);
+void printRemarks(Session& session, const RestoreParameters& parameters, const std::vector<RestoreRemark>& remarks);
 
 struct RestoreSummary {
   Exit exit = Exit::kComplete;

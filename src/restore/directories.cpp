@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "restore/entering.h"
 #include "restore/worker.h"
 
 namespace sheaf::restoring {
@@ -59,6 +60,9 @@ class NameSorter {
   void handOn(const DirectoryTask& directory, const Bytes& target, const Row& row) {
     const std::optional<ChosenName> name = wantedName(context_, directory, row);
     if (!name) return;
+    if (context_.scope.spares(row.key)) {
+      return remark(step_, {RestoreRemark::kKept, parseNameKey(row.key), std::string(kSparedCause)});
+    }
     bytes_ += kIdBytes + row.key.size() + target.size();
     if (name->row.type == FileType::kDirectory) {
       below_.push_back({name->row.id, parseNameKey(row.key), directory.target, directory.depth + 1, name->whole,
@@ -86,6 +90,33 @@ void removeFile(OpenDirectory& parent, const Bytes& name) {
   if (error != EXDEV && error != ENOENT && error != ENOTDIR) requireSuccess(error);
 }
 
+// No symlink can be moved into a directory that passes on another project than its own.
+bool passesProjectOn(const Context& context, const Attributes& saved) {
+  return saved.project != 0 && context.target.habits().has_borders;
+}
+
+// As the pass before has left it, if it is still the same.
+std::optional<TargetDirectory> fromEarlierPass(Context& context, ObjectId id, const TargetObject& directory) {
+  const std::optional<Bytes> row = context.table(kEarlierDirectories).get(idKey(id));
+  if (!row) return std::nullopt;
+  TargetDirectory earlier = decode<MadeDirectory>(*row).directory.target;
+  earlier.origin = std::max(earlier.origin, Origin::kUnfinished);
+  return earlier.handle.id == directory.handle().id && earlier.origin != Origin::kForeign ? std::optional(earlier)
+                                                                                         : std::nullopt;
+}
+
+// A restore in order finishes the root with its first path.
+void enterRootAgain(Context& context, DirectoryTask& task, const Attributes& saved) {
+  const RestoreParameters& parameters = context.parameters;
+  const std::unique_ptr<TargetObject> root = openObject(context.target, task.target.handle, FileType::kDirectory);
+  const Attributes found = root->status();
+  const DirectoryFacts facts = factsOf(*root, found, Origin::kForeign, task.whole, parameters);
+  task.target.stages_locally |= passesProjectOn(context, saved);
+  if (decideOnDirectory(parameters.overwrite, saved, found, facts) != Entering::kReopen) return;
+  context.staging.requireUncleared(context.moment.area(Area::kFiles));
+  task.target.origin = enter(*root, found, Entering::kReopen, parameters.own_user).value_or(Origin::kForeign);
+}
+
 // Nothing, with a remark, if there is no directory to restore into.
 std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask& task, const Attributes& saved,
                                            Step& step) {
@@ -99,24 +130,26 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
   };
   // The further looks are for another process that replaces the same file.
   for (int look = 0; look < 3; ++look) {
-    const Attributes unfinished{.type = FileType::kDirectory, .mode = kUnfinishedMode, .layout = saved.layout};
-    std::unique_ptr<TargetObject> directory = parent.object().create(name, unfinished, {});
+    std::unique_ptr<TargetObject> directory = parent.object().create(name, unfinishedDirectory(saved.layout), {});
     if (directory && directory->mayBeOwn()) return {{directory->handle(), Origin::kNew, task.target.stages_locally}};
     if (!directory) directory = parent.object().lookUp(name);
     if (!directory) continue;
     const Attributes found = directory->status();
     if (found.type != FileType::kDirectory) {
-      if (!mayReplace(parameters.overwrite, saved, found)) return give_up(RestoreRemark::kKept, "type");
+      const bool selected = task.whole || !parameters.selective;
+      if (!selected || !mayReplace(parameters.overwrite, saved, found)) return give_up(RestoreRemark::kKept, "type");
       removeFile(parent, name);
       continue;
     }
-    const Entering entering = decideOnDirectory(parameters.overwrite, saved, found, {parameters.own_user, task.whole});
+    if (auto earlier = fromEarlierPass(context, task.id, *directory); earlier && directory->mayBeOwn()) return earlier;
+    const DirectoryFacts facts = factsOf(*directory, found, task.target.origin, task.whole, parameters);
+    const Entering entering = decideOnDirectory(parameters.overwrite, saved, found, facts);
     if (entering == Entering::kReopen || entering == Entering::kTakeOver) {
       context.staging.requireUncleared(context.moment.area(Area::kFiles));
     }
     const std::optional<Origin> origin = enter(*directory, found, entering, parameters.own_user);
     if (!origin) return give_up(RestoreRemark::kFailed, whyStayOut(found));
-    const bool made_by_earlier_wave = context.scope.wasPassed(task.id) && parameters.root.origin != Origin::kForeign;
+    const bool made_by_earlier_wave = context.scope.wasPassed(task.id) && isOwn(parameters.root.origin) && !passesProjectOn(context, saved);
     const bool may_be_beyond_border =
         entering != Entering::kAsUnfinished && !made_by_earlier_wave && context.target.habits().has_borders;
     return {{directory->handle(), *origin, task.target.stages_locally || may_be_beyond_border}};
@@ -135,6 +168,8 @@ bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<By
     if (!made) return false;
     task.target = std::move(*made);
     if (!context.scope.wasPassed(task.id)) step.count("directories");
+  } else if (context.moment.wave > 0 && record) {
+    attempt(step, task.place, [&] { enterRootAgain(context, task, context.wanted(*record).attributes); });
   }
   step.put(kDirectories, idKey(task.id), encode(MadeDirectory{task, record.value_or("")}));
   return true;
@@ -181,24 +216,6 @@ void spawnNames(Context& context, TaskKind kind, const DirectoryTask& directory,
   how.rows = most / 2;
   how.state = [&](const KeyRange& part) { return encode(ListTask{directory, part}); };
   for (Task& task : partition(namesOf(context, directory), range, how)) step.spawn(std::move(task));
-}
-
-bool takeOver(TargetObject& directory, const Attributes& found, uint32_t own_user) {
-  try {
-    directory.adjust({.mode = kUnfinishedMode});
-    // Until now its owner could have opened it again.
-    if (found.uid != own_user) directory.adjust({.owner = own_user, .mode = kUnfinishedMode});
-    return true;
-  } catch (const TargetError&) {
-    return false;
-  }
-}
-
-std::optional<Origin> enter(TargetObject& directory, const Attributes& found, Entering entering, uint32_t own_user) {
-  if (entering == Entering::kAsForeign) return Origin::kForeign;
-  if (entering == Entering::kStayOut) return std::nullopt;
-  if (entering == Entering::kAsUnfinished || takeOver(directory, found, own_user)) return Origin::kUnfinished;
-  return entering == Entering::kReopen ? std::optional(Origin::kForeign) : std::nullopt;
 }
 
 void makeLevel(Context& context, const RangeTask& task, Step& step) {

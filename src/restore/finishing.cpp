@@ -6,6 +6,7 @@
 
 #include "browse/difference.h"
 #include "restore/worker.h"
+#include "target/xattrs.h"
 
 namespace sheaf::restoring {
 namespace {
@@ -18,17 +19,25 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
   if (task.target.stages_locally || task.target.origin != Origin::kNew) {
     for (const Area::Use use : {Area::kFiles, Area::kLinks}) context.staging.removeLocal(use, *directory);
   }
-  const bool foreign = task.target.origin == Origin::kForeign;
-  if (made.record.empty() || (foreign && !task.whole)) return;
+  if (made.record.empty()) return;
   const Attributes saved = context.wanted(made.record).attributes;
-  if (!foreign || context.parameters.overwrite != Overwrite::kNever) {
+  const auto give_attributes = [&] {
     const ReadBack read_back = directory->setAttributes(saved);
-    return remarkIfInexact(step, task.place, differingFields(saved, read_back.attributes), read_back.error);
+    remarkIfInexact(step, task.place, differingFields(saved, read_back.attributes), read_back.error);
+  };
+  if (isOwn(task.target.origin) || (task.whole && context.parameters.overwrite != Overwrite::kNever)) {
+    return give_attributes();
   }
+  if (task.target.origin == Origin::kReopened) directory->adjust({.mode = saved.mode});
+  if (!task.whole) return;
+  Attributes found = directory->attributes();
+  // A restore was cut off just before it took its mark away.
+  const bool marked = !isMarked(saved) && std::erase(found.xattrs, unfinishedMark()) > 0;
   // It keeps its own attributes. Its time is none of those, since the restore itself moves it.
-  std::vector<std::string> differences = differingFields(saved, directory->attributes());
+  std::vector<std::string> differences = differingFields(saved, found);
   const bool other_time = std::erase(differences, "mtime") > 0;
   if (!differences.empty()) return remark(step, {RestoreRemark::kKept, task.place, listOf(differences)});
+  if (marked) return give_attributes();
   if (!other_time) return;
   int error = 0;
   try {
@@ -51,8 +60,8 @@ std::vector<DirectoryTask> stillUnfinished(Context& context, const std::vector<M
   parallelFor(directories.size(), context.callsAtOnce(), [&](size_t i) {
     const DirectoryTask& task = directories[i].directory;
     std::ignore = catchTrouble({}, [&] {
-      const uint32_t mode = openObject(context.target, task.target.handle, FileType::kDirectory)->status().mode;
-      if (task.target.origin != Origin::kForeign && (mode & ~S_ISGID) == kUnfinishedMode) left[i] = task;
+      const Attributes found = openObject(context.target, task.target.handle, FileType::kDirectory)->status();
+      if (isOwn(task.target.origin) && hasUnfinishedMode(found)) left[i] = task;
     });
   });
   std::erase_if(left, [](const DirectoryTask& task) { return !task.id; });

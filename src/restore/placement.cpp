@@ -160,7 +160,7 @@ void Placement::linkName(TargetObject& file) {
       return linked();
     }
     // A separate copy is not what was saved, however alike it looks. In a directory of our own, it is our own.
-    const bool foreign = work_.directory.origin == Origin::kForeign;
+    const bool foreign = !isOwn(work_.directory.origin);
     const std::optional<Occupant> occupant =
         examine(std::move(holder), foreign ? std::optional(Match::kDifferent) : std::nullopt);
     if (occupant && occupant->decision == Decision::kKeep) {
@@ -202,8 +202,10 @@ bool Placement::isAsGoodAsNew(const Attributes& found) {
   try {
     const Staging::Slot slot = directory_.stage(name());
     const std::unique_ptr<TargetObject> probe = create(slot);
-    Attributes made = probe->setAttributes(saved_).attributes;
+    probe->setAttributes(saved_);
     probe->close();
+    // As the occupant was looked at, since its mode may hide some of them.
+    Attributes made = openObject(context_.target, probe->handle(), saved_.type)->attributes();
     slot.discard();
     made.size = found.size;
     if (saved_.layout == Layout{}) made.layout = {};
@@ -216,7 +218,7 @@ bool Placement::isAsGoodAsNew(const Attributes& found) {
 // Nobody else can have written to it since. A restore in order reads it back all the same.
 bool Placement::wasSeenInEarlierPass() {
   return context_.moment.pass > 0 && context_.parameters.wishes.order.empty() &&
-         work_.directory.origin != Origin::kForeign &&
+         isOwn(work_.directory.origin) &&
          !isRemarkedAsLacking(context_.table(kEarlierRemarks), work_.place);
 }
 
@@ -233,7 +235,7 @@ bool Placement::settle(const Occupant& occupant) {
   const RestoredFile file = describe(*occupant.object, {occupant.found});
   if (occupant.found.links > 1 && !at_once_) {
     step_.put(kShared, idKey(file.target_id) + idKey(work_.id), encode(file));
-  } else if (occupant.found.links > std::max(saved_.links, 1U) && work_.directory.origin == Origin::kForeign) {
+  } else if (occupant.found.links > std::max(saved_.links, 1U) && !isOwn(work_.directory.origin)) {
     // It is too late to find out whose its other names are.
     if (mayReplace(context_.parameters.overwrite, saved_, occupant.found)) return false;
     keep("link");

@@ -26,6 +26,7 @@ enum ScratchTable : TableId {
   kRemarks,                         // kind, parent, name    -> RestoreRemark
   kEarlierRemarks,                  // those of the pass before
   kFinalRemarks,                    // those of the waves that are done
+  kEarlierDirectories,              // those of the pass before
 };
 
 enum class TaskKind : uint8_t {

@@ -3,18 +3,12 @@
 #include <unistd.h>
 
 #include "base/retry.h"
+#include "restore/entering.h"
 #include "restore/worker.h"
 
 namespace sheaf {
 namespace restoring {
 namespace {
-
-// Whether it holds nothing but what a new filesystem does, and staging areas.
-bool isEmpty(TargetObject& directory) {
-  bool empty = true;
-  directory.list([&](ByteView name) { return empty = name == "lost+found" || name.starts_with(kStagingPrefix); });
-  return empty;
-}
 
 // A damaged record is for the restore itself to find.
 Attributes savedRoot(Repository& repository, const RestoreParameters& parameters) {
@@ -32,12 +26,13 @@ Attributes savedRoot(Repository& repository, const RestoreParameters& parameters
 std::optional<Origin> enterRoot(TargetObject& root, const Attributes& saved, const RestoreParameters& parameters) {
   if (parameters.wishes.only_file) return Origin::kForeign;
   const Attributes found = root.status();
-  const Entering entering =
-      decideOnDirectory(parameters.overwrite, saved, found, {parameters.own_user, /*whole=*/!parameters.selective});
+  const DirectoryFacts facts = factsOf(root, found, Origin::kForeign, /*whole=*/!parameters.selective, parameters);
+  const Entering entering = decideOnDirectory(parameters.overwrite, saved, found, facts);
   if (entering == Entering::kAsUnfinished) return isEmpty(root) ? Origin::kNew : Origin::kUnfinished;
   // A place for chosen paths stays as it is, unless it is as plain as a new filesystem's root.
   const bool plain = found.uid == parameters.own_user && found.mode == 0755;
   if ((plain || !parameters.selective) && isEmpty(root) && takeOver(root, found, parameters.own_user)) {
+    root.adjust({.mark = true});
     return Origin::kNew;
   }
   if (parameters.selective) return Origin::kForeign;
@@ -55,8 +50,13 @@ Staging stagingOf(Target& target, const RestoreParameters& parameters) {
 
 Attributes attributesOfNewRoot(Repository& repository, const RestoreParameters& parameters) {
   if (parameters.wishes.only_file) return {.type = FileType::kDirectory, .mode = 0755};
-  const Layout layout = restoring::savedRoot(repository, parameters).layout;
-  return {.type = FileType::kDirectory, .mode = restoring::kUnfinishedMode, .layout = layout};
+  return restoring::unfinishedDirectory(restoring::savedRoot(repository, parameters).layout);
+}
+
+std::optional<restoring::RestoreRecord> recordInTarget(Target& target, const RestoreParameters& parameters) {
+  std::optional<restoring::RestoreRecord> record;
+  restoring::insist(parameters, "examine", [&] { record = restoring::stagingOf(target, parameters).earlierRecord(); });
+  return record;
 }
 
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters) {
@@ -67,7 +67,9 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
   parameters.root = {target.root(), Origin::kForeign};
   insist(parameters, "prepare", [&] {
     Staging staging(target, parameters.staging, Staging::RootTime::kKept);
-    std::optional<uint32_t> owner = staging.make(passes);
+    RestoreRecord& record = parameters.record;
+    record.snapshot = parameters.snapshot.id;
+    std::optional<uint32_t> owner = staging.make(passes, record);
     parameters.own_user = owner.value_or(::geteuid());
     const std::unique_ptr<TargetObject> root = openObject(target, target.root(), FileType::kDirectory);
     const std::optional<Origin> origin = enterRoot(*root, saved, parameters);
@@ -77,9 +79,11 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
            "the target {} belongs to user {}, who could read what is restored. --overwrite takes it over",
            parameters.target.location, root->status().uid);
     }
-    if (!owner && origin != Origin::kForeign) owner = staging.make(passes);
+    if (!owner && origin != Origin::kForeign) owner = staging.make(passes, record);
     // Chosen paths may go below a root that this user cannot write to.
     if (!owner) parameters.staging.attempt.clear();
+    // The kernel's clock for files may lag by a tick.
+    if (!record.since) record = {record.snapshot, record.series, Time{wallClock().seconds - 1}, /*marks=*/true};
     parameters.root = {target.root(), *origin, /*stages_locally=*/!owner};
     target.sync();
   });

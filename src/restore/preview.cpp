@@ -9,6 +9,7 @@
 #include "browse/tree_walk.h"
 #include "repository/contents.h"
 #include "restore/comparing.h"
+#include "restore/entering.h"
 #include "restore/worker.h"
 
 namespace sheaf {
@@ -45,6 +46,23 @@ class Preview {
 
   Directory top() const {
     return {parameters_.places.top, {}, scope_.topState(), target_ ? std::optional(target_->root()) : std::nullopt};
+  }
+
+  // Judges the top as enterRoot() does, and returns it unless the restore would be refused.
+  std::optional<Directory> enterTop() {
+    Finding finding{{PlannedAction::kNothing, {}, FileType::kDirectory}, top()};
+    if (target_ == nullptr || parameters_.selective) return finding.below;
+    insist(parameters_, "examine", [&] {
+      const Attributes saved = scope_.wanted(snapshot_.requireRecord(parameters_.places.top).attributes);
+      const std::unique_ptr<TargetObject> root = openObject(*target_, target_->root(), FileType::kDirectory);
+      judgeDirectory(*root, saved, Origin::kForeign, /*whole=*/true, finding);
+      if (finding.action.kind == PlannedAction::kNothing || !isEmpty(*root)) return;
+      finding.action.kind = PlannedAction::kAttributes;
+      if (!finding.below) finding.action.cause = "owner";
+      finding.below = top();
+    });
+    if (finding.action.kind != PlannedAction::kNothing) visit_(finding.action);
+    return finding.below;
   }
 
   void walk(const Directory& first) {
@@ -105,6 +123,9 @@ class Preview {
     record.attributes = scope_.wanted(std::move(record.attributes));
     const Attributes& saved = record.attributes;
     Finding finding{{PlannedAction::kCreate, joinPath(parent.path, listed.name), saved.type, saved.size}};
+    if (scope_.spares(nameKey(parent.id, listed.name))) {
+      return Finding{{PlannedAction::kKeep, finding.action.path, saved.type, 0, std::string(kSparedCause)}};
+    }
     if (saved.type == FileType::kDirectory) {
       finding.below = {listed.row.id, finding.action.path, scope_.stateBelow(parent.state, listed.name)};
     }
@@ -114,7 +135,7 @@ class Preview {
           parent.handle
               ? openObject(*target_, *parent.handle, FileType::kDirectory)->lookUp(other.empty() ? listed.name : other)
               : nullptr;
-      if (occupant && finding.below) judgeDirectory(*occupant, saved, whole, finding);
+      if (occupant && finding.below) judgeDirectory(*occupant, saved, parent.origin, whole, finding);
       if (occupant && saved.type != FileType::kDirectory) judgeFile(*occupant, listed.row.id, record, parent, finding);
     });
     if (trouble) finding = {{PlannedAction::kFail, finding.action.path, saved.type, saved.size, trouble->cause}};
@@ -142,22 +163,24 @@ class Preview {
     finding.action.cause = differences.empty() && evidence.contents ? "contents" : listOf(differences);
   }
 
-  void judgeDirectory(TargetObject& occupant, const Attributes& saved, bool whole, Finding& finding) const {
+  void judgeDirectory(TargetObject& occupant, const Attributes& saved, Origin parent, bool whole, Finding& finding) const {
     const Attributes found = occupant.attributes();
     const Overwrite rule = parameters_.overwrite;
     PlannedAction& action = finding.action;
     if (found.type != FileType::kDirectory) {
-      action.kind = mayReplace(rule, saved, found) ? PlannedAction::kReplace : PlannedAction::kKeep;
+      action.kind = whole && mayReplace(rule, saved, found) ? PlannedAction::kReplace : PlannedAction::kKeep;
       action.cause = "type";
       if (action.kind == PlannedAction::kKeep) finding.below.reset();
       return;
     }
-    const Entering entering = decideOnDirectory(rule, saved, found, {::geteuid(), whole});
+    DirectoryFacts facts = factsOf(occupant, found, parent, whole, parameters_);
+    facts.own_user = ::geteuid();
+    const Entering entering = decideOnDirectory(rule, saved, found, facts);
     if (entering == Entering::kStayOut) {
       finding = {{PlannedAction::kFail, action.path, saved.type, 0, whyStayOut(found)}};
       return;
     }
-    const bool foreign = entering == Entering::kAsForeign;
+    const bool foreign = entering != Entering::kAsUnfinished;
     finding.below->handle = occupant.handle();
     finding.below->origin = foreign ? Origin::kForeign : Origin::kUnfinished;
     std::vector<std::string> differences = differingFields(saved, found);
@@ -187,7 +210,10 @@ class Preview {
 void previewRestore(Repository& repository, SnapshotReader& snapshot, const RestoreParameters& parameters,
                     Target* target, std::vector<Bytes> paths, const std::function<void(const PlannedAction&)>& visit) {
   restoring::Preview preview(repository, snapshot, parameters, target, visit);
-  if (paths.empty()) return preview.walk(preview.top());
+  if (paths.empty()) {
+    if (const auto top = preview.enterTop()) preview.walk(*top);
+    return;
+  }
   std::ranges::sort(paths, {}, [](const Bytes& path) { return splitPath(path); });
   const Bytes* last = nullptr;
   for (const Bytes& path : paths) {

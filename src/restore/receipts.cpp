@@ -6,6 +6,7 @@
 #include "format/tagged.h"
 #include "repository/sealed_object.h"
 #include "restore/worker.h"
+#include "target/xattrs.h"
 
 namespace sheaf {
 
@@ -20,6 +21,7 @@ struct tagged::Schema<Receipt> {
     visit(optional(6), &Receipt::handed_over);
     visit(optional(7), &Receipt::complete);
     visit(optional(8), &Receipt::counters);
+    visit(optional(9), &Receipt::series);
   }
 };
 
@@ -30,31 +32,66 @@ namespace {
 
 constexpr const char* kFolder = "receipts/";
 constexpr size_t kReadAtOnce = 32;
+constexpr size_t kMostNamesSearched = 10'000;
 
 std::string folderOf(const RestoreParameters& parameters) {
   return fmt::format("{}{}-{}/", kFolder, parameters.staging.restore, formatId(parameters.root.handle.id));
 }
 
 std::vector<Receipt> readAll(Repository& repository, const std::string& folder) {
-  std::vector<std::string> keys;
-  // Whoever stores a receipt may have to do so again, and each time it gets a key of its own.
-  const auto path_part = [](const std::string& key) { return key.substr(0, key.find('-', key.rfind('/'))); };
-  for (std::string& key : listKeys(repository.store(), folder)) {
-    if (!keys.empty() && path_part(keys.back()) == path_part(key)) keys.pop_back();
-    keys.push_back(std::move(key));
-  }
-  std::vector<Receipt> receipts(keys.size());
+  const std::vector<std::string> keys = listKeys(repository.store(), folder);
+  std::vector<Receipt> stored(keys.size());
   parallelFor(keys.size(), kReadAtOnce,
-              [&](size_t i) { receipts[i] = getSealed<Receipt>(repository.store(), repository.sealer(), keys[i]); });
+              [&](size_t i) { stored[i] = getSealed<Receipt>(repository.store(), repository.sealer(), keys[i]); });
+  // Whoever stores a receipt may have to do so again, and each time it gets a key of its own.
+  std::map<std::string, std::map<uint64_t, std::map<uint64_t, Receipt>>> by_restore;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    by_restore[keys[i].substr(0, keys[i].rfind('/'))][stored[i].series][stored[i].position] = stored[i];
+  }
+  std::vector<Receipt> receipts;
+  for (const auto& [restore, by_series] : by_restore) {
+    for (const auto& [position, receipt] : by_series.rbegin()->second) receipts.push_back(receipt);
+  }
   return receipts;
 }
 
-bool holds(Target& target, ByteView path) {
+// Whether it is a file, or has one below it. A tree that is too large to tell counts as having one.
+bool hasFiles(Target& target, const TargetObject& top) {
+  if (top.type() != FileType::kDirectory) return true;
+  size_t searched = 0;
+  for (std::vector<Handle> left{top.handle()}; !left.empty();) {
+    const auto directory = restoring::openObject(target, left.back(), FileType::kDirectory);
+    left.pop_back();
+    bool found = false;
+    directory->list([&](ByteView name) {
+      const std::unique_ptr<TargetObject> child = name.starts_with(restoring::kStagingPrefix) ? nullptr : directory->lookUp(name);
+      found = ++searched > kMostNamesSearched || (child && child->type() != FileType::kDirectory);
+      if (child) left.push_back(child->handle());
+      return !found;
+    });
+    if (found) return true;
+  }
+  return false;
+}
+
+// Whether the path is there, finished, and not emptied of the files that it had.
+bool holds(Target& target, ByteView path, bool had_files) try {
   std::unique_ptr<TargetObject> object = target.open(target.root(), FileType::kDirectory);
   for (const ByteView name : splitPath(path)) {
     object = object && object->type() == FileType::kDirectory ? object->lookUp(name) : nullptr;
   }
-  return object != nullptr;
+  if (!object) return false;
+  const bool unfinished = object->type() == FileType::kDirectory && 
+                          restoring::hasUnfinishedMode(object->status()) && isMarked(object->attributes());
+  return !unfinished && (!had_files || hasFiles(target, *object));
+} catch (const TargetError& failure) {
+  // It is its users' now, who may have closed it, or be at work in it.
+  if (failure.error != EACCES && failure.error != ENOENT) throw;
+  return true;
+}
+
+bool holds(Target& target, const Receipt& receipt) {
+  return holds(target, receipt.path, counter(receipt.counters, "files") > 0);
 }
 
 }  // namespace
@@ -79,24 +116,49 @@ Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestorePar
   Counters sum;
   if (parameters.wishes.order.empty()) return sum;
   std::vector<Receipt> receipts = receiptsOf(repository, parameters);
+  uint64_t& series = parameters.record.series;
+  const uint64_t last_series = receipts.empty() ? 0 : receipts.front().series;
+  if (last_series < series) receipts.clear();
   // Users may remove or rename a path that they have been given. If none is left, the target has been emptied.
   bool any_left = false;
   restoring::insist(parameters, "examine", [&] {
-    any_left = std::ranges::any_of(receipts,
-                                   [&](const Receipt& each) { return !each.path.empty() && holds(target, each.path); });
+    any_left = std::ranges::any_of(receipts, [&](const Receipt& each) { return !each.path.empty() && holds(target, each); });
   });
   for (const Receipt& receipt : receipts) {
     if (!any_left || receipt.position != parameters.first_wave || receipt.snapshot != receipts.front().snapshot) break;
     addCounters(sum, receipt.counters);
     ++parameters.first_wave;
   }
+  series = parameters.first_wave > 0 ? last_series : std::max(series, last_series) + 1;
   if (parameters.first_wave > 0 && receipts.front().snapshot != parameters.snapshot.id) {
     parameters.snapshot = repository.findSnapshot(receipts.front().snapshot);
-    SegmentCache cache(repository.store(), repository.sealer());
-    SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
-    parameters.places = findPlaces(snapshot, parameters.wishes);
   }
   return sum;
+}
+
+bool holdsAnyHandedOver(Target& target, const RestoreParameters& parameters, size_t paths) {
+  return std::ranges::any_of(std::span(parameters.wishes.order).first(paths),
+                             [&](const Bytes& path) { return holds(target, path, /*had_files=*/false); });
+}
+
+std::vector<RestoreRemark> pathsGoneSince(Repository& repository, Target& target, const RestoreParameters& parameters) {
+  const std::vector<Bytes>& order = parameters.wishes.order;
+  std::vector<RestoreRemark> gone;
+  if (order.empty()) return gone;
+  // A store that cannot be written to has no receipts.
+  std::map<uint64_t, Receipt> receipts;
+  for (const Receipt& receipt : receiptsOf(repository, parameters)) {
+    if (receipt.series == parameters.record.series) receipts[receipt.position] = receipt;
+  }
+  restoring::insist(parameters, "examine", [&] {
+    for (size_t i = 0; i < order.size(); ++i) {
+      const Receipt receipt = receipts.contains(i) ? receipts[i] : Receipt{.path = order[i], .counters = {{"directories", 1}}};
+      if (counter(receipt.counters, "files") + counter(receipt.counters, "directories") == 0) continue;
+      if (holds(target, receipt)) continue;
+      gone.push_back({RestoreRemark::kFailed, {{}, order[i]}, "it was handed over, and has been removed or emptied since. --path restores it again"});
+    }
+  });
+  return gone;
 }
 
 std::vector<Receipt> allReceipts(Repository& repository) { return readAll(repository, kFolder); }

@@ -17,6 +17,7 @@ struct Receipt {
   Time handed_over;
   bool complete = false;
   Counters counters;  // of this path alone
+  uint64_t series = 0;  // a restore that begins again at its first path begins a higher one, which voids the others
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);
@@ -24,11 +25,16 @@ struct Receipt {
 
 // If the store cannot be written to, it only warns.
 void storeReceipt(Repository& repository, const RestoreParameters& parameters, const Receipt& receipt);
-// Those of the same command and the same directory as a target: the last for each path, in order.
+// Those of the same command and the same directory as a target, in its last series: the last for each path, in order.
 std::vector<Receipt> receiptsOf(Repository& repository, const RestoreParameters& parameters);
-// Sets `first_wave` to the first path that has no receipt, and takes the snapshot of those before it.
+// Sets `first_wave` to the first path that has no valid receipt, and takes the snapshot and the series of those before
+// it, but not its `places`. With none, a new series begins. `record` is that of an unfinished attempt, if there is one.
 // Returns the sum of their counters.
 Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters);
+// Whether any of the first `paths` in the order is in the target. Throws TargetError.
+bool holdsAnyHandedOver(Target& target, const RestoreParameters& parameters, size_t paths);
+// For a restore that has ended: a remark on each path that was handed over, and is not in the target any more.
+std::vector<RestoreRemark> pathsGoneSince(Repository& repository, Target& target, const RestoreParameters& parameters);
 // By restore, and in order.
 std::vector<Receipt> allReceipts(Repository& repository);
 

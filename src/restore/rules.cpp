@@ -5,22 +5,17 @@
 namespace sheaf::restoring {
 namespace {
 
-// A name and a time can outlast a loss of power that the contents do not. Replacing such a file loses nothing.
+// On a disk that ignores a sync, a name and a time can outlast the contents. Replacing such a file loses nothing.
 bool mayBeTorn(const Attributes& saved, const Attributes& found, Origin directory) {
-  return directory != Origin::kForeign && saved.type == FileType::kRegular && found.type == FileType::kRegular &&
+  return isOwn(directory) && saved.type == FileType::kRegular && found.type == FileType::kRegular &&
          found.size <= saved.size && found.mtime.seconds == saved.mtime.seconds;
 }
 
-bool isUnfinished(const Attributes& saved, const Attributes& found) {
-  // It may have inherited the setgid bit.
-  const uint32_t mode = found.mode & ~S_ISGID;
-  // Finishing may have got as far as the ACL, which sets all of the mode but for the sticky bit.
-  const bool half_finished = mode == ((saved.mode & ACCESSPERMS) | S_ISVTX) && found.mode != saved.mode &&
-                             found.mtime == saved.mtime && !saved.xattrs.empty();
-  return mode == kUnfinishedMode || half_finished;
-}
+bool shutsOwnerOut(uint32_t mode) { return (mode & S_IRWXU) != S_IRWXU; }
 
 }  // namespace
+
+bool hasUnfinishedMode(const Attributes& directory) { return (directory.mode & ~(S_ISGID | S_IRWXU)) == S_ISVTX; }
 
 bool mayReplace(Overwrite rule, const Attributes& saved, const Attributes& found) {
   if (found.type == FileType::kDirectory || rule == Overwrite::kNever) return false;
@@ -50,9 +45,10 @@ Entering decideOnDirectory(Overwrite rule, const Attributes& saved, const Attrib
   if (!rightful && found.uid != 0) {
     return facts.whole && rule != Overwrite::kNever ? Entering::kTakeOver : Entering::kStayOut;
   }
-  if (rightful && isUnfinished(saved, found)) return Entering::kAsUnfinished;
-  const bool closed = facts.own_user != 0 && found.uid == facts.own_user && (found.mode & S_IRWXU) != S_IRWXU;
-  return closed && found.mode == saved.mode ? Entering::kReopen : Entering::kAsForeign;
+  if (rightful && facts.on_record) return Entering::kAsUnfinished;
+  const bool closed = facts.own_user != 0 && found.uid == facts.own_user && shutsOwnerOut(saved.mode);
+  const bool reopened = facts.recent && found.mode == (saved.mode | kUnfinishedMode);
+  return closed && (found.mode == saved.mode || reopened) ? Entering::kReopen : Entering::kAsForeign;
 }
 
 }  // namespace sheaf::restoring

@@ -11,16 +11,19 @@ enum class Overwrite : uint8_t { kNever, kIfNewer, kIfChanged, kAlways };
 
 namespace restoring {
 
-// A directory that a restore made has this mode until it is finished. It keeps other users out, and tells a restore
-// that starts anew which directories to finish.
+// A directory that a restore made has this mode until it is finished, which keeps other users out.
 constexpr uint32_t kUnfinishedMode = 01700;
+// It may have inherited the setgid bit, and a default ACL may have masked the rest.
+bool hasUnfinishedMode(const Attributes& directory);
 
 // Whose a directory of the target is.
 enum class Origin : uint8_t {
   kNew,         // just made, so its names are nearly always free
-  kUnfinished,  // made or taken over by a restore
+  kUnfinished,  // made by a restore
   kForeign,     // it was there before, and may be in use
+  kReopened,    // foreign too, but open to its owner until it gets the saved mode back
 };
+inline bool isOwn(Origin origin) { return origin <= Origin::kUnfinished; }
 
 // How a file's bytes compare with the saved ones.
 enum class Match : uint8_t {
@@ -52,12 +55,14 @@ Decision decideOnFile(Overwrite rule, const Attributes& saved, const Attributes&
 struct DirectoryFacts {
   uint32_t own_user = 0;  // as the target shows what this restore makes
   bool whole = true;      // it is itself restored, and not just on the way to a chosen path
+  bool on_record = false;  // as one that a restore has made, and not finished
+  bool recent = false;     // it has changed since this restore first began
 };
 
 enum class Entering : uint8_t {
   kAsUnfinished,
   kAsForeign,
-  kReopen,    // an earlier restore has closed it to its own user
+  kReopen,    // it has the saved mode, which shuts its own user out
   kTakeOver,  // first: its owner could read what is put there
   kStayOut,
 };

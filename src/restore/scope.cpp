@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <span>
 
+#include "base/retry.h"
 #include "browse/posix_acl.h"
 
 namespace sheaf {
 
-RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes) {
+RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes, const std::vector<Bytes>& spared) {
   RestorePlaces places{wishes.top.empty() ? snapshot.root() : snapshot.resolve(wishes.top).id};
   for (const Bytes& path : wishes.order) {
     RestorePlaces::Ordered& ordered = places.order.emplace_back();
@@ -15,6 +16,12 @@ RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes) 
     for (size_t slash = path.find('/'); slash != Bytes::npos; slash = path.find('/', slash + 1)) {
       ordered.above.push_back(snapshot.resolve(joinPath(wishes.top, path.substr(0, slash))).id);
     }
+  }
+  for (const Bytes& path : spared) {
+    // What cannot be read is not restored either.
+    tolerate(Fault::kDamaged, [&] {
+      if (const auto entry = snapshot.find(joinPath(wishes.top, path))) places.spared.push_back(entry->place);
+    });
   }
   return places;
 }
@@ -51,6 +58,7 @@ Scope::Scope(const RestoreWishes& wishes, const RestorePlaces& places, bool layo
     handed_over_.insert(nameKey(place.parent, place.name));
     passed_.insert(above.begin(), above.end());
   }
+  for (const Place& place : places.spared) spared_.insert(nameKey(place.parent, place.name));
 }
 
 Attributes Scope::wanted(Attributes saved) const {

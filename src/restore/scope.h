@@ -33,12 +33,16 @@ struct RestorePlaces {
   };
   ObjectId top;
   std::vector<Ordered> order;
+  std::vector<Place> spared;
 };
 
-// Throws Error(kNotFound) for a path that it lacks.
-RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes);
+// Throws Error(kNotFound) for a path of `wishes` that it lacks. `spared` are the paths at which the target holds the
+// repository or the cache: nothing is restored there.
+RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes, const std::vector<Bytes>& spared = {});
 
 namespace restoring {
+
+constexpr std::string_view kSparedCause = "use (it is this restore's repository or cache)";
 
 // A restore in order has a wave for each listed path, and one for the rest. Any other has that one alone.
 class Scope {
@@ -56,6 +60,7 @@ class Scope {
   Bytes stateBelow(ByteView state, ByteView name) const { return excludes_.descend(state, name); }
   // Whether it is excluded, or an earlier wave has handed it over. `key` is its nameKey().
   bool leavesOut(ByteView state, ByteView key, FileType type) const;
+  bool spares(ByteView key) const { return spared_.contains(key); }
   // Whether an earlier wave has passed through the directory.
   bool wasPassed(ObjectId directory) const { return passed_.contains(directory); }
   // Whether a file may have names in the target that this wave does not restore.
@@ -67,6 +72,7 @@ class Scope {
   bool layouts_;
   ExcludeRules excludes_;
   std::set<Bytes, std::less<>> handed_over_;
+  std::set<Bytes, std::less<>> spared_;
   std::set<ObjectId> passed_;
 };
 

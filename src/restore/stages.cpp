@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/merge.h"
+#include "restore/entering.h"
 #include "restore/receipts.h"
 #include "restore/worker.h"
 
@@ -74,19 +75,21 @@ std::vector<std::string> resultCounters() {
 void forgetPass(Planner& run) {
   ++run.progress.pass;
   moveTable(run.stage.tables, kRemarks, kEarlierRemarks);
-  for (const TableId table : {kChosen, kDirectories}) run.stage.tables.erase(table);
+  moveTable(run.stage.tables, kDirectories, kEarlierDirectories);
+  run.stage.tables.erase(kChosen);
   for (const std::string& name : resultCounters()) run.stage.counters[name] = counter(run.progress.before_wave, name);
   run.stage.counters.erase(std::string(kRemoved));
 }
 
 void handOver(Planner& run) {
   addTables(run.stage.tables, {{kFinalRemarks, tableOf(run.stage.tables, kRemarks)}});
-  for (const TableId table : {kChosen, kRemarks, kEarlierRemarks}) run.stage.tables.erase(table);
+  for (const TableId table : {kChosen, kRemarks, kEarlierRemarks, kEarlierDirectories}) run.stage.tables.erase(table);
   if (run.order().empty()) return;
   const RestoreParameters& parameters = run.parameters;
   Receipt receipt{parameters.snapshot.id, parameters.target.location};
   if (!run.isLastWave()) receipt.path = run.order()[run.progress.wave];
   receipt.position = run.progress.wave;
+  receipt.series = parameters.record.series;
   receipt.paths = run.order().size() + 1;
   receipt.handed_over = wallClock();
   for (const std::string& name : resultCounters()) {
@@ -111,7 +114,7 @@ const std::vector<StageRow<Planner>> kStages{
     {.id = "begin", .shown = "selecting", .plan = beginPass},
     // The next three go down the tree, in a stage for each level.
     {.id = "select", .shown = "selecting", .drains = {kPaths}, .plan = planSelection, .repeats = true},
-    {.id = "root", .shown = "directories", .reads = {kChosen}, .plan = planRoot},
+    {.id = "root", .shown = "directories", .reads = {kChosen, kEarlierDirectories}, .plan = planRoot},
     {.id = "directories",
      .shown = "directories",
      .drains = {kLevel},
@@ -200,6 +203,15 @@ bool hasLostStaging(const RestoreParameters& begun, const Stage& stage, Target& 
          (progress.wave < begun.wishes.order.size() && lacks(progress.wave + 1, Area::kLinks));
 }
 
+// Whether someone has deleted all that the run has done with.
+bool wasEmptied(const RestoreParameters& begun, const Stage& stage, Target& target) {
+  const size_t wave = waveOf(begun, stage);
+  if (wave > 0) return !holdsAnyHandedOver(target, begun, wave);
+  const bool checked = stage.last || !isBefore(progressOf(begun, stage).cursor, "check");
+  return checked && counter(stage.counters, "files") > 0 &&
+         isEmpty(*openObject(target, target.root(), FileType::kDirectory));
+}
+
 class RestoreProgram final : public Program {
  public:
   RestoreProgram(Repository& repository, RestoreParameters parameters, Services& services,
@@ -212,7 +224,7 @@ class RestoreProgram final : public Program {
   Resumption mayResume(ByteView encoded, const Stage& stage) override {
     const auto begun = decode<RestoreParameters>(encoded);
     bool lost = begun.root.handle.id != parameters_.root.handle.id;
-    if (!lost) insist(begun, "examine", [&] { lost = hasLostStaging(begun, stage, target()); });
+    if (!lost) insist(begun, "examine", [&] { lost = hasLostStaging(begun, stage, target()) || wasEmptied(begun, stage, target()); });
     if (lost) return {Resumption::kReplace};
     if (begun.snapshot.id == parameters_.snapshot.id) return {};
     return {Resumption::kResume,

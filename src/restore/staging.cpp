@@ -3,7 +3,10 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
-#include "base/error.h"
+#include "base/codec.h"
+#include "base/retry.h"
+#include "restore/entering.h"
+#include "target/xattrs.h"
 
 namespace sheaf::restoring {
 namespace {
@@ -13,6 +16,8 @@ constexpr size_t kRemovedAtOnce = 1024;
 constexpr int kMaxDepth = 3;
 // A late process can only put things in as fast as they are taken out.
 constexpr int kMaxRounds = 10'000;
+
+constexpr ByteView kRecordInfix = "-record-";
 
 bool isGone(int error) { return error == ENOENT || error == ESTALE; }
 
@@ -73,7 +78,31 @@ void Staging::restoreTime(TargetObject& root, Time mtime) const {
   }
 }
 
-std::optional<uint32_t> Staging::make(uint32_t passes) {
+std::optional<RestoreRecord> Staging::earlierRecord() {
+  std::optional<RestoreRecord> earlier;
+  unlessGone([&] {
+    std::unique_ptr<TargetObject> top = openRoot()->lookUp(top_name_);
+    if (!top || !top->mayBeOwn()) return;
+    std::vector<Bytes> areas;
+    top->list([&](ByteView name) {
+      const size_t infix = name.find(kRecordInfix);
+      if (infix == ByteView::npos) areas.emplace_back(name);
+      if (infix == ByteView::npos) return true;
+      tolerate(Fault::kDamaged, [&] {
+        const auto record = decode<RestoreRecord>(fromHex(name.substr(infix + kRecordInfix.size())));
+        if (!earlier || record.series > earlier->series) earlier = record;
+      });
+      return true;
+    });
+    if (earlier || areas.empty()) return;
+    Time since = top->status().ctime;
+    for (const Bytes& name : areas) since = std::min(since, requireOwn(top->lookUp(name))->status().ctime);
+    earlier = {.since = since};
+  });
+  return earlier;
+}
+
+std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record) {
   const std::unique_ptr<TargetObject> root = openRoot();
   const Time mtime = root->status().mtime;
   std::unique_ptr<TargetObject> top;
@@ -83,6 +112,13 @@ std::optional<uint32_t> Staging::make(uint32_t passes) {
     if (failure.error != EACCES && failure.error != EROFS) throw;
     return std::nullopt;
   }
+  if (!record.since) {
+    record.since = top->status().ctime;
+    const Bytes name = attempt_ + "-probe";
+    record.marks = isMarked(requireOwn(top->create(name, unfinishedDirectory({}), {}))->attributes());
+    top->remove(name, FileType::kDirectory);
+  }
+  makePrivate(*top, fmt::format("{}{}{}", attempt_, kRecordInfix, toHex(encode(record))));
   restoreTime(*root, mtime);
   const Target::Habits habits = target_.habits();
   parallelFor(size_t{2} * passes, habits.width, [&](size_t i) {

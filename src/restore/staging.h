@@ -23,6 +23,14 @@ struct StagingNames {
   std::string attempt;  // new when it starts anew; empty where the root has no room for areas
 };
 
+// What a restore that starts anew must know of the attempts before it. It is part of a name beside the areas.
+struct RestoreRecord {
+  std::string snapshot;
+  uint64_t series = 0;        // of its receipts
+  std::optional<Time> since;  // when the first attempt began, by the target's clock
+  bool marks = false;         // the directories made since then have kUnfinishedMark
+};
+
 struct Area {
   // Links have their own, since a file must not be made anew once it has further names.
   enum Use : uint8_t { kFiles, kLinks };
@@ -39,8 +47,10 @@ class Staging {
   Staging(Target& target, const StagingNames& names, RootTime root_time);
 
   // Makes the areas of so many passes, and returns the owner that the target shows for them. Nothing if this user
-  // cannot write to the root.
-  std::optional<uint32_t> make(uint32_t passes);
+  // cannot write to the root. It completes `record`, and leaves it there.
+  std::optional<uint32_t> make(uint32_t passes, RestoreRecord& record);
+  // Nothing if no attempt has left anything. Of one of release 0.3.0 it tells only the time.
+  std::optional<RestoreRecord> earlierRecord();
   void removeOtherAttempts();
   bool isCleared(Area area);
   void requireUncleared(Area area) { requireSuccess(isCleared(area) ? ENOENT : 0); }

@@ -190,7 +190,7 @@ OpenDirectory& OpenDirectory::at(const TargetDirectory& directory) {
 
 Destination OpenDirectory::destination(ByteView name) const {
   const bool is_root = directory_.handle.id == context_.parameters.root.handle.id;
-  return {object_.get(), name, is_root || directory_.origin == Origin::kForeign};
+  return {object_.get(), name, is_root || !isOwn(directory_.origin)};
 }
 
 Staging::Slot OpenDirectory::stage(ByteView name, Staging::Tenure tenure) {

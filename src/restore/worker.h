@@ -147,11 +147,6 @@ std::optional<ChosenName> wantedName(const Context& context, const DirectoryTask
 void spawnNames(Context& context, TaskKind kind, const DirectoryTask& directory, const KeyRange& range, size_t most,
                 Step& step);
 
-// Makes a directory this restore's own and private. False if this user may not.
-bool takeOver(TargetObject& directory, const Attributes& found, uint32_t own_user);
-// Carries out a decision on a directory. Nothing if the restore must stay out of it.
-std::optional<Origin> enter(TargetObject& directory, const Attributes& found, Entering entering, uint32_t own_user);
-
 void selectPath(Context& context, Bytes path, Step& step);
 void selectPaths(Context& context, TaskKind kind, const RangeTask& task, Step& step);
 

@@ -55,21 +55,28 @@ Bytes literalPattern(const fs::path& relative) {
 
 }  // namespace
 
-std::vector<Bytes> ownDirectoryPatterns(const std::string& source, std::initializer_list<std::string> places) {
+std::vector<Bytes> ownDirectoriesIn(const std::string& root, const std::vector<std::string>& places) {
   std::set<fs::path> inside;
   for (const std::string& place : places) {
-    if (place.empty() || !parseLocation(place).isPath() || !parseLocation(source).isPath()) continue;
+    if (place.empty() || !parseLocation(place).isPath() || !parseLocation(root).isPath()) continue;
     for (const fs::path& path : pathsTo(parseLocation(place).canonical())) {
-      if (isWithin(source, path)) {
-        fail(Fault::kUsage, "{} is part of the repository, which cannot be backed up into itself", source);
-      }
+      if (isWithin(root, path)) return {Bytes()};
       const auto holds = [&](const fs::path& outer) { return isWithin(path, outer); };
-      if (isWithin(path, source) && std::ranges::none_of(inside, holds)) inside.insert(path);
+      if (isWithin(path, root) && std::ranges::none_of(inside, holds)) inside.insert(path);
     }
   }
-  std::vector<Bytes> patterns;
-  patterns.reserve(inside.size());
-  for (const fs::path& path : inside) patterns.push_back(literalPattern(path.lexically_relative(source)));
+  std::vector<Bytes> paths;
+  paths.reserve(inside.size());
+  for (const fs::path& path : inside) paths.push_back(path.lexically_relative(root));
+  return paths;
+}
+
+std::vector<Bytes> ownDirectoryPatterns(const std::string& source, std::initializer_list<std::string> places) {
+  std::vector<Bytes> patterns = ownDirectoriesIn(source, places);
+  for (Bytes& pattern : patterns) {
+    if (pattern.empty()) fail(Fault::kUsage, "{} is part of the repository, which cannot be backed up into itself", source);
+    pattern = literalPattern(pattern);
+  }
   return patterns;
 }
 

@@ -12,10 +12,21 @@ bool isPath(const std::string& location) {
 
 }  // namespace
 
-std::string resolveTarget(const std::string& typed) { return isPath(typed) ? posix::followPath(typed).text() : typed; }
+std::string resolveTarget(const std::string& typed, LastLink last) {
+  if (!isPath(typed)) return typed;
+  if (last == LastLink::kFollowed) return posix::followPath(typed).text();
+  const std::filesystem::path path = std::filesystem::absolute(typed);
+  return posix::followPath(path.parent_path()).text() / path.filename();
+}
+
+bool isTargetLink(const std::string& typed) {
+  std::error_code unreachable;
+  return isPath(typed) && std::filesystem::is_symlink(typed, unreachable);
+}
 
 bool isTargetDirectory(const std::string& location) {
-  return isPath(location) ? std::filesystem::is_directory(location) : isSimfsDirectory(location);
+  std::error_code unreachable;
+  return isPath(location) ? std::filesystem::is_directory(location, unreachable) : isSimfsDirectory(location);
 }
 
 std::unique_ptr<Target> openTarget(const TargetOptions& options, const std::optional<Attributes>& if_missing) {

@@ -28,6 +28,7 @@ struct Adjustment {
   std::optional<uint32_t> mode;
   std::optional<uint32_t> project;
   std::optional<Time> mtime;
+  bool mark = false;  // gives a directory kUnfinishedMark, if the target takes xattrs
 };
 
 struct ReadBack {
@@ -56,7 +57,7 @@ class TargetObject {
   // False if this user cannot have made it. Some mounts show all that is made as another user's.
   virtual bool mayBeOwn() const = 0;
 
-  // At least the type, mode, owner, size, mtime and link count, for one request at most.
+  // At least the type, mode, owner, size, times and link count, for one request at most.
   virtual Attributes status() = 0;
   virtual Attributes attributes() = 0;
   // Sets as much as the target takes, and removes what `wanted` lacks. It comes after the last write.
@@ -77,7 +78,7 @@ class TargetObject {
   // The names as the target spells them, until `visit` returns false.
   virtual void list(const std::function<bool(ByteView)>& visit) = 0;
   // An empty object of any type, with its layout as far as the target takes it, since that cannot be set later. A
-  // directory also gets its mode. The rest is for setAttributes(). Null if the name is taken.
+  // directory also gets its mode and its kUnfinishedMark. The rest is for setAttributes(). Null if the name is taken.
   virtual std::unique_ptr<TargetObject> create(ByteView name, const Attributes& attributes,
                                                const Destination& destination) = 0;
   // What a name in this directory must start with, for a move from it to `destination` to be cheap.
@@ -126,9 +127,13 @@ struct TargetOptions {
 
 // A location as every process can use it: a URL, or an absolute path without links. It need not exist. A link on
 // the way that belongs to neither this user nor root is refused.
-std::string resolveTarget(const std::string& typed);
+// With kKept, a link that has the last name is itself the location.
+enum class LastLink : uint8_t { kFollowed, kKept };
+std::string resolveTarget(const std::string& typed, LastLink last = LastLink::kFollowed);
 
+// The first follows links.
 bool isTargetDirectory(const std::string& location);
+bool isTargetLink(const std::string& typed);
 
 // If the root is missing, it is made with the mode and the layout of `if_missing`; without that, it throws
 // Error(kNotFound).

@@ -1,7 +1,8 @@
 #pragma once
 
-// The xattrs that a filesystem shows of its own accord.
+// The xattrs that a filesystem, or a restore, shows of its own accord.
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
 #include "model/attributes.h"
@@ -9,6 +10,13 @@
 namespace sheaf {
 
 constexpr const char* kNfs4Acl = "system.nfs4_acl";
+
+// A directory that a restore has made has this xattr, and the sticky bit, until it is given its saved attributes.
+constexpr const char* kUnfinishedMark = "user.sheaf.unfinished";
+inline Xattr unfinishedMark() { return {kUnfinishedMark, "1"}; }
+inline bool isMarked(const Attributes& attributes) {
+  return std::ranges::find(attributes.xattrs, kUnfinishedMark, &Xattr::name) != attributes.xattrs.end();
+}
 
 // An NFSv4 mount shows an ACL for every object, and most only restate the mode: they name nobody but the owner, the
 // group and everyone, and pass nothing on. The value is XDR (RFC 7530, 6.2.1).

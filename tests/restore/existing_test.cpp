@@ -60,9 +60,12 @@ TEST(RestoreRules, OnADirectory) {
   const std::vector<Row> rows{
       {Overwrite::kNever, 7, 0755, {0}, Entering::kAsForeign},
       {Overwrite::kNever, 0, 0755, {9}, Entering::kAsForeign},
-      {Overwrite::kNever, 0, 01700, {0}, Entering::kAsUnfinished},
-      {Overwrite::kNever, 0, 03700, {0}, Entering::kAsUnfinished},
-      {Overwrite::kNever, 8, 01700, {0}, Entering::kStayOut},
+      {Overwrite::kNever, 0, 01700, {0}, Entering::kAsForeign},
+      {Overwrite::kNever, 0, 01700, {.on_record = true}, Entering::kAsUnfinished},
+      {Overwrite::kNever, 0, 03700, {.on_record = true}, Entering::kAsUnfinished},
+      {Overwrite::kNever, 8, 01700, {.on_record = true}, Entering::kStayOut},
+      {Overwrite::kNever, 7, 01700, {7}, Entering::kAsForeign},
+      {Overwrite::kNever, 7, 01700, {.own_user = 7, .recent = true}, Entering::kReopen},
       {Overwrite::kAlways, 8, 0755, {0}, Entering::kTakeOver},
       {Overwrite::kAlways, 8, 0755, {0, /*whole=*/false}, Entering::kStayOut},
       {Overwrite::kNever, 7, 0500, {7}, Entering::kReopen},
@@ -247,6 +250,7 @@ TEST(RestoreInto, ATargetThatFoldsNamesIsNoSuccess) {
 TEST(RestoreInto, AFileThatALossOfPowerHasTornIsMadeAgain) {
   withRestoredFiles([](Scene& scene) {
     scene.at({"d"}).attributes.mode = restoring::kUnfinishedMode;
+    scene.at({"d"}).attributes.xattrs = {unfinishedMark()};
     scene.at({"d", "c"}).data.clear();
     scene.at({"d", "a"}).data.clear();
     scene.at({"d", "a"}).attributes.size = 0;

@@ -5,6 +5,7 @@
 
 #include "browse/file_reader.h"
 #include "target/target.h"
+#include "target/xattrs.h"
 
 namespace sheaf {
 
@@ -73,6 +74,7 @@ class MemoryTarget final : public Target {
   std::function<void()> before_call = [] { sleepFor(Duration(randomNumber() % 1000)); };
   std::function<void(Attributes&)> distort = [](Attributes&) {};  // what it makes of the attributes that it is given
   bool folds_case = false;
+  bool takes_marks = true;
   int write_error = 0;
   int link_error = 0;
 
@@ -104,6 +106,7 @@ class MemoryTarget final : public Target {
       now.mode = change.mode.value_or(now.mode);
       now.project = change.project.value_or(now.project);
       now.mtime = change.mtime.value_or(now.mtime);
+      if (change.mark && target_.takes_marks && !isMarked(now)) now.xattrs.push_back(unfinishedMark());
       target_.distort(now);
     }
 
@@ -143,8 +146,9 @@ class MemoryTarget final : public Target {
       Object& self = reach();
       if (self.children.contains(spelling(self, name))) return nullptr;
       ++self.attributes.mtime.seconds;
-      return target_.open({target_.add(handle_.id, Bytes(name), {{.type = attributes.type, .mode = attributes.mode}})},
-                          {});
+      Attributes made{.type = attributes.type, .mode = attributes.mode};
+      if (target_.takes_marks && isMarked(attributes)) made.xattrs = {unfinishedMark()};
+      return target_.open({target_.add(handle_.id, Bytes(name), {made})}, {});
     }
 
     int link(TargetObject& file, ByteView name) override {

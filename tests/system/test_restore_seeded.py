@@ -231,7 +231,4 @@ def test_exit_code_0_means_no_difference_but_what_the_rule_keeps(repo, tmp_path,
             assert_success_is_true(rule, source, before, out, set())
         if rule in (None, "never") and len(before) > 1:
             now = survey(out)[0]
-            # A directory of mode 1700 looks like one that a restore has left unfinished.
-            theirs = [path for path in before if before[path].kind != stat.S_IFDIR
-                      and before[os.path.dirname(path) or "."].mode != 0o1700]
-            assert {path: now.get(path) for path in theirs} == {path: before[path] for path in theirs}
+            assert {path: timeless(now[path]) for path in before} == {path: timeless(before[path]) for path in before}

@@ -60,6 +60,11 @@ class Applier {
   void setXattrs() {
     for (const Bytes& name : bare_ ? std::vector<Bytes>() : node_.xattrNames()) {
       if (findXattr(wanted_, name) != nullptr || isBookkeeping(name) || isSecurityLabel(name)) continue;
+      // The mark goes last, unless that would be too late to find room, or to be allowed.
+      if (name == kUnfinishedMark && wanted_.xattrs.empty() && (wanted_.mode & S_IWUSR) != 0) {
+        marked_ = true;
+        continue;
+      }
       // An NFSv4 ACL cannot be removed, though setting the mode may.
       if (name == kNfs4Acl) {
         shows_nfs4_acl_ = true;
@@ -99,6 +104,10 @@ class Applier {
     if (nfs4_acl != nullptr || shows_nfs4_acl_) readBack(kNfs4Acl);
   }
 
+  void removeMark() {
+    if (marked_ && note(node_.removeXattr(kUnfinishedMark)) != 0) readBack(kUnfinishedMark);
+  }
+
   int note(int error) {
     if (result_.error == 0) result_.error = error;
     return error;
@@ -133,6 +142,7 @@ class Applier {
   const Attributes& wanted_;
   uint32_t mode_ = wanted_.mode;
   bool shows_nfs4_acl_ = false;
+  bool marked_ = false;
   ReadBack result_;
 };
 
@@ -143,6 +153,11 @@ int setTime(const Node& node, Time mtime) {
   return (node.pathOnly() ? ::utimensat(node.fd(), "", times, AT_EMPTY_PATH) : ::futimens(node.fd(), times)) == 0
              ? 0
              : errno;
+}
+
+void markUnfinished(const Node& directory) {
+  if (directory.setXattr(kUnfinishedMark, unfinishedMark().value) != 0) return;
+  if ((directory.status().stx_mode & (S_ISVTX | S_IRWXG | S_IRWXO)) != S_ISVTX) directory.removeXattr(kUnfinishedMark);
 }
 
 // A directory passes its project on, as the quota tools set it up.
@@ -173,6 +188,7 @@ ReadBack applyAttributes(const Node& node, const Before& before, const Volume& v
   applier.setXattrs();
   applier.note(setTime(node, wanted.mtime));
   if (wanted.type != FileType::kSymlink) applier.setPermissions();
+  applier.removeMark();
   return std::move(applier).result();
 }
 

@@ -7,6 +7,7 @@
 #include "posix/listing.h"
 #include "posix/lustre_directories.h"
 #include "target/posix/attributes.h"
+#include "target/xattrs.h"
 
 namespace sheaf::posix {
 namespace {
@@ -84,7 +85,10 @@ class PosixObject final : public TargetObject {
       copyStatus(node_.status(), attributes);
       const bool asks_project = mounts_.options.layouts && volume_.traits().projects;
       const Node opened = asks_project ? tryToOpen() : Node();
-      offline_ = !volume_.readExtras(opened ? opened : node_, attributes);
+      // The xattrs that this user may not read are left out.
+      int refused = 0;
+      offline_ = !volume_.readExtras(opened ? opened : node_, attributes, &refused);
+      if (refused != EACCES) insist(refused);
       markStaleCopies(attributes);
     });
     if (!mounts_.options.layouts) {
@@ -115,6 +119,7 @@ class PosixObject final : public TargetObject {
         if (wanted.mode) insist(node.setMode(*wanted.mode));
         if (wanted.project) insist(setProject(node, type(), *wanted.project));
         if (wanted.mtime) insist(setTime(node, *wanted.mtime));
+        if (wanted.mark) markUnfinished(node);
       });
     });
   }
@@ -306,7 +311,9 @@ class PosixObject final : public TargetObject {
     const int error = makeDirectory(mounts_, node_, volume_, name, attributes);
     if (error == EEXIST) return nullptr;
     insist(error);
-    return child(checked(node_.open(name.c_str(), O_PATH | O_DIRECTORY)), name);
+    Node made = checked(node_.open(name.c_str(), O_PATH | O_DIRECTORY));
+    completeDirectory(made, attributes);
+    return child(std::move(made), name);
   }
 
   std::unique_ptr<PosixObject> createFile(const Bytes& name, const Attributes& attributes,
@@ -415,6 +422,14 @@ int makeDirectory(TargetMounts& mounts, const Node& parent, const Volume& volume
   const LayoutFormat* format = mounts.options.layouts ? volume.traits().layouts : nullptr;
   if (format == nullptr) return errorOf(::mkdirat(parent.fd(), name.c_str(), attributes.mode));
   return format->makeDirectory(parent, name, attributes.mode, attributes.layout);
+}
+
+void completeDirectory(const Node& made, const Attributes& attributes) {
+  // The umask or a default ACL may have shut its owner out.
+  const uint32_t mode = made.status(AT_STATX_DONT_SYNC).stx_mode & ALLPERMS;
+  const bool as_made = (mode & ~(S_IRWXU | S_ISGID)) == (attributes.mode & ~S_IRWXU);
+  if (as_made && (mode & S_IRWXU) != S_IRWXU) made.setMode(mode | S_IRWXU);
+  if (isMarked(attributes)) markUnfinished(made);
 }
 
 }  // namespace sheaf::posix

@@ -52,5 +52,7 @@ std::unique_ptr<TargetObject> makeObject(TargetMounts& mounts, Node node, Bytes 
 // It blocks, and returns 0 or an errno.
 int makeDirectory(TargetMounts& mounts, const Node& parent, const Volume& volume, const Bytes& name,
                   const Attributes& attributes);
+// What making it could not do.
+void completeDirectory(const Node& made, const Attributes& attributes);
 
 }  // namespace sheaf::posix

@@ -22,6 +22,7 @@ Node makeMissing(FollowedPath way, const TargetOptions& options, const Attribute
     if (error != 0 && error != EEXIST) failSystem("cannot make the target " + options.location, error);
     if (const Node opened = parent.reopen(O_RDONLY)) ::fsync(opened.fd());
     way.reached = checked(parent.open(name.c_str(), O_PATH | O_DIRECTORY));
+    if (last && error == 0) completeDirectory(way.reached, root);
   }
   return std::move(way.reached);
 }

@@ -4,6 +4,7 @@
 #include "simfs/client/protocol.h"
 #include "source/simfs/connection.h"
 #include "target/simfs/simfs.h"
+#include "target/xattrs.h"
 
 namespace sheaf {
 namespace {
@@ -73,6 +74,7 @@ class SimfsObject final : public TargetObject {
     }
     for (const Xattr& xattr : now.xattrs) {
       if (std::ranges::binary_search(wanted.xattrs, xattr.name, {}, &Xattr::name)) continue;
+      if (xattr.name == kUnfinishedMark) continue;
       note(connection_.setXattr(id_, xattr.name, std::nullopt));
     }
     for (const Xattr& xattr : wanted.xattrs) {
@@ -85,6 +87,7 @@ class SimfsObject final : public TargetObject {
       requireSuccess(
           connection_.setAttributes(id_, {wanted.mode, wanted.uid, wanted.gid, project, wanted.mtime.seconds}));
     }
+    if (isMarked(now) && !isMarked(wanted)) note(connection_.setXattr(id_, kUnfinishedMark, std::nullopt));
     if (!unchanged) return {attributes(), result.error};
     Attributes& set = result.attributes;
     std::tie(set.mode, set.uid, set.gid, set.project, set.mtime.seconds) = basics(wanted);
@@ -94,6 +97,7 @@ class SimfsObject final : public TargetObject {
   void adjust(const Adjustment& change) override {
     const auto mtime = change.mtime ? std::optional(change.mtime->seconds) : std::nullopt;
     requireSuccess(connection_.setAttributes(id_, {change.mode, change.owner, {}, change.project, mtime}));
+    if (change.mark) requireSuccess(connection_.setXattr(id_, kUnfinishedMark, unfinishedMark().value));
   }
 
   Bytes read(Span range) override {

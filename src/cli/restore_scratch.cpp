@@ -1,0 +1,64 @@
+#include "cli/restore_scratch.h"
+
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/location.h"
+#include "base/retry.h"
+#include "cli/output.h"
+#include "repository/run_folders.h"
+#include "runner/own_directories.h"
+#include "runner/runner.h"
+
+namespace sheaf {
+namespace {
+
+// Empty if there is no place for it.
+std::string defaultScratchIfAny(Session& session) {
+  std::string scratch;
+  tolerate(Fault::kUsage, [&] { scratch = defaultScratch(session); });
+  return scratch;
+}
+
+}  // namespace
+
+EarlierRun findEarlierRun(Session& session, const RunnerOptions& options, const std::string& name) {
+  RunnerOptions looking = options;
+  if (looking.scratch.empty()) {
+    looking.scratch = defaultScratchIfAny(session);
+    if (looking.scratch.empty() || ::access((looking.scratch + "/ledger").c_str(), W_OK) != 0) return {};
+  }
+  Runner runner(session, looking);
+  const std::optional<Run> run = findRun(runner.workspace(), name);
+  if (!run) return {};
+  EarlierRun earlier{run->live(), run->state == Run::kAborted};
+  if (earlier.open && run->revision == kRunRevision) {
+    // Opening it tells what is wrong with one that has lost them.
+    tolerate(Fault::kNotFound, [&] {
+      earlier.parameters = decode<RestoreParameters>(withParameters(runner.workspace(), *run).parameters);
+    });
+  }
+  return earlier;
+}
+
+std::vector<Bytes> sparedPaths(Session& session, const RunnerOptions& options, const std::string& target) {
+  // The cache serves other repositories too. A scratch that the user has named may hold other things.
+  std::vector<std::string> scratch{std::filesystem::path(defaultScratchIfAny(session)).parent_path()};
+  if (!options.scratch.empty() && parseLocation(options.scratch).isPath()) {
+    scratch.push_back(options.scratch + "/ledger");
+    for (const char* folder : kRunFolders) scratch.push_back(options.scratch + '/' + folder);
+  }
+  std::vector<Bytes> spared;
+  const auto spare = [&](const std::vector<std::string>& places, const char* whose) {
+    for (Bytes& path : ownDirectoriesIn(target, places)) {
+      if (path.empty()) fail(Fault::kUsage, "the target {} is part of {}", sheaf::quoted(target), whose);
+      spared.push_back(std::move(path));
+    }
+  };
+  spare({session.access().location, session.access().ledger}, "the repository");
+  spare(scratch, "Sheaf's cache, or of the --scratch");
+  return spared;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,73 @@
+#include "restore/entering.h"
+
+#include <sys/stat.h>
+
+#include "target/xattrs.h"
+
+namespace sheaf::restoring {
+namespace {
+
+bool succeeds(const std::function<void()>& call) {
+  try {
+    call();
+    return true;
+  } catch (const TargetError&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+Attributes unfinishedDirectory(const Layout& layout) {
+  return {.type = FileType::kDirectory, .mode = kUnfinishedMode, .xattrs = {unfinishedMark()}, .layout = layout};
+}
+
+bool isEmpty(TargetObject& directory) {
+  bool empty = true;
+  directory.list([&](ByteView name) { return empty = name == "lost+found" || name.starts_with(kStagingPrefix); });
+  return empty;
+}
+
+DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin parent, bool whole,
+                       const RestoreParameters& parameters) {
+  const RestoreRecord& record = parameters.record;
+  DirectoryFacts facts{parameters.own_user, whole, /*on_record=*/false, record.since && found.ctime >= *record.since};
+  if (!hasUnfinishedMode(found)) return facts;
+  // The mark comes an instant after the directory, or on some targets not at all.
+  const auto awaits_mark = [&] {
+    return found.uid == facts.own_user && facts.recent && (!record.marks || isEmpty(directory));
+  };
+  facts.on_record = isOwn(parent) || isMarked(directory.attributes()) || awaits_mark();
+  return facts;
+}
+
+bool takeOver(TargetObject& directory, const Attributes& found, uint32_t own_user) {
+  return succeeds([&] {
+    directory.adjust({.mode = kUnfinishedMode});
+    // Until now its owner could have opened it again.
+    if (found.uid != own_user) directory.adjust({.owner = own_user, .mode = kUnfinishedMode});
+  });
+}
+
+std::optional<Origin> enter(TargetObject& directory, const Attributes& found, Entering entering, uint32_t own_user) {
+  const auto reopen = [&] {
+    return (found.mode & S_IRWXU) == S_IRWXU || succeeds([&] { directory.adjust({.mode = found.mode | kUnfinishedMode}); });
+  };
+  switch (entering) {
+    case Entering::kAsUnfinished:
+      reopen();
+      return Origin::kUnfinished;
+    case Entering::kAsForeign:
+      return Origin::kForeign;
+    case Entering::kReopen:
+      return reopen() ? Origin::kReopened : Origin::kForeign;
+    case Entering::kTakeOver:
+      // What it holds is still its user's. The rule that lets it be taken also gives it the saved attributes.
+      return takeOver(directory, found, own_user) ? std::optional(Origin::kForeign) : std::nullopt;
+    case Entering::kStayOut:
+      break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace sheaf::restoring

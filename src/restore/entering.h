@@ -1,0 +1,24 @@
+#pragma once
+
+// Directories that the target has already: whose they are, and how a restore gets in. Calls throw TargetError.
+
+#include "restore/restore.h"
+
+namespace sheaf::restoring {
+
+// What a directory is made with.
+Attributes unfinishedDirectory(const Layout& layout);
+
+// Whether it holds nothing but what a new filesystem does, and staging areas.
+bool isEmpty(TargetObject& directory);
+
+// `parent` is the origin of the directory that holds it.
+DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin parent, bool whole,
+                       const RestoreParameters& parameters);
+
+// Makes a directory this user's own and private. False if this user may not.
+bool takeOver(TargetObject& directory, const Attributes& found, uint32_t own_user);
+// Carries out a decision on a directory. Nothing if the restore must stay out of it.
+std::optional<Origin> enter(TargetObject& directory, const Attributes& found, Entering entering, uint32_t own_user);
+
+}  // namespace sheaf::restoring

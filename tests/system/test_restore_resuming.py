@@ -1,0 +1,120 @@
+"""The same command goes on with an unfinished restore, whatever has happened to its target or to `latest`."""
+
+import os
+import shutil
+
+import pytest
+
+from mounts import Local, needs_root
+from programs import run
+from sample_tree import assert_same
+from trees import MIB, write
+
+pytestmark = needs_root
+JOBS = ("--jobs", 1, "--walkers", 2)
+
+
+def make_source(repo, tmp_path, size):
+    tree = tmp_path / "source"
+    for project in "abc":
+        for number in range(4):
+            write(tree / project / "deep" / str(number), os.urandom(size))
+    repo.backup(tree, "--name", "source")
+    return tree
+
+
+@pytest.fixture
+def source(repo, tmp_path):
+    return make_source(repo, tmp_path, MIB)
+
+
+@pytest.fixture
+def out(owned):
+    return owned(Local, "tmpfs").path
+
+
+def give_room(out, mebibytes):
+    """A full target stops a restore at a known point."""
+    run("mount", "-o", f"remount,size={mebibytes}M", out)
+
+
+def in_order(tmp_path, out):
+    order = write(tmp_path / "order", b"a\nb\n")
+    return ("restore", "latest", out, "--in-order", order, "--scratch", tmp_path / "scratch", "--json", *JOBS)
+
+
+def empty(out, pattern="*"):
+    for path in list(out.glob(pattern)):
+        shutil.rmtree(path)
+
+
+@pytest.mark.parametrize("lost", ["nothing", "scratch", "scratch and staging"])
+def test_the_receipts_of_a_rehearsal_count_for_nothing(repo, source, out, tmp_path, lost):
+    command = in_order(tmp_path, out)
+    repo(*command)
+    empty(out)
+    give_room(out, 2)
+    repo(*command, code=4)
+    if "scratch" in lost:
+        shutil.rmtree(tmp_path / "scratch")
+    if "staging" in lost:
+        empty(out, ".sheaf-*")
+    give_room(out, 64)
+    repo(*command)
+    assert_same(source, out)
+
+
+def test_a_restore_in_order_starts_anew_if_its_finished_paths_are_gone(repo, source, out, tmp_path):
+    give_room(out, 6)
+    assert [line["path"] for line in repo(*in_order(tmp_path, out), code=4).lines("receipt")] == ["a"]
+    empty(out, "[!.]*")
+    give_room(out, 64)
+    repo(*in_order(tmp_path, out))
+    assert_same(source, out)
+
+
+@pytest.mark.parametrize("doomed", ["a", "a/deep"])
+def test_a_receipt_does_not_vouch_for_a_path_that_is_gone(repo, source, out, tmp_path, doomed):
+    repo(*in_order(tmp_path, out))
+    shutil.rmtree(out / doomed)
+    result = repo(*in_order(tmp_path, out), code=3)
+    assert [(line["kind"], line["path"]) for line in result.lines("remark")] == [("failed", "a")]
+    assert not (out / doomed).exists()
+
+
+@pytest.mark.parametrize("size, lose_the_scratch", [(MIB, False), (6 * MIB, False), (6 * MIB, True)],
+                         ids=["small", "large", "scratch lost"])
+def test_a_backup_of_the_half_restored_target_does_not_take_the_place_of_its_snapshot(
+        repo, out, tmp_path, size, lose_the_scratch):
+    source = make_source(repo, tmp_path, size)
+    give_room(out, 3)
+    repo("restore", "latest", out, code=4)
+    repo.backup(out, "--name", "source", "--accept-new-filesystem")
+    if lose_the_scratch:
+        shutil.rmtree(repo.folder / "cache")
+    give_room(out, 128)
+    repo("restore", "latest", out)
+    assert_same(source, out)
+    assert "being restored" not in repo("hold").stdout
+
+
+def test_the_same_paths_in_another_order_are_the_same_restore(repo, source, out):
+    command = ("restore", "latest", out, "--paths-from", "-", *JOBS)
+    give_room(out, 3)
+    repo(*command, input=b"a\0b\0c\0", code=4)
+    give_room(out, 64)
+    repo(*command, input=b"c\0a\0b\0")
+    assert sorted(os.listdir(out)) == ["a", "b", "c"]
+
+
+def test_directories_are_finished_after_an_abort_and_without_the_staging_area(repo, source, out):
+    """Only their own marks tell of them, and the root is not one of them."""
+    write(out / "theirs")
+    give_room(out, 3)
+    repo("restore", "latest", out, *JOBS, code=4)
+    repo("abort")
+    empty(out, ".sheaf-*")
+    give_room(out, 64)
+    repo("restore", "latest", out, "--overwrite", "never")
+    for project in "abc":
+        assert_same(source / project, out / project)
