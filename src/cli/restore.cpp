@@ -236,7 +236,7 @@ Exit showPlan(Session& session, Request& request) {
 void warnIfTooSmall(Target& target, const RestoreParameters& parameters) {
   const bool whole = !parameters.selective && parameters.wishes.top.empty() && parameters.wishes.excludes.empty();
   const std::optional<uint64_t> room =
-      whole && parameters.root.origin == restoring::Origin::kNew ? target.freeBytes() : std::nullopt;
+      whole && parameters.root.origin == restoring::Origin::kNew ? freeBytesOf(target, parameters) : std::nullopt;
   if (!room || *room >= parameters.snapshot.bytes) return;
   warn(fmt::format("the target may be too small: it has {} free, and the snapshot's files have {}, holes included",
                    formatBytes(*room), formatBytes(parameters.snapshot.bytes)));
@@ -274,6 +274,23 @@ Exit conclude(Session& session, Target& target, const RestoreParameters& paramet
   return summary.exit;
 }
 
+// Also a small restore, and one whose target has failed as a whole, can be resumed.
+RunReport drive(ScratchRun& scratch, Target& target) {
+  RunReport report;
+  try {
+    report = scratch.drive();
+  } catch (const Error& error) {
+    report = {.failure = error.what(), .exit = isResumable(error.fault()) ? Exit::kIncomplete : Exit::kFailed};
+  }
+  if (report.exit != Exit::kFailed) return report;
+  try {
+    target.sync();
+  } catch (const Error&) {
+    report.exit = Exit::kIncomplete;
+  }
+  return report;
+}
+
 Exit restore(Session& session, const RestoreOptions& options) {
   Request request = makeRequest(session, options);
   if (options.dry_run) return showPlan(session, request);
@@ -309,7 +326,7 @@ Exit restore(Session& session, const RestoreOptions& options) {
   if (!request.small)
     holdForRun(repository, parameters.snapshot, name, "being restored to " + parameters.target.location);
   removeEarlierStaging(*target, parameters);
-  const RunReport report = scratch.drive();
+  const RunReport report = drive(scratch, *target);
   if (report.exit == Exit::kComplete) {
     if (!request.small || was_begun) releaseForRun(repository, name);
     printRemarks(session, parameters, scratch.cache(), report.run.result);

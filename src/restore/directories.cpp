@@ -130,7 +130,15 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
   };
   // The further looks are for another process that replaces the same file.
   for (int look = 0; look < 3; ++look) {
-    std::unique_ptr<TargetObject> directory = parent.object().create(name, unfinishedDirectory(saved.layout), {});
+    std::unique_ptr<TargetObject> directory;
+    requireSuccess(parent.addName(name, [&] {
+      try {
+        directory = parent.object().create(name, unfinishedDirectory(saved.layout), {});
+        return 0;
+      } catch (const TargetError& failure) {
+        return failure.error;
+      }
+    }));
     if (directory && directory->mayBeOwn()) return {{directory->handle(), Origin::kNew, task.target.stages_locally}};
     if (!directory) directory = parent.object().lookUp(name);
     if (!directory) continue;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/retry.h"
 #include "browse/file_reader.h"
 #include "restore/placement.h"
 
@@ -12,10 +13,13 @@ namespace {
 constexpr uint64_t kContentBytesPerTask = 8 * kMiB;
 // The most files that one fiber makes in one directory without opening it again.
 constexpr size_t kRunFiles = 64;
+constexpr uint64_t kRoomIfUnknown = 128 * kGiB;
 
 struct File {
   FileWork work;
   ObjectRecord record;
+  std::optional<StagedFile> staged;
+  bool left = false;  // for lack of room
 };
 
 // This task's share of the rows. Other tasks get the rest, in shares of about equal bytes.
@@ -80,14 +84,23 @@ void attemptOn(Step& step, const FileWork& work, absl::FunctionRef<void()> call)
   if (trouble && work.mode != FileWork::kAdopt) remark(step, *trouble);
 }
 
-void spoilOnTrouble(ObjectId id, Step& step, absl::FunctionRef<void()> work) {
-  if (const auto trouble = catchTrouble({}, work)) step.put(kSpoiled, idKey(id), encode(*trouble));
-}
+// Once the target is full, it attempts nothing more.
+class Fullness {
+ public:
+  // As attemptOn(). False if the work is left for lack of room.
+  bool attempt(Step& step, const FileWork& work, absl::FunctionRef<void()> call) {
+    if (full_) return false;
+    const bool done = tolerate(Fault::kNoSpace, [&] { attemptOn(step, work, call); });
+    full_ |= !done;
+    return done;
+  }
 
-}  // namespace
+ private:
+  bool full_ = false;
+};
 
-void makeFiles(Context& context, const RangeTask& task, Step& step) {
-  const std::vector<File> files = takeFiles(context, task, step);
+// Visits the files of one directory in turn, and several such runs at once.
+void forEachInRuns(Context& context, std::vector<File>& files, absl::FunctionRef<void(File&, OpenDirectory&)> visit) {
   const size_t run_files = std::clamp<size_t>(files.size() / context.callsAtOnce(), 1, kRunFiles);
   std::vector<size_t> starts;
   for (size_t i = 0; i < files.size(); ++i) {
@@ -98,12 +111,80 @@ void makeFiles(Context& context, const RangeTask& task, Step& step) {
   starts.push_back(files.size());
   parallelFor(starts.size() - 1, context.callsAtOnce(), [&](size_t run) {
     OpenDirectory directory(context, Area::kFiles);
-    for (size_t i = starts[run]; i < starts[run + 1]; ++i) {
-      const File& file = files[i];
-      attemptOn(step, file.work,
-                [&] { Placement(context, directory.at(file.work.directory), file.work, file.record, step).begin(); });
-    }
+    for (size_t i = starts[run]; i < starts[run + 1]; ++i) visit(files[i], directory);
   });
+}
+
+// Frees its room before its area goes.
+void discard(Context& context, const Handle& staging, const Bytes& temporary) {
+  std::ignore = catchTrouble({}, [&] { openObject(context.target, staging, FileType::kDirectory)->remove(temporary, FileType::kRegular); });
+}
+
+void spoilOnTrouble(ObjectId id, Step& step, absl::FunctionRef<void()> work) {
+  if (const auto trouble = catchTrouble({}, work)) step.put(kSpoiled, idKey(id), encode(*trouble));
+}
+
+}  // namespace
+
+void makeFiles(Context& context, const RangeTask& task, Step& step) {
+  // Those that find the target full try again once others have replaced the files that were there, at last alone.
+  bool alone = false;
+  for (std::vector<File> files = takeFiles(context, task, step); !files.empty();) {
+    const size_t before = files.size();
+    const Budget::Lease share = context.room.take(alone ? kWidth : kBatchWeight);
+    Fullness fullness;
+    forEachInRuns(context, files, [&](File& file, OpenDirectory& directory) {
+      file.left = !fullness.attempt(step, file.work, [&] {
+        file.staged = Placement(context, directory.at(file.work.directory), file.work, file.record, step).begin();
+      });
+    });
+    if (std::ranges::any_of(files, [](const File& file) { return file.staged.has_value(); })) context.target.sync();
+    forEachInRuns(context, files, [&](File& file, OpenDirectory& directory) {
+      const std::optional<StagedFile> staged = std::exchange(file.staged, std::nullopt);
+      if (!staged) return;
+      bool named = false;
+      file.left = !Fullness().attempt(step, file.work, [&] {
+        Placement(context, directory.at(file.work.directory), file.work, file.record, step).giveName(*staged);
+        named = true;
+      });
+      if (!named) discard(context, staged->staging, staged->temporary);
+    });
+    std::erase_if(files, [](const File& file) { return !file.left; });
+    if (files.size() == before && std::exchange(alone, true)) failAsFull();
+  }
+}
+
+void takeTurns(Context& context, const TurnTask& task, Step& step) {
+  const Batch batch = readBatch(context.table(kInTurn), {task.from, {}});
+  TurnTask next = task;
+  std::vector<File> files;
+  OpenDirectory measured(context, Area::kFiles);
+  for (const auto& [key, value] : batch.rows) {
+    File file{decode<FileWork>(value)};
+    file.record = context.wanted(file.work.record);
+    if (files.empty() || files.back().work.place.parent != file.work.place.parent) {
+      std::ignore = catchTrouble({}, [&] {
+        const uint64_t room = measured.at(file.work.directory).object().freeBytes().value_or(kRoomIfUnknown);
+        // What this round has begun has taken some of it since.
+        next.least_room = std::min(next.least_room, room + task.bytes);
+      });
+    }
+    const uint64_t size = file.record.attributes.size;
+    // The other half stays free for the target's users.
+    if (next.bytes > 0 && size > next.least_room / 2 - std::min(next.bytes, next.least_room / 2)) {
+      step.put(kNextTurn, key, {});
+      break;
+    }
+    next.bytes += size;
+    files.push_back(std::move(file));
+  }
+  forEachInRuns(context, files, [&](File& file, OpenDirectory& directory) {
+    attemptOn(step, file.work,
+              [&] { Placement(context, directory.at(file.work.directory), file.work, file.record, step).stage(); });
+  });
+  if (files.size() < batch.rows.size() || !batch.rest) return;
+  next.from = batch.rest->from;
+  step.spawn(makeTask(TaskKind::kTakeTurns, next, kBatchWeight));
 }
 
 void fillPart(Context& context, const PartTask& task, Step& step) {
@@ -138,6 +219,7 @@ void publishFiles(Context& context, const RangeTask& task, Step& step) {
     if (const auto spoiled = context.table(inputOf(kSpoiled)).get(rows[i].key)) {
       const auto trouble = decode<RestoreRemark>(*spoiled);
       if (work.mode != FileWork::kAdopt) remark(step, {trouble.kind, work.place, trouble.cause});
+      if (large.staging.id) discard(context, large.staging, large.temporary);
       return;
     }
     const auto mismatch = context.table(inputOf(kMismatched)).get(rows[i].key);

@@ -1,5 +1,7 @@
 #include "restore/placement.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "browse/difference.h"
@@ -69,8 +71,15 @@ std::optional<FileWork> keepOrGoBeside(const Context& context, const FileWork& w
   return beside;
 }
 
-void Placement::begin() {
-  beginWithName();
+std::optional<StagedFile> Placement::begin() {
+  std::optional<StagedFile> staged = beginWithName();
+  goBesideLater();
+  return staged;
+}
+
+void Placement::giveName(const StagedFile& staged) {
+  complete(*openObject(context_.target, staged.file, saved_.type),
+           *openObject(context_.target, staged.staging, FileType::kDirectory), staged);
   goBesideLater();
 }
 
@@ -80,7 +89,9 @@ void Placement::publish(const LargeFile& large, std::optional<Match> compared) {
 }
 
 void Placement::goBesideLater() {
-  if (beside_) step_.put(kWork, workKey(*beside_, record_.content), encode(*beside_));
+  if (const std::optional<FileWork> beside = std::exchange(beside_, std::nullopt)) {
+    step_.put(kWork, workKey(*beside, record_.content), encode(*beside));
+  }
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): once
@@ -89,17 +100,32 @@ void Placement::link(TargetObject& file) {
   if (beside_) Placement(context_, directory_, *beside_, record_, step_).link(file);
 }
 
-void Placement::beginWithName() {
-  if (work_.mode == FileWork::kReplace) return isLarge() ? stage() : make(IfTaken::kReplace);
-  // Asking costs a request, which is worth it only if the name may well be taken or the file is dear to make.
-  const bool looks = work_.directory.origin != Origin::kNew || isLarge();
-  const std::optional<Occupant> occupant = examine(looks ? directory_.object().lookUp(name()) : nullptr);
-  if (occupant && occupant->decision == Decision::kCompare) {
-    step_.put(kLarge, idKey(work_.id), encode(LargeFile{work_, occupant->object->handle()}));
-    return spawnParts(TaskKind::kCompare, occupant->object->handle());
+std::optional<StagedFile> Placement::beginWithName() {
+  bool replaces = work_.mode == FileWork::kReplace;
+  if (!replaces) {
+    // Asking costs a request, which is worth it only if the name may well be taken or the file is dear to make.
+    const bool looks = work_.directory.origin != Origin::kNew || isLarge();
+    const std::optional<Occupant> occupant = examine(looks ? directory_.object().lookUp(name()) : nullptr);
+    if (occupant && occupant->decision == Decision::kCompare) {
+      step_.put(kLarge, idKey(work_.id), encode(LargeFile{work_, occupant->object->handle()}));
+      spawnParts(TaskKind::kCompare, occupant->object->handle());
+      return std::nullopt;
+    }
+    if ((occupant && settle(*occupant)) || work_.mode == FileWork::kAdopt) return std::nullopt;
+    replaces = occupant.has_value();
   }
-  if ((occupant && settle(*occupant)) || work_.mode == FileWork::kAdopt) return;
-  isLarge() ? stage() : make(occupant ? IfTaken::kReplace : IfTaken::kFail);
+  if (!isLarge()) return make(replaces ? IfTaken::kReplace : IfTaken::kFail);
+  replaces ? awaitTurn() : stage();
+  return std::nullopt;
+}
+
+void Placement::awaitTurn() { step_.put(kReplacing, workKey(work_, record_.content), encode(work_)); }
+
+// Where ids do not last, only two that are open at once can be told apart.
+bool Placement::isFile(const TargetObject* holder, const Handle& file) const {
+  if (holder == nullptr || holder->hasLastingId()) return holder != nullptr && holder->handle().id == file.id;
+  const std::unique_ptr<TargetObject> opened = context_.target.open(file, FileType::kRegular);
+  return opened && opened->handle().id == holder->handle().id;
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): once
@@ -114,7 +140,7 @@ bool Placement::restoreNow(std::vector<std::string> known_differences) {
 
 void Placement::publishToName(const LargeFile& large, std::optional<Match> compared) {
   std::unique_ptr<TargetObject> holder = directory_.object().lookUp(name());
-  const bool holds = holder && holder->handle().id == large.file.id;
+  const bool holds = isFile(holder.get(), large.file);
   if (!large.staging.id) {
     const std::optional<Occupant> occupant = examine(std::move(holder), holds ? compared : Match::kDifferent);
     if ((!occupant || !settle(*occupant)) && work_.mode != FileWork::kAdopt) replaceLater(work_, record_, step_);
@@ -127,8 +153,16 @@ void Placement::publishToName(const LargeFile& large, std::optional<Match> compa
                                      mayReplace(context_.parameters.overwrite, saved_, holder->status()));
     // An earlier run of this task may have got as far as a mode that shuts its owner out.
     if (file && context_.parameters.own_user != 0) file->adjust({.mode = 0600});
-    if (file) return complete(*file, *staging, large.temporary, replaces ? IfTaken::kReplace : IfTaken::kFail);
+    if (file) {
+      const IfTaken if_taken = replaces ? IfTaken::kReplace : IfTaken::kFail;
+      return complete(*file, *staging, {large.file, large.staging, large.temporary, if_taken, seal(*file)});
+    }
     holder = directory_.object().lookUp(name());
+    // Only its bytes can tell whether it is the one that another run of this task has moved in.
+    if (holder && !holder->hasLastingId()) {
+      restoreNow();
+      return;
+    }
     requireSuccess(holder && holder->handle().id == large.file.id ? 0 : ENOENT);
   }
   // Another run of this task has moved it in. A late write may have come between its attributes and its name.
@@ -185,11 +219,17 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
               .looks_restored = occupant.differences.empty() || isAsGoodAsNew(occupant.found),
               .dear_to_read = isLarge() && context_.moment.pass == 0 && work_.mode != FileWork::kAdopt,
               .contents = compared};
-  if (!compared && evidence.looks_restored && wasSeenInEarlierPass()) evidence.contents = Match::kSame;
+  // Nobody else can have written to it since. A restore in order reads it back all the same.
+  const bool is_private = isOwn(work_.directory.origin) && context_.parameters.wishes.order.empty();
+  if (!compared && evidence.looks_restored && is_private && wasRestoredInEarlierPass()) evidence.contents = Match::kSame;
   const auto decide = [&] { return decideOnFile(context_.parameters.overwrite, saved_, occupant.found, evidence); };
   if (decide() == Decision::kCompare && (!isLarge() || at_once_)) {
     Span all{0, saved_.size};
     evidence.contents = compareContents(context_.saved(work_.id, record_, step_), *occupant.object, all);
+    // The pass before has restored it, with a mode that lets not even its owner read it back.
+    if (evidence.contents == Match::kUnreadable && (saved_.mode & S_IRUSR) == 0 && wasRestoredInEarlierPass()) {
+      evidence.contents = Match::kSame;
+    }
   }
   occupant.decision = decide();
   return occupant;
@@ -215,11 +255,8 @@ bool Placement::isAsGoodAsNew(const Attributes& found) {
   }
 }
 
-// Nobody else can have written to it since. A restore in order reads it back all the same.
-bool Placement::wasSeenInEarlierPass() {
-  return context_.moment.pass > 0 && context_.parameters.wishes.order.empty() &&
-         isOwn(work_.directory.origin) &&
-         !isRemarkedAsLacking(context_.table(kEarlierRemarks), work_.place);
+bool Placement::wasRestoredInEarlierPass() {
+  return context_.moment.pass > 0 && !isRemarkedAsLacking(context_.table(kEarlierRemarks), work_.place);
 }
 
 // False if the occupant is to be replaced.
@@ -269,30 +306,56 @@ void Placement::spawnParts(TaskKind kind, const Handle& file) {
   step_.spawn(makeTask(kind, whole, kPartWeight));
 }
 
-void Placement::make(IfTaken if_taken) {
+std::optional<StagedFile> Placement::make(IfTaken if_taken) {
   Budget::Lease lease = context_.admit(record_.content.size, step_);
   Contents whole = isLarge() ? Contents{} : readWhole(context_.contents, record_);
   const Staging::Slot slot = directory_.stage(name());
-  const std::unique_ptr<TargetObject> file = create(slot);
-  if (saved_.type == FileType::kRegular) file->write(std::exchange(whole, {}), saved_.size);
-  lease.release();
-  if (isLarge()) {
-    forEachPiece(context_.snapshot, work_.id, record_, {0, saved_.size}, [&](const FilePiece& piece) {
-      const Budget::Lease held = context_.admit(piece.chunk.content.size, step_);
-      file->write(readPiece(context_.contents, piece), 0);
-      return true;
-    });
-    context_.target.sync();
+  std::unique_ptr<TargetObject> file = create(slot);
+  StagedFile staged{file->handle(), slot.directory().handle(), slot.name(), if_taken};
+  int error = 0;
+  try {
+    if (saved_.type == FileType::kRegular) file->write(std::exchange(whole, {}), saved_.size);
+    lease.release();
+    if (isLarge()) {
+      forEachPiece(context_.snapshot, work_.id, record_, {0, saved_.size}, [&](const FilePiece& piece) {
+        const Budget::Lease held = context_.admit(piece.chunk.content.size, step_);
+        file->write(readPiece(context_.contents, piece), 0);
+        return true;
+      });
+    }
+    staged.read_back = seal(*file);
+  } catch (const TargetError& failure) {
+    error = failure.error;
   }
-  complete(*file, slot.directory(), slot.name(), if_taken);
+  if (error != 0) {
+    // The room may be needed.
+    file.reset();
+    slot.discard();
+    throw TargetError{error};
+  }
+  const bool needs_sync = saved_.size > 0 && !file->syncsOnClose();
+  // Moving it may take a change of its project, and for that it must be open, or be opened again.
+  const bool may_wait = !at_once_ && (context_.parameters.own_user == 0 || (saved_.mode & S_IRUSR) != 0 || saved_.project == 0);
+  if (needs_sync && may_wait) return staged;
+  if (needs_sync) context_.target.sync();
+  complete(*file, slot.directory(), staged);
+  return std::nullopt;
 }
 
-void Placement::complete(TargetObject& file, TargetObject& staging, const Bytes& temporary, IfTaken if_taken) {
-  const ReadBack read_back = file.setAttributes(saved_);
+ReadBack Placement::seal(TargetObject& file) {
+  ReadBack read_back = file.setAttributes(saved_);
   file.close();
   // A file that the target has cut short must not get its name.
   requireSuccess(read_back.attributes.size == saved_.size ? 0 : EIO);
-  int error = moveIn(file, staging, temporary, if_taken);
+  return read_back;
+}
+
+void Placement::complete(TargetObject& file, TargetObject& staging, const StagedFile& staged) {
+  const Bytes& temporary = staged.temporary;
+  const ReadBack& read_back = staged.read_back;
+  // What was older when it was judged may have been written to since.
+  const bool judges_again = context_.parameters.overwrite == Overwrite::kIfNewer && !isOwn(work_.directory.origin) && !isLarge() && !at_once_;
+  int error = moveIn(file, staging, temporary, judges_again ? IfTaken::kFail : staged.if_taken);
   if (error == EEXIST || error == ENOENT || error == EISDIR) {
     at_once_ |= isLarge();
     const std::optional<Occupant> occupant = examine(directory_.object().lookUp(name()));
@@ -318,7 +381,8 @@ int Placement::moveIn(TargetObject& file, TargetObject& staging, const Bytes& te
   const bool is_private = work_.directory.origin == Origin::kNew && !work_.directory.stages_locally;
   if (if_taken == IfTaken::kFail && is_private) if_taken = IfTaken::kEither;
   TargetObject& directory = directory_.object();
-  return acrossProjects(file, directory, [&] { return staging.move(temporary, directory, name(), if_taken); });
+  const auto move = [&] { return staging.move(temporary, directory, name(), if_taken); };
+  return directory_.addName(name(), [&] { return acrossProjects(file, directory, move); });
 }
 
 // A directory that passes its project on takes no file of another, so the file has that project for the moment.

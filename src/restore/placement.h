@@ -10,6 +10,15 @@ namespace sheaf::restoring {
 // Counts a restored name, remarks on what it lacks, and keeps it for the file's other names.
 void countRestored(Context& context, const RestoredFile& file, const ObjectRecord& record, Step& step);
 
+// A small file that is whole, and waits in a staging directory for a sync of the target.
+struct StagedFile {
+  Handle file;
+  Handle staging;
+  Bytes temporary;
+  TargetObject::IfTaken if_taken = TargetObject::IfTaken::kFail;
+  ReadBack read_back;
+};
+
 class Placement {
  public:
   // The arguments must outlive it, and `directory` must be that of `work`.
@@ -17,8 +26,12 @@ class Placement {
       : context_(context), directory_(directory), work_(work), record_(record), step_(step) {}
 
   // For the files stage. It leaves a large file to further tasks and to publish(), and one that was there with several
-  // names to the stage that separates.
-  void begin();
+  // names to the stage that separates. What it returns is for giveName(), after a sync: no name may lead to contents
+  // that a loss of power could take.
+  std::optional<StagedFile> begin();
+  void giveName(const StagedFile& staged);
+  // For a large file whose turn it is to be filled beside the one that it replaces.
+  void stage();
   void publish(const LargeFile& large, std::optional<Match> compared);
   // All at once, for a file of any size. Returns whether the name was restored.
   bool restoreNow(std::vector<std::string> known_differences = {});
@@ -39,19 +52,21 @@ class Placement {
 
   std::optional<Occupant> examine(std::unique_ptr<TargetObject> object, std::optional<Match> compared = {});
   bool isAsGoodAsNew(const Attributes& found);
-  bool wasSeenInEarlierPass();
+  bool wasRestoredInEarlierPass();
   bool settle(const Occupant& occupant);
   void keep(std::string cause);
   void goBesideLater();
-  void beginWithName();
+  std::optional<StagedFile> beginWithName();
+  void awaitTurn();
   void publishToName(const LargeFile& large, std::optional<Match> compared);
   void linkName(TargetObject& file);
 
   std::unique_ptr<TargetObject> create(const Staging::Slot& slot);
-  void stage();
   void spawnParts(TaskKind kind, const Handle& file);
-  void make(TargetObject::IfTaken if_taken);
-  void complete(TargetObject& file, TargetObject& staging, const Bytes& temporary, TargetObject::IfTaken if_taken);
+  std::optional<StagedFile> make(TargetObject::IfTaken if_taken);
+  ReadBack seal(TargetObject& file);
+  void complete(TargetObject& file, TargetObject& staging, const StagedFile& staged);
+  bool isFile(const TargetObject* holder, const Handle& file) const;
   int moveIn(TargetObject& file, TargetObject& staging, const Bytes& temporary, TargetObject::IfTaken if_taken);
   int acrossProjects(TargetObject& file, TargetObject& directory, absl::FunctionRef<int()> call);
   RestoredFile describe(const TargetObject& file, const ReadBack& read_back) const;

@@ -27,6 +27,9 @@ enum ScratchTable : TableId {
   kEarlierRemarks,                  // those of the pass before
   kFinalRemarks,                    // those of the waves that are done
   kEarlierDirectories,              // those of the pass before
+  kReplacing,                       // as kWork: large files that need room beside those that they replace
+  kInTurn,                          // those of them that are being worked through
+  kNextTurn,                        // the key in kInTurn that the next round starts at
 };
 
 enum class TaskKind : uint8_t {
@@ -49,6 +52,7 @@ enum class TaskKind : uint8_t {
   kClear,            // an optional Area; none for all
   kFinish,           // RangeTask
   kClose,            // RangeTask
+  kTakeTurns,        // TurnTask
 };
 
 // What the lead keeps between stages.
@@ -102,6 +106,12 @@ struct RangeTask {
   KeyRange range;
   bool divided = false;
   bool continued = false;  // it starts among the rows of one id, and an earlier one has been chosen of those
+};
+
+struct TurnTask {
+  Bytes from;
+  uint64_t bytes = 0;                // that this round has begun so far
+  uint64_t least_room = UINT64_MAX;  // where it has begun them
 };
 
 struct DirectoryTask {

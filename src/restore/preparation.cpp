@@ -59,6 +59,12 @@ std::optional<restoring::RestoreRecord> recordInTarget(Target& target, const Res
   return record;
 }
 
+std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& parameters) {
+  std::optional<uint64_t> room;
+  restoring::insist(parameters, "examine", [&] { room = restoring::openObject(target, target.root(), FileType::kDirectory)->freeBytes(); });
+  return room;
+}
+
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters) {
   using namespace restoring;  // NOLINT(google-build-using-namespace)
   const Attributes saved = savedRoot(repository, parameters);

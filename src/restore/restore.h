@@ -42,6 +42,7 @@ struct RestoreParameters {
 Attributes attributesOfNewRoot(Repository& repository, const RestoreParameters& parameters);
 // What an unfinished attempt at the same restore has left in the target.
 std::optional<restoring::RestoreRecord> recordInTarget(Target& target, const RestoreParameters& parameters);
+std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& parameters);
 // Once, before a run opens: decides on the root and makes the staging areas. Throws if the root is another user's.
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters);
 // The wave that a restore in order is at: an index of `wishes.order`, or its size for the rest.

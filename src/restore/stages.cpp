@@ -63,6 +63,18 @@ void planRoot(Planner& run) {
   }
 }
 
+void planTurns(Planner& run) {
+  TurnTask first;
+  if (run.has(inputOf(kNextTurn))) {
+    TableReader next(run.cache, tableOf(run.stage.tables, inputOf(kNextTurn)));
+    first.from = next.scan({}).row()->key;
+  } else {
+    run.stage.tables.erase(kInTurn);
+    moveTable(run.stage.tables, kReplacing, kInTurn);
+  }
+  if (run.has(kInTurn)) run.stage.tasks.push_back(makeTask(TaskKind::kTakeTurns, first, kBatchWeight));
+}
+
 // The counters that tell what the target holds, and not what work it took.
 std::vector<std::string> resultCounters() {
   std::vector<std::string> names{"files", "directories", "bytes", "placed_anew"};
@@ -141,6 +153,13 @@ const std::vector<StageRow<Planner>> kStages{
      .drains = {kShared},
      .plan = cover<inputOf(kShared), TaskKind::kSeparate, kIdBytes>,
      .jumps = {{[](Planner& run) { return run.has(kWork); }, "files"}}},
+    // A large file is whole beside the one that it replaces before that goes, so only a few are filled in each round.
+    {.id = "replace",
+     .shown = "files",
+     .reads = {kReplacing},
+     .drains = {kNextTurn},
+     .plan = planTurns,
+     .jumps = {{[](Planner& run) { return run.has(kInTurn); }, "publish"}}},
     // Where the picked name could not be restored, the next takes the contents.
     {.id = "substitute",
      .shown = "substituting",

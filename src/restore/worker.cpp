@@ -1,5 +1,7 @@
 #include "restore/worker.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 namespace sheaf::restoring {
@@ -32,6 +34,8 @@ class RestoreWorker final : public Worker {
         return planFiles(context_, range(), step);
       case TaskKind::kMakeFiles:
         return makeFiles(context_, range(), step);
+      case TaskKind::kTakeTurns:
+        return takeTurns(context_, decode<TurnTask>(task.state), step);
       case TaskKind::kFill:
         return fillPart(context_, decode<PartTask>(task.state), step);
       case TaskKind::kCompare:
@@ -184,6 +188,11 @@ OpenDirectory& OpenDirectory::at(const TargetDirectory& directory) {
   local_.reset();
   object_.reset();
   object_ = openObject(context_.target, directory.handle, FileType::kDirectory);
+  // Its path may lead to a directory that another user has put in its place.
+  if (directory.origin == Origin::kNew && !object_->hasLastingId() && !object_->mayBeOwn()) {
+    object_.reset();
+    throw TargetError{EPERM};
+  }
   directory_ = directory;
   return *this;
 }
@@ -197,6 +206,19 @@ Staging::Slot OpenDirectory::stage(ByteView name, Staging::Tenure tenure) {
   if (!directory_.stages_locally) return context_.staging.take(area_, destination(name), tenure);
   if (!local_) local_ = context_.staging.makeLocal(area_, *object_);
   return context_.staging.takeIn(local_);
+}
+
+int OpenDirectory::addName(ByteView name, absl::FunctionRef<int()> call) {
+  constexpr uint64_t kAmpleRoom = 16 * kMiB;
+  const int error = call();
+  if (error != ENOSPC || object_->freeBytes().value_or(0) < kAmpleRoom) return error;
+  // The free bytes do not tell of the room for metadata.
+  const Staging::Slot slot = stage(name, Staging::Tenure::kLasting);
+  slot.directory().create(slot.name(), {.type = FileType::kDirectory, .mode = S_IRWXU}, {});
+  slot.directory().remove(slot.name(), FileType::kDirectory);
+  const int again = call();
+  if (again == ENOSPC) throw TargetError{kDirectoryFull};
+  return again;
 }
 
 void OpenDirectory::requireInTime() {

@@ -44,6 +44,7 @@ struct Context : WorkerSetting {
   SnapshotReader snapshot{catalog, manifest};
   ContentReader contents{repository.store(), repository.sealer()};
   Budget content_bytes{kContentBytesInFlight};
+  Budget room{kWidth};  // a share for each task that has small files staged
   Staging staging = stagingOf(target, parameters);
   Scope scope{parameters.wishes, parameters.places, parameters.target.layouts, moment.wave};
 
@@ -92,11 +93,15 @@ std::string listOf(const std::vector<std::string>& differences);
 std::string whyStayOut(const Attributes& directory);
 // Whether a remark in `remarks` says that the name was not restored.
 bool isRemarkedAsLacking(TableReader& remarks, const Place& place);
+[[noreturn]] void failAsFull();
 // Runs work on one name. Damage in the repository and errors of the target cost only that name, and give a remark. A
 // full target throws Error(kNoSpace), which leaves the restore to be resumed.
 std::optional<RestoreRemark> catchTrouble(const Place& place, absl::FunctionRef<void()> work);
 // The same, and it makes the remark. True if all went well.
 bool attempt(Step& step, const Place& place, absl::FunctionRef<void()> work);
+
+// A TargetError that is no errno.
+constexpr int kDirectoryFull = -1;
 
 // A directory of the target that is opened on first use, and again only if the one before was another. For one fiber.
 class OpenDirectory {
@@ -112,6 +117,9 @@ class OpenDirectory {
   Staging::Slot stage(ByteView name, Staging::Tenure tenure = Staging::Tenure::kThisCall);
   // A local staging directory outlasts its area, so a late walker must look before it replaces anything.
   void requireInTime();
+  // Runs a call that adds `name`, and returns its errno. Throws kDirectoryFull for an ENOSPC that is this directory's
+  // alone.
+  int addName(ByteView name, absl::FunctionRef<int()> call);
 
  private:
   Context& context_;
@@ -157,6 +165,8 @@ void listDirectory(Context& context, const ListTask& task, Step& step);
 void planFiles(Context& context, const RangeTask& task, Step& step);
 
 void makeFiles(Context& context, const RangeTask& task, Step& step);
+// Begins as many of the large files that replace others as there is room for.
+void takeTurns(Context& context, const TurnTask& task, Step& step);
 void fillPart(Context& context, const PartTask& task, Step& step);
 void comparePart(Context& context, const PartTask& task, Step& step);
 void publishFiles(Context& context, const RangeTask& task, Step& step);

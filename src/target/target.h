@@ -54,6 +54,8 @@ class TargetObject {
   // It leads to this object until it, or a directory above it, is moved.
   virtual const Handle& handle() const = 0;
   virtual FileType type() const = 0;
+  // If not, its id tells it only from objects that are open at the same time, and its handle goes by its path alone.
+  virtual bool hasLastingId() const { return true; }
   // False if this user cannot have made it. Some mounts show all that is made as another user's.
   virtual bool mayBeOwn() const = 0;
 
@@ -64,7 +66,10 @@ class TargetObject {
   virtual ReadBack setAttributes(const Attributes& wanted) = 0;
   virtual void adjust(const Adjustment& change) = 0;
 
-  // For regular files. Holes, and all past the end, read as zeros.
+  // The room for more beside it, under its quota. Nothing if the target does not tell.
+  virtual std::optional<uint64_t> freeBytes() { return std::nullopt; }
+
+  // For regular files. Holes, and all past the end, read as zeros. What has been written back is read from the disk.
   virtual Bytes read(Span range) = 0;
   // The first offset from `offset` on that may hold data, or UINT64_MAX.
   virtual uint64_t nextData(uint64_t offset) = 0;
@@ -72,6 +77,8 @@ class TargetObject {
   virtual void write(const Contents& contents, uint64_t size) = 0;
   // Ends all changes to a file. Only then are they sure to have worked, and to be covered by Target::sync().
   virtual void close() = 0;
+  // Whether close() has made its contents durable already.
+  virtual bool syncsOnClose() const { return false; }
 
   // For directories. Null if there is no such name.
   virtual std::unique_ptr<TargetObject> lookUp(ByteView name) = 0;
@@ -111,9 +118,7 @@ class Target {
   virtual Handle root() const = 0;
   // Null if the object is not there any more.
   virtual std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) = 0;
-  // Nothing if the target does not tell.
-  virtual std::optional<uint64_t> freeBytes() { return std::nullopt; }
-  // Makes durable whatever this process has done so far.
+  // Makes durable whatever this process has done so far. Once that has failed, or the mount has died, it always throws.
   virtual void sync() = 0;
   // The target pays for its own requests. Bytes are the caller's to pay for.
   virtual Throttle& throttle() = 0;

@@ -181,6 +181,22 @@ TEST(RestoreOver, WhatComesLateChangesNothing) {
   }
 }
 
+TEST(RestoreOver, NoNameEverLeadsToContentsThatAreNotSynced) {
+  withRestoredFiles([](Scene& scene) {
+    MemoryTarget& target = *scene.target;
+    target.erase(scene.idOf({"d"}), "c");
+    scene.at({"d", "a"}).attributes.mode ^= 1;
+    target.sync();
+    scene.overwrite = Overwrite::kIfChanged;
+    target.before_call = [&] {
+      const auto after = target.afterLosingOnlyData();
+      for (const auto& [name, id] : scene.at({"d"}).children) EXPECT_TRUE(after.at(id).data == target.objects.at(id).data) << name;
+    };
+    scene.restore();
+    scene.expectEqual();
+  });
+}
+
 TEST(RestoreInto, WhatIsRemovedMeanwhileIsBroughtBack) {
   for (const std::vector<Bytes>& path : {std::vector<Bytes>{"d"}, {"d", "a"}, {"d", "c"}}) {
     int removals = 0;

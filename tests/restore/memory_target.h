@@ -55,6 +55,22 @@ class MemoryTarget final : public Target {
   }
 
   void losePower() { objects = synced_; }
+  // As a journal would have it: the names and attributes are there, and of the contents only what was synced.
+  std::map<ObjectId, Object> afterLosingOnlyData() const {
+    std::map<ObjectId, Object> after = objects;
+    for (auto& [id, object] : after) object.data = synced_.contains(id) ? synced_.at(id).data : Data();
+    return after;
+  }
+  uint64_t usedBytes() const {
+    uint64_t used = 0;
+    for (const auto& [id, object] : objects) {
+      for (const auto& [offset, bytes] : object.data) used += bytes.size();
+    }
+    return used;
+  }
+  std::optional<uint64_t> freeBytes() const {
+    return capacity ? std::optional(*capacity - std::min(*capacity, usedBytes())) : std::nullopt;
+  }
   ObjectId add(ObjectId parent, const Bytes& name, Object object) {
     const ObjectId id{kRoot.high, ++last_id_};
     objects[id] = std::move(object);
@@ -73,8 +89,8 @@ class MemoryTarget final : public Target {
   Habits how;
   std::function<void()> before_call = [] { sleepFor(Duration(randomNumber() % 1000)); };
   std::function<void(Attributes&)> distort = [](Attributes&) {};  // what it makes of the attributes that it is given
+  std::optional<uint64_t> capacity;
   bool folds_case = false;
-  bool takes_marks = true;
   int write_error = 0;
   int link_error = 0;
 
@@ -90,6 +106,7 @@ class MemoryTarget final : public Target {
     Attributes status() override { return attributes(); }
     Attributes attributes() override { return shown(reach()); }
     void close() override {}
+    std::optional<uint64_t> freeBytes() override { return target_.freeBytes(); }
 
     ReadBack setAttributes(const Attributes& wanted) override {
       Object& self = reach();
@@ -106,7 +123,7 @@ class MemoryTarget final : public Target {
       now.mode = change.mode.value_or(now.mode);
       now.project = change.project.value_or(now.project);
       now.mtime = change.mtime.value_or(now.mtime);
-      if (change.mark && target_.takes_marks && !isMarked(now)) now.xattrs.push_back(unfinishedMark());
+      if (change.mark && !isMarked(now)) now.xattrs.push_back(unfinishedMark());
       target_.distort(now);
     }
 
@@ -126,6 +143,7 @@ class MemoryTarget final : public Target {
     void write(const Contents& contents, uint64_t size) override {
       Object& self = reach();
       if (!contents.spans.empty()) requireSuccess(target_.write_error);
+      requireSuccess(contents.bytes.size() > target_.freeBytes().value_or(UINT64_MAX) ? ENOSPC : 0);
       addData(contents, self.data);
       self.attributes.size = std::max(self.attributes.size, size);
     }
@@ -147,7 +165,7 @@ class MemoryTarget final : public Target {
       if (self.children.contains(spelling(self, name))) return nullptr;
       ++self.attributes.mtime.seconds;
       Attributes made{.type = attributes.type, .mode = attributes.mode};
-      if (target_.takes_marks && isMarked(attributes)) made.xattrs = {unfinishedMark()};
+      if (isMarked(attributes)) made.xattrs = {unfinishedMark()};
       return target_.open({target_.add(handle_.id, Bytes(name), {made})}, {});
     }
 

@@ -58,6 +58,7 @@ class Repeating final : public Program {
       if (randomNumber() % 3 == 0) kept.worker->run(task, lost);
       kept.worker->run(task, step);
     }
+    void sync() override { kept.worker->sync(); }
     Kept& kept;
   };
 

@@ -2,6 +2,7 @@
 
 #include <linux/fs.h>
 #include <sys/ioctl.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -11,6 +12,8 @@
 
 namespace sheaf::posix {
 namespace {
+
+constexpr uint64_t kLeastRoom = 256 * kKiB;
 
 const Xattr* findXattr(const Attributes& attributes, ByteView name) {
   const auto found = std::ranges::find(attributes.xattrs, name, &Xattr::name);
@@ -109,6 +112,8 @@ class Applier {
   }
 
   int note(int error) {
+    // Otherwise it is this object that has no room for more attributes.
+    if (error == ENOSPC && roomBeside(node_).value_or(kLeastRoom) < kLeastRoom) refuseErrno(error);
     if (result_.error == 0) result_.error = error;
     return error;
   }
@@ -147,6 +152,12 @@ class Applier {
 };
 
 }  // namespace
+
+std::optional<uint64_t> roomBeside(const Node& node) {
+  struct statvfs about{};
+  if (::fstatvfs(node.fd(), &about) != 0 || about.f_blocks == 0) return std::nullopt;
+  return about.f_files != 0 && about.f_favail == 0 ? 0 : about.f_bavail * about.f_frsize;
+}
 
 int setTime(const Node& node, Time mtime) {
   const timespec times[] = {{.tv_nsec = UTIME_OMIT}, {mtime.seconds, mtime.nanoseconds}};

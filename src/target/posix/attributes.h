@@ -7,6 +7,9 @@
 
 namespace sheaf::posix {
 
+// The free bytes of its filesystem, or none if that has no more inodes. Nothing if it does not tell.
+std::optional<uint64_t> roomBeside(const Node& node);
+
 int setTime(const Node& node, Time mtime);
 // Only while it has the sticky bit: a call that comes late finds the directory finished.
 void markUnfinished(const Node& directory);

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <atomic>
@@ -25,11 +26,21 @@ class WholeFilesystem final : public Durability {
   void file(const Node& node) override { remember(node); }
   void directory(const Node& node, ObjectId /*id*/) override { remember(node); }
 
+  bool syncsEachFile() const override { return false; }
+
   void all() override {
     std::unique_lock lock(mutex_);
     if (!any_) return;
     lock.unlock();
-    checked(::syncfs(any_.fd()));
+    // One that begins after this call serves all who wait.
+    const uint64_t before = begun_;
+    const std::lock_guard turn(syncing_);
+    if (begun_ == before) {
+      ++begun_;
+      if (::syncfs(any_.fd()) != 0) error_ = errno;
+    }
+    // The kernel reports a failed write once, and what it lost may be any task's.
+    if (error_ != 0) refuseErrno(error_);
   }
 
  private:
@@ -40,6 +51,9 @@ class WholeFilesystem final : public Durability {
 
   std::mutex mutex_;
   Node any_;  // set once
+  std::mutex syncing_;
+  std::atomic<uint64_t> begun_ = 0;
+  int error_ = 0;
 };
 
 class EachObject final : public Durability {
@@ -52,7 +66,7 @@ class EachObject final : public Durability {
     lock.unlock();
     Node opened = openForSync(node);
     lock.lock();
-    if (changed_.size() < kMostHeld) {
+    if (changed_.size() < most_held_) {
       changed_.emplace(id, std::move(opened));
       return;
     }
@@ -80,8 +94,6 @@ class EachObject final : public Durability {
   }
 
  private:
-  static constexpr size_t kMostHeld = 128;  // each takes a descriptor
-
   // EINVAL: the filesystem has no such call for this kind of object.
   static void sync(const Node& node) {
     if (::fsync(node.fd()) != 0 && errno != EINVAL) refuseErrno();
@@ -91,6 +103,7 @@ class EachObject final : public Durability {
   int error_ = 0;
   std::mutex mutex_;
   std::map<ObjectId, Node> changed_;
+  size_t most_held_ = mostHeldDirectories();
 };
 
 // On Lustre, fsync(2) of a directory does nothing. That of a file that has just changed commits its metadata server's
@@ -151,6 +164,12 @@ class LustreServers final : public Durability {
 };
 
 }  // namespace
+
+size_t mostHeldDirectories() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<size_t>(limit.rlim_cur / 16, 1, 128);
+}
 
 std::unique_ptr<Durability> makeDurability(std::string_view type) {
   if (std::ranges::find(kHonourSyncfs, type) != std::end(kHonourSyncfs)) return std::make_unique<WholeFilesystem>();

@@ -16,7 +16,12 @@ class Durability {
   virtual void directory(const Node& node, ObjectId id) = 0;
   // Once it returns, all that the other two were told of is durable.
   virtual void all() = 0;
+  // Whether file() itself makes the contents durable.
+  virtual bool syncsEachFile() const { return true; }
 };
+
+// How many directories one cache may keep open: a small share of what this process may open.
+size_t mostHeldDirectories();
 
 // `type` is as in /proc/self/mountinfo.
 std::unique_ptr<Durability> makeDurability(std::string_view type);

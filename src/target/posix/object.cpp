@@ -1,7 +1,10 @@
 #include "target/posix/object.h"
 
+#include <xxhash.h>
+
 #include <cstdio>
 
+#include "base/process.h"
 #include "model/native_layout.h"
 #include "posix/layouts.h"
 #include "posix/listing.h"
@@ -16,6 +19,19 @@ constexpr uint32_t kSquashedRoot = 65534;
 constexpr size_t kListedAtOnce = 4096;
 // A file's mirrors are filled within one task.
 constexpr uint64_t kMostCopiedBytes = 2 * kGiB;
+// The kernel drops from its cache only the folios that a range covers whole.
+constexpr uint64_t kLargestFolio = 2 * kMiB;
+
+// Others number an object anew whenever the kernel has forgotten it.
+bool keepsIds(const Traits& traits) { return traits.known && traits.handles != Traits::kOverlay; }
+
+ObjectId idByPath(const Volume& volume, ByteView location, ByteView path) {
+  static const std::string host = hostName();
+  const Mount& mount = volume.mount();
+  const Bytes where = fmt::format("{}:{}:{}/{}", mount.type, volume.traits().local ? host : "", location, path);
+  const XXH128_hash_t hash = XXH3_128bits(where.data(), where.size());
+  return {hash.high64, hash.low64};
+}
 
 Bytes plainName(ByteView name) {
   if (!isPlainName(name)) throw TargetError{EINVAL};
@@ -60,11 +76,16 @@ class PosixObject final : public TargetObject {
         mounted_(mounts.of(node_, status_)),
         volume_(mounted_.volume) {
     FileHandle unused;
-    handle_ = {volume_.identify(node_, status_, unused), std::move(path)};
+    const bool by_path = S_ISDIR(status_.stx_mode) && !keepsIds(volume_.traits());
+    const ObjectId id = by_path ? idByPath(volume_, mounts.options.location, path) : volume_.identify(node_, status_, unused);
+    handle_ = {id, std::move(path)};
   }
 
   const Handle& handle() const override { return handle_; }
   FileType type() const override { return typeOf(status_.stx_mode); }
+
+  bool hasLastingId() const override { return keepsIds(volume_.traits()); }
+  bool syncsOnClose() const override { return mounted_.durability->syncsEachFile(); }
 
   bool mayBeOwn() const override {
     const uint32_t owner = status_.stx_uid;
@@ -124,9 +145,21 @@ class PosixObject final : public TargetObject {
     });
   }
 
+  std::optional<uint64_t> freeBytes() override {
+    std::optional<uint64_t> room;
+    mounts_.run(1, [&] { room = roomBeside(node_); });
+    return room;
+  }
+
   Bytes read(Span range) override {
     Bytes bytes(range.size, '\0');
-    mounts_.run(1, [&] { std::ignore = readable().readAt(range.offset, bytes.data(), bytes.size()); });
+    mounts_.run(1, [&] {
+      // Pages that could not be written back stay in the cache, as if they had been.
+      const uint64_t from = range.offset / kLargestFolio * kLargestFolio;
+      const uint64_t to = (range.offset + range.size + kLargestFolio - 1) / kLargestFolio * kLargestFolio;
+      ::posix_fadvise(readable().fd(), static_cast<off_t>(from), static_cast<off_t>(to - from), POSIX_FADV_DONTNEED);
+      std::ignore = readable().readAt(range.offset, bytes.data(), bytes.size());
+    });
     return bytes;
   }
 

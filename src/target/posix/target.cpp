@@ -1,5 +1,5 @@
 // A Handle's hint is a path from the root, which is followed without symlinks. Its id then proves that the object is
-// still the same.
+// still the same, where ids last.
 
 #include <sys/statvfs.h>
 
@@ -51,7 +51,8 @@ class PosixTarget final : public Target {
       const auto take = [&](Node node) {
         if (!node && errno != ENOENT && errno != ENOTDIR && errno != ELOOP) refuseErrno();
         if (node) object = makeObject(mounts_, std::move(node), handle.hint);
-        if (object && (object->handle().id != handle.id || object->type() != type)) object.reset();
+        const bool same = object && (object->handle().id == handle.id || !object->hasLastingId());
+        if (!same || object->type() != type) object.reset();
       };
       if (handle.hint.size() > 2 * kShortcutBytes) take(openByShortcut(handle.hint));
       if (!object) take(root_.openBeneath(handle.hint, O_PATH));
@@ -59,21 +60,18 @@ class PosixTarget final : public Target {
     return object;
   }
 
-  std::optional<uint64_t> freeBytes() override {
-    struct statvfs about{};
-    offload([&] { ::fstatvfs(root_.fd(), &about); });
-    return about.f_blocks == 0 ? std::nullopt : std::optional(about.f_bavail * about.f_frsize);
-  }
-
   void sync() override {
-    const Outcome outcome = Dispatcher::runOnPool([this] { mounts_.syncAll(); });
+    const Outcome outcome = Dispatcher::runOnPool([this] {
+      mounts_.syncAll();
+      // The errors of a mount that has died are no fault of the names that met them.
+      if (struct statvfs about{}; ::fstatvfs(root_.fd(), &about) != 0 && errno != ENOSYS) refuseErrno();
+    });
     if (!outcome.ok()) failSystem("cannot sync the target " + mounts_.options.location, outcome.error);
   }
 
  private:
   // Longer than any name.
   static constexpr size_t kShortcutBytes = 256;
-  static constexpr size_t kMostShortcuts = 128;
 
   // From a directory on the way that is kept open. From the root, a deep tree would cost the square of its depth.
   Node openByShortcut(ByteView path) {
@@ -88,7 +86,7 @@ class PosixTarget final : public Target {
       if (!node) return node;
       shortcut = std::make_shared<Node>(std::move(node));
       lock.lock();
-      if (shortcuts_.size() >= kMostShortcuts) shortcuts_.clear();
+      if (shortcuts_.size() >= most_shortcuts_) shortcuts_.clear();
       shortcuts_.emplace(path.substr(0, cut), shortcut);
       lock.unlock();
     }
@@ -98,6 +96,7 @@ class PosixTarget final : public Target {
   Node root_;
   TargetMounts mounts_;
   Handle handle_;
+  size_t most_shortcuts_ = mostHeldDirectories();
   std::mutex mutex_;
   std::map<Bytes, std::shared_ptr<Node>, std::less<>> shortcuts_;
 };

@@ -1,0 +1,28 @@
+# A restore changed live files that nobody had selected
+
+**Found by** testers of restores, of field reports and of mishaps, and by reading the seeded test, which left one case out.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Without `--overwrite`, files were replaced and attributes reset in a read-only directory, in one that had been given the sticky bit, and in one of mode 1700 | A directory's mode said whether it was the restore's own, and a reopened one counted as that | A record says so (below). A reopened directory has an origin of its own, and only gets its mode back. One that is taken over stays foreign. |
+| Restoring a symlink in its place destroyed the file that it led to | TARGET was resolved to its end before it was known to name a file | The last link is kept, unless it is the way to a directory that takes the file in |
+| `--exclude /source/db` matched nothing, and `db` was overwritten | Only `backup` had the check | One function for both, with the source and TARGET as roots |
+| `--path a/b/f --overwrite` replaced the link `a/b` | Replacing did not ask whether the name was selected | It is `kept` |
+| A restore wrote into its own repository, or its own scratch | Only a TARGET *inside* the repository was looked for | Those directories are found below TARGET, through bind mounts too, and `kept` |
+
+## The record
+
+| Option | Verdict |
+|---|---|
+| Believe the mode while the staging directory exists | It always exists while a restore runs, so a user's directory is still mistaken. |
+| A list in the staging directory | Users are told to delete that after `abort`, and it goes before the directories are finished. |
+| A marker file in each directory | A late walker could put one into a finished directory, and move its time. |
+| **An xattr on each directory** | It lasts exactly as long as it must, and goes with the saved attributes. |
+
+`mkdir` cannot set it, so an empty directory of mode 1700 also counts, if it has changed since the restore first began. That time is in a name in the staging directory, by the
+target's own clock. On a target without xattrs, and after an attempt by 0.3.0, the time alone decides. A second pass asks the first one's table.
+
+**Cost.** Two more calls for each directory. Without xattrs and without the staging directory, unfinished directories are `kept` (exit 3) until a restore with `--overwrite`.
+A restore into a home that holds the cache exits 3, with one remark.
+
+**Tests.** `test_restore_in_place.py`. The seeded test no longer leaves out directories of mode 1700, and now holds directories to the rule too.
