@@ -29,6 +29,8 @@ void startFromBase(Planner& run) {
   for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable}) {
     run.stage.tables[id] = tableOf(run.context.base(run.state).tables, id);
   }
+  if (run.state.mode == BackupMode::kLog)
+    run.stage.tables[kUnseenTable] = tableOf(run.context.base(run.state).tables, kUnseenTable);
   beginOrder(run);
   run.state.walk_began = wallClock();
 }

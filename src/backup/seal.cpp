@@ -36,12 +36,6 @@ Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupStat
   return {context.services.cache, tables, context.source.info().root.id, base, weightIn(context)};
 }
 
-// Such a directory keeps its old names, and after a gap in the log nothing says which have left it.
-bool inUnlistedDirectory(CatalogView& catalog, ObjectId id) {
-  return std::ranges::any_of(catalog.places(id, SIZE_MAX),
-                             [&](const Place& place) { return !catalog.fullyListed(place.parent); });
-}
-
 AuditTotals totalsOf(const Planner& run) { return auditTotals(run.stage.counters, run.state.before_audit); }
 
 }  // namespace
@@ -173,6 +167,7 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
     : context_(context),
       state_(state),
       catalog_(catalog),
+      judge_(context.services.cache, stage.tables, catalog, state.base_stamp),
       auditor_(makeAuditor(context, stage, state)),
       reach_(context.services.cache, stage.tables),
       notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
@@ -194,8 +189,8 @@ void Sealing::audit(const Task& task, Step& step) {
     if (found.surplus_names && !state_.logged) return markUnsettled(found.id, 0, step);
     // A directory is met twice if it is mounted twice, or if its parent had two ids.
     const bool met_twice = context_.parameters.cross_mounts || state_.catch_up.retakes == kMostRetakes;
-    if (found.surplus_names && (met_twice || left_unproved_ || inUnlistedDirectory(catalog_, found.id)))
-      return keepOneName(step, found.id);
+    if (found.surplus_names && (met_twice || left_unproved_ || !judge_.unseen(found.id).empty()))
+      return dropSurplusNames(step, found.id);
     if (found.surplus_names && !state_.catch_up.traits.names_victims &&
         catalog_.record(found.id)->attributes.type != FileType::kDirectory)
       return countLinksByNames(step, found.id);
@@ -203,7 +198,8 @@ void Sealing::audit(const Task& task, Step& step) {
     step.put(kDamagedTable, idKey(found.id), {});
   };
   const auto doubtful = [&](ObjectId id) {
-    if (!state_.logged) markUnsettled(id, 0, step);
+    if (!state_.logged) return markUnsettled(id, 0, step);
+    if (!judge_.unseen(id).empty()) dropSurplusNames(step, id);
   };
   const auto unused_chunks = [&](ObjectId id) { dropUnusedChunks(step, id); };
   PackUses packs;

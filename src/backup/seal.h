@@ -3,6 +3,7 @@
 // The end of a run: its notes are swept, its rows audited, and its manifest written.
 
 #include "backup/closing/pending.h"
+#include "backup/names.h"
 #include "backup/planner.h"
 #include "backup/stored_objects.h"
 #include "catalog/audit.h"
@@ -41,6 +42,7 @@ class Sealing {
   BackupContext& context_;
   const BackupState& state_;
   CatalogView& catalog_;
+  NameJudge judge_;
   Auditor auditor_;
   Reach reach_;
   TableReader notes_;

@@ -17,6 +17,7 @@
 #include "backup/walk/deferred.h"
 #include "backup/walk/plan.h"
 #include "backup/walk/rounds.h"
+#include "backup/walk/unseen.h"
 
 namespace sheaf {
 namespace {
@@ -91,8 +92,9 @@ const Row kStages[] = {
                                 .jumps = {{walkWasCutShort, "open/after a gap"}}},
   {.id = "walk/mend",           .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying},
-  {.id = "walk/below unlisted", .shown = "walk", .due = leftSubtreesUnseen, .reads = {kCatalog, kUnlistedTable},
-                                .plan = planBelowUnlisted, .chores = kReading},
+  {.id = "walk/below unlisted", .shown = "walk", .due = leftSubtreesUnseen,
+                                .reads = {kCatalog, kUnlistedTable, kWalkedTable}, .plan = planBelowUnlisted,
+                                .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying,
                                 .jumps = {{walkWasCutShort, "open/after a gap"}, {isFrozen, "seal/unproved"},
@@ -156,6 +158,8 @@ const Row kStages[] = {
   {.id = "list/directories",    .shown = "walk", .reads = {kCatalog}, .drains = {kHintedDirectoriesTable},
                                 .plan = planHintedDirectories, .chores = kReading},
   {.id = "list/later",          .shown = "walk", .chores = kPostponedWork},
+  {.id = "list/below unlisted", .shown = "walk", .due = leftSubtreesUnseen,
+                                .reads = {kCatalog, kUnlistedTable, kWalkedTable}, .plan = planBelowUnlisted},
   {.id = "list/mend",           .shown = "walk", .due = has<kOrphanTable>, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying},
   {.id = "list/share",          .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,

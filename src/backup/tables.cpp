@@ -9,6 +9,11 @@ void putUnlisted(Step& step, ObjectId id, int error) {
   putNote(step, {.reason = Note::kUnlisted, .id = id, .error = error});
 }
 
+void hideEntries(ObjectId directory, Step& step) {
+  putNote(step, {.reason = Note::kHidden, .id = directory});
+  keepUnseenEntries(directory, step);
+}
+
 std::optional<Arrival> arrivalOf(TableReader& arrivals, ObjectId id) {
   const std::optional<Bytes> row = arrivals.get(idKey(id));
   return row ? std::optional(decode<Arrival>(*row)) : std::nullopt;

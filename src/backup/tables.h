@@ -12,6 +12,8 @@ namespace sheaf {
 // id -> encode(FileType): objects that the next run must visit whatever the log says. They are files
 // that were unsettled or skipped, and directories that could not be read. Some may be gone.
 constexpr TableId kRevisitTable = 3;
+// id -> (empty): directories whose entries have not been seen since the log began to cover them (backup/walk/unseen.h).
+constexpr TableId kUnseenTable = 4;
 // id -> encode(Pending): objects that a run closed before it had read or listed them.
 constexpr TableId kPendingTable = 7;
 constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 15
@@ -55,6 +57,8 @@ constexpr TableId kCarriedHintsTable = 41;
 constexpr TableId kHintsTable = 42;
 constexpr TableId kHintedNamesTable = 43;
 constexpr TableId kHintedDirectoriesTable = 44;
+// id -> (empty): directories that a rescan has entered.
+constexpr TableId kWalkedTable = 45;
 // What a run with a deadline sets aside (backup/closing/order.h), and the last snapshot's kPendingTable.
 constexpr TableId kNewDirectoriesTable = 56;
 constexpr TableId kOwedTable = 57;
@@ -85,14 +89,16 @@ void putUnlisted(Step& step, ObjectId id, int error);
 
 // The directory keeps the last snapshot's entries, which the walk has not seen.
 inline void keepUnseenEntries(ObjectId id, Step& step) { step.put(kUnlistedTable, idKey(id), {}); }
+// The same, and lists it: a mount or a lock hides them.
+void hideEntries(ObjectId directory, Step& step);
 
 // After this stage, if the object has no backlink, drops it with all that only it leads to.
 void dropIfNameless(Step& step, ObjectId id);
 
 // Has the next run look the name up again, whatever the logs say.
 void carryPlace(Step& step, const Place& place);
-// The same for a name that could not be looked up, which is an error of the snapshot. Its old row stays, since an
-// error is no deletion, unless that object turns up elsewhere.
-void failLookup(Step& step, const Place& place, const std::optional<NameRow>& old, int error);
+// The same for a name that could not be looked up, which is listed. Its old row stays, since an error is no
+// deletion, unless that object turns up elsewhere.
+void failLookup(Step& step, const Place& place, const std::optional<NameRow>& old, Outcome outcome);
 
 }  // namespace sheaf

@@ -1,6 +1,7 @@
 #include "backup/tidy.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "backup/walk/sightings.h"
 #include "base/fiber.h"
@@ -52,7 +53,7 @@ bool tidyBySummary(ObjectId id, const std::optional<ObjectSummary>& summary, Ste
 void dropIfNameless(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id), {}); }
 void dropUnusedChunks(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kChunks), {}); }
 void countLinksByNames(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kTooFewLinks), {}); }
-void keepOneName(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kSurplusNames), {}); }
+void dropSurplusNames(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kSurplusNames), {}); }
 
 void planTidy(Planner& run) { run.partition(inputOf(kOrphanTable), tidying(run.cache, run.stage.tables, run.width)); }
 
@@ -61,14 +62,15 @@ void planMending(Planner& run) {
   planPartitions(run.cache, changed, mending(run.width), run.stage.tasks);
 }
 
-Tidier::Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state, CatalogView& catalog, size_t width)
-    : state_(state),
-      catalog_(catalog),
-      orphans_(cache, tableOf(stage.tables, inputOf(kOrphanTable))),
-      changed_(cache, newerThan(tableOf(stage.tables, kObjectsTable), state.base_stamp)),
-      summaries_(cache, stage.tables),
-      tidying_(tidying(cache, stage.tables, width)),
-      width_(width) {}
+Tidier::Tidier(Walk& walk, const Stage& stage)
+    : state_(walk.state),
+      catalog_(walk.catalog),
+      width_(walk.source.info().width),
+      judge_(walk.cache, stage.tables, catalog_, state_.base_stamp),
+      orphans_(walk.cache, tableOf(stage.tables, inputOf(kOrphanTable))),
+      changed_(walk.cache, newerThan(tableOf(stage.tables, kObjectsTable), state_.base_stamp)),
+      summaries_(walk.cache, stage.tables),
+      tidying_(tidying(walk.cache, stage.tables, width_)) {}
 
 void Tidier::addTasks(TaskKinds& kinds) {
   kinds.add(TidyTask::kTidy, *this, &Tidier::tidy);
@@ -186,18 +188,20 @@ void Tidier::dropEntries(const KeyRange& range, Step& step) {
   }
 }
 
-// Each object keeps the place nearest the root. Chosen so, separately, the places form a tree.
 void Tidier::trimNames(ObjectId id, Step& step) {
-  std::multimap<size_t, Place> by_depth;
   const std::optional<ObjectRecord> record = catalog_.record(id);
   const bool file = record && record->attributes.type != FileType::kDirectory;
-  for (Place& place : catalog_.places(id, kMostPlaces)) {
-    // A name that this run has seen beats one that was kept because its directory could not be listed.
-    const bool unseen = file && !catalog_.fullyListed(place.parent);
-    by_depth.emplace(unseen ? SIZE_MAX : catalog_.depth(place.parent), std::move(place));
+  const std::set<Place> unseen = file ? judge_.unseen(id) : std::set<Place>{};
+  std::vector<Place> places;
+  for (auto& [cost, place] : judge_.rank(id)) {
+    if (!unseen.contains(place)) places.push_back(std::move(place));
   }
-  if (id != catalog_.root && !by_depth.empty()) by_depth.erase(by_depth.begin());
-  for (const auto& [depth, place] : by_depth) {
+  size_t keeps = id == catalog_.root ? 0 : 1;
+  // Such a count may be older than some of the names that were seen.
+  if (file && (record->attributes.links > 1 || record->old || record->data == ObjectRecord::kMissing))
+    keeps = std::max<size_t>({1, record->attributes.links, places.size()});
+  places.insert(places.end(), unseen.begin(), unseen.end());
+  for (const Place& place : places | std::views::drop(keeps)) {
     takeName(id, place, step);
     if (file) putNote(step, {.reason = Note::kSlipped, .place = place});
     carryPlace(step, place);  // it may be the true one

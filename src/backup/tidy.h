@@ -5,8 +5,10 @@
 
 #include <set>
 
+#include "backup/names.h"
 #include "backup/planner.h"
 #include "backup/summaries.h"
+#include "backup/walk/walk.h"
 #include "engine/task_kinds.h"
 
 namespace sheaf {
@@ -17,8 +19,8 @@ enum class TidyTask : uint8_t { kTidy = kFirstTidyKind, kDrop, kMendBacklinks, k
 void dropUnusedChunks(Step& step, ObjectId id);
 // For a file that was read after it had lost names which the snapshot rightly has.
 void countLinksByNames(Step& step, ObjectId id);
-// Leaves one name to an object that was met in several places as it moved.
-void keepOneName(Step& step, ObjectId id);
+// For an object that was met in several places as it moved, or has left a place that the run could not look at.
+void dropSurplusNames(Step& step, ObjectId id);
 
 void planTidy(Planner& run);
 // Where one stage lists a name twice and finds two objects, one row wins and both backlinks stay. These
@@ -27,7 +29,7 @@ void planMending(Planner& run);
 
 class Tidier {
  public:
-  Tidier(SegmentCache& cache, const Stage& stage, const BackupState& state, CatalogView& catalog, size_t width);
+  Tidier(Walk& walk, const Stage& stage);
 
   void addTasks(TaskKinds& kinds);
 
@@ -44,12 +46,13 @@ class Tidier {
 
   const BackupState& state_;
   CatalogView& catalog_;
+  size_t width_;
+  NameJudge judge_;
   TableReader orphans_;
   TableReader changed_;
   Summaries summaries_;
   Partitioning tidying_;
   std::set<ObjectId> reached_;
-  size_t width_;
 };
 
 }  // namespace sheaf

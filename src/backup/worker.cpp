@@ -20,7 +20,7 @@ class BackupWorker final : public Worker {
         state_(decode<BackupState>(stage.state)),
         closer_(context.source, stage, state_),
         walk_(context, stage, state_, sink),
-        tidier_(context.services.cache, stage, state_, walk_.catalog, width()),
+        tidier_(walk_, stage),
         log_watch_(context, state_),
         operations_(source_.operations()) {
     addWalkTasks(kinds_, walk_);

@@ -50,24 +50,6 @@ std::optional<Bytes> CatalogView::path(ObjectId directory) {
   return path;
 }
 
-size_t CatalogView::depth(ObjectId directory) {
-  // A directory has one more place only for each time that it moves while it is walked.
-  constexpr size_t kMostPlaces = 1024;
-  std::set<ObjectId> passed{directory};
-  std::vector<ObjectId> level{directory};
-  for (size_t depth = 0; !level.empty(); ++depth) {
-    std::vector<ObjectId> above;
-    for (const ObjectId id : level) {
-      if (id == root) return depth;
-      for (const Place& place : places(id, kMostPlaces)) {
-        if (passed.insert(place.parent).second) above.push_back(place.parent);
-      }
-    }
-    level = std::move(above);
-  }
-  return SIZE_MAX;
-}
-
 void putName(Step& step, const Place& place, const NameRow& row) {
   step.put(kNamesTable, nameKey(place.parent, place.name), encodeName(row));
   if (!row.excluded) step.put(kObjectsTable, backlinkKey(row.id, place.parent, place.name), {});

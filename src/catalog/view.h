@@ -21,8 +21,6 @@ class CatalogView {
   bool fullyListed(ObjectId id);
   // From the root, with no slash at either end. Nothing if the root does not reach the directory.
   std::optional<Bytes> path(ObjectId directory);
-  // By the shortest way up; SIZE_MAX if there is none.
-  size_t depth(ObjectId directory);
 
   TableReader names;
   TableReader objects;

@@ -107,10 +107,6 @@ class Lister {
   std::map<ObjectId, bool> changed_;  // whether it has moved
 };
 
-void mount(MemorySite& site, Ids ids) {
-  site.make_source = [ids](MemoryFilesystem& filesystem) { return makeMountedSource(filesystem, ids); };
-}
-
 TEST(ChangeList, ANightOnAStillTreeIsExactAndSoIsTheNightAfterALiveOne) {
   const char* wanted = std::getenv("SHEAF_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   for (uint64_t seed = 0; seed < (wanted != nullptr ? std::stoull(wanted) : 360) && !HasFailure(); ++seed) {

@@ -2,9 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "base/driver.h"
 #include "engine/local.h"
 #include "support/memory_site.h"
+#include "support/mounted_source.h"
 
 namespace sheaf {
 
@@ -18,6 +21,16 @@ inline void onSite(uint64_t seed, const MemoryFilesystem::Options& options,
     MemorySite site(seed, options);
     EXPECT_NO_THROW(body(site, site.filesystem));
   });
+}
+
+// SHEAF_SEEDS asks for a longer search, from SHEAF_FIRST_SEED on.
+inline std::ranges::iota_view<uint64_t, uint64_t> seeds(uint64_t usual) {
+  const auto number = [](const char* name, uint64_t otherwise) {
+    const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+    return text != nullptr ? std::stoull(text) : otherwise;
+  };
+  const uint64_t first = number("SHEAF_FIRST_SEED", 0);
+  return {first, first + number("SHEAF_SEEDS", usual)};
 }
 
 // A run that keeps every promise.
@@ -53,6 +66,17 @@ class ForwardingProgram : public Program {
   Services* services = nullptr;
   Program* backup = nullptr;
 };
+
+inline void mount(MemorySite& site, Trust::Ids ids) {
+  site.make_source = [ids](MemoryFilesystem& filesystem) { return makeMountedSource(filesystem, ids); };
+}
+
+// Calls `act` once, before the first stage of that row.
+inline void beforeRow(MemorySite& site, std::string_view row, std::function<void()> act) {
+  site.before_stage = [row, act = std::move(act)](const Stage& stage) mutable {
+    if (decode<BackupState>(stage.state).in(row) && act) std::exchange(act, {})();
+  };
+}
 
 inline void change(MemoryFilesystem& filesystem, const ChurnMix& mix, int times) {
   while (times-- > 0) filesystem.change(mix);

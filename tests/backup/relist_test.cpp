@@ -11,16 +11,6 @@ namespace {
 using Ids = Trust::Ids;
 using Path = std::vector<Bytes>;
 
-// SHEAF_SEEDS asks for a longer search, from SHEAF_FIRST_SEED on.
-std::ranges::iota_view<uint64_t, uint64_t> seeds(uint64_t usual) {
-  const auto number = [](const char* name, uint64_t otherwise) {
-    const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-    return text != nullptr ? std::stoull(text) : otherwise;
-  };
-  const uint64_t first = number("SHEAF_FIRST_SEED", 0);
-  return {first, first + number("SHEAF_SEEDS", usual)};
-}
-
 // A file's name, with the directories that lead to it.
 struct Link {
   Path path;

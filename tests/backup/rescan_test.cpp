@@ -4,12 +4,6 @@
 namespace sheaf {
 namespace {
 
-// SHEAF_SEEDS asks for a longer search.
-uint64_t seeds() {
-  const char* wanted = std::getenv("SHEAF_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  return wanted != nullptr ? std::stoull(wanted) : 300;
-}
-
 MemoryFilesystem::Options drawOptions(uint64_t seed, bool logged) {
   return {.large_share = 0.1,
           .logged = logged,
@@ -143,7 +137,8 @@ TEST(Rescan, ALogThatKeepsLosingItsReaderGivesWayToPasses) {
 }
 
 TEST(Rescan, KeepsThePromisesUnderChurnWithALog) {
-  for (uint64_t seed = 0; seed < seeds() && !HasFailure(); ++seed) {
+  for (const uint64_t seed : seeds(300)) {
+    if (HasFailure()) break;
     onSite(seed, drawOptions(seed, true), [&](MemorySite& site, MemoryFilesystem& filesystem) {
       change(filesystem, kGrowingMix, 80);
       site.parameters.rescan = true;
@@ -200,7 +195,8 @@ void backUpWithoutLog(MemorySite& site, const ChurnMix& mix, double rate) {
 }
 
 TEST(Relisting, LosesNoUntouchedFileUnderChurn) {
-  for (uint64_t seed = 0; seed < seeds() && !HasFailure(); ++seed) {
+  for (const uint64_t seed : seeds(300)) {
+    if (HasFailure()) break;
     onSite(seed, drawOptions(seed, false), [&](MemorySite& site, MemoryFilesystem& filesystem) {
       change(filesystem, kGrowingMix, 80);
       site.repeat_share = 0.1;

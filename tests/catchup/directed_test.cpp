@@ -398,9 +398,9 @@ TEST(CatchUp, MissesNothingOfAGapInADirectoryThatLeavesAnUnreadableOne) {
     scene.create(moved, "out");
     for (size_t log = 0; log < fs.logs.size(); ++log) fs.dropReaders(log);
     fs.failing = [&](ObjectId id) { return id == sick; };
-    EXPECT_EQ(scene.night(BackupMode::kRescan, Verdict::kPartial).info.files, 2);
+    EXPECT_EQ(scene.night(BackupMode::kRescan, Verdict::kPartial).info.files, 1);
     fs.rename({sick, "moved"}, {kRoot, "moved"});
-    scene.night(BackupMode::kLog, Verdict::kPartial);
+    EXPECT_EQ(scene.night(BackupMode::kLog, Verdict::kPartial).info.files, 3);
     fs.failing = [](ObjectId) { return false; };
     EXPECT_EQ(scene.rows(BackupMode::kLog).at({"moved", "deep", "made"}), made);
   });

@@ -115,6 +115,8 @@ class MemoryFilesystem {
   std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
   uint64_t failures = 0;
   std::set<ObjectId> on_tape;
+  // Directories with a mount on them. As on Linux, their ids still lead to what is covered.
+  std::set<ObjectId> covered;
   // If set, they get the changes of each record, and make a source's log, in the place of `logs`.
   std::function<void(const std::vector<Change>&)> log_elsewhere;
   std::function<std::unique_ptr<ChangeLog>()> open_other_log;

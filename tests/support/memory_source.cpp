@@ -194,7 +194,8 @@ class MemoryDirectory : public Directory {
     Handle handle{entry.id};
     FileType type = entry.type;
     if (const Outcome outcome = entry.id ? Outcome{} : lookUp(entry.name, handle, type); !outcome.ok()) return outcome;
-    return source_.capture(handle, type, request, capture);
+    const Outcome outcome = source_.capture(handle, type, request, capture);
+    return outcome.ok() && source_.filesystem.covered.contains(handle.id) ? Outcome{Outcome::kHidden} : outcome;
   }
 
  private:

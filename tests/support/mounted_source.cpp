@@ -110,6 +110,7 @@ class MountedDirectory : public Directory {
     const Handle handle = source_.handleOf(found.id, path_ + '/' + entry.name);
     if (entry.id && entry.id != handle.id) return {Outcome::kAbsent};
     const Outcome captured = source_.captureOpen(found.id, handle, request, capture);
+    if (captured.ok() && source_.filesystem.covered.contains(found.id)) return {Outcome::kHidden};
     return captured.gone() ? Outcome{Outcome::kAbsent} : captured;
   }
 

@@ -24,8 +24,12 @@ std::pair<Place, ObjectId> parsePlaceKey(ByteView key) {
 
 void carryPlace(Step& step, const Place& place) { step.put(kCarriedPlaces, placeKey(place), {}); }
 
-void failLookup(Step& step, const Place& place, const std::optional<NameRow>& old, int error) {
-  putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = error});
+void failLookup(Step& step, const Place& place, const std::optional<NameRow>& old, Outcome outcome) {
+  if (outcome.code == Outcome::kHidden) {
+    hideEntries(place.parent, step);
+  } else {
+    putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = outcome.error});
+  }
   carryPlace(step, place);
   if (!old || old->excluded) return;
   markLate(step, old->id, {LateMark::kDoubted, place});

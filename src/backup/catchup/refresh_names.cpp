@@ -8,6 +8,7 @@ namespace {
 struct Parent {
   Outcome outcome;
   std::unique_ptr<Directory> directory;
+  bool kept = false;  // with its entries, so it may lie outside the source (backup/walk/unseen.h)
 };
 
 // A name that one stage listed twice has left the loser's backlink.
@@ -38,6 +39,15 @@ std::optional<FileType> knownType(CatchUpTools& tools, ObjectId id, const std::o
   return record ? std::optional(record->attributes.type) : std::nullopt;
 }
 
+// Its records were passed over. False if it has gone since.
+bool readIfKept(CatchUpTools& tools, const Place& place, ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = tools.walk.mayBeKept(id) ? tools.catalog.record(id) : std::nullopt;
+  if (!record) return true;
+  const FileType type = record->attributes.type;
+  const Bytes rules = type == FileType::kDirectory ? tools.ruleState(place) : Bytes();
+  return visitObject(tools.walk, {id, type, &*record, rules}, step).has_value();
+}
+
 // The row that a name which was just looked up should have. Nothing if its object has gone since.
 std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameRow row, Step& step) {
   const bool same = dirty.old && !dirty.old->excluded && dirty.old->id == row.id;
@@ -47,6 +57,7 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
   if (same) return dirty.old;
   const std::optional<Arrival> arrival = arrivalOf(tools.table(kArrivals), row.id);
   if (const std::optional<FileType> type = knownType(tools, row.id, arrival)) {
+    if (!readIfKept(tools, dirty.place, row.id, step)) return std::nullopt;
     markNamed(step, row.id);
     tools.notePathChanged(row.id, *type, step);
     return NameRow{row.id, *type};
@@ -64,10 +75,14 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   const Outcome outcome =
       parent.outcome.ok() ? parent.directory->lookUp(dirty.place.name, handle, type) : parent.outcome;
   std::optional<NameRow> row;
-  if (outcome.ok() || (outcome.code == Outcome::kMountPoint && handle.id)) {
+  if (parent.kept) {
+    // It only gives up a name whose object has another.
+    const bool left = dirty.old && (outcome.gone() || (outcome.ok() && handle.id != dirty.old->id));
+    if (!left || tools.catalog.places(dirty.old->id, 2).size() < 2) return;
+  } else if (outcome.ok() || (outcome.code == Outcome::kMountPoint && handle.id)) {
     row = admit(tools, dirty, {handle.id, type}, step);
   } else if (!outcome.gone()) {
-    failLookup(step, dirty.place, dirty.old, outcome.error);
+    failLookup(step, dirty.place, dirty.old, outcome);
     row = dirty.old;
     // Settling may take the name away.
     if (row && !row->excluded) tools.notePathChanged(row->id, row->type, step);
@@ -128,6 +143,7 @@ void lookUpAgain(CatchUpTools& tools, const std::vector<DirtyPlace>& places, Ste
   }
   tools.fanOut(ids.size(), [&](size_t i) {
     Parent& parent = parents.at(ids[i]);
+    parent.kept = tools.walk.hasUnseenEntries(ids[i]) && tools.walk.isKept(ids[i]);
     parent.outcome = tools.context.source.openDirectory({ids[i]}, parent.directory);
     // A bare id can seem dead when it is not, and the directory's names would go.
     if (parent.outcome.code != Outcome::kAbsent) return;

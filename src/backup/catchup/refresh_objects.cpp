@@ -116,7 +116,8 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
 
 void captureAgain(CatchUpTools& tools, const std::vector<DirtyObject>& objects, Step& step) {
   tools.fanOut(objects.size(), [&](size_t i) {
-    if (objects[i].record) return captureKnown(tools, objects[i], step);
+    if (objects[i].record && !tools.walk.isKept(objects[i].id)) return captureKnown(tools, objects[i], step);
+    if (objects[i].changes.writers.open() == 0) return;
     // It is new, or may come into the tree while it is open. Its close may never be logged if it dies.
     if (tools.probe(objects[i].id)) carryWriters(step, objects[i].id, objects[i].changes.writers.open());
   });

@@ -19,8 +19,11 @@ bool isOneOf(const Task& task, std::initializer_list<AnyKind> kinds) {
   return std::ranges::count(kinds, task.kind, &AnyKind::value) > 0;
 }
 
-bool scansCatalog(const Task& task) {
-  return isOneOf(task, {WalkTask::kById, WalkTask::kFindUnlisted, WalkTask::kBelowUnlisted});
+bool marksUnseen(const Task& task) { return isOneOf(task, {WalkTask::kFindUnlisted, WalkTask::kBelowUnlisted}); }
+
+// Only a run that follows a log relies on those marks.
+bool scansCatalog(const Task& task, const BackupState& state) {
+  return isOneOf(task, {WalkTask::kById}) || (marksUnseen(task) && state.logged);
 }
 
 bool isPartOfAPass(const Task& task) {
@@ -67,15 +70,17 @@ void Closer::windDown(WindDown level) {
 }
 
 bool Closer::leavesUnproved(const Task& task) const {
-  return scansCatalog(task) || (isPartOfAPass(task) && !source_.allows(Calls::kListings));
+  return scansCatalog(task, state_) || (isPartOfAPass(task) && !source_.allows(Calls::kListings));
 }
 
-bool Closer::admits(const Task& task) const { return !isPartOfShare(task) && !leavesUnproved(task); }
+bool Closer::admits(const Task& task) const {
+  return !isPartOfShare(task) && !marksUnseen(task) && !leavesUnproved(task);
+}
 
 void Closer::account(const Task& task, Step& step) const {
   if (!closing()) return;
   step.count(level_ == WindDown::kAtOnce ? kHurriedCounter : kClosingCounter);
-  if (walksTheTree(state_) || scansCatalog(task)) step.count(kCutWalkCounter);
+  if (walksTheTree(state_) || scansCatalog(task, state_)) step.count(kCutWalkCounter);
   if (leavesUnproved(task)) step.count(kDroppedCounter);
 }
 

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <set>
 
+#include "backup/names.h"
 #include "backup/relist/tasks.h"
 
 namespace sheaf {
@@ -21,7 +22,7 @@ struct Sighting {
   uint64_t stamp = 0;
   bool current = false;    // the last listing has it there
   bool confirmed = false;  // and so does a lookup now
-  bool listed = false;     // that listing is this run's
+  bool listed = false;     // this run has seen it there
 };
 
 struct Claim {
@@ -63,12 +64,12 @@ void giveUp(ObjectId id, const Sighting& sighting, Step& step) {
   if (sighting.current) step.erase(kNamesTable, nameKey(sighting.place.parent, sighting.place.name));
 }
 
-void settleDirectory(Walk& walk, ObjectId id, std::span<const OwnedRow> marks, Step& step) {
+void settleDirectory(Walk& walk, NameJudge& judge, ObjectId id, std::span<const OwnedRow> marks, Step& step) {
   std::vector<Sighting> sightings = sightingsOf(walk, id);
-  // Of the places that one stage met it in, each directory takes the nearest to the root. Chosen so, they form a tree.
-  std::map<std::pair<size_t, bool>, Sighting> ranked;
-  for (const Sighting& each : sightings) {
-    ranked.try_emplace({sightings.size() > 1 ? walk.catalog.depth(each.place.parent) : 0, !each.current}, each);
+  std::map<std::pair<NameJudge::Cost, bool>, Sighting> ranked;
+  for (const auto& [cost, place] : judge.rank(id)) {
+    const Sighting& each = *std::ranges::find(sightings, place, &Sighting::place);
+    ranked.try_emplace({cost, !each.current}, each);
   }
   const Sighting* home = ranked.empty() || id == walk.catalog.root ? nullptr : &ranked.begin()->second;
   for (const OwnedRow& mark : marks) {
@@ -91,7 +92,6 @@ uint32_t confirm(Walk& walk, ObjectId id, uint32_t links, std::vector<Sighting>&
   uint32_t confirmed = 0;
   bool linked = false;
   for (Sighting& each : sightings) {
-    each.listed = !visitsOf(walk, each.place.parent).empty() && walk.catalog.fullyListed(each.place.parent);
     const std::optional<Handle> handle = each.current ? findAt(walk, id, each.place).handle : std::nullopt;
     if (!handle) continue;
     Capture now;
@@ -104,14 +104,17 @@ uint32_t confirm(Walk& walk, ObjectId id, uint32_t links, std::vector<Sighting>&
   return linked ? std::max(links, confirmed) : links;
 }
 
-void settleFile(Walk& walk, ObjectId id, ObjectRecord record, std::span<const OwnedRow> marks, Step& step) {
+void settleFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord record, std::span<const OwnedRow> marks,
+                Step& step) {
   uint32_t links = std::max(record.attributes.links, 1U);
   for (const OwnedRow& mark : marks) links = std::max(links, decode<uint32_t>(ByteView(mark.key).substr(kIdBytes + 1)));
   std::vector<Sighting> sightings = sightingsOf(walk, id);
   // No listing tells which of its names has moved, and the others must not suffer for it.
   if (std::ranges::count(sightings, true, &Sighting::current) > links) links = confirm(walk, id, links, sightings);
+  const std::set<Place> unseen = sightings.size() > links ? judge.unseen(id) : std::set<Place>{};
+  for (Sighting& each : sightings) each.listed = !unseen.contains(each.place);
   std::ranges::sort(sightings, std::greater(), [](const Sighting& each) {
-    return std::tuple(each.current, each.confirmed, each.listed, each.confirmed ? ~each.stamp : each.stamp);
+    return std::tuple(each.confirmed, each.listed, each.current, each.confirmed ? ~each.stamp : each.stamp);
   });
   const Claim::Rank rank = record.data == ObjectRecord::kMissing ? Claim::kWithoutContents : Claim::kFile;
   for (size_t i = 0; i < sightings.size(); ++i) {
@@ -160,11 +163,12 @@ void lose(Walk& walk, const Claim& claim, Step& step) {
 }  // namespace
 
 void runSettle(Walk& walk, const KeyRange& range, Step& step) {
+  NameJudge judge(walk.cache, walk.tables, walk.catalog, walk.state.base_stamp);
   forEachId(walk, walk.table(inputOf(kUnsettledTable)), RelistTask::kSettle, range, step, [&](ObjectId id, auto marks) {
     std::optional<ObjectRecord> record = walk.catalog.record(id);
     if (!record) return;
-    if (record->attributes.type == FileType::kDirectory) return settleDirectory(walk, id, marks, step);
-    settleFile(walk, id, std::move(*record), marks, step);
+    if (record->attributes.type == FileType::kDirectory) return settleDirectory(walk, judge, id, marks, step);
+    settleFile(walk, judge, id, std::move(*record), marks, step);
   });
 }
 

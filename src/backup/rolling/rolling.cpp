@@ -45,6 +45,7 @@ void runLook(Walk& walk, const LookTask& task, Step& step) {
   // Every run tries those again that could not be read.
   const std::optional<ObjectRecord> record = walk.catalog.record(task.directory);
   if (!record || record->old || !walk.catalog.fullyListed(task.directory)) return;
+  if (walk.hasUnseenEntries(task.directory)) return;
   std::optional<Node> node = locate(walk, task);
   if (!node) return;
   node->policy = kRollingLook;

@@ -148,6 +148,10 @@ void runBatch(Walk& walk, BatchTask batch, Step& step) {
   const Outcome outcome = walk.source.openDirectory(batch.directory.handle, directory);
   if (outcome.ok()) return takeEntries(walk, *directory, std::move(batch), step);
   const ObjectId id = batch.directory.handle.id;
+  if (outcome.code == Outcome::kHidden) {
+    hideEntries(id, step);
+    return finishBatch(batch, step);
+  }
   if (!outcome.gone()) return putUnlisted(step, id, outcome.error);
   loseListing(walk, batch.directory, outcome, step);
   const Policy& policy = batch.directory.policy;

@@ -19,13 +19,6 @@ Partitioning visiting(size_t width) {
   return {WalkTask::kById, kRowsPerTask, kIdBytes, static_cast<uint32_t>(std::min(kBatchConcurrency, (width + 1) / 2))};
 }
 
-Partitioning finding(size_t width) { return {WalkTask::kFindUnlisted, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
-
-void spawnBelow(const Walk& walk, const Node& directory, Step& step) {
-  const NamesTask all{directory, prefixRange(idKey(directory.handle.id))};
-  step.spawn(makeTask(WalkTask::kBelowUnlisted, all, walk.weighRequests(kBatchConcurrency)));
-}
-
 size_t visitById(Walk& walk, ObjectId id, ByteView stored, Step& step) {
   const std::optional<Previous> previous = walk.asPrevious(id, decodeRecord(stored));
   FileTask file{{{id}, kRescanById}, previous->record.attributes.type};
@@ -80,32 +73,6 @@ void runById(Walk& walk, const KeyRange& range, Step& step) {
                                [&](size_t i) { return visitById(walk, records[i].first, records[i].second, step); });
   if (done < records.size()) rest = records[done].first;
   if (rest) step.spawn(makeTask(how.kind.value, KeyRange{idKey(*rest), range.to}, how.weight));
-}
-
-void planBelowUnlisted(Planner& run) { run.partition(kUnlistedTable, finding(run.width)); }
-
-void runFindUnlisted(Walk& walk, const KeyRange& range, Step& step) {
-  if (spawnPartitions(walk.table(kUnlistedTable), range, finding(walk.source.info().width), step)) return;
-  for (Cursor rows = walk.table(kUnlistedTable).scan(range); rows.row(); rows.next()) {
-    const ObjectId id = keyId(rows.row()->key);
-    spawnBelow(walk, {{id}, kRescanById, walk.filter.stateAt(walk.catalog.path(id).value_or(""))}, step);
-  }
-}
-
-void runBelowUnlisted(Walk& walk, const NamesTask& task, Step& step) {
-  if (spawnNameRanges(walk, walk.catalog.names, WalkTask::kBelowUnlisted, task, kRowsPerTask, step)) return;
-  for (Cursor rows = walk.catalog.names.scan(task.range); rows.row(); rows.next()) {
-    const NameRow row = decodeName(rows.row()->value);
-    if (row.excluded) continue;
-    Node node{{row.id}, kRescanById};
-    if (row.type == FileType::kDirectory) {
-      // With a second name the walk has met it. So the way down has no cycle.
-      if (walk.catalog.places(row.id, 2).size() > 1) continue;
-      node.rules = walk.filter.rules().descend(task.directory.rules, parseNameKey(rows.row()->key).name);
-      if (!walk.table(kUnlistedTable).get(idKey(row.id))) spawnBelow(walk, node, step);
-    }
-    spawnFile(walk, {std::move(node), row.type}, step);
-  }
 }
 
 }  // namespace sheaf

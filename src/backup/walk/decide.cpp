@@ -16,6 +16,9 @@ bool isCatalogued(const Facts& facts) {
   return facts.id && facts.recalled == facts.id && facts.previous && !facts.previous->detached;
 }
 
+// What the catalog has of it is tonight's, or the log covers it.
+bool isCurrent(const Facts& facts) { return isCatalogued(facts) && !facts.previous->kept; }
+
 bool mayBeDirectory(FileType type) { return type == FileType::kDirectory || type == FileType::kUnknown; }
 
 Decision leaveOut(const Policy& policy, const Facts& facts) {
@@ -56,7 +59,7 @@ Next beforeCapture(const Policy& policy, const Trust& trust, const Facts& facts)
     return *facts.arrived_known ? Next(Decision{Name::kPutKnown}) : Need::kCapture;
   }
   if (facts.recalled != facts.guess()) return Need::kRecord;
-  if (!policy.visit_known && policy.replace_names && isCatalogued(facts)) return Decision{Name::kPutKnown};
+  if (!policy.visit_known && policy.replace_names && isCurrent(facts)) return Decision{Name::kPutKnown};
   if (!isWorthAStatus(policy, facts)) return Need::kCapture;
   if (!facts.unchanged) return Need::kStatus;
   return *facts.unchanged ? Next(Decision{Name::kKeep, Object::kUnchanged}) : Need::kCapture;
@@ -71,13 +74,6 @@ bool isOtherThanHeld(const Facts& facts) {
   const std::optional<NameRow>& held = facts.entry->held;
   if (facts.captured->gone()) return held.has_value();
   return facts.id && (!held || held->id != facts.id);
-}
-
-// The record may be the last snapshot's, if the file's other name lies in a directory that could not be listed.
-bool wasWrittenSinceSaved(const Facts& facts) {
-  const Attributes& saved = facts.previous->record.attributes;
-  const Attributes& now = facts.capture.attributes;
-  return now.type == FileType::kRegular && (now.mtime != saved.mtime || now.size != saved.size);
 }
 
 Next afterCapture(const Policy& policy, const Facts& facts) {
@@ -98,11 +94,14 @@ Next afterCapture(const Policy& policy, const Facts& facts) {
   if (policy.rescan_moved && facts.type == FileType::kDirectory && entry.held != NameRow{facts.id, facts.type}) {
     return Decision{.name = Name::kPut, .object = Object::kTake, .below = kRescan};
   }
-  if (policy.visit_known || !isCatalogued(facts) || (!policy.replace_names && wasWrittenSinceSaved(facts))) {
-    return Decision{isCatalogued(facts) && !policy.replace_names ? Name::kPutKnown : Name::kPut, Object::kTake};
+  const bool in_pass = !policy.replace_names;
+  if (in_pass && !policy.visit_known && isCatalogued(facts) && facts.type == FileType::kDirectory) {
+    return Decision{isCurrent(facts) ? Name::kPutKnown : Name::kPut, outcome.ok() ? Object::kRevisit : Object::kNone};
   }
-  const bool revisits = !policy.replace_names && facts.type == FileType::kDirectory && outcome.ok();
-  return Decision{Name::kPutKnown, revisits ? Object::kRevisit : Object::kNone};
+  if (policy.visit_known || !isCurrent(facts)) {
+    return Decision{isCurrent(facts) && in_pass ? Name::kPutKnown : Name::kPut, Object::kTake};
+  }
+  return Decision{Name::kPutKnown};
 }
 
 // What a listing showed and a lookup did not find is listed. A subdirectory is also looked for at once.

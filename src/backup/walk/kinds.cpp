@@ -4,6 +4,7 @@
 #include "backup/walk/growing.h"
 #include "backup/walk/plan.h"
 #include "backup/walk/rounds.h"
+#include "backup/walk/unseen.h"
 
 namespace sheaf {
 namespace {

@@ -58,8 +58,7 @@ class Listing {
       // A pass has the names from a listing that was better than this one.
       shows_all_ = policy().replace_names && !policy().only_compare;
     } else if (outcome.code == Outcome::kHidden) {
-      putNote(step_, {.reason = Note::kHidden, .id = id_});
-      keepUnseenEntries(id_, step_);
+      hideEntries(id_, step_);
       shows_all_ = false;
     } else if (!outcome.ok()) {
       failure_ = outcome;
@@ -193,6 +192,8 @@ class Listing {
 
   void deliver() {
     if (failure_) putUnlisted(step_, id_, failure_->error);
+    const bool sees_all = isWhole() && shows_all_ && !failure_ && policy().visit_known && policy().enter_known;
+    if (sees_all && walk_.hasUnseenEntries(id_)) step_.erase(kUnseenTable, idKey(id_));
     const bool claims = claimRanges();
     // A computed range stands for its cookies. Otherwise ranges count batches, and the last ends them all.
     const bool by_cookie = task_.part == ListTask::kRange || task_.to != kLastCookie;

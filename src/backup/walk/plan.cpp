@@ -1,13 +1,10 @@
 #include "backup/walk/plan.h"
 
 namespace sheaf {
-namespace {
 
-bool goesById(const Planner& run) {
+bool rescansById(const Planner& run) {
   return run.state.base && canRescanById(run.context.source.info(), run.context.filter);
 }
-
-}  // namespace
 
 void mergeReusable(Planner& run) { planMerges(run.stage, {kReusableTable}, kSnapshotDepth); }
 
@@ -15,12 +12,8 @@ void planWalk(Planner& run) {
   run.state.has_more_rights =
       run.context.source.info().trust.all_xattrs && !run.context.base(run.state).facts.trust.all_xattrs;
   if (run.state.logged && !run.state.base) run.state.rounds.pace = RoundsState::kLevelByLevel;
-  if (goesById(run)) return planRescanById(run);
+  if (rescansById(run)) return planRescanById(run);
   run.stage.tasks.push_back(makeTask(WalkTask::kRoot, RootTask{run.state.firstWalk() ? kFirstWalk : kRescan}));
-}
-
-bool leftSubtreesUnseen(Planner& run) {
-  return run.state.mode == BackupMode::kRescan && run.state.logged && !goesById(run) && run.has(kUnlistedTable);
 }
 
 }  // namespace sheaf

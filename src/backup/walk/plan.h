@@ -13,10 +13,7 @@ namespace sheaf {
 void mergeReusable(Planner& run);
 // A full run or a rescan.
 void planWalk(Planner& run);
-// The catch-up takes whatever the catalog has for current, wherever it turns up. So after a rescan that went down the
-// tree, what lies below the directories that it could not list is visited by id.
-bool leftSubtreesUnseen(Planner& run);
-void planBelowUnlisted(Planner& run);
+bool rescansById(const Planner& run);
 
 void addWalkTasks(TaskKinds& kinds, Walk& walk);
 

@@ -54,6 +54,7 @@ struct Previous {
   bool contents_valid = false;   // they are the file's for as long as the version is equal
   bool attributes_valid = true;  // false if it was captured with fewer rights than this run has
   bool listed = false;           // a directory that is known to be fully listed
+  bool kept = false;             // unseen, so it must be read wherever it turns up (backup/walk/unseen.h)
 };
 
 struct RootTask {

@@ -80,6 +80,15 @@ void Walk::takeForNew(Node& node, const Attributes& attributes) const {
 
 std::optional<FileType> Walk::surelyKnown(ObjectId id) { return arrivedKnown(table(kArrivals), id); }
 
+bool Walk::hasUnseenEntries(ObjectId directory) { return has_unseen_ && table(kUnseenTable).get(idKey(directory)); }
+
+bool Walk::isKept(ObjectId id) { return mayBeKept(id) && !catalog.places(id, 1).empty(); }
+
+bool Walk::mayBeKept(ObjectId id) {
+  const auto unseen = [this](const Place& place) { return hasUnseenEntries(place.parent); };
+  return has_unseen_ && id != catalog.root && std::ranges::all_of(catalog.places(id, SIZE_MAX), unseen);
+}
+
 bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {
   if (attributes.type == FileType::kDirectory || attributes.size > kChunkBytes) return true;
   // A first run has too many of these, and a small file costs less to read again than to look up.
@@ -97,7 +106,8 @@ Previous Walk::asPrevious(ObjectId id, ObjectRecord record) {
           .id = id,
           .damaged = damaged,
           .contents_valid = valid,
-          .attributes_valid = !state.has_more_rights};
+          .attributes_valid = !state.has_more_rights,
+          .kept = mayBeKept(id)};
 }
 
 std::optional<Previous> Walk::detachedRecord(ObjectId id) { return has_reusable_ ? reusableRecord(id) : std::nullopt; }

@@ -45,6 +45,11 @@ class Walk {
   bool mayBeKnown(ObjectId id, const Attributes& attributes);
   Previous asPrevious(ObjectId id, ObjectRecord record);
   std::optional<Previous> detachedRecord(ObjectId id);
+  // See backup/walk/unseen.h.
+  bool hasUnseenEntries(ObjectId directory);
+  bool isKept(ObjectId id);
+  // The same, or it has lost such names.
+  bool mayBeKept(ObjectId id);
   // Whether a change at this time may have come after tonight's list of changes was made.
   bool mayBeInNextList(Time time) const;
   // Updates `entry_bytes`.
@@ -89,6 +94,7 @@ class Walk {
 
   BackupContext& context_;
   const bool has_reusable_ = hasRows(tables, kReusableTable) && !state.former;  // by id
+  const bool has_unseen_ = hasRows(tables, kUnseenTable);
   const bool has_damage_ = hasRows(tables, kDamagedTable);
   std::map<TableId, TableReader> readers_;
   std::optional<CatalogView> base_;
@@ -127,8 +133,6 @@ bool canRescanById(const SourceInfo& source, const Filter& filter);
 void planRescanById(Planner& run);
 void salvageById(Walk& walk, const KeyRange& range, Step& step);
 void runById(Walk& walk, const KeyRange& range, Step& step);
-void runFindUnlisted(Walk& walk, const KeyRange& range, Step& step);
-void runBelowUnlisted(Walk& walk, const NamesTask& task, Step& step);
 
 // files.cpp
 void spawnFile(Walk& walk, const FileTask& file, Step& step);

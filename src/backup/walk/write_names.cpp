@@ -161,13 +161,16 @@ void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outco
   const std::optional<NameRow>& held = entry.held;
   const Place place{parent.handle.id, entry.listed.name};
   const bool unheld = !held || held->excluded;
+  const bool hidden = outcome.code == Outcome::kHidden;
   if (walk.state.logged && (unheld || held->id != entry.listed.id)) {
-    failLookup(step, place, held, outcome.error);
+    failLookup(step, place, held, outcome);
+  } else if (unheld && hidden) {
+    hideEntries(place.parent, step);
   } else if (unheld) {
     putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = outcome.error});
   }
   if (unheld || !parent.policy.replace_names) return;
-  if (held->type == FileType::kDirectory) {
+  if (held->type == FileType::kDirectory && !hidden) {
     putUnlisted(step, held->id, outcome.error);
   } else {
     skipObject(walk, {{{held->id}, parent.policy}, held->type}, outcome, {}, step);

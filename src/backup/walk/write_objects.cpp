@@ -24,9 +24,11 @@ void enterDirectory(Walk& walk, Node node, const Capture* capture, std::optional
   if (!node.policy.enter_known && previous && !previous->detached && !previous->record.old && !previous->listed) {
     previous->listed = walk.catalog.fullyListed(id);
   }
-  const std::optional<Policy> below = policyBelow(node.policy, previous);
+  const bool unseen = !node.policy.enter_known && walk.hasUnseenEntries(id);
+  const std::optional<Policy> below = unseen ? kRescan : policyBelow(node.policy, previous);
   if (!below) return;
   node.policy = *below;
+  if (node.policy == kRescan && walk.state.base) step.put(kWalkedTable, idKey(id), {});
   step.count("directories");
   if (walk.relists) noteVisit(walk, capture != nullptr ? visitOf(node, *capture) : DirectoryVisit{node}, step);
   // Its one listing may lack a name that was being saved over. A later pass that finds it still takes this back.

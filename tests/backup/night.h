@@ -1,0 +1,76 @@
+#pragma once
+
+#include "backup/fixture.h"
+
+namespace sheaf {
+
+// One run, which closes after so many calls of the source.
+class Night final : public Program {
+ public:
+  struct Plan {
+    uint64_t begin = UINT64_MAX;
+    uint64_t hurry = UINT64_MAX;
+    bool loses_source = false;  // as `abort --keep`, from the first stage after `begin`
+  };
+
+  Night(MemorySite& site, const Plan& plan) : site_(site), plan_(plan) {}
+
+  SnapshotInfo run(const std::function<void()>& between_calls) {
+    const std::unique_ptr<Source> source = site_.make_source(site_.filesystem);
+    SegmentCache cache(*site_.store, site_.repository.sealer());
+    Services services{randomName(), site_.repository.sealer(), cache};
+    BackupParameters parameters = site_.parameters;
+    parameters.started = wallClock();
+    parameters.has_deadline = plan_.begin != UINT64_MAX;
+    with_source_ = makeBackup(site_.repository, *source, parameters, services);
+    parameters.without_source = true;
+    without_source_ = openBackup(site_.repository, encode(parameters), services);
+    site_.filesystem.before_call = [&](std::string_view /*call*/) {
+      ++calls_;
+      between_calls();
+      tell();
+    };
+    const Stage last = runLocally(*this, {}, services, *site_.store);
+    site_.filesystem.before_call = [](std::string_view) {};
+    counters = last.counters;
+    return decode<BackupState>(last.state).result;
+  }
+
+  Counters counters;
+  bool opened = false;
+
+ private:
+  Program& backup(const Stage& stage) {
+    return plan_.loses_source && calls_ >= plan_.begin && !stage.state.empty() ? *without_source_ : *with_source_;
+  }
+
+  void tell() {
+    if (worker_ == nullptr || plan_.loses_source || calls_ < plan_.begin) return;
+    worker_->windDown(calls_ >= plan_.hurry ? WindDown::kAtOnce : WindDown::kBegun);
+  }
+
+  Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
+  void advance(Stage& stage) override {
+    worker_ = nullptr;
+    if (++stages_ > 5000) fail(Fault::kFailed, "the run does not end");
+    backup(stage).advance(stage);
+  }
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    std::unique_ptr<Worker> worker = backup(stage).makeWorker(stage, sink);
+    worker_ = worker.get();
+    opened = true;
+    tell();
+    return worker;
+  }
+  void conclude(const Stage& last) override { backup(last).conclude(last); }
+
+  MemorySite& site_;
+  Plan plan_;
+  std::unique_ptr<Program> with_source_;
+  std::unique_ptr<Program> without_source_;
+  Worker* worker_ = nullptr;
+  uint64_t calls_ = 0;
+  uint64_t stages_ = 0;
+};
+
+}  // namespace sheaf
