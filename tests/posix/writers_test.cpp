@@ -20,6 +20,7 @@ namespace {
 
 // Each holds the file open while it waits for it to stand still.
 constexpr size_t kWidth = 1500;
+constexpr size_t kLeastAccepted = 100;
 constexpr size_t kFileBytes = 64 * kKiB;
 
 class Writers : public InDirectory {
@@ -33,18 +34,22 @@ class Writers : public InDirectory {
   // Calls `round` with ever new values in a process of its own, resting for up to `rest` now and then.
   template <typename Round>
   void startWriter(Duration rest, Round round) {
+    void* shared = ::mmap(nullptr, sizeof *resting_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    resting_ = new (shared) std::atomic<bool>(false);
     writer_ = ::fork();
     if (writer_ != 0) return;
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     std::minstd_rand random(1);
     for (char value = 0; round(value++);) {
       if (random() % 4 == 0) std::this_thread::sleep_for(Duration(random() % rest.count()));
+      while (*resting_) std::this_thread::sleep_for(10ms);
     }
     ::_exit(1);
   }
 
-  // Returns how many captures were accepted.
-  size_t captureMany() {
+  // Whether any is accepted beside the writer depends on the machine's load. So the last few are repeated until they
+  // are, and the writer comes to rest, between two rounds, while those are under way.
+  void captureMany() {
     const char* given = std::getenv("SHEAF_CAPTURES");
     const size_t captures = given != nullptr ? std::stoul(given) : 1500;
     rlimit descriptors{};
@@ -54,22 +59,32 @@ class Writers : public InDirectory {
     open();
     size_t accepted = 0;
     size_t torn = 0;
-    parallelFor(captures, kWidth, [&](size_t i) {
-      // Spread over several of the writer's rests.
-      sleepFor(i % kWidth * 1ms);
+    const auto isBusy = [&] {
       Capture found;
       const Outcome::Code code = capture("file", found);
       EXPECT_TRUE(code == Outcome::kOk || code == Outcome::kBusy) << int{code};
-      if (code != Outcome::kOk) return;
+      if (code != Outcome::kOk) return code == Outcome::kBusy;
       ++accepted;
       torn += found.contents->bytes != Bytes(kFileBytes, found.contents->bytes[0]) ? 1 : 0;
+      return false;
+    };
+    parallelFor(captures, kWidth, [&](size_t i) {
+      // Spread over several of the writer's rests.
+      sleepFor(i % kWidth * 1ms);
+      isBusy();
     });
+    parallelFor(kLeastAccepted, kLeastAccepted, [&](size_t i) {
+      sleepFor(i * 1ms);
+      if (i == kLeastAccepted / 2) *resting_ = true;
+      while (isBusy()) sleepFor(10ms);
+    });
+    EXPECT_GE(accepted, kLeastAccepted);
     EXPECT_EQ(torn, 0);
     EXPECT_EQ(::waitpid(writer_, nullptr, WNOHANG), 0) << "a call of the writer failed";
     ::kill(writer_, SIGKILL);
     ::waitpid(writer_, nullptr, 0);
     std::cout << GetParam() << ": " << captures << " captures, " << accepted << " accepted, " << torn << " torn\n";
-    return accepted;
+    ::munmap(resting_, sizeof *resting_);
   }
 
   char* map() const {
@@ -79,6 +94,7 @@ class Writers : public InDirectory {
 
   std::string path_;
   pid_t writer_ = 0;
+  std::atomic<bool>* resting_ = nullptr;  // shared with the writer
 };
 
 POSIX_TEST(Writers, LongWriteTearsNoCopy) {
@@ -89,8 +105,7 @@ POSIX_TEST(Writers, LongWriteTearsNoCopy) {
     const Descriptor file(::open(path_.c_str(), O_WRONLY | O_NONBLOCK));
     return ::pwrite(file.get(), bytes.data(), bytes.size(), 0) == kFileBytes;
   });
-  const size_t accepted = captureMany();
-  EXPECT_GT(accepted, 0);
+  captureMany();
 }
 
 POSIX_TEST(Writers, MappingTearsNoCopy) {

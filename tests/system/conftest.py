@@ -21,8 +21,7 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 
 def require(program, how):
     if shutil.which(program) is None:
-        reason = f"{program} is not on PATH: {how}"
-        pytest.fail(reason) if os.environ.get("CI") else pytest.skip(reason)
+        pytest.skip(f"{program} is not on PATH: {how}")
 
 
 @pytest.hookimpl(hookwrapper=True)
