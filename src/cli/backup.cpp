@@ -104,7 +104,6 @@ Exit backUpSource(Session& session, Options& options) {
 
 Exit backUp(Session& session, Options options) {
   BackupParameters& parameters = options.parameters;
-  checkName(parameters.name);
   parameters.configuration = session.options;
   parameters.typed_excludes = session.typed_options["exclude"];
   parameters.started = options.time.empty() ? wallClock() : parsePastTime(options.time);
@@ -113,7 +112,7 @@ Exit backUp(Session& session, Options options) {
   if (parameters.started > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
   std::vector<Bytes> patterns;
   for (const std::string& file : options.exclude_files)
-    std::ranges::move(readExcludeFile(file), std::back_inserter(patterns));
+    std::ranges::copy(session.excludeFile(file), std::back_inserter(patterns));
   parameters.excludes.insert(parameters.excludes.begin(), patterns.begin(), patterns.end());
   const ExcludeRules checked(parameters.excludes);
   warnOfForeignPatterns(parameters.excludes);
@@ -129,7 +128,6 @@ Exit backUp(Session& session, Options options) {
 }
 
 Exit release(Session& session, BackupParameters parameters) {
-  checkName(parameters.name);
   parameters.location = normalLocation(parameters.location);
   if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
   Runner runner(session, {});
@@ -151,7 +149,8 @@ Exit release(Session& session, BackupParameters parameters) {
 
 void addSourceChoice(CLI::App& app, BackupParameters& parameters) {
   app.add_option("SOURCE", parameters.location, "A directory, or simfs://host:port/path")->required();
-  app.add_option("--name", parameters.name, "The source's name in the repository; by default made from its location");
+  app.add_option("--name", parameters.name, "The source's name in the repository; by default made from its location")
+      ->each(checkName);
 }
 
 const Command kRelease("release", "Let go of the change log of a source that is no longer backed up",
@@ -172,6 +171,7 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
   app.add_option("--rescan-every", options->rescan_every,
                  "Look at every entry this often, a share each run, whatever the log or the list says; 0 for never")
       ->type_name("AGE")
+      ->each(parsePeriod)
       ->capture_default_str();
   CLI::Option* list = app.add_option("--changes", options->changes.file, "Look only at what this list of changes names")
                           ->type_name("FILE");
@@ -180,6 +180,7 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
       ->excludes(list);
   app.add_option("-e,--exclude", parameters.excludes, "Leave out what matches this gitignore pattern")
       ->type_name("PATTERN")
+      ->each([](const std::string& pattern) { const ExcludeRules checked({pattern}); })
       ->allow_extra_args(false);
   app.add_option("--exclude-file", options->exclude_files, "Read such patterns from a file")
       ->type_name("FILE")
@@ -210,7 +211,9 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
                                                                                    : "give ids such as cl1 or cl1,cl4";
       });
   app.add_flag("-n,--dry-run", options->dry_run, "Store nothing, and show what each rule would leave out");
-  app.add_option("--time", options->time, "Date the snapshot so, and not now")->type_name("'YYYY-MM-DD[ HH:MM:SS]'");
+  app.add_option("--time", options->time, "Date the snapshot so, and not now")
+      ->type_name("'YYYY-MM-DD[ HH:MM:SS]'")
+      ->each(parsePastTime);
   addRunnerOptions(app, options->runner);
   addLimitOptions(app, options->limits);
   return [options](Session& session) { return backUp(session, *options); };

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/location.h"
 #include "cli/help.h"
+#include "cli/source_name.h"
 
 namespace sheaf {
 namespace {
@@ -62,6 +63,58 @@ std::map<std::string, std::vector<Bytes>> valuesOf(const CLI::App& command) {
 void replaceValues(CLI::Option& option, const std::vector<std::string>& values) {
   option.clear();
   option.add_result(values)->run_callback();
+}
+
+// A flag that is false stands in the way of no other option.
+bool isInForce(const CLI::Option* option) {
+  return option->count() > 0 && (option->get_expected_max() > 0 || option->as<bool>());
+}
+
+// Names come first, and then spellings, since to resolve a path is to wait for its filesystem.
+std::vector<const ConfiguredSource*> sourcesMatching(const std::vector<ConfiguredSource>& sources,
+                                                     const std::string& wanted, bool may_be_path) {
+  std::vector<const ConfiguredSource*> found;
+  const auto look = [&](const auto& matches) {
+    if (!found.empty()) return;
+    for (const ConfiguredSource& source : sources) {
+      if (matches(source)) found.push_back(&source);
+    }
+  };
+  look([&](const ConfiguredSource& source) { return wanted.empty() || source.name == wanted; });
+  if (may_be_path) {
+    look([&](const ConfiguredSource& source) { return isSpeltAlike(source.path, wanted); });
+    look([&](const ConfiguredSource& source) {
+      return parseLocation(source.path).canonical() == parseLocation(wanted).canonical();
+    });
+  }
+  if (found.empty()) found.push_back(nullptr);
+  return found;
+}
+
+// The settings of one table must go together as the options of one command line must.
+void tryTable(CLI::App& app, const std::vector<Setting>& settings) {
+  for (const Setting& setting : settings) setting.findOption(app).clear();
+  for (const Setting& setting : settings) {
+    CLI::Option& option = setting.findOption(app);
+    if (option.count() > 0) fail(Fault::kUsage, "{}: '{}' is set twice, under two names", setting.where, setting.key);
+    setting.apply(option);
+    for (const CLI::Option* rival : option.get_excludes()) {
+      if (!isInForce(&option) || !isInForce(rival)) continue;
+      fail(Fault::kUsage, "{}: '{}' cannot stand beside '{}'", setting.where, setting.key, rival->get_single_name());
+    }
+  }
+  for (const Setting& setting : settings) setting.findOption(app).clear();
+}
+
+// Nobody is there at night to type what a setting of `backup` needs.
+void requireNeeds(CLI::App& app, const std::vector<Setting>& settings, const std::vector<Setting>& beside) {
+  for (const Setting& setting : settings) {
+    if (setting.command != "backup") continue;
+    for (const CLI::Option* need : setting.findOption(app).get_needs()) {
+      if (std::ranges::any_of(beside, [&](const Setting& other) { return &other.findOption(app) == need; })) continue;
+      fail(Fault::kUsage, "{}: '{}' needs '{}'", setting.where, setting.key, need->get_single_name());
+    }
+  }
 }
 
 }  // namespace
@@ -133,27 +186,37 @@ std::string CommandLine::given(const char* option) const {
   return found != nullptr && found->count() > 0 ? found->results().front() : "";
 }
 
-std::vector<const ConfiguredSource*> CommandLine::turns(const Configuration& configuration) const {
-  const std::string& command = command_->get_name();
+std::vector<const ConfiguredSource*> CommandLine::turns(const Configuration& configuration) {
+  std::vector<Setting> of_every_command = configuration.settings;
+  std::erase_if(of_every_command, [](const Setting& setting) { return !setting.command.empty(); });
+  apply(of_every_command);
   const std::vector<ConfiguredSource>& sources = configuration.sources;
-  const bool backs_up = command == "backup" || command == "release";
-  if (sources.empty()) return {nullptr};
-  if (!backs_up && command != "forget") return {sources.size() == 1 ? sources.data() : nullptr};
+  for (const ConfiguredSource& source : sources) session_.configured_paths[source.name] = source.path;
+
+  const std::string& command = command_->get_name();
+  if (command == "forget") return turnsOfForget(sources);
+  if (command != "backup" && command != "release") return {sources.size() == 1 ? sources.data() : nullptr};
+  const std::string name = given("--name");
+  const std::string wanted = name.empty() ? given("SOURCE") : name;
+  if (wanted.empty() && command == "release") return {nullptr};
+  std::vector<const ConfiguredSource*> chosen = sourcesMatching(sources, wanted, /*may_be_path=*/name.empty());
+  for (const char* of_one_source : {"--accept-new-filesystem", "--changes"}) {
+    if (chosen.size() > 1 && !given(of_one_source).empty()) {
+      fail(Fault::kUsage, "{} is for one source, and {} has several: name it", of_one_source, session_.config_file);
+    }
+  }
+  return chosen;
+}
+
+// This sees only what was typed, since the configuration must not supply the name that confirms a removal.
+std::vector<const ConfiguredSource*> CommandLine::turnsOfForget(const std::vector<ConfiguredSource>& sources) {
+  const std::string typed = given("--source");
+  if (isInForce(command_->get_option("--all")) && typed.empty()) fail(Fault::kUsage, "--all needs --source");
+  if (sources.empty() || (typed.empty() && !given("snapshots").empty())) return {nullptr};
   if (!given("--all-sources").empty()) {
     fail(Fault::kUsage, "--all-sources would overrule the retention of each [[source]] in {}", session_.config_file);
   }
-  std::string wanted = given(backs_up ? "--name" : "--source");
-  if (wanted.empty() && backs_up) wanted = given("SOURCE");
-  if (wanted.empty() && (command == "release" || !given("snapshots").empty())) return {nullptr};
-  std::vector<const ConfiguredSource*> chosen;
-  for (const ConfiguredSource& source : sources) {
-    if (wanted.empty() || wanted == source.name ||
-        parseLocation(wanted).canonical() == parseLocation(source.path).canonical()) {
-      chosen.push_back(&source);
-    }
-  }
-  if (chosen.empty()) chosen.push_back(nullptr);
-  return chosen;
+  return sourcesMatching(sources, session_.sourceToRemoveFrom(typed), /*may_be_path=*/false);
 }
 
 void CommandLine::apply(const std::vector<Setting>& settings) {
@@ -162,9 +225,8 @@ void CommandLine::apply(const std::vector<Setting>& settings) {
     if (!setting.command.empty() && setting.command != command_->get_name()) continue;
     if (setting.key == "password-file" && password != nullptr && *password != '\0') continue;
     CLI::Option& option = setting.findOption(app_);
-    const auto is_given = [](const CLI::Option* other) { return other->count() > 0; };
-    if (std::ranges::any_of(option.get_excludes(), is_given)) continue;
-    if (!is_given(&option)) {
+    if (std::ranges::any_of(option.get_excludes(), isInForce)) continue;
+    if (option.count() == 0) {
       setting.apply(option);
     } else if (isList(option)) {
       // The later of two exclude patterns wins.
@@ -180,7 +242,6 @@ const Action& CommandLine::configure(const Configuration& configuration, const C
   session_.configured_sources = configuration.sources.size();
   session_.configured_source = source != nullptr ? source->path : configuration.value("backup", "source");
   session_.configured_name = source != nullptr ? source->name : configuration.value("backup", "name");
-  const bool is_last = source == turns(configuration).back();
   if (source != nullptr) {
     if (CLI::Option* path = command_->get_option_no_throw("SOURCE")) {
       if (path->count() == 0 || given("SOURCE") == source->name) replaceValues(*path, {source->path});
@@ -190,9 +251,6 @@ const Action& CommandLine::configure(const Configuration& configuration, const C
     apply(source->settings);
   }
   apply(configuration.settings);
-  // One prune will do, after the last source.
-  if (CLI::Option* prune = command_->get_option_no_throw("--prune"); prune != nullptr && !is_last)
-    replaceValues(*prune, {"false"});
 
   for (const CLI::App* app = &app_; !app->get_subcommands().empty();) {
     app = app->get_subcommands().front();
@@ -208,15 +266,16 @@ Configuration loadConfiguration(const std::string& path) {
   Configuration configuration = readConfiguration(path);
   Session unused;
   CommandLine trial(unused);
-  const auto tryAll = [&](const std::vector<Setting>& settings) {
-    for (const Setting& setting : settings) {
-      CLI::Option& option = setting.findOption(trial.app());
-      option.clear();
-      setting.apply(option);
-    }
-  };
-  tryAll(configuration.settings);
-  for (const ConfiguredSource& source : configuration.sources) tryAll(source.settings);
+  tryTable(trial.app(), configuration.settings);
+  std::vector<Setting> of_all = configuration.settings;
+  for (const ConfiguredSource& source : configuration.sources) {
+    tryTable(trial.app(), source.settings);
+    std::vector<Setting> of_source = configuration.settings;
+    std::ranges::copy(source.settings, std::back_inserter(of_source));
+    requireNeeds(trial.app(), source.settings, of_source);
+    std::ranges::copy(source.settings, std::back_inserter(of_all));
+  }
+  requireNeeds(trial.app(), configuration.settings, of_all);
   return configuration;
 }
 

@@ -5,7 +5,7 @@
 
 namespace sheaf {
 
-// All commands and options of `sheaf`, bound to one session. Call parse(), then configure(), and then the action.
+// All commands and options of `sheaf`, bound to one session. Call parse(), turns(), configure(), and then the action.
 // Each throws CLI::ParseError or Error(kUsage).
 class CommandLine {
  public:
@@ -15,13 +15,15 @@ class CommandLine {
   // Reads the arguments and the environment. What is required may still be missing.
   void parse(std::vector<std::string> arguments);
   // The sources that the command must be run for, one after another. A null one is no source of the file's.
-  std::vector<const ConfiguredSource*> turns(const Configuration& configuration) const;
+  // It applies the options of every command, and may open the repository, so call it on a fiber.
+  std::vector<const ConfiguredSource*> turns(const Configuration& configuration);
   // Where the arguments and the environment are silent, the source's settings speak, and then the file's. Lists add up.
   const Action& configure(const Configuration& configuration, const ConfiguredSource* source);
 
  private:
   void checkValue(const std::string& value) const;
   std::string given(const char* option) const;
+  std::vector<const ConfiguredSource*> turnsOfForget(const std::vector<ConfiguredSource>& sources);
   void apply(const std::vector<Setting>& settings);
 
   Session& session_;

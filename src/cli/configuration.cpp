@@ -75,6 +75,19 @@ std::string asText(const toml::node& node, const Setting& setting) {
   return text.str();
 }
 
+// These name what is to be destroyed, or waive a guard against that. In a file they would do so every time.
+void refuseConfirmation(const Setting& setting) {
+  static const std::set<std::pair<std::string_view, std::string_view>> kConfirmations{
+      {"forget", "all"},
+      {"forget", "force"},
+      {"forget", "snapshots"},
+      {"hold", "release"},
+      {"backup", "accept-new-filesystem"}};
+  if (!kConfirmations.contains({setting.command, setting.key})) return;
+  if (setting.values.empty() || setting.values == std::vector<std::string>{"false"}) return;
+  fail(Fault::kUsage, "{}: '{}' can cost snapshots, so it counts only on the command line", setting.where, setting.key);
+}
+
 Setting makeSetting(const std::string& path, std::string_view command, const toml::key& key, const toml::node& node) {
   Setting setting{std::string(command), std::string(key), {}, fmt::format("{}:{}", path, key.source().begin.line)};
   if (const toml::array* list = node.as_array()) {
@@ -82,6 +95,7 @@ Setting makeSetting(const std::string& path, std::string_view command, const tom
   } else {
     setting.values.push_back(asText(node, setting));
   }
+  refuseConfirmation(setting);
   return setting;
 }
 
@@ -156,7 +170,7 @@ CLI::Option& Setting::findOption(CLI::App& app) const {
   for (CLI::Option* option : scope->get_options()) {
     const std::string name = CLI::detail::to_lower(option->get_single_name());
     if (name == "help" || name == "version" || name == "config") continue;
-    if (name == key) return *option;
+    if (name == key || option->check_lname(key)) return *option;
     known.push_back(name);
   }
   const std::string meant = suggestion(key, known);
@@ -172,7 +186,9 @@ void Setting::apply(CLI::Option& option) const {
     fail(Fault::kUsage, "{}: '{}' takes true or false", where, key);
   }
   try {
-    option.add_result(values)->run_callback();
+    // A flag such as no-greedy turns its option off.
+    const bool is_flag = option.get_expected_max() == 0;
+    option.add_result(is_flag ? std::vector{option.get_flag_value(key, values.front())} : values)->run_callback();
   } catch (const std::runtime_error& error) {
     fail(Fault::kUsage, "{}: {}", where, error.what());
   }

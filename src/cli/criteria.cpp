@@ -75,11 +75,13 @@ Time parsePastTime(const std::string& text) {
   constexpr uint64_t kDay = 86400;
   const auto age = parseQuantity(text, {{"s", 1}, {"h", 3600}, {"d", kDay}, {"w", 7 * kDay}, {"y", 365 * kDay}});
   if (age) return {wallClock().seconds - static_cast<int64_t>(*age)};
+  // strptime() would take 24-12-31 for a day of antiquity.
+  const bool has_whole_year = text.find_first_not_of("0123456789") == 4;
   for (const std::string format : {"%F", "%FT%R", "%F %R", "%FT%T", "%F %T"}) {
     for (const bool zoned : {false, true}) {
       std::tm parts{.tm_isdst = -1};
       const char* end = ::strptime(text.c_str(), (zoned ? format + "%z" : format).c_str(), &parts);
-      if (end == nullptr || *end != '\0') continue;
+      if (!has_whole_year || end == nullptr || *end != '\0') continue;
       const std::tm typed = parts;
       const int64_t seconds = zoned ? ::timegm(&parts) - typed.tm_gmtoff : std::mktime(&parts);
       if (parts.tm_mday == typed.tm_mday) return {seconds};

@@ -80,22 +80,33 @@ void print(const Session& session, const ForgetReport& report, bool dry_run) {
   for (const std::string& problem : report.problems) warn(problem);
 }
 
-// A configuration's policy is for its own source.
-std::string chosenSource(const Session& session, const Options& options) {
+std::string chosenSource(Session& session, const Options& options) {
   const ForgetOptions& forget = options.forget;
-  if (!forget.source.empty() || options.all_sources || forget.policy == RetentionPolicy{}) return forget.source;
-  return session.configured_name.empty() ? session.configured_source : session.configured_name;
+  if (!forget.source.empty()) return session.sourceToRemoveFrom(forget.source);
+  // A configuration's policy is for its own source.
+  return options.all_sources || forget.policy == RetentionPolicy{} ? "" : session.configuredSourceName();
 }
 
-Exit run(Session& session, const Options& options) {
-  if (!options.forget.dry_run) {
+Exit forgetChosen(Session& session, const Options& options) {
+  ForgetOptions chosen = options.forget;
+  chosen.source = chosenSource(session, options);
+  if (chosen.all && !session.sourceNames().contains(chosen.source)) {
+    fail(Fault::kNotFound, "there is no snapshot of {}", chosen.source);
+  }
+  if (!chosen.dry_run) {
     session.repository().heads();
     beginWriting(session.repository(), Use::kDelete);
   }
-  const ForgetReport report = forget(session.repository(), options.forget);
-  print(session, report, options.forget.dry_run);
-  const Exit pruned = options.prune && !options.forget.dry_run ? runPrune(session, options.pruning) : Exit::kComplete;
-  return report.problems.empty() ? pruned : Exit::kFailed;
+  const ForgetReport report = forget(session.repository(), chosen);
+  print(session, report, chosen.dry_run);
+  return report.problems.empty() ? Exit::kComplete : Exit::kFailed;
+}
+
+Exit run(Session& session, const Options& options) {
+  const Exit forgot = session.turn == Session::Turn::kAfterAll ? Exit::kComplete : forgetChosen(session, options);
+  const bool prunes = options.prune && !options.forget.dry_run && session.turn != Session::Turn::kOneOfSeveral;
+  const Exit pruned = prunes ? runPrune(session, options.pruning) : Exit::kComplete;
+  return forgot == Exit::kComplete ? pruned : forgot;
 }
 
 const Command kCommand("forget", "Take snapshots off the list, by name or by a policy", [](CLI::App& app) -> Action {
@@ -112,10 +123,7 @@ const Command kCommand("forget", "Take snapshots off the list, by name or by a p
   app.add_flag("--force", options->forget.force, "Accept a sharp fall in the number of files");
   app.add_flag("--prune", options->prune, "Then prune");
   addPruneOptions(app, options->pruning);
-  return [options](Session& session) {
-    options->forget.source = session.sourceNamed(chosenSource(session, *options));
-    return run(session, *options);
-  };
+  return [options](Session& session) { return run(session, *options); };
 });
 
 }  // namespace

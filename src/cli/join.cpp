@@ -2,7 +2,6 @@
 #include "base/retry.h"
 #include "cli/output.h"
 #include "cli/run_choice.h"
-#include "cli/source_name.h"
 
 namespace sheaf {
 namespace {
@@ -12,11 +11,6 @@ constexpr Duration kWaitPoll = 250ms;
 constexpr Duration kReplacementGap = 5s;
 // Between the runs of two sources of one configuration.
 constexpr Duration kNextSourceGap = 1min;
-
-std::string configuredSourceName(const Session& session) {
-  if (!session.configured_name.empty() || session.configured_source.empty()) return session.configured_name;
-  return defaultName(normalLocation(session.configured_source));
-}
 
 Run awaitRun(Workspace& workspace, const RunChoice& choice) {
   while (true) {
@@ -57,7 +51,7 @@ RunReport lend(Session& session, Runner& runner, const Run& run) {
 
 Exit join(Session& session, Runner& runner, RunChoice choice, bool wait) {
   // One configuration serves every machine of a run, and other sources' runs may be open too.
-  if (choice.name.empty() && choice.runner.scratch.empty()) choice.name = configuredSourceName(session);
+  if (choice.name.empty() && choice.runner.scratch.empty()) choice.name = session.configuredSourceName();
   Workspace& workspace = runner.workspace();
   RunReport report = lend(session, runner,
                           wait ? awaitRun(workspace, choice)

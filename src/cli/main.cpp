@@ -91,8 +91,16 @@ std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
 
 // One source's failure holds up no other. An interrupt or --stop-at ends them all.
 Exit runForEach(Session& session, const std::vector<std::string>& arguments, const Configuration& configuration,
-                const std::vector<const ConfiguredSource*>& sources) {
+                const std::vector<const ConfiguredSource*>& sources, bool has_last_turn) {
   Exit worst = Exit::kComplete;
+  const auto takeTurn = [&](const ConfiguredSource* source) {
+    CommandLine command_line(session);
+    worst = worseOf(worst, guarded(session, command_line.app(), [&] {
+                      command_line.parse(arguments);
+                      return command_line.configure(configuration, source)(session);
+                    }));
+  };
+  session.turn = Session::Turn::kOneOfSeveral;
   for (const ConfiguredSource* source : sources) {
     if (session.stop_requested) {
       warn(fmt::format("{} was not reached", source->name));
@@ -101,13 +109,10 @@ Exit runForEach(Session& session, const std::vector<std::string>& arguments, con
     }
     if (!session.json && !session.quiet) fmt::print("== {}\n", source->name);
     std::fflush(stdout);
-    CommandLine command_line(session);
-    const Exit exit = guarded(session, command_line.app(), [&] {
-      command_line.parse(arguments);
-      return command_line.configure(configuration, source)(session);
-    });
-    worst = worseOf(worst, exit);
+    takeTurn(source);
   }
+  session.turn = Session::Turn::kAfterAll;
+  if (has_last_turn && !session.stop_requested) takeTurn(nullptr);
   return worst;
 }
 
@@ -121,15 +126,14 @@ Exit runCommand(const std::vector<std::string>& arguments) {
     // Jobs and walkers get all that they need from their parent.
     const bool configured = !session.config_file.empty() && !app.get_subcommands().front()->get_group().empty();
     const Configuration configuration = configured ? loadConfiguration(session.config_file) : Configuration();
-    std::vector<const ConfiguredSource*> sources = command_line.turns(configuration);
     Exit exit = Exit::kFailed;
     runFibers([&] {
+      std::vector<const ConfiguredSource*> sources = command_line.turns(configuration);
       if (sources.size() > 1 && app.got_subcommand("backup")) {
-        // The repository may be named in the file.
         command_line.configure(configuration, sources.front());
         if (!session.options.contains("dry-run")) sources = quickOnesFirst(session, sources);
       }
-      exit = sources.size() > 1 ? runForEach(session, arguments, configuration, sources)
+      exit = sources.size() > 1 ? runForEach(session, arguments, configuration, sources, app.got_subcommand("forget"))
                                 : command_line.configure(configuration, sources.front())(session);
     });
     return exit;

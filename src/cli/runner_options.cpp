@@ -17,7 +17,8 @@ void addRunnerOptions(CLI::App& app, RunnerOptions& options) {
       ->check(CLI::Range(1U, kMaxJobs));
   app.add_option("--walkers", options.walkers, "Walkers in each job (default: one for each core, over all jobs)")
       ->check(CLI::Range(1U, kMaxWalkers));
-  app.add_option("--listen", options.listen, "HOST[:PORT] at which other machines reach this one; job N uses PORT+N");
+  app.add_option("--listen", options.listen, "HOST[:PORT] at which other machines reach this one; job N uses PORT+N")
+      ->each(splitAddress);
   app.add_option("--stop-at", options.stop_at,
                  "Checkpoint and stop at HH:MM, at YYYY-MM-DDTHH:MM[:SS], or after 90s, 30m or 8h")
       ->check([](const std::string& text) {

@@ -2,10 +2,14 @@
 
 #include <fmt/ranges.h>
 
+#include <filesystem>
+
 #include "base/error.h"
 #include "base/location.h"
 #include "cli/output.h"
 #include "cli/progress.h"
+#include "cli/source_name.h"
+#include "exclude/exclude.h"
 
 namespace sheaf {
 namespace {
@@ -65,19 +69,50 @@ std::set<std::string> Session::sourceNames() {
   return names;
 }
 
-std::string Session::sourceNamed(const std::string& text) {
-  if (text.empty()) return text;
-  const std::set<std::string> names = sourceNames();
-  if (names.contains(text)) return text;
-  const std::string wanted = resolved(text);
+std::string Session::sourceAt(const std::string& location) {
+  const std::string wanted = resolved(location);
   std::set<std::string> found;
   for (const SnapshotInfo& info : repository().snapshots([](const Error& /*damage*/) {})) {
     if (info.location == wanted) found.insert(info.source);
   }
-  if (found.size() == 1) return *found.begin();
-  if (!found.empty()) fail(Fault::kUsage, "{} was backed up under several names: {}", text, fmt::join(found, ", "));
+  for (const auto& [name, path] : configured_paths) {
+    if (isSpeltAlike(path, location) || isSpeltAlike(path, wanted)) found.insert(name);
+  }
+  if (found.empty()) failForUnknownSource(location);
+  if (found.size() > 1) fail(Fault::kUsage, "{} is known under several names: {}", location, fmt::join(found, ", "));
+  return *found.begin();
+}
+
+void Session::failForUnknownSource(const std::string& text) {
+  const std::set<std::string> names = sourceNames();
   fail(Fault::kNotFound, "there is no snapshot of {}{}{}", text, names.empty() ? "" : "; the sources are ",
        fmt::join(names, ", "));
+}
+
+std::string Session::sourceNamed(const std::string& text) {
+  if (text.empty()) return text;
+  const std::set<std::string> names = sourceNames();
+  const bool is_name = names.contains(text) || configured_paths.contains(text) || text == configured_name;
+  std::string name = is_name ? text : sourceAt(text);
+  if (!names.contains(name)) failForUnknownSource(text);
+  return name;
+}
+
+std::string Session::sourceToRemoveFrom(const std::string& text) {
+  if (!couldBeName(text)) return sourceAt(text);
+  if (text.empty() || configured_paths.contains(text) || sourceNames().contains(text)) return text;
+  if (!std::filesystem::is_directory(text)) failForUnknownSource(text);
+  fail(Fault::kNotFound, "there is no snapshot of a source named {0}. For the directory, write ./{0}", text);
+}
+
+std::string Session::configuredSourceName() const {
+  if (!configured_name.empty() || configured_source.empty()) return configured_name;
+  return defaultName(resolved(configured_source));
+}
+
+const std::vector<std::string>& Session::excludeFile(const std::string& path) {
+  if (!exclude_files_.contains(path)) exclude_files_[path] = readExcludeFile(path);
+  return exclude_files_[path];
 }
 
 bool Session::isAmbiguous(const std::string& name, const std::string& source) {
@@ -86,9 +121,13 @@ bool Session::isAmbiguous(const std::string& name, const std::string& source) {
 }
 
 SnapshotInfo Session::findSnapshot(const std::string& name, const std::string& source) {
-  const std::string& configured = configured_name.empty() ? configured_source : configured_name;
-  SnapshotInfo info =
-      repository().findSnapshot(name, sourceNamed(source.empty() && name == "latest" ? configured : source));
+  std::string of = source;
+  if (of.empty() && name == "latest") {
+    of = configuredSourceName();
+    // It may have been given a name on the command line.
+    if (configured_name.empty() && !of.empty() && !sourceNames().contains(of)) of = resolved(configured_source);
+  }
+  SnapshotInfo info = repository().findSnapshot(name, sourceNamed(of));
   if (isAmbiguous(name, source)) {
     warn(fmt::format("there are several sources, and the latest snapshot is of {} ({}); --source chooses another",
                      info.source, sheaf::quoted(info.location)));

@@ -22,7 +22,10 @@ class Session : public Caller {
   // The configuration's source, whatever the command: the one whose turn it is, or its only one.
   std::string configured_source;
   std::string configured_name;
-  size_t configured_sources = 0;  // its [[source]] tables
+  size_t configured_sources = 0;                        // its [[source]] tables
+  std::map<std::string, std::string> configured_paths;  // of those, by their names
+  // `forget` is run for each source of the configuration, and then once more for what concerns them all.
+  enum class Turn : uint8_t { kOnly, kOneOfSeveral, kAfterAll } turn = Turn::kOnly;
 
   // From --password-file or SHEAF_PASSWORD; empty without either.
   Bytes givenPassword();
@@ -34,10 +37,17 @@ class Session : public Caller {
   const RepositoryAccess& access() override;
   Repository& repository() override;
   ShowNotice watchRun(const Run& run) override;
-  // The name of the source that `text` names, by its name or its location; empty if `text` is. Throws if there
-  // is no snapshot of it.
+  // The name of the source that `text` names; empty if `text` is. A name, in the repository or in the configuration,
+  // comes before a location. Throws if there is no snapshot of it.
   std::string sourceNamed(const std::string& text);
+  // The same for a command that removes snapshots: what could be a name is never a location, so that the working
+  // directory cannot change what is removed. The source need not have a snapshot.
+  std::string sourceToRemoveFrom(const std::string& text);
   std::set<std::string> sourceNames();
+  // The name under which `backup` saves the configuration's source; empty without one.
+  std::string configuredSourceName() const;
+  // The patterns in it. It is read once for all sources, since it may be a pipe.
+  const std::vector<std::string>& excludeFile(const std::string& path);
   // An id, a prefix of one, or "latest"; `source` is as for sourceNamed(). Without one, "latest" is the configured
   // source's, and if there is none and the repository has several, the user is told whose it is.
   SnapshotInfo findSnapshot(const std::string& name, const std::string& source);
@@ -47,6 +57,10 @@ class Session : public Caller {
   bool isInRepository(const std::string& path);
 
  private:
+  std::string sourceAt(const std::string& location);
+  [[noreturn]] void failForUnknownSource(const std::string& text);
+
+  std::map<std::string, std::vector<std::string>> exclude_files_;
   std::optional<Bytes> given_password_;  // a pipe can be read only once
   std::optional<RepositoryAccess> access_;
   std::unique_ptr<Repository> repository_;

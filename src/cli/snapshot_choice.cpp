@@ -1,9 +1,13 @@
 #include "cli/snapshot_choice.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <filesystem>
 
-#include "browse/snapshot_reader.h"
+#include "base/retry.h"
+#include "browse/skipped.h"
+#include "cli/browsing.h"
 #include "cli/criteria.h"
 #include "cli/output.h"
 
@@ -33,27 +37,80 @@ std::optional<Bytes> below(ByteView location, ByteView path) {
   return path.empty() || path.starts_with('/') ? std::optional(normalPath(path)) : std::nullopt;
 }
 
-// The innermost that does, or none.
-std::string sourceHolding(Session& session, ByteView typed) {
-  if (!isAbsolute(typed)) return {};
-  SnapshotInfo best;
+// Those that were ever backed up from a directory above `typed`, or from itself.
+std::set<std::string> sourcesHolding(Session& session, ByteView typed) {
+  std::set<std::string> sources;
+  if (!isAbsolute(typed)) return sources;
   for (const SnapshotInfo& info : session.repository().snapshots([](const Error& /*damage*/) {})) {
-    if (info.location.size() >= best.location.size() && belowSource(info, typed)) best = info;
+    if (!sources.contains(info.source) && belowSource(info, typed)) sources.insert(info.source);
   }
-  return best.source;
+  return sources;
+}
+
+// Of those, the configuration's come first.
+std::set<std::string> sourcesMeantBy(Session& session, ByteView typed) {
+  std::set<std::string> all = sourcesHolding(session, typed);
+  if (all.size() < 2) return all;
+  std::set<std::string> configured = all;
+  std::erase_if(configured, [&, only = session.configuredSourceName()](const std::string& name) {
+    return name != only && !session.configured_paths.contains(name);
+  });
+  return configured.empty() ? all : configured;
+}
+
+// The first instant after a day, or after a second. A zone may follow either.
+Time endOf(std::string date) {
+  const size_t rest = date.find_first_not_of(' ', kDateBytes);
+  if (rest == std::string::npos || rest == date.find_first_of("Z+-", kDateBytes)) date.insert(kDateBytes, " 23:59:59");
+  return {parsePastTime(date).seconds + 1};
 }
 
 SnapshotInfo lastBefore(Session& session, const std::string& date, const std::string& source) {
-  Time limit = parsePastTime(date.size() == kDateBytes ? date + " 23:59:59" : date);
-  ++limit.seconds;
+  const Time limit = endOf(date);
   const SnapshotInfo newest = session.findSnapshot("latest", source);
   std::optional<SnapshotInfo> found;
   for (const SnapshotInfo& info :
        snapshotsOf(session, newest.source, {}, [](const Error& error) { warn(error.what()); })) {
-    if (info.time() < limit) found = info;
+    // One that was imported with --time may be older than those before it.
+    if (info.time() < limit && (!found || info.time() >= found->time())) found = info;
   }
   if (!found) fail(Fault::kNotFound, "{} has no snapshot from {} or before", newest.source, date);
   return *found;
+}
+
+SnapshotInfo findIn(Session& session, const std::string& which, const std::string& source) {
+  return isDate(which) ? lastBefore(session, which, source) : session.findSnapshot(which, source);
+}
+
+enum class Presence : uint8_t { kAbsent, kListed, kSaved };
+
+// A source has only the name of a mount that it does not cross.
+Presence presenceIn(Session& session, const SnapshotInfo& info, ByteView typed) {
+  const std::optional<Bytes> path = belowSource(info, typed);
+  if (!path) return Presence::kAbsent;
+  OpenSnapshot open(session.repository(), info);
+  const std::optional<SnapshotEntry> entry = open.reader.find(*path);
+  if (!entry) return Presence::kAbsent;
+  const std::optional<SkippedName> note = firstNoteOn(open.reader, entry->id, {});
+  return note && note->note.reason == Note::kMountPoint ? Presence::kListed : Presence::kSaved;
+}
+
+// The newest snapshot that has the path, among one from each of the sources.
+SnapshotInfo findAmong(Session& session, const std::string& which, const std::set<std::string>& sources,
+                       ByteView typed) {
+  std::vector<std::pair<Presence, SnapshotInfo>> found;
+  for (const std::string& source : sources) {
+    tolerate(Fault::kNotFound, [&] {
+      const SnapshotInfo info = findIn(session, which, source);
+      found.emplace_back(presenceIn(session, info, typed), info);
+    });
+  }
+  if (found.empty()) return findIn(session, which, *sources.begin());
+  const auto rank = [](const auto& each) { return std::pair(each.first, each.second.time()); };
+  SnapshotInfo best = std::ranges::max_element(found, {}, rank)->second;
+  warn(fmt::format("{} lies in several sources: {}. This is {}, of {}; --source chooses another", shownPath(typed),
+                   fmt::join(sources, ", "), best.source, formatTime(best.time())));
+  return best;
 }
 
 }  // namespace
@@ -84,9 +141,10 @@ Bytes pathIn(const SnapshotInfo& snapshot, ByteView typed, ByteView top) {
 
 std::vector<SnapshotInfo> snapshotsOf(Session& session, const std::string& source, ByteView typed,
                                       const std::function<void(const Error&)>& damaged) {
-  const std::string name = source.empty() ? sourceHolding(session, typed) : session.sourceNamed(source);
+  const std::set<std::string> names =
+      source.empty() ? sourcesHolding(session, typed) : std::set{session.sourceNamed(source)};
   std::vector<SnapshotInfo> snapshots = session.repository().snapshots(damaged);
-  std::erase_if(snapshots, [&](const SnapshotInfo& info) { return !name.empty() && info.source != name; });
+  std::erase_if(snapshots, [&](const SnapshotInfo& info) { return !names.empty() && !names.contains(info.source); });
   std::ranges::sort(snapshots, {}, [](const SnapshotInfo& info) { return std::tie(info.source, info.sequence); });
   return snapshots;
 }
@@ -94,8 +152,11 @@ std::vector<SnapshotInfo> snapshotsOf(Session& session, const std::string& sourc
 ChosenPath SnapshotChoice::findTop(Session& session, ByteView hint) const {
   const auto [which, typed] = splitName(name);
   const bool by_time = which == "latest" || isDate(which);
-  const std::string of = source.empty() && by_time ? sourceHolding(session, typed.empty() ? hint : typed) : source;
-  const SnapshotInfo snapshot = isDate(which) ? lastBefore(session, which, of) : session.findSnapshot(which, of);
+  const ByteView path = typed.empty() ? hint : typed;
+  const std::set<std::string> meant =
+      source.empty() && by_time ? sourcesMeantBy(session, path) : std::set<std::string>();
+  const SnapshotInfo snapshot = meant.size() > 1 ? findAmong(session, which, meant, path)
+                                                 : findIn(session, which, meant.empty() ? source : *meant.begin());
   if (by_time && snapshot.verdict == Verdict::kIncomplete) {
     warn(fmt::format("snapshot {0} is incomplete: `sheaf skipped {0}` lists what is pending", snapshot.id));
   }
@@ -115,8 +176,9 @@ SnapshotInfo SnapshotChoice::find(Session& session) const {
 
 bool SnapshotChoice::isAmbiguous(Session& session, ByteView hint) const {
   const auto [which, typed] = splitName(name);
-  return session.isAmbiguous(isDate(which) ? "latest" : which, source) &&
-         sourceHolding(session, typed.empty() ? hint : typed).empty();
+  if (!source.empty() || (which != "latest" && !isDate(which))) return false;
+  const size_t meant = sourcesMeantBy(session, typed.empty() ? hint : typed).size();
+  return meant == 0 ? session.isAmbiguous("latest", source) : meant > 1;
 }
 
 CLI::Option* addSnapshotChoice(CLI::App& app, SnapshotChoice& choice) {

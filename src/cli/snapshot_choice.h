@@ -33,7 +33,7 @@ bool looksLikeSnapshot(const std::string& text);
 std::optional<Bytes> belowSource(const SnapshotInfo& snapshot, ByteView typed);
 // That, or else `typed` as a path from `top`.
 Bytes pathIn(const SnapshotInfo& snapshot, ByteView typed, ByteView top = {});
-// The snapshots of the source of that name or location. Without one, of the source that holds `typed`, or else all.
+// The snapshots of the source of that name or location. Without one, of the sources that hold `typed`, or else all.
 // They are in the order of their sources, and then the oldest first.
 std::vector<SnapshotInfo> snapshotsOf(Session& session, const std::string& source, ByteView typed,
                                       const std::function<void(const Error&)>& damaged);

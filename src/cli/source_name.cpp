@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/error.h"
 #include "base/location.h"
@@ -39,8 +40,19 @@ std::string defaultName(const std::string& location) {
   return fmt::format("{}-{:08x}", name.empty() ? "root" : name, hash);
 }
 
+bool isSpeltAlike(const std::string& one, const std::string& other) {
+  const auto normal = [](const std::string& text) {
+    return (std::filesystem::path(parseLocation(text).absolute()) / "").lexically_normal();
+  };
+  return normal(one) == normal(other);
+}
+
+bool couldBeName(const std::string& text) {
+  return text.size() <= kLongestName && std::ranges::all_of(text, fitsName) && !text.starts_with('.');
+}
+
 void checkName(const std::string& name) {
-  if (name.size() <= kLongestName && std::ranges::all_of(name, fitsName) && !name.starts_with('.')) return;
+  if (couldBeName(name)) return;
   fail(Fault::kUsage, "--name takes up to {} lower-case letters, digits and . _ -, and cannot start with a dot",
        kLongestName);
 }

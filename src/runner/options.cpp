@@ -38,16 +38,6 @@ bool isShared(const std::string& ledger) {
   return std::ranges::find(kLocal, filesystem.f_type) == kLocal.end();
 }
 
-std::pair<std::string, unsigned> splitAddress(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  if (colon == std::string::npos || address.ends_with(']')) return {address, 0};
-  uint16_t port = 0;
-  if (!boost::conversion::try_lexical_convert(address.substr(colon + 1), port)) {
-    fail(Fault::kUsage, "--listen takes HOST or HOST:PORT, not '{}'", address);
-  }
-  return {address.substr(0, colon), port};
-}
-
 // The host's name, or one of its addresses if the name does not resolve. The lead's own jobs dial it too.
 std::string reachableName() {
   std::string name = hostName();
@@ -98,6 +88,16 @@ Duration parseStopTime(const std::string& text, time_t present) {
 }
 
 }  // namespace
+
+std::pair<std::string, unsigned> splitAddress(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  if (colon == std::string::npos || address.ends_with(']')) return {address, 0};
+  uint16_t port = 0;
+  if (!boost::conversion::try_lexical_convert(address.substr(colon + 1), port)) {
+    fail(Fault::kUsage, "--listen takes HOST or HOST:PORT, not '{}'", address);
+  }
+  return {address.substr(0, colon), port};
+}
 
 std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger) {
   const unsigned cores = usableCores();

@@ -16,6 +16,8 @@ struct RunnerOptions {
   bool winds_down = false;  // the program is told ahead of `stop_at`, and can end early
 };
 
+// The host and the port of a value of --listen. Throws Error(kUsage).
+std::pair<std::string, unsigned> splitAddress(const std::string& address);
 // This machine's jobs. They listen on loopback alone if no other machine can reach `ledger`.
 std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger);
 // How long it is until the value of --stop-at. That counts from the first call, so all runs of a command share it.

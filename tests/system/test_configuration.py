@@ -36,6 +36,14 @@ def test_file_supplies_options_and_the_command_line_overrules_it(repo, tmp_path,
     ("[backup]\njobs = 0\n", 2, "--jobs"),
     ("[backup]\nfull = 'perhaps'\n", 2, "true or false"),
     ("[backup]\nstop-at = 'dawn'\n", 2, "--stop-at"),
+    ("[backup]\nrescan-every = '7 days'\n", 2, "--rescan-every"),
+    ("[backup]\nexclude = ['a', './scratch']\n", 2, "./scratch"),
+    ("[backup]\nlisten = 'host:port'\n", 2, "--listen"),
+    ("[backup]\ntime = 'yesterday'\n", 2, "yesterday"),
+    ("[backup]\nname = 'Home'\n", 2, "--name"),
+    ("[backup]\nrelease-view = 'true'\n", 2, "needs 'make-view'"),
+    ("[backup]\ngreedy = true\nno-greedy = true\n", 3, "set twice"),
+    ("[check]\ninstalments = 13\nread-data = true\n", 3, "cannot stand beside 'instalments'"),
     ("[bakcup]\njobs = 1\n", 2, "not a command"),
     ("jobs = 1\n", 1, "[table]"),
     ("quiet = true\nrepo = /no/quotes\n", 2, ""),
@@ -44,6 +52,14 @@ def test_mistake_is_named_with_its_line(repo, tmp_path, text, line, cause):
     (tmp_path / "sheaf.toml").write_text(text)
     message = repo("status", "--config", tmp_path / "sheaf.toml", code=2).stderr
     assert f"sheaf.toml:{line}: " in message and cause in message
+
+
+def test_a_flag_that_is_false_excludes_nothing_and_every_long_name_is_a_key(repo, tmp_path):
+    (tmp_path / "tree").mkdir()
+    (tmp_path / "sheaf.toml").write_text("[backup]\nfull = false\nrescan = true\nno-greedy = true\n")
+    repo.backup(tmp_path / "tree", "--config", tmp_path / "sheaf.toml")
+    options = repo.json("snapshots", "--long")[0]["options"]
+    assert (options["rescan"], options["greedy"]) == (["true"], ["false"])
 
 
 def test_missing_and_endless_files_are_refused(repo, tmp_path):

@@ -88,3 +88,15 @@ def test_a_machine_that_joins_goes_on_to_the_next_source(site, tmp_path):
 def test_a_mistake_is_named(sheaf, tmp_path, text, cause):
     (tmp_path / "site.toml").write_text(text)
     assert cause in sheaf("-c", tmp_path / "site.toml", "status", code=2).stderr
+
+
+@pytest.mark.parametrize("saved", ["home", "lab"])
+def test_the_prune_follows_though_a_source_has_no_snapshot(site, saved):
+    for _ in range(3):
+        site("backup", saved)
+    assert site("forget", "--prune", code=1).stdout.count("Freed") == 1
+
+
+def test_an_exclude_file_that_is_a_pipe_serves_every_source(site):
+    site("backup", "--exclude-file", "/dev/stdin", input=b"c\n")
+    assert site("ls", "latest", "--source", "lab").stdout.split() == ["b.log"]

@@ -125,6 +125,14 @@ def test_keys_and_region_come_from_a_profile_as_windows_saves_it(minio, proxy, t
     assert "has that profile" in contract("store", through(proxy), {**env, "AWS_PROFILE": "day"}, "BearsA*", 1)
 
 
+def test_a_profile_is_read_as_the_aws_tools_read_it(minio, proxy, tmp_path):
+    config = write(tmp_path / "config", b"[services mine]\ns3 =\n  endpoint_url = a\nsts =\n  endpoint_url = b\n"
+                   b"[default]\nREGION: far-1\ns3 =\n  region = of-one-service\n")
+    env = {**minio.env, "AWS_CONFIG_FILE": str(config), "AWS_REGION": None}
+    contract("store", through(proxy), env, "BearsARepeatedPut*")
+    assert "/far-1/s3/" in proxy.requests[0][2]["authorization"]
+
+
 def keys(identity=Minio.USER, lifetime_seconds=3600):
     expiry = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(seconds=lifetime_seconds)
     return json.dumps({"AccessKeyId": identity, "SecretAccessKey": Minio.SECRET, "Expiration": expiry.isoformat()})

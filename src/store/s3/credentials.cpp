@@ -3,8 +3,8 @@
 #include <absl/time/time.h>
 
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
-#include <boost/property_tree/ini_parser.hpp>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <sstream>
@@ -159,16 +159,28 @@ bool AwsProfile::read(const char* variable, const char* file, const std::string&
   std::string path = environmentVariable(variable);
   if (path.empty()) path = fmt::format("{}/.aws/{}", environmentVariable("HOME"), file);
   std::istringstream text(readText(path).value_or(""));
-  boost::property_tree::ptree sections;
-  try {
-    boost::property_tree::read_ini(text, sections);
-  } catch (const boost::property_tree::ini_parser_error& error) {
-    fail(Fault::kUsage, "{}:{}: {}", path, error.line(), error.message());
+  // Not plain INI: lines that are indented further than a key are parts of it, such as the settings of one service.
+  bool found = false;
+  bool inside = false;
+  size_t key_indent = std::string::npos;
+  size_t number = 0;
+  for (std::string line; std::getline(text, line);) {
+    ++number;
+    const size_t indent = line.find_first_not_of(" \t\r");
+    if (indent == std::string::npos || line[indent] == '#' || line[indent] == ';' || indent > key_indent) continue;
+    if (line[indent] == '[') {
+      inside = boost::trim_copy(line.substr(indent + 1, line.find(']') - indent - 1)) == section;
+      found |= inside;
+      key_indent = std::string::npos;
+      continue;
+    }
+    key_indent = indent;
+    if (!inside) continue;
+    const size_t sign = line.find_first_of("=:");
+    if (sign == std::string::npos) fail(Fault::kUsage, "{}:{}: a setting is written KEY = VALUE", path, number);
+    values_[boost::to_lower_copy(boost::trim_copy(line.substr(0, sign)))] = boost::trim_copy(line.substr(sign + 1));
   }
-  const auto found = sections.find(section);
-  if (found == sections.not_found()) return false;
-  for (const auto& [key, value] : found->second) values_[key] = value.data();
-  return true;
+  return found;
 }
 
 std::string AwsProfile::operator[](const std::string& key) const {
