@@ -8,7 +8,7 @@ such a file is saved. Its two siblings with mappings had the opposite fault, and
 
 The 1,500 captures stay as they were. After them, 100 more repeat until they are accepted, and the writer comes to rest between two rounds while
 those are under way. So each of the three tests now judges at least 100 accepted copies, also across the moment at which the writer stops, and
-waits for that event and not for luck. The old test with mappings judged none: its counts were 0 of 1,500.
+waits for that event and not for luck. The old test with mappings judged next to none: 0 to 3 of 1,500.
 
 **Skips.** A test that needed root or a mount was skipped even with `CI` set, and ctest does not show a skip of GoogleTest's. Now
 `tests/conftest.py` turns every skip of a system test into a failure under `CI`, but for Lustre, CephFS and the guest, and `./dev` names the
