@@ -41,6 +41,11 @@ groups:
         expr: time() - sheaf_last_check_timestamp_seconds > 15 * 86400
         labels: {severity: warning}
         annotations: {summary: "The repository has not been checked for 15 days"}
+      - alert: SheafNeverChecked
+        expr: sheaf_up{part="store"} == 1 unless ignoring(part, source) sheaf_last_check_timestamp_seconds
+        for: 8d
+        labels: {severity: warning}
+        annotations: {summary: "The repository has never been checked"}
       - alert: SheafDrillFailed
         expr: sheaf_last_drill_failures > 0
         labels: {severity: critical}

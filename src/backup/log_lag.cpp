@@ -9,7 +9,11 @@ std::vector<LogLag> lagSince(const std::string& location, ByteView identity, con
                              const LogsResume& last) {
   const std::unique_ptr<Source> source = openSource({location});
   ChangeLog* log = source->changeLog();
-  const bool same = log != nullptr && source->kinship(identity) == Kinship::kSame && log->logs() == last.logs;
+  const Kinship kinship = source->kinship(identity);
+  if (kinship == Kinship::kOther) {
+    fail(Fault::kUnavailable, "{} is not the filesystem that was backed up; is it mounted?", location);
+  }
+  const bool same = log != nullptr && kinship == Kinship::kSame && log->logs() == last.logs;
   std::vector<LogLag> lags;
   for (size_t index = 0; index < last.logs.size(); ++index) {
     LogLag& lag = lags.emplace_back(LogLag{last.logs[index]});

@@ -1,11 +1,13 @@
 #include "monitor/metrics.h"
 
+#include <absl/strings/escaping.h>
 #include <prometheus/collectable.h>
 #include <prometheus/exposer.h>
 #include <prometheus/text_serializer.h>
 
 #include "base/error.h"
 #include "base/fiber.h"
+#include "base/location.h"
 #include "cli/command.h"
 #include "cli/output.h"
 
@@ -17,15 +19,22 @@ struct Options {
   std::string listen;
 };
 
+std::set<std::string> configuredSources(const Session& session) {
+  std::set<std::string> names;
+  for (const auto& [name, path] : session.configured_paths) names.insert(name);
+  if (const std::string only = session.configuredSourceName(); !only.empty()) names.insert(only);
+  return names;
+}
+
 // Asked on the web server's threads.
 class LiveMetrics : public prometheus::Collectable {
  public:
-  explicit LiveMetrics(RepositoryAccess access) : access_(std::move(access)) {}
+  explicit LiveMetrics(Session& session) : access_(session.access()), expected_(configuredSources(session)) {}
 
   std::vector<prometheus::MetricFamily> Collect() const override {
     std::vector<prometheus::MetricFamily> families;
     try {
-      runFibers([&] { families = collectMetrics(access_, warn); });
+      runFibers([&] { families = collectMetrics([&] { return access_; }, expected_, warn); });
     } catch (const std::exception& error) {
       warn(error.what());
     }
@@ -34,11 +43,12 @@ class LiveMetrics : public prometheus::Collectable {
 
  private:
   RepositoryAccess access_;
+  std::set<std::string> expected_;
 };
 
 void serve(Session& session, const std::string& address) {
   if (address.find(':') == std::string::npos) fail(Fault::kUsage, "--listen takes HOST:PORT");
-  const auto metrics = std::make_shared<LiveMetrics>(session.access());
+  const auto metrics = std::make_shared<LiveMetrics>(session);
   std::optional<prometheus::Exposer> exposer;
   try {
     exposer.emplace(address);
@@ -68,15 +78,28 @@ void printAsJson(const std::vector<prometheus::MetricFamily>& families) {
 
 Exit showMetrics(Session& session, const Options& options) {
   if (!options.listen.empty()) serve(session, options.listen);
-  const auto families = collectMetrics(session.access(), warn);
+  const std::string location = parseLocation(session.requireLocation()).absolute();
+  Exit exit = Exit::kFailed;
+  const auto open = [&] {
+    const RepositoryAccess& access = session.access();
+    exit = Exit::kComplete;
+    return access;
+  };
+  // A file must not go on saying that all is well.
+  if (options.output.empty()) open();
+  auto families = collectMetrics(open, configuredSources(session), warn);
   if (!options.output.empty()) {
+    // The text collector joins all files of a machine, and keeps only one of two equal series.
+    for (prometheus::MetricFamily& family : families) {
+      for (auto& metric : family.metric) metric.label.push_back({"repository", absl::CHexEscape(location)});
+    }
     replaceFile(options.output, prometheus::TextSerializer().Serialize(families));
   } else if (session.json) {
     printAsJson(families);
   } else {
     fmt::print("{}", prometheus::TextSerializer().Serialize(families));
   }
-  return Exit::kComplete;
+  return exit;
 }
 
 const Command kCommand("metrics", "Print or serve Prometheus metrics", [](CLI::App& app) -> Action {

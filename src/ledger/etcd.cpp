@@ -18,6 +18,7 @@ namespace {
 using Json = nlohmann::json;
 
 // A proposal that went to a leader which has since died is never answered.
+constexpr std::string_view kAlarmMethod = "maintenance/alarm";
 constexpr Duration kStallLimit = 2s;
 constexpr size_t kPageKeys = 2000;
 
@@ -162,7 +163,7 @@ class EtcdLedger final : public Ledger {
   }
 
   void requireRoom() override {
-    call("maintenance/alarm", {{"action", "GET"}}, [](const Json& answer) {
+    call(kAlarmMethod, {{"action", "GET"}}, [](const Json& answer) {
       if (!answer.contains("alarms")) return;
       for (const Json& alarm : answer.at("alarms")) {
         if (alarm.value("alarm", "") == "NOSPACE") failFull();
@@ -211,37 +212,38 @@ class EtcdLedger final : public Ledger {
     return toBase64(prefix_ + key);
   }
 
-  static HttpRequest request(const char* method, ByteView body, const std::string& token) {
+  static HttpRequest request(std::string_view method, ByteView body, const std::string& token) {
     HttpRequest made{"POST", fmt::format("/v3/{}", method), {"Content-Type: application/json"}, body};
     if (!token.empty()) made.headers.push_back("Authorization: " + token);
     return made;
   }
 
-  HttpResponse post(const char* method, const Json& arguments, const std::string& token) {
+  HttpResponse post(std::string_view method, const Json& arguments, const std::string& token) {
     const std::string body = arguments.dump(-1, ' ', false, Json::error_handler_t::replace);
     return service_.send(request(method, body, token));
   }
 
   template <typename Read>
-  static auto interpret(const HttpResponse& response, const Read& read) {
+  static auto interpret(const HttpResponse& response, const Read& read, bool of_alarms = false) {
     if (response.status != 200) failRefused(response);
     try {
       const Json answer = Json::parse(response.body);
-      if (answer.contains("header")) return read(answer);
+      // etcd 3.4 gives its alarms no header.
+      if (answer.contains("header") || (of_alarms && answer.is_object())) return read(answer);
     } catch (const Json::exception&) {  // NOLINT(bugprone-empty-catch): reported below
     }
     failNotEtcd();
   }
 
   template <typename Read>
-  std::invoke_result_t<Read, const Json&> call(const char* method, const Json& arguments, const Read& read) {
+  std::invoke_result_t<Read, const Json&> call(std::string_view method, const Json& arguments, const Read& read) {
     HttpResponse response = postLoggedIn(method, arguments);
     if (cluster_.empty() && !clusterOf(response).empty()) chooseCluster(clusterOf(response));
     if (isForeign(response)) response = postLoggedIn(method, arguments);
-    return interpret(response, read);
+    return interpret(response, read, /*of_alarms=*/method == kAlarmMethod);
   }
 
-  HttpResponse postLoggedIn(const char* method, const Json& arguments) {
+  HttpResponse postLoggedIn(std::string_view method, const Json& arguments) {
     const std::string token = token_;
     HttpResponse response = post(method, arguments, token);
     if (!wantsLogin(response)) return response;

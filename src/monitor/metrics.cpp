@@ -7,6 +7,7 @@
 #include "backup/log_lag.h"
 #include "engine/survey.h"
 #include "monitor/pending.h"
+#include "repository/config.h"
 #include "upkeep/check/notes.h"
 
 namespace sheaf {
@@ -38,10 +39,11 @@ class Gauges {
   std::map<std::string, prometheus::MetricFamily> families_;
 };
 
-void describeSource(Gauges& gauges, const std::vector<SnapshotInfo>& snapshots) {
-  const SnapshotInfo& last = snapshots.back();
-  const Labels source{{"source", last.source}};
+void describeSource(Gauges& gauges, const std::string& name, const std::vector<SnapshotInfo>& snapshots) {
+  const Labels source{{"source", name}};
   gauges.set("snapshots", "Snapshots kept", source, snapshots.size());
+  if (snapshots.empty()) return;
+  const SnapshotInfo& last = snapshots.back();
   gauges.set("last_snapshot_complete", "1 if the newest snapshot is complete, 0 if it is partial or incomplete", source,
              last.verdict == Verdict::kComplete);
   gauges.set("last_snapshot_duration_seconds", "From its run's start to its end", source,
@@ -136,24 +138,52 @@ std::vector<Run> describeRuns(Gauges& gauges, Workspace workspace) {
 
 }  // namespace
 
-std::vector<prometheus::MetricFamily> collectMetrics(const RepositoryAccess& access,
+std::vector<prometheus::MetricFamily> collectMetrics(const std::function<RepositoryAccess()>& open,
+                                                     const std::set<std::string>& expected,
                                                      const std::function<void(std::string_view)>& warn) {
   Gauges gauges;
-  const auto attempt = [&](const char* part, const std::string& source, const std::function<void()>& collect) {
-    bool up = true;
+  const auto succeeds = [&](const std::function<void()>& collect) {
     try {
       collect();
+      return true;
     } catch (const Error& error) {
-      up = false;
       warn(error.what());
+      return false;
     }
+  };
+  const auto setUp = [&](const char* part, const std::string& source, bool up) {
     gauges.set("up", "1 if this part could be read", {{"part", part}, {"source", source}}, up);
   };
+  const auto attempt = [&](const char* part, const std::string& source, const std::function<void()>& collect) {
+    setUp(part, source, succeeds(collect));
+  };
 
+  RepositoryAccess access;
+  if (!succeeds([&] { access = open(); })) {
+    setUp("store", "", false);
+    return gauges.take();
+  }
   Repository repository(access);
+  std::vector<SnapshotInfo> heads;
+  std::vector<Run> open_backups;
+  attempt("ledger", "", [&] {
+    // What a backup demands of it.
+    repository.requireOwnLedger();
+    heads = repository.heads();
+    open_backups = describeRuns(gauges, {repository.store(), repository.ledger(), repository.sealer()});
+    repository.ledger().requireRoom();
+  });
   std::map<std::string, std::vector<SnapshotInfo>> sources;
   attempt("store", "", [&] {
-    for (const SnapshotInfo& info : repository.snapshots()) sources[info.source].push_back(info);
+    // A store that has been emptied lists as a healthy one does.
+    const std::optional<Config> config = readConfig(repository.store());
+    if (!config || config->id != access.id) fail(Fault::kNotFound, "{} holds the repository no longer", access.location);
+    for (const SnapshotInfo& info : repository.describe(repository.listingUpTo(heads))) {
+      sources[info.source].push_back(info);
+    }
+    for (const std::string& source : expected) {
+      if (!sources.contains(source)) describeSource(gauges, source, {});
+    }
     if (const std::optional<CheckRecord> check = loadCheckRecord(repository)) describeCheck(gauges, *check);
     for (const auto& [source, snapshots] : sources) {
       describePending(gauges, repository, snapshots.back());
@@ -161,13 +191,8 @@ std::vector<prometheus::MetricFamily> collectMetrics(const RepositoryAccess& acc
         describeDrill(gauges, source, *drill);
     }
   });
-  std::vector<Run> open_backups;
-  attempt("ledger", "", [&] {
-    open_backups = describeRuns(gauges, {repository.store(), repository.ledger(), repository.sealer()});
-    repository.ledger().requireRoom();
-  });
   for (const auto& [source, snapshots] : sources) {
-    describeSource(gauges, snapshots);
+    describeSource(gauges, source, snapshots);
     attempt("log", source, [&] {
       describeLooks(gauges, source, repository.load(snapshots.back()).facts);
       describeLogs(gauges, source, logLag(repository, access.id, snapshots.back()));

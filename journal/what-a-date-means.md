@@ -1,0 +1,12 @@
+# Dates picked the wrong snapshot
+
+**Found by** testers of restores and of the administrator's commands.
+
+| It showed as | Cause | Fix |
+|---|---|---|
+| After an import with `--time`, every later date gave the import | The last by sequence was taken | The latest contents up to the limit |
+| `2027-01-06Z` meant the start of that day | A bare day was known by its length | It is known by what follows it: nothing, or a zone |
+| `24-12-31` was a day of the year 24 | `strptime` takes any number of digits | A year has four |
+| A run with `--time 1y` "took" a year | The date was stored as the run's start | It is the time of the contents |
+
+**Tests:** `tests/system/test_dates.py`.

@@ -1,0 +1,98 @@
+"""Each way in which backups can stop, through `sheaf metrics` and the shipped rules, as Prometheus evaluates them."""
+
+import json
+import shutil
+import time
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+from mounts import SimfsMount, needs_root, unmount
+from programs import run
+from trees import write
+
+RULES = Path(__file__).resolve().parents[2] / "packaging/examples/alerts.yml"
+STEP_SECONDS, STEPS = 240, 9 * 360
+
+
+@pytest.fixture
+def expect(tmp_path):
+    """expect(metrics, ALERT...) requires just those to fire after nine days in which all stays as the text has it."""
+    if shutil.which("promtool") is None:
+        pytest.skip("promtool is not on PATH: it is in Debian's prometheus")
+
+    def check(text, *alerts):
+        series = []
+        for line in text.splitlines():
+            name, _, value = line.rpartition(" ")
+            if name.startswith("sheaf_"):
+                start, step = float(value), 0
+                if "_timestamp_seconds" in name:
+                    start, step = start - time.time(), STEP_SECONDS
+                series.append({"series": name, "values": f"{start:.0f}+{step}x{STEPS}"})
+        query = {"expr": 'group by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "9d",
+                 "exp_samples": [{"labels": f'{{alertname="{alert}"}}', "value": 1} for alert in alerts]}
+        test = {"interval": f"{STEP_SECONDS}s", "input_series": series, "promql_expr_test": [query]}
+        file = {"rule_files": [str(RULES)], "evaluation_interval": "1h", "tests": [test]}
+        run("promtool", "test", "rules", write(tmp_path / "rules-test.yml", json.dumps(file).encode()))
+    return check
+
+
+def start_site(sheaf, tmp_path, *options):
+    sheaf("init", *options)
+    sheaf.backup(write(tmp_path / "home/file", b"x").parent, "--name", "home")
+    sheaf("check")
+
+
+def test_a_healthy_site_on_etcd_fires_nothing_and_a_stopped_etcd_does(sheaf, etcd, expect, tmp_path):
+    start_site(sheaf, tmp_path, "--ledger", etcd.location)
+    expect(sheaf("metrics").stdout)
+    etcd.stop()
+    expect(sheaf("metrics").stdout, "SheafCannotRead")
+
+
+@pytest.mark.parametrize("lost", ["repo", "ledger"])
+def test_an_emptied_store_or_ledger_fires_served_and_in_a_file(sheaf, expect, tmp_path, lost):
+    start_site(sheaf, tmp_path, "--ledger", tmp_path / "ledger")
+    url = sheaf.start("metrics", "--listen", "127.0.0.1:0").wait_for("listening")["url"]
+    file = tmp_path / "sheaf.prom"
+    sheaf("metrics", "--output", file)
+    expect(file.read_text())
+    shutil.rmtree(tmp_path / lost)
+    (tmp_path / lost).mkdir()
+    expect(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url).read().decode(), "SheafCannotRead")
+    sheaf("metrics", "--output", file, code=1 if lost == "repo" else 0)
+    expect(file.read_text(), "SheafCannotRead")
+
+
+def test_a_configured_source_that_was_never_saved_fires(sheaf, expect, tmp_path):
+    start_site(sheaf, tmp_path)
+    config = write(tmp_path / "site.toml", b"[[source]]\nname = 'lab'\npath = '/not/mounted'\n")
+    expect(sheaf("metrics", "-c", config).stdout, "SheafNoCompleteSnapshot")
+
+
+def test_old_contents_and_a_check_that_never_ran_fire(repo, expect, tmp_path):
+    repo.backup(write(tmp_path / "home/file", b"x").parent, "--time", "2d")
+    expect(repo("metrics").stdout, "SheafNoCompleteSnapshot", "SheafNeverChecked")
+
+
+@needs_root
+def test_an_unmounted_source_is_down_and_its_log_has_no_gap(repo, owned, simfs_up, expect):
+    mount = owned(SimfsMount, simfs_up("--mds", 1, "--oss", 1, "--files", 20, "--sizes", "tiny"))
+    repo.backup(mount.path)
+    repo("check")
+    expect(repo("metrics").stdout)
+    unmount(mount.path)
+    expect(repo("metrics").stdout, "SheafCannotRead")
+
+
+def test_the_files_of_an_origin_and_its_copy_share_no_series(sheaf, tmp_path):
+    start_site(sheaf, tmp_path)
+    sheaf("copy", "--to", tmp_path / "copy")
+    series = []
+    for place in ("repo", "copy"):
+        sheaf("-r", tmp_path / place, "metrics", "--output", tmp_path / "sheaf.prom")
+        lines = (tmp_path / "sheaf.prom").read_text().splitlines()
+        series.append({line.rpartition(" ")[0] for line in lines if line.startswith("sheaf_")})
+    assert all(series) and not series[0] & series[1]

@@ -1,0 +1,27 @@
+"""What a date means."""
+
+import pytest
+
+from trees import write
+
+
+def test_a_date_takes_the_latest_contents_up_to_its_end_whatever_the_zone_and_the_order_of_import(repo, tmp_path):
+    for time in ("2020-03-02T12:00Z", "2020-03-03T12:00Z", "2019-03-03T12:00Z"):
+        repo.backup(write(tmp_path / "tree/file", time.encode()).parent, "--time", time)
+    for date in ("2020-03-03", "2020-03-03Z", "2020-03-03+00:00", "2020-03-03T12:00Z", "2020-03-02-13:00"):
+        assert repo("dump", date, "file", env={"TZ": "UTC"}).out == b"2020-03-03T12:00Z", date
+    assert repo("dump", "2020-03-03+13:00", "file").out == b"2020-03-02T12:00Z"
+
+
+@pytest.mark.parametrize("date", ["24-12-31", "01-06-26"])
+def test_a_year_has_four_digits(repo, tmp_path, date):
+    tree = write(tmp_path / "tree/file").parent
+    repo.backup(tree)
+    repo("find", "latest", "--newer", date, code=2)
+    repo("backup", tree, "--time", date, code=2)
+
+
+def test_a_backdated_run_takes_as_long_as_it_takes(repo, tmp_path):
+    repo.backup(write(tmp_path / "tree/file").parent, "--time", "1y")
+    metrics = {line["name"]: line["value"] for line in repo.json("metrics")}
+    assert metrics["sheaf_last_snapshot_duration_seconds"] < 86400 < metrics["sheaf_last_complete_snapshot_age_seconds"]
