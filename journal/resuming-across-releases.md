@@ -20,3 +20,9 @@ finished it. The judge passed both. `Walk.OnlyTheCatchUpOfAnotherReleaseIsRefuse
 
 The catch-up's own revision is gone. It let an open run cross a release only as long as every stored struct kept its order, and
 that froze dead fields and unsorted enums into the backup's state. [One rule](one-rule-for-resuming.md) replaced it.
+
+## Revision 2
+
+The fixes after 0.3.0 changed what a run's parameters, tables and tasks mean, and an open run of 0.3.0 lacks the very proofs that they added. So
+it is refused, and left as it is. The message names the way that keeps its work and takes no night: 0.3.0's own `sheaf abort --keep` publishes what
+it has saved, and the next run builds on that.

@@ -30,7 +30,7 @@ void startFromBase(Planner& run) {
     run.stage.tables[id] = tableOf(run.context.base(run.state).tables, id);
   }
   beginOrder(run);
-  run.state.walk_began = wallClock();
+  run.state.walk_began = run.context.services.clock();
 }
 
 }  // namespace

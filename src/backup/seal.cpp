@@ -125,7 +125,7 @@ void stageSnapshot(Planner& run) {
                    .sequence = state.result.sequence,
                    .location = parameters.location,
                    .started = parameters.started,
-                   .finished = wallClock(),
+                   .finished = context.services.clock(),
                    .verdict = swept(kErrors) == 0 ? Verdict::kComplete : Verdict::kPartial,
                    .mode = state.mode,
                    .proof = state.logged ? Proof::kLog : Proof::kRelisting,

@@ -44,6 +44,7 @@ struct BackupParameters {
   std::vector<Bytes> first;  // paths from the root that go ahead of the rest
   bool has_deadline = false;
   bool without_source = false;  // only in the jobs of `abort --keep`
+  Bytes vantage;                // what the opening command saw (runner/vantage.h)
 };
 
 // Snapshot::resume. Snapshots store it, so fields may only be appended.

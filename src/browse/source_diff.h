@@ -14,6 +14,7 @@ struct SourceDiffParameters {
   SnapshotInfo snapshot;
   SourceOptions source;
   bool read_data = false;  // also of files whose size, time and version agree
+  Bytes vantage;           // what the opening command saw (runner/vantage.h)
 };
 
 std::unique_ptr<Program> makeSourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters,

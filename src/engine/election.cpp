@@ -5,12 +5,13 @@
 namespace sheaf {
 
 Election::Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host,
-                   Reachability& reachability, const ProgramFactory& factory)
+                   Reachability& reachability, RunClock& clock, const ProgramFactory& factory)
     : workspace_(workspace),
       run_(run),
       options_(options),
       host_(host),
       reachability_(reachability),
+      clock_(clock),
       factory_(factory),
       link_sealer_(linkKey(workspace.sealer)) {}
 
@@ -74,7 +75,7 @@ void Election::serve() {
   while (true) {
     elected_.await([this] { return listener_ != nullptr; });
     try {
-      if (lead({workspace_, run_, factory_, *listener_, link_sealer_, won_}) == LeadEnd::kResigned) abstain();
+      if (lead({workspace_, run_, factory_, *listener_, link_sealer_, clock_, won_}) == LeadEnd::kResigned) abstain();
     } catch (const Error& error) {
       if (error.fault() != Fault::kUnavailable) throw;
       // Let a job try that may reach what this one cannot.

@@ -3,6 +3,7 @@
 #include "engine/job.h"
 #include "engine/link.h"
 #include "engine/reachability.h"
+#include "engine/run_clock.h"
 
 namespace sheaf {
 
@@ -10,7 +11,7 @@ namespace sheaf {
 class Election {
  public:
   Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host, Reachability& reachability,
-           const ProgramFactory& factory);
+           RunClock& clock, const ProgramFactory& factory);
 
   // Waits for a link to a lead, which may be this job. If the run ends first, sets `ended` instead.
   std::unique_ptr<Link> connect(std::optional<Run>& ended);
@@ -30,6 +31,7 @@ class Election {
   const JobOptions& options_;
   Host& host_;
   Reachability& reachability_;
+  RunClock& clock_;
   const ProgramFactory& factory_;
   Sealer link_sealer_;
 

@@ -20,6 +20,7 @@ class Job::State {
         host_(host),
         records_(workspace, run.id),
         reachability_(host),
+        clock_(run.started, options_.keeps_time),
         shared_{run_,
                 records_,
                 {host,
@@ -34,7 +35,7 @@ class Job::State {
                 [this] { backOff(); }},
         main_(shared_, options_.walkers),
         extra_(shared_, 1),
-        election_(workspace, run_, options_, host, reachability_, factory) {}
+        election_(workspace, run_, options_, host, reachability_, clock_, factory) {}
 
   std::optional<Run> run() {
     race({[this] { main_.pool().run(); }, [this] { election_.serve(); }, [this] { follow(); }, [this] { work(); },
@@ -98,6 +99,7 @@ class Job::State {
       status_.stalled = reachability_.stalled();
       status_.credit = credit_.takeRequest();
       status_.delays = credit_.delays().take();
+      status_.time = clock_.read();
       const Bytes message = encode(status_);
       status_.committed.clear();
       status_due_ = false;
@@ -117,6 +119,7 @@ class Job::State {
       credit_.grant(order.credit);
       credit_.shareWindows(std::move(order.windows));
       jobs_ = order.jobs;
+      clock_.hear(order.time);
       for (size_t i = 0; i < kSlots; ++i) slots()[i]->obey(std::move(order.slots.at(i)));
       if (order.stop && !status_.stopping) stop(/*all=*/false);
       ended_ = std::move(order.ended);
@@ -149,6 +152,7 @@ class Job::State {
   Host& host_;
   RunRecords records_;
   Reachability reachability_;
+  RunClock clock_;
   Signal changed_;
   CreditRelay credit_{changed_};
   Slot::Job shared_;

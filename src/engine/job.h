@@ -15,6 +15,7 @@ struct JobOptions {
   bool watches = false;         // whether the host gets the run's notices
   uint64_t checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
   ChartedCounters charted;
+  bool keeps_time = true;  // its clock is the run's (engine/run_clock.h)
 };
 
 // A job daemon: works on whatever shard the lead assigns, and becomes the lead when there is none.

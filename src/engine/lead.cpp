@@ -24,9 +24,9 @@ class Lead {
         workspace_(term_.workspace),
         records_(workspace_, term_.run.id),
         cache_(workspace_.store, workspace_.sealer),
-        services_{term_.run.id, workspace_.sealer, cache_},
+        services_{term_.run.id, workspace_.sealer, cache_, [this] { return term_.clock.read(); }},
         obsolete_(workspace_.store, term_.run.id),
-        jobs_(term_.listener, term_.link_sealer, term_.run.id, [this](Member* member) { hear(member); }) {}
+        jobs_(term_.listener, term_.link_sealer, term_.run.id, term_.clock, [this](Member* member) { hear(member); }) {}
 
   LeadEnd run() {
     race({[this] { jobs_.serve(); }, [this] { governor_.run(); },
@@ -108,6 +108,7 @@ class Lead {
     stamp_ = run_.record.stamp;
     readCaps();
     plan_ = records_.getPlan(run_.record.stage_object);
+    term_.clock.hear(plan_.planned);
     program_ = term_.factory(term_.run.kind, term_.run.parameters, services_);
 
     for (bool fresh = false; run_.record.state == Run::kOpen; fresh = true) {
@@ -192,6 +193,7 @@ class Lead {
     }
     std::vector<std::function<void()>> puts;
     plan_.shards.clear();
+    plan_.planned = term_.clock.read();
     for (size_t shards = shardsFor(tasks.size()); !tasks.empty(); --shards) {
       plan_.shards.push_back(randomName());
       puts.emplace_back(records_.preparePut(plan_.shards.back(), Checkpoint{takeEvery(tasks, shards)}));

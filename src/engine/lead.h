@@ -2,6 +2,7 @@
 
 #include "base/network.h"
 #include "engine/records.h"
+#include "engine/run_clock.h"
 
 namespace sheaf {
 
@@ -11,6 +12,7 @@ struct LeadTerm {
   const ProgramFactory& factory;
   Listener& listener;
   Sealer& link_sealer;
+  RunClock& clock;
   Versioned<LeadRecord> record;  // as this job has just committed it
 };
 

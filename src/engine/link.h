@@ -39,6 +39,7 @@ struct JobStatus {
   std::vector<Delays> delays;  // by meter, since the last message
   uint32_t commit_ms = 0;      // how long its slower checkpoints have lately taken
   uint32_t ledger_ms = 0;      // likewise, for one request to the ledger
+  Time time;                   // by the run's clock
 };
 
 struct Assignment {
@@ -67,6 +68,7 @@ struct LeadOrder {
   std::vector<Notice> notices;
   Credit credit;
   std::vector<WindowShare> windows;
+  Time time;  // by the run's clock
 
   // What is left to say after this has been sent.
   LeadOrder lasting() const {

@@ -37,8 +37,9 @@ void MemberSlot::drop() {
   dropped_ticket_ = status().ticket;
 }
 
-Membership::Membership(Listener& listener, Sealer& link_sealer, std::string run, std::function<void(Member*)> heard)
-    : listener_(listener), link_sealer_(link_sealer), run_(std::move(run)), heard_(std::move(heard)) {}
+Membership::Membership(Listener& listener, Sealer& link_sealer, std::string run, RunClock& clock,
+                       std::function<void(Member*)> heard)
+    : listener_(listener), link_sealer_(link_sealer), run_(std::move(run)), clock_(clock), heard_(std::move(heard)) {}
 
 void Membership::serve() {
   Group connections;
@@ -76,6 +77,7 @@ void Membership::converse(Link& link) {
             LeadOrder& order = member.order;
             member.order_due = false;
             order.credit = std::exchange(member.account.granted, {});
+            order.time = clock_.read();
             link.send(encode(std::exchange(order, order.lasting())));
             member.wake.awaitFor(kHeartbeat, [&] { return member.order_due; });
           }
@@ -83,6 +85,7 @@ void Membership::converse(Link& link) {
 }
 
 void Membership::hear(Member& member) {
+  clock_.hear(member.status.time);
   if (!member.status.stalled) member.stalled_since.reset();
   if (member.status.stalled && !member.stalled_since) member.stalled_since = now();
   if (member.status.stop_all && !stop_all_) {

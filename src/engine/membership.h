@@ -5,6 +5,7 @@
 
 #include "engine/allowance.h"
 #include "engine/link.h"
+#include "engine/run_clock.h"
 #include "engine/timing.h"
 
 namespace sheaf {
@@ -59,7 +60,8 @@ struct Member {
 class Membership {
  public:
   // `heard` is called after each message, and with null when a member has left.
-  Membership(Listener& listener, Sealer& link_sealer, std::string run, std::function<void(Member*)> heard);
+  Membership(Listener& listener, Sealer& link_sealer, std::string run, RunClock& clock,
+             std::function<void(Member*)> heard);
 
   // Never ends.
   void serve();
@@ -82,6 +84,7 @@ class Membership {
   Listener& listener_;
   Sealer& link_sealer_;
   std::string run_;
+  RunClock& clock_;
   std::function<void(Member*)> heard_;
   std::list<Member*> members_;
   bool stop_all_ = false;

@@ -29,6 +29,8 @@ struct Services {
   std::string run;      // the run's id, which the keys of its objects hold
   Sealer& sealer;       // of the store that holds the run's tables
   SegmentCache& cache;  // likewise
+  // On the lead: the time by which to date a result (engine/run_clock.h).
+  std::function<Time()> clock = wallClock;
 };
 
 // How near a run's deadline is. A program may use that to end early, with what it has.

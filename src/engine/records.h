@@ -23,6 +23,7 @@ struct StagePlan {
   Stage stage;                      // without tasks
   std::vector<std::string> shards;  // the ones that it starts with
   History history;                  // of the stages before
+  Time planned;                     // by the run's clock
 };
 
 // Whoever swaps a shard's key owns the shard. A shard is named after its first checkpoint, so one

@@ -102,23 +102,23 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
           .revision = kRunRevision,
           .release = SHEAF_VERSION};
   noteRunName(workspace, name);
-  for (bool stored = plain;; stored = true) {
-    const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
-    if (version != Ledger::kAbsent && latest.live()) return latest;
-    if (!stored) RunRecords(workspace, run.id).preparePut(run.stage_object, StagePlan{start})();
-    const bool opened = run.parameters.size() > kMaxParameterBytesInLedger
-                            ? swapWithLongParameters(workspace, run, version)
-                            : prepareSwap(workspace, runKey(name), version, run)().has_value();
-    if (opened) return run;
-  }
+  const auto [latest, version] = readRecord<Run>(workspace, runKey(name));
+  if (version != Ledger::kAbsent && latest.live()) return latest;
+  if (!plain) RunRecords(workspace, run.id).preparePut(run.stage_object, StagePlan{start})();
+  const bool opened = run.parameters.size() > kMaxParameterBytesInLedger
+                          ? swapWithLongParameters(workspace, run, version)
+                          : prepareSwap(workspace, runKey(name), version, run)().has_value();
+  return opened ? run : findRun(workspace, name).value_or(Run{.name = name, .state = Run::kAborted});
 }
 
 Run withParameters(Workspace& workspace, Run run) {
   if (run.revision != kRunRevision) {
     fail(Fault::kFailed,
          "Sheaf {} began the open run {}, and this build of Sheaf {} keeps its runs in another form. Finish the run "
-         "with that release, or give it up with `sheaf abort {}`",
-         run.release, run.name, SHEAF_VERSION, run.name);
+         "with that release{}, or give it up with `sheaf abort {}`",
+         run.release, run.name, SHEAF_VERSION,
+         run.kind == "backup" ? " (its `sheaf abort --keep` publishes at once what is saved, to build on)" : "",
+         run.name);
   }
   const std::string& key = run.parameters_object;
   if (!key.empty()) run.parameters = workspace.sealer.open(key, workspace.store.get(key));

@@ -19,7 +19,7 @@ struct Workspace {
 
 // Raise it whenever a run's own records change their encoding or their meaning: parameters, stages, checkpoints,
 // tasks, working tables or frames. Only a release of the same revision works on a run.
-constexpr uint32_t kRunRevision = 1;
+constexpr uint32_t kRunRevision = 2;
 
 // Its fields are fixed, so that every release can list, name and give up the runs of every other.
 struct Run {
@@ -59,6 +59,8 @@ void rebuildRunNames(Workspace& workspace);
 // Opens a run, whose program is first asked to advance() from `start`, and returns it. If one of
 // that name is live, returns that one instead. Another may open and close just before, so choose
 // what to build on (a base snapshot, say) in the first advance(), not here.
+// The ledger's answer can be lost, so the run may have ended by now, and others may have followed it. The latest is
+// returned then, and `id` must not be offered again.
 // A `start` of its own is only for a scratch workspace: prune could remove it before the run is open.
 Run openRun(Workspace& workspace, const std::string& name, const std::string& kind, Bytes parameters,
             const Stage& start = {}, const std::string& id = randomName());

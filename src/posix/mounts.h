@@ -14,6 +14,8 @@ struct Mount {
   std::string device;
   bool keeps_atimes = true;
   bool maps_owners = false;
+  uint64_t parent = 0;  // the id of the mount that `point` lies on
+  uint64_t number = 0;  // of the device
 };
 
 std::vector<Mount> listMounts();

@@ -35,6 +35,7 @@ struct RestoreParameters {
   restoring::StagingNames staging;
   TargetDirectory root;
   uint32_t own_user = 0;
+  Bytes vantage;  // what the opening command saw (runner/vantage.h)
 };
 
 // What a missing root is made with, for openTarget().

@@ -27,6 +27,26 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   return runner.open({backupRunName(parameters.name), kBackupKind, encode(parameters), prepare});
 }
 
+void reportStoredSnapshot(Repository& repository, const BackupParameters& parameters, RunReport& report) {
+  Run& run = report.run;
+  BackupState state = run.state == Run::kClosed ? decode<BackupState>(run.result) : BackupState();
+  try {
+    const SnapshotInfo stored = repository.findSnapshot(run.id, parameters.name);
+    if (run.state != Run::kClosed) {
+      state.logged = stored.proof == Proof::kLog;
+      state.mode = stored.mode;
+    }
+    state.result = stored;
+  } catch (const Error&) {
+    // It was never published, is forgotten already, or cannot be asked for. The report is then all that is known.
+    return;
+  }
+  run.state = Run::kClosed;
+  run.result = encode(state);
+  report.failure.clear();
+  report.exit = Exit::kComplete;
+}
+
 BackupState stateOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters) {
   if (run.state == Run::kClosed) return decode<BackupState>(run.result);
   // Only labels are at stake, and the store may be the reason why the run stopped.

@@ -15,6 +15,10 @@ inline std::string backupRunName(const std::string& source) { return "backup-" +
 OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters,
                         const ListOrigin& changes);
 
+// Makes the report tell of the snapshot that is stored under its run's id, if the run is over and there is one. The
+// ledger forgets a run when the next one opens, and an old copy of it can revive one that has published.
+void reportStoredSnapshot(Repository& repository, const BackupParameters& parameters, RunReport& report);
+
 // Of a run that has not finished, as far as it can be told.
 BackupState stateOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters);
 

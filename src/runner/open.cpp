@@ -38,7 +38,6 @@ std::optional<Resumption> judge(Workspace& workspace, Run& run, const RunRequest
 }  // namespace
 
 OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const ProgramFactory& factory) {
-  std::optional<NewRun> fresh;
   std::string replaced;
   for (std::optional<Run> run = findRun(workspace, request.name);;) {
     const bool live = run && run->live();
@@ -54,14 +53,14 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
         return {*run, /*resumed=*/true, /*outdated=*/answer == Resumption::kFinishFirst, reason, replaced};
       }
     }
-    if (!fresh) {
-      fresh = NewRun{.parameters = request.parameters};
-      if (request.prepare) request.prepare(*fresh);
-    }
+    NewRun fresh{.parameters = request.parameters};
+    if (request.prepare) request.prepare(fresh);
     // Last, as machines that have joined it wait only a moment for the next.
     if (live && abortRun(workspace, run->name, run->id)) replaced = run->id;
-    run = openRun(workspace, request.name, request.kind, fresh->parameters, fresh->start, fresh->id);
-    if (run->id == fresh->id) return {.run = withParameters(workspace, *run), .replaced = replaced};
+    run = openRun(workspace, request.name, request.kind, fresh.parameters, fresh.start, fresh.id);
+    if (run->id != fresh.id) continue;
+    run->parameters = std::move(fresh.parameters);
+    return {.run = *run, .replaced = replaced};
   }
 }
 

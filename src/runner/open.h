@@ -21,12 +21,13 @@ struct RunRequest {
   std::string name;
   std::string kind;
   Bytes parameters;
-  // Called at most once, before a run is opened or given up: does what only a new run needs.
+  // Called before a run is opened or given up: does what only a new run needs. An id is offered to the ledger only
+  // once, so it is called again for each further attempt.
   std::function<void(NewRun&)> prepare;
 };
 
 struct OpenedRun {
-  Run run;  // with its parameters
+  Run run;  // with its parameters; other machines may have ended it already
   bool resumed = false;
   bool outdated = false;  // once it has ended, ask again
   std::string remark;     // for the user

@@ -10,7 +10,9 @@
 #include "base/warnings.h"
 #include "engine/survey.h"
 #include "repository/run_folders.h"
+#include "runner/backup_run.h"
 #include "runner/deadline.h"
+#include "runner/fieldwork.h"
 #include "runner/supervisor.h"
 
 namespace sheaf {
@@ -63,7 +65,8 @@ struct Runner::State {
       : caller(caller), options(std::move(given)), address(siteAddress(caller, options.scratch)), site(address) {}
 
   RunReport work(const Run& run, Role role);
-  JobMessage runJobs(const Run& run, Role role, std::string& stopped);
+  // Keeps `seen` at the counts that the run has last acknowledged.
+  JobMessage runJobs(const Run& run, Role role, std::string& stopped, Counters& seen);
   void keepOutlook(const Run& run, Estimator& estimator);
 
   Caller& caller;
@@ -73,18 +76,22 @@ struct Runner::State {
   std::vector<std::string> ended;
 };
 
-JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stopped) {
+JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stopped, Counters& seen) {
   std::vector<JobLaunch> launches;
   for (JobOptions& job : planJobs(options, address.scratch.empty() ? address.access.ledger : address.scratch_ledger)) {
     job.watches &= role == Role::kDrives;
+    job.keeps_time = role == Role::kDrives;
     launches.push_back({address, run, std::move(job)});
+    launches.back().site.joins = role == Role::kJoins;
   }
   Estimator estimator;
   uint64_t files = 0;
   Supervisor jobs(std::move(launches), [&, show = caller.watchRun(run)](const Notice& notice) {
     files = std::max(files, counter(notice.counters, "files"));
-    if (notice.kind == Notice::kProgress || notice.kind == Notice::kCheckpoint)
+    if (notice.kind == Notice::kProgress || notice.kind == Notice::kCheckpoint) {
       estimator.observe(notice.phase, notice.counters);
+      if (!notice.counters.empty()) seen = notice.counters;
+    }
     show(notice, estimator.outlook());
   });
   const Interruption interruption;
@@ -135,7 +142,8 @@ RunReport Runner::State::work(const Run& run, Role role) {
   const Instant started = now();
   const Counters before = surveyRun(site.workspace(), run).counters;
   RunReport report{.run = run, .failure = "stopped by the command that drives the run", .exit = Exit::kIncomplete};
-  const JobMessage last = runJobs(run, role, report.failure);
+  Counters seen = before;
+  const JobMessage last = runJobs(run, role, report.failure, seen);
   report.seconds = toSeconds(now() - started);
 
   if (last.ended) {
@@ -150,16 +158,28 @@ RunReport Runner::State::work(const Run& run, Role role) {
       const Fault fault = last.failure->fault;
       if (!isResumable(fault)) report.exit = Exit::kFailed;
     }
-    report.run.counters = before;
+    report.run.counters = seen;
     // The store may be why the run has stopped.
     constexpr Duration kSurveyPatience = 3s;
     try {
-      within(kSurveyPatience, [&] { report.run.counters = surveyRun(site.workspace(), run).counters; });
+      within(kSurveyPatience, [&] {
+        const RunSurvey survey = surveyRun(site.workspace(), run);
+        if (survey.phase == RunSurvey::kEnded) {
+          report.run.state = Run::kAborted;
+        } else {
+          report.run.counters = survey.counters;
+        }
+      });
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the first failure is the one to tell
     }
   }
+  // The record of a run that was given up lacks what its last stage had done.
+  if (report.run.state == Run::kAborted) report.run.counters = seen;
+  if (run.kind == kBackupKind && !report.run.live()) {
+    reportStoredSnapshot(caller.repository(), decode<BackupParameters>(run.parameters), report);
+  }
   report.counters = report.run.counters;
-  for (auto& [name, amount] : report.counters) amount -= counter(before, name);
+  for (auto& [name, amount] : report.counters) amount -= std::min(amount, counter(before, name));
   return report;
 }
 
@@ -171,7 +191,7 @@ Runner::~Runner() {
 }
 
 OpenedRun Runner::open(const RunRequest& request) {
-  OpenedRun opened = openOrResume(workspace(), request, state_->site.factory());
+  OpenedRun opened = openOrResume(workspace(), notingVantage(request), state_->site.factory());
   if (!opened.replaced.empty()) state_->ended.push_back(opened.replaced);
   if (!opened.remark.empty()) warnUser(opened.remark);
   return opened;

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/location.h"
+#include "runner/fieldwork.h"
 #include "runner/programs.h"
 #include "store/s3/address.h"
 
@@ -29,6 +30,6 @@ Site::Site(const SiteAddress& address)
                           : openLedger(address.scratch_ledger, scratchScope(address, repository_.sealer()))),
       workspace_{scratch_store_ ? *scratch_store_ : repository_.store(),
                  scratch_ledger_ ? *scratch_ledger_ : repository_.ledger(), repository_.sealer()},
-      factory_(programFactory(repository_)) {}
+      factory_(comparingVantage(programFactory(repository_), address.joins)) {}
 
 }  // namespace sheaf

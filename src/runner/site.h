@@ -10,6 +10,7 @@ struct SiteAddress {
   RepositoryAccess access;
   std::string scratch;  // empty: the workspace is the repository
   std::string scratch_ledger;
+  bool joins = false;  // the process works for a run that another command drives
 };
 
 // A repository and a workspace, open.

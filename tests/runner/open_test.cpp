@@ -22,6 +22,26 @@ class Scripted final : public Program {
   std::function<Resumption()> answer_;
 };
 
+// While `meanwhile` is set, the answer to a swap of a run's record is lost, and the swap is repeated after that call.
+class ForgetfulLedger final : public Ledger {
+ public:
+  Value get(const std::string& key) override { return ledger_->get(key); }
+  std::map<std::string, Value> list(const std::string& folder) override { return ledger_->list(folder); }
+  void remove(const std::string& key) override { ledger_->remove(key); }
+  std::optional<Version> swap(const std::string& key, Version expected, ByteView bytes) override {
+    if (meanwhile && key.starts_with(runKey(""))) {
+      ledger_->swap(key, expected, bytes);
+      std::exchange(meanwhile, {})();
+    }
+    return ledger_->swap(key, expected, bytes);
+  }
+
+  std::function<void()> meanwhile;
+
+ private:
+  std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
+};
+
 class OpenOrResume : public testing::Test {
  protected:
   static void run(const std::function<void()>& body) { runFibers(*makeVirtualDriver(1), body); }
@@ -54,7 +74,7 @@ class OpenOrResume : public testing::Test {
 
   std::function<Resumption()> answer_ = [] { return Resumption(); };
   std::unique_ptr<Store> store_ = makeMemoryStore();
-  std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
+  std::unique_ptr<ForgetfulLedger> ledger_ = std::make_unique<ForgetfulLedger>();
   Sealer sealer_{MasterKey{Bytes(32, 'k')}};
   Workspace workspace_{*store_, *ledger_, sealer_};
 };
@@ -103,6 +123,27 @@ TEST_F(OpenOrResume, JudgesTheRunOfACommandThatWasQuicker) {
     answer(Resumption::kRefuse);
     EXPECT_EQ(faultOf([&] { open("slow", [&](NewRun&) { open("quick"); }); }), Fault::kUsage);
     EXPECT_EQ(findRun(workspace_, "name")->parameters, "quick");
+  });
+}
+
+TEST_F(OpenOrResume, OpensNoIdTwiceWhenTheLedgersAnswerIsLost) {
+  run([&] {
+    std::string first;
+    ledger_->meanwhile = [&] {
+      first = findRun(workspace_, "name")->id;
+      change([](sheaf::Run& run) { run.state = sheaf::Run::kClosed; });
+    };
+    const sheaf::Run ended = open("first").run;
+    EXPECT_EQ(ended.id, first);
+    EXPECT_EQ(findRun(workspace_, "name")->state, sheaf::Run::kClosed);
+
+    ledger_->meanwhile = [&] {
+      first = findRun(workspace_, "name")->id;
+      change([](sheaf::Run& run) { run = {.name = run.name, .id = "next", .state = sheaf::Run::kClosed}; });
+    };
+    const sheaf::Run another = open("second").run;
+    EXPECT_TRUE(another.live());
+    EXPECT_NE(another.id, first);
   });
 }
 

@@ -120,7 +120,7 @@ void copyLogs(BackupContext& context, const BackupState& state) {
 
 void readToTheCuts(Planner& run) {
   CatchUpState& state = run.state.catch_up;
-  run.state.catch_up_began = wallClock();
+  run.state.catch_up_began = run.context.services.clock();
   Reading reading(run);
   const Cut from = state.retakes == 0 ? state.opened : state.first;
   LogCopies::Copied copied{from};

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/fiber.h"
+
+namespace sheaf {
+
+// `span` is not negative.
+inline Time later(Time time, Duration span) {
+  span += time.nanoseconds * 1ns;
+  return {time.seconds + span / 1s, static_cast<uint32_t>((span % 1s).count())};
+}
+
+// The time by which a run dates its result. It is that of the command which drives the run: the clock of a machine
+// that only joins may be anything. Such a job counts on from the latest time that it was told, so it is never ahead.
+class RunClock {
+ public:
+  RunClock(Time started, bool keeps_time) : told_(started), keeps_time_(keeps_time) {}
+
+  Time read() const { return keeps_time_ ? wallClock() : later(told_, now() - told_at_); }
+
+  // The run's time is this, or later.
+  void hear(Time time) {
+    if (time <= read()) return;
+    told_ = time;
+    told_at_ = now();
+  }
+
+ private:
+  Time told_;
+  Instant told_at_ = now();
+  bool keeps_time_;
+};
+
+}  // namespace sheaf

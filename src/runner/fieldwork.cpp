@@ -1,0 +1,188 @@
+#include "runner/fieldwork.h"
+
+#include <filesystem>
+
+#include "backup/state.h"
+#include "browse/source_diff.h"
+#include "exclude/exclude.h"
+#include "posix/mounts.h"
+#include "restore/restore.h"
+#include "runner/vantage.h"
+#include "upkeep/verify/verify.h"
+
+namespace sheaf {
+namespace {
+
+struct Field {
+  std::string directory;  // empty or a URL if the run works in none
+  bool crosses = false;
+  std::vector<Bytes> excludes;
+  Bytes vantage;
+
+  bool mounted() const { return directory.starts_with('/'); }
+};
+
+Field fieldOf(const SourceOptions& source) {
+  return {source.view.path.empty() ? source.location : source.view.path, source.cross_mounts};
+}
+Field fieldOf(const BackupParameters& backup) {
+  if (backup.without_source) return {};
+  return {backup.view.path.empty() ? backup.location : backup.view.path, backup.cross_mounts, backup.excludes};
+}
+Field fieldOf(const RestoreParameters& restore) { return {restore.target.location, /*crosses=*/true}; }
+Field fieldOf(const VerifyParameters& drill) { return drill.source ? fieldOf(*drill.source) : Field(); }
+Field fieldOf(const SourceDiffParameters& diff) { return fieldOf(diff.source); }
+
+template <typename Parameters>
+Field exchangeIn(Bytes& encoded, const Bytes& vantage) {
+  auto parameters = decode<Parameters>(encoded);
+  Field field = fieldOf(parameters);
+  field.vantage = std::exchange(parameters.vantage, vantage);
+  encoded = encode(parameters);
+  return field;
+}
+
+// Puts `vantage` into the parameters, and returns what they held.
+Field exchangeVantage(const std::string& kind, Bytes& parameters, const Bytes& vantage) {
+  if (kind == kBackupKind) return exchangeIn<BackupParameters>(parameters, vantage);
+  if (kind == kRestoreKind) return exchangeIn<RestoreParameters>(parameters, vantage);
+  if (kind == kVerifyKind) return exchangeIn<VerifyParameters>(parameters, vantage);
+  if (kind == "diff") return exchangeIn<SourceDiffParameters>(parameters, vantage);
+  return {};
+}
+
+Field fieldOf(const std::string& kind, Bytes parameters) { return exchangeVantage(kind, parameters, {}); }
+
+bool isExcluded(const ExcludeRules& rules, const std::filesystem::path& place) {
+  Bytes state = rules.rootState();
+  for (const std::filesystem::path& name : place) {
+    if (rules.match(state, name.native(), /*is_directory=*/true)) return true;
+    state = rules.descend(state, name.native());
+  }
+  return false;
+}
+
+Vantage look(const Field& field) {
+  Vantage vantage = vantageOn(field.directory);
+  if (vantage.mounts.empty()) return vantage;
+  const ExcludeRules rules(field.excludes);
+  std::erase_if(vantage.mounts, [&](const auto& mount) { return isExcluded(rules, mount.first); });
+  return vantage;
+}
+
+// Asks before each report, so nothing is acknowledged that was done while a mount was missing.
+class ComparingWorker final : public Worker {
+ public:
+  ComparingWorker(std::unique_ptr<Worker> worker, std::function<void()> compare)
+      : worker_(std::move(worker)), compare_(std::move(compare)) {}
+
+  size_t width() const override { return worker_->width(); }
+  void run(const Task& task, Step& step) override { worker_->run(task, step); }
+  void salvage(const Task& task, Step& step) override { worker_->salvage(task, step); }
+  void flush(Step& step) override { worker_->flush(step); }
+  void sync() override {
+    worker_->sync();
+    compare_();
+  }
+  void windDown(WindDown level) override { worker_->windDown(level); }
+  Throttle* throttle() override { return worker_->throttle(); }
+
+ private:
+  std::unique_ptr<Worker> worker_;
+  std::function<void()> compare_;
+};
+
+class ComparingProgram final : public Program {
+ public:
+  ComparingProgram(std::unique_ptr<Program> program, std::string kind, Field joined)
+      : program_(std::move(program)), kind_(std::move(kind)), joined_(std::move(joined)) {}
+
+  Resumption mayResume(ByteView begun, const Stage& stage) override {
+    Bytes parameters(begun);
+    const Field field = exchangeVantage(kind_, parameters, {});
+    const Resumption resumption = program_->mayResume(parameters, stage);
+    const bool goes_on = resumption.answer == Resumption::kResume || resumption.answer == Resumption::kFinishFirst;
+    if (!goes_on || stage.last || field.vantage.empty()) return resumption;
+    const auto opener = decode<Vantage>(field.vantage);
+    const Vantage here = look(field);
+    std::optional<std::string> difference = compareRights(opener, here);
+    if (!difference) difference = compareMounts(opener, here, field.directory, comparison(field, /*resumes=*/true));
+    if (!difference) return resumption;
+    if (kind_ == kVerifyKind) return {Resumption::kReplace};
+    return {Resumption::kRefuse,
+            fmt::format("the open run cannot go on here: {}{}{}", *difference, difference->ends_with('?') ? "" : ".",
+                        kind_ == kBackupKind ? " `sheaf abort --keep` publishes what it has saved, and" : ""),
+            Fault::kFailed};
+  }
+
+  void advance(Stage& stage) override {
+    compare();
+    program_->advance(stage);
+    compare();
+  }
+
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    if (!joined_.mounted()) return program_->makeWorker(stage, sink);
+    compare();
+    return std::make_unique<ComparingWorker>(program_->makeWorker(stage, sink), [this] { compare(); });
+  }
+
+  void accompany(const Stage& stage) override {
+    compare();
+    program_->accompany(stage);
+  }
+
+  void conclude(const Stage& last) override { program_->conclude(last); }
+
+ private:
+  Comparison comparison(const Field& field, bool resumes) const {
+    return {.resumes = resumes, .crosses = field.crosses, .names_root = kind_ != kBackupKind};
+  }
+
+  // A mount may yet come, and other machines do the work meanwhile. Rights do not change.
+  void compare() {
+    if (!joined_.mounted() || joined_.vantage.empty()) return;
+    if (mounts_.changed()) agrees_ = false;
+    if (agrees_) return;
+    const auto opener = decode<Vantage>(joined_.vantage);
+    Vantage here;
+    try {
+      here = look(joined_);
+    } catch (const Error& error) {
+      fail(Fault::kUnavailable, "{}: is it mounted here?", error.what());
+    }
+    if (const auto difference = compareMounts(opener, here, joined_.directory, comparison(joined_, false))) {
+      throw Error(Fault::kUnavailable, *difference);
+    }
+    if (const auto difference = compareRights(opener, here)) {
+      fail(Fault::kFailed, "{}: go on as the user who began it", *difference);
+    }
+    agrees_ = true;
+  }
+
+  std::unique_ptr<Program> program_;
+  std::string kind_;
+  Field joined_;  // empty unless this process joins
+  posix::MountWatch mounts_;
+  bool agrees_ = false;
+};
+
+}  // namespace
+
+RunRequest notingVantage(RunRequest request) {
+  request.prepare = [kind = request.kind, prepare = request.prepare](NewRun& run) {
+    if (prepare) prepare(run);
+    const Field field = fieldOf(kind, run.parameters);
+    if (field.mounted()) exchangeVantage(kind, run.parameters, encode(look(field)));
+  };
+  return request;
+}
+
+ProgramFactory comparingVantage(ProgramFactory factory, bool joins) {
+  return [factory = std::move(factory), joins](const std::string& kind, ByteView parameters, Services& services) {
+    return std::make_unique<ComparingProgram>(factory(kind, parameters, services), kind,
+                                              joins ? fieldOf(kind, Bytes(parameters)) : Field());
+  };
+}
+
+}  // namespace sheaf

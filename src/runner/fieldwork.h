@@ -1,0 +1,16 @@
+#pragma once
+
+// Runs that work in a mounted directory, as a backup and a restore do. Their parameters hold what the opening command
+// saw of it (runner/vantage.h), and whoever sees something else takes none of their work.
+
+#include "runner/open.h"
+
+namespace sheaf {
+
+// The request, which also puts that into a new run's parameters.
+RunRequest notingVantage(RunRequest request);
+
+// Its programs compare it when a command would resume a run. In a process that `joins` they do so all along.
+ProgramFactory comparingVantage(ProgramFactory factory, bool joins);
+
+}  // namespace sheaf

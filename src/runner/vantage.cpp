@@ -1,0 +1,177 @@
+#include "runner/vantage.h"
+
+#include <linux/capability.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+
+#include "base/process.h"
+#include "posix/dispatcher.h"
+#include "posix/rights.h"
+#include "posix/traits.h"
+
+namespace sheaf {
+namespace {
+
+namespace fs = std::filesystem;
+using posix::Mount;
+
+constexpr uint32_t kReadsAll = CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH);
+constexpr uint32_t kFileCapabilities = kReadsAll | CAP_TO_MASK(CAP_CHOWN) | CAP_TO_MASK(CAP_FOWNER) |
+                                       CAP_TO_MASK(CAP_FSETID) | CAP_TO_MASK(CAP_MKNOD) | CAP_TO_MASK(CAP_SETFCAP);
+
+std::string firstLine(const char* path) {
+  std::ifstream file(path);
+  std::string line;
+  std::getline(file, line);
+  return line;
+}
+
+Vantage::Machine thisMachine() {
+  struct stat mounts{};
+  ::stat("/proc/self/ns/mnt", &mounts);
+  return {hostName(), firstLine("/etc/machine-id"), firstLine("/sys/class/dmi/id/product_uuid"),
+          firstLine("/proc/sys/kernel/random/boot_id"), mounts.st_ino};
+}
+
+Vantage::Rights rightsIn(const posix::Node& root, bool local) {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  __user_cap_data_struct sets[_LINUX_CAPABILITY_U32S_3]{};
+  ::syscall(SYS_capget, &header, sets);
+  Vantage::Rights rights{.user = ::geteuid(),
+                         .capabilities = sets[0].effective & kFileCapabilities,
+                         .sees_trusted_xattrs = posix::seesTrustedXattrs()};
+  if ((rights.capabilities & kReadsAll) == 0) {
+    std::vector<gid_t> groups(::getgroups(0, nullptr));
+    groups.resize(std::max(::getgroups(static_cast<int>(groups.size()), groups.data()), 0));
+    rights.groups = {groups.begin(), groups.end()};
+    rights.groups.insert(::getegid());
+  }
+  if (rights.user == 0 && !local) {
+    const bool allowed = ::faccessat(root.fd(), ".", W_OK, AT_EACCESS) == 0;
+    if (allowed || errno == EACCES) rights.may_write = allowed;
+  }
+  return rights;
+}
+
+bool isLocal(const Mount& mount) {
+  static const std::set<std::string> kOnSharedDisks{"cvfs", "gfs2", "gpfs", "ocfs2", "vxfs"};
+  return posix::traitsOf(mount.type).local || mount.type == "zfs" || mount.type == "ramfs" ||
+         (mount.device.starts_with("/dev/") && mount.device != "/dev/fuse" && !kOnSharedDisks.contains(mount.type));
+}
+
+// Devices and servers have other names on other machines, and after a restart.
+Vantage::Filesystem describe(const Mount& mount, const fs::path& inside) {
+  if (mount.type == "autofs") return {mount.type};
+  const bool local = isLocal(mount);
+  const std::string exported = local ? "" : mount.device.substr(mount.device.find_last_of(":=") + 1);
+  const fs::path path = fmt::format("/{}/{}/{}/", exported, mount.root, inside.native());
+  return {mount.type + " " + path.lexically_normal().native(), local ? mount.number : 0};
+}
+
+bool isBelow(ByteView path, ByteView directory) {
+  return path.size() > directory.size() && path.starts_with(directory) &&
+         (directory == "/" || path[directory.size()] == '/');
+}
+
+// A mount does not show if another lies on it, or on a directory above it. What an automounter mounts comes and
+// goes, and is there for whoever looks.
+std::map<Bytes, Vantage::Filesystem> mountsBelow(const std::vector<Mount>& table, uint64_t id, const fs::path& root) {
+  std::map<uint64_t, std::map<ByteView, const Mount*>> children;
+  for (const Mount& mount : table) {
+    if (isBelow(mount.point, root.native())) children[mount.parent][mount.point] = &mount;
+  }
+  std::map<Bytes, Vantage::Filesystem> shown;
+  for (std::vector<uint64_t> parents{id}; !parents.empty();) {
+    const auto& siblings = children[parents.back()];
+    parents.pop_back();
+    for (const auto& [point, mount] : siblings) {
+      fs::path above = fs::path(point).parent_path();
+      while (above != root && !siblings.contains(above.native())) above = above.parent_path();
+      if (siblings.contains(above.native())) continue;
+      shown[fs::path(point).lexically_relative(root)] = describe(*mount, {});
+      if (mount->type != "autofs") parents.push_back(mount->id);
+    }
+  }
+  return shown;
+}
+
+bool isSameMachine(const Vantage::Machine& one, const Vantage::Machine& other, bool resumes) {
+  if (one.hardware != other.hardware) return false;
+  // A container has a new name each time.
+  if (resumes && one.boot != other.boot && !one.hardware.empty()) return true;
+  return one.host == other.host && one.installation == other.installation;
+}
+
+}  // namespace
+
+Vantage vantageOn(const std::string& directory) {
+  Vantage vantage{thisMachine()};
+  const Outcome outcome = posix::Dispatcher::runOnPool([&] {
+    const posix::Node root =
+        posix::checked(posix::Node(::open(directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH));
+    const fs::path path = root.realPath();
+    const std::vector<Mount> table = posix::listMounts();
+    const auto own = std::ranges::find(table, root.mountId(), &Mount::id);
+    // In a chroot the table lacks the mount that holds it.
+    if (own != table.end()) vantage.root = describe(*own, path.lexically_relative(own->point));
+    vantage.mounts = mountsBelow(table, root.mountId(), path);
+    vantage.rights = rightsIn(root, vantage.root.device != 0);
+  });
+  if (!outcome.ok()) failSystem("cannot open " + directory, outcome.error);
+  return vantage;
+}
+
+std::optional<std::string> compareRights(const Vantage& opener, const Vantage& here) {
+  const Vantage::Rights& begun = opener.rights;
+  const Vantage::Rights& own = here.rights;
+  if (begun.user != own.user) return fmt::format("the run began as user {}, and this is user {}", begun.user, own.user);
+  if (begun.capabilities != own.capabilities || begun.sees_trusted_xattrs != own.sees_trusted_xattrs) {
+    return "the run began with other capabilities than this process has";
+  }
+  for (const uint32_t group : begun.groups) {
+    if (!own.groups.contains(group)) return fmt::format("the run began in group {}, and this process is not", group);
+  }
+  if (begun.may_write == true && own.may_write == false) {
+    return "the server denies root here the rights that it had where the run began";
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> compareMounts(const Vantage& opener, const Vantage& here, const std::string& directory,
+                                         Comparison how) {
+  const bool same_boot = opener.machine.boot == here.machine.boot;
+  const bool same_machine = isSameMachine(opener.machine, here.machine, how.resumes);
+  // There, a new mount is only a change of the tree, and a disk that is mounted again may have a new number.
+  const bool at_home =
+      same_machine && (how.resumes || !same_boot || opener.machine.mount_namespace == here.machine.mount_namespace);
+  const auto compare = [&](const std::string& path, const Vantage::Filesystem& begun, const Vantage::Filesystem& own,
+                           bool by_name) -> std::optional<std::string> {
+    if (begun.device != 0 && !same_boot && !same_machine) {
+      return fmt::format("{} is on a disk of {}, where the run began", path, opener.machine.host);
+    }
+    if ((by_name && begun.name != own.name) || (begun.device != own.device && begun.device != 0 && !at_home)) {
+      return fmt::format("{} is not the filesystem that the run began on: is it mounted here?", path);
+    }
+    return std::nullopt;
+  };
+  if (auto difference = compare(directory, opener.root, here.root, how.names_root)) return difference;
+  if (at_home && !how.crosses) return std::nullopt;
+  for (const auto& [place, begun] : opener.mounts) {
+    const std::string path = fs::path(directory) / place;
+    const auto own = here.mounts.find(place);
+    if (own == here.mounts.end())
+      return fmt::format("{} was a mount point when the run began: is it mounted here?", path);
+    if (auto difference = how.crosses ? compare(path, begun, own->second, true) : std::nullopt) return difference;
+  }
+  for (const auto& [place, own] : here.mounts) {
+    if (at_home || opener.mounts.contains(place)) continue;
+    return fmt::format("{} is a mount point here, and was none where the run began",
+                       (fs::path(directory) / place).native());
+  }
+  return std::nullopt;
+}
+
+}  // namespace sheaf

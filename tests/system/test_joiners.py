@@ -1,0 +1,175 @@
+"""Machines that join or resume a run, and differ from the one that began it. Each is a set of namespaces."""
+
+import os
+import signal
+from datetime import datetime, timezone
+
+import pytest
+
+from conftest import require
+from mounts import Local, needs_root
+from programs import run, wait_until
+
+ONE = ("--jobs", 1, "--walkers", 1, "--listen", "127.0.0.1")
+
+
+def fill(directory, count, text="ours"):
+    directory.mkdir(parents=True, exist_ok=True)
+    for number in range(count):
+        (directory / str(number)).write_text(text)
+
+
+def machine(script):
+    return ["unshare", "--mount", "--uts", "sh", "-ec", f'{script}; exec "$@"', "sh"]
+
+
+def stop_early(repo, *command, place=()):
+    """Leaves a run open that has done next to nothing, and has no cap."""
+    first = repo.start(*command, *place, *ONE, "--max-ops", 1)
+    first.wait_for("progress", lambda line: line["phase"] not in ("", "open"))
+    first.process.send_signal(signal.SIGINT)
+    first.wait(code=4)
+    repo("limit", *place, "--max-ops", 0)
+
+
+def assert_turned_away(command, reason):
+    def printed():
+        return command.err.read_text() + command.out.read_text()
+    wait_until(lambda: not command.running() or reason in printed(), "the reason")
+    assert reason in printed()
+    command.kill()
+
+
+@needs_root
+@pytest.mark.parametrize("command", ["join", "backup"])
+def test_a_machine_that_lacks_a_crossed_mount_takes_no_work(repo, owned, tmp_path, command):
+    tree = tmp_path / "tree"
+    projects = owned(Local, "tmpfs", tree / "a/b/c/d/projects").path
+    fill(projects, 50)
+    backup = ("backup", tree, "--cross-mounts")
+    stop_early(repo, *backup)
+    other = repo.start(*(backup if command == "backup" else ["join"]), *ONE, prefix=machine(f"umount {projects}"))
+    assert_turned_away(other, f"{projects} was a mount point")
+    assert repo.json("snapshots") == []
+    summary = repo(*backup, *ONE, "--json").summary
+    assert (summary["verdict"], summary["files"]) == ("complete", 50)
+
+
+@needs_root
+def test_a_machine_whose_own_mount_covers_files_takes_no_work(repo, tmp_path):
+    tree = tmp_path / "tree"
+    fill(tree / "a/b/c/d/home", 50)
+    stop_early(repo, "backup", tree)
+    other = repo.start("join", *ONE, prefix=machine(f"mount -t tmpfs none {tree}/a/b/c/d/home"))
+    assert_turned_away(other, "home is a mount point here")
+    assert repo.backup(tree, *ONE)["files"] == 50
+
+
+@needs_root
+def test_a_joiner_that_loses_a_crossed_mount_reports_no_more(repo, owned, tmp_path):
+    tree = tmp_path / "tree"
+    projects = owned(Local, "tmpfs", tree.joinpath(*["down"] * 60)).path
+    fill(projects, 50)
+    for level in projects.relative_to(tree).parents:
+        fill(tree / level, 1)
+    stop_early(repo, "backup", tree, "--cross-mounts")
+    repo("limit", "--max-ops", 3)
+    other = repo.start("join", *ONE, prefix=machine("true"))
+    began = repo.json("status")[0]["saved"]
+    wait_until(lambda: repo.json("status")[0]["saved"] > began, "the joiner's work")
+    run("nsenter", "--mount", "--target", other.process.pid, "umount", "--lazy", projects)
+    repo("limit", "--max-ops", 0)
+    assert_turned_away(other, f"{projects} was a mount point")
+    assert repo.backup(tree, "--cross-mounts", *ONE)["files"] == 110
+
+
+@needs_root
+def test_mounts_that_are_excluded_or_new_at_home_stop_nobody(repo, owned, tmp_path):
+    tree = tmp_path / "tree"
+    fill(tree / "a/b/c/d", 50)
+    (tree / "new").mkdir()
+    scratch = owned(Local, "tmpfs", tree / "scratch/node").path
+    backup = ("backup", tree, "--cross-mounts", "--exclude", "/scratch")
+    stop_early(repo, *backup)
+    repo.start("join", *ONE, prefix=machine(f"umount {scratch}")).wait()
+    stop_early(repo, *backup, "--full")
+    owned(Local, "tmpfs", tree / "new")
+    assert repo(*backup, *ONE, "--json").summary["files"] == 50
+
+
+@needs_root
+@pytest.mark.parametrize("command", ["join", "backup"])
+def test_a_machine_with_a_clone_of_the_disk_takes_no_work(repo, owned, tmp_path, command):
+    disk = owned(Local, "ext4")
+    fill(disk.path / "a/b/c", 30, "as installed")
+    disk.stop()
+    run("cp", "--sparse=always", disk.image, tmp_path / "clone")
+    disk.mount()
+    fill(disk.path / "a/b/c", 31)
+    stop_early(repo, "backup", disk.path)
+    clone = machine(f"umount {disk.path}; mount {tmp_path / 'clone'} {disk.path}; hostname clone")
+    other = repo.start(command, *([disk.path] if command == "backup" else []), *ONE, prefix=clone)
+    assert_turned_away(other, "is not the filesystem that the run began on")
+    assert repo.backup(disk.path, *ONE)["files"] == 31
+
+
+@needs_root
+@pytest.mark.parametrize("command", ["join", "backup"])
+@pytest.mark.parametrize("lacks", ["-sys_admin", "-dac_override,-dac_read_search"])
+def test_a_process_with_fewer_rights_takes_no_work(repo, owned, command, lacks):
+    tree = owned(Local, "tmpfs").path
+    fill(tree / "a/b/c", 20)
+    for path in (tree / "a/b/c").iterdir():
+        os.setxattr(path, "trusted.note", b"kept")
+        os.chown(path, 1234, 1234)
+        path.chmod(0o600)
+    backup = ("backup", tree, "--cross-mounts")
+    stop_early(repo, *backup)
+    weaker = ["setpriv", "--bounding-set", lacks, "--inh-caps", lacks]
+    other = repo.start(*(backup if command == "backup" else ["join"]), *ONE, prefix=weaker)
+    assert "other capabilities" in other.wait(code=1).stderr
+    assert repo(*backup, *ONE, "--json").summary["verdict"] == "complete"
+
+
+@needs_root
+@pytest.mark.parametrize("differs", ["below", "at the root"])
+def test_a_machine_with_other_mounts_restores_nothing(repo, owned, tmp_path, differs):
+    fill(tmp_path / "tree/a/b/projects", 200)
+    repo.backup(tmp_path / "tree")
+    target = owned(Local, "ext4").path
+    if differs == "below":
+        projects = owned(Local, "tmpfs", target / "a/b/projects").path
+        projects.chmod(0o755)
+        script = f"umount {projects}"
+    else:
+        script = f"mount --bind {owned(Local, 'ext4').path} {target}"
+    restore, place = ("restore", "latest", target), ("--scratch", tmp_path / "scratch")
+    stop_early(repo, *restore, place=place)
+    assert_turned_away(repo.start("join", *place, *ONE, prefix=machine(script)), "is it mounted here?")
+    repo(*restore, *place, *ONE)
+    assert len(os.listdir(target / "a/b/projects")) == 200
+
+
+@pytest.mark.parametrize("shift", ["-365d", "+365d"])
+def test_a_joiners_clock_does_not_date_the_snapshot(repo, simfs_up, shift):
+    require("faketime", "it is in Debian's faketime")
+    source = simfs_up("--mds", 2, "--oss", 1, "--files", 500, "--sizes", "tiny")
+    before = datetime.now(timezone.utc).replace(microsecond=0)
+    stop_early(repo, "backup", source)
+    only_the_date = {"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+    repo.start("join", *ONE, prefix=["faketime", "-f", shift], env=only_the_date).wait()
+    [snapshot] = repo.json("snapshots")
+    for field in ("time", "finished"):
+        assert before <= datetime.fromisoformat(snapshot[field]) <= datetime.now(timezone.utc)
+
+
+def test_a_command_that_was_paused_reports_the_snapshot_that_others_made(repo, simfs_up):
+    source = simfs_up("--mds", 2, "--oss", 1, "--files", 500, "--sizes", "tiny")
+    paused = repo.start("backup", source, *ONE, "--max-ops", 1)
+    paused.wait_for("progress", lambda line: line["phase"] == "walk")
+    paused.signal_all(signal.SIGSTOP)
+    its_own = repo.backup(source, *ONE, "--max-ops", 0)["snapshot"]
+    repo.backup(source, *ONE)
+    paused.signal_all(signal.SIGCONT)
+    summary = paused.wait().summary
+    assert (summary["snapshot"], summary["verdict"], summary["files"]) == (its_own, "complete", 500)
