@@ -59,6 +59,7 @@ def test_no_job_waits_for_the_command_that_records_fanotify(repo, owned, overflo
     backup = repo.start("backup", mount / "tree", *FEW, "--max-ops", 10)
     backup.wait_for("progress", lambda line: line["phase"] == "walk")
     backup.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, backup.process.pid, os.WSTOPPED | os.WNOWAIT)
     try:
         if overflow:
             with open("/proc/sys/fs/fanotify/max_queued_events") as limit:
