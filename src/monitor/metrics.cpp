@@ -177,7 +177,8 @@ std::vector<prometheus::MetricFamily> collectMetrics(const std::function<Reposit
   attempt("store", "", [&] {
     // A store that has been emptied lists as a healthy one does.
     const std::optional<Config> config = readConfig(repository.store());
-    if (!config || config->id != access.id) fail(Fault::kNotFound, "{} holds the repository no longer", access.location);
+    if (!config || config->id != access.id)
+      fail(Fault::kNotFound, "{} holds the repository no longer", access.location);
     for (const SnapshotInfo& info : repository.describe(repository.listingUpTo(heads))) {
       sources[info.source].push_back(info);
     }
