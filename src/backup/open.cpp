@@ -32,7 +32,7 @@ void startFromBase(Planner& run) {
   if (run.state.mode == BackupMode::kLog)
     run.stage.tables[kUnseenTable] = tableOf(run.context.base(run.state).tables, kUnseenTable);
   beginOrder(run);
-  run.state.walk_began = wallClock();
+  run.state.walk_began = run.context.services.clock();
 }
 
 }  // namespace
