@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/fiber.h"
+#include "base/host_names.h"
 
 namespace sheaf {
 namespace {
@@ -104,24 +105,26 @@ class TcpListener : public Listener {
   Descriptor socket_;
 };
 
-using AddressList = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+using Address = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
-AddressList resolve(const std::string& address) {
+std::vector<Address> resolve(const std::string& address) {
   const size_t colon = address.rfind(':');
   if (colon == std::string::npos) fail(Fault::kUsage, "the address '{}' is not HOST:PORT", address);
   std::string host = address.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* list = nullptr;
-  int code = 0;
-  const auto look_up = [&] { code = getaddrinfo(host.c_str(), &address[colon + 1], &hints, &list); };
-  look_up();
-  if (code != 0) {
-    hints.ai_flags = AI_NUMERICSERV;
-    offload(look_up);
+  HostAddresses found = awaitAddressesOf(host);
+  std::vector<Address> resolved;
+  for (const std::string& numeric : found.numeric) {
+    const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+    addrinfo* one = nullptr;
+    if (const int code = getaddrinfo(numeric.c_str(), &address[colon + 1], &hints, &one); code != 0) {
+      found.failure = gai_strerror(code);
+    } else {
+      resolved.emplace_back(one, freeaddrinfo);
+    }
   }
-  if (code != 0) fail(Fault::kUnavailable, "cannot resolve {}: {}", address, gai_strerror(code));
-  return {list, freeaddrinfo};
+  if (resolved.empty()) fail(Fault::kUnavailable, "cannot resolve {}: {}", address, found.failure);
+  return resolved;
 }
 
 Descriptor openSocket(const addrinfo& address) {
@@ -143,19 +146,18 @@ int connectSocket(const Descriptor& socket, const addrinfo& address) {
 class TcpNetwork : public Network {
  public:
   std::unique_ptr<Listener> listen(const std::string& address) override {
-    const AddressList list = resolve(address);
-    Descriptor socket = openSocket(*list);
+    const Address first = std::move(resolve(address).front());
+    Descriptor socket = openSocket(*first);
     enable(socket, SOL_SOCKET, SO_REUSEADDR);
-    if (bind(socket.get(), list->ai_addr, list->ai_addrlen) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {
+    if (bind(socket.get(), first->ai_addr, first->ai_addrlen) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {
       failSystem("cannot listen on " + address);
     }
     return std::make_unique<TcpListener>(std::move(socket));
   }
 
   std::unique_ptr<Stream> connect(const std::string& address) override {
-    const AddressList list = resolve(address);
     int code = 0;
-    for (const addrinfo* candidate = list.get(); candidate != nullptr; candidate = candidate->ai_next) {
+    for (const Address& candidate : resolve(address)) {
       Descriptor socket = openSocket(*candidate);
       code = connectSocket(socket, *candidate);
       if (code != 0) continue;

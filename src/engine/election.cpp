@@ -1,8 +1,29 @@
 #include "engine/election.h"
 
+#include <absl/strings/str_split.h>
+
+#include "base/warnings.h"
 #include "engine/lead.h"
 
 namespace sheaf {
+namespace {
+
+constexpr unsigned kSparePorts = 64;
+constexpr Duration kWarnOfLeadAfter = 10s;
+
+// The lead of another run on this machine may have the port, since one configuration serves all commands.
+std::unique_ptr<Listener> listenFrom(Network& network, const std::string& address) {
+  const size_t digits = address.rfind(':') + 1;
+  const unsigned first = std::stoul(address.substr(digits));
+  std::unique_ptr<Listener> listener;
+  for (unsigned port = first; first != 0 && port <= std::min<unsigned>(first + kSparePorts, UINT16_MAX); ++port) {
+    tolerate(Fault::kFailed, [&] { listener = network.listen(address.substr(0, digits) + std::to_string(port)); });
+    if (listener) return listener;
+  }
+  return network.listen(address);
+}
+
+}  // namespace
 
 Election::Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host,
                    Reachability& reachability, RunClock& clock, const ProgramFactory& factory)
@@ -51,9 +72,11 @@ bool Election::vacant(const Versioned<LeadRecord>& lead, Instant searching_since
 }
 
 std::string Election::stand(Ledger::Version version) {
-  std::unique_ptr<Listener> listener = host_.network().listen(options_.listen);
-  const LeadRecord record{options_.name, fmt::format("{}:{}", options_.advertised_host, listener->port()),
-                          randomNumber()};
+  std::unique_ptr<Listener> listener = listenFrom(host_.network(), options_.listen);
+  LeadRecord record{options_.name, "", randomNumber()};
+  for (const std::string& host : options_.advertised_hosts) {
+    record.address += fmt::format("{}{}:{}", record.address.empty() ? "" : ",", host, listener->port());
+  }
   const auto won = prepareSwap(workspace_, leadKey(run_.id), version, record)();
   if (!won) return {};
   won_ = {record, *won};
@@ -62,13 +85,23 @@ std::string Election::stand(Ledger::Version version) {
   return record.address;
 }
 
-std::unique_ptr<Link> Election::dial(const std::string& address) {
+std::unique_ptr<Link> Election::dial(const std::string& addresses) {
+  const std::vector<std::string> choices = absl::StrSplit(addresses, ',');
+  const std::string& address = choices[dials_failed_ % choices.size()];
   std::unique_ptr<Link> link;
   tolerate(Fault::kUnavailable, [&] {
     within(kConnectTimeout,
            [&] { link = std::make_unique<Link>(host_.network().connect(address), link_sealer_, run_.id, false); });
   });
-  return link;
+  if (link || addresses != unanswered_) unanswered_since_ = now();
+  unanswered_ = link ? "" : addresses;
+  if (link) return link;
+  ++dials_failed_;
+  if (now() - unanswered_since_ > kWarnOfLeadAfter) {
+    warnUser(
+        fmt::format("cannot reach the run's lead at {}; still trying. Its --listen chooses the address", addresses));
+  }
+  return nullptr;
 }
 
 void Election::serve() {

@@ -24,7 +24,8 @@ class Election {
   bool vacant(const Versioned<LeadRecord>& lead, Instant searching_since);
   // Returns this job's address if it has won.
   std::string stand(Ledger::Version version);
-  std::unique_ptr<Link> dial(const std::string& address);
+  // Tries one of a LeadRecord's addresses, which commas part, and the next after a failure.
+  std::unique_ptr<Link> dial(const std::string& addresses);
 
   Workspace& workspace_;
   const Run& run_;
@@ -39,6 +40,9 @@ class Election {
   Instant seen_at_;
   Instant abstain_until_;
   bool may_oust_ = true;
+  size_t dials_failed_ = 0;
+  std::string unanswered_;  // the addresses of the last dial, if it failed
+  Instant unanswered_since_;
 
   // Set while this job is the lead.
   std::unique_ptr<Listener> listener_;

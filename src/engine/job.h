@@ -10,9 +10,9 @@ namespace sheaf {
 struct JobOptions {
   std::string name;  // unique, and telling to a user
   uint32_t walkers = 1;
-  std::string listen;           // "host:port", used while it is the lead
-  std::string advertised_host;  // how other jobs reach that
-  bool watches = false;         // whether the host gets the run's notices
+  std::string listen;                         // "host:port", used while it is the lead
+  std::vector<std::string> advertised_hosts;  // how other jobs may reach that
+  bool watches = false;                       // whether the host gets the run's notices
   uint64_t checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
   ChartedCounters charted;
   bool keeps_time = true;  // its clock is the run's (engine/run_clock.h)

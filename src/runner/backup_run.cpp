@@ -9,7 +9,9 @@ namespace sheaf {
 OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters,
                         const ListOrigin& changes) {
   const RepositoryAccess& access = caller.access();
-  parameters.own_directories = ownDirectoryPatterns(parameters.location, {access.location, access.ledger});
+  // The ledger's directory may hold users' files too.
+  const std::string ledger = access.ledger.empty() ? "" : access.ledger + '/' + access.id;
+  parameters.own_directories = ownDirectoryPatterns(parameters.location, {access.location, ledger});
   if (parameters.reader.empty()) parameters.reader = logReader(access.id, parameters.name);
   const std::optional<SnapshotInfo> head = caller.repository().head(parameters.name);
   beginWriting(caller.repository(), Use::kWrite);

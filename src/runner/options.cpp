@@ -5,7 +5,6 @@
 #include <ifaddrs.h>
 #include <linux/magic.h>
 #include <net/if.h>
-#include <netdb.h>
 #include <sys/vfs.h>
 
 #include <boost/lexical_cast/try_lexical_convert.hpp>
@@ -13,6 +12,7 @@
 #include <filesystem>
 
 #include "base/fiber.h"
+#include "base/host_names.h"
 #include "base/location.h"
 #include "base/process.h"
 #include "store/http/message.h"
@@ -38,25 +38,30 @@ bool isShared(const std::string& ledger) {
   return std::ranges::find(kLocal, filesystem.f_type) == kLocal.end();
 }
 
-// The host's name, or one of its addresses if the name does not resolve. The lead's own jobs dial it too.
-std::string reachableName() {
-  std::string name = hostName();
-  bool resolves = false;
-  offload([&] {
-    addrinfo* found = nullptr;
-    resolves = getaddrinfo(name.c_str(), nullptr, nullptr, &found) == 0;
-    if (resolves) freeaddrinfo(found);
-  });
-  if (resolves) return name;
+// Of the interfaces that are up, but for loopback.
+std::vector<std::string> ownAddresses() {
   ifaddrs* interfaces = nullptr;
-  if (getifaddrs(&interfaces) != 0) failSystem("the host name " + name + " does not resolve, and no address is known");
+  if (getifaddrs(&interfaces) != 0) failSystem("cannot find this machine's addresses");
   const absl::Cleanup release = [interfaces] { freeifaddrs(interfaces); };
+  std::vector<std::string> addresses;
   for (const ifaddrs* each = interfaces; each != nullptr; each = each->ifa_next) {
     if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
     if ((each->ifa_flags & (IFF_LOOPBACK | IFF_RUNNING)) != IFF_RUNNING) continue;
-    return inet_ntoa(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr);
+    addresses.emplace_back(inet_ntoa(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr));
   }
-  return "127.0.0.1";
+  return addresses;
+}
+
+// The host's name, if it leads to this machine from outside. A stale line in /etc/hosts does not, nor does Debian's
+// 127.0.1.1. Then each address may be the one that others can reach, and so may the name as they resolve it.
+std::vector<std::string> reachableNames() {
+  const std::string name = hostName();
+  const std::vector<std::string> resolved = awaitAddressesOf(name).numeric;
+  std::vector<std::string> names = ownAddresses();
+  if (std::ranges::find_first_of(resolved, names) != resolved.end()) return {name};
+  if (names.empty()) names.emplace_back("127.0.0.1");
+  if (!resolved.empty()) names.push_back(name);
+  return names;
 }
 
 Duration parseStopTime(const std::string& text, time_t present) {
@@ -106,7 +111,8 @@ std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string
   auto [host, port] = splitAddress(options.listen);
   if (host.empty()) host = isShared(ledger) ? "0.0.0.0" : "127.0.0.1";
 
-  const std::string advertised = host == "0.0.0.0" || host == "[::]" ? reachableName() : host;
+  const std::vector<std::string> advertised =
+      host == "0.0.0.0" || host == "[::]" ? reachableNames() : std::vector{host};
 
   std::vector<JobOptions> planned;
   planned.reserve(jobs);
@@ -114,7 +120,7 @@ std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string
     planned.push_back({.name = hostName(),
                        .walkers = options.walkers != 0 ? options.walkers : std::max(cores / jobs, 1U),
                        .listen = fmt::format("{}:{}", host, port == 0 ? 0 : port + i),
-                       .advertised_host = advertised,
+                       .advertised_hosts = advertised,
                        .watches = i < kWatchers,
                        .checkpoint_interval_ms = static_cast<uint64_t>(options.checkpoint_seconds * 1000)});
   }

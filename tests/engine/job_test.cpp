@@ -168,8 +168,8 @@ class JobTest : public testing::Test, public Host {
   }
   sheaf::Run open() { return openRun(workspace_, "count", "count", encode(all_)); }
   std::unique_ptr<Job> makeJob(bool watches, Duration checkpoint_interval = 5ms) {
-    const JobOptions options{randomName(), 3,       "127.0.0.1:0",
-                             "127.0.0.1",  watches, static_cast<uint64_t>(checkpoint_interval / 1ms)};
+    const JobOptions options{randomName(),  3,       "127.0.0.1:0",
+                             {"127.0.0.1"}, watches, static_cast<uint64_t>(checkpoint_interval / 1ms)};
     return std::make_unique<Job>(workspace_, open(), options, *this, factory_);
   }
   size_t noticed(Notice::Kind kind) const { return std::ranges::count(notices_, kind, &Notice::kind); }

@@ -171,7 +171,7 @@ std::optional<Run> Cluster::runJob(Workspace& workspace, Repository& repository,
   const SimProcess& process = *SimProcess::current();
   const JobOptions options{.name = process.name,
                            .walkers = walkers_each.value_or(world.between(1, kMaxWalkers)),
-                           .advertised_host = std::to_string(process.machine),
+                           .advertised_hosts = {std::to_string(process.machine)},
                            .watches = process.machine < 2,
                            .checkpoint_interval_ms = checkpoint_interval_ms};
   const ProgramFactory factory = factoryOf(drive.make, repository);

@@ -87,3 +87,12 @@ def test_the_unfinished_files_of_a_restore_are_left_out(repo, tmp_path):
         (tmp_path / "source" / name / "file").touch()
     repo.backup(tmp_path / "source")
     assert files_of(repo) == [b".sheaf-notes/file"]
+
+
+def test_files_beside_a_ledger_in_the_source_are_saved(sheaf, tmp_path):
+    admin = tmp_path / "tree/admin"
+    admin.mkdir(parents=True)
+    (admin / "notes").write_text("of a user")
+    sheaf("init", "--ledger", admin)
+    sheaf.backup(admin.parent)
+    assert sheaf.paths() == [b"admin", b"admin/notes"]

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/error.h"
+#include "base/host_names.h"
 
 namespace sheaf {
 namespace {
@@ -30,6 +31,15 @@ bool isLasting(CURLcode code) {
 }
 
 }  // namespace
+
+std::pair<std::string, std::string> hostAndPort(const std::string& endpoint) {
+  const std::string rest = endpoint.substr(endpoint.find("://") + 3);
+  const bool bracketed = rest.starts_with('[');
+  const size_t colon = rest.find(':', bracketed ? rest.find(']') : 0);
+  const std::string host = bracketed ? rest.substr(1, rest.find(']') - 1) : rest.substr(0, colon);
+  if (colon != std::string::npos) return {host, rest.substr(colon + 1)};
+  return {host, endpoint.starts_with("https") ? "443" : "80"};
+}
 
 template <typename T>
 void HttpConnection::set(CURLoption option, T value) {
@@ -78,12 +88,27 @@ void HttpConnection::start(const std::string& endpoint, const HttpRequest& reque
     set(CURLOPT_PASSWORD, request.keys.secret.c_str());
   }
   set(CURLOPT_HTTPHEADER, headers_.get());
+  useKnownAddresses(endpoint);
   set(CURLOPT_URL, (endpoint + request.target).c_str());
   set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
   set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
   set(CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
   if (request.method == "GET") set(CURLOPT_HTTPGET, 1L);
   SHEAF_ASSERT(curl_multi_add_handle(multi_.get(), easy_.get()) == CURLM_OK);
+}
+
+// libcurl would look the name up for each new connection, within the time that the request is given.
+void HttpConnection::useKnownAddresses(const std::string& endpoint) {
+  const auto [host, port] = hostAndPort(endpoint);
+  const std::vector<std::string> addresses = addressesOf(host).numeric;
+  if (addresses.empty() || addresses.front() == host) return;
+  std::string entry = fmt::format("{}:{}:", host, port);
+  for (const std::string& address : addresses) {
+    entry += (address.find(':') == std::string::npos ? address : '[' + address + ']') + ',';
+  }
+  entry.pop_back();
+  known_addresses_.reset(curl_slist_append(nullptr, entry.c_str()));
+  set(CURLOPT_RESOLVE, known_addresses_.get());
 }
 
 bool HttpConnection::pump(Duration limit) {

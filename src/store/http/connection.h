@@ -10,6 +10,9 @@
 
 namespace sheaf {
 
+// Of one of parseEndpoints().
+std::pair<std::string, std::string> hostAndPort(const std::string& endpoint);
+
 // One request at a time through libcurl, over a connection that is kept open. The request advances
 // only inside pump(), which any thread may call. Destroying it abandons the request.
 class HttpConnection {
@@ -31,9 +34,11 @@ class HttpConnection {
   template <typename T>
   void set(CURLoption option, T value);
   static size_t receive(char* bytes, size_t, size_t size, void* self);
+  void useKnownAddresses(const std::string& endpoint);
   void finish(CURLcode code);
 
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers_{nullptr, curl_slist_free_all};
+  std::unique_ptr<curl_slist, void (*)(curl_slist*)> known_addresses_{nullptr, curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> error_{};
   HttpResponse response_;
   std::unique_ptr<CURL, void (*)(CURL*)> easy_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/host_names.h"
 #include "base/retry.h"
 #include "store/write_blocked.h"
 
@@ -35,6 +36,11 @@ constexpr Duration kAlwaysLate = 8s;
 constexpr Duration kWarnAfter = 10s;
 constexpr Duration kBlocksRemembered = 10min;
 
+constexpr Duration kLongestLookUp = 30s;
+constexpr Duration kLookUpsOfOthers = 500ms;  // once one endpoint's name is known
+// A proxy looks the names up itself.
+constexpr std::array kProxyVariables{"http_proxy", "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"};
+
 constexpr Duration kPatience = 5s;
 constexpr Duration kPatienceWhileOthersAreServed = 60s;
 constexpr unsigned kMaxDoublings = 4;
@@ -48,7 +54,24 @@ HttpService::HttpService(Options options)
   for (const std::string& url : options_.endpoints) endpoints_.push_back({.url = url});
 }
 
+// A name server that is down makes each look-up take seconds, which must not count against the endpoints.
+void HttpService::awaitNames() {
+  const auto isSet = [](const char* variable) { return !environmentVariable(variable).empty(); };
+  if (names_awaited_ || (!options_.connection.direct && std::ranges::any_of(kProxyVariables, isSet))) return;
+  for (Instant limit = now() + kLongestLookUp; now() < limit; sleepFor(1ms)) {
+    bool pending = false;
+    for (const Endpoint& endpoint : endpoints_) {
+      const HostAddresses addresses = addressesOf(hostAndPort(endpoint.url).first);
+      pending |= addresses.pending;
+      if (!addresses.numeric.empty()) limit = std::min(limit, now() + kLookUpsOfOthers);
+    }
+    if (!pending) break;
+  }
+  names_awaited_ = true;
+}
+
 HttpResponse HttpService::send(const HttpRequest& request) {
+  awaitNames();
   window_.enter();
   const absl::Cleanup leave = [this] { window_.leave(); };
   const Instant began = now();
@@ -81,6 +104,7 @@ HttpResponse HttpService::send(const HttpRequest& request) {
 
 void HttpService::askEach(const std::function<void(const Ask&)>& body) {
   if (endpoints_.size() == 1) return;
+  awaitNames();
   parallelFor(endpoints_.size(), kMaxRequests, [&](size_t i) {
     Endpoint& endpoint = endpoints_[i];
     const Ask ask = [&](const HttpRequest& request) {

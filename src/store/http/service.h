@@ -86,6 +86,7 @@ class HttpService {
   };
   using Kind = std::pair<std::string, int>;  // the method, and the bits of the weight
 
+  void awaitNames();
   Endpoint& choose();
   // One try, and what the service learns from it. False if `response` is none to return.
   bool attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpResponse& response);
@@ -99,6 +100,7 @@ class HttpService {
 
   Options options_;
   std::vector<Endpoint> endpoints_;
+  bool names_awaited_ = false;
   size_t turn_;
   Instant served_;          // when a request was last answered
   FadingPeak usual_delay_;  // of the requests that were quiet and then answered
