@@ -3,6 +3,7 @@
 #include "engine/job.h"
 #include "engine/link.h"
 #include "engine/reachability.h"
+#include "engine/run_clock.h"
 
 namespace sheaf {
 
@@ -10,7 +11,7 @@ namespace sheaf {
 class Election {
  public:
   Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host, Reachability& reachability,
-           const ProgramFactory& factory);
+           RunClock& clock, const ProgramFactory& factory);
 
   // Waits for a link to a lead, which may be this job. If the run ends first, sets `ended` instead.
   std::unique_ptr<Link> connect(std::optional<Run>& ended);
@@ -23,13 +24,15 @@ class Election {
   bool vacant(const Versioned<LeadRecord>& lead, Instant searching_since);
   // Returns this job's address if it has won.
   std::string stand(Ledger::Version version);
-  std::unique_ptr<Link> dial(const std::string& address);
+  // Tries one of a LeadRecord's addresses, which commas part, and the next after a failure.
+  std::unique_ptr<Link> dial(const std::string& addresses);
 
   Workspace& workspace_;
   const Run& run_;
   const JobOptions& options_;
   Host& host_;
   Reachability& reachability_;
+  RunClock& clock_;
   const ProgramFactory& factory_;
   Sealer link_sealer_;
 
@@ -37,6 +40,9 @@ class Election {
   Instant seen_at_;
   Instant abstain_until_;
   bool may_oust_ = true;
+  size_t dials_failed_ = 0;
+  std::string unanswered_;  // the addresses of the last dial, if it failed
+  Instant unanswered_since_;
 
   // Set while this job is the lead.
   std::unique_ptr<Listener> listener_;

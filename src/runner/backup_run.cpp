@@ -9,7 +9,9 @@ namespace sheaf {
 OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupParameters parameters,
                         const ListOrigin& changes) {
   const RepositoryAccess& access = caller.access();
-  parameters.own_directories = ownDirectoryPatterns(parameters.location, {access.location, access.ledger});
+  // The ledger's directory may hold users' files too.
+  const std::string ledger = access.ledger.empty() ? "" : access.ledger + '/' + access.id;
+  parameters.own_directories = ownDirectoryPatterns(parameters.location, {access.location, ledger});
   if (parameters.reader.empty()) parameters.reader = logReader(access.id, parameters.name);
   const std::optional<SnapshotInfo> head = caller.repository().head(parameters.name);
   beginWriting(caller.repository(), Use::kWrite);
@@ -25,6 +27,26 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
     run.parameters = encode(parameters);
   };
   return runner.open({backupRunName(parameters.name), kBackupKind, encode(parameters), prepare});
+}
+
+void reportStoredSnapshot(Repository& repository, const BackupParameters& parameters, RunReport& report) {
+  Run& run = report.run;
+  BackupState state = run.state == Run::kClosed ? decode<BackupState>(run.result) : BackupState();
+  try {
+    const SnapshotInfo stored = repository.findSnapshot(run.id, parameters.name);
+    if (run.state != Run::kClosed) {
+      state.logged = stored.proof == Proof::kLog;
+      state.mode = stored.mode;
+    }
+    state.result = stored;
+  } catch (const Error&) {
+    // It was never published, is forgotten already, or cannot be asked for. The report is then all that is known.
+    return;
+  }
+  run.state = Run::kClosed;
+  run.result = encode(state);
+  report.failure.clear();
+  report.exit = Exit::kComplete;
 }
 
 BackupState stateOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters) {
