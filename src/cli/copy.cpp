@@ -1,9 +1,12 @@
 #include "upkeep/copy/copy.h"
 
+#include "base/location.h"
 #include "base/retry.h"
 #include "cli/output.h"
 #include "cli/upkeep_run.h"
+#include "repository/config.h"
 #include "repository/holds.h"
+#include "repository/places.h"
 #include "upkeep/scratch.h"
 #include "upkeep/writing.h"
 
@@ -34,12 +37,31 @@ void printSummary(Session& session, const RepositoryAccess& to, const RunReport&
   printJson(line);
 }
 
+RepositoryAccess openDestination(Session& session, const Options& options) {
+  Repository& origin = session.repository();
+  const bool encrypted = origin.access().key.encrypt;
+  if (!encrypted && !options.to_password_file.empty()) {
+    fail(Fault::kUsage,
+         "this repository is not encrypted, so its copy cannot be either: --to-password-file would keep nothing secret");
+  }
+  parseLocation(options.to, "a repository", {Location::kPath, Location::kS3});
+  if (hasCopiedTo(origin, options.to) && !readConfig(*openStore(options.to))) {
+    fail(Fault::kFailed,
+         "{} has held a copy, and holds none now: is its disk mounted? For a new copy there, first run `sheaf init` on it",
+         options.to);
+  }
+  const auto given = [&] { return session.givenPassword(); };
+  RepositoryAccess access = openCopy(origin.access(), options.to, options.to_ledger,
+                                     encrypted ? otherPassword(session, options.to_password_file) : given);
+  tryWriting("where its copy is", [&] { noteCopy(origin, options.to); });
+  return access;
+}
+
 Exit runCopy(Session& session, const Options& options) {
   const RepositoryAccess& from = session.access();
   Repository& origin = session.repository();
   const std::string source = session.sourceNamed(options.source);
-  OtherRepository to(session,
-                     openCopy(from, options.to, options.to_ledger, otherPassword(session, options.to_password_file)));
+  OtherRepository to(session, openDestination(session, options));
   Repository& destination = to.repository();
   beginWriting(destination, Use::kWrite);
 

@@ -1,5 +1,6 @@
 #include "cli/output.h"
 #include "cli/upkeep_run.h"
+#include "repository/places.h"
 #include "upkeep/writing.h"
 
 namespace sheaf {
@@ -43,7 +44,7 @@ Exit runPrune(Session& session, PruneOptions options) {
   Repository& repository = session.repository();
   repository.heads();
   if (!options.parameters.dry_run) beginWriting(repository, Use::kDelete);
-  options.parameters.location = session.access().location;
+  options.parameters.location = describePlace(repository);
   const bool dry_run = options.parameters.dry_run;
   ScratchRun scratch(session, options.runner, isSmallRepository(repository));
   RunReport report = scratch.drive({dry_run ? "prune-dry-run" : "prune", kPruneKind, encode(options.parameters)});

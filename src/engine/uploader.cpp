@@ -19,7 +19,9 @@ Uploader::Uploader(Store& store, Reachability& reachability, size_t walkers)
       reachability_(reachability),
       bytes_(kMaxBytesOnTheirWay),
       least_charge_(kMaxBytesOnTheirWay / std::clamp(walkers * kPutsForEachWalker, kPutsForEachWalker, kMaxPuts)),
-      most_bundles_(std::max(walkers, kLeastStreams)) {}
+      most_bundles_(std::max(walkers, kLeastStreams)) {
+  store_.leaveBlockedWrites();
+}
 
 void Uploader::add(Object object) {
   Budget::Lease lease = bytes_.take(std::max(object.bytes.size(), least_charge_));

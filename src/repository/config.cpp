@@ -47,6 +47,14 @@ Config fromJson(const Json& json) {
   return config;
 }
 
+Bytes textOf(const Config& config) {
+  nlohmann::ordered_json json = {{"format", config.format}, {"id", config.id}, {"encrypted", config.encrypted}};
+  if (!config.encrypted) json["secret"] = toHex(config.secret);
+  json["features"] = featuresJson(config.features);
+  json["checksum"] = checksumOf(config);
+  return json.dump() + "\n";
+}
+
 }  // namespace
 
 Config parseConfig(ByteView text) {
@@ -59,17 +67,28 @@ Config parseConfig(ByteView text) {
 
 std::optional<Config> readConfig(Store& store) {
   std::optional<Config> config;
-  tolerate(Fault::kNotFound, [&] { readEither(store, kConfig, [&](ByteView text) { config = parseConfig(text); }); });
+  const auto parse = [&](ByteView text) { config = parseConfig(text); };
+  try {
+    tolerate(Fault::kNotFound, [&] { readEither(store, kConfig, parse); });
+  } catch (const Error& error) {
+    // The version has no checksum. But the twin is never the older of the two, so one that can be read shows damage.
+    const auto readTwin = [&] { tolerate(Fault::kNotFound, [&] { parse(store.get(twinKey(kConfig))); }); };
+    if (error.fault() == Fault::kNewer) tolerate(Fault::kDamaged, readTwin);
+    if (!config) throw;
+    warnOfTwin(kConfig);
+  }
   return config;
 }
 
+bool createConfig(Store& store, const Config& config) {
+  if (!store.putIfAbsent(kConfig, textOf(config))) return false;
+  store.put(twinKey(kConfig), textOf(config));
+  return true;
+}
+
 void writeConfig(Store& store, const Config& config) {
-  nlohmann::ordered_json json = {{"format", config.format}, {"id", config.id}, {"encrypted", config.encrypted}};
-  if (!config.encrypted) json["secret"] = toHex(config.secret);
-  json["features"] = featuresJson(config.features);
-  json["checksum"] = checksumOf(config);
   // The twin first, so that it is never the older of the two.
-  for (const std::string& key : {twinKey(kConfig), kConfig}) store.put(key, json.dump() + "\n");
+  for (const std::string& key : {twinKey(kConfig), kConfig}) store.put(key, textOf(config));
 }
 
 }  // namespace sheaf

@@ -20,6 +20,9 @@ struct Config {
 Config parseConfig(ByteView text);
 // Likewise. Nothing if there is none.
 std::optional<Config> readConfig(Store& store);
+// Of a new repository. False, and nothing is written, if there is one.
+bool createConfig(Store& store, const Config& config);
+// For an upgrade.
 void writeConfig(Store& store, const Config& config);
 
 }  // namespace sheaf

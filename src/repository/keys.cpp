@@ -12,6 +12,7 @@
 #include "crypto/password.h"
 #include "format/v1.h"
 #include "repository/config.h"
+#include "repository/reserve.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
 
@@ -75,6 +76,40 @@ std::optional<Bytes> tryKey(Store& store, const std::string& key, const std::str
   return ifSound([&] { return Sealer(keyOf(*file, password)).open(contextOf(repository_id), file->sealed_secret); });
 }
 
+// Returns its id.
+std::string storeKey(Store& store, const KeyFile& file) {
+  std::string id = randomName();
+  try {
+    store.put(kKeys + id, encode(file));
+    // Release 0.2.0 would remove the key and leave its twin.
+    if (readConfig(store).value_or(Config{}).format != 1) store.put(twinKey(kKeys + id), encode(file));
+  } catch (const Error& error) {
+    fail(error.fault(), "{}. Key {} may have been stored all the same: see `sheaf key list`", error.what(), id);
+  }
+  return id;
+}
+
+// False if an old version may be left.
+bool purgeKey(Store& store, const std::string& id) {
+  bool gone = true;
+  // The twin twice, since a repair may write it again.
+  for (const std::string& key : {twinKey(kKeys + id), kKeys + id, twinKey(kKeys + id)}) {
+    if (store.purge(key)) continue;
+    store.remove({key});
+    gone = false;
+  }
+  return gone;
+}
+
+void removeKey(Store& store, const std::string& id) {
+  if (purgeKey(store, id)) return;
+  warnUser(
+      fmt::format("the bucket may keep an old version of {}{}, which its password still opens: it is locked, or these "
+                  "credentials may not list or delete versions. Delete that version, or treat the password as still "
+                  "valid",
+                  kKeys, id));
+}
+
 }  // namespace
 
 void requireSoundKey(ByteView bytes) {
@@ -93,11 +128,7 @@ std::string addKey(Store& store, const RepositoryAccess& access, ByteView passwo
                .salt = randomBytes(kSaltBytes)};
   file.sealed_secret = Sealer(keyOf(file, password)).seal(contextOf(access.id), access.key.secret);
   file.checksum = checksumOf(file);
-  std::string id = randomName();
-  store.put(kKeys + id, encode(file));
-  // Release 0.2.0 would remove the key and leave its twin.
-  if (readConfig(store).value_or(Config{}).format != 1) store.put(twinKey(kKeys + id), encode(file));
-  return id;
+  return storeKey(store, file);
 }
 
 std::vector<KeyInfo> listPasswordKeys(Store& store) {
@@ -123,22 +154,7 @@ std::vector<KeyInfo> listPasswordKeys(Store& store) {
   return keys;
 }
 
-void removeKey(Store& store, const std::string& id) {
-  bool gone = true;
-  // The twin twice, since a repair may write it again.
-  for (const std::string& key : {twinKey(kKeys + id), kKeys + id, twinKey(kKeys + id)}) {
-    if (store.purge(key)) continue;
-    store.remove({key});
-    gone = false;
-  }
-  if (gone) return;
-  warnUser(
-      fmt::format("the bucket may keep an old version of {}{}, which its password still opens: it is locked, or these "
-                  "credentials may not delete versions. Delete that version, or treat the password as still valid",
-                  kKeys, id));
-}
-
-std::string removeKeyByPrefix(Store& store, const std::string& prefix, const std::vector<std::string>& in_use) {
+std::string removeKeyByPrefix(Store& store, const std::string& prefix, std::vector<std::string> in_use) {
   std::vector<KeyInfo> keys;
   awaitListed(store, "such a key", [&] {
     keys = listPasswordKeys(store);
@@ -147,20 +163,36 @@ std::string removeKeyByPrefix(Store& store, const std::string& prefix, const std
   });
   if (keys.empty()) fail(Fault::kNotFound, "there is no key {:?}", prefix);
   if (keys.size() > 1) fail(Fault::kUsage, "{} could be key {} or {}", prefix, keys[0].id, keys[1].id);
-  if (in_use == std::vector{keys[0].id}) {
-    fail(Fault::kFailed, "key {} is the one in use: remove it with another password", keys[0].id);
+  const std::string& id = keys[0].id;
+  std::erase(in_use, id);
+  if (in_use.empty()) fail(Fault::kFailed, "key {} is the one in use: remove it with another password", id);
+
+  const std::optional<KeyFile> own = readKey(store, kKeys + in_use.front());
+  if (!own) fail(Fault::kFailed, "key {}, which is the one in use, has just been removed", in_use.front());
+  std::string spare;
+  withReserve(store, [&] { spare = storeKey(store, *own); });
+  removeKey(store, id);
+  if (!readKey(store, kKeys + in_use.front())) {
+    fail(Fault::kFailed,
+         "key {} was removed, but meanwhile another command has removed the one in use. So that a key is left, this "
+         "password stays valid, as key {}",
+         id, spare);
   }
-  removeKey(store, keys[0].id);
-  return keys[0].id;
+  purgeKey(store, spare);
+  return id;
 }
 
-std::vector<std::string> removeReplacedKeys(Store& store, const std::string& repository_id, ByteView password,
-                                            const std::string& successor) {
-  outwaitListingLag(store, "before the old password's keys are removed");
+std::vector<std::string> keysToReplace(Store& store, const std::string& repository_id, ByteView password) {
+  outwaitListingLag(store, "so that none of the old password's keys is overlooked");
   std::vector<std::string> ids = keysOpenedBy(store, repository_id, password);
-  std::erase(ids, successor);
-  for (const std::string& id : ids) removeKey(store, id);
+  if (ids.empty()) fail(Fault::kFailed, "another command has just removed this password");
   return ids;
+}
+
+void removeReplacedKey(Store& store, const std::string& id, const std::string& successor) {
+  // It is not listed either if a later command has replaced it in its turn.
+  awaitListed(store, "the new key", [&] { return std::ranges::count(listKeys(store, kKeys), kKeys + successor) > 0; });
+  removeKey(store, id);
 }
 
 MasterKey openKey(Store& store, const std::string& repository_id, ByteView password) {

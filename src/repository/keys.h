@@ -1,6 +1,9 @@
 #pragma once
 
 // Passwords. Each has an object under "keys/" that holds the master key, sealed under that password.
+//
+// Commands take no lock. Each chooses what it will remove, then adds a key, and only then removes. So nobody has chosen
+// the key that was added last, and one is left whatever commands run side by side, and wherever they are killed.
 
 #include "repository/repository.h"
 
@@ -20,13 +23,14 @@ void requireSoundKey(ByteView bytes);
 std::string addKey(Store& store, const RepositoryAccess& access, ByteView password);
 // Oldest first. One that is damaged has only its id.
 std::vector<KeyInfo> listPasswordKeys(Store& store);
-// With its old versions. It warns if one may be left.
-void removeKey(Store& store, const std::string& id);
-// Returns its id. Refuses the only key of the password in use, whose keys are `in_use`.
-std::string removeKeyByPrefix(Store& store, const std::string& prefix, const std::vector<std::string>& in_use);
-// Once the key `successor` is listed, removes all others that the password opens, and returns their ids.
-std::vector<std::string> removeReplacedKeys(Store& store, const std::string& repository_id, ByteView password,
-                                            const std::string& successor);
+// A key is removed with its old versions, and the user is warned if one may be left.
+//
+// Returns its id. Refuses the only key of the password in use, whose keys are `in_use`. It adds a spare key for that
+// password, which stays only if another command has removed the first meanwhile.
+std::string removeKeyByPrefix(Store& store, const std::string& prefix, std::vector<std::string> in_use);
+// To change a password: choose its keys, then add their successor, then remove each.
+std::vector<std::string> keysToReplace(Store& store, const std::string& repository_id, ByteView password);
+void removeReplacedKey(Store& store, const std::string& id, const std::string& successor);
 
 // The master key. Throws if the password opens no key, and tells a damaged key from a wrong password.
 MasterKey openKey(Store& store, const std::string& repository_id, ByteView password);

@@ -6,13 +6,16 @@
 #include "base/location.h"
 #include "base/retry.h"
 #include "repository/config.h"
+#include "repository/markers.h"
 
 namespace sheaf {
 namespace {
 
 const std::string kPlaces = "places";
+const std::string kBirths = "births";
 
 using Places = std::set<std::string>;
+using Births = std::map<std::string, std::string>;  // by place
 
 // What the known places say of a new one.
 struct Sighting {
@@ -20,60 +23,111 @@ struct Sighting {
   std::string original;  // a place that holds this repository, but not what was written through the new one
 };
 
+template <typename Record>
+Record openRecord(Repository& repository, const std::string& key, const Ledger::Value& value) {
+  Record record;
+  // One that is lost or damaged starts again, as that of a repository of format 1 does.
+  tolerate(Fault::kDamaged, [&] { record = decode<Record>(repository.sealer().open(key, value.bytes)); });
+  return record;
+}
+
+// A birth that is unknown on either side says nothing.
+bool isAnother(const Births& births, const std::string& place, const std::string& birth) {
+  return !birth.empty() && births.contains(place) && births.at(place) != birth;
+}
+
 Sighting lookThrough(Repository& repository, const Places& known) {
-  const std::string marker = "markers/" + randomName();
-  repository.store().put(marker, "x");
+  const auto births = openRecord<Births>(repository, kBirths, repository.ledger().get(kBirths));
+  const std::string marker = newMarkerKey();
+  repository.store().put(marker, {});
   Sighting sighting;
   for (const std::string& place : known) {
     try {
       const std::unique_ptr<Store> store = openStore(place);
       if (readConfig(*store).value_or(Config{}).id != repository.access().id) continue;
+      if (isAnother(births, place, store->birth())) continue;
       sighting.same_store = tolerate(Fault::kNotFound, [&] { store->get(marker); });
       if (sighting.same_store) break;
       sighting.original = place;
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a place that this machine cannot read says nothing
     }
   }
-  repository.store().remove({marker});
+  // A backup needs no right to delete. Prune clears what stays.
+  tolerate(Fault::kDenied, [&] { repository.store().remove({marker}); });
   return sighting;
 }
 
-void notePlace(Repository& repository, const std::function<void(const Places&)>& if_unseen) {
-  const RepositoryAccess& access = repository.access();
-  if (access.location.empty() || access.hasLedgerInside()) return;
-  const std::string here = parseLocation(access.location).canonical();
+enum class IfNew : uint8_t { kRefuse, kAdopt };
+
+void noteLocation(Repository& repository, const std::string& here, IfNew if_new) {
   for (;;) {
     const Ledger::Value value = repository.ledger().get(kPlaces);
-    Places known;
-    // A record that is lost or damaged starts again, as that of a repository of format 1 does.
-    tolerate(Fault::kDamaged, [&] { known = decode<Places>(repository.sealer().open(kPlaces, value.bytes)); });
+    auto known = openRecord<Places>(repository, kPlaces, value);
     if (known.contains(here)) return;
     const Sighting sighting = known.empty() ? Sighting{.same_store = true} : lookThrough(repository, known);
     if (!sighting.same_store && !sighting.original.empty()) {
       fail(Fault::kFailed,
            "{} is a copy of the repository at {}, and must not write to that one's ledger. Give it its own with "
            "`sheaf rebuild-ledger --ledger NEW`",
-           access.location, sighting.original);
+           repository.access().location, sighting.original);
     }
-    if (!sighting.same_store) if_unseen(known);
+    if (!sighting.same_store && if_new == IfNew::kRefuse) {
+      fail(Fault::kFailed,
+           "the ledger knows this repository at {}, not at {}. If it has moved, or is mounted elsewhere here, run "
+           "`sheaf rebuild-ledger`. If this is a copy, give it a ledger of its own with `sheaf rebuild-ledger --ledger "
+           "NEW`",
+           fmt::join(known, " and "), repository.access().location);
+    }
     known.insert(here);
     if (repository.ledger().swap(kPlaces, value.version, repository.sealer().seal(kPlaces, encode(known)))) return;
   }
 }
 
-}  // namespace
-
-void requireKnownPlace(Repository& repository) {
-  notePlace(repository, [&](const Places& known) {
-    fail(Fault::kFailed,
-         "the ledger knows this repository at {}, not at {}. If it has moved, or is mounted elsewhere here, run `sheaf "
-         "rebuild-ledger`. If this is a copy, give it a ledger of its own with `sheaf rebuild-ledger --ledger NEW`",
-         fmt::join(known, " and "), repository.access().location);
-  });
+void noteBirth(Repository& repository, const std::string& here, IfNew if_new) {
+  const std::string birth = repository.store().birth();
+  while (!birth.empty()) {
+    const Ledger::Value value = repository.ledger().get(kBirths);
+    auto births = openRecord<Births>(repository, kBirths, value);
+    if (isAnother(births, here, birth) && if_new == IfNew::kRefuse) {
+      fail(Fault::kFailed,
+           "{} is a copy of the directory that the ledger knows at that path. If it has taken the original's place for "
+           "good, run `sheaf rebuild-ledger`. Otherwise give it a ledger of its own with `sheaf rebuild-ledger "
+           "--ledger NEW`",
+           repository.access().location);
+    }
+    if (std::exchange(births[here], birth) == birth) return;
+    if (repository.ledger().swap(kBirths, value.version, repository.sealer().seal(kBirths, encode(births)))) return;
+  }
 }
 
-void adoptPlace(Repository& repository) {
-  notePlace(repository, [](const Places&) {});
+void notePlace(Repository& repository, IfNew if_new) {
+  const RepositoryAccess& access = repository.access();
+  if (access.location.empty() || access.hasLedgerInside()) return;
+  const std::string here = parseLocation(access.location).canonical();
+  noteLocation(repository, here, if_new);
+  noteBirth(repository, here, if_new);
+}
+
+std::string copyNote(Repository& origin, const std::string& location) {
+  return "copies/" + toHex(origin.sealer().digest(parseLocation(location).canonical()).substr(0, 16));
+}
+
+}  // namespace
+
+void requireKnownPlace(Repository& repository) { notePlace(repository, IfNew::kRefuse); }
+
+void adoptPlace(Repository& repository) { notePlace(repository, IfNew::kAdopt); }
+
+std::string describePlace(Repository& repository) {
+  return fmt::format("{} {}", repository.access().location, repository.store().birth());
+}
+
+bool hasCopiedTo(Repository& origin, const std::string& location) {
+  return tolerate(Fault::kNotFound, [&] { origin.store().get(copyNote(origin, location)); });
+}
+
+void noteCopy(Repository& origin, const std::string& location) {
+  if (!hasCopiedTo(origin, location)) origin.store().put(copyNote(origin, location), {});
 }
 
 }  // namespace sheaf

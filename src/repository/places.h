@@ -2,7 +2,8 @@
 
 // A copy of a repository names the original's ledger, and must not write to it. So a ledger that lies outside the
 // repository remembers the locations that the store was written through. A new one is the same store only if what is
-// written through it shows at a known one.
+// written through it shows at a known one. A directory is also known by its birth, since a copy may be at the same path
+// on another machine or disk.
 
 #include "repository/repository.h"
 
@@ -12,5 +13,12 @@ namespace sheaf {
 void requireKnownPlace(Repository& repository);
 // For a repository that has moved: makes its location known. Throws if the original is still at a known one.
 void adoptPlace(Repository& repository);
+
+// Sets a repository apart from the copies of its files, which have its id.
+std::string describePlace(Repository& repository);
+
+// An origin remembers where it was copied to, since such a place that is empty is most likely a disk that is not mounted.
+bool hasCopiedTo(Repository& origin, const std::string& location);
+void noteCopy(Repository& origin, const std::string& location);
 
 }  // namespace sheaf

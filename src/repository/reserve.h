@@ -6,6 +6,8 @@
 
 namespace sheaf {
 
+// The objects that it consists of.
+std::vector<std::string> reserveKeys();
 // Sets it aside, unless that is done. Throws Error(kNoSpace).
 void keepReserve(Store& store);
 // Runs `write`, which must bear repeating. If there is no space, gives the reserve up and runs it again.

@@ -11,13 +11,13 @@ namespace {
 
 constexpr std::array kTwinned{"config", "keys/", "ledgers/", "snapshots/", "manifests/", "segments/", "pack-tables/"};
 
+}  // namespace
+
 bool isWhole(Store& store, const std::string& key, uint64_t size) {
   bool found = false;
   const auto readEnd = [&] { store.getRange(key, size > 0 ? size - 1 : 0, size > 0 ? 1 : 0); };
   return tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, readEnd); }) && found;
 }
-
-}  // namespace
 
 bool hasTwin(std::string_view key) {
   return std::ranges::any_of(kTwinned, [&](const char* kind) { return key.starts_with(kind); });
@@ -48,6 +48,10 @@ void readEither(Store& store, const std::string& key, const std::function<void(B
     if (!hasTwin(key) || (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound)) throw;
     if (!tolerate(Fault::kNotFound, [&] { parse(store.get(twinKey(key))); })) throw;
   }
+  warnOfTwin(key);
+}
+
+void warnOfTwin(const std::string& key) {
   warnUser(fmt::format("{} is missing or damaged, so its twin was read; `sheaf check --repair` mends it", key));
 }
 

@@ -21,7 +21,10 @@ void removeWithTwins(Store& store, const std::vector<std::string>& keys);
 // Gives `parse` the object, or its twin if that is missing or `parse` finds it damaged. If both fail, it throws
 // Error(kDamaged) rather than kNotFound.
 void readEither(Store& store, const std::string& key, const std::function<void(ByteView)>& parse);
+void warnOfTwin(const std::string& key);
 
+// Whether the object is there, and has at least that size.
+bool isWhole(Store& store, const std::string& key, uint64_t size);
 // Writes whichever of the two is missing, or shorter than `size`. Throws Error(kNotFound) if both are.
 void completePair(Store& store, const std::string& key, uint64_t size = 0);
 

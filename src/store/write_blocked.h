@@ -4,8 +4,9 @@
 
 namespace sheaf {
 
-// The store answers, but has sat on a write for long. MinIO does so for two minutes with each key that a lost member
-// was writing. Repeating the call is allowed, but whoever can should write under a new key instead.
+// Nobody knows whether a write has landed, or will: the store has sat on it for long, as MinIO does for two minutes
+// with each key that a lost member was writing, or the answer to its last request never came. So its key is spent,
+// and the object must be written under a new one. Only the calls of an Upload may be repeated.
 class WriteBlocked : public Error {
  public:
   explicit WriteBlocked(const std::string& message) : Error(Fault::kUnavailable, message) {}

@@ -16,6 +16,9 @@ struct S3Error {
 
   bool passing() const;
   bool expired() const;
+  bool knowsNoSuchKeys() const { return code == "InvalidAccessKeyId" || code == "InvalidTokenId"; }
+  // Newer keys may help.
+  bool refusesKeys() const { return expired() || knowsNoSuchKeys() || code == "SignatureDoesNotMatch"; }
   // MinIO keeps prefixes as folders, and a removal takes the empty ones along. So it can answer a
   // write that had just made its folder, though nothing is wrong with the write.
   bool lostFolder() const { return code == "AccessDenied" || code == "NoSuchKey"; }

@@ -2,21 +2,25 @@
 
 #include <sstream>
 
-#include "base/error.h"
+#include "base/retry.h"
 #include "store/s3/reply.h"
+#include "store/write_blocked.h"
 
 namespace sheaf {
 namespace {
 
-class S3Upload final : public Upload {
- public:
-  explicit S3Upload(S3Object object) : object_(std::move(object)) {}
+constexpr int kMostDroppedUploads = 8;
 
-  void append(ByteView part) override {
+// The requests of one upload. Each bears repeating.
+class Multipart {
+ public:
+  explicit Multipart(S3Object object) : object_(std::move(object)) {}
+
+  void addPart(ByteView part) {
     if (id_.empty()) create();
     const std::string checksum = object_.checksum(part);
     const HttpResponse response =
-        object_.send("PUT", fmt::format("partNumber={}&uploadId={}", count_ + 1, id_), {checksum}, part);
+        object_.send("PUT", fmt::format("partNumber={}&uploadId={}", count_ + 1, id_), {checksum}, part, "");
     failIfDropped(response);
     if (response.status != 200) S3Error(response).raise("write " + object_.key);
     pugi::xml_node entry = parts_.append_child("Part");
@@ -26,34 +30,38 @@ class S3Upload final : public Upload {
     size_ += part.size();
   }
 
-  void commit() override {
+  void complete() {
+    const char* result = "CompleteMultipartUploadResult";
     std::ostringstream text;
     completion_.save(text, "", pugi::format_raw);
-    const HttpResponse response = object_.send("POST", "uploadId=" + id_, {}, text.view());
+    const HttpResponse response = object_.send("POST", "uploadId=" + id_, {}, text.view(), result);
     // An earlier attempt may have succeeded, and its answer been lost.
     if (isDropped(response) && object_.exists(size_)) return;
     failIfDropped(response);
     pugi::xml_document answer;
-    parseS3Answer(answer, response, "CompleteMultipartUploadResult", "finish writing " + object_.key);
+    parseS3Answer(answer, response, result, "finish writing " + object_.key);
   }
 
-  void abort() override {
-    if (!id_.empty()) object_.send("DELETE", "uploadId=" + id_, {}, {});
+  void abort() {
+    if (!id_.empty()) object_.send("DELETE", "uploadId=" + id_, {}, {}, "");
   }
 
  private:
   void create() {
+    const char* result = "InitiateMultipartUploadResult";
     std::vector<std::string> headers;
     if (object_.crc32c) headers.emplace_back("x-amz-checksum-algorithm: CRC32C");
     pugi::xml_document answer;
-    const HttpResponse response = object_.send("POST", "uploads=", std::move(headers), {});
-    id_ = escapeUrlPart(parseS3Answer(answer, response, "InitiateMultipartUploadResult", "write " + object_.key)
-                            .child_value("UploadId"));
+    const HttpResponse response = object_.send("POST", "uploads=", std::move(headers), {}, result);
+    id_ = escapeUrlPart(parseS3Answer(answer, response, result, "write " + object_.key).child_value("UploadId"));
     if (id_.empty()) fail(Fault::kFailed, "the S3 store gave no id for the upload of {}", object_.key);
   }
 
+  // The error may follow a status of 200.
   static bool isDropped(const HttpResponse& response) {
-    const std::string code = S3Error(response).code;
+    pugi::xml_document document;
+    document.load_buffer(response.body.data(), response.body.size());
+    const std::string code = S3Error(document.child("Error")).code;
     return code == "NoSuchUpload" || code == "InvalidPart";
   }
 
@@ -69,8 +77,59 @@ class S3Upload final : public Upload {
   uint64_t size_ = 0;
 };
 
+// Some servers, such as R2, want one size for all parts but the last. So all are cut to that of the first.
+class S3Upload final : public Upload {
+ public:
+  explicit S3Upload(S3Object object) : parts_(std::move(object)) {}
+
+  void append(ByteView part) override {
+    if (part_bytes_ == 0) part_bytes_ = part.size();
+    while (taken_ < part.size() || (!rest_.empty() && rest_.size() == part_bytes_)) {
+      const ByteView next = part.substr(taken_, part_bytes_ - rest_.size());
+      const bool whole = next.size() == part_bytes_;
+      if (whole) parts_.addPart(next);
+      if (!whole) rest_ += next;
+      taken_ += next.size();
+      if (rest_.size() == part_bytes_) sendRest();
+    }
+    taken_ = 0;
+  }
+
+  void commit() override {
+    if (!rest_.empty()) sendRest();
+    parts_.complete();
+  }
+
+  void abort() override { parts_.abort(); }
+
+ private:
+  void sendRest() {
+    parts_.addPart(rest_);
+    rest_.clear();
+  }
+
+  Multipart parts_;
+  size_t part_bytes_ = 0;
+  Bytes rest_;        // for the next part
+  size_t taken_ = 0;  // of what a call that has failed was given
+};
+
 }  // namespace
 
 std::unique_ptr<Upload> makeS3Upload(S3Object object) { return std::make_unique<S3Upload>(std::move(object)); }
+
+void putByUpload(const S3Object& object, ByteView bytes) {
+  std::optional<Multipart> upload;
+  // Until a completion is sent the key is untouched, and another upload may take this one's place.
+  for (int drops = 0; !tolerate(Fault::kNotFound, [&] { upload.emplace(object).addPart(bytes); });) {
+    if (++drops == kMostDroppedUploads) fail(Fault::kUnavailable, "the S3 store keeps dropping {}", object.key);
+  }
+  try {
+    upload->complete();
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnavailable && error.fault() != Fault::kNotFound) throw;
+    throw WriteBlocked(error.what());
+  }
+}
 
 }  // namespace sheaf

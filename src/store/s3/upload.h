@@ -12,9 +12,10 @@ namespace sheaf {
 struct S3Object {
   std::string key;
   bool crc32c = true;  // or else parts carry an MD5
-  // Sends a request for the object. `query` is escaped, and its parameters are in order.
+  // Sends a request for the object. `query` is escaped, and its parameters are in order. `result` is
+  // HttpRequest's.
   std::function<HttpResponse(const char* method, const std::string& query, std::vector<std::string> headers,
-                             ByteView body)>
+                             ByteView body, const char* result)>
       send;
   // The header that guards a part.
   std::function<std::string(ByteView part)> checksum;
@@ -22,5 +23,8 @@ struct S3Object {
 };
 
 std::unique_ptr<Upload> makeS3Upload(S3Object object);
+
+// Store::put() as an upload of one part, which must not be empty. Throws WriteBlocked if its completion is undecided.
+void putByUpload(const S3Object& object, ByteView bytes);
 
 }  // namespace sheaf

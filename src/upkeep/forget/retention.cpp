@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <chrono>
 #include <ctime>
 #include <set>
 
@@ -22,19 +23,26 @@ std::tm localTime(int64_t seconds) {
 // Equal for the snapshots of one period.
 std::string periodOf(Period period, const SnapshotInfo& info) {
   if (period == Period::kEach) return info.id;
-  constexpr std::array kFormats = {"", "%Y %j %H", "%Y %j", "%G %V", "%Y %m", "%Y"};
+  constexpr std::array kFormats = {"", "%Y %j %H %z", "%Y %j", "%G %V", "%Y %m", "%Y"};
   const std::tm parts = localTime(info.time().seconds);
   std::array<char, 64> text{};
   return {text.data(), std::strftime(text.data(), text.size(), kFormats.at(static_cast<size_t>(period)), &parts)};
 }
 
+// A month before 31 March is the last of February.
 Time before(Time time, const Age& age) {
-  std::tm parts = localTime(time.seconds);
-  parts.tm_year -= age.years;
-  parts.tm_mon -= age.months;
-  parts.tm_mday -= age.days;
-  parts.tm_isdst = -1;
-  return {std::mktime(&parts) - int64_t{age.hours} * 3600, time.nanoseconds};
+  if (age.years > 0 || age.months > 0 || age.days > 0) {
+    std::tm parts = localTime(time.seconds);
+    const int months = (parts.tm_year + 1900 - age.years) * 12 + parts.tm_mon - age.months;
+    if (months < 0) return {INT64_MIN, 0};
+    const auto last = std::chrono::year(months / 12) / (months % 12 + 1) / std::chrono::last;
+    parts.tm_year = months / 12 - 1900;
+    parts.tm_mon = months % 12;
+    parts.tm_mday = std::min(parts.tm_mday, static_cast<int>(static_cast<unsigned>(last.day()))) - age.days;
+    parts.tm_isdst = -1;
+    time.seconds = std::mktime(&parts);
+  }
+  return {time.seconds - int64_t{age.hours} * 3600, time.nanoseconds};
 }
 
 bool isComplete(const SnapshotInfo& info) { return info.verdict == Verdict::kComplete; }

@@ -43,7 +43,9 @@ class PruneWorker final : public Worker {
         bundles_(services.cache, tableOf(stage.tables, kBundles)),
         used_runs_(services.cache, tableOf(stage.tables, kUsedRuns)),
         dead_(services.cache, tableOf(stage.tables, kDead)),
-        rewrites_(services.cache, tableOf(stage.tables, kRewrites)) {}
+        rewrites_(services.cache, tableOf(stage.tables, kRewrites)) {
+    store_.readFromDisk(decode<State>(stage.state).phase == Phase::kCompact);
+  }
 
   size_t width() const override { return kUpkeepWidth; }
 

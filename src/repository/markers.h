@@ -1,0 +1,14 @@
+#pragma once
+
+// A marker is an empty object, "markers/<time>-<writer>", which its writer looks for later: a store that lacks it is
+// another store, or has been put back to an earlier state.
+
+#include "store/store.h"
+
+namespace sheaf {
+
+std::string newMarkerKey();
+// Removes those that their writers have left, after a month.
+void sweepMarkers(Store& store);
+
+}  // namespace sheaf
