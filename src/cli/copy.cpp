@@ -21,14 +21,14 @@ struct Options {
   RunnerOptions runner;
 };
 
-void printSummary(Session& session, const RepositoryAccess& to, const RunReport& report, size_t holds) {
+void printSummary(Session& session, const RepositoryAccess& to, const RunReport& report, size_t holds, bool complete) {
   const auto counted = [&](std::string_view name) { return counter(report.run.counters, name); };
   if (!session.json) {
     fmt::print("Copied {} snapshots, {} holds and {} to {}.\n", counted(kSnapshotsCopied), holds,
                formatBytes(counted("bytes_stored")), sheaf::quoted(to.location));
     return;
   }
-  Json line = {{"type", "summary"}, {"verdict", "complete"}, {"holds", holds}};
+  Json line = {{"type", "summary"}, {"verdict", complete ? "complete" : "partial"}, {"holds", holds}};
   for (const std::string_view name :
        {kSnapshotsCopied, kPacksCopied, kSegmentsCopied, std::string_view("bytes_stored")}) {
     line[std::string(name)] = counted(name);
@@ -57,6 +57,18 @@ RepositoryAccess openDestination(Session& session, const Options& options) {
   return access;
 }
 
+void holdDueSnapshots(Repository& origin, Repository& destination, const std::string& source) {
+  Workspace workspace = workspaceOf(destination);
+  const std::vector<Run> runs = listRuns(workspace);
+  for (const SnapshotInfo& info : snapshotsToCopy(origin, destination, source)) {
+    if (std::ranges::any_of(runs, [&](const Run& run) { return isOpenBackup(run, info.source); })) {
+      fail(Fault::kFailed, "the copy has an open backup of {} of its own", info.source);
+    }
+    const std::string reason = "being copied to " + destination.access().location;
+    tolerate(Fault::kNotFound, [&] { holdForRun(origin, info, copyHolder(destination), reason); });
+  }
+}
+
 Exit runCopy(Session& session, const Options& options) {
   const RepositoryAccess& from = session.access();
   Repository& origin = session.repository();
@@ -66,29 +78,28 @@ Exit runCopy(Session& session, const Options& options) {
   beginWriting(destination, Use::kWrite);
 
   Runner runner(to, options.runner);
-  const std::string name = "copy-" + to.access().id;
-  const std::vector<SnapshotInfo> due = snapshotsToCopy(origin, destination, source);
-  const std::vector<Run> runs = listRuns(runner.workspace());
-  for (const SnapshotInfo& info : due) {
-    if (std::ranges::any_of(runs, [&](const Run& run) { return isOpenBackup(run, info.source); })) {
-      fail(Fault::kFailed, "the copy has an open backup of {} of its own", info.source);
-    }
-    tolerate(Fault::kNotFound, [&] { holdForRun(origin, info, name, "being copied to " + to.access().location); });
-  }
+  const size_t holds_before = countLastingHolds(destination);
   const RunRequest request{kCopyKind, kCopyKind, encode(CopyParameters{from.location, from.ledger, from.id, source})};
+  holdDueSnapshots(origin, destination, source);
   const OpenedRun opened = runner.open(request);
   RunReport report = runner.drive(opened.run);
   if (opened.outdated && report.exit == Exit::kComplete) {
     const Counters earlier = report.run.counters;
+    holdDueSnapshots(origin, destination, source);
     report = runner.drive(runner.open(request).run);
     addCounters(report.run.counters, earlier);
   }
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
-  releaseForRun(origin, name);
   // It throws if a backup has taken their place.
   snapshotsToCopy(origin, destination, source);
-  printSummary(session, to.access(), report, copyHolds(origin, destination));
-  return Exit::kComplete;
+  const std::vector<Listed> passed = snapshotsPassedOver(origin, destination, source);
+  for (const Listed& listed : passed) {
+    warn(fmt::format("snapshot {} of {} is not in the copy, which already has a later one. Copy to a new place to keep it",
+                     listed.id, listed.source));
+  }
+  const size_t holds = std::max(countLastingHolds(destination), holds_before) - holds_before;
+  printSummary(session, to.access(), report, holds, passed.empty());
+  return passed.empty() ? Exit::kComplete : Exit::kPartial;
 }
 
 const Command kCommand("copy", "Bring another repository up to date with this one", [](CLI::App& app) -> Action {

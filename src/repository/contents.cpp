@@ -68,12 +68,16 @@ void ContentWriter::flush() {
 }
 
 struct ContentReader::State {
-  std::shared_ptr<ContentBlock> loadBlock(const PackId& pack, uint32_t number) {
+  std::shared_ptr<ContentBlock> loadBlock(const ContentRef& ref) {
+    const PackId& pack = ref.pack;
+    const uint32_t number = ref.block;
     std::shared_ptr<ContentBlock> block;
     packs.reading(pack, [&](const PackCopy& copy) {
       const BlockSlot& slot = copy.header.slot(number);
       block = std::make_shared<ContentBlock>(sealer, pack, number, slot,
                                              store.getRange(copy.key, copy.offset + slot.offset, slot.stored_size));
+      if (!block->find({ref.offset, ref.size}))
+        fail(Fault::kDamaged, "block {} lacks the bytes at {}", number, ref.offset);
     });
     return block;
   }
@@ -92,15 +96,14 @@ ContentReader::~ContentReader() = default;
 Bytes ContentReader::read(const ContentRef& ref) {
   if (ref.size == 0) return {};
   State& state = *state_;
-  const auto load = [&] { return state.loadBlock(ref.pack, ref.block); };
+  const auto load = [&] { return state.loadBlock(ref); };
   const Extent extent{ref.offset, ref.size};
   // Contents of this size have their block to themselves, and nobody else will ask for it.
-  std::optional<Bytes> bytes =
-      ref.size >= kBlockBytes
-          ? std::move(*load()).take(extent)
-          : std::optional<Bytes>(state.blocks.get(encode(std::pair(ref.pack, ref.block)), load)->find(extent));
-  if (!bytes) fail(Fault::kDamaged, "{}: block {} lacks the bytes at {}", packKey(ref.pack), ref.block, ref.offset);
-  return std::move(*bytes);
+  if (ref.size < kBlockBytes) {
+    const std::shared_ptr<const ContentBlock> block = state.blocks.get(encode(std::pair(ref.pack, ref.block)), load);
+    if (const auto bytes = block->find(extent)) return Bytes(*bytes);
+  }
+  return std::move(*load()).take(extent).value();
 }
 
 void ContentReader::useOpenRun(const std::string& run, const Table& places) {

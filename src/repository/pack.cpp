@@ -58,7 +58,9 @@ std::optional<PackId> parsePackKey(std::string_view key) {
   if (!takeNumber(rest, pack.run, 16) || !takeNumber(rest, pack.writer, 16) || !takeNumber(rest, pack.number, 10)) {
     return std::nullopt;
   }
-  if (key == packKey(pack) || (key.starts_with(movedFolder(pack)) && generationOf(key) > 0)) return pack;
+  // Other programs leave such names as "KEY.partial".
+  const bool moved = key.starts_with(movedFolder(pack)) && generationOf(key) > 0 && key.find('.') == key.npos;
+  if (key == packKey(pack) || moved) return pack;
   return std::nullopt;
 }
 

@@ -1,5 +1,7 @@
 #include "repository/pack_finder.h"
 
+#include <algorithm>
+
 #include "base/retry.h"
 #include "store/listing_lag.h"
 
@@ -14,12 +16,18 @@ constexpr int kMostLookups = 4;
 PackFinder::PackFinder(Store& store, Sealer& sealer, size_t cache_bytes)
     : store_(store), sealer_(sealer), tables_(store, sealer), copies_(cache_bytes), whole_(kMiB) {}
 
-std::string PackFinder::latestKey(const PackId& pack) {
-  std::string key = packKey(pack);
+std::vector<std::string> PackFinder::movedCopies(const PackId& pack) {
+  std::vector<std::string> keys;
   store_.list(movedFolder(pack), [&](const Store::Entry& entry) {
-    if (isLaterCopy(entry.key, key)) key = entry.key;
+    if (parsePackKey(entry.key)) keys.push_back(entry.key);
   });
-  return key;
+  std::ranges::sort(keys, isLaterCopy);
+  return keys;
+}
+
+std::string PackFinder::latestKey(const PackId& pack) {
+  const std::vector<std::string> keys = movedCopies(pack);
+  return keys.empty() ? packKey(pack) : keys.front();
 }
 
 PackCopy PackFinder::findOutsideBundles(const PackId& pack) {
@@ -72,21 +80,19 @@ void PackFinder::reading(const PackId& pack, const std::function<void(const Pack
     if (awaitListed(store_, "a pack that is in use", succeeds)) return;
   } catch (const Error& error) {
     if (error.fault() != Fault::kDamaged) throw;
-    // A repair leaves a later copy beside the damaged one.
-    const std::string latest = latestKey(pack);
-    const auto readLatest = [&] {
-      read({latest, PackHeader(sealer_, pack, store_.getRange(latest, 0, kPackHeaderBytes))});
-    };
-    bool mended = false;
-    if (latest != tried && latest != name)
-      tolerate(Fault::kDamaged, [&] { mended = tolerate(Fault::kNotFound, readLatest); });
-    if (mended) return;
+    // A repair leaves a later copy beside the damaged one, and each may hold what the other lacks.
+    for (const std::string& key : movedCopies(pack)) {
+      const auto readOther = [&] { read({key, PackHeader(sealer_, pack, store_.getRange(key, 0, kPackHeaderBytes))}); };
+      bool sound = false;
+      if (key != tried) tolerate(Fault::kDamaged, [&] { sound = tolerate(Fault::kNotFound, readOther); });
+      if (sound) return;
+    }
     fail(Fault::kDamaged, "{}: {}", tried, error.what());
   }
   fail(Fault::kDamaged, "{} is missing", tried);
 }
 
-PackHeader PackFinder::headerOfWhole(const PackId& pack) {
+PackHeader PackFinder::headerOfWhole(const PackId& pack, const std::function<void(const PackHeader&)>& judge) {
   std::optional<PackHeader> header;
   reading(pack, [&](const PackCopy& copy) {
     const auto probe = [&](uint64_t size) { store_.getRange(copy.key, size - 1, 1); };
@@ -97,6 +103,7 @@ PackHeader PackFinder::headerOfWhole(const PackId& pack) {
     // A bundle that is cut short may still hold this pack.
     if (!tolerate(Fault::kDamaged, [&] { whole_.get(copy.key, probeAll); }))
       probe(copy.offset + copy.header.copySize());
+    if (judge) judge(copy.header);
     header = copy.header;
   });
   return std::move(header).value();

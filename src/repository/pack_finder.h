@@ -25,8 +25,8 @@ class PackFinder {
   // Calls `read` with a copy, and again with another if that one vanishes or is damaged. Whatever is missing in the
   // end, or unsound, is thrown as an Error(kDamaged) that names the pack.
   void reading(const PackId& pack, const std::function<void(const PackCopy&)>& read);
-  // The header of a copy that is as long as it should be. Throws likewise.
-  PackHeader headerOfWhole(const PackId& pack);
+  // The header of a copy that is as long as it should be, and in which `judge` finds no damage. Throws likewise.
+  PackHeader headerOfWhole(const PackId& pack, const std::function<void(const PackHeader&)>& judge = {});
 
   // The key of the pack's latest copy outside a bundle, or else packKey().
   std::string latestKey(const PackId& pack);
@@ -37,6 +37,8 @@ class PackFinder {
   // Throws Error(kNotFound) if there is none, or it has just been replaced.
   PackCopy find(const PackId& pack, Look look);
   PackCopy findOutsideBundles(const PackId& pack);
+  // The latest first.
+  std::vector<std::string> movedCopies(const PackId& pack);
 
   Store& store_;
   Sealer& sealer_;

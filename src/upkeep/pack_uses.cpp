@@ -106,6 +106,14 @@ PackUse readPackUse(TableReader& table, const PackId& pack) {
   return cursor.row() != nullptr ? takePack(cursor) : PackUse{pack};
 }
 
+void requireSlots(const PackHeader& header, const PackUse& use) {
+  for (const auto& [number, extents] : use.extents) {
+    const BlockSlot& slot = header.slot(number);
+    const uint64_t needed = slot.forwarded ? sizeOf(extents) : extents.back().offset + extents.back().size;
+    if (needed > slot.content_size) fail(Fault::kDamaged, "block {} lacks some bytes", number);
+  }
+}
+
 ByteView sealedBlock(const BlockSlot& slot, ByteView copy) {
   if (slot.offset + slot.stored_size > copy.size()) fail(Fault::kDamaged, "it is cut short");
   return copy.substr(slot.offset, slot.stored_size);

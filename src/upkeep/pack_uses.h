@@ -28,6 +28,9 @@ void visitPacks(TableReader& table, const Task& task, Step& step, const std::fun
 
 PackUse readPackUse(TableReader& table, const PackId& pack);
 
+// Throws Error(kDamaged) unless each block of a copy is large enough for what is in use of it.
+void requireSlots(const PackHeader& header, const PackUse& use);
+
 // For a block of a whole copy. All three throw Error(kDamaged).
 ByteView sealedBlock(const BlockSlot& slot, ByteView copy);
 ContentBlock openBlock(Sealer& sealer, const PackId& pack, uint32_t number, const BlockSlot& slot, ByteView copy);

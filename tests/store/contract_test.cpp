@@ -28,6 +28,15 @@ class StoreContract : public testing::TestWithParam<std::string> {
   std::unique_ptr<Store> store_;
 };
 
+TEST_P(StoreContract, PutIfAbsentLeavesWhatIsThere) {
+  runFibers([&] {
+    EXPECT_TRUE(store_->putIfAbsent("config", "first"));
+    EXPECT_TRUE(store_->putIfAbsent("config", "first"));
+    EXPECT_FALSE(store_->putIfAbsent("config", "second"));
+    EXPECT_EQ(store_->get("config"), "first");
+  });
+}
+
 TEST_P(StoreContract, StartsEmpty) {
   runFibers([&] {
     EXPECT_EQ(faultOf([&] { store_->get("config"); }), Fault::kNotFound);

@@ -45,6 +45,34 @@ size_t ageDrafts(const ScratchPath& scratch) {
   return count;
 }
 
+TEST(DirectoryStore, ARootThatDoesNotShowTheRepositoryIsUnreachable) {
+  const ScratchPath scratch;
+  const std::string root = scratch.path + "/repo";
+  runFibers([&] {
+    openStore(root)->put("config", "the-id");
+    const std::unique_ptr<Store> store = openStore(root, "the-id");
+    store->put("a/b", "x");
+    const auto expectUnreachable = [&] {
+      const size_t names = scratch.names();
+      EXPECT_EQ(faultOf([&] { store->get("a/b"); }), Fault::kUnavailable);
+      EXPECT_EQ(faultOf([&] { store->list("a/", [](const Store::Entry&) {}); }), Fault::kUnavailable);
+      EXPECT_EQ(faultOf([&] { store->put("a/c", "x"); }), Fault::kUnavailable);
+      EXPECT_EQ(faultOf([&] { store->begin("a/d")->append("x"); }), Fault::kUnavailable);
+      EXPECT_EQ(faultOf([&] { store->remove({"a/b"}); }), Fault::kUnavailable);
+      EXPECT_EQ(scratch.names(), names);
+    };
+    fs::rename(root, scratch.path + "/away");
+    expectUnreachable();
+    fs::create_directory(root);
+    expectUnreachable();
+    openStore(root)->put("config", "another");
+    expectUnreachable();
+    fs::remove_all(root);
+    fs::rename(scratch.path + "/away", root);
+    EXPECT_EQ(store->get("a/b"), "x");
+  });
+}
+
 // The virtual driver runs blocking calls on this thread.
 TEST(DirectoryStore, SyncsAnObjectAndEveryFolderThatLeadsToIt) {
   const ScratchPath scratch;

@@ -14,7 +14,8 @@ from typing import Callable
 # Given a request's number and method: None passes it on. "lose" and "cut" pass it on too, and then
 # send none or half of the answer. A status and an S3 error code answer in the server's place,
 # and so does "page", with a web page and status 200.
-Spoil = Callable[[int, str], str | tuple[int, str] | None]
+Fault = str | tuple[int, str] | None
+Spoil = Callable[[int, str], Fault]
 Headers = dict[str, str]  # by their names in lower case
 
 
@@ -26,6 +27,8 @@ class FaultyProxy(ThreadingHTTPServer):
         self.address = f"127.0.0.1:{self.server_port}"
         self.upstream = upstream
         self.spoil = spoil
+        # Likewise, by a request's method and path.
+        self.spoil_path: Callable[[str, str], Fault] = lambda method, path: None
         # Listings lack the keys that hold any of these.
         self.hidden: list[str] = []
         # Requests wait for as long as their paths hold any of these.
@@ -63,6 +66,7 @@ class Handler(BaseHTTPRequestHandler):
             time.sleep(0.05)
         self.server.requests.append((self.command, self.path, {k.lower(): v for k, v in self.headers.items()}))
         fault = self.server.spoil(next(self.server.numbers), self.command)
+        fault = fault or self.server.spoil_path(self.command, self.path)
         headers: Headers = {}
         if fault == "page":
             status, answer = 200, b"<html>Sorry, that is not allowed.</html>"
@@ -88,7 +92,7 @@ class Handler(BaseHTTPRequestHandler):
             self.wfile.write(answer[:len(answer) // 2] if fault == "cut" else answer)
         self.close_connection = fault in ("lose", "cut")
 
-    do_GET = do_PUT = do_POST = relay
+    do_GET = do_PUT = do_POST = do_DELETE = relay
 
     def log_message(self, format: str, *arguments: object) -> None:
         pass

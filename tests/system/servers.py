@@ -3,7 +3,6 @@
 import json
 import random
 import socket
-import time
 from pathlib import Path
 from typing import Sequence
 
@@ -102,13 +101,6 @@ class SeaweedFs(Server):
         self._sockets = [Path(f"/tmp/seaweedfs-{part}-{port}.sock") for port in ports.values()
                          for part in ("filer", "s3", "master-grpc", "volume-grpc", "filer-grpc", "s3-grpc")]
         self.wait_for_answer(f"{self.url}/healthz")
-        # Soon after its start it holds all writes for 15 to 20 s, whoever the client is.
-        put = ["curl", "-fsS", "-m", 120, "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user",
-               f"{Minio.USER}:{Minio.SECRET}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-        run(*put, f"{self.url}/warm-up")
-        for number in range(10):
-            time.sleep(1)
-            run(*put, "--data-binary", "x", f"{self.url}/warm-up/{number}")
 
     def stop(self) -> None:
         super().stop()

@@ -80,7 +80,7 @@ def test_an_archived_pack_is_named_as_such(saved, proxy, tmp_path):
 
 def test_a_backup_needs_no_right_to_delete(saved, proxy, tmp_path):
     denied = []
-    proxy.spoil = lambda _, method: denied.append(method) or (403, "AccessDenied") if method == "POST" else None
+    proxy.spoil_path = lambda _, path: denied.append(path) or (403, "AccessDenied") if "?delete" in path else None
     write(tmp_path / "tree" / "new", b"new")
     assert saved.backup(tmp_path / "tree", *SMALL)["verdict"] == "complete"
     assert denied and saved("dump", "latest", "new").out == b"new"

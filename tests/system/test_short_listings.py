@@ -42,7 +42,8 @@ def test_the_ledger_and_the_other_endpoints_make_up_for_a_short_listing(site, mi
     both = ["-r", f"s3:http://{proxy.address},{minio.address}/sheaf", "--ledger", tmp_path / "none"]
     for _ in range(3):
         listed = repo("snapshots", *both, "--json")
-        assert [line["id"] for line in listed.lines()] == ids and not listed.stderr
+        assert [line["id"] for line in listed.lines()] == ids
+        assert ["without the ledger" in line for line in listed.stderr.splitlines()] == [True]
     assert repo("dump", ids[1], "file", *both).out == b"night 1"
 
 

@@ -226,6 +226,9 @@ def kill_prune_midway(repo):
 def test_a_killed_prune_loses_nothing_and_resumes(repo, tree):
     half_dead(tree)
     kill_prune_midway(repo)
+    # What it was just writing is a draft, and those stay for ten minutes.
+    for folder in (repo.path / "~drafts").iterdir():
+        os.utime(folder, (0, 0))
     repo("check", "--read-data")
     tree.remove(names(1, 800, 2))
     tree.backup()

@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "repository/holds.h"
+#include "upkeep/check/notes.h"
 #include "upkeep/site.h"
 
 namespace sheaf {
@@ -46,8 +47,7 @@ TEST(Copy, ANightsCopyMovesOnlyWhatIsNew) {
     placeHold(origin.repository, origin.repository.findSnapshot("latest"), "kept");
     holdForRun(origin.repository, origin.repository.findSnapshot("latest"), "restore-1", "being restored");
     EXPECT_EQ(counter(copyTo(copy, origin), kPacksCopied), 4);
-    EXPECT_EQ(copyHolds(origin.repository, copy.repository), 1);
-    EXPECT_EQ(copyHolds(origin.repository, copy.repository), 0);
+    EXPECT_EQ(countLastingHolds(copy.repository), 1);
     origin.write(7, 2000);
     origin.publish();
     const Counters night = copyTo(copy, origin);
@@ -55,7 +55,70 @@ TEST(Copy, ANightsCopyMovesOnlyWhatIsNew) {
     EXPECT_LT(counter(night, "bytes_stored"), 4000);
     EXPECT_EQ(counter(copyTo(copy, origin), "bytes_stored"), 0);
     EXPECT_EQ(copy.repository.snapshots().size(), 2);
+    EXPECT_EQ(countLastingHolds(copy.repository), 1);
     copy.expectAllRestore();
+  });
+}
+
+TEST(Copy, ItsSealBringsAgainWhatTheDestinationHasLost) {
+  const WarningListener quiet([](const std::string&) {});
+  const std::vector<std::function<void(Site&, const std::string&)>> losses{
+      [](Site& site, const std::string& key) { site.store.remove({key}); },
+      [](Site& site, const std::string& key) { site.store.replace(key, site.store.get(key).substr(0, 1000)); },
+      [](Site& site, const std::string& key) {
+        site.store.flip(key, 5000);
+        saveCheckRecord(site.repository, {.damaged_packs = {parsePackKey(key).value()}});
+      },
+      [](Site& site, const std::string&) {
+        for (const char* folder : {"segments/", "manifests/"}) removeWithTwins(site.store, listKeys(site.store, folder));
+      },
+      [](Site& site, const std::string&) { removeWithTwins(site.store, listKeys(site.store, "segments/")); }};
+  for (const auto& lose : losses) {
+    simulate(1, [&] {
+      Site origin;
+      Site copy;
+      for (uint64_t file = kFiles; file < 20 * kFiles; ++file) origin.write(file, 300);
+      begin(origin);
+      copyTo(copy, origin);
+      ASSERT_FALSE(listKeys(copy.store, "segments/").empty());
+      lose(copy, listKeys(copy.store, "moved/").back());
+      origin.write(7, 2000);
+      const std::string id = origin.publish();
+      copyTo(copy, origin);
+      EXPECT_TRUE(copy.read(copy.repository.findSnapshot(id)) == origin.saved.at(id));
+    });
+  }
+}
+
+TEST(Copy, ItsSealFindsAPackThatWasLostDuringTheRun) {
+  simulate(1, [] {
+    Site origin;
+    Site copy;
+    begin(origin);
+    int puts = 0;
+    copy.store.before = [&](std::string_view call, const std::string& key) {
+      if (call == "put" && key.starts_with("moved/") && ++puts == 4) copy.store.remove(listKeys(copy.store, "moved/"));
+    };
+    copyTo(copy, origin);
+    EXPECT_GT(puts, 4);
+    copy.expectAllRestore();
+  });
+}
+
+TEST(Copy, NamesASnapshotThatItCanNoLongerBring) {
+  simulate(1, [] {
+    Site origin;
+    Site copy;
+    begin(origin);
+    const Listed first = origin.repository.listing().front();
+    playNights(origin, 1);
+    const std::string tombstone = first.entries.front() + ".forgotten";
+    origin.store.put(tombstone, {});
+    copyTo(copy, origin);
+    EXPECT_TRUE(snapshotsPassedOver(origin.repository, copy.repository, {}).empty());
+    origin.store.remove({tombstone});
+    copyTo(copy, origin);
+    EXPECT_EQ(snapshotsPassedOver(origin.repository, copy.repository, {}).at(0).id, first.id);
   });
 }
 

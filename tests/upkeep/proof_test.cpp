@@ -116,6 +116,44 @@ TEST(PruneProof, ARunOnAnotherLedgerIsEitherKeptOrCannotPublish) {
   });
 }
 
+TEST(PruneProof, ABundleStaysIfAnEarlierCopyOfOneOfItsPacksHasGone) {
+  simulate(1, [] {
+    Site site;
+    site.bundled = true;
+    for (uint64_t file = 0; file < 100; ++file) site.write(file, 2000);
+    site.publish();
+    for (uint64_t file = 0; file < 100; file += 2) site.remove(file);
+    site.publish();
+    site.keepLast(1);
+    int copies = 0;
+    site.store.before = [&](std::string_view call, const std::string& key) {
+      if (call == "put" && key.starts_with("moved/") && ++copies == 3) site.store.remove(listKeys(site.store, "moved/"));
+    };
+    site.prune();
+    EXPECT_GE(copies, 3);
+    site.expectAllRestore();
+  });
+}
+
+TEST(PruneProof, NothingGoesOnceTheStoreIsFromBeforeThePlan) {
+  simulate(1, [] {
+    Site site;
+    site.bundled = true;
+    night(site);
+    const std::string pack = openRunWithPack(site);
+    abortRun(site.workspace, "backup-home");
+    const std::map<std::string, Bytes> earlier = copyOf(site.store);
+    bool put_back = false;
+    // Planning reads the pack table. By then the run counts as dead, but in the earlier store it may go on.
+    site.store.before = [&](std::string_view call, const std::string& key) {
+      if (call == "get" && key.starts_with("pack-tables/") && !std::exchange(put_back, true)) putBack(site.store, earlier);
+    };
+    tolerate(Fault::kFailed, [&] { site.prune(); });
+    EXPECT_TRUE(put_back);
+    EXPECT_TRUE(exists(site, pack));
+  });
+}
+
 TEST(PruneProof, AStoreThatIsPutBackAtAnyMomentLosesNothing) {
   bool reached = true;
   for (int point = 0; reached; ++point) {

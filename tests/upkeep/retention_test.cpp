@@ -58,6 +58,13 @@ TEST(Retention, MeasuresAgesFromTheNewestSnapshotThatIsNotInTheFuture) {
   EXPECT_EQ(kept(within(Period::kWeek, "1m"), "cccccccccccccc", 4 * kDay), "......c.c.c.cc");
 }
 
+TEST(Retention, AMonthBeforeAMonthsEndIsTheEndOfTheMonthBefore) {
+  // From 1 January to 31 March of a leap year.
+  EXPECT_EQ(kept(within(Period::kEach, "1m"), std::string(91, 'c')), std::string(60, '.') + std::string(31, 'c'));
+  EXPECT_EQ(kept(within(Period::kEach, "1m1d"), std::string(91, 'c')), std::string(59, '.') + std::string(32, 'c'));
+  EXPECT_EQ(kept(within(Period::kEach, "1000000y"), "ccc"), "ccc");
+}
+
 TEST(Retention, APartialSnapshotNeverTakesThePlaceOfACompleteOne) {
   EXPECT_EQ(kept(count(Period::kEach, 1), "ccpp"), ".c.p");
   EXPECT_EQ(kept(count(Period::kEach, 2), "ccpc"), ".c.c");

@@ -159,20 +159,11 @@ class CheckWorker final : public Worker {
     return finder_.headerOfWhole(pack);
   }
 
-  void checkHeader(const PackUse& use) {
-    const PackHeader header = headerOf(use.pack);
-    for (const auto& [number, extents] : use.extents) {
-      const BlockSlot& slot = header.slot(number);
-      const uint64_t needed = slot.forwarded ? sizeOf(extents) : extents.back().offset + extents.back().size;
-      if (needed > slot.content_size) Decoder::malformed();
-    }
-  }
-
   // Only reading it tells which blocks of a suspect pack are lost.
   void checkPack(const PackUse& use, Step& step) {
     step.count(kPacksChecked);
     unlessArchived(step, [&] {
-      if (isToBeRead(use.pack) || damageIn([&] { checkHeader(use); })) {
+      if (isToBeRead(use.pack) || damageIn([&] { requireSlots(headerOf(use.pack), use); })) {
         step.spawn(makeTask(kReadPack, use.pack, kPackWeight));
       }
     });

@@ -3,17 +3,21 @@
 #include <algorithm>
 
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "engine/merge.h"
 #include "engine/partition.h"
 #include "repository/holds.h"
 #include "upkeep/copy/state.h"
 #include "upkeep/scratch.h"
+#include "upkeep/store_listing.h"
 #include "upkeep/versions.h"
 
 namespace sheaf {
 namespace {
 
 using namespace copy;
+
+constexpr uint32_t kMostSeals = 3;
 
 std::map<std::string, SnapshotInfo> headsBySource(Repository& repository) {
   std::map<std::string, SnapshotInfo> heads;
@@ -42,6 +46,21 @@ std::vector<SnapshotInfo> snapshotsAfter(Repository& origin, const std::map<std:
   return origin.describe(wanted);
 }
 
+void copyHolds(Repository& origin, Repository& destination) {
+  const std::vector<Listed> copies = destination.listing();
+  for (const Listed& listed : origin.listing()) {
+    const auto copied = std::ranges::find(copies, listed.id, &Listed::id);
+    if (listed.holds.empty() || copied == copies.end() || copied->forgotten()) continue;
+    const std::vector<Hold> has = readHolds(destination, *copied);
+    for (const Hold& hold : readHolds(origin, listed)) {
+      if (hold.of_a_run || std::ranges::count(has, hold.reason, &Hold::reason) > 0) continue;
+      const auto place = [&] { placeHold(destination, destination.findSnapshot(listed.id), hold.reason); };
+      if (!tolerate(Fault::kNotFound, place))
+        warnUser(fmt::format("snapshot {} is held here, but the copy has just forgotten it", listed.id));
+    }
+  }
+}
+
 class CopyProgram final : public Program {
  public:
   CopyProgram(std::unique_ptr<Repository> own_origin, Repository& origin, Repository& destination, ByteView parameters,
@@ -64,26 +83,35 @@ class CopyProgram final : public Program {
 
   void advance(Stage& stage) override {
     auto state = stage.state.empty() ? State() : decode<State>(stage.state);
-    if (planMerges(stage, {kWanted, kPresent, kSegments}, kMostScratchDepth)) return;
-    if (state.phase == Phase::kStart) {
-      stage.name = "catalogs";
-      state.phase = Phase::kCatalogs;
-      state.bases = headsBySource(destination_);
-      state.snapshots = snapshotsAfter(origin_, state.bases, parameters_.source);
-      planCatalogs(stage, state);
-    } else if (state.phase == Phase::kCatalogs) {
-      stage.name = "contents";
-      state.phase = Phase::kPacks;
-      for (const SnapshotInfo& info : state.snapshots) stage.tasks.push_back(makeTask(kTranslate, info, kPackWeight));
-      if (hasRows(stage.tables, kWanted)) stage.tasks.push_back(makeTask(kPlanPacks, KeyRange(), kPackWeight));
-    } else {
-      stage.last = true;
+    if (planMerges(stage, {kWanted, kPresent, kSegments, kListed}, kMostScratchDepth)) return;
+    switch (state.phase) {
+      case Phase::kStart:
+        state.bases = headsBySource(destination_);
+        state.snapshots = snapshotsAfter(origin_, state.bases, parameters_.source);
+        stage.counters[std::string(kSnapshotsCopied)] = state.snapshots.size();
+        planCatalogs(stage, state);
+        break;
+      case Phase::kCatalogs:
+        stage.name = "contents";
+        state.phase = Phase::kPacks;
+        for (const SnapshotInfo& info : state.snapshots) stage.tasks.push_back(makeTask(kTranslate, info, kPackWeight));
+        if (!state.catalogs_anew) scanWanted(stage, kPlanPacks);
+        break;
+      case Phase::kPacks:
+        beginSeal(stage, state);
+        break;
+      case Phase::kListing:
+        state.phase = Phase::kSeal;
+        scanWanted(stage, kSealPacks);
+        break;
+      case Phase::kSeal:
+        endSeal(stage, state);
     }
     stage.state = encode(state);
   }
 
-  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
-    return copy::makeWorker(origin_, destination_, stage, services_);
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    return copy::makeWorker(origin_, destination_, stage, services_, sink);
   }
 
   // The destination counts its snapshots itself, so those that the origin has forgotten leave no gap.
@@ -102,10 +130,55 @@ class CopyProgram final : public Program {
       }
       base.id = original.id;
     }
+    copyHolds(origin_, destination_);
+    releaseForRun(origin_, copyHolder(destination_));
   }
 
  private:
-  void planCatalogs(Stage& stage, const State& state) {
+  static void scanWanted(Stage& stage, TaskKind kind) {
+    if (hasRows(stage.tables, kWanted)) stage.tasks.push_back(makeTask(kind, KeyRange(), kPackWeight));
+  }
+
+  void beginSeal(Stage& stage, State& state) const {
+    stage.name = "seal";
+    state.phase = Phase::kListing;
+    ++state.seals;
+    state.sealer = self_;
+    state.mended = counter(stage.counters, kPacksMended);
+    stage.tables.erase(kListed);
+    if (hasRows(stage.tables, kWanted)) stage.tasks.push_back(makeTask(kListPacks, FolderPart{"moved/"}, kPackWeight));
+  }
+
+  void endSeal(Stage& stage, State& state) {
+    const bool mended = counter(stage.counters, kPacksMended) > state.mended;
+    // What a seal found before a stop may be days old. But one that never fits between two stops must end too.
+    if (state.seals < kMostSeals && (mended || state.sealer != self_)) return beginSeal(stage, state);
+    const auto damage = damageIn([&] {
+      TableReader manifests(services_.cache, tableOf(stage.tables, kManifests));
+      for (const SnapshotInfo& info : state.snapshots)
+        completeSegments(destination_.store(), decode<Snapshot>(manifests.get(info.id).value()));
+    });
+    stage.last = !damage;
+    if (!damage) return;
+    if (state.catalogs_anew) fail(Fault::kDamaged, "the copy has lost a segment again: {}", *damage);
+    state.catalogs_anew = true;
+    stage.tables.erase(kSegments);
+    stage.tables.erase(kManifests);
+    planCatalogs(stage, state);
+  }
+
+  // Nothing if there is none to build on.
+  std::optional<Snapshot> loadBase(const State& state, const std::string& source) {
+    const auto base = state.bases.find(source);
+    std::optional<Snapshot> head;
+    if (base != state.bases.end() && !base->second.removed && !state.catalogs_anew)
+      damageIn([&] { head = destination_.load(base->second); });
+    return head;
+  }
+
+  void planCatalogs(Stage& stage, State& state) {
+    stage.name = "catalogs";
+    state.phase = Phase::kCatalogs;
     VersionPlanner wanted;
     VersionPlanner present;
     std::set<std::string> sources;
@@ -113,14 +186,12 @@ class CopyProgram final : public Program {
     std::set<std::string> planned;
     for (size_t place = 0; place < state.snapshots.size(); ++place) {
       const SnapshotInfo& info = state.snapshots[place];
-      const auto base = state.bases.find(info.source);
-      if (sources.insert(info.source).second && base != state.bases.end() && !base->second.removed) {
-        const Snapshot head = destination_.load(base->second);
-        present.add(place, head);
-        copies.merge(copiesIn(head));
+      if (const auto head = sources.insert(info.source).second ? loadBase(state, info.source) : std::nullopt) {
+        present.add(place, *head);
+        copies.merge(copiesIn(*head));
       }
       const Snapshot snapshot = origin_.load(info);
-      wanted.add(place, snapshot);
+      if (!state.catalogs_anew) wanted.add(place, snapshot);
       std::map<std::string, Table> kept;
       for (const auto& [id, table] : snapshot.tables) {
         for (const Segment& segment : table) {
@@ -145,6 +216,7 @@ class CopyProgram final : public Program {
   std::unique_ptr<Repository> own_origin_;
   Repository& origin_;
   Services& services_;
+  uint64_t self_ = randomNumber();
 };
 
 }  // namespace
@@ -166,22 +238,30 @@ std::vector<SnapshotInfo> snapshotsToCopy(Repository& origin, Repository& destin
   return snapshotsAfter(origin, headsBySource(destination), source);
 }
 
-size_t copyHolds(Repository& origin, Repository& destination) {
-  size_t placed = 0;
-  const std::vector<Listed> copies = destination.listing();
-  for (const Listed& listed : origin.listing()) {
-    const auto copied = std::ranges::find(copies, listed.id, &Listed::id);
-    if (listed.holds.empty() || copied == copies.end() || copied->forgotten()) continue;
-    const std::vector<Hold> has = readHolds(destination, *copied);
-    for (const Hold& hold : readHolds(origin, listed)) {
-      if (hold.of_a_run || std::ranges::count(has, hold.reason, &Hold::reason) > 0) continue;
-      placed +=
-          tolerate(Fault::kNotFound, [&] { placeHold(destination, destination.findSnapshot(listed.id), hold.reason); })
-              ? 1
-              : 0;
+std::vector<Listed> snapshotsPassedOver(Repository& origin, Repository& destination, const std::string& source) {
+  std::set<std::string> known;
+  for (const Listed& listed : destination.listing()) known.insert(listed.id);
+  std::vector<Listed> passed;
+  std::set<std::string> reached;
+  const std::vector<Listed> all = origin.listing();
+  for (auto listed = all.rbegin(); listed != all.rend(); ++listed) {
+    if (known.contains(listed->id)) {
+      reached.insert(listed->source);
+    } else if (reached.contains(listed->source) && !listed->forgotten() && !listed->lost() &&
+               (source.empty() || listed->source == source)) {
+      passed.push_back(*listed);
     }
   }
-  return placed;
+  return passed;
+}
+
+std::string copyHolder(const Repository& destination) { return "copy-" + destination.access().id; }
+
+size_t countLastingHolds(Repository& destination) {
+  size_t holds = 0;
+  for (const Listed& listed : destination.listing())
+    holds += std::ranges::count(readHolds(destination, listed), false, &Hold::of_a_run);
+  return holds;
 }
 
 }  // namespace sheaf

@@ -7,6 +7,8 @@
 // 2. All that it writes has a key of its own, so a prune that has listed an earlier attempt deletes none of it.
 // 3. While it is open, the destination's prune keeps everything.
 // 4. It authenticates what it copies, so the origin's prune can stop it, but not spoil it.
+// 5. Before it is decided, a seal finds every segment and pack of the new snapshots in the destination, and copies
+//    again what is missing, or what the destination's last check found damaged.
 
 #include "engine/program.h"
 #include "repository/repository.h"
@@ -38,7 +40,12 @@ std::unique_ptr<Program> makeCopyFrom(Repository& origin, Repository& destinatio
 // Those that come after the destination's heads, oldest first. Throws if it has others of the same source.
 std::vector<SnapshotInfo> snapshotsToCopy(Repository& origin, Repository& destination, const std::string& source);
 
-// Gives the destination's snapshots the holds that an administrator has placed in the origin. Returns how many.
-size_t copyHolds(Repository& origin, Repository& destination);
+// The origin's that the destination never had, and cannot take since it has a later one.
+std::vector<Listed> snapshotsPassedOver(Repository& origin, Repository& destination, const std::string& source);
+
+// Under which a copy to that destination holds the origin's snapshots. Its conclusion releases them.
+std::string copyHolder(const Repository& destination);
+// The destination's holds that an administrator has placed. The conclusion adds those of the origin.
+size_t countLastingHolds(Repository& destination);
 
 }  // namespace sheaf

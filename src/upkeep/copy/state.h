@@ -12,16 +12,24 @@ enum : TableId {
   kPresent,                      // likewise, of the destination's heads
   kSegments,                     // originOf() -> the Table that stands for it in the destination
   kManifests,                    // a snapshot's id -> its Snapshot for the destination
+  kListed,                       // upkeep/pack_uses.h, of the copies that the destination lists at the seal
 };
 
-enum TaskKind : uint8_t { kMarkWanted, kMarkPresent, kCopySegment, kKeepSegments, kPlanPacks, kCopyPack, kTranslate };
+enum TaskKind : uint8_t { kMarkWanted, kMarkPresent, kCopySegment, kKeepSegments, kPlanPacks, kCopyPack, kTranslate, kListPacks, kSealPacks, kMendPack };
 
-enum class Phase : uint8_t { kStart, kCatalogs, kPacks };
+// Counts the packs that a seal has copied again.
+constexpr std::string_view kPacksMended = "packs_mended";
+
+enum class Phase : uint8_t { kStart, kCatalogs, kPacks, kListing, kSeal };
 
 struct State {
   Phase phase = Phase::kStart;
   std::vector<SnapshotInfo> snapshots;        // the origin's
   std::map<std::string, SnapshotInfo> bases;  // the destination's heads when the run began, by source
+  uint32_t seals = 0;                         // that have begun
+  uint64_t sealer = 0;                        // the program that began the last
+  uint64_t mended = 0;                        // kPacksMended before it
+  bool catalogs_anew = false;                 // the destination has lost a segment, so none of its own is relied on
 };
 
 // A short name for a segment of the origin, which the keys of its copies start with.
@@ -29,6 +37,6 @@ std::string originOf(const Segment& segment);
 // The copies in a manifest of the destination, by that name.
 std::map<std::string, Table> copiesIn(const Snapshot& snapshot);
 
-std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services);
+std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services, ObjectSink& sink);
 
 }  // namespace sheaf::copy

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "base/retry.h"
 #include "engine/partition.h"
 #include "repository/pack_finder.h"
 #include "table/buffered_sink.h"
+#include "upkeep/check/notes.h"
 #include "upkeep/copy/state.h"
 #include "upkeep/prune/compact.h"
 #include "upkeep/scratch.h"
+#include "upkeep/store_listing.h"
 
 namespace sheaf::copy {
 namespace {
@@ -34,17 +37,30 @@ bool covers(const PackUse& present, const PackUse& wanted) {
   });
 }
 
+std::optional<std::pair<TableId, Bytes>> rowOfCopy(const std::string& key) {
+  const std::optional<PackId> pack = parsePackKey(key);
+  if (!pack) return std::nullopt;
+  return {{kListed, copyKey(*pack, key)}};
+}
+
 class CopyWorker final : public Worker {
  public:
-  CopyWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services)
+  CopyWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services, ObjectSink& sink)
       : destination_(destination),
         origin_(origin),
         services_(services),
+        sink_(sink),
         origin_cache_(origin_.store(), origin_.sealer(), kCatalogCacheBytes),
         finder_(origin_.store(), origin_.sealer()),
+        copies_(destination_.store(), destination_.sealer()),
         wanted_(services.cache, tableOf(stage.tables, kWanted)),
         present_(services.cache, tableOf(stage.tables, kPresent)),
-        segments_(services.cache, tableOf(stage.tables, kSegments)) {}
+        segments_(services.cache, tableOf(stage.tables, kSegments)),
+        listed_(services.cache, tableOf(stage.tables, kListed)) {
+    if (decode<State>(stage.state).phase != Phase::kSeal) return;
+    const CheckRecord last_check = loadCheckRecord(destination_).value_or(CheckRecord{});
+    suspects_.insert(last_check.damaged_packs.begin(), last_check.damaged_packs.end());
+  }
 
   size_t width() const override { return kUpkeepWidth; }
 
@@ -62,7 +78,9 @@ class CopyWorker final : public Worker {
       case kMarkWanted:
         return markUses(origin_cache_, task, step, kWanted);
       case kMarkPresent:
-        return markUses(services_.cache, task, step, kPresent);
+        // What a damaged head uses is copied again.
+        damageIn([&] { markUses(services_.cache, task, step, kPresent); });
+        return;
       case kCopySegment:
         return copySegment(decode<Segment>(task.state), step);
       case kKeepSegments:
@@ -76,6 +94,14 @@ class CopyWorker final : public Worker {
         return copyPack(readPackUse(wanted_, decode<PackId>(task.state)), step);
       case kTranslate:
         return translate(decode<SnapshotInfo>(task.state), step);
+      case kListPacks:
+        return listIntoTables(destination_.store(), task, rowOfCopy, services_.sealer, sink_, step);
+      case kSealPacks:
+        return visitPacks(wanted_, task, step, [&](const PackUse& use) {
+          if (suspects_.contains(use.pack) || !isListedWhole(use)) step.spawn(makeTask(kMendPack, use.pack, kPackWeight));
+        });
+      case kMendPack:
+        return mendPack(readPackUse(wanted_, decode<PackId>(task.state)), step);
       default:
         Decoder::malformed();
     }
@@ -100,17 +126,46 @@ class CopyWorker final : public Worker {
   void planPack(const PackUse& use, Step& step) {
     const PackUse present = readPackUse(present_, use.pack);
     if (present.extents.empty()) return step.spawn(makeTask(kCopyPack, use.pack, kPackWeight));
-    // Rule 2 of upkeep/prune/prune.h forbids it.
-    if (!covers(present, use))
-      fail(Fault::kDamaged, "a snapshot uses more of {} than the one before", packKey(use.pack));
+    // By rule 2 of upkeep/prune/prune.h, only if a part of the head could not be read.
+    if (!covers(present, use)) step.spawn(makeTask(kMendPack, use.pack, kPackWeight));
   }
 
   void copyPack(const PackUse& use, Step& step) {
-    const Bytes compacted = readCompacted(origin_, finder_, use);
-    destination_.store().put(successorKey(packKey(use.pack)), compacted);
+    storePack(successorKey(packKey(use.pack)), readCompacted(origin_, finder_, use), step);
+  }
+
+  void storePack(const std::string& key, ByteView copy, Step& step) {
+    destination_.store().put(key, copy);
     step.count(kPacksCopied);
-    step.count("bytes_read", compacted.size());
-    step.count("bytes_stored", compacted.size());
+    step.count("bytes_read", copy.size());
+    step.count("bytes_stored", copy.size());
+  }
+
+  bool isListedWhole(const PackUse& use) {
+    const std::vector<Store::Entry> copies = readPackUse(listed_, use.pack).copies;
+    bool whole = false;
+    const auto look = [&] {
+      const Store::Entry& latest = copies.back();
+      const PackHeader header(destination_.sealer(), use.pack,
+                              destination_.store().getRange(latest.key, 0, kPackHeaderBytes));
+      requireSlots(header, use);
+      whole = header.copySize() <= latest.size;
+    };
+    if (!copies.empty()) damageIn([&] { tolerate(Fault::kNotFound, look); });
+    return whole;
+  }
+
+  // The listing may have missed it, or an earlier seal mended it. If not, it gets all that the origin has of the pack,
+  // which serves older snapshots too.
+  void mendPack(const PackUse& use, Step& step) {
+    if (!damageIn([&] { readCompacted(destination_, copies_, use); })) return;
+    Bytes whole;
+    finder_.reading(use.pack, [&](const PackCopy& copy) {
+      whole = origin_.store().getRange(copy.key, copy.offset, copy.header.copySize());
+      compactCopy(origin_.sealer(), use, PackHeader(origin_.sealer(), use.pack, whole), whole);
+    });
+    storePack(successorKey(copies_.latestKey(use.pack)), whole, step);
+    step.count(kPacksMended);
   }
 
   void translate(const SnapshotInfo& info, Step& step) {
@@ -126,17 +181,20 @@ class CopyWorker final : public Worker {
       table = std::move(translated);
     }
     step.put(kManifests, info.id, encode(snapshot));
-    step.count(kSnapshotsCopied);
   }
 
   Repository& destination_;
   Repository& origin_;
   Services& services_;
+  ObjectSink& sink_;
   SegmentCache origin_cache_;
   PackFinder finder_;
+  PackFinder copies_;  // in the destination
   TableReader wanted_;
   TableReader present_;
   TableReader segments_;
+  TableReader listed_;
+  std::set<PackId> suspects_;
 };
 
 }  // namespace
@@ -158,8 +216,8 @@ std::map<std::string, Table> copiesIn(const Snapshot& snapshot) {
 }
 
 std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage,
-                                   Services& services) {
-  return std::make_unique<CopyWorker>(origin, destination, stage, services);
+                                   Services& services, ObjectSink& sink) {
+  return std::make_unique<CopyWorker>(origin, destination, stage, services, sink);
 }
 
 }  // namespace sheaf::copy

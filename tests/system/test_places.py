@@ -1,0 +1,83 @@
+"""Repositories and ledgers whose disks are not mounted, and copies that stand in their places."""
+
+import shutil
+
+import pytest
+
+from programs import Sheaf, run, wait_until
+from trees import write
+
+SMALL = ["--jobs", 1, "--walkers", 2]
+
+
+@pytest.fixture
+def tree(tmp_path):
+    for number in range(30):
+        write(tmp_path / "tree" / f"file-{number}", str(number).encode() * 1000)
+    return tmp_path / "tree"
+
+
+def needs_births(path):
+    if run("stat", "--format=%W", path).stdout.strip() == "0":
+        pytest.skip("this filesystem does not tell when a directory was made")
+
+
+@pytest.mark.parametrize("away", ["repo", "ledger"])
+def test_a_run_waits_for_a_directory_that_is_away(sheaf, tree, tmp_path, away):
+    sheaf("init", "--ledger", tmp_path / "ledger")
+    backup = sheaf.start("backup", tree, *SMALL, "--max-ops", 1)
+    backup.wait_for("progress")
+    (tmp_path / away).rename(tmp_path / "elsewhere")
+    (tmp_path / away).mkdir()
+
+    def noticed():
+        return "mounted" in backup.err.read_text() + backup.out.read_text() or list((tmp_path / away).iterdir())
+
+    wait_until(lambda: noticed() or not backup.running(), "a word about the directory")
+    assert not list((tmp_path / away).iterdir())
+    (tmp_path / "elsewhere").rename(tmp_path / away)
+    sheaf("limit", "--max-ops", 0, code=None)
+    assert backup.wait().summary["verdict"] == "complete"
+    sheaf("check", "--read-data")
+
+
+def test_a_later_copy_makes_no_repository_where_its_disk_should_be(owned, repo, tree, tmp_path):
+    second = tmp_path / "disk" / "second"
+    repo.backup(tree, *SMALL)
+    repo("copy", "--to", second, *SMALL)
+    second.rename(tmp_path / "unmounted")
+    assert "is its disk mounted?" in repo("copy", "--to", second, *SMALL, code=1).stderr
+    assert not second.exists()
+    owned(Sheaf, second)("init")
+    assert repo("copy", "--to", second, *SMALL, "--json").summary["snapshots"] == 1
+
+
+def test_a_copy_of_the_files_at_the_same_path_keeps_off_the_ledger(sheaf, tree, tmp_path):
+    sheaf("init", "--ledger", tmp_path / "ledger")
+    needs_births(sheaf.path)
+    sheaf.backup(tree, *SMALL)
+    sheaf.path.rename(tmp_path / "original")
+    shutil.copytree(tmp_path / "original", sheaf.path)
+    assert "is a copy of the directory" in sheaf("backup", tree, *SMALL, code=1).stderr
+    sheaf.path.rename(tmp_path / "copy")
+    (tmp_path / "original").rename(sheaf.path)
+    sheaf.backup(tree, *SMALL)
+
+    sheaf.path.rename(tmp_path / "old-disk")
+    shutil.copytree(tmp_path / "old-disk", sheaf.path)
+    sheaf("rebuild-ledger")
+    sheaf.backup(tree, *SMALL)
+
+
+@pytest.mark.parametrize("command", [["verify", "latest", "--sample", 1], ["check", "--read-data"]])
+def test_a_mirror_does_not_resume_the_reading_of_its_original(repo, tree, tmp_path, command):
+    needs_births(repo.path)
+    repo.backup(tree, *SMALL)
+    first = repo(*command, *SMALL, "--stop-at", "0s", code=4)
+    assert "resumes" in first.stderr
+    stopped = repo.json("status")
+    repo.path.rename(tmp_path / "original")
+    shutil.copytree(tmp_path / "original", repo.path)
+    repo(*command, *SMALL, "--stop-at", "0s", code=4)
+    ids = [[line["run"] for line in lines if line["type"] == "status"] for lines in (stopped, repo.json("status"))]
+    assert len(ids[0]) == len(ids[1]) == 1 and ids[0] != ids[1]
