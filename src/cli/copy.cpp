@@ -41,13 +41,15 @@ RepositoryAccess openDestination(Session& session, const Options& options) {
   Repository& origin = session.repository();
   const bool encrypted = origin.access().key.encrypt;
   if (!encrypted && !options.to_password_file.empty()) {
-    fail(Fault::kUsage,
-         "this repository is not encrypted, so its copy cannot be either: --to-password-file would keep nothing secret");
+    fail(
+        Fault::kUsage,
+        "this repository is not encrypted, so its copy cannot be either: --to-password-file would keep nothing secret");
   }
   parseLocation(options.to, "a repository", {Location::kPath, Location::kS3});
   if (hasCopiedTo(origin, options.to) && !readConfig(*openStore(options.to))) {
     fail(Fault::kFailed,
-         "{} has held a copy, and holds none now: is its disk mounted? For a new copy there, first run `sheaf init` on it",
+         "{} has held a copy, and holds none now: is its disk mounted? For a new copy there, first run `sheaf init` on "
+         "it",
          options.to);
   }
   const auto given = [&] { return session.givenPassword(); };
@@ -94,8 +96,9 @@ Exit runCopy(Session& session, const Options& options) {
   snapshotsToCopy(origin, destination, source);
   const std::vector<Listed> passed = snapshotsPassedOver(origin, destination, source);
   for (const Listed& listed : passed) {
-    warn(fmt::format("snapshot {} of {} is not in the copy, which already has a later one. Copy to a new place to keep it",
-                     listed.id, listed.source));
+    warn(fmt::format(
+        "snapshot {} of {} is not in the copy, which already has a later one. Copy to a new place to keep it",
+        listed.id, listed.source));
   }
   const size_t holds = std::max(countLastingHolds(destination), holds_before) - holds_before;
   printSummary(session, to.access(), report, holds, passed.empty());

@@ -17,7 +17,8 @@ void adoptPlace(Repository& repository);
 // Sets a repository apart from the copies of its files, which have its id.
 std::string describePlace(Repository& repository);
 
-// An origin remembers where it was copied to, since such a place that is empty is most likely a disk that is not mounted.
+// An origin remembers where it was copied to, since such a place that is empty is most likely a disk that is not
+// mounted.
 bool hasCopiedTo(Repository& origin, const std::string& location);
 void noteCopy(Repository& origin, const std::string& location);
 

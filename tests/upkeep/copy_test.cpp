@@ -70,7 +70,8 @@ TEST(Copy, ItsSealBringsAgainWhatTheDestinationHasLost) {
         saveCheckRecord(site.repository, {.damaged_packs = {parsePackKey(key).value()}});
       },
       [](Site& site, const std::string&) {
-        for (const char* folder : {"segments/", "manifests/"}) removeWithTwins(site.store, listKeys(site.store, folder));
+        for (const char* folder : {"segments/", "manifests/"})
+          removeWithTwins(site.store, listKeys(site.store, folder));
       },
       [](Site& site, const std::string&) { removeWithTwins(site.store, listKeys(site.store, "segments/")); }};
   for (const auto& lose : losses) {

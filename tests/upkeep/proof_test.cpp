@@ -127,7 +127,8 @@ TEST(PruneProof, ABundleStaysIfAnEarlierCopyOfOneOfItsPacksHasGone) {
     site.keepLast(1);
     int copies = 0;
     site.store.before = [&](std::string_view call, const std::string& key) {
-      if (call == "put" && key.starts_with("moved/") && ++copies == 3) site.store.remove(listKeys(site.store, "moved/"));
+      if (call == "put" && key.starts_with("moved/") && ++copies == 3)
+        site.store.remove(listKeys(site.store, "moved/"));
     };
     site.prune();
     EXPECT_GE(copies, 3);
@@ -146,7 +147,8 @@ TEST(PruneProof, NothingGoesOnceTheStoreIsFromBeforeThePlan) {
     bool put_back = false;
     // Planning reads the pack table. By then the run counts as dead, but in the earlier store it may go on.
     site.store.before = [&](std::string_view call, const std::string& key) {
-      if (call == "get" && key.starts_with("pack-tables/") && !std::exchange(put_back, true)) putBack(site.store, earlier);
+      if (call == "get" && key.starts_with("pack-tables/") && !std::exchange(put_back, true))
+        putBack(site.store, earlier);
     };
     tolerate(Fault::kFailed, [&] { site.prune(); });
     EXPECT_TRUE(put_back);

@@ -15,7 +15,18 @@ enum : TableId {
   kListed,                       // upkeep/pack_uses.h, of the copies that the destination lists at the seal
 };
 
-enum TaskKind : uint8_t { kMarkWanted, kMarkPresent, kCopySegment, kKeepSegments, kPlanPacks, kCopyPack, kTranslate, kListPacks, kSealPacks, kMendPack };
+enum TaskKind : uint8_t {
+  kMarkWanted,
+  kMarkPresent,
+  kCopySegment,
+  kKeepSegments,
+  kPlanPacks,
+  kCopyPack,
+  kTranslate,
+  kListPacks,
+  kSealPacks,
+  kMendPack
+};
 
 // Counts the packs that a seal has copied again.
 constexpr std::string_view kPacksMended = "packs_mended";
@@ -37,6 +48,7 @@ std::string originOf(const Segment& segment);
 // The copies in a manifest of the destination, by that name.
 std::map<std::string, Table> copiesIn(const Snapshot& snapshot);
 
-std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services, ObjectSink& sink);
+std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services,
+                                   ObjectSink& sink);
 
 }  // namespace sheaf::copy

@@ -98,7 +98,8 @@ class CopyWorker final : public Worker {
         return listIntoTables(destination_.store(), task, rowOfCopy, services_.sealer, sink_, step);
       case kSealPacks:
         return visitPacks(wanted_, task, step, [&](const PackUse& use) {
-          if (suspects_.contains(use.pack) || !isListedWhole(use)) step.spawn(makeTask(kMendPack, use.pack, kPackWeight));
+          if (suspects_.contains(use.pack) || !isListedWhole(use))
+            step.spawn(makeTask(kMendPack, use.pack, kPackWeight));
         });
       case kMendPack:
         return mendPack(readPackUse(wanted_, decode<PackId>(task.state)), step);
@@ -215,8 +216,8 @@ std::map<std::string, Table> copiesIn(const Snapshot& snapshot) {
   return copies;
 }
 
-std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage,
-                                   Services& services, ObjectSink& sink) {
+std::unique_ptr<Worker> makeWorker(Repository& origin, Repository& destination, const Stage& stage, Services& services,
+                                   ObjectSink& sink) {
   return std::make_unique<CopyWorker>(origin, destination, stage, services, sink);
 }
 
