@@ -20,7 +20,7 @@ def start_held(owned, minio, direct):
     def start(part, *arguments, **options):
         proxy = owned(FaultyProxy, minio.address, lambda *_: None)
         if part == "config":  # which is read before it is written
-            proxy.before_write = lambda path: proxy.held.append(part) if path.endswith(part) and not proxy.ever_held else None
+            proxy.before_write = lambda path: proxy.held.extend([part] * (part in path and not proxy.ever_held))
         else:
             proxy.held.append(part)
         command = direct.start("-r", f"s3:http://{proxy.address}/sheaf/repo", *arguments, **options)

@@ -8,8 +8,11 @@ import time
 
 import pytest
 
-from test_s3_servers import SMALL, proxy, saved, through  # noqa: F401
+import test_s3_servers
+from test_s3_servers import SMALL, through
 from trees import write
+
+proxy, saved = test_s3_servers.proxy, test_s3_servers.saved
 
 
 def versions(proxy):
