@@ -1,0 +1,19 @@
+# A copy of the files that shares the original's ledger
+
+**Found.** A tester of stores showed a `cp -a` copy at the original's path, as a standby machine does. A backup into it
+moved the ledger's head, and the original's backups stopped. A tester of the core did the same with `join`, at another
+path.
+
+**Cause.** A place was known by its text alone, and `join` did not look at all.
+
+**Fix.** The ledger also notes the birth time of the directory at each path, under a key of its own that 0.3.0 passes
+over. Another birth is refused until `rebuild-ledger` adopts it.
+
+**What did not work, and what is left.** Inode and device numbers differ between machines and mounts of one store, and a
+marker proves nothing where both paths are the same. A filesystem that tells no birth times, such as NFS 3, and a clone
+of a disk's blocks, are still known by their path alone.
+
+**Cost.** A directory repository with its ledger elsewhere needs `rebuild-ledger` after it is put back from a copy, as
+after a move.
+
+**Tests.** `test_a_copy_of_the_files_at_the_same_path_keeps_off_the_ledger`.
