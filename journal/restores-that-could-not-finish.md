@@ -6,6 +6,7 @@
 |---|---|---|
 | In order, symlinks below a finished project directory failed with EXDEV | They were staged at the top, under another project | Such a directory stages locally, the root too |
 | A full target dropped xattrs for good, with exit 3 | ENOSPC counted as a refusal of that attribute | With no room on the filesystem it is a full target |
+| A quota made files `failed`, and in order its paths were handed over half empty, for good | Only ENOSPC counted as a full target | So does EDQUOT. Going on with other owners' files was not built: root is seldom held to quotas, and a plain user has only one. |
 | One directory that took no more names stopped everything, with exit 4 | Every ENOSPC counted as a full target | If there is room, and the staging area takes a directory, that name is `failed` |
 | A plain user could not finish below a read-only root | Later paths did not reopen the root | They do |
 | Directories stayed at mode 1600 below a default ACL | It masked `mkdir` | The owner's rights are put back |

@@ -67,28 +67,48 @@ Cursor notesOn(SnapshotReader& snapshot, ObjectId id, const Place& place) {
   return snapshot.notes().scan(prefixRange(id ? idKey(id) : idKey(id) + nameKey(place.parent, place.name) + '\0'));
 }
 
-bool anyIsPending(Cursor notes) {
-  while (notes.row() != nullptr && !decode<Note>(notes.row()->value).isPending()) notes.next();
-  return notes.row() != nullptr;
+// On the object, or on that name of it.
+std::optional<Note> findNote(SnapshotReader& snapshot, ObjectId id, const Place& place, bool (*wanted)(const Note&)) {
+  const auto search = [&](Cursor notes) -> std::optional<Note> {
+    for (; notes.row() != nullptr; notes.next()) {
+      if (Note note = decode<Note>(notes.row()->value); wanted(note)) return note;
+    }
+    return std::nullopt;
+  };
+  const std::optional<Note> note = search(notesOn(snapshot, id, {}));
+  return note || !place.parent ? note : search(notesOn(snapshot, {}, place));
 }
 
-}  // namespace
-
-bool isPending(SnapshotReader& snapshot, ObjectId id, const Place& place) {
-  return anyIsPending(notesOn(snapshot, id, {})) || (place.parent && anyIsPending(notesOn(snapshot, {}, place)));
-}
-
-bool isInPendingTree(SnapshotReader& snapshot, ObjectId directory) {
+std::optional<Note> nearestNoteAbove(SnapshotReader& snapshot, ObjectId directory, bool (*wanted)(const Note&)) {
   for (std::set<ObjectId> seen; directory && seen.insert(directory).second;) {
     Place place;
     snapshot.forEachPlace(directory, [&](const Place& first) {
       place = first;
       return false;
     });
-    if (isPending(snapshot, directory, place)) return true;
+    if (std::optional<Note> note = findNote(snapshot, directory, place, wanted)) return note;
     directory = place.parent;
   }
-  return false;
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool isPending(SnapshotReader& snapshot, ObjectId id, const Place& place) {
+  return findNote(snapshot, id, place, [](const Note& note) { return note.isPending(); }).has_value();
+}
+
+bool isInPendingTree(SnapshotReader& snapshot, ObjectId directory) {
+  return nearestNoteAbove(snapshot, directory, [](const Note& note) { return note.isPending(); }).has_value();
+}
+
+bool leavesTreeStale(const Note& note) {
+  return leavesDirectoryOpen(note) || note.isPending() || note.reason == Note::kLookupFailed ||
+         note.reason == Note::kHidden;
+}
+
+std::optional<Note> staleNoteAbove(SnapshotReader& snapshot, ObjectId directory) {
+  return nearestNoteAbove(snapshot, directory, leavesTreeStale);
 }
 
 bool leavesDirectoryOpen(const Note& note) {

@@ -25,6 +25,11 @@ bool isPending(SnapshotReader& snapshot, ObjectId id, const Place& place = {});
 // The same of the directory or of any above it.
 bool isInPendingTree(SnapshotReader& snapshot, ObjectId directory);
 
+// Whether what lies below a directory with this note, on it or on its name, may be as an earlier run left it.
+bool leavesTreeStale(const Note& note);
+// The nearest such note on the directory or on one above it.
+std::optional<Note> staleNoteAbove(SnapshotReader& snapshot, ObjectId directory);
+
 // A note on the object; or, with a zero id, on the name.
 std::optional<SkippedName> firstNoteOn(SnapshotReader& snapshot, ObjectId id, const Place& place);
 

@@ -53,7 +53,8 @@ void refuseAbsolutePatterns(const std::vector<Bytes>& patterns, std::string root
   for (const Bytes& pattern : patterns) {
     const size_t start = pattern.starts_with('!') ? 1 : 0;
     if (!pattern.substr(start).starts_with(root + '/') || has(root)) continue;
-    const Bytes meant = fmt::format("{}{}{}{}", pattern.substr(0, start), top.empty() ? "" : "/", top, pattern.substr(start + root.size()));
+    const Bytes meant = fmt::format("{}{}{}{}", pattern.substr(0, start), top.empty() ? "" : "/", top,
+                                    pattern.substr(start + root.size()));
     fail(Fault::kUsage, "the exclude pattern {} matches nothing, since a leading / stands for the source: write {}",
          sheaf::quoted(pattern), sheaf::quoted(meant));
   }

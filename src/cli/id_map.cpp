@@ -44,7 +44,8 @@ void addFile(const std::string& path, uint32_t (*parse)(const std::string&), std
   bool any = false;
   for (std::string line; std::getline(file, line);) {
     if (line.find('\r') < line.find_last_not_of('\r') && line.find_last_not_of('\r') != std::string::npos)
-      fail(Fault::kUsage, "{} has lines that end in a carriage return alone: save it as UTF-8 text", sheaf::quoted(path));
+      fail(Fault::kUsage, "{} has lines that end in a carriage return alone: save it as UTF-8 text",
+           sheaf::quoted(path));
     if (line.find('\0') != std::string::npos)
       fail(Fault::kUsage, "{} is not text: save it as UTF-8", sheaf::quoted(path));
     if (++number == 1 && line.starts_with("\xef\xbb\xbf")) line.erase(0, 3);
@@ -64,7 +65,8 @@ std::map<uint32_t, uint32_t> parseIdMap(const std::vector<std::string>& values, 
   for (const std::string& value : values) {
     const bool is_pair = value.find(':') != std::string::npos && value.find('/') == std::string::npos;
     if (!is_pair) addFile(value, parse, map);
-    if (is_pair && !addPair(value, parse, map)) fail(Fault::kUsage, "{} is not a pair such as 1001:2001", sheaf::quoted(value));
+    if (is_pair && !addPair(value, parse, map))
+      fail(Fault::kUsage, "{} is not a pair such as 1001:2001", sheaf::quoted(value));
   }
   return map;
 }

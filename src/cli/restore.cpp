@@ -175,7 +175,8 @@ void findInSnapshot(Session& session, const RestoreOptions& options, Request& re
   parameters.selective = !request.paths.everything();
   parameters.places = findPlaces(open.reader, wishes, sparedPaths(session, options.runner, parameters.target.location));
   if (!wishes.only_file) checkExcludes(open.reader, options, parameters);
-  const bool needs_checkpoints = options.limits.operations || options.limits.bytes || !wishes.order.empty() || request.earlier.open;
+  const bool needs_checkpoints =
+      options.limits.operations || options.limits.bytes || !wishes.order.empty() || request.earlier.open;
   request.small = isSmall(open.reader, wishes.top, request.paths) && !needs_checkpoints;
 }
 
@@ -249,7 +250,8 @@ Counters takeUp(Session& session, const RestoreOptions& options, Target& target,
   Repository& repository = session.repository();
   const EarlierRun& run = request.earlier;
   const std::string asked = parameters.snapshot.id;
-  parameters.record = run.parameters ? run.parameters->record : recordInTarget(target, parameters).value_or(parameters.record);
+  parameters.record =
+      run.parameters ? run.parameters->record : recordInTarget(target, parameters).value_or(parameters.record);
   if (const std::string& begun = parameters.record.snapshot; !run.open && !run.aborted && !begun.empty()) {
     tolerate(Fault::kNotFound, [&] { parameters.snapshot = repository.findSnapshot(begun); });
   }

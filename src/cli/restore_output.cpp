@@ -64,7 +64,8 @@ std::string countsText(const Counters& counters) {
 
 using VisitRemark = std::function<void(const RestoreRemark&)>;
 
-void printEach(Session& session, const RestoreParameters& parameters, const std::function<void(const VisitRemark&)>& for_each) {
+void printEach(Session& session, const RestoreParameters& parameters,
+               const std::function<void(const VisitRemark&)>& for_each) {
   std::optional<OpenSnapshot> open;
   LinePrinter out;
   std::array<uint64_t, RestoreRemark::kKinds> counts{};

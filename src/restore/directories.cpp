@@ -102,7 +102,7 @@ std::optional<TargetDirectory> fromEarlierPass(Context& context, ObjectId id, co
   TargetDirectory earlier = decode<MadeDirectory>(*row).directory.target;
   earlier.origin = std::max(earlier.origin, Origin::kUnfinished);
   return earlier.handle.id == directory.handle().id && earlier.origin != Origin::kForeign ? std::optional(earlier)
-                                                                                         : std::nullopt;
+                                                                                          : std::nullopt;
 }
 
 // A restore in order finishes the root with its first path.
@@ -157,7 +157,8 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
     }
     const std::optional<Origin> origin = enter(*directory, found, entering, parameters.own_user);
     if (!origin) return give_up(RestoreRemark::kFailed, whyStayOut(found));
-    const bool made_by_earlier_wave = context.scope.wasPassed(task.id) && isOwn(parameters.root.origin) && !passesProjectOn(context, saved);
+    const bool made_by_earlier_wave =
+        context.scope.wasPassed(task.id) && isOwn(parameters.root.origin) && !passesProjectOn(context, saved);
     const bool may_be_beyond_border =
         entering != Entering::kAsUnfinished && !made_by_earlier_wave && context.target.habits().has_borders;
     return {{directory->handle(), *origin, task.target.stages_locally || may_be_beyond_border}};

@@ -51,7 +51,8 @@ bool takeOver(TargetObject& directory, const Attributes& found, uint32_t own_use
 
 std::optional<Origin> enter(TargetObject& directory, const Attributes& found, Entering entering, uint32_t own_user) {
   const auto reopen = [&] {
-    return (found.mode & S_IRWXU) == S_IRWXU || succeeds([&] { directory.adjust({.mode = found.mode | kUnfinishedMode}); });
+    return (found.mode & S_IRWXU) == S_IRWXU ||
+           succeeds([&] { directory.adjust({.mode = found.mode | kUnfinishedMode}); });
   };
   switch (entering) {
     case Entering::kAsUnfinished:

@@ -117,7 +117,8 @@ void forEachInRuns(Context& context, std::vector<File>& files, absl::FunctionRef
 
 // Frees its room before its area goes.
 void discard(Context& context, const Handle& staging, const Bytes& temporary) {
-  std::ignore = catchTrouble({}, [&] { openObject(context.target, staging, FileType::kDirectory)->remove(temporary, FileType::kRegular); });
+  std::ignore = catchTrouble(
+      {}, [&] { openObject(context.target, staging, FileType::kDirectory)->remove(temporary, FileType::kRegular); });
 }
 
 void spoilOnTrouble(ObjectId id, Step& step, absl::FunctionRef<void()> work) {

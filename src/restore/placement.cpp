@@ -213,6 +213,11 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
   if (!object) return std::nullopt;
   Occupant occupant{.found = object->attributes()};
   occupant.object = std::move(object);
+  // The pass before has restored it, with a mode that lets not even its owner read it back.
+  const bool closed = context_.parameters.own_user != 0 && (saved_.mode & S_IRUSR) == 0 && wasRestoredInEarlierPass();
+  if (closed && !context_.table(kEarlierRemarks).get(remarkKey(RestoreRemark::kInexact, work_.place))) {
+    std::tie(occupant.found.xattrs, occupant.found.project) = std::tie(saved_.xattrs, saved_.project);
+  }
   occupant.differences = differingFields(saved_, occupant.found);
   Evidence& evidence = occupant.evidence;
   evidence = {.directory = work_.directory.origin,
@@ -221,15 +226,13 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
               .contents = compared};
   // Nobody else can have written to it since. A restore in order reads it back all the same.
   const bool is_private = isOwn(work_.directory.origin) && context_.parameters.wishes.order.empty();
-  if (!compared && evidence.looks_restored && is_private && wasRestoredInEarlierPass()) evidence.contents = Match::kSame;
+  if (!compared && evidence.looks_restored && is_private && wasRestoredInEarlierPass())
+    evidence.contents = Match::kSame;
   const auto decide = [&] { return decideOnFile(context_.parameters.overwrite, saved_, occupant.found, evidence); };
   if (decide() == Decision::kCompare && (!isLarge() || at_once_)) {
     Span all{0, saved_.size};
     evidence.contents = compareContents(context_.saved(work_.id, record_, step_), *occupant.object, all);
-    // The pass before has restored it, with a mode that lets not even its owner read it back.
-    if (evidence.contents == Match::kUnreadable && (saved_.mode & S_IRUSR) == 0 && wasRestoredInEarlierPass()) {
-      evidence.contents = Match::kSame;
-    }
+    if (closed && evidence.contents == Match::kUnreadable) evidence.contents = Match::kSame;
   }
   occupant.decision = decide();
   return occupant;
@@ -335,7 +338,8 @@ std::optional<StagedFile> Placement::make(IfTaken if_taken) {
   }
   const bool needs_sync = saved_.size > 0 && !file->syncsOnClose();
   // Moving it may take a change of its project, and for that it must be open, or be opened again.
-  const bool may_wait = !at_once_ && (context_.parameters.own_user == 0 || (saved_.mode & S_IRUSR) != 0 || saved_.project == 0);
+  const bool may_wait =
+      !at_once_ && (context_.parameters.own_user == 0 || (saved_.mode & S_IRUSR) != 0 || saved_.project == 0);
   if (needs_sync && may_wait) return staged;
   if (needs_sync) context_.target.sync();
   complete(*file, slot.directory(), staged);
@@ -354,7 +358,8 @@ void Placement::complete(TargetObject& file, TargetObject& staging, const Staged
   const Bytes& temporary = staged.temporary;
   const ReadBack& read_back = staged.read_back;
   // What was older when it was judged may have been written to since.
-  const bool judges_again = context_.parameters.overwrite == Overwrite::kIfNewer && !isOwn(work_.directory.origin) && !isLarge() && !at_once_;
+  const bool judges_again =
+      context_.parameters.overwrite == Overwrite::kIfNewer && !isOwn(work_.directory.origin) && !isLarge() && !at_once_;
   int error = moveIn(file, staging, temporary, judges_again ? IfTaken::kFail : staged.if_taken);
   if (error == EEXIST || error == ENOENT || error == EISDIR) {
     at_once_ |= isLarge();

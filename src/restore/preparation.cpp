@@ -61,7 +61,8 @@ std::optional<restoring::RestoreRecord> recordInTarget(Target& target, const Res
 
 std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& parameters) {
   std::optional<uint64_t> room;
-  restoring::insist(parameters, "examine", [&] { room = restoring::openObject(target, target.root(), FileType::kDirectory)->freeBytes(); });
+  restoring::insist(parameters, "examine",
+                    [&] { room = restoring::openObject(target, target.root(), FileType::kDirectory)->freeBytes(); });
   return room;
 }
 

@@ -163,7 +163,8 @@ class Preview {
     finding.action.cause = differences.empty() && evidence.contents ? "contents" : listOf(differences);
   }
 
-  void judgeDirectory(TargetObject& occupant, const Attributes& saved, Origin parent, bool whole, Finding& finding) const {
+  void judgeDirectory(TargetObject& occupant, const Attributes& saved, Origin parent, bool whole,
+                      Finding& finding) const {
     const Attributes found = occupant.attributes();
     const Overwrite rule = parameters_.overwrite;
     PlannedAction& action = finding.action;

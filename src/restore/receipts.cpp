@@ -64,7 +64,8 @@ bool hasFiles(Target& target, const TargetObject& top) {
     left.pop_back();
     bool found = false;
     directory->list([&](ByteView name) {
-      const std::unique_ptr<TargetObject> child = name.starts_with(restoring::kStagingPrefix) ? nullptr : directory->lookUp(name);
+      const std::unique_ptr<TargetObject> child =
+          name.starts_with(restoring::kStagingPrefix) ? nullptr : directory->lookUp(name);
       found = ++searched > kMostNamesSearched || (child && child->type() != FileType::kDirectory);
       if (child) left.push_back(child->handle());
       return !found;
@@ -81,8 +82,8 @@ bool holds(Target& target, ByteView path, bool had_files) try {
     object = object && object->type() == FileType::kDirectory ? object->lookUp(name) : nullptr;
   }
   if (!object) return false;
-  const bool unfinished = object->type() == FileType::kDirectory && 
-                          restoring::hasUnfinishedMode(object->status()) && isMarked(object->attributes());
+  const bool unfinished = object->type() == FileType::kDirectory && restoring::hasUnfinishedMode(object->status()) &&
+                          isMarked(object->attributes());
   return !unfinished && (!had_files || hasFiles(target, *object));
 } catch (const TargetError& failure) {
   // It is its users' now, who may have closed it, or be at work in it.
@@ -122,7 +123,8 @@ Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestorePar
   // Users may remove or rename a path that they have been given. If none is left, the target has been emptied.
   bool any_left = false;
   restoring::insist(parameters, "examine", [&] {
-    any_left = std::ranges::any_of(receipts, [&](const Receipt& each) { return !each.path.empty() && holds(target, each); });
+    any_left =
+        std::ranges::any_of(receipts, [&](const Receipt& each) { return !each.path.empty() && holds(target, each); });
   });
   for (const Receipt& receipt : receipts) {
     if (!any_left || receipt.position != parameters.first_wave || receipt.snapshot != receipts.front().snapshot) break;
@@ -152,10 +154,13 @@ std::vector<RestoreRemark> pathsGoneSince(Repository& repository, Target& target
   }
   restoring::insist(parameters, "examine", [&] {
     for (size_t i = 0; i < order.size(); ++i) {
-      const Receipt receipt = receipts.contains(i) ? receipts[i] : Receipt{.path = order[i], .counters = {{"directories", 1}}};
+      const Receipt receipt =
+          receipts.contains(i) ? receipts[i] : Receipt{.path = order[i], .counters = {{"directories", 1}}};
       if (counter(receipt.counters, "files") + counter(receipt.counters, "directories") == 0) continue;
       if (holds(target, receipt)) continue;
-      gone.push_back({RestoreRemark::kFailed, {{}, order[i]}, "it was handed over, and has been removed or emptied since. --path restores it again"});
+      gone.push_back({RestoreRemark::kFailed,
+                      {{}, order[i]},
+                      "it was handed over, and has been removed or emptied since. --path restores it again"});
     }
   });
   return gone;

@@ -16,7 +16,7 @@ struct Receipt {
   uint64_t paths = 0;     // in the order, with the rest
   Time handed_over;
   bool complete = false;
-  Counters counters;  // of this path alone
+  Counters counters;    // of this path alone
   uint64_t series = 0;  // a restore that begins again at its first path begins a higher one, which voids the others
 
   void encodeTo(Encoder& out) const;

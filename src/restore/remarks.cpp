@@ -60,15 +60,16 @@ bool isRemarkedAsLacking(TableReader& remarks, const Place& place) {
   return std::ranges::any_of(kLacking, [&](auto kind) { return remarks.get(remarkKey(kind, place)).has_value(); });
 }
 
-void failAsFull() { fail(Fault::kNoSpace, "the target is full"); }
+void failAsFull() { fail(Fault::kNoSpace, "the target is full, or over a quota"); }
 
 std::optional<RestoreRemark> catchTrouble(const Place& place, absl::FunctionRef<void()> work) {
   try {
     work();
     return std::nullopt;
   } catch (const TargetError& failure) {
-    if (failure.error == ENOSPC) failAsFull();
-    if (failure.error == kDirectoryFull) return RestoreRemark{RestoreRemark::kFailed, place, "its directory takes no more names"};
+    if (failure.error == ENOSPC || failure.error == EDQUOT) failAsFull();
+    if (failure.error == kDirectoryFull)
+      return RestoreRemark{RestoreRemark::kFailed, place, "its directory takes no more names"};
     return RestoreRemark{RestoreRemark::kFailed, place, std::generic_category().message(failure.error)};
   } catch (const Error& error) {
     if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;

@@ -36,7 +36,7 @@ struct RestoreParameters {
   TargetDirectory root;
   uint32_t own_user = 0;
   restoring::RestoreRecord record;  // the caller gives the series, and what it knows of earlier attempts
-  Bytes vantage;  // what the opening command saw (runner/vantage.h)
+  Bytes vantage;                    // what the opening command saw (runner/vantage.h)
 };
 
 // What a missing root is made with, for openTarget().

@@ -53,8 +53,8 @@ bool mayReplace(Overwrite rule, const Attributes& saved, const Attributes& found
 Decision decideOnFile(Overwrite rule, const Attributes& saved, const Attributes& found, const Evidence& evidence);
 
 struct DirectoryFacts {
-  uint32_t own_user = 0;  // as the target shows what this restore makes
-  bool whole = true;      // it is itself restored, and not just on the way to a chosen path
+  uint32_t own_user = 0;   // as the target shows what this restore makes
+  bool whole = true;       // it is itself restored, and not just on the way to a chosen path
   bool on_record = false;  // as one that a restore has made, and not finished
   bool recent = false;     // it has changed since this restore first began
 };

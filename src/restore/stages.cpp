@@ -243,7 +243,9 @@ class RestoreProgram final : public Program {
   Resumption mayResume(ByteView encoded, const Stage& stage) override {
     const auto begun = decode<RestoreParameters>(encoded);
     bool lost = begun.root.handle.id != parameters_.root.handle.id;
-    if (!lost) insist(begun, "examine", [&] { lost = hasLostStaging(begun, stage, target()) || wasEmptied(begun, stage, target()); });
+    if (!lost)
+      insist(begun, "examine",
+             [&] { lost = hasLostStaging(begun, stage, target()) || wasEmptied(begun, stage, target()); });
     if (lost) return {Resumption::kReplace};
     if (begun.snapshot.id == parameters_.snapshot.id) return {};
     return {Resumption::kResume,

@@ -74,7 +74,8 @@ std::vector<Bytes> ownDirectoriesIn(const std::string& root, const std::vector<s
 std::vector<Bytes> ownDirectoryPatterns(const std::string& source, std::initializer_list<std::string> places) {
   std::vector<Bytes> patterns = ownDirectoriesIn(source, places);
   for (Bytes& pattern : patterns) {
-    if (pattern.empty()) fail(Fault::kUsage, "{} is part of the repository, which cannot be backed up into itself", source);
+    if (pattern.empty())
+      fail(Fault::kUsage, "{} is part of the repository, which cannot be backed up into itself", source);
     pattern = literalPattern(pattern);
   }
   return patterns;

@@ -190,7 +190,8 @@ TEST(RestoreOver, NoNameEverLeadsToContentsThatAreNotSynced) {
     scene.overwrite = Overwrite::kIfChanged;
     target.before_call = [&] {
       const auto after = target.afterLosingOnlyData();
-      for (const auto& [name, id] : scene.at({"d"}).children) EXPECT_TRUE(after.at(id).data == target.objects.at(id).data) << name;
+      for (const auto& [name, id] : scene.at({"d"}).children)
+        EXPECT_TRUE(after.at(id).data == target.objects.at(id).data) << name;
     };
     scene.restore();
     scene.expectEqual();

@@ -61,16 +61,6 @@ class MemoryTarget final : public Target {
     for (auto& [id, object] : after) object.data = synced_.contains(id) ? synced_.at(id).data : Data();
     return after;
   }
-  uint64_t usedBytes() const {
-    uint64_t used = 0;
-    for (const auto& [id, object] : objects) {
-      for (const auto& [offset, bytes] : object.data) used += bytes.size();
-    }
-    return used;
-  }
-  std::optional<uint64_t> freeBytes() const {
-    return capacity ? std::optional(*capacity - std::min(*capacity, usedBytes())) : std::nullopt;
-  }
   ObjectId add(ObjectId parent, const Bytes& name, Object object) {
     const ObjectId id{kRoot.high, ++last_id_};
     objects[id] = std::move(object);
@@ -89,7 +79,6 @@ class MemoryTarget final : public Target {
   Habits how;
   std::function<void()> before_call = [] { sleepFor(Duration(randomNumber() % 1000)); };
   std::function<void(Attributes&)> distort = [](Attributes&) {};  // what it makes of the attributes that it is given
-  std::optional<uint64_t> capacity;
   bool folds_case = false;
   int write_error = 0;
   int link_error = 0;
@@ -106,7 +95,6 @@ class MemoryTarget final : public Target {
     Attributes status() override { return attributes(); }
     Attributes attributes() override { return shown(reach()); }
     void close() override {}
-    std::optional<uint64_t> freeBytes() override { return target_.freeBytes(); }
 
     ReadBack setAttributes(const Attributes& wanted) override {
       Object& self = reach();
@@ -143,7 +131,6 @@ class MemoryTarget final : public Target {
     void write(const Contents& contents, uint64_t size) override {
       Object& self = reach();
       if (!contents.spans.empty()) requireSuccess(target_.write_error);
-      requireSuccess(contents.bytes.size() > target_.freeBytes().value_or(UINT64_MAX) ? ENOSPC : 0);
       addData(contents, self.data);
       self.attributes.size = std::max(self.attributes.size, size);
     }

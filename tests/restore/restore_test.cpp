@@ -166,8 +166,10 @@ TEST(Restore, AFailedWriteDiscardsTheFileAndAFullTargetStops) {
     scene.restore();
     EXPECT_THAT(scene.namesIn(), IsEmpty());
     EXPECT_THAT(scene.remarks, ElementsAre(Pair(RestoreRemark::kFailed, "large")));
-    scene.target->write_error = ENOSPC;
-    EXPECT_THAT([&] { scene.restore(); }, testing::Throws<Error>(testing::Property(&Error::fault, Fault::kNoSpace)));
+    for (const int error : {ENOSPC, EDQUOT}) {
+      scene.target->write_error = error;
+      EXPECT_THAT([&] { scene.restore(); }, testing::Throws<Error>(testing::Property(&Error::fault, Fault::kNoSpace)));
+    }
   });
 }
 

@@ -112,6 +112,7 @@ class Applier {
   }
 
   int note(int error) {
+    if (error == EDQUOT) refuseErrno(error);
     // Otherwise it is this object that has no room for more attributes.
     if (error == ENOSPC && roomBeside(node_).value_or(kLeastRoom) < kLeastRoom) refuseErrno(error);
     if (result_.error == 0) result_.error = error;

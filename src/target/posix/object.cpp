@@ -77,7 +77,8 @@ class PosixObject final : public TargetObject {
         volume_(mounted_.volume) {
     FileHandle unused;
     const bool by_path = S_ISDIR(status_.stx_mode) && !keepsIds(volume_.traits());
-    const ObjectId id = by_path ? idByPath(volume_, mounts.options.location, path) : volume_.identify(node_, status_, unused);
+    const ObjectId id =
+        by_path ? idByPath(volume_, mounts.options.location, path) : volume_.identify(node_, status_, unused);
     handle_ = {id, std::move(path)};
   }
 
