@@ -44,6 +44,7 @@ void noteAdvice(const RestoreRemark& remark, const RestoreParameters& parameters
   if (::geteuid() != 0 && (names("owner") || names("group"))) {
     advice.insert("only root can give files to other users and groups");
   }
+  if (names("servers")) advice.insert("where any data servers will do, there is --any-servers");
   if (names("layout") || names("project")) {
     advice.insert("for a target without striping or project ids, there is --no-layouts");
   }

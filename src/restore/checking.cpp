@@ -5,13 +5,12 @@
 
 #include <algorithm>
 
-#include "browse/skipped.h"
 #include "restore/worker.h"
 
 namespace sheaf::restoring {
 namespace {
 
-// A directory is listed within one task. In a larger one the names are looked up, and only after an interruption.
+// A directory is listed within one task. In a larger one the names are looked up.
 constexpr size_t kMostListed = 200'000;
 // A few names are not worth listing many others for.
 constexpr size_t kMostOtherNames = 10'000;
@@ -49,15 +48,18 @@ class NameCheck {
       const Bytes rest = nameKey(directory.id, names.back());
       spawnNames(context_, TaskKind::kCheckNames, directory, {rest, task.range.to}, kBatchRows, step_);
     }
-    const size_t count = std::min(names.size(), 2 * kBatchRows);
+    lookUpEach(directory, std::span(names).first(std::min(names.size(), 2 * kBatchRows)));
+  }
+
+ private:
+  void lookUpEach(const DirectoryTask& directory, std::span<const Bytes> names) {
     withDirectory(directory, [&](TargetObject& object) {
-      parallelFor(count, context_.callsAtOnce(), [&](size_t i) {
+      parallelFor(names.size(), context_.callsAtOnce(), [&](size_t i) {
         if (!object.lookUp(nameInTarget(directory, names[i]))) lose({directory.id, names[i]});
       });
     });
   }
 
- private:
   // At most one more than `most`. Damage has had its remark.
   std::vector<Bytes> read(const DirectoryTask& directory, const KeyRange& range, JoinCursor& cursor,
                           size_t most = kMostListed) const {
@@ -99,9 +101,11 @@ class NameCheck {
           lose({directory.id, names[i]});
       }
     });
-    if (!listed_all && context_.moment.interrupted && !context_.moment.new_process) {
-      spawnNames(context_, TaskKind::kCheckNames, directory, prefixRange(idKey(directory.id)), kBatchRows, step_);
-    }
+    if (listed_all) return;
+    // Once the directory is finished, which is next, what its users remove is their own affair.
+    if (context_.moment.new_process && names.size() <= kBatchRows) return lookUpEach(directory, names);
+    if (context_.moment.new_process) return;
+    spawnNames(context_, TaskKind::kCheckNames, directory, prefixRange(idKey(directory.id)), kBatchRows, step_);
   }
 
   void lose(const Place& place) {
@@ -118,38 +122,6 @@ class NameCheck {
 
 NameCheck::Chance chanceOf(const Context& context) {
   return context.moment.pass + 1 < kPasses ? NameCheck::Chance::kAnotherPass : NameCheck::Chance::kLast;
-}
-
-// What the snapshot's run could not list or look up has no name in the catalog, only a note.
-void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directories, Step& step) {
-  if (directories.empty()) return;
-  JoinCursor of_objects(context.snapshot.notes(), directories.back().id);
-  JoinCursor of_names(context.snapshot.notes(), {});
-  const auto any = [&](JoinCursor& notes, const Bytes& prefix, const std::function<void(const Note&)>& visit) {
-    std::ignore = notes.at(prefix, {}, [&](Cursor& rows) {
-      for (; rows.row() != nullptr && rows.row()->key.starts_with(prefix); rows.next()) {
-        visit(decode<Note>(rows.row()->value));
-      }
-    });
-  };
-  for (const DirectoryTask& directory : directories) {
-    const bool pending =
-        context.parameters.snapshot.pending > 0 &&
-        (directory.id == context.parameters.places.top ? isInPendingTree(context.snapshot, directory.id)
-                                                       : isPending(context.snapshot, directory.id, directory.place));
-    if (pending) remark(step, {RestoreRemark::kPending, directory.place});
-    if (!directory.whole) continue;
-    bool unlisted = false;
-    any(of_objects, idKey(directory.id), [&](const Note& note) { unlisted |= leavesDirectoryOpen(note); });
-    if (unlisted && !pending)
-      remark(step, {RestoreRemark::kMissing, directory.place, "some of what is in this directory"});
-    any(of_names, idKey({}) + idKey(directory.id), [&](const Note& note) {
-      const bool wanted = !context.scope.leavesOut(directory.state, nameKey(directory.id, note.place.name), {});
-      if (wanted && leavesNameOpen(note) && !context.snapshot.lookUp(directory.id, note.place.name)) {
-        remark(step, {RestoreRemark::kMissing, note.place});
-      }
-    });
-  }
 }
 
 }  // namespace

@@ -9,8 +9,8 @@
 namespace sheaf::restoring {
 namespace {
 
-// Each costs lookups in the catalog and in the target.
-constexpr size_t kMostUnselectedNames = 16;
+// Each costs lookups in the catalog and in the target, within one task.
+constexpr size_t kMostOtherNames = 16 * kBatchRows;
 
 FileWork workOf(const Context& context, const Batch::Entry& row, Bytes record = {}) {
   FileWork work{keyId(row.key), parseNameKey(ByteView(row.key).substr(kIdBytes)), decode<TargetDirectory>(row.value),
@@ -19,18 +19,32 @@ FileWork workOf(const Context& context, const Batch::Entry& row, Bytes record = 
   return work;
 }
 
-// Whether the name is likely to hold the file already.
-bool seemsPresent(Context& context, const FileWork& work, const Attributes& saved) {
-  if (work.directory.origin == Origin::kNew) return false;
-  bool present = false;
+// A name that is likely to hold the file already.
+struct Candidate {
+  FileWork work;
+  ObjectId holder;
+  size_t differences = 0;
+  uint32_t links = 0;
+};
+
+std::optional<Candidate> lookAt(Context& context, FileWork work, const Attributes& saved) {
+  std::optional<Candidate> candidate;
+  if (work.directory.origin == Origin::kNew) return candidate;
   std::ignore = catchTrouble({}, [&] {
     const auto holder = openObject(context.target, work.directory.handle, FileType::kDirectory)->lookUp(work.name());
     if (!holder) return;
-    const Attributes found = holder->status();
-    present =
-        std::tie(found.type, found.size, found.mtime.seconds) == std::tie(saved.type, saved.size, saved.mtime.seconds);
+    const Attributes found = holder->attributes();
+    if (std::tie(found.type, found.size, found.mtime.seconds) != std::tie(saved.type, saved.size, saved.mtime.seconds))
+      return;
+    candidate = {std::move(work), holder->handle().id, differingFields(saved, found).size(), found.links};
   });
-  return present;
+  return candidate;
+}
+
+// Returns whether it is worth looking for a better one.
+bool keepBetter(std::optional<Candidate>& best, std::optional<Candidate> other) {
+  if (other && (!best || other->differences < best->differences)) best = std::move(other);
+  return !best || best->differences > 0;
 }
 
 // The directory of the target that stands where the snapshot has `id`.
@@ -46,43 +60,65 @@ std::optional<TargetDirectory> findInTarget(Context& context, ObjectId id) {
   return TargetDirectory{directory->handle(), Origin::kForeign, /*stages_locally=*/true};
 }
 
-// A name of the file that is not selected, but that the target has, as from an earlier restore of another path.
-std::optional<FileWork> findUnselectedName(Context& context, const FileWork& first, const RowGroup& group,
-                                           const Attributes& saved) {
-  std::optional<FileWork> found;
+struct OtherNames {
+  std::optional<Candidate> best;
+  bool cut_short = false;
+};
+
+// Among the names of the file that are not in the group, as from an earlier restore of another path.
+OtherNames searchOtherNames(Context& context, const FileWork& first, const RowGroup& group, const Attributes& saved) {
+  OtherNames others;
   std::ignore = catchTrouble({}, [&] {
     std::vector<Place> places;
     context.snapshot.forEachPlace(first.id, [&](const Place& place) {
       const Bytes key = idKey(first.id) + nameKey(place.parent, place.name);
-      if (!std::ranges::binary_search(group.rows, key, {}, &Batch::Entry::key)) places.push_back(place);
-      return places.size() < kMostUnselectedNames;
+      if (std::ranges::binary_search(group.rows, key, {}, &Batch::Entry::key)) return true;
+      others.cut_short = places.size() == kMostOtherNames;
+      if (!others.cut_short) places.push_back(place);
+      return !others.cut_short;
     });
-    for (size_t i = 0; i < places.size() && !found; ++i) {
-      const std::optional<TargetDirectory> directory = findInTarget(context, places[i].parent);
+    std::optional<TargetDirectory> directory;
+    for (size_t i = 0; i < places.size(); ++i) {
+      if (i == 0 || places[i].parent != places[i - 1].parent) {
+        directory.reset();
+        std::ignore = catchTrouble({}, [&] { directory = findInTarget(context, places[i].parent); });
+      }
       if (!directory) continue;
       FileWork work{first.id, places[i], *directory, first.record, /*linked=*/true, FileWork::kAdopt};
-      if (seemsPresent(context, work, saved)) found = std::move(work);
+      if (!keepBetter(others.best, lookAt(context, std::move(work), saved))) return;
     }
   });
-  return found;
+  return others;
 }
 
 // A name that holds the file already keeps it, so that a lost name comes back as a link to it.
-FileWork pickName(Context& context, const RowGroup& group, const Bytes& record, const Attributes& saved) {
-  const bool several = group.rows.size() > 1 || group.goes_on;
+FileWork pickName(Context& context, const RowGroup& group, const Bytes& encoded) {
+  const ObjectRecord record = context.wanted(encoded);
+  const Attributes& saved = record.attributes;
   const RestoreParameters& parameters = context.parameters;
-  const bool has_unselected = (parameters.selective || context.scope.mayOmitNames()) && !parameters.wishes.only_file &&
-                              (parameters.root.origin != Origin::kNew || context.moment.wave > 0) && !group.goes_on &&
-                              saved.links > group.rows.size();
-  FileWork work = workOf(context, group.rows.front(), record);
-  if (!several && !has_unselected) return work;
+  const bool several = group.rows.size() > 1 || group.goes_on;
+  // A kept version has the count of links that it had then.
+  const bool omits_names = (parameters.selective || context.scope.mayOmitNames()) && !parameters.wishes.only_file &&
+                           (saved.links > group.rows.size() || record.old);
+  const bool has_others =
+      (omits_names || group.goes_on) && (parameters.root.origin != Origin::kNew || context.moment.wave > 0);
+  FileWork first = workOf(context, group.rows.front(), encoded);
+  first.linked = several;
+  if (!several && !has_others) return first;
+  std::optional<Candidate> best;
   for (const Batch::Entry& row : group.rows) {
-    FileWork other = workOf(context, row, record);
-    other.linked = several;
-    if (seemsPresent(context, other, saved)) return other;
+    FileWork work = workOf(context, row, encoded);
+    work.linked = several;
+    if (!keepBetter(best, lookAt(context, std::move(work), saved))) break;
   }
-  work.linked = several;
-  return (has_unselected ? findUnselectedName(context, work, group, saved) : std::nullopt).value_or(work);
+  if (!has_others || (best && best->differences == 0 && best->links >= saved.links)) return best ? best->work : first;
+  const auto [other, cut_short] = searchOtherNames(context, first, group, saved);
+  // Of two that are as good, the one that is not this restore's to replace must be the one that stays.
+  if (other &&
+      (!best || (other->holder != best->holder && (other->differences == 0 || other->differences < best->differences))))
+    return other->work;
+  first.may_lack_links = cut_short && omits_names;
+  return best ? best->work : first;
 }
 
 // Two walkers that overwrite one name each make a file, and the one that was committed may not be the last.
@@ -149,11 +185,13 @@ void substituteInGroup(Context& context, RowGroup& group, Step& step) {
 void planFiles(Context& context, const RangeTask& task, Step& step) {
   takeGroups(context.table(inputOf(kWanted)), TaskKind::kPlan, task, step, [&](std::span<RowGroup> groups) {
     JoinCursor objects(context.snapshot.objects(), keyId(groups.back().rows.front().key));
+    JoinCursor notes(context.snapshot.notes(), keyId(groups.back().rows.front().key));
     std::vector<std::optional<Bytes>> records;
     for (const RowGroup& group : groups) {
       const ByteView key = group.rows.front().key;
       const Place place = parseNameKey(key.substr(kIdBytes));
       records.push_back(group.continued ? std::nullopt : joinRecord(objects, keyId(key), place, step));
+      if (records.back()) remarkOnNotes(notes, keyId(key), place, step);
     }
     parallelFor(groups.size(), context.callsAtOnce(), [&](size_t i) {
       RowGroup& group = groups[i];
@@ -161,7 +199,7 @@ void planFiles(Context& context, const RangeTask& task, Step& step) {
       Bytes picked = group.continued ? Bytes() : group.rows.front().key;
       if (records[i]) {
         const ObjectRecord record = decodeRecord(*records[i]);
-        const FileWork work = pickName(context, group, *records[i], record.attributes);
+        const FileWork work = pickName(context, group, *records[i]);
         step.put(kWork, workKey(work, record.content), encode(work));
         picked = idKey(work.id) + nameKey(work.place.parent, work.place.name);
       }

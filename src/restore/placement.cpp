@@ -429,7 +429,10 @@ void countRestored(Context& context, const RestoredFile& file, const ObjectRecor
     countName(context, work, record, step);
     step.count("bytes", bytes);
     if (file.placed_anew) step.count("placed_anew");
-    remarkIfInexact(step, work.place, file.differences, file.error);
+    std::vector<std::string> differences = file.differences;
+    if (file.placed_anew && !context.parameters.target.any_servers) differences.emplace_back("servers");
+    if (work.may_lack_links) differences.emplace_back("link, perhaps: it has too many names to look for");
+    remarkIfInexact(step, work.place, differences, file.error);
   }
   if (work.linked) step.put(kMade, idKey(work.id), encode(file));
 }

@@ -63,8 +63,6 @@ struct Progress {
   Counters before_wave;
   uint64_t checked = 0;  // the stamp at which the names were last checked
   uint32_t level = 0;    // of the selected paths
-  uint64_t lead = 0;     // a number that the process has drawn which planned the last stage
-  bool interrupted = false;
 };
 
 constexpr uint32_t kPasses = 2;
@@ -148,6 +146,7 @@ struct FileWork {
   Mode mode = kRestore;
   Bytes other_name;  // in the target, if that is not the saved one
   bool beside = false;
+  bool may_lack_links = false;  // the target may hold it under names that were not looked at
 
   const Bytes& name() const { return other_name.empty() ? place.name : other_name; }
 };

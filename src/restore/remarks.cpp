@@ -18,7 +18,7 @@ bool isComplete(const RestoreParameters& parameters, const Counters& counters) {
   const auto any = [&](RestoreRemark::Kind kind) { return counter(counters, remarkName(kind)) > 0; };
   return !any(RestoreRemark::kFailed) && !any(RestoreRemark::kDamaged) && !any(RestoreRemark::kNotFound) &&
          !any(RestoreRemark::kInexact) && !any(RestoreRemark::kMissing) && !any(RestoreRemark::kPending) &&
-         (!any(RestoreRemark::kKept) || parameters.may_keep);
+         !any(RestoreRemark::kOld) && (!any(RestoreRemark::kKept) || parameters.may_keep);
 }
 
 void forEachRemark(SegmentCache& cache, ByteView result, const std::function<void(const RestoreRemark&)>& visit) {

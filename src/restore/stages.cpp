@@ -254,8 +254,6 @@ class RestoreProgram final : public Program {
 
   void advance(Stage& stage) override {
     Progress progress = progressOf(parameters_, stage);
-    progress.interrupted |= progress.lead != 0 && progress.lead != lead_;
-    progress.lead = lead_;
     Planner planner{repository_, parameters_, services_.cache, stage, progress};
     StageDriver<Planner>(kStages, planner).advance();
     stage.state = stage.last ? encode(tableOf(stage.tables, kFinalRemarks)) : encode(progress);
@@ -265,7 +263,7 @@ class RestoreProgram final : public Program {
     Progress progress = progressOf(parameters_, stage);
     if (first_stamp_ == 0) first_stamp_ = stage.stamp;
     const bool new_process = !isBefore(progress.cursor, "finish") && first_stamp_ >= progress.checked;
-    const Moment moment{progress.wave, progress.pass, progress.interrupted, new_process};
+    const Moment moment{progress.wave, progress.pass, new_process};
     return restoring::makeWorker(
         {repository_, snapshot(), target(), parameters_, services_.cache, stage.tables, moment});
   }
@@ -293,7 +291,6 @@ class RestoreProgram final : public Program {
   std::function<std::shared_ptr<Target>()> open_target_;
   std::optional<Snapshot> snapshot_;
   std::shared_ptr<Target> target_;
-  uint64_t lead_ = randomNumber() | 1;
   uint64_t first_stamp_ = 0;  // that this process has worked on
 };
 

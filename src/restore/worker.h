@@ -17,7 +17,6 @@ struct Moment {
 
   uint32_t wave = 0;
   uint32_t pass = 0;
-  bool interrupted = false;  // the run has been, at some time
   bool new_process = false;  // it has started since the names were checked, so that may be long ago
 };
 
@@ -174,6 +173,10 @@ void publishFiles(Context& context, const RangeTask& task, Step& step);
 void separateFiles(Context& context, const RangeTask& task, Step& step);
 void substituteNames(Context& context, const RangeTask& task, Step& step);
 void linkNames(Context& context, const RangeTask& task, Step& step);
+
+// What the snapshot's notes say is amiss with a file, or with these directories, which are in id order.
+void remarkOnNotes(JoinCursor& notes, ObjectId file, const Place& place, Step& step);
+void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directories, Step& step);
 
 void checkDirectories(Context& context, const RangeTask& task, Step& step);
 void checkNames(Context& context, const ListTask& task, Step& step);

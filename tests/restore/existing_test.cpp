@@ -140,6 +140,53 @@ TEST(RestoreOver, ALostNameComesBackAsALink) {
   }
 }
 
+// One file with a name in each of so many directories.
+void linkEverywhere(Scene& scene, int directories) {
+  const ObjectId file = scene.make(scene.make(kRoot, "0", FileType::kDirectory), "f");
+  for (int i = 1; i < directories; ++i) {
+    scene.site.filesystem.link(file, {scene.make(kRoot, std::to_string(i), FileType::kDirectory), "f"});
+  }
+  scene.backUp();
+}
+
+TEST(RestoreInto, PathsInOrderShareTheirFilesHoweverManyNamesThoseHave) {
+  for (const int directories : {24, 1500}) {
+    simulate([&] {
+      Scene scene;
+      linkEverywhere(scene, directories);
+      scene.wishes.order = {std::to_string(directories - 1), std::to_string(directories - 2)};
+      scene.restore();
+      EXPECT_THAT(scene.remarks, IsEmpty());
+      scene.expectEqual();
+    });
+  }
+}
+
+TEST(RestoreOver, PathsInOrderStillShareAFileThatIsReplaced) {
+  simulate([] {
+    Scene scene;
+    linkEverywhere(scene, 2);
+    scene.restore();
+    scene.at({"0", "f"}).attributes.mode ^= 1;
+    scene.wishes.order = {"0"};
+    scene.overwrite = Overwrite::kIfChanged;
+    scene.restore();
+    EXPECT_THAT(scene.remarks, IsEmpty());
+    scene.expectEqual();
+  });
+}
+
+TEST(RestoreOver, ANameThatIsLostAmongManyOthersIsBroughtBack) {
+  withRestoredFiles([](Scene& scene) {
+    for (int i = 0; i < 10'100; ++i) scene.target->add(scene.idOf({"d"}), std::to_string(i), {});
+    scene.before_stage = [&, done = false](Repeating&, const std::string& name) mutable {
+      if (name == "checking" && !std::exchange(done, true)) scene.target->erase(scene.idOf({"d"}), "c");
+    };
+    scene.restore();
+    EXPECT_THAT(scene.namesIn({"d"}), testing::Contains("c"));
+  });
+}
+
 TEST(RestoreOver, ASplitLinkIsRemarkedOnOrMended) {
   withRestoredFiles([](Scene& scene) {
     MemoryTarget::Object copy = scene.at({"d", "b"});

@@ -64,8 +64,8 @@ def test_snapshots_of_a_frantic_filesystem_restore_as_it_once_was(path, repo, si
         assert run["verdict"] == "complete"
         result = repo("restore", run["snapshot"], f"{target}/{run['snapshot']}", "--jobs", 1, "--walkers", 2, "--json",
                       code=None)
-        kinds = {line["kind"] for line in result.lines("remark")}
-        assert kinds <= {"old", "missing"} and result.code == (3 if "missing" in kinds else 0)
+        kinds = {line["kind"] for line in result.lines("remark") if line["cause"] != "name"}
+        assert kinds <= {"old", "missing"} and result.code == (3 if result.lines("remark") else 0)
         judge(repo, source, run["snapshot"], "--restored", f"{target}/{run['snapshot']}")
 
 

@@ -1,0 +1,13 @@
+# Hard links came back as separate files, with no remark
+
+**Found by** a tester of restores, and its fuzzer.
+
+**Cause.** A restore in order, or of chosen paths, links a file to a name that it finds in the target. It looked at only the first 16 other names, at none if the file had over 1,024 selected ones, and
+at none if a selected name merely looked like the file. That one was then replaced by a copy of its own. It also believed the link count of a version that an earlier night had left.
+
+**Fix.** It looks at up to 16,384 other names, and remarks if there are more. It takes the one whose attributes are nearest to the saved ones. Of two that are right but are different files, the unselected one stays, since the
+restore may not replace that. Keeping the earlier waves' table of linked files was the other choice, but it helps neither a lost scratch nor two restores with `--path`.
+
+**Cost.** A lookup for each other name, until one is right.
+
+**Tests.** `RestoreInto.PathsInOrderShareTheirFilesHoweverManyNamesThoseHave` and `RestoreOver.PathsInOrderStillShareAFileThatIsReplaced`.

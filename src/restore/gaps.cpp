@@ -1,0 +1,85 @@
+// What the snapshot itself lacks, or holds otherwise than the source did. Only its notes tell.
+
+#include "browse/skipped.h"
+#include "restore/worker.h"
+
+namespace sheaf::restoring {
+namespace {
+
+void forEachNote(JoinCursor& notes, const Bytes& prefix, const std::function<void(const Note&)>& visit) {
+  std::ignore = notes.at(prefix, {}, [&](Cursor& rows) {
+    for (; rows.row() != nullptr && rows.row()->key.starts_with(prefix); rows.next()) {
+      visit(decode<Note>(rows.row()->value));
+    }
+  });
+}
+
+void remarkIfAltered(const Note& note, const Place& place, Step& step) {
+  if (note.reason == Note::kLacksAttributes) {
+    remark(step, {RestoreRemark::kInexact, place, "attributes that the snapshot's run could not save"});
+  } else if (note.reason == Note::kRenamed) {
+    remark(step, {RestoreRemark::kInexact, place, "name"});
+  } else if (note.reason == Note::kPrefix) {
+    remark(step, {RestoreRemark::kOld, place, "it kept growing, so only its start is saved"});
+  }
+}
+
+// `note` is one that leavesTreeStale().
+RestoreRemark staleTree(const Note& note, const Place& place, std::string what) {
+  if (note.isPending()) return {RestoreRemark::kPending, place};
+  if (note.reason == Note::kHidden) return {RestoreRemark::kOld, place, "a mount, a lock or a cache tag hid " + what};
+  return {RestoreRemark::kMissing, place, "some of " + what};
+}
+
+// The top also answers for the directories above it, which are no part of the restore.
+void remarkOnDirectory(Context& context, const DirectoryTask& directory, JoinCursor& notes, Step& step) {
+  std::optional<RestoreRemark> stale;
+  forEachNote(notes, idKey(directory.id), [&](const Note& note) {
+    if (directory.whole) remarkIfAltered(note, directory.place, step);
+    // One that was deleted under the run has made-up attributes.
+    if (directory.whole && note.reason == Note::kVanished && !stale) stale = {RestoreRemark::kOld, directory.place};
+    const bool restless = note.reason == Note::kStillChanging && note.isError();
+    if (!(leavesTreeStale(note) || restless) || (stale && stale->kind == RestoreRemark::kPending)) return;
+    stale = staleTree(note, directory.place, "what is in this directory");
+  });
+  std::ignore = catchTrouble({}, [&] {
+    if (!stale && directory.id == context.parameters.places.top) {
+      const std::optional<Note> above = staleNoteAbove(context.snapshot, directory.id);
+      if (above) stale = staleTree(*above, directory.place, "what is in a directory above it");
+    }
+    if (context.parameters.snapshot.pending > 0 && isPending(context.snapshot, directory.id, directory.place)) {
+      stale = {RestoreRemark::kPending, directory.place};
+    }
+  });
+  if (stale) remark(step, *stale);
+}
+
+// What could not be looked up has no name in the catalog, or keeps the one that it had.
+void remarkOnName(Context& context, const DirectoryTask& directory, const Note& note, Step& step) {
+  const Bytes key = nameKey(directory.id, note.place.name);
+  if (!leavesNameOpen(note) || context.scope.leavesOut(directory.state, key, {})) return;
+  if (!directory.whole && !context.table(kChosen).get(key)) return;
+  if (!context.snapshot.lookUp(directory.id, note.place.name))
+    return remark(step, {RestoreRemark::kMissing, note.place});
+  if (leavesTreeStale(note) && !note.isPending())
+    remark(step, {RestoreRemark::kOld, note.place, "its name could not be looked up"});
+}
+
+}  // namespace
+
+void remarkOnNotes(JoinCursor& notes, ObjectId file, const Place& place, Step& step) {
+  forEachNote(notes, idKey(file), [&](const Note& note) { remarkIfAltered(note, place, step); });
+}
+
+void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directories, Step& step) {
+  if (directories.empty()) return;
+  JoinCursor of_objects(context.snapshot.notes(), directories.back().id);
+  JoinCursor of_names(context.snapshot.notes(), {});
+  for (const DirectoryTask& directory : directories) {
+    remarkOnDirectory(context, directory, of_objects, step);
+    forEachNote(of_names, idKey({}) + idKey(directory.id),
+                [&](const Note& note) { remarkOnName(context, directory, note, step); });
+  }
+}
+
+}  // namespace sheaf::restoring
