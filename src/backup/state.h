@@ -50,7 +50,7 @@ struct BackupParameters {
 // Snapshot::resume. Snapshots store it, so fields may only be appended.
 struct BackupResume {
   Bytes identity;
-  Bytes rules;                   // a digest of the parameters that decide what is left out
+  Bytes rules;                   // the parameters that decide what is left out (backup/saved_rules.h)
   Bytes logs;                    // the catch-up's own; empty if the next run cannot start from the log
   std::optional<ByteSum> bytes;  // of which SnapshotInfo::bytes is the value
   std::optional<Turns> turns;

@@ -12,6 +12,8 @@
 namespace sheaf {
 namespace {
 
+constexpr size_t kMostNames = 64;
+
 ByteView posixAclOf(const Attributes& attributes) {
   const auto found = std::ranges::find(attributes.xattrs, "system.posix_acl_access", &Xattr::name);
   return found == attributes.xattrs.end() ? ByteView() : found->value;
@@ -22,44 +24,76 @@ bool grantsAlike(const Attributes& a, const Attributes& b) {
          hasNfs4Acl(a) == hasNfs4Acl(b);
 }
 
-void addWay(Guards& guards, const Attributes& directory) {
+void extend(Way& way, const Attributes& directory) {
   constexpr uint32_t kAll = S_IXUSR | S_IXGRP | S_IXOTH;
   const bool open = (directory.mode & kAll) == kAll && posixAclOf(directory).empty() && !hasNfs4Acl(directory);
-  if (!open) guards.ways.push_back(directory);
+  if (!open) way.push_back(directory);
 }
 
-std::optional<ObjectId> firstParentOf(SnapshotReader& snapshot, ObjectId id) {
-  std::optional<ObjectId> parent;
+void requireOneOf(Guards& guards, std::vector<Way> ways) {
+  if (std::ranges::none_of(ways, &Way::empty)) guards.ways.push_back(std::move(ways));
+}
+
+// Others may still pass through such a directory, to their own files, each of which has its own guards.
+Attributes forOwnerAlone(const Attributes& known) {
+  const uint32_t passing = known.type == FileType::kDirectory ? S_IXGRP | S_IXOTH : 0;
+  return {.type = known.type, .mode = S_IRWXU | passing, .uid = known.uid};
+}
+
+std::vector<Place> placesOf(SnapshotReader& snapshot, ObjectId id, size_t most) {
+  std::vector<Place> places;
   snapshot.forEachPlace(id, [&](const Place& place) {
-    parent = place.parent;
-    return false;
+    places.push_back(place);
+    return places.size() < most;
   });
-  return parent;
+  return places;
 }
 
-// The newest later snapshot that has the object. An id that is gone does not come back.
-std::shared_ptr<SnapshotReader> lastToHave(ObjectId id, const LaterSnapshots& later) {
-  std::shared_ptr<SnapshotReader> last;
-  for (size_t from = 0, to = later.count, at = to - 1; from < to; at = from + (to - from) / 2) {
+// One object in one snapshot.
+struct Sighting {
+  std::shared_ptr<SnapshotReader> snapshot;
+  size_t next = 0;  // the number of the later snapshot that follows it
+  ObjectId id;
+};
+
+// In the newest snapshot that has the object. An id that is gone does not come back.
+Sighting lastSighting(Sighting seen, const LaterSnapshots& later) {
+  for (size_t to = later.count, at = to - 1; seen.next < to; at = seen.next + (to - seen.next) / 2) {
     std::shared_ptr<SnapshotReader> snapshot = later.open(at);
-    if (snapshot->record(id)) {
-      last = std::move(snapshot);
-      from = at + 1;
+    if (snapshot->record(seen.id)) {
+      seen = {std::move(snapshot), at + 1, seen.id};
     } else {
       to = at;
     }
   }
-  return last;
+  return seen;
 }
 
-// Moving it into a closed directory takes access away too.
-void addWaysIfMoved(Guards& guards, SnapshotReader& snapshot, SnapshotReader& last, ObjectId id) {
-  std::optional<ObjectId> parent = firstParentOf(last, id);
-  if (parent == firstParentOf(snapshot, id)) return;
-  // A damaged catalog could lead in a circle.
-  for (std::set<ObjectId> seen; parent && seen.insert(*parent).second; parent = firstParentOf(last, *parent)) {
-    addWay(guards, last.requireRecord(*parent).attributes);
+// Editors save a file as a new one under the old name, and its directory may move on the same day.
+std::optional<ObjectId> successorIn(SnapshotReader& next, const Sighting& last) {
+  for (const Place& place : placesOf(*last.snapshot, last.id, kMostNames)) {
+    if (const std::optional<NameRow> row = next.lookUp(place.parent, place.name)) return row->id;
   }
+  const std::optional<SnapshotEntry> entry = next.find(last.snapshot->pathOf(last.id));
+  return entry ? std::optional(entry->id) : std::nullopt;
+}
+
+// Moving it into a closed directory takes access away too, and so does removing its one name in an open one.
+void addWaysIfMoved(Guards& guards, const std::vector<Place>& before, const Sighting& last) {
+  const std::vector<Place> places = placesOf(*last.snapshot, last.id, kMostNames);
+  const auto stays = [&](const Place& old) { return std::ranges::count(places, old.parent, &Place::parent) > 0; };
+  if (before.size() < kMostNames && std::ranges::all_of(before, stays)) return;
+  std::vector<Way> ways;
+  for (const Place& place : places) {
+    Way& way = ways.emplace_back();
+    // A damaged catalog could lead in a circle.
+    std::set<ObjectId> seen;
+    for (std::vector<Place> up{place}; !up.empty() && seen.insert(up[0].parent).second;
+         up = placesOf(*last.snapshot, up[0].parent, 1)) {
+      extend(way, last.snapshot->requireRecord(up[0].parent).attributes);
+    }
+  }
+  requireOneOf(guards, std::move(ways));
 }
 
 }  // namespace
@@ -91,33 +125,52 @@ bool permits(const Attributes& attributes, const Credentials& who, uint32_t righ
 }
 
 bool Guards::allow(const Credentials& who, uint32_t rights) const {
-  return std::ranges::all_of(ways, [&](const Attributes& way) { return permits(way, who, X_OK); }) &&
+  const auto isOpen = [&](const Way& way) {
+    return std::ranges::all_of(way, [&](const Attributes& directory) { return permits(directory, who, X_OK); });
+  };
+  return std::ranges::all_of(ways,
+                             [&](const std::vector<Way>& choice) { return std::ranges::any_of(choice, isOpen); }) &&
          std::ranges::all_of(selves, [&](const Attributes& self) { return permits(self, who, rights); });
 }
 
-Guards guardsOf(SnapshotReader& snapshot, ObjectId id, const Attributes& saved, const LaterSnapshots& later) {
+Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, const Attributes& saved,
+                const LaterSnapshots& later) {
   Guards guards;
   const auto add_self = [&](const Attributes& self) {
-    if (self.type == saved.type && !grantsAlike(self, saved)) guards.selves.push_back(self);
+    const auto alike = [&](const Attributes& other) { return grantsAlike(self, other); };
+    if (self.type == saved.type && !alike(saved) && std::ranges::none_of(guards.selves, alike)) {
+      guards.selves.push_back(self);
+    }
   };
-  const std::shared_ptr<SnapshotReader> latest = later.count > 0 ? later.open(later.count - 1) : nullptr;
-  if (id == snapshot.root()) {
-    std::vector<Attributes> parents = snapshot.snapshot().facts.parents;
-    if (latest) std::ranges::copy(latest->snapshot().facts.parents, std::back_inserter(parents));
+  const std::shared_ptr<SnapshotReader> latest = later.count > 0 ? later.open(later.count - 1) : snapshot;
+  if (id == snapshot->root()) {
+    std::vector<Attributes> parents = snapshot->snapshot().facts.parents;
+    if (latest != snapshot) std::ranges::copy(latest->snapshot().facts.parents, std::back_inserter(parents));
     // Releases before 0.3 did not record them.
     if (parents.empty()) parents.push_back({.mode = S_IRWXU, .uid = ::geteuid()});
-    for (const Attributes& parent : parents) addWay(guards, parent);
+    Way way;
+    for (const Attributes& parent : parents) extend(way, parent);
+    requireOneOf(guards, {way});
   }
-  if (!latest) return guards;
-  const std::shared_ptr<SnapshotReader> last = lastToHave(id, later);
-  if (last) {
-    add_self(last->requireRecord(id).attributes);
-    addWaysIfMoved(guards, snapshot, *last, id);
+  const std::vector<Place> places = later.count > 0 ? placesOf(*snapshot, id, kMostNames) : std::vector<Place>();
+  for (Sighting seen{snapshot, 0, id};;) {
+    seen = lastSighting(std::move(seen), later);
+    const ObjectRecord record = seen.snapshot->requireRecord(seen.id);
+    add_self(record.attributes);
+    if (seen.snapshot != snapshot) addWaysIfMoved(guards, places, seen);
+    // A version that was kept has the permissions of its own day.
+    if (record.old || record.data == ObjectRecord::kMissing) add_self(forOwnerAlone(record.attributes));
+    if (seen.next == later.count) return guards;
+    const std::shared_ptr<SnapshotReader> next = later.open(seen.next);
+    // What became of it was in snapshots that have been forgotten.
+    if (next->snapshot().info.sequence != seen.snapshot->snapshot().info.sequence + 1) {
+      add_self(forOwnerAlone(record.attributes));
+    }
+    const std::optional<ObjectId> successor = successorIn(*next, seen);
+    if (!successor) break;
+    seen = {next, seen.next + 1, *successor};
   }
-  // Editors save a file as a new one under the old name.
-  if (last != latest) {
-    if (const auto successor = latest->find(snapshot.pathOf(id))) add_self(successor->record.attributes);
-  }
+  if (const auto namesake = latest->find(snapshot->pathOf(id))) add_self(namesake->record.attributes);
   return guards;
 }
 

@@ -2,6 +2,7 @@
 
 // Who may reach an object of a snapshot through a shared mount. The kernel holds each user to the object's saved
 // permissions. These are the further ones: of the directories above the source, and of the object as it was seen last.
+// Where those cannot be established, it is for its owner alone.
 
 #include "browse/snapshot_reader.h"
 
@@ -16,9 +17,11 @@ struct Credentials {
 bool permits(const Attributes& attributes, const Credentials& who, uint32_t rights);
 bool hasNfs4Acl(const Attributes& attributes);
 
+using Way = std::vector<Attributes>;  // directories that the user must be able to pass through
+
 struct Guards {
-  std::vector<Attributes> ways;    // directories that the user must be able to pass through
-  std::vector<Attributes> selves;  // later permissions of the object itself
+  std::vector<std::vector<Way>> ways;  // of each set, one must be open
+  std::vector<Attributes> selves;      // later permissions of the object itself
 
   bool empty() const { return ways.empty() && selves.empty(); }
   bool allow(const Credentials& who, uint32_t rights) const;
@@ -31,6 +34,7 @@ struct LaterSnapshots {
 };
 
 // None that would change nothing.
-Guards guardsOf(SnapshotReader& snapshot, ObjectId id, const Attributes& saved, const LaterSnapshots& later);
+Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, const Attributes& saved,
+                const LaterSnapshots& later);
 
 }  // namespace sheaf

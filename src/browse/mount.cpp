@@ -42,7 +42,7 @@ struct Node {
   uint64_t lookups = 0;
   std::optional<uint64_t> data_bytes;  // of a large file, once they are counted
   std::shared_ptr<const Guards> guards;
-  std::string guarded_by;  // the source's newest snapshot when those were found
+  std::pair<std::string, size_t> guarded_by;  // the last of the later snapshots, and their number, at that time
 };
 
 // An open directory. The offset of an entry is its number in the listing.
@@ -100,6 +100,14 @@ void countData(Node& node) {
   node.data_bytes = bytes;
 }
 
+// cp links only the names of a file that has several, and a version that was kept may have gained some.
+void countNames(Node& node) {
+  if (!node.record.old) return;
+  uint32_t names = 0;
+  node.snapshot->forEachPlace(node.id, [&](const Place& /*place*/) { return ++names < UINT16_MAX; });
+  node.record.attributes.links = std::max(node.record.attributes.links, names);
+}
+
 Credentials credentialsOf(fuse_req_t request) {
   const fuse_ctx* context = fuse_req_ctx(request);
   std::vector<gid_t> groups(NGROUPS_MAX);
@@ -133,6 +141,7 @@ class SnapshotTree {
     fuse_entry_param entry{};
     if (std::optional<Node> found = findChild(directory, name)) {
       countData(*found);
+      countNames(*found);
       entry = adopt(*found);
     }
     entry.entry_timeout = entrySeconds(directory);
@@ -213,6 +222,8 @@ class SnapshotTree {
   }
 
   void list(fuse_req_t request, fuse_ino_t number, size_t room, off_t offset, fuse_file_info* file) {
+    // The kernel keeps the names that it is given, for every user.
+    requireAccess(request, node(number), R_OK);
     Listing& listing = listings_[file->fh];
     seek(node(number), listing, std::max(offset, kDotEntries));
     Bytes reply(room, '\0');
@@ -242,10 +253,10 @@ class SnapshotTree {
   void requireAccess(fuse_req_t request, Node& object, uint32_t rights) {
     if (!shared_ || !object.snapshot) return;
     const std::vector<SnapshotInfo> later = index_.after(object.snapshot->snapshot().info);
-    const std::string newest = later.empty() ? "" : later.back().id;
+    const std::pair newest(later.empty() ? "" : later.back().id, later.size());
     if (!object.guards || object.guarded_by != newest) {
       const LaterSnapshots opener{later.size(), [&](size_t i) { return openSnapshot(later[i]); }};
-      object.guards = std::make_shared<Guards>(guardsOf(*object.snapshot, object.id, object.record.attributes, opener));
+      object.guards = std::make_shared<Guards>(guardsOf(object.snapshot, object.id, object.record.attributes, opener));
       object.guarded_by = newest;
     }
     if (object.guards->empty() || fuse_req_ctx(request)->uid == 0) return;
@@ -319,7 +330,10 @@ class SnapshotTree {
           next.page.push_back(objectNode(directory.snapshot, listed.row.id, decodeRecord(listed.record)));
           next.names.push_back(std::move(listed.name));
         }
-        parallelFor(next.page.size(), kCountedAtOnce, [&](size_t i) { countData(next.page[i]); });
+        parallelFor(next.page.size(), kCountedAtOnce, [&](size_t i) {
+          countData(next.page[i]);
+          countNames(next.page[i]);
+        });
       } else {
         listIndex(directory, next);
       }

@@ -92,7 +92,7 @@ class RangeScan {
 
 bool isFirstName(SnapshotReader& snapshot, const SnapshotEntry& entry, ByteView top) {
   bool first = true;
-  if (entry.isDirectory() || entry.record.attributes.links <= 1) return first;
+  if (entry.isDirectory() || !mayHaveSeveralNames(entry.record)) return first;
   snapshot.forEachPlace(entry.id, [&](const Place& place) {
     if (!pathWithin(snapshot.pathOf(place), top)) return true;
     first = place == entry.place;

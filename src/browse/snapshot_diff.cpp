@@ -129,7 +129,11 @@ void forEachCandidate(SnapshotReader& before, SnapshotReader& after, TableReader
 std::optional<Difference> compareSaved(ContentReader& contents, const SavedObject& before, const SavedObject& after) {
   const Attributes& attributes = after.record.attributes;
   const Likeness likeness = compareUnread(before.record, attributes, after.record.version, before.id == after.id);
-  const bool same = likeness == Likeness::kUnknown ? sameBytes(contents, before, after) : likeness == Likeness::kSame;
+  // A version vouches only for what the status shows, and a full backup may have read other bytes under the same one.
+  const bool stored_again =
+      before.record.content != after.record.content || before.record.attempt != after.record.attempt;
+  const bool in_doubt = likeness == Likeness::kUnknown || (likeness == Likeness::kSame && stored_again);
+  const bool same = in_doubt ? sameBytes(contents, before, after) : likeness == Likeness::kSame;
   return compareAttributes(before.record.attributes, attributes, same);
 }
 

@@ -19,6 +19,9 @@ struct SnapshotEntry {
   bool isDirectory() const { return record.attributes.type == FileType::kDirectory; }
 };
 
+// A version that was kept has the count of links of its own day.
+inline bool mayHaveSeveralNames(const ObjectRecord& record) { return record.attributes.links > 1 || record.old; }
+
 // The names of a path as users type it: empty and "." parts mean nothing, and ".." takes one back.
 // Throws Error(kUsage) if it leads above the root.
 std::vector<ByteView> splitPath(ByteView path);

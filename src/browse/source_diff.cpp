@@ -5,6 +5,7 @@
 
 #include "base/fiber.h"
 #include "browse/file_reader.h"
+#include "browse/skipped.h"
 #include "browse/tree_walk.h"
 #include "engine/merge.h"
 #include "engine/partition.h"
@@ -134,7 +135,12 @@ class SourceDiffWorker final : public Worker {
     const Outcome outcome =
         directory != nullptr ? directory->capture({saved.name}, {}, live) : Outcome{Outcome::kAbsent};
     if (outcome.gone()) return reportAlone(pair, saved.row.type, step);
-    if (outcome.code == Outcome::kMountPoint) return;
+    if (outcome.code == Outcome::kMountPoint) {
+      const std::optional<SkippedName> note = firstNoteOn(snapshot_, pair.saved, {});
+      if (note && note->note.reason == Note::kMountPoint) return;
+      return report({Difference::kUnreadable, saved.row.type, pair.path, {}, {"another filesystem is mounted there"}},
+                    step);
+    }
     if (outcome.code != Outcome::kBusy && outcome.code != Outcome::kOffline && !check(outcome, pair.path, step)) return;
     if (live.attributes.type != saved.row.type) {
       reportAlone(pair, saved.row.type, step);
@@ -159,9 +165,13 @@ class SourceDiffWorker final : public Worker {
       step.put(kLinked, "s" + idKey(pair.saved) + idKey(live.handle.id) + pair.path, name);
       step.put(kLinked, "l" + idKey(live.handle.id) + idKey(pair.saved) + pair.path, name);
     }
-    if (readable && likeness != Likeness::kDifferent && live.attributes.size > 0 &&
-        (read_data_ || (one_object && likeness == Likeness::kUnknown))) {
+    if (likeness == Likeness::kDifferent || live.attributes.size == 0) return;
+    // In a copy every file is another object, and only --read-data reads them all.
+    const bool is_source = source_.info().root.id == snapshot_.root();
+    if (readable && (read_data_ || (likeness == Likeness::kUnknown && (one_object || is_source)))) {
       step.spawn(makeTask(TaskKind::kBytes, pair, live.attributes.size > kMiB ? kBytesWeight : 1));
+    } else if (read_data_ || likeness == Likeness::kUnknown) {
+      step.count(kUnreadCounter);
     }
   }
 

@@ -10,6 +10,9 @@
 
 namespace sheaf {
 
+// Of the files whose size and time agree, and whose bytes nothing vouches for.
+constexpr std::string_view kUnreadCounter = "files_unread";
+
 struct SourceDiffParameters {
   SnapshotInfo snapshot;
   SourceOptions source;

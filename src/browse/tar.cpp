@@ -1,6 +1,7 @@
 #include "browse/tar.h"
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 
 #include "base/error.h"
@@ -93,7 +94,7 @@ std::vector<Member> makeMembers(SnapshotReader& snapshot, FirstNames& finder, st
     Member& member =
         members.emplace_back(Member{std::move(entry.path), entry.listed.row.id, decodeRecord(entry.listed.record)});
     member.header_bytes = kHeaderBytes + member.path.size() + entry.listed.record.size();
-    if (entry.listed.row.type == FileType::kDirectory || member.record.attributes.links <= 1) continue;
+    if (entry.listed.row.type == FileType::kDirectory || !mayHaveSeveralNames(member.record)) continue;
     const auto first = first_names.get(idKey(member.id), [&] { return finder.of(snapshot, member.id); });
     if (first->path != member.path) member.first_name = first->path;
   }
@@ -170,15 +171,19 @@ void planMembers(std::vector<Member> members, std::vector<Part>& out) {
 
 }  // namespace
 
-void writeTar(const Origin& origin, Readers& readers, const Bytes& path, const Write& write,
-              const std::function<void(const Bytes&)>& left_out) {
+uint64_t writeTar(const Origin& origin, Readers& readers, const Bytes& path, const Write& write,
+                  const std::function<void(const Bytes&)>& left_out) {
   FirstNames first_names(path);
+  std::atomic<uint64_t> with_layouts = 0;
   const Render render = [&](Readers& own, std::vector<ListedEntry> entries, std::vector<Part>& out) {
     std::erase_if(entries, [&](const ListedEntry& entry) {
       if (entry.listed.row.type == FileType::kSocket) left_out(entry.path);
       return entry.listed.row.type == FileType::kSocket;
     });
     std::vector<Member> members = makeMembers(own.snapshot, first_names, std::move(entries));
+    with_layouts += std::ranges::count_if(members, [](const Member& member) {
+      return member.record.attributes.project != 0 || member.record.attributes.layout != Layout{};
+    });
     readContents(own.contents, members, kMostEarlyBytes);
     planMembers(std::move(members), out);
   };
@@ -193,6 +198,7 @@ void writeTar(const Origin& origin, Readers& readers, const Bytes& path, const W
     write(bytes);
   });
   write(Bytes(kEndMarkBytes + (kRecordBytes - size % kRecordBytes) % kRecordBytes, '\0'));
+  return with_layouts;
 }
 
 }  // namespace sheaf

@@ -136,9 +136,11 @@ CommandLine::CommandLine(Session& session)
   }
   for (CLI::Option* option : allOptions(app_)) {
     if (option->get_type_name().starts_with("UINT")) option->transform(asDecimal);
-    if (!option->nonpositional() || option->get_expected_max() == 0) continue;
-    option->transform([this](const std::string& value) {
-      checkValue(value);
+    if (option->get_expected_max() == 0) continue;
+    // An empty PATH is a snapshot's root.
+    if (!option->nonpositional() && option->get_name() == "PATH") continue;
+    option->transform([this, option](const std::string& value) {
+      if (option->nonpositional() || value.empty()) checkValue(value);
       return value;
     });
   }

@@ -4,6 +4,7 @@
 #include <array>
 #include <mutex>
 
+#include "backup/saved_rules.h"
 #include "base/fiber.h"
 #include "browse/parallel_scan.h"
 #include "browse/snapshot_diff.h"
@@ -63,9 +64,9 @@ class DifferencePrinter {
     if (lines_ == kLinesSorted) printHeld();
   }
 
-  Exit finish() {
+  Exit finish(uint64_t unread = 0) {
     printHeld();
-    Json summary{{"type", "summary"}};
+    Json summary{{"type", "summary"}, {"unread", unread}};
     std::vector<std::string> parts;
     for (uint8_t kind = 0; kind < Difference::kKinds; ++kind) {
       const std::string name(differenceName(Difference::Kind{kind}));
@@ -78,6 +79,12 @@ class DifferencePrinter {
       out_.print(parts.empty() ? "no differences" : fmt::format("{}", fmt::join(parts, ", ")));
     }
     out_.flush();
+    if (unread > 0 && !session_.json) {
+      warn(
+          fmt::format("the bytes of {} files were not compared, only their sizes and times. --read-data reads all that "
+                      "are at rest and on disk",
+                      unread));
+    }
     return counts_[Difference::kUnreadable] == 0 ? Exit::kComplete : Exit::kPartial;
   }
 
@@ -127,8 +134,9 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
 
 // It is not resumed, since what it had found would be out of date.
 Exit diffWithSource(Session& session, const DiffOptions& options) {
-  const SourceDiffParameters parameters{
-      options.before.find(session), {absoluteLocation(options.after)}, options.read_data};
+  const SnapshotInfo saved = options.before.find(session);
+  const bool cross_mounts = rulesOf(session.repository().load(saved)).cross_mounts;
+  const SourceDiffParameters parameters{saved, {absoluteLocation(options.after), cross_mounts}, options.read_data};
   openSource(parameters.source);
   const SnapshotInfo& info = parameters.snapshot;
   ScratchRun scratch(session, options.runner,
@@ -141,7 +149,7 @@ Exit diffWithSource(Session& session, const DiffOptions& options) {
   DifferencePrinter printer(session);
   forEachDifference(scratch.cache(), report.run.result,
                     [&](const Difference& difference) { printer.print(difference); });
-  return printer.finish();
+  return printer.finish(counter(report.run.counters, kUnreadCounter));
 }
 
 const Command kCommand("diff", "Compare a snapshot with another, or with a live tree", [](CLI::App& app) -> Action {

@@ -87,8 +87,12 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
     write(offset, bytes);
     offset += bytes.size();
   };
-  writeTar(open.origin(session), readers, options.path, append,
-           [](const Bytes& path) { warn(shownPath(path) + " is left out: an archive cannot hold a socket"); });
+  const uint64_t with_layouts = writeTar(open.origin(session), readers, options.path, append, [](const Bytes& path) {
+    warn(shownPath(path) + " is left out: an archive cannot hold a socket");
+  });
+  if (with_layouts == 0) return;
+  warn(fmt::format("the layouts or project ids of {} entries are left out: only `sheaf restore` brings those back",
+                   with_layouts));
 }
 
 // As a restore would remark on them.

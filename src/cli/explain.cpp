@@ -2,7 +2,9 @@
 
 #include <ranges>
 
+#include "backup/saved_rules.h"
 #include "base/retry.h"
+#include "browse/file_reader.h"
 #include "browse/skipped.h"
 #include "cli/browsing.h"
 #include "exclude/exclude.h"
@@ -21,24 +23,6 @@ struct Explanation {
   Json details = Json::object();
 };
 
-// Those of the files are read as they are now.
-std::vector<std::string> patternsOf(const Snapshot& snapshot) {
-  const auto values = [&](const char* option) {
-    const auto found = snapshot.facts.configuration.find(option);
-    return found == snapshot.facts.configuration.end() ? std::vector<Bytes>() : found->second;
-  };
-  std::vector<std::string> patterns;
-  for (const Bytes& file : values("exclude-file")) {
-    try {
-      std::ranges::move(readExcludeFile(file), std::back_inserter(patterns));
-    } catch (const Error& error) {
-      warn(error.what());
-    }
-  }
-  std::ranges::move(values("exclude"), std::back_inserter(patterns));
-  return patterns;
-}
-
 // Where a path leaves what the snapshot has.
 struct Way {
   ObjectId reached;
@@ -46,6 +30,15 @@ struct Way {
   ByteView missing;      // the next name, if the path goes on
   bool goes_on = false;  // beyond that name
   Bytes exclude_state;
+};
+
+struct Rules {
+  explicit Rules(const Snapshot& snapshot)
+      : saved(rulesOf(snapshot)), patterns(saved.allPatterns()), compiled(patterns) {}
+
+  SavedRules saved;
+  std::vector<Bytes> patterns;
+  ExcludeRules compiled;
 };
 
 Way follow(SnapshotReader& snapshot, const ExcludeRules& rules, ByteView path) {
@@ -80,23 +73,39 @@ Explanation explainPresent(SnapshotReader& snapshot, ObjectId id) {
                     : skippedAs("in_part", "is backed up, but it", *note);
 }
 
-std::optional<Explanation> explainAbsent(SnapshotReader& snapshot, const Way& way, const ExcludeRules& rules,
-                                         const std::vector<std::string>& patterns) {
+bool isCache(Repository& repository, SnapshotReader& snapshot, ObjectId directory) {
+  const std::optional<NameRow> row = snapshot.lookUp(directory, kCacheTagName);
+  if (!row) return false;
+  const ObjectRecord tag = snapshot.requireRecord(row->id);
+  if (tag.data != ObjectRecord::kWhole) return false;
+  if (tag.attributes.uid != 0 && tag.attributes.uid != snapshot.requireRecord(directory).attributes.uid) return false;
+  ContentReader contents(repository.store(), repository.sealer());
+  return isCacheTag(readRange(snapshot, contents, row->id, tag, {0, kKiB}));
+}
+
+// `was_directory` is what the last snapshot to have the path says.
+std::optional<Explanation> explainAbsent(Repository& repository, SnapshotReader& snapshot, const Way& way,
+                                         const Rules& rules, std::optional<bool> was_directory) {
   const std::string left_out = shownPath(joinPath(way.path, way.missing));
-  // Nothing tells whether the last name was a directory's.
-  std::optional<size_t> rule = rules.match(way.exclude_state, way.missing, /*is_directory=*/way.goes_on);
-  if (!rule) rule = rules.match(way.exclude_state, way.missing, /*is_directory=*/true);
+  const auto match = [&](bool is_directory) {
+    return rules.compiled.match(way.exclude_state, way.missing, is_directory);
+  };
+  const bool is_directory = way.goes_on || was_directory.value_or(false);
+  std::optional<size_t> rule = match(is_directory);
+  const bool only_as_directory = !rule && !is_directory && !was_directory;
+  if (only_as_directory) rule = match(true);
+  if (rule && *rule >= rules.saved.excludes.size()) {
+    return {{"excluded", fmt::format("is NOT backed up: {} belongs to the repository", left_out)}};
+  }
   if (rule) {
-    const std::string& pattern = patterns.at(*rule);
+    const std::string& pattern = rules.patterns.at(*rule);
     Explanation excluded{"excluded",
-                         fmt::format("is NOT backed up: the pattern {} excludes {}", sheaf::quoted(pattern), left_out)};
+                         fmt::format("is NOT backed up: the pattern {} excludes {}{}", sheaf::quoted(pattern), left_out,
+                                     only_as_directory ? ", if that is a directory" : "")};
     setBytes(excluded.details, "pattern", pattern);
     return excluded;
   }
-  const auto caches = snapshot.snapshot().facts.configuration.find("exclude-caches");
-  const bool skips_caches =
-      caches != snapshot.snapshot().facts.configuration.end() && caches->second != std::vector<Bytes>{"false"};
-  if (skips_caches && snapshot.lookUp(way.reached, kCacheTagName)) {
+  if (rules.saved.exclude_caches && isCache(repository, snapshot, way.reached)) {
     return {{"excluded", fmt::format("is NOT backed up: {} is marked as a cache", shownPath(way.path))}};
   }
   if (const auto note = firstNoteOn(snapshot, {}, {way.reached, Bytes(way.missing)})) {
@@ -109,35 +118,43 @@ std::optional<Explanation> explainAbsent(SnapshotReader& snapshot, const Way& wa
   return {{"behind_link", fmt::format("lies behind the link {}, which is saved as a link", shownPath(way.path))}};
 }
 
-std::optional<SnapshotInfo> lastToHave(Repository& repository, const std::vector<SnapshotInfo>& snapshots,
-                                       ByteView typed) {
+struct LastSeen {
+  SnapshotInfo info;
+  bool is_directory = false;
+};
+
+std::optional<LastSeen> lastToHave(Repository& repository, const std::vector<SnapshotInfo>& snapshots, ByteView path) {
   constexpr size_t kAtOnce = 32;
   SegmentCache cache(repository.store(), repository.sealer());
-  std::optional<size_t> newest;
+  std::optional<LastSeen> last;
   parallelFor(snapshots.size(), kAtOnce, [&](size_t age) {
     const SnapshotInfo& info = snapshots[snapshots.size() - 1 - age];
-    if (newest < age && newest) return;
-    tolerate(Fault::kDamaged, [&] {
-      if (SnapshotReader(cache, repository.load(info)).find(pathIn(info, typed)))
-        newest = std::min(age, newest.value_or(age));
+    const auto isOutdone = [&] { return last && last->info.sequence > info.sequence; };
+    if (isOutdone()) return;
+    const bool read = tolerate(Fault::kDamaged, [&] {
+      const std::optional<SnapshotEntry> entry = SnapshotReader(cache, repository.load(info)).find(path);
+      if (entry && !isOutdone()) last = {info, entry->isDirectory()};
     });
+    if (!read) warn(fmt::format("snapshot {} is damaged, so nothing tells whether it has the path", info.id));
   });
-  return newest ? std::optional(snapshots[snapshots.size() - 1 - *newest]) : std::nullopt;
+  return last;
 }
 
-Explanation explainIn(Session& session, const SnapshotInfo& latest, const ExplainOptions& options) {
-  const Bytes path = pathIn(latest, options.path);
+Explanation explainIn(Session& session, const ChosenPath& chosen, const ExplainOptions& options) {
+  const auto& [latest, path] = chosen;
   OpenSnapshot open(session.repository(), latest);
-  const std::vector<std::string> patterns = patternsOf(open.reader.snapshot());
-  const ExcludeRules rules(patterns);
-  const Way way = follow(open.reader, rules, path);
+  const Rules rules(open.reader.snapshot());
+  const Way way = follow(open.reader, rules.compiled, path);
   if (way.missing.empty()) return explainPresent(open.reader, way.reached);
-  if (options.path.starts_with('/') && way.path.empty() && !belowSource(latest, options.path)) {
+  const auto all = snapshotsOf(session, latest.source, {}, [](const Error& error) { warn(error.what()); });
+  const std::optional<LastSeen> seen = lastToHave(session.repository(), all, path);
+  const auto holds = [&](const SnapshotInfo& info) { return belowSource(info, options.path).has_value(); };
+  if (options.path.starts_with('/') && way.path.empty() && !seen && std::ranges::none_of(all, holds)) {
     return {"outside", "is NOT backed up: it lies in no source"};
   }
-  std::optional<Explanation> found = explainAbsent(open.reader, way, rules, patterns);
-  const auto all = snapshotsOf(session, latest.source, {}, [](const Error& error) { warn(error.what()); });
-  if (const std::optional<SnapshotInfo> last = lastToHave(session.repository(), all, options.path)) {
+  std::optional<Explanation> found = explainAbsent(session.repository(), open.reader, way, rules,
+                                                   seen ? std::optional(seen->is_directory) : std::nullopt);
+  if (const SnapshotInfo* last = seen ? &seen->info : nullptr) {
     if (!found) found = {"deleted", "has been deleted or moved"};
     found->text += fmt::format(". The last snapshot that has it is {}, of {}", last->id, formatTime(last->time()));
     found->details["last_snapshot"] = last->id;
@@ -148,8 +165,9 @@ Explanation explainIn(Session& session, const SnapshotInfo& latest, const Explai
 }
 
 Exit explain(Session& session, const ExplainOptions& options) {
-  const SnapshotInfo latest = SnapshotChoice{"latest", options.source}.find(session, options.path).snapshot;
-  const Explanation explanation = explainIn(session, latest, options);
+  const ChosenPath chosen = SnapshotChoice{"latest", options.source}.find(session, options.path);
+  const SnapshotInfo& latest = chosen.snapshot;
+  const Explanation explanation = explainIn(session, chosen, options);
   if (session.json) {
     Json line{{"type", "explanation"}, {"state", explanation.state}};
     setBytes(line, "path", options.path);

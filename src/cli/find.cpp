@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <clocale>
 #include <ranges>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "browse/id_listing.h"
@@ -41,9 +42,7 @@ class Finder : public EntryVisitor {
     if (a.size < o.min_size || a.size > o.max_size) return false;
     if ((o.newer && a.mtime < *o.newer) || (o.older && a.mtime >= *o.older)) return false;
     if (!o.types.empty() && o.types.find(typeLetter(a.type)) == std::string::npos) return false;
-    return o.names.empty() || std::ranges::any_of(o.names, [&](const std::string& pattern) {
-             return ::fnmatch(pattern.c_str(), entry.place.name.c_str(), o.ignore_case ? FNM_CASEFOLD : 0) == 0;
-           });
+    return hasWantedName(entry);
   }
 
   void visit(ByteView directory, const SnapshotEntry& entry, bool /*first*/) override {
@@ -53,6 +52,12 @@ class Finder : public EntryVisitor {
   void finish() override { out_.flush(); }
 
  protected:
+  bool hasWantedName(const SnapshotEntry& entry) const {
+    return options_.names.empty() || std::ranges::any_of(options_.names, [&](const std::string& pattern) {
+             return ::fnmatch(pattern.c_str(), entry.place.name.c_str(), options_.ignore_case ? FNM_CASEFOLD : 0) == 0;
+           });
+  }
+
   const FindOptions& options_;
   LinePrinter out_;
 };
@@ -90,6 +95,8 @@ using Matches = std::vector<std::pair<Bytes, SnapshotEntry>>;
 class Collector final : public Finder {
  public:
   Collector(const FindOptions& options, Matches& all) : Finder(options), all_(all) {}
+  // The other tests judge a path only as it was last, which takes knowing of each time that it was lost.
+  bool wants(const SnapshotEntry& entry) override { return entry.isDirectory() || hasWantedName(entry); }
   void visit(ByteView directory, const SnapshotEntry& entry, bool /*first*/) override {
     own_.emplace_back(joinPath(directory, entry.place.name), entry);
   }
@@ -100,29 +107,64 @@ class Collector final : public Finder {
   Matches own_;
 };
 
+// The paths that later snapshots had, going back from the latest.
+class LaterPaths {
+ public:
+  explicit LaterPaths(SnapshotReader& latest) : latest_(latest) {}
+
+  bool contain(const Bytes& path) {
+    if (files_.contains(path) || directories_.contains(path) || latest_.find(path)) return true;
+    // A directory that moved took its paths with it, and is the only one that was lost.
+    for (size_t slash = path.find('/'); slash != Bytes::npos; slash = path.find('/', slash + 1)) {
+      for (auto [each, end] = directories_.equal_range(path.substr(0, slash)); each != end; ++each) {
+        if (each->second->find(path)) return true;
+      }
+    }
+    return false;
+  }
+
+  void add(const Bytes& path, const SnapshotEntry& entry, const std::shared_ptr<SnapshotReader>& last) {
+    entry.isDirectory() ? void(directories_.emplace(path, last)) : void(files_.insert(path));
+  }
+
+ private:
+  SnapshotReader& latest_;
+  std::unordered_set<Bytes> files_;
+  std::unordered_multimap<Bytes, std::shared_ptr<SnapshotReader>> directories_;
+};
+
 // `snapshots` are one source's. Only the latest is read in full, and of each other what the next has lost.
 void findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, const FindOptions& options) {
   OpenSnapshot latest(session.repository(), snapshots.back());
-  const Bytes top = pathIn(snapshots.back(), options.path);
+  const Bytes top = pathThroughTime(snapshots, options.path);
   if (!options.deleted && latest.reader.find(top)) {
     scanEntries(latest.origin(session), latest.reader, top,
                 [&] { return std::make_unique<LatestFinder>(options, snapshots.back()); });
   }
-  std::unordered_set<Bytes> shown;
+  LaterPaths later(latest.reader);
+  Finder tests(options);
   LinePrinter out;
-  Snapshot next = latest.reader.snapshot();
+  auto next = std::make_shared<SnapshotReader>(latest.cache, latest.reader.snapshot());
   for (const SnapshotInfo& info : snapshots | std::views::reverse | std::views::drop(1)) {
-    Snapshot snapshot = session.repository().load(info);
-    latest.copy.add(snapshot);
+    auto reader = std::make_shared<SnapshotReader>(latest.cache, session.repository().load(info));
+    latest.copy.add(reader->snapshot());
     Matches lost;
-    scanLostEntries(latest.origin(session), latest.cache, snapshot, next, top,
+    scanLostEntries(latest.origin(session), latest.cache, reader->snapshot(), next->snapshot(), top,
                     [&] { return std::make_unique<Collector>(options, lost); });
+    // It may have gone with a directory above it.
+    if (const std::optional<SnapshotEntry> was = top.empty() ? std::nullopt : reader->find(top)) {
+      const std::optional<SnapshotEntry> is = next->find(top);
+      if ((!is || is->id != was->id) && std::ranges::count(lost, top, &Matches::value_type::first) == 0) {
+        lost.emplace_back(top, *was);
+      }
+    }
     std::ranges::sort(lost, {}, &Matches::value_type::first);
     for (const auto& [path, entry] : lost) {
-      if (latest.reader.find(path) || !shown.insert(path).second) continue;
-      printSighting(out, options.style, info, /*deleted=*/true, path, entry);
+      if (tests.wants(entry) && !later.contain(path))
+        printSighting(out, options.style, info, /*deleted=*/true, path, entry);
     }
-    next = std::move(snapshot);
+    for (const auto& [path, entry] : lost) later.add(path, entry, reader);
+    next = std::move(reader);
   }
   out.flush();
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 
 #include "base/retry.h"
 #include "browse/skipped.h"
@@ -82,14 +83,18 @@ SnapshotInfo findIn(Session& session, const std::string& which, const std::strin
   return isDate(which) ? lastBefore(session, which, source) : session.findSnapshot(which, source);
 }
 
+// As pathIn(), also by the places that the source has had at other times.
+Bytes pathInSource(Session& session, const SnapshotInfo& snapshot, ByteView typed, ByteView top = {}) {
+  if (!isAbsolute(typed) || belowSource(snapshot, typed)) return pathIn(snapshot, typed, top);
+  return pathThroughTime(snapshotsOf(session, snapshot.source, {}, [](const Error& /*damage*/) {}), typed, top);
+}
+
 enum class Presence : uint8_t { kAbsent, kListed, kSaved };
 
 // A source has only the name of a mount that it does not cross.
 Presence presenceIn(Session& session, const SnapshotInfo& info, ByteView typed) {
-  const std::optional<Bytes> path = belowSource(info, typed);
-  if (!path) return Presence::kAbsent;
   OpenSnapshot open(session.repository(), info);
-  const std::optional<SnapshotEntry> entry = open.reader.find(*path);
+  const std::optional<SnapshotEntry> entry = open.reader.find(pathInSource(session, info, typed));
   if (!entry) return Presence::kAbsent;
   const std::optional<SkippedName> note = firstNoteOn(open.reader, entry->id, {});
   return note && note->note.reason == Note::kMountPoint ? Presence::kListed : Presence::kSaved;
@@ -139,6 +144,13 @@ Bytes pathIn(const SnapshotInfo& snapshot, ByteView typed, ByteView top) {
   return path ? *path : normalPath(joinPath(top, typed));
 }
 
+Bytes pathThroughTime(std::span<const SnapshotInfo> snapshots, ByteView typed, ByteView top) {
+  for (const SnapshotInfo& info : snapshots | std::views::reverse) {
+    if (std::optional<Bytes> path = belowSource(info, typed)) return std::move(*path);
+  }
+  return normalPath(joinPath(top, typed));
+}
+
 std::vector<SnapshotInfo> snapshotsOf(Session& session, const std::string& source, ByteView typed,
                                       const std::function<void(const Error&)>& damaged) {
   const std::set<std::string> names =
@@ -160,12 +172,12 @@ ChosenPath SnapshotChoice::findTop(Session& session, ByteView hint) const {
   if (by_time && snapshot.verdict == Verdict::kIncomplete) {
     warn(fmt::format("snapshot {0} is incomplete: `sheaf skipped {0}` lists what is pending", snapshot.id));
   }
-  return {snapshot, pathIn(snapshot, typed)};
+  return {snapshot, pathInSource(session, snapshot, typed)};
 }
 
 ChosenPath SnapshotChoice::find(Session& session, ByteView typed) const {
   const ChosenPath top = findTop(session, typed);
-  return {top.snapshot, pathIn(top.snapshot, typed, top.path)};
+  return {top.snapshot, pathInSource(session, top.snapshot, typed, top.path)};
 }
 
 SnapshotInfo SnapshotChoice::find(Session& session) const {

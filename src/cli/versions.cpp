@@ -37,9 +37,9 @@ class History {
         cache_(repository.store(), repository.sealer()),
         contents_(repository.store(), repository.sealer()) {}
 
-  void look(Sighting& sighting, ByteView typed) {
+  void look(Sighting& sighting, ByteView path) {
     try {
-      sighting.entry = SnapshotReader(cache_, repository_.load(sighting.info)).find(pathIn(sighting.info, typed));
+      sighting.entry = SnapshotReader(cache_, repository_.load(sighting.info)).find(path);
     } catch (const Error& error) {
       if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
       sighting.failure = error.what();
@@ -111,12 +111,17 @@ Exit listVersions(Session& session, const VersionsOptions& options) {
     warn(cause);
     exit = Exit::kPartial;
   };
-  for (SnapshotInfo& info :
+  std::map<std::string, std::vector<SnapshotInfo>> by_source;
+  for (const SnapshotInfo& info :
        snapshotsOf(session, options.source, path, [&](const Error& error) { leave_out(error.what()); })) {
-    sightings.push_back({std::move(info)});
+    sightings.push_back({info});
+    by_source[info.source].push_back(info);
   }
+  std::map<std::string, Bytes> paths;
+  for (const auto& [source, snapshots] : by_source) paths[source] = pathThroughTime(snapshots, path);
   History history(session.repository());
-  parallelFor(sightings.size(), kSnapshotsAtOnce, [&](size_t i) { history.look(sightings[i], path); });
+  parallelFor(sightings.size(), kSnapshotsAtOnce,
+              [&](size_t i) { history.look(sightings[i], paths.at(sightings[i].info.source)); });
   std::erase_if(sightings, [&](const Sighting& sighting) {
     if (!sighting.failure.empty()) leave_out(fmt::format("snapshot {}: {}", sighting.info.id, sighting.failure));
     return !sighting.failure.empty();

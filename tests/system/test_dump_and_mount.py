@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
@@ -10,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from mounts import Local, needs_root
-from programs import run, wait_until
+from programs import Background, run, wait_until
 from trees import MIB, allocated, assert_identical, make_rich_tree, write, write_sparse
 
 needs_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs FUSE")
@@ -191,3 +192,81 @@ def test_a_shared_mount_opens_nothing_that_access_has_been_taken_from(repo, publ
     wait_until(lambda: not reads(5002, old / "team/file"), "the kernel to ask again")
     assert [name for name in names if reads(5001, old / name)] == ["unchanged", "team/file", "moved"]
     assert [name for name in names if reads(5002, old / name)] == ["unchanged"]
+
+
+@needs_fuse
+@needs_root
+def test_a_shared_mount_follows_a_closed_file_through_saves_renames_links_and_forget(repo, public, mount):
+    source = public / "source"
+    names = ("unchanged", "edited", "d/edited", "a/linked", "b/linked", "a/still-open", "forgotten", "deleted-early")
+    for name in names:
+        write(source / name, b"x", 0o644)
+    for directory in ("", "a", "b", "d"):
+        (source / directory).chmod(0o755)
+    # Which of a file's directories has the lower id is up to the filesystem, so there is one of each order.
+    for closed, name in (("0", "a/linked"), ("z", "b/linked"), ("y", "a/still-open")):
+        (source / closed).mkdir(0o700)
+        os.link(source / name, source / closed / "other")
+    first = repo.backup(source)["snapshot"]
+
+    (source / "d").rename(source / "e")
+    for name in ("edited", "e/edited"):
+        write(source / "new", b"y", 0o600).rename(source / name)
+    (source / "a/linked").rename(source / "0/linked")
+    (source / "b/linked").rename(source / "z/linked")
+    (source / "a/still-open").rename(source / "b/still-open")
+    (source / "deleted-early").unlink()
+    repo.backup(source)
+    (source / "edited").rename(source / "edited-again")
+    (source / "forgotten").chmod(0o600)
+    third = repo.backup(source)["snapshot"]
+    (source / "forgotten").unlink()
+    repo.backup(source)
+    repo("forget", third)
+    old = mount("--allow-other") / "ids" / first
+    assert [name for name in names if reads(5001, old / name)] == ["unchanged", "a/still-open", "deleted-early"]
+
+
+@needs_fuse
+@needs_root
+def test_a_shared_mount_closes_a_version_that_was_kept_to_all_but_its_owner(repo, public, mount):
+    source = public / "source"
+    os.chown(write(source / "file", b"x", 0o644), 5001, 5001)
+    source.chmod(0o755)
+    first = repo.backup(source)["snapshot"]
+    write(source / "file", b"y", 0o600)
+    repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    second = repo.backup(source, code=3)["snapshot"]
+    repo.prefix = []
+    point = mount("--allow-other")
+    for snapshot in (first, second):
+        assert [user for user in (5001, 5002) if reads(user, point / "ids" / snapshot / "file")] == [5001]
+
+
+HOLD_A_DIRECTORY_OPEN = """
+import contextlib, os, sys
+os.setgroups([]); os.setgid(5001); os.setuid(5001)
+directory = os.open(sys.argv[1], os.O_RDONLY)
+print("open", flush=True)
+while True:
+    with contextlib.suppress(PermissionError):
+        os.listdir(directory)
+    open(sys.argv[1] + "/file").close()
+"""
+
+
+@needs_fuse
+@needs_root
+def test_a_directory_that_is_held_open_and_listed_keeps_no_access(repo, public, mount, tmp_path, request):
+    source = public / "source"
+    write(source / "team/file", b"x", 0o644)
+    for directory in (source, source / "team"):
+        directory.chmod(0o755)
+    first = repo.backup(source)["snapshot"]
+    shown = mount("--allow-other") / "ids" / first / "team"
+    user = Background([sys.executable, "-c", HOLD_A_DIRECTORY_OPEN, shown], tmp_path / "user")
+    request.addfinalizer(user.kill)
+    wait_until(user.out.read_text, "the directory to be open")
+    (source / "team").chmod(0o700)
+    repo.backup(source)
+    assert "PermissionError" in user.wait(1, seconds=90).stderr

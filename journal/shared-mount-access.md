@@ -1,0 +1,25 @@
+# A shared mount gave back access that had been taken away
+
+**Found by** a tester of restores, in five ways.
+
+| The user could still read | Cause |
+|---|---|
+| A file that was closed and saved by an editor, once it or its directory was renamed | Its successor was sought only in the newest snapshot, by the old path |
+| A file with two names, moved into a closed directory | Only its first parent was compared |
+| A file that was closed while it was too busy to be read | The kept version keeps its old permissions, and was trusted |
+| Anything in a directory that they held open and listed | A listing did not look at the guards, and gave the kernel names for every user |
+| A closed and deleted file, once the night that showed it closed was forgotten | The guards come from the snapshots that remain |
+
+**Fix**, in `browse/access.cpp`. An object is followed to the last snapshot that has it, then to whatever has its place in the next, and so on to
+the newest. Each stop adds its permissions, and the ways to its names if it has lost a parent; one open way is enough, as in a real filesystem. Where
+the chain is broken, by a kept version or by forgotten snapshots right after its last sighting, only the owner may read. A listing checks the guards.
+
+**A trap.** "Owner alone" on a directory would lock users out of their own deleted files below a directory of root's. So such a directory may be
+passed through but not listed, and each file below has its own guards.
+
+**What lost.** Keeping the last permissions of everything that is forgotten would need a table that grows for ever. Trusting a namesake across
+forgotten snapshots would open a file that was closed, deleted and then replaced by a public one.
+
+**Cost.** In thinned-out snapshots, a file that has since been deleted or saved anew is open to its owner and to root only.
+
+**Tests:** the last three of `tests/system/test_dump_and_mount.py`.

@@ -1,0 +1,19 @@
+#include "backup/saved_rules.h"
+
+#include "backup/state.h"
+
+namespace sheaf {
+
+std::vector<Bytes> SavedRules::allPatterns() const {
+  std::vector<Bytes> patterns = excludes;
+  patterns.insert(patterns.end(), own_directories.begin(), own_directories.end());
+  return patterns;
+}
+
+SavedRules rulesOf(const Snapshot& snapshot) {
+  const Bytes stored = decode<BackupResume>(snapshot.resume).rules;
+  Decoder in(stored);
+  return {in.get<std::vector<Bytes>>(), in.get<bool>(), in.get<bool>(), in.get<std::vector<Bytes>>()};
+}
+
+}  // namespace sheaf

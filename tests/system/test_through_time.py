@@ -1,0 +1,167 @@
+"""`find`, `versions`, `explain` and `diff` must agree with the trees that were saved, and say when they cannot tell."""
+
+import itertools
+import os
+import random
+import tarfile
+
+import pytest
+
+from mounts import Local, needs_root
+from trees import MIB, write
+
+FILES, DIRECTORIES = ["a", "b"], ["d", "e", "f"]
+ONE_JOB = ["--jobs", 1, "--walkers", 2]
+
+
+def listing(tree):
+    """Each path with its bytes, or None for a directory."""
+    return {str(path.relative_to(tree)): None if path.is_dir() else path.read_bytes() for path in tree.rglob("*")}
+
+
+def change(tree, chance, number):
+    """One thing that users do. Few names, so that paths go and come back. No two contents have one size."""
+    paths = listing(tree)
+    files = sorted(path for path in paths if paths[path] is not None)
+    directories = sorted(set(paths) - set(files))
+    parent = tree / chance.choice(["", *(path for path in directories if path.count("/") < 2)])
+    file, directory = parent / chance.choice(FILES), parent / chance.choice(DIRECTORIES)
+    kind = chance.choice(["write", "save", "save", "delete", "link", "rename", "mkdir", "move", "move"])
+    if kind == "write":
+        write(file, b"x" * number)
+    elif kind == "save":
+        write(parent / "new", b"x" * number).rename(file)
+    elif kind == "mkdir":
+        directory.mkdir(exist_ok=True)
+    elif kind == "move" and directories:
+        moved = tree / chance.choice(directories)
+        if not directory.exists() and not directory.is_relative_to(moved):
+            moved.rename(directory)
+    elif kind == "delete" and files:
+        (tree / chance.choice(files)).unlink()
+    elif kind in ("link", "rename") and files and not file.exists():
+        getattr(os, kind)(tree / chance.choice(files), file)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_searches_through_time_agree_with_whole_listings(repo, tmp_path, seed):
+    chance, numbers, nights = random.Random(seed), itertools.count(1), {}
+    tree = tmp_path / "mount-0"
+    tree.mkdir()
+    for night in range(8):
+        if night == 4:
+            tree = tree.rename(tmp_path / "mount-1")
+        for _ in range(10 if night else 30):
+            change(tree, chance, next(numbers))
+        nights[repo.backup(tree, "--name", "home", *ONE_JOB)["snapshot"]] = listing(tree)
+    for snapshot in chance.sample(list(nights)[1:-1], 2):
+        repo("forget", snapshot)
+        del nights[snapshot]
+    last = {path: snapshot for snapshot, paths in nights.items() for path in paths}
+    present = listing(tree)
+
+    shown = [(line["path"], line["snapshot"]) for line in repo.json("find", "--all", tree)]
+    assert len(shown) == len(dict(shown)) and all(last[path] == snapshot for path, snapshot in shown)
+    # Of a moved directory only the old name is shown.
+    for path in set(last) - set(dict(shown)):
+        above = [str(parent) for parent in (tree / path).relative_to(tree).parents][:-1]
+        assert path not in present and any(parent in last for parent in above), path
+    least = next(numbers) // 2
+    large = {(path, snapshot) for path, snapshot in shown
+             if path not in present and len(nights[snapshot][path] or b"") >= least}
+    found = repo.json("find", "--deleted", "--type", "f", "--min-size", least)
+    assert {(line["path"], line["snapshot"]) for line in found} == large
+
+    for path in chance.sample(sorted(last), min(len(last), 12)):
+        versions = [line for line in repo.json("versions", tree / path) if line["change"] != "removed"]
+        sizes = {snapshot: line["size"] for line in versions for snapshot in line["snapshots"]}
+        assert set(sizes) == {snapshot for snapshot in nights if path in nights[snapshot]}, path
+        assert all(nights[each][path] is None or len(nights[each][path]) == size for each, size in sizes.items())
+        answer = repo.json("explain", tree / path)[0]
+        expected = ("saved", None) if path in present else ("deleted", last[path])
+        assert (answer["state"], answer.get("last_snapshot")) == expected, path
+
+
+def test_explain_goes_by_the_rules_that_the_run_had(repo, tmp_path):
+    tree = tmp_path / "tree"
+    for name in ("run.log", "build", "cache/deleted", "cache/CACHEDIR.TAG"):
+        write(tree / name, b"no valid tag")
+    for _ in range(2):
+        repo.backup(tree, "--exclude-caches", "--exclude-file", "/dev/stdin", input=b"*.log\nbuild/\n")
+        for name in ("build", "cache/deleted"):
+            (tree / name).unlink(missing_ok=True)
+    states = [repo.json("explain", name)[0]["state"] for name in ("run.log", "build", "cache/deleted")]
+    assert states == ["excluded", "deleted", "deleted"]
+
+
+def rewrite_in_secret(file, data):
+    """Another file of that size and time takes its place."""
+    before = file.stat()
+    other = write(file.with_name("other"), data)
+    os.utime(other, ns=(before.st_atime_ns, before.st_mtime_ns))
+    other.rename(file)
+
+
+def test_a_live_diff_reads_a_file_that_was_replaced_and_counts_what_it_did_not_read_in_a_copy(repo, tmp_path):
+    file = write(tmp_path / "tree/file", b"one")
+    repo.backup(file.parent)
+    repo("restore", "latest", tmp_path / "copy")
+    rewrite_in_secret(file, b"two")
+    assert repo.json("diff", "latest", file.parent)[-1]["modified"] == 1
+    assert repo.json("diff", "latest", tmp_path / "copy")[-1]["unread"] == 1
+    assert repo.json("diff", "latest", tmp_path / "copy", "--read-data")[-1]["unread"] == 0
+
+
+@needs_root
+def test_a_live_diff_crosses_the_mounts_that_the_backup_did_and_marks_others(repo, owned, tmp_path):
+    tree = tmp_path / "tree"
+    write(tree / "covered/file")
+    crossed = owned(Local, "tmpfs", tree / "crossed").path
+    write(crossed / "file", b"one")
+    with_crossing = repo.backup(tree, "--cross-mounts", "--name", "with")["snapshot"]
+    without = repo.backup(tree, "--name", "without")["snapshot"]
+    write(crossed / "file", b"other")
+    assert [line["path"] for line in repo.json("diff", with_crossing, tree)[:-1]] == ["crossed/file"]
+    owned(Local, "tmpfs", tree / "covered")
+    assert [(line["change"], line["path"]) for line in repo.json("diff", without, tree, code=3)[:-1]] == [
+        ("unreadable", "covered")]
+
+
+@needs_root
+def test_other_bytes_under_the_same_status_are_another_version(repo, owned, tmp_path):
+    disk = owned(Local, "ext4")
+    write(disk.path / "tree/file", b"as it was written" * 1000)
+    first = repo.backup(disk.path / "tree")["snapshot"]
+    disk.stop()
+    with disk.image.open("r+b") as image:
+        image.seek(image.read(256 * MIB).index(b"as it was written"))
+        image.write(b"rotten")
+    assert disk.mount() is None
+    second = repo.backup(disk.path / "tree", "--full", "--accept-new-filesystem")["snapshot"]
+    assert repo("dump", second, "file").out.startswith(b"rotten")
+    assert repo.json("diff", first, second)[-1]["modified"] == 1
+    assert [line["change"] for line in repo.json("versions", "file")] == ["added", "modified"]
+
+
+@needs_root
+def test_a_kept_version_that_has_gained_a_name_is_still_one_file(repo, tmp_path):
+    file = write(tmp_path / "tree/file", b"x" * 1000)
+    os.chown(file, 5001, 5001)
+    repo.backup(file.parent)
+    write(file, b"y", 0o600)
+    os.link(file, file.with_name("second"))
+    repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    repo.backup(file.parent, code=3)
+    repo("dump", "latest", "--target", tmp_path / "all.tar", code=None)
+    with tarfile.open(tmp_path / "all.tar") as archive:
+        assert archive.getmember("second").islnk()
+    assert repo.json("du", "latest")[0]["bytes"] == 1000
+
+
+def test_dump_says_that_it_leaves_layouts_out(repo, simfs_up, tmp_path):
+    repo.backup(simfs_up("--mds", 1, "--oss", 2, "--files", 20, "--sizes", "tiny"))
+    assert "layouts or project ids of" in repo("dump", "latest", "--target", tmp_path / "all.tar").stderr
+
+
+def test_an_empty_id_holds_nothing_and_says_so(repo):
+    assert "is empty" in repo("hold", "", "--reason", "an audit", code=2).stderr
