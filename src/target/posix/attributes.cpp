@@ -2,6 +2,7 @@
 
 #include <linux/fs.h>
 #include <sys/ioctl.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -11,6 +12,8 @@
 
 namespace sheaf::posix {
 namespace {
+
+constexpr uint64_t kLeastRoom = 256 * kKiB;
 
 const Xattr* findXattr(const Attributes& attributes, ByteView name) {
   const auto found = std::ranges::find(attributes.xattrs, name, &Xattr::name);
@@ -60,6 +63,11 @@ class Applier {
   void setXattrs() {
     for (const Bytes& name : bare_ ? std::vector<Bytes>() : node_.xattrNames()) {
       if (findXattr(wanted_, name) != nullptr || isBookkeeping(name) || isSecurityLabel(name)) continue;
+      // The mark goes last, unless that would be too late to find room, or to be allowed.
+      if (name == kUnfinishedMark && wanted_.xattrs.empty() && (wanted_.mode & S_IWUSR) != 0) {
+        marked_ = true;
+        continue;
+      }
       // An NFSv4 ACL cannot be removed, though setting the mode may.
       if (name == kNfs4Acl) {
         shows_nfs4_acl_ = true;
@@ -99,7 +107,14 @@ class Applier {
     if (nfs4_acl != nullptr || shows_nfs4_acl_) readBack(kNfs4Acl);
   }
 
+  void removeMark() {
+    if (marked_ && note(node_.removeXattr(kUnfinishedMark)) != 0) readBack(kUnfinishedMark);
+  }
+
   int note(int error) {
+    if (error == EDQUOT) refuseErrno(error);
+    // Otherwise it is this object that has no room for more attributes.
+    if (error == ENOSPC && roomBeside(node_).value_or(kLeastRoom) < kLeastRoom) refuseErrno(error);
     if (result_.error == 0) result_.error = error;
     return error;
   }
@@ -133,16 +148,28 @@ class Applier {
   const Attributes& wanted_;
   uint32_t mode_ = wanted_.mode;
   bool shows_nfs4_acl_ = false;
+  bool marked_ = false;
   ReadBack result_;
 };
 
 }  // namespace
+
+std::optional<uint64_t> roomBeside(const Node& node) {
+  struct statvfs about{};
+  if (::fstatvfs(node.fd(), &about) != 0 || about.f_blocks == 0) return std::nullopt;
+  return about.f_files != 0 && about.f_favail == 0 ? 0 : about.f_bavail * about.f_frsize;
+}
 
 int setTime(const Node& node, Time mtime) {
   const timespec times[] = {{.tv_nsec = UTIME_OMIT}, {mtime.seconds, mtime.nanoseconds}};
   return (node.pathOnly() ? ::utimensat(node.fd(), "", times, AT_EMPTY_PATH) : ::futimens(node.fd(), times)) == 0
              ? 0
              : errno;
+}
+
+void markUnfinished(const Node& directory) {
+  if (directory.setXattr(kUnfinishedMark, unfinishedMark().value) != 0) return;
+  if ((directory.status().stx_mode & (S_ISVTX | S_IRWXG | S_IRWXO)) != S_ISVTX) directory.removeXattr(kUnfinishedMark);
 }
 
 // A directory passes its project on, as the quota tools set it up.
@@ -173,6 +200,7 @@ ReadBack applyAttributes(const Node& node, const Before& before, const Volume& v
   applier.setXattrs();
   applier.note(setTime(node, wanted.mtime));
   if (wanted.type != FileType::kSymlink) applier.setPermissions();
+  applier.removeMark();
   return std::move(applier).result();
 }
 

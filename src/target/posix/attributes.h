@@ -7,7 +7,12 @@
 
 namespace sheaf::posix {
 
+// The free bytes of its filesystem, or none if that has no more inodes. Nothing if it does not tell.
+std::optional<uint64_t> roomBeside(const Node& node);
+
 int setTime(const Node& node, Time mtime);
+// Only while it has the sticky bit: a call that comes late finds the directory finished.
+void markUnfinished(const Node& directory);
 int setProject(const Node& node, FileType type, uint32_t project);
 // Asks for the saved servers, and then for any.
 int requestLayout(const Node& node, const Volume& volume, const Attributes& attributes, const TargetOptions& options);

@@ -1,12 +1,16 @@
 #include "target/posix/object.h"
 
+#include <xxhash.h>
+
 #include <cstdio>
 
+#include "base/process.h"
 #include "model/native_layout.h"
 #include "posix/layouts.h"
 #include "posix/listing.h"
 #include "posix/lustre_directories.h"
 #include "target/posix/attributes.h"
+#include "target/xattrs.h"
 
 namespace sheaf::posix {
 namespace {
@@ -15,6 +19,19 @@ constexpr uint32_t kSquashedRoot = 65534;
 constexpr size_t kListedAtOnce = 4096;
 // A file's mirrors are filled within one task.
 constexpr uint64_t kMostCopiedBytes = 2 * kGiB;
+// The kernel drops from its cache only the folios that a range covers whole.
+constexpr uint64_t kLargestFolio = 2 * kMiB;
+
+// Others number an object anew whenever the kernel has forgotten it.
+bool keepsIds(const Traits& traits) { return traits.known && traits.handles != Traits::kOverlay; }
+
+ObjectId idByPath(const Volume& volume, ByteView location, ByteView path) {
+  static const std::string host = hostName();
+  const Mount& mount = volume.mount();
+  const Bytes where = fmt::format("{}:{}:{}/{}", mount.type, volume.traits().local ? host : "", location, path);
+  const XXH128_hash_t hash = XXH3_128bits(where.data(), where.size());
+  return {hash.high64, hash.low64};
+}
 
 Bytes plainName(ByteView name) {
   if (!isPlainName(name)) throw TargetError{EINVAL};
@@ -59,11 +76,17 @@ class PosixObject final : public TargetObject {
         mounted_(mounts.of(node_, status_)),
         volume_(mounted_.volume) {
     FileHandle unused;
-    handle_ = {volume_.identify(node_, status_, unused), std::move(path)};
+    const bool by_path = S_ISDIR(status_.stx_mode) && !keepsIds(volume_.traits());
+    const ObjectId id =
+        by_path ? idByPath(volume_, mounts.options.location, path) : volume_.identify(node_, status_, unused);
+    handle_ = {id, std::move(path)};
   }
 
   const Handle& handle() const override { return handle_; }
   FileType type() const override { return typeOf(status_.stx_mode); }
+
+  bool hasLastingId() const override { return keepsIds(volume_.traits()); }
+  bool syncsOnClose() const override { return mounted_.durability->syncsEachFile(); }
 
   bool mayBeOwn() const override {
     const uint32_t owner = status_.stx_uid;
@@ -84,7 +107,10 @@ class PosixObject final : public TargetObject {
       copyStatus(node_.status(), attributes);
       const bool asks_project = mounts_.options.layouts && volume_.traits().projects;
       const Node opened = asks_project ? tryToOpen() : Node();
-      offline_ = !volume_.readExtras(opened ? opened : node_, attributes);
+      // The xattrs that this user may not read are left out.
+      int refused = 0;
+      offline_ = !volume_.readExtras(opened ? opened : node_, attributes, &refused);
+      if (refused != EACCES) insist(refused);
       markStaleCopies(attributes);
     });
     if (!mounts_.options.layouts) {
@@ -115,13 +141,26 @@ class PosixObject final : public TargetObject {
         if (wanted.mode) insist(node.setMode(*wanted.mode));
         if (wanted.project) insist(setProject(node, type(), *wanted.project));
         if (wanted.mtime) insist(setTime(node, *wanted.mtime));
+        if (wanted.mark) markUnfinished(node);
       });
     });
   }
 
+  std::optional<uint64_t> freeBytes() override {
+    std::optional<uint64_t> room;
+    mounts_.run(1, [&] { room = roomBeside(node_); });
+    return room;
+  }
+
   Bytes read(Span range) override {
     Bytes bytes(range.size, '\0');
-    mounts_.run(1, [&] { std::ignore = readable().readAt(range.offset, bytes.data(), bytes.size()); });
+    mounts_.run(1, [&] {
+      // Pages that could not be written back stay in the cache, as if they had been.
+      const uint64_t from = range.offset / kLargestFolio * kLargestFolio;
+      const uint64_t to = (range.offset + range.size + kLargestFolio - 1) / kLargestFolio * kLargestFolio;
+      ::posix_fadvise(readable().fd(), static_cast<off_t>(from), static_cast<off_t>(to - from), POSIX_FADV_DONTNEED);
+      std::ignore = readable().readAt(range.offset, bytes.data(), bytes.size());
+    });
     return bytes;
   }
 
@@ -306,7 +345,9 @@ class PosixObject final : public TargetObject {
     const int error = makeDirectory(mounts_, node_, volume_, name, attributes);
     if (error == EEXIST) return nullptr;
     insist(error);
-    return child(checked(node_.open(name.c_str(), O_PATH | O_DIRECTORY)), name);
+    Node made = checked(node_.open(name.c_str(), O_PATH | O_DIRECTORY));
+    completeDirectory(made, attributes);
+    return child(std::move(made), name);
   }
 
   std::unique_ptr<PosixObject> createFile(const Bytes& name, const Attributes& attributes,
@@ -415,6 +456,14 @@ int makeDirectory(TargetMounts& mounts, const Node& parent, const Volume& volume
   const LayoutFormat* format = mounts.options.layouts ? volume.traits().layouts : nullptr;
   if (format == nullptr) return errorOf(::mkdirat(parent.fd(), name.c_str(), attributes.mode));
   return format->makeDirectory(parent, name, attributes.mode, attributes.layout);
+}
+
+void completeDirectory(const Node& made, const Attributes& attributes) {
+  // The umask or a default ACL may have shut its owner out.
+  const uint32_t mode = made.status(AT_STATX_DONT_SYNC).stx_mode & ALLPERMS;
+  const bool as_made = (mode & ~(S_IRWXU | S_ISGID)) == (attributes.mode & ~S_IRWXU);
+  if (as_made && (mode & S_IRWXU) != S_IRWXU) made.setMode(mode | S_IRWXU);
+  if (isMarked(attributes)) markUnfinished(made);
 }
 
 }  // namespace sheaf::posix
