@@ -13,7 +13,10 @@ std::vector<Bytes> SavedRules::allPatterns() const {
 SavedRules rulesOf(const Snapshot& snapshot) {
   const Bytes stored = decode<BackupResume>(snapshot.resume).rules;
   Decoder in(stored);
-  return {in.get<std::vector<Bytes>>(), in.get<bool>(), in.get<bool>(), in.get<std::vector<Bytes>>()};
+  SavedRules rules{in.get<std::vector<Bytes>>(), in.get<bool>(), in.get<bool>()};
+  // Format 1 names no release, and has ids here.
+  if (!snapshot.facts.release.empty()) in.get(rules.own_directories);
+  return rules;
 }
 
 }  // namespace sheaf

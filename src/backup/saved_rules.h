@@ -4,7 +4,7 @@
 
 namespace sheaf {
 
-// What a snapshot's run was told to leave out, as describeRules() stored it. Every release has stored this much.
+// What a snapshot's run was told to leave out, as describeRules() stored it.
 struct SavedRules {
   std::vector<Bytes> excludes;
   bool exclude_caches = false;

@@ -95,21 +95,31 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
                    with_layouts));
 }
 
+bool differsFromSource(const SkippedName& skipped) {
+  const Note::Reason reason = skipped.note.reason;
+  return skipped.leaves_gap || skipped.kept == "old" || leavesTreeStale(skipped.note) || reason == Note::kPrefix ||
+         reason == Note::kLacksAttributes || reason == Note::kRenamed;
+}
+
 // As a restore would remark on them.
 Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes& path) {
   constexpr uint64_t kShown = 20;
   const size_t slash = path.rfind('/');
   const Place place{snapshot.resolve(slash == path.npos ? "" : path.substr(0, slash)).id, path.substr(slash + 1)};
-  const bool pending = isPending(snapshot, top.id, place) || isInPendingTree(snapshot, place.parent);
-  if (pending) {
-    warn("this is what was last saved: the snapshot's run closed before it got there");
-  } else if (top.record.old) {
-    warn("this is an earlier version: the snapshot's run could not read the file");
+  const bool pending = isPending(snapshot, top.id, place) || staleNoteAbove(snapshot, place.parent);
+  if (pending) warn("this is what was last saved: the snapshot's run did not get there. `sheaf explain` tells why");
+  if (!top.isDirectory()) {
+    const std::optional<SkippedName> note = firstNoteOn(snapshot, top.id, {});
+    const bool differs = note && differsFromSource(*note);
+    if (differs && !pending) {
+      warn(fmt::format("this is {}: the file {}", top.record.old ? "an earlier version" : "not as it was in the source",
+                       note->meaning));
+    }
+    return pending || differs ? Exit::kPartial : Exit::kComplete;
   }
-  if (!top.isDirectory()) return pending ? Exit::kPartial : Exit::kComplete;
   uint64_t gaps = 0;
   forEachSkipped(snapshot, [&](const SkippedName& skipped) {
-    if (skipped.leaves_gap && pathWithin(skipped.path, path) && ++gaps <= kShown) {
+    if (differsFromSource(skipped) && pathWithin(skipped.path, path) && ++gaps <= kShown) {
       warn(fmt::format("{} is not in the archive, or not as it is in the source: it {}", shownPath(skipped.path),
                        skipped.meaning));
     }

@@ -30,6 +30,7 @@ struct Way {
   ByteView missing;      // the next name, if the path goes on
   bool goes_on = false;  // beyond that name
   Bytes exclude_state;
+  ObjectId parent;  // of what was reached
 };
 
 struct Rules {
@@ -51,7 +52,7 @@ Way follow(SnapshotReader& snapshot, const ExcludeRules& rules, ByteView path) {
       way.goes_on = i + 1 < names.size();
       break;
     }
-    way = {row->id, joinPath(way.path, names[i]), {}, false, rules.descend(way.exclude_state, names[i])};
+    way = {row->id, joinPath(way.path, names[i]), {}, false, rules.descend(way.exclude_state, names[i]), way.reached};
   }
   return way;
 }
@@ -61,12 +62,23 @@ Explanation skippedAs(std::string_view state, const std::string& lead, const Ski
   return {state, fmt::format("{} {}{}", lead, skipped.meaning, error), {{"reason", skipped.reason}}};
 }
 
-Explanation explainPresent(SnapshotReader& snapshot, ObjectId id) {
+// What says that the run did not look at all that lies below the directory.
+std::optional<SkippedName> staleAbove(SnapshotReader& snapshot, ObjectId directory) {
+  const std::optional<Note> note = staleNoteAbove(snapshot, directory);
+  return note ? firstNoteOn(snapshot, note->id, note->place) : std::nullopt;
+}
+
+Explanation explainPresent(SnapshotReader& snapshot, const Way& way) {
+  const ObjectId id = way.reached;
   const ObjectRecord record = snapshot.requireRecord(id);
   const std::optional<SkippedName> note = firstNoteOn(snapshot, id, {});
   const std::string modified = formatTime(record.attributes.mtime);
   if (record.data == ObjectRecord::kMissing) {
     return note ? skippedAs("skipped", "is NOT backed up: it", *note) : Explanation{"skipped", "is NOT backed up"};
+  }
+  if (const auto above = note ? std::nullopt : staleAbove(snapshot, way.parent)) {
+    const std::string lead = "is backed up as it was modified at " + modified + ", and may have changed since: ";
+    return skippedAs("old", lead + shownPath(above->path), *above);
   }
   if (!note) return {"saved", "is backed up, as it was modified at " + modified, {{"mtime", modified}}};
   return record.old ? skippedAs("old", "is backed up only as it was modified at " + modified + ", since it", *note)
@@ -114,7 +126,11 @@ std::optional<Explanation> explainAbsent(Repository& repository, SnapshotReader&
   if (const auto note = firstNoteOn(snapshot, way.reached, {})) {
     return skippedAs("skipped", "is NOT backed up: " + shownPath(way.path), *note);
   }
-  if (snapshot.requireRecord(way.reached).attributes.type != FileType::kSymlink) return std::nullopt;
+  if (snapshot.requireRecord(way.reached).attributes.type != FileType::kSymlink) {
+    const std::optional<SkippedName> above = staleAbove(snapshot, way.reached);
+    if (!above) return std::nullopt;
+    return skippedAs("skipped", "is NOT backed up, if it exists: " + shownPath(above->path), *above);
+  }
   return {{"behind_link", fmt::format("lies behind the link {}, which is saved as a link", shownPath(way.path))}};
 }
 
@@ -145,7 +161,7 @@ Explanation explainIn(Session& session, const ChosenPath& chosen, const ExplainO
   OpenSnapshot open(session.repository(), latest);
   const Rules rules(open.reader.snapshot());
   const Way way = follow(open.reader, rules.compiled, path);
-  if (way.missing.empty()) return explainPresent(open.reader, way.reached);
+  if (way.missing.empty()) return explainPresent(open.reader, way);
   const auto all = snapshotsOf(session, latest.source, {}, [](const Error& error) { warn(error.what()); });
   const std::optional<LastSeen> seen = lastToHave(session.repository(), all, path);
   const auto holds = [&](const SnapshotInfo& info) { return belowSource(info, options.path).has_value(); };

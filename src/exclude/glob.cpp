@@ -63,6 +63,8 @@ Glob::Glob(std::string text, ByteView pattern) : text_(std::move(text)), literal
     const char first = rest[0];
     if (first == '*' || first == '?' || first == '[') {
       literals_.emplace_back();
+      // With POSIXLY_CORRECT set, fnmatch() takes the caret for itself.
+      if (rest.starts_with("[^")) text_[text_.size() - rest.size() + 1] = '!';
       rest = first == '[' ? skipBrackets(rest.substr(1), pattern) : rest.substr(1);
     } else {
       if (first == '\\') rest.remove_prefix(1);

@@ -96,3 +96,11 @@ def test_files_beside_a_ledger_in_the_source_are_saved(sheaf, tmp_path):
     sheaf("init", "--ledger", admin)
     sheaf.backup(admin.parent)
     assert sheaf.paths() == [b"admin", b"admin/notes"]
+
+
+def test_a_caret_negates_whatever_the_environment_says(repo, tmp_path):
+    (tmp_path / "tree").mkdir()
+    for name in ("keep.dat", "other.dat"):
+        (tmp_path / "tree" / name).touch()
+    repo.backup(tmp_path / "tree", "--exclude", "[^k]*.dat", env={"POSIXLY_CORRECT": "1"})
+    assert repo.paths() == [b"keep.dat"]

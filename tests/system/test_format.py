@@ -38,6 +38,7 @@ def test_it_opens_checks_and_restores(sheaf, expected, tmp_path):
     assert "password" in sheaf("snapshots", env={"SHEAF_PASSWORD": "wrong"}, code=1).stderr
     for snapshot, contents in expected.items():
         assert restored(sheaf, snapshot, tmp_path / snapshot) == contents
+    assert sheaf.json("explain", "never/there")[0]["state"] in ("unknown", "skipped")
 
 
 @pytest.mark.parametrize("ledger_lost", [False, True])

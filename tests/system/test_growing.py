@@ -48,8 +48,9 @@ def test_logs_that_keep_growing(kind, repo, simfs_up, tmp_path):
             least = {name: (root / name).stat().st_size for name in files}
             summary = repo.backup(source, "--jobs", 1, "--walkers", 2)
             assert summary["bytes_stored"] < (30 if night else 70) * MIB
+            listed = [line["path"] for line in repo("skipped", "latest", "--json").lines("skipped")]
             for name in files:
-                saved = repo("dump", "latest", name).out
+                saved = repo("dump", "latest", name, code=3 if name in listed else 0).out
                 assert len(saved) >= least[name] and (root / name).read_bytes().startswith(saved)
             assert {line["reason"] for line in repo("skipped", "latest", "--json").lines("skipped")} <= {"prefix"}
             if kind == "simfs":

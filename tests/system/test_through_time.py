@@ -165,3 +165,20 @@ def test_dump_says_that_it_leaves_layouts_out(repo, simfs_up, tmp_path):
 
 def test_an_empty_id_holds_nothing_and_says_so(repo):
     assert "is empty" in repo("hold", "", "--reason", "an audit", code=2).stderr
+
+
+@needs_root
+def test_explain_and_dump_tell_of_a_directory_above_that_the_run_could_not_list(repo, tmp_path):
+    tree = tmp_path / "tree"
+    write(tree / "ann/thesis/main", b"draft")
+    os.chown(write(tree / "closed", b"draft"), 5001, 5001)
+    os.chown(tree / "ann", 5001, 5001)
+    repo.backup(tree)
+    for name in ("ann/thesis/main", "ann/thesis/new", "closed"):
+        write(tree / name, b"the final one", 0o600)
+    (tree / "ann").chmod(0o700)
+    repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    repo.backup(tree, code=3)
+    assert [repo.json("explain", f"ann/thesis/{name}")[0]["state"] for name in ("main", "new")] == ["old", "skipped"]
+    for path in ("ann/thesis", "ann/thesis/main", "closed"):
+        assert b"draft" in repo("dump", "latest", path, code=3).out
