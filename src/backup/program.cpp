@@ -58,6 +58,7 @@ class Backup final : public Program {
     const Snapshot published = repository_.load(state.result);
     if (hasRows(last.tables, kDamagedTable)) repository_.clearDamage(published, last.tables.at(kDamagedTable));
     repository_.removeUnusedSegments(published);
+    if (parameters_.changes) repository_.store().remove(listKeys(repository_.store(), listFolder(parameters_.name)));
   }
 
  private:

@@ -16,6 +16,7 @@
 #include "runner/backup_run.h"
 #include "runner/backup_view.h"
 #include "runner/deadline.h"
+#include "runner/stopping.h"
 
 namespace sheaf {
 namespace {
@@ -74,20 +75,38 @@ Bytes pathInSource(const std::string& location, const std::string& typed) {
   return text;
 }
 
-Exit backUpSource(Session& session, Options& options) {
-  BackupParameters& parameters = options.parameters;
-  const std::unique_ptr<Source> source =
+std::unique_ptr<Source> openSourceOf(BackupParameters& parameters) {
+  std::unique_ptr<Source> source =
       openSource({parameters.location, parameters.cross_mounts, parameters.recall, parameters.view});
   parameters.identity = source->info().identity;
-  if (options.dry_run) {
-    parameters.own_directories = ownDirectoryPatterns(parameters.location, {session.location});
-    return printDryRun(session, *source, parameters);
-  }
+  return source;
+}
 
-  parameters.has_deadline = options.runner.winds_down = !options.runner.stop_at.empty();
-  Runner runner(session, options.runner);
-  finishClosing(session, runner, parameters.name);
-  const OpenedRun opened = openBackupRun(session, runner, *source, parameters, options.changes);
+Exit tryOut(Session& session, Options& options) {
+  BackupParameters& parameters = options.parameters;
+  const std::unique_ptr<Source> source = openSourceOf(parameters);
+  parameters.own_directories = ownDirectoryPatterns(parameters.location, {session.location});
+  return printDryRun(session, *source, parameters);
+}
+
+Exit reportNoRun(Session& session, const BackupParameters& parameters, const std::string& reason) {
+  const RunReport report{.run = {.state = Run::kAborted},
+                         .failure = fmt::format("incomplete: {}, before the run began", reason),
+                         .exit = Exit::kIncomplete};
+  return printBackupSummary(session, report, parameters.name, {}, {});
+}
+
+Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper& views) {
+  BackupParameters& parameters = options.parameters;
+  std::unique_ptr<Source> source;
+  OpenedRun opened;
+  const auto open = [&](const View& view) {
+    parameters.view = view;
+    source = openSourceOf(parameters);
+    opened = openBackupRun(session, runner, *source, parameters, options.changes);
+  };
+  const auto stopped = unlessStopped(session, options.runner.stop_at, kOvertime, [&] { views.take(open); });
+  if (stopped) return reportNoRun(session, parameters, *stopped);
   const Limits limits = applyLimits(runner.workspace(), opened, options.limits);
   if (opened.resumed && !session.quiet && !session.json) {
     warn(fmt::format("resuming the run that began at {}", formatLocalTime(opened.run.started)));
@@ -100,6 +119,37 @@ Exit backUpSource(Session& session, Options& options) {
   }
   return printBackupSummary(session, report, parameters.name, stateOf(session, runner, report.run, parameters),
                             source->info().trust);
+}
+
+void leaveView(Session& session, const Options& options, ViewKeeper& views) {
+  const std::string& stop_at = options.runner.stop_at;
+  if (stop_at.empty()) return views.leave();
+  if (within(timeUntil(stop_at) + kOvertime, [&] { views.leave(); })) return;
+  session.stop_requested = true;
+  warn("there was no time to release the view. The next backup does");
+}
+
+Exit backUpSource(Session& session, Options& options) {
+  BackupParameters& parameters = options.parameters;
+  parameters.has_deadline = options.runner.winds_down = !options.runner.stop_at.empty();
+  const std::string& stop_at = options.runner.stop_at;
+  if (!stop_at.empty() && !within(timeUntil(stop_at) + kOvertime, [&] { session.access(); })) {
+    session.stop_requested = true;
+    return reportNoRun(session, parameters, kOutOfTime);
+  }
+  Runner runner(session, options.runner);
+  ViewKeeper views(runner.workspace(), options.view, parameters);
+  finishClosing(session, runner, parameters.name);
+  Exit exit = Exit::kFailed;
+  std::exception_ptr failure;
+  try {
+    exit = openAndDrive(session, options, runner, views);
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+  leaveView(session, options, views);
+  if (failure) std::rethrow_exception(failure);
+  return exit;
 }
 
 Exit backUp(Session& session, Options options) {
@@ -121,10 +171,7 @@ Exit backUp(Session& session, Options options) {
   for (Bytes& path : parameters.first) path = pathInSource(parameters.location, path);
   refuseAbsolutePatterns(parameters, typed);
   if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
-  if (options.view.make.empty() || options.dry_run) return backUpSource(session, options);
-  Exit exit = Exit::kFailed;
-  withView(Runner(session, {}).workspace(), options.view, parameters, [&] { exit = backUpSource(session, options); });
-  return exit;
+  return options.dry_run ? tryOut(session, options) : backUpSource(session, options);
 }
 
 Exit release(Session& session, BackupParameters parameters) {

@@ -115,7 +115,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
   } else if (finished && (!session.quiet || info.verdict != Verdict::kComplete)) {
     printForPeople(info, report);
   }
-  if (!session.json && !session.quiet) {
+  if (!session.json && !session.quiet && !report.run.id.empty()) {
     if (!state.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", state.rescan_reason);
     if (missed > 0) fmt::print("the rolling rescan found {} changes that had no record\n", missed);
     if (oldest_look && (info.mode == BackupMode::kLog || info.mode == BackupMode::kList)) {

@@ -39,6 +39,7 @@ class Job::State {
 
   std::optional<Run> run() {
     race({[this] { main_.pool().run(); }, [this] { election_.serve(); }, [this] { follow(); }, [this] { work(); },
+ [this] { keepDeadline(); },
           [this] {
             changed_.await([this] { return status_.stopping; });
             sleepFor(kStopPatience);
@@ -64,6 +65,13 @@ class Job::State {
     slots.spawn([this] { workInExtraSlot(); });
     slots.wait();
     sleepFor(kFarewell);
+  }
+
+  // A driving command stops its own jobs.
+  void keepDeadline() {
+    while (!options_.keeps_time && (!deadline_ || clock_.read() < *deadline_)) sleepFor(kHeartbeat);
+    if (!options_.keeps_time) stop(/*all=*/false);
+    Signal().wait();
   }
 
   // Its walker lives only as long as it has a shard.
@@ -120,6 +128,10 @@ class Job::State {
       credit_.shareWindows(std::move(order.windows));
       jobs_ = order.jobs;
       clock_.hear(order.time);
+      // A lead that has not read the ledger yet knows of none.
+      if (order.limits && order.deadline != deadline_) {
+ deadline_ = order.deadline > clock_.read() ? order.deadline : std::nullopt;
+}
       for (size_t i = 0; i < kSlots; ++i) slots()[i]->obey(std::move(order.slots.at(i)));
       if (order.stop && !status_.stopping) stop(/*all=*/false);
       ended_ = std::move(order.ended);
@@ -166,6 +178,7 @@ class Job::State {
   Instant back_off_until_;
   Duration next_back_off_ = kFirstBackOff;
   std::optional<Run> ended_;
+  std::optional<Time> deadline_;  // unless it had passed when the job heard of it
 };
 
 Job::Job(Workspace& workspace, const Run& run, JobOptions options, Host& host, const ProgramFactory& factory)

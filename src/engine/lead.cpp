@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/retry.h"
+#include "engine/deadline.h"
 #include "engine/merge.h"
 #include "engine/obsolete_segments.h"
 #include "engine/stage_scheduler.h"
@@ -31,7 +32,7 @@ class Lead {
   LeadEnd run() {
     race({[this] { jobs_.serve(); }, [this] { governor_.run(); },
           [this] {
-            race({[this] { keepRole(); }, [this] { showProgress(); }, [this] { runStagesUnlessOvertaken(); }});
+            race({[this] { keepRole(); }, [this] { showProgress(); }, [this] { watchDeadline(); }, [this] { runStagesUnlessOvertaken(); }});
             if (run_.record.live()) return;
             tolerate(Fault::kUnavailable, [this] { records_.removeAll(); });
             jobs_.dismiss(run_.record);
@@ -63,7 +64,36 @@ class Lead {
     }
   }
 
-  void readCaps() { governor_.limit(readLimits(workspace_, term_.run.name)); }
+  void readCaps() {
+    Deadline deadline;
+    Group reading;
+    reading.spawn([&] { deadline = readDeadline(workspace_, term_.run.id); });
+    const Limits caps = readLimits(workspace_, term_.run.name);
+    reading.wait();
+    caps_ = caps;
+    deadline_ = deadline;
+    jobs_.setDeadline(deadline.window ? std::optional(deadline.window->end) : std::nullopt);
+    govern();
+  }
+
+  // An order to wind down is never taken back.
+  void govern() {
+    wind_down_ = std::max(wind_down_, dueWindDown());
+    caps_->wind_down = wind_down_;
+    governor_.limit(*caps_);
+  }
+
+  WindDown dueWindDown() const {
+    const Counters counters = scheduler_ != nullptr ? scheduler_->counters() : progress_.counters;
+    return deadline_.windDown(term_.clock.read(), counter(counters, "files"));
+  }
+
+  void watchDeadline() {
+    while (true) {
+      sleepFor(deadline_.window ? kDeadlineTick : kLeadRenewal);
+      if (caps_ && dueWindDown() > wind_down_) govern();
+    }
+  }
 
   // Whether the run has ended, or another lead has moved it on.
   bool overtaken() {
@@ -137,8 +167,7 @@ class Lead {
     const absl::Cleanup leave = [this] { scheduler_ = nullptr; };
     announceProgress();
     scheduler.run();
-    progress_ = {.phase = plan_.stage.name, .counters = plan_.stage.counters};
-    addCounters(progress_.counters, scheduler.shards().counters());
+    progress_ = {.phase = plan_.stage.name, .counters = scheduler.counters()};
     std::vector<std::string> names;
     for (const auto& [id, shard] : scheduler.shards().finished()) names.push_back(shard.record.checkpoint);
     return names;
@@ -228,6 +257,9 @@ class Lead {
   StageScheduler* scheduler_ = nullptr;  // during a stage
   Notice progress_;                      // at the end of the last one
   std::array<Duration, 2> put_times_{};  // of the last two stages
+  std::optional<Limits> caps_;
+  Deadline deadline_;
+  WindDown wind_down_ = WindDown::kNone;
   bool resigning_ = false;
   std::unique_ptr<Program> program_;
   Versioned<Run> run_;

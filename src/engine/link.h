@@ -68,7 +68,9 @@ struct LeadOrder {
   std::vector<Notice> notices;
   Credit credit;
   std::vector<WindowShare> windows;
-  Time time;  // by the run's clock
+  // By the run's clock.
+  Time time;
+  std::optional<Time> deadline;
 
   // What is left to say after this has been sent.
   LeadOrder lasting() const {

@@ -78,6 +78,7 @@ void Membership::converse(Link& link) {
             member.order_due = false;
             order.credit = std::exchange(member.account.granted, {});
             order.time = clock_.read();
+            order.deadline = deadline_;
             link.send(encode(std::exchange(order, order.lasting())));
             member.wake.awaitFor(kHeartbeat, [&] { return member.order_due; });
           }

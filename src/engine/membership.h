@@ -76,6 +76,8 @@ class Membership {
   void announce(Notice notice);
   // Tells every job how the run has ended, and waits a moment for them to leave.
   void dismiss(const Run& run);
+  // The jobs are told with their next orders.
+  void setDeadline(std::optional<Time> deadline) { deadline_ = deadline; }
 
  private:
   void converse(Link& link);
@@ -85,6 +87,7 @@ class Membership {
   Sealer& link_sealer_;
   std::string run_;
   RunClock& clock_;
+  std::optional<Time> deadline_;
   std::function<void(Member*)> heard_;
   std::list<Member*> members_;
   bool stop_all_ = false;

@@ -18,6 +18,7 @@ void removeKeys(Ledger& ledger, const std::vector<std::string>& keys) {
 
 std::string runKey(const std::string& name) { return "runs/" + name; }
 std::string limitsKey(const std::string& name) { return "limits/" + name; }
+std::string deadlineKey(const std::string& run) { return "deadlines/" + run; }
 std::string leadKey(const std::string& run) { return "leads/" + run; }
 
 std::string RunRecords::shardKey(uint64_t stamp, const std::string& id) const { return stagePrefix(run_, stamp) + id; }
@@ -55,13 +56,13 @@ void RunRecords::removeAll() {
   });
   // Keys are listed before runs, so none can belong to a run that is yet to open.
   std::vector<std::string> keys;
-  for (const char* folder : {"shards/", "leads/"}) {
+  for (const char* folder : {"shards/", "leads/", "deadlines/"}) {
     for (const auto& [key, value] : workspace_.ledger.list(folder)) keys.push_back(key);
   }
   for (const Run& run : listRuns(workspace_)) {
     if (!run.live()) continue;
     std::erase_if(
-        keys, [&](const std::string& key) { return key.starts_with(shardFolder(run.id)) || key == leadKey(run.id); });
+        keys, [&](const std::string& key) { return key.starts_with(shardFolder(run.id)) || key == leadKey(run.id) || key == deadlineKey(run.id); });
   }
   removeKeys(workspace_.ledger, keys);
   removal.wait();

@@ -4,6 +4,7 @@
 //
 //   ledger   runs/<name>                     Run
 //            limits/<name>                   Limits
+//            deadlines/<run>                 Deadline
 //            leads/<run>                     LeadRecord
 //            shards/<run>/<stamp>-<shard>    ShardRecord
 //   store    runs/<run>/<random>             StagePlan or Checkpoint
@@ -56,6 +57,7 @@ struct LeadRecord {
 
 std::string runKey(const std::string& name);
 std::string limitsKey(const std::string& name);
+std::string deadlineKey(const std::string& run);
 std::string leadKey(const std::string& run);
 
 template <typename Record>

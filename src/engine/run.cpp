@@ -111,6 +111,11 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
   return opened ? run : findRun(workspace, name).value_or(Run{.name = name, .state = Run::kAborted});
 }
 
+Bytes loadParameters(Workspace& workspace, const Run& run) {
+  const std::string& key = run.parameters_object;
+  return key.empty() ? run.parameters : workspace.sealer.open(key, workspace.store.get(key));
+}
+
 Run withParameters(Workspace& workspace, Run run) {
   if (run.revision != kRunRevision) {
     fail(Fault::kFailed,
@@ -120,8 +125,7 @@ Run withParameters(Workspace& workspace, Run run) {
          run.kind == "backup" ? " (its `sheaf abort --keep` publishes at once what is saved, to build on)" : "",
          run.name);
   }
-  const std::string& key = run.parameters_object;
-  if (!key.empty()) run.parameters = workspace.sealer.open(key, workspace.store.get(key));
+  run.parameters = loadParameters(workspace, run);
   return run;
 }
 

@@ -65,6 +65,8 @@ void rebuildRunNames(Workspace& workspace);
 Run openRun(Workspace& workspace, const std::string& name, const std::string& kind, Bytes parameters,
             const Stage& start = {}, const std::string& id = randomName());
 
+// However long they are, and of whatever revision.
+Bytes loadParameters(Workspace& workspace, const Run& run);
 // The run as a Job needs it, with its parameters however long they are. Throws, and names the release, if the run
 // is of another revision.
 Run withParameters(Workspace& workspace, Run run);

@@ -173,10 +173,15 @@ void StageScheduler::arrangeSteals(size_t idle, const Holders& holders) {
   }
 }
 
+Counters StageScheduler::counters() const {
+  Counters all = stage_.counters;
+  addCounters(all, shards_.counters());
+  return all;
+}
+
 void StageScheduler::announce(Notice notice) {
   notice.phase = stage_.name;
-  notice.counters = stage_.counters;
-  addCounters(notice.counters, shards_.counters());
+  notice.counters = counters();
   jobs_.announce(std::move(notice));
 }
 

@@ -20,6 +20,8 @@ class StageScheduler {
   const ShardTracker& shards() const { return shards_; }
   // Adds the stage's name and counters.
   void announce(Notice notice);
+  // All that the run has acknowledged.
+  Counters counters() const;
 
  private:
   void schedule();

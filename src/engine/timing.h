@@ -24,6 +24,8 @@ constexpr Duration kConnectTimeout = 1s;
 // The lead renews its record this often, and loses the role after kLeadLapse to a job that cannot reach it.
 constexpr Duration kLeadRenewal = 500ms;
 constexpr Duration kLeadLapse = 1500ms;
+// How often it looks whether a deadline has come near.
+constexpr Duration kDeadlineTick = 50ms;
 // A new lead waits this long for jobs to say which shards they hold.
 constexpr Duration kRollCall = 1500ms;
 // A lead is slow if the ledger, or the store for two stages in a row, takes this much longer to answer it than so many

@@ -15,7 +15,7 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   beginWriting(caller.repository(), Use::kWrite);
   const auto prepare = [&](NewRun& run) {
     if (head) resumeOf(caller.repository(), source, parameters, *head);
-    parameters.changes = fetchChangeList(changes, caller.repository(), parameters, run.id);
+    parameters.changes = fetchChangeList(changes, caller.repository(), parameters);
     // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.
     if (ChangeLog* log = source.changeLog(); log && !log->persistent()) {
       parameters.reader = "sheaf-" + randomName();
@@ -49,16 +49,23 @@ void reportStoredSnapshot(Repository& repository, const BackupParameters& parame
 
 BackupState stateOf(Caller& caller, Runner& runner, const Run& run, const BackupParameters& parameters) {
   if (run.state == Run::kClosed) return decode<BackupState>(run.result);
+  BackupState state{.mode = parameters.full ? BackupMode::kFull : BackupMode::kRescan};
+  constexpr Duration kPatience = 5s;
   // Only labels are at stake, and the store may be the reason why the run stopped.
   try {
+    within(kPatience, [&] {
     const std::optional<Run> latest = findRun(runner.workspace(), run.name);
     const Stage stage =
         latest && latest->id == run.id && latest->live() ? loadStage(runner.workspace(), *latest) : Stage();
-    if (!stage.state.empty()) return decode<BackupState>(stage.state);
-    if (!caller.repository().head(parameters.name)) return {.mode = BackupMode::kFull};
+    if (!stage.state.empty()) {
+      state = decode<BackupState>(stage.state);
+    } else if (!caller.repository().head(parameters.name)) {
+      state.mode = BackupMode::kFull;
+    }
+    });
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the run's own failure is the one to tell
   }
-  return {.mode = parameters.full ? BackupMode::kFull : BackupMode::kRescan};
+  return state;
 }
 
 }  // namespace sheaf

@@ -7,20 +7,12 @@
 namespace sheaf {
 namespace {
 
-struct LastRun {
-  bool open = false;
-  BackupParameters parameters;
-};
-
-// Nothing if it ended with a snapshot, since its command has then released its view.
-std::optional<LastRun> unfinishedRun(Workspace& workspace, const std::string& source) {
-  const std::optional<Run> run = findRun(workspace, backupRunName(source));
-  if (!run || run->state == Run::kClosed || run->revision != kRunRevision) return std::nullopt;
-  LastRun last{run->live()};
-  // Long parameters go with a prune, once their run is given up.
-  const auto load = [&] { last.parameters = decode<BackupParameters>(withParameters(workspace, *run).parameters); };
-  return tolerate(Fault::kNotFound, load) ? std::optional(last) : std::nullopt;
-}
+constexpr Duration kTurnRenewal = 1s;
+constexpr Duration kTurnLapse = 8s;
+constexpr Duration kTurnPoll = 100ms;
+constexpr uint32_t kMostReleases = 3;
+// An empty path could make a command remove anything.
+constexpr const char* kUnknownPath = "/nonexistent/sheaf-view";
 
 bool hasItsView(const BackupParameters& begun) {
   bool same = false;
@@ -31,39 +23,142 @@ bool hasItsView(const BackupParameters& begun) {
   return same;
 }
 
-View takeView(Workspace& workspace, const ViewCommands& commands, const BackupParameters& parameters) {
-  if (const std::optional<LastRun> last = unfinishedRun(workspace, parameters.name);
-      last && hasItsView(last->parameters)) {
-    if (last->open) return last->parameters.view;
-    releaseView(commands, parameters.location, last->parameters.view);
-  }
-  return makeView(commands, parameters.location);
-}
-
-void leaveView(Workspace& workspace, const ViewCommands& commands, const BackupParameters& parameters) {
-  try {
-    const std::optional<LastRun> last = unfinishedRun(workspace, parameters.name);
-    if (last && last->open && last->parameters.view == parameters.view) return;
-    releaseView(commands, parameters.location, parameters.view);
-  } catch (const Error& error) {
-    warnUser(fmt::format("the view {} is not released: {}", parameters.view.path, error.what()));
-  }
-}
-
 }  // namespace
 
-void withView(Workspace& workspace, const ViewCommands& commands, BackupParameters& parameters,
-              const std::function<void()>& back_up) {
-  if (!parameters.location.starts_with('/')) fail(Fault::kUsage, "--make-view needs a source that is a path");
-  parameters.view = takeView(workspace, commands, parameters);
-  std::exception_ptr failure;
+ViewKeeper::ViewKeeper(Workspace& workspace, ViewCommands commands, const BackupParameters& parameters)
+    : workspace_(workspace),
+      commands_(std::move(commands)),
+      name_(backupRunName(parameters.name)),
+      location_(parameters.location),
+      key_("views/" + parameters.name) {
+  if (commands_.make.empty() || location_.starts_with('/')) return;
+  fail(Fault::kUsage, "--make-view needs a source that is a path");
+}
+
+void ViewKeeper::take(const std::function<void(const View&)>& open_run) {
+  if (commands_.make.empty()) return open_run({});
+  inTurn([&] {
+    adoptUnrecorded();
+    const std::optional<BackupParameters> begun = openRun();
+    if (begun && hasItsView(*begun)) return open_run(begun->view);
+    releaseAll();
+    open_run(make());
+  });
+}
+
+void ViewKeeper::leave() {
+  if (record_.views.empty() && record_.turn == 0) return;
   try {
-    back_up();
-  } catch (const Error&) {
-    failure = std::current_exception();
+    inTurn([&] {
+      const std::optional<BackupParameters> begun = openRun();
+      // Where views have one name, any release would hit the one that is in use.
+      const auto is_read = [&](const ViewRecord::Entry& entry) { return begun && entry.view == begun->view; };
+ if (std::ranges::none_of(record_.views, is_read)) releaseAll();
+    });
+  } catch (const Error& error) {
+    warnUser(fmt::format("the view is not released: {}. The next backup tries again", error.what()));
   }
-  leaveView(workspace, commands, parameters);
-  if (failure) std::rethrow_exception(failure);
+}
+
+// A command that has lost its turn, as after a long pause, is stopped at its next renewal.
+void ViewKeeper::inTurn(const std::function<void()>& body) {
+  awaitTurn();
+  race({body, [this] {
+          while (true) {
+            sleepFor(kTurnRenewal);
+            tolerate(Fault::kUnavailable, [this] { save(); });
+          }
+        }});
+  record_.turn = 0;
+  save();
+}
+
+// A record that is damaged is begun anew.
+Versioned<ViewRecord> ViewKeeper::read() {
+  const Ledger::Value value = workspace_.ledger.get(key_);
+  Versioned<ViewRecord> latest{{}, value.version};
+  tolerate(Fault::kDamaged, [&] { latest = openRecord<ViewRecord>(workspace_, key_, value); });
+  return latest;
+}
+
+void ViewKeeper::awaitTurn() {
+  Ledger::Version seen = Ledger::kAbsent;
+  for (Instant seen_at = now();; sleepFor(kTurnPoll)) {
+    auto [latest, version] = read();
+    // What this command knows of its own turn is newer than what it could save.
+    if (latest.turn == turn_) return;
+    if (std::exchange(seen, version) != version) seen_at = now();
+    if (latest.turn != 0 && now() - seen_at < kTurnLapse) continue;
+    latest.turn = turn_;
+    record_ = latest;
+    if (prepareSwap(workspace_, key_, version, latest)()) return;
+  }
+}
+
+void ViewKeeper::save() {
+  const Budget::Lease alone = saving_.take();
+  while (true) {
+    const auto [latest, version] = read();
+    if (latest.turn != turn_) fail(Fault::kFailed, "another command has taken over the view of {}", location_);
+    ++record_.writes;
+    if (prepareSwap(workspace_, key_, version, record_)()) return;
+  }
+}
+
+std::optional<BackupParameters> ViewKeeper::openRun() {
+  const std::optional<Run> run = findRun(workspace_, name_);
+  if (!run || !run->live()) return std::nullopt;
+  std::optional<BackupParameters> begun;
+  tolerate(Fault::kNotFound, [&] { begun = decode<BackupParameters>(withParameters(workspace_, *run).parameters); });
+  return begun;
+}
+
+// Release 0.3.0 kept no record, and a ledger can be lost. Then only the last run knows of its view.
+void ViewKeeper::adoptUnrecorded() {
+  const std::optional<Run> run = findRun(workspace_, name_);
+  if (!run || !record_.last_path.empty()) return;
+  BackupParameters begun;
+  const auto load = [&] { begun = decode<BackupParameters>(loadParameters(workspace_, *run)); };
+  tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
+  if (begun.view.path.empty() || (run->state == Run::kClosed && !hasItsView(begun))) return;
+  record_.views.push_back({begun.view});
+  record_.last_path = begun.view.path;
+}
+
+void ViewKeeper::releaseAll() {
+  for (size_t place = 0; place < record_.views.size();) {
+    const View view = record_.views[place].view;
+    bool done = true;
+    try {
+      releaseView(commands_, location_, view);
+    } catch (const Error& error) {
+      done = ++record_.views[place].failed_releases == kMostReleases;
+      warnUser(fmt::format("the view {} is not released: {}{}", view.path, error.what(),
+                           done ? ". If it is still there, release it by hand" : ""));
+    }
+    if (done) record_.views.erase(record_.views.begin() + static_cast<ptrdiff_t>(place));
+    place += done ? 0 : 1;
+    save();
+  }
+}
+
+View ViewKeeper::make() {
+  record_.views.push_back({{record_.last_path.empty() ? kUnknownPath : record_.last_path}, kMostReleases - 1});
+  save();
+  View view;
+  try {
+    view = makeView(commands_, location_);
+  } catch (const Error&) {
+    // It may have failed because the name is taken, and then that view is somebody else's.
+    record_.views.pop_back();
+    throw;
+  }
+  record_.views.pop_back();
+  std::erase_if(record_.views, [&](const ViewRecord::Entry& older) { return older.view.path == view.path; });
+  record_.views.push_back({view});
+  record_.last_path = view.path;
+  save();
+  return view;
 }
 
 }  // namespace sheaf

@@ -100,7 +100,7 @@ class ComparingProgram final : public Program {
   Resumption mayResume(ByteView begun, const Stage& stage) override {
     Bytes parameters(begun);
     const Field field = exchangeVantage(kind_, parameters, {});
-    const Resumption resumption = program_->mayResume(parameters, stage);
+    Resumption resumption = program_->mayResume(parameters, stage);
     const bool goes_on = resumption.answer == Resumption::kResume || resumption.answer == Resumption::kFinishFirst;
     if (!goes_on || stage.last || field.vantage.empty()) return resumption;
     const auto opener = decode<Vantage>(field.vantage);

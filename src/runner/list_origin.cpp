@@ -1,14 +1,22 @@
 #include "runner/list_origin.h"
 
-#include <boost/algorithm/string/replace.hpp>
-#include <cstring>
+#include <fcntl.h>
+#include <sys/stat.h>
 
 #include "base/retry.h"
 
 namespace sheaf {
 namespace {
 
-std::string shellWord(const std::string& text) { return "'" + boost::replace_all_copy(text, "'", "'\\''") + "'"; }
+constexpr Duration kLongestListing = 12h;
+
+void streamFile(const std::string& path, const std::function<void(const ReadSome&)>& consume) {
+  // A named pipe may have no writer yet, and then reads as empty until it is readable.
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file) failSystem(path + " cannot be opened");
+  if (struct stat status{}; ::fstat(file.get(), &status) == 0 && S_ISFIFO(status.st_mode)) waitReadable(file.get());
+  consume([&] { return readSome(file); });
+}
 
 std::string lastToken(Repository& repository, const std::string& source) {
   std::string token;
@@ -22,20 +30,36 @@ std::string lastToken(Repository& repository, const std::string& source) {
 }  // namespace
 
 std::optional<ChangeList> fetchChangeList(const ListOrigin& origin, Repository& repository,
-                                          const BackupParameters& parameters, const std::string& run) {
+                                          const BackupParameters& parameters) {
   if (origin.file.empty() && origin.command.empty()) return std::nullopt;
-  using Input = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
-  const std::string script =
-      fmt::format("export SHEAF_CHANGES_FROM={} SHEAF_SOURCE={}; {}", shellWord(lastToken(repository, parameters.name)),
-                  shellWord(parameters.location), origin.command);
-  // NOLINTNEXTLINE(cert-env33-c): the user's own command line
-  Input input = origin.file.empty() ? Input(::popen(script.c_str(), "re"), ::pclose)
-                                    : Input(std::fopen(origin.file.c_str(), "re"), std::fclose);
-  if (!input) return ChangeList{.flaw = fmt::format("the list of changes cannot be opened: {}", std::strerror(errno))};
-  ChangeList list = readChangeList(input.get(), repository.store(), repository.sealer(), run);
-  const bool read_all = std::feof(input.get()) != 0;
-  if (origin.file.empty() && ::pclose(input.release()) != 0 && read_all) {
-    return ChangeList{.flaw = "the command that lists the changes failed"};
+  ChangeList list;
+  bool storing = false;  // the store's errors are no flaw of the list
+  const auto consume = [&](const ReadSome& read) {
+    try {
+      const auto next = [&] {
+        storing = false;
+        Bytes bytes = read();
+        storing = true;
+        return bytes;
+      };
+      list = readChangeList(next, repository.store(), repository.sealer(), parameters.name);
+    } catch (const Cancelled&) {
+      storing = false;
+      throw;
+    }
+    storing = false;
+  };
+  const std::string& view = parameters.view.path;
+  const SiteCommand command{"the command that lists the changes",
+                            origin.command,
+                            {"SHEAF_CHANGES_FROM=" + lastToken(repository, parameters.name),
+                             "SHEAF_SOURCE=" + (view.empty() ? parameters.location : view), "SHEAF_VIEW=" + view},
+                            kLongestListing};
+  try {
+    origin.file.empty() ? streamSiteCommand(command, consume) : streamFile(origin.file, consume);
+  } catch (const Error& error) {
+    if (storing) throw;
+    return ChangeList{.flaw = fmt::format("the list of changes has failed: {}", error.what())};
   }
   return list;
 }

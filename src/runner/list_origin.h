@@ -13,8 +13,8 @@ struct ListOrigin {
   std::string command;  // for the shell; it prints the list
 };
 
-// Reads the list into the store, for the run with this id. Whatever is wrong with it becomes its flaw.
+// Reads the list into the store. Whatever is wrong with it becomes its flaw.
 std::optional<ChangeList> fetchChangeList(const ListOrigin& origin, Repository& repository,
-                                          const BackupParameters& parameters, const std::string& run);
+                                          const BackupParameters& parameters);
 
 }  // namespace sheaf

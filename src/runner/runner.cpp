@@ -1,9 +1,7 @@
 #include "runner/runner.h"
 
-#include <sys/eventfd.h>
 #include <sys/stat.h>
 
-#include <csignal>
 #include <filesystem>
 
 #include "base/location.h"
@@ -11,33 +9,17 @@
 #include "engine/survey.h"
 #include "repository/run_folders.h"
 #include "runner/backup_run.h"
-#include "runner/deadline.h"
+#include "runner/stopping.h"
+#include "engine/deadline.h"
+#include "engine/run_clock.h"
+#include "base/retry.h"
 #include "runner/fieldwork.h"
 #include "runner/supervisor.h"
 
 namespace sheaf {
 namespace {
 
-// Turns the first SIGINT or SIGTERM into an event; the second ends the process.
-class Interruption {
- public:
-  Interruption() {
-    struct sigaction action{};
-    action.sa_handler = [](int) { eventfd_write(kEvent.get(), 1); };
-    action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
-    for (const int signal : kSignals) sigaction(signal, &action, nullptr);
-  }
-  ~Interruption() {
-    for (const int signal : kSignals) std::signal(signal, SIG_DFL);
-  }
-
-  static void wait() { waitReadable(kEvent.get()); }
-
- private:
-  static constexpr std::array kSignals{SIGINT, SIGTERM};
-  static inline const Descriptor kEvent{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
-};
-
+constexpr Duration kDeadlineRenewal = 500ms;
 constexpr Duration kOutlookInterval = 10s;
 constexpr Duration kForecastInterval = 5min;
 
@@ -67,12 +49,15 @@ struct Runner::State {
   RunReport work(const Run& run, Role role);
   // Keeps `seen` at the counts that the run has last acknowledged.
   JobMessage runJobs(const Run& run, Role role, std::string& stopped, Counters& seen);
+  void setDeadline(const Run& run, bool closes_at_once);
+  void upholdDeadline(const Run& run);
   void keepOutlook(const Run& run, Estimator& estimator);
 
   Caller& caller;
   RunnerOptions options;
   SiteAddress address;
   Site site;
+  std::optional<Deadline::Window> window;  // of the run that it drives
   std::vector<std::string> ended;
 };
 
@@ -85,9 +70,7 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
     launches.back().site.joins = role == Role::kJoins;
   }
   Estimator estimator;
-  uint64_t files = 0;
   Supervisor jobs(std::move(launches), [&, show = caller.watchRun(run)](const Notice& notice) {
-    files = std::max(files, counter(notice.counters, "files"));
     if (notice.kind == Notice::kProgress || notice.kind == Notice::kCheckpoint) {
       estimator.observe(notice.phase, notice.counters);
       if (!notice.counters.empty()) seen = notice.counters;
@@ -98,23 +81,46 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
   Group helpers;
   helpers.spawn([&] {
     Interruption::wait();
-    stopped = "interrupted";
+    stopped = kInterrupted;
     caller.stop_requested = true;
     jobs.stop(false);
   });
-  if (!options.stop_at.empty() && options.winds_down && role == Role::kDrives) {
-    helpers.spawn([&] { windDownBefore(site.workspace(), run.name, timeUntil(options.stop_at), files); });
-  }
+  if (window && role == Role::kDrives) helpers.spawn([&] { upholdDeadline(run); });
   if (!options.stop_at.empty()) {
     helpers.spawn([&, wait = timeUntil(options.stop_at)] {
       sleepFor(wait);
-      stopped = "stopped at the time that --stop-at gave";
+      stopped = kOutOfTime;
       caller.stop_requested = true;
       jobs.stop(role == Role::kDrives);
     });
   }
   if (role == Role::kDrives) helpers.spawn([&] { keepOutlook(run, estimator); });
   return jobs.run();
+}
+
+// An earlier command's deadline binds no later one.
+void Runner::State::setDeadline(const Run& run, bool closes_at_once) {
+  window.reset();
+  if (!options.stop_at.empty()) {
+    const Time begin = wallClock();
+    window = {begin, later(begin, timeUntil(options.stop_at)), options.winds_down};
+  }
+  if (!run.live()) return;
+  changeDeadline(site.workspace(), run.id, [&](Deadline& deadline) { deadline = {window, closes_at_once}; });
+}
+
+// Of the commands that drive a run at one time, the earliest deadline holds.
+void Runner::State::upholdDeadline(const Run& run) {
+  const auto uphold = [this](Deadline& deadline) {
+    if (!deadline.window || deadline.window->end > window->end) deadline.window = window;
+  };
+  while (true) {
+    sleepFor(kDeadlineRenewal);
+    try {
+      changeDeadline(site.workspace(), run.id, uphold);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the jobs tell of any trouble that matters
+    }
+  }
 }
 
 // Often at first, and then seldom. A short run is over before it starts.
@@ -141,7 +147,7 @@ void Runner::State::keepOutlook(const Run& run, Estimator& estimator) {
 RunReport Runner::State::work(const Run& run, Role role) {
   const Instant started = now();
   const Counters before = surveyRun(site.workspace(), run).counters;
-  RunReport report{.run = run, .failure = "stopped by the command that drives the run", .exit = Exit::kIncomplete};
+  RunReport report{.run = run, .failure = "stopped by the command that drives the run, or at its time", .exit = Exit::kIncomplete};
   Counters seen = before;
   const JobMessage last = runJobs(run, role, report.failure, seen);
   report.seconds = toSeconds(now() - started);
@@ -204,7 +210,24 @@ bool Runner::abandon(const Run& run) {
 }
 
 Workspace& Runner::workspace() { return state_->site.workspace(); }
-RunReport Runner::drive(const Run& run) { return state_->work(run, Role::kDrives); }
+
+RunReport Runner::drive(const Run& run) {
+  state_->setDeadline(run, /*closes_at_once=*/false);
+  return state_->work(run, Role::kDrives);
+}
+
+RunReport Runner::close(const Run& run) {
+  state_->setDeadline(run, /*closes_at_once=*/true);
+  return state_->work(run, Role::kDrives);
+}
+
+bool Runner::couldResume(const Run& run) {
+  SegmentCache cache(workspace().store, workspace().sealer);
+  Services services{run.id, workspace().sealer, cache};
+  const std::unique_ptr<Program> program = state_->site.factory()(run.kind, run.parameters, services);
+  return program->mayResume(run.parameters, {}).answer == Resumption::kResume;
+}
+
 RunReport Runner::join(const Run& run) { return state_->work(withParameters(workspace(), run), Role::kJoins); }
 
 std::string defaultScratch(Caller& caller) {

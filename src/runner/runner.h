@@ -38,7 +38,11 @@ class Runner {
   // a lasting error, or the user has interrupted. A scratch workspace whose run has ended is
   // emptied with the Runner, so the run's tables can be read until then.
   RunReport drive(const Run& run);
-  // The same for a run that another command drives: it shows no progress, and empties no scratch.
+  // The same, but the program is told to wind down at once.
+  RunReport close(const Run& run);
+  // Whether this process could take the run up with the parameters that it has.
+  bool couldResume(const Run& run);
+  // Like drive(), for a run that another command drives: it shows no progress, and empties no scratch.
   RunReport join(const Run& run);
   // Aborts the run, whose scratch then goes with the Runner. False if it was not open.
   bool abandon(const Run& run);

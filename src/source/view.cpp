@@ -2,13 +2,13 @@
 
 #include "base/error.h"
 #include "base/fiber.h"
-#include "source/command.h"
+#include "base/site_command.h"
 
 namespace sheaf {
 
 View makeView(const ViewCommands& commands, const std::string& source) {
   const Time began = wallClock();
-  Bytes output = runSiteCommand("the command of --make-view", commands.make, {"SHEAF_SOURCE_PATH=" + source});
+  Bytes output = runSiteCommand({"the command of --make-view", commands.make, {"SHEAF_SOURCE_PATH=" + source}});
   output.erase(output.find_last_not_of("\r\n") + 1);
   std::string path = output.substr(output.rfind('\n') + 1);
   if (!path.starts_with('/')) {
@@ -19,8 +19,8 @@ View makeView(const ViewCommands& commands, const std::string& source) {
 
 void releaseView(const ViewCommands& commands, const std::string& source, const View& view) {
   if (commands.release.empty()) return;
-  runSiteCommand("the command of --release-view", commands.release,
-                 {"SHEAF_SOURCE_PATH=" + source, "SHEAF_VIEW=" + view.path});
+  runSiteCommand({"the command of --release-view", commands.release,
+                 {"SHEAF_SOURCE_PATH=" + source, "SHEAF_VIEW=" + view.path}});
 }
 
 bool areSnapshotsOfOneTree(ByteView identity, ByteView other) {

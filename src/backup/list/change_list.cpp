@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <charconv>
-#include <cstring>
 
 #include "table/buffered_sink.h"
 
@@ -34,9 +33,18 @@ std::optional<Bytes> parsePath(ByteView text) {
   return relative && path.find('\0') == Bytes::npos ? std::optional(boost::join(names, "/")) : std::nullopt;
 }
 
+class FolderSink final : public BufferedSink {
+ public:
+  explicit FolderSink(std::string folder) : folder_(std::move(folder)) {}
+  std::string newKey(std::string_view /*kind*/) override { return folder_ + randomName(); }
+
+ private:
+  std::string folder_;
+};
+
 class ListReader {
  public:
-  ListReader(Store& store, Sealer& sealer, const std::string& run) : store_(store), sealer_(sealer), sink_(run) {}
+  ListReader(Store& store, Sealer& sealer, std::string folder) : store_(store), sealer_(sealer), sink_(std::move(folder)) {}
 
   // What is wrong with the line, if anything.
   std::string take(ByteView line) {
@@ -75,7 +83,7 @@ class ListReader {
 
   Store& store_;
   Sealer& sealer_;
-  BufferedSink sink_;
+  FolderSink sink_;
   RowBuffer rows_;
   ChangeList list_;
   bool begun_ = false;
@@ -85,17 +93,27 @@ class ListReader {
 
 Bytes hintKey(ByteView path, Hint hint) { return Bytes(path) + '\0' + static_cast<char>(hint); }
 
-ChangeList readChangeList(std::FILE* input, Store& store, Sealer& sealer, const std::string& run) {
-  ListReader reader(store, sealer, run);
-  std::vector<char> buffer(kLongestLine + 2);
-  for (uint64_t number = 1; std::fgets(buffer.data(), static_cast<int>(buffer.size()), input) != nullptr; ++number) {
-    const ByteView line = buffer.data();
-    const bool whole = line.ends_with('\n');
-    const std::string flaw = whole || std::feof(input) ? reader.take(line.substr(0, line.size() - whole))
-                                                       : "is over 1 MiB, or holds a NUL as UTF-16 does";
-    if (!flaw.empty()) return {.flaw = fmt::format("line {} of the list of changes {}", number, flaw)};
+std::string listFolder(const std::string& source) { return fmt::format("parameters/list-{}/", source); }
+
+ChangeList readChangeList(const ReadSome& read, Store& store, Sealer& sealer, const std::string& source) {
+  ListReader reader(store, sealer, listFolder(source));
+  Bytes buffer;
+  uint64_t number = 0;
+  for (bool more = true; more;) {
+    const Bytes bytes = read();
+    more = !bytes.empty();
+    buffer += more ? ByteView(bytes) : "\n";
+    ByteView rest = buffer;
+    for (size_t end = 0; (end = rest.find('\n')) != ByteView::npos || rest.size() > kLongestLine;) {
+      ++number;
+      const ByteView line = rest.substr(0, end);
+      const bool sound = line.size() <= kLongestLine && line.find('\0') == ByteView::npos;
+      const std::string flaw = sound ? reader.take(line) : "is over 1 MiB, or holds a NUL as UTF-16 does";
+      if (!flaw.empty()) return {.flaw = fmt::format("line {} of the list of changes {}", number, flaw)};
+      rest.remove_prefix(end + 1);
+    }
+    buffer.erase(0, buffer.size() - rest.size());
   }
-  if (std::ferror(input)) return {.flaw = fmt::format("the list of changes cannot be read: {}", std::strerror(errno))};
   return reader.finish();
 }
 

@@ -2,9 +2,9 @@
 
 // A list of changes, which a program outside Sheaf has made. docs/change-lists.md describes the format.
 
-#include <cstdio>
 #include <optional>
 
+#include "base/site_command.h"
 #include "store/store.h"
 #include "table/writer.h"
 
@@ -21,7 +21,11 @@ struct ChangeList {
   std::string flaw;  // why it cannot be followed, if so
 };
 
-// Reads it to its end, and stores the hints as segments of the run. Throws only for the store.
-ChangeList readChangeList(std::FILE* input, Store& store, Sealer& sealer, const std::string& run);
+// A list is read before its run is open, when nothing pins an object under the run's id. So its hints lie in this
+// folder, which prune leaves alone, and the run makes its own copy of them.
+std::string listFolder(const std::string& source);
+
+// Reads it to its end or its first flaw. Throws only for the store, and what `read` throws.
+ChangeList readChangeList(const ReadSome& read, Store& store, Sealer& sealer, const std::string& source);
 
 }  // namespace sheaf

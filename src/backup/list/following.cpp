@@ -4,6 +4,7 @@
 #include "backup/walk/paths.h"
 #include "backup/walk/write.h"
 #include "base/retry.h"
+#include "table/buffered_sink.h"
 
 namespace sheaf {
 namespace {
@@ -139,7 +140,7 @@ std::optional<std::string> flawOfList(Planner& run) {
   if (token.empty()) return "the last snapshot has no token for a list of changes to start from";
   if (list.from != token)
     return fmt::format("the list of changes starts from '{}', and not from '{}'", list.from, token);
-  // They were stored before the run was open, so nothing kept a prune from them.
+  // A late conclusion of the last run may have removed them.
   const auto verify = [&] {
     Repository& repository = run.context.repository;
     for (const Segment& segment : list.hints) verifySegment(repository.store(), repository.sealer(), segment);
@@ -148,10 +149,27 @@ std::optional<std::string> flawOfList(Planner& run) {
   return std::nullopt;
 }
 
+Table adoptHints(Planner& run) {
+  Repository& repository = run.context.repository;
+  BufferedSink sink(run.context.services.run);
+  Table adopted;
+  for (const Segment& segment : run.context.parameters.changes->hints) {
+    RowBuffer rows;
+    TableReader hints(run.cache, {segment});
+    for (Cursor row = hints.scan({}); row.row(); row.next()) {
+      rows.add(*row.row());
+      yieldIfBusy();
+    }
+    std::ranges::move(rows.drain(repository.sealer(), sink), std::back_inserter(adopted));
+    sink.storeIn(repository.store());
+  }
+  return adopted;
+}
+
 void planCarriedHints(Planner& run) {
   const Tables& base = run.context.base(run.state).tables;
   Tables& tables = run.stage.tables;
-  tables[kHintsTable] = run.context.parameters.changes->hints;
+  tables[kHintsTable] = adoptHints(run);
   for (const Table& carried : {tableOf(base, kRevisitTable), tableOf(base, kNotesTable), tables[kDamagedTable]}) {
     addTables(tables, {{inputOf(kCarriedHintsTable), carried}});
   }

@@ -10,6 +10,8 @@ namespace sheaf {
 
 // Why the run cannot follow its list from the base snapshot, if so.
 std::optional<std::string> flawOfList(Planner& run);
+// The hints of a list that has no flaw, as segments of the run.
+Table adoptHints(Planner& run);
 
 // The rows in the table of stages, in their order.
 // Adds to the hints what the last run skipped, could not read or was unsure of, and what was found damaged since.

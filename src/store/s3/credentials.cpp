@@ -1,5 +1,6 @@
 #include "store/s3/credentials.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/time/time.h>
 
 #include <array>
@@ -9,6 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "base/site_command.h"
 #include "base/error.h"
 #include "store/http/service.h"
 
@@ -55,15 +57,13 @@ AwsKeys parseKeys(const std::string& text, std::string_view origin) {
 }
 
 AwsKeys runCredentialProcess(const std::string& command) {
-  std::string output(kMaxTextBytes, '\0');
-  int status = -1;
-  offload([&] {
-    FILE* pipe = popen(command.c_str(), "re");  // NOLINT(cert-env33-c): the user's own command line
-    if (pipe == nullptr) failSystem("cannot start the credential_process");
-    output.resize(std::fread(output.data(), 1, output.size(), pipe));
-    status = pclose(pipe);
-  });
-  if (status != 0) fail(Fault::kExpired, "the AWS profile's credential_process has failed");
+  constexpr Duration kLimit = 30s;
+  Bytes output;
+  try {
+    output = runSiteCommand({"the AWS profile's credential_process", command, {}, kLimit, /*gets_aws_variables=*/true});
+  } catch (const Error& error) {
+    fail(Fault::kExpired, "{}, so it has failed to give keys", error.what());
+  }
   return parseKeys(output, "the output of the credential_process");
 }
 
@@ -198,8 +198,12 @@ AwsKeySource::AwsKeySource() : fetch_(chooseSource()) {}
 
 AwsKeys AwsKeySource::current() {
   if (!keys_.id.empty() && now() < renew_at_) return keys_;
+  // Only one request waits for new keys while the old ones are good.
+  if (renewing_ && keys_.expiry_seconds.value_or(0) > wallClock().seconds) return keys_;
   const Budget::Lease turn = loading_.take();
   if (!keys_.id.empty() && now() < renew_at_) return keys_;
+  renewing_ = true;
+  const absl::Cleanup done = [this] { renewing_ = false; };
   try {
     load();
   } catch (const Error&) {
@@ -211,8 +215,11 @@ AwsKeys AwsKeySource::current() {
 
 bool AwsKeySource::renew(const AwsKeys& refused) {
   const Budget::Lease turn = loading_.take();
-  if (keys_.id == refused.id && keys_.token == refused.token) load();
-  return keys_.id != refused.id || keys_.token != refused.token;
+  const auto differ = [&] {
+    return keys_.id != refused.id || keys_.secret != refused.secret || keys_.token != refused.token;
+  };
+  if (!differ()) load();
+  return differ();
 }
 
 void AwsKeySource::load() {

@@ -47,6 +47,7 @@ class AwsKeySource {
   AwsKeys keys_;
   Instant renew_at_;
   Budget loading_{1};
+  bool renewing_ = false;
 };
 
 }  // namespace sheaf

@@ -1,0 +1,30 @@
+#pragma once
+
+// When a run must end. It lies in the ledger under the run's id, so it holds without the command that gave it, and for
+// no other run.
+
+#include "engine/run.h"
+
+namespace sheaf {
+
+struct Deadline {
+  // By the run's clock (engine/run_clock.h). The jobs that are at work at the end stop then.
+  struct Window {
+    Time begin;
+    Time end;
+    bool winds_down = false;  // the program is told ahead of the end, and can end early
+    bool operator==(const Window&) const = default;
+  };
+  std::optional<Window> window;
+  bool closes_at_once = false;
+
+  // What a run that has saved so many files should do at `time`.
+  WindDown windDown(Time time, uint64_t files) const;
+  bool operator==(const Deadline&) const = default;
+};
+
+// One that is damaged counts as none.
+Deadline readDeadline(Workspace& workspace, const std::string& run);
+void changeDeadline(Workspace& workspace, const std::string& run, const std::function<void(Deadline&)>& change);
+
+}  // namespace sheaf

@@ -1,0 +1,29 @@
+#pragma once
+
+// What ends a command before its work is done: SIGINT, SIGTERM, and the time of --stop-at.
+
+#include "runner/caller.h"
+
+namespace sheaf {
+
+constexpr const char* kInterrupted = "interrupted";
+constexpr const char* kOutOfTime = "stopped at the time that --stop-at gave";
+
+// What must be done before and after a run, such as making and releasing its view, may take this much longer.
+constexpr Duration kOvertime = 15s;
+
+// While one exists, the first SIGINT or SIGTERM is an event; the second ends the process. They do not nest.
+class Interruption {
+ public:
+  Interruption();
+  ~Interruption();
+
+  static void wait();
+};
+
+// For the waits of a command while no job of its own runs. Cancels `body` at an interrupt, or `overtime` after
+// `stop_at` unless that is empty, and then sets `caller.stop_requested` and returns why.
+std::optional<std::string> unlessStopped(Caller& caller, const std::string& stop_at, Duration overtime,
+                                         const std::function<void()>& body);
+
+}  // namespace sheaf
