@@ -6,6 +6,7 @@
 #include "backup/stages.h"
 #include "backup/stored_objects.h"
 #include "backup/worker.h"
+#include "repository/sealed_object.h"
 
 namespace sheaf {
 namespace {

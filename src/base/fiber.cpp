@@ -1,8 +1,12 @@
 #include "base/fiber.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <boost/intrusive/set.hpp>
 #include <deque>
+#include <list>
 
+#include "base/blocking.h"
 #include "base/context.h"
 #include "base/driver.h"
 #include "base/error.h"
@@ -195,10 +199,18 @@ uint64_t randomNumber() {
 
 std::string randomName() { return toHex(randomBytes(8)); }
 
+namespace {
+thread_local std::list<Instant> blocking_since;
+}  // namespace
+
 void offload(const std::function<void()>& call) {
   scheduler->checkCancelled();
+  const auto place = blocking_since.insert(blocking_since.end(), now());
+  const absl::Cleanup returned = [place] { blocking_since.erase(place); };
   scheduler->driver.offload(call);
 }
+
+Duration longestBlockingCall() { return blocking_since.empty() ? Duration() : now() - blocking_since.front(); }
 
 bool waitReadable(int fd, std::optional<Duration> timeout) {
   return scheduler->driver.waitDescriptor(fd, false, timeout);

@@ -36,7 +36,7 @@ Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
   runner.workspace().store.ignoreDeniedRemovals();
   Repository& repository = session.repository();
   bool abandoned = false;
-  if (run.kind == kBackupKind) {
+  if (livesInRepository(run)) {
     withReserve(repository.store(), [&] {
       requireKnownPlace(repository);
       abandoned = runner.abandon(run);

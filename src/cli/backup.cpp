@@ -4,7 +4,7 @@
 
 #include "backup/log_lag.h"
 #include "backup/program.h"
-#include "base/fiber.h"
+#include "base/retry.h"
 #include "cli/backup_output.h"
 #include "cli/command.h"
 #include "cli/criteria.h"
@@ -13,6 +13,7 @@
 #include "cli/runner_options.h"
 #include "cli/snapshot_output.h"
 #include "cli/source_name.h"
+#include "engine/local_caps.h"
 #include "runner/backup_run.h"
 #include "runner/backup_view.h"
 #include "runner/deadline.h"
@@ -86,7 +87,13 @@ Exit tryOut(Session& session, Options& options) {
   BackupParameters& parameters = options.parameters;
   const std::unique_ptr<Source> source = openSourceOf(parameters);
   parameters.own_directories = ownDirectoryPatterns(parameters.location, {session.location});
-  return printDryRun(session, *source, parameters);
+  Exit exit = Exit::kIncomplete;
+  const auto stopped = unlessStopped(session, options.runner.stop_at, 0s, [&] {
+    race({[&] { holdToLimits(source->throttle(), options.limits.over({})); },
+          [&] { exit = printDryRun(session, *source, parameters); }});
+  });
+  if (stopped) warn("the dry run is incomplete: " + *stopped);
+  return exit;
 }
 
 Exit reportNoRun(Session& session, const BackupParameters& parameters, const std::string& reason) {
@@ -105,7 +112,15 @@ Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper
     source = openSourceOf(parameters);
     opened = openBackupRun(session, runner, *source, parameters, options.changes);
   };
-  const auto stopped = unlessStopped(session, options.runner.stop_at, kOvertime, [&] { views.take(open); });
+  const auto stopped = unlessStopped(session, options.runner.stop_at, kOvertime, [&] {
+    // A timer's plain backup may open its run at the very moment of a rescan's.
+    for (bool again = parameters.full || parameters.rescan; again;) {
+      if (tolerate(Fault::kUsage, [&] { views.take(open); })) return;
+      views.leave();
+      again = outwaitLesserRun(runner.workspace(), parameters);
+    }
+    views.take(open);
+  });
   if (stopped) return reportNoRun(session, parameters, *stopped);
   const Limits limits = applyLimits(runner.workspace(), opened, options.limits);
   if (opened.resumed && !session.quiet && !session.json) {
@@ -139,7 +154,8 @@ Exit backUpSource(Session& session, Options& options) {
   }
   Runner runner(session, options.runner);
   ViewKeeper views(runner.workspace(), options.view, parameters);
-  finishClosing(session, runner, parameters.name);
+  finishEndingRun(session, runner, parameters);
+  if (session.gave_way) return Exit::kIncomplete;
   Exit exit = Exit::kFailed;
   std::exception_ptr failure;
   try {

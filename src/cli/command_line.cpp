@@ -83,9 +83,7 @@ std::vector<const ConfiguredSource*> sourcesMatching(const std::vector<Configure
   look([&](const ConfiguredSource& source) { return wanted.empty() || source.name == wanted; });
   if (may_be_path) {
     look([&](const ConfiguredSource& source) { return isSpeltAlike(source.path, wanted); });
-    look([&](const ConfiguredSource& source) {
-      return parseLocation(source.path).canonical() == parseLocation(wanted).canonical();
-    });
+    look([&](const ConfiguredSource& source) { return resolvedLocation(source.path) == resolvedLocation(wanted); });
   }
   if (found.empty()) found.push_back(nullptr);
   return found;

@@ -2,6 +2,9 @@
 #include "base/retry.h"
 #include "cli/output.h"
 #include "cli/run_choice.h"
+#include "engine/survey.h"
+#include "runner/deadline.h"
+#include "runner/stopping.h"
 
 namespace sheaf {
 namespace {
@@ -11,6 +14,31 @@ constexpr Duration kWaitPoll = 250ms;
 constexpr Duration kReplacementGap = 5s;
 // Between the runs of two sources of one configuration.
 constexpr Duration kNextSourceGap = 1min;
+// Before a stopped run of one of several sources is taken up.
+constexpr Duration kDriversHeadStart = 20s;
+// Between a run that is held up and that of the next source.
+constexpr Duration kGivingWayGap = 10s;
+
+// The newest that has a lead at work, or is too new to have had one.
+std::optional<Run> findRunAtWork(Workspace& workspace, const std::vector<Run>& runs) {
+  std::optional<Run> found;
+  parallelFor(runs.size(), runs.size(), [&](size_t i) {
+    const bool is_new = workspace.ledger.get(leadKey(runs[i].id)).version == Ledger::kAbsent;
+    if ((is_new || isRunning(workspace, runs[i])) && (!found || runs[i].started > found->started)) found = runs[i];
+  });
+  return found;
+}
+
+// A command that takes its sources in turn comes to a stopped run by itself, and is to be helped meanwhile.
+Run awaitTurn(Workspace& workspace, const RunChoice& choice, const std::string& left) {
+  for (const Instant began = now();; sleepFor(kWaitPoll)) {
+    std::vector<Run> runs = persist([&] { return choice.all(workspace); });
+    std::erase_if(runs, [&](const Run& run) { return run.id == left; });
+    if (runs.empty()) continue;
+    if (std::optional<Run> run = persist([&] { return findRunAtWork(workspace, runs); })) return std::move(*run);
+    if (now() - began > kDriversHeadStart) return runs.front();
+  }
+}
 
 Run awaitRun(Workspace& workspace, const RunChoice& choice) {
   while (true) {
@@ -20,27 +48,21 @@ Run awaitRun(Workspace& workspace, const RunChoice& choice) {
 }
 
 // The run that has taken this one's place, as when a restore starts anew.
-std::optional<Run> findReplacement(Workspace& workspace, const Run& run) {
+std::optional<Run> findReplacement(Workspace& workspace, const Run& run, Duration gap) {
   std::optional<Run> latest;
-  within(kReplacementGap, [&] {
+  within(gap, [&] {
     const auto look = [&] { return findRun(workspace, run.name); };
-    while ((latest = persist(look)) && latest->id == run.id && latest->state == Run::kAborted) sleepFor(kWaitPoll);
+    while ((latest = persist(look)) && latest->id == run.id && !latest->live()) sleepFor(kWaitPoll);
   });
   return latest && latest->id != run.id ? latest : std::nullopt;
 }
 
-std::optional<Run> awaitNextSource(Workspace& workspace, const RunChoice& choice) {
-  std::optional<Run> next;
-  within(kNextSourceGap, [&] { next = awaitRun(workspace, choice); });
-  return next;
-}
-
 RunReport lend(Session& session, Runner& runner, const Run& run) {
+  requirePlaceOf(session, run);
   if (session.json) {
     printJson({{"type", "joined"}, {"run", run.id}, {"name", run.name}});
   } else if (!session.quiet) {
-    fmt::print("joined {} ({})\n", run.name, run.id);
-    std::fflush(stdout);
+    writeOrLose(stdout, fmt::format("joined {} ({})\n", run.name, run.id));
   }
   RunReport report = runner.join(run);
   if (session.json) {
@@ -53,21 +75,43 @@ Exit join(Session& session, Runner& runner, RunChoice choice, bool wait) {
   // One configuration serves every machine of a run, and other sources' runs may be open too.
   if (choice.name.empty() && choice.runner.scratch.empty()) choice.name = session.configuredSourceName();
   Workspace& workspace = runner.workspace();
-  RunReport report = lend(session, runner,
-                          wait ? awaitRun(workspace, choice)
-                               : choice.require(workspace, "; start one with 'sheaf backup', or give --wait"));
-  for (size_t sources_done = 0; wait;) {
-    std::optional<Run> next;
-    if (report.exit == Exit::kFailed) next = findReplacement(workspace, report.run);
-    if (report.exit == Exit::kComplete && report.run.kind == kBackupKind && choice.name.empty() &&
-        ++sources_done < session.configured_sources) {
-      next = awaitNextSource(workspace, choice);
-    }
-    if (!next) break;
-    report = lend(session, runner, *next);
+  const bool takes_turns = choice.name.empty() && choice.runner.scratch.empty() && session.configured_sources > 1;
+  std::optional<Run> next;
+  const auto await = [&](const std::function<void()>& look) {
+    next.reset();
+    return unlessStopped(session, choice.runner.stop_at, 0s, look);
+  };
+  if (!wait) {
+    next = choice.require(workspace, "; start one with 'sheaf backup', or give --wait");
+  } else if (const auto stopped =
+                 await([&] { next = takes_turns ? awaitTurn(workspace, choice, {}) : awaitRun(workspace, choice); })) {
+    warn(*stopped + ", before a run was open");
+    return Exit::kIncomplete;
   }
-  if (!report.failure.empty()) warn(report.failure);
-  return report.exit;
+  Exit exit = Exit::kComplete;
+  for (size_t sources_done = 0; next;) {
+    const Run run = *std::exchange(next, std::nullopt);
+    // The command that publishes last night's run goes on to open its own.
+    const bool outdated = wait && isEnding(workspace, run);
+    const RunReport report = lend(session, runner, run);
+    exit = report.exit;
+    if (wait && !session.stop_requested) {
+      await([&] {
+        if (exit == Exit::kFailed) {
+          next = findReplacement(workspace, run, kReplacementGap);
+        } else if (takes_turns && run.kind == kBackupKind) {
+          sources_done += outdated || exit != Exit::kComplete ? 0 : 1;
+          if (sources_done == session.configured_sources) return;
+          within(exit == Exit::kComplete ? kNextSourceGap : kGivingWayGap,
+                 [&] { next = awaitTurn(workspace, choice, run.id); });
+        } else if (outdated && exit == Exit::kComplete) {
+          next = findReplacement(workspace, run, kNextSourceGap);
+        }
+      });
+    }
+    if (!next && !report.failure.empty()) warn(report.failure);
+  }
+  return exit;
 }
 
 const Command kCommand("join", "Lend this machine to the open run", [](CLI::App& app) -> Action {

@@ -1,5 +1,7 @@
+#include "backup/state.h"
 #include "cli/output.h"
 #include "cli/run_choice.h"
+#include "restore/restore.h"
 
 namespace sheaf {
 namespace {
@@ -7,7 +9,13 @@ namespace {
 Exit limit(Session& session, Runner& runner, const RunChoice& choice, const LimitOptions& options) {
   const Run run = choice.require(runner.workspace());
   const Limits limits = options.over(readLimits(runner.workspace(), run.name));
-  writeLimits(runner.workspace(), run.name, limits);
+  if (options != LimitOptions()) {
+    if (run.kind != kBackupKind && run.kind != kRestoreKind) {
+      fail(Fault::kUsage, "only backups and restores have caps, and {} is neither", run.name);
+    }
+    requirePlaceOf(session, run);
+    writeLimits(runner.workspace(), run.name, limits);
+  }
   const uint64_t operations = limits.operations_per_second;
   const uint64_t bytes = limits.bytes_per_second;
   const bool greedy = limits.greedy;

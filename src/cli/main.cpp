@@ -10,6 +10,8 @@
 #include "cli/command_line.h"
 #include "cli/help.h"
 #include "cli/output.h"
+#include "runner/backup_run.h"
+#include "upkeep/scratch.h"
 
 namespace sheaf {
 namespace {
@@ -71,7 +73,8 @@ Exit worseOf(Exit one, Exit other) {
   return *std::max(std::ranges::find(kOrder, one), std::ranges::find(kOrder, other));
 }
 
-// A source that has no whole snapshot yet, or owes work, may take all of the night. So the others go before it.
+// A source that has no whole snapshot yet, owes work or has an open run may take all of the night. So the others go
+// before it.
 std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
                                                     const std::vector<const ConfiguredSource*>& sources) {
   std::vector<const ConfiguredSource*> quick;
@@ -80,7 +83,9 @@ std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
   for (const ConfiguredSource* source : sources) {
     std::optional<SnapshotInfo> head;
     try {
-      head = repository.head(source->name);
+      Workspace workspace = workspaceOf(repository);
+      const std::optional<Run> run = findRun(workspace, backupRunName(source->name));
+      if (!run || !run->live()) head = repository.head(source->name);
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the source's own turn tells it
     }
     (head && head->verdict != Verdict::kIncomplete ? quick : slow).push_back(source);
@@ -95,21 +100,26 @@ Exit runForEach(Session& session, const std::vector<std::string>& arguments, con
   Exit worst = Exit::kComplete;
   const auto takeTurn = [&](const ConfiguredSource* source) {
     CommandLine command_line(session);
-    worst = worseOf(worst, guarded(session, command_line.app(), [&] {
-                      command_line.parse(arguments);
-                      return command_line.configure(configuration, source)(session);
-                    }));
+    const Exit exit = guarded(session, command_line.app(), [&] {
+      command_line.parse(arguments);
+      return command_line.configure(configuration, source)(session);
+    });
+    if (!session.gave_way) worst = worseOf(worst, exit);
   };
   session.turn = Session::Turn::kOneOfSeveral;
-  for (const ConfiguredSource* source : sources) {
+  // One that gives way has a second turn, after all the others.
+  std::vector<const ConfiguredSource*> turns = sources;
+  for (size_t turn = 0; turn < turns.size(); ++turn) {
+    const ConfiguredSource* source = turns[turn];
     if (session.stop_requested) {
       warn(fmt::format("{} was not reached", source->name));
       worst = worseOf(worst, Exit::kIncomplete);
       continue;
     }
-    if (!session.json && !session.quiet) fmt::print("== {}\n", source->name);
-    std::fflush(stdout);
+    if (!session.json && !session.quiet) writeOrLose(stdout, fmt::format("== {}\n", source->name));
+    session.others_wait = turn < sources.size() && turn + 1 < turns.size();
     takeTurn(source);
+    if (std::exchange(session.gave_way, false)) turns.push_back(source);
   }
   session.turn = Session::Turn::kAfterAll;
   if (has_last_turn && !session.stop_requested) takeTurn(nullptr);
@@ -123,6 +133,8 @@ Exit runCommand(const std::vector<std::string>& arguments) {
   const CLI::App& app = command_line.app();
   return guarded(session, app, [&] {
     command_line.parse(arguments);
+    // They go on from run to run, whatever becomes of their output.
+    if (app.got_subcommand("backup") || app.got_subcommand("join")) std::signal(SIGPIPE, SIG_IGN);
     // Jobs and walkers get all that they need from their parent.
     const bool configured = !session.config_file.empty() && !app.get_subcommands().front()->get_group().empty();
     const Configuration configuration = configured ? loadConfiguration(session.config_file) : Configuration();

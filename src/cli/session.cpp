@@ -12,11 +12,6 @@
 #include "exclude/exclude.h"
 
 namespace sheaf {
-namespace {
-
-std::string resolved(const std::string& location) { return parseLocation(location).canonical(); }
-
-}  // namespace
 
 Bytes Session::givenPassword() {
   if (!given_password_) {
@@ -70,7 +65,7 @@ std::set<std::string> Session::sourceNames() {
 }
 
 std::string Session::sourceAt(const std::string& location) {
-  const std::string wanted = resolved(location);
+  const std::string wanted = resolvedLocation(location);
   std::set<std::string> found;
   for (const SnapshotInfo& info : repository().snapshots([](const Error& /*damage*/) {})) {
     if (info.location == wanted) found.insert(info.source);
@@ -107,7 +102,7 @@ std::string Session::sourceToRemoveFrom(const std::string& text) {
 
 std::string Session::configuredSourceName() const {
   if (!configured_name.empty() || configured_source.empty()) return configured_name;
-  return defaultName(resolved(configured_source));
+  return defaultName(resolvedLocation(configured_source));
 }
 
 const std::vector<std::string>& Session::excludeFile(const std::string& path) {
@@ -125,7 +120,7 @@ SnapshotInfo Session::findSnapshot(const std::string& name, const std::string& s
   if (of.empty() && name == "latest") {
     of = configuredSourceName();
     // It may have been given a name on the command line.
-    if (configured_name.empty() && !of.empty() && !sourceNames().contains(of)) of = resolved(configured_source);
+    if (configured_name.empty() && !of.empty() && !sourceNames().contains(of)) of = resolvedLocation(configured_source);
   }
   SnapshotInfo info = repository().findSnapshot(name, sourceNamed(of));
   if (isAmbiguous(name, source)) {
@@ -136,9 +131,9 @@ SnapshotInfo Session::findSnapshot(const std::string& name, const std::string& s
 }
 
 bool Session::isInRepository(const std::string& path) {
-  const std::string inner = resolved(path) + '/';
+  const std::string inner = resolvedLocation(path) + '/';
   const auto holds = [&](const std::string& place) {
-    return !place.empty() && inner.starts_with(resolved(place) + '/');
+    return !place.empty() && inner.starts_with(resolvedLocation(place) + '/');
   };
   return holds(access().location) || holds(access().ledger);
 }

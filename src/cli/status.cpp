@@ -28,16 +28,6 @@ struct Status {
   size_t under_way = 0;      // of those; their number for the rest
 };
 
-// A living lead keeps renewing its record.
-bool isRunning(Workspace& workspace, const Run& run) {
-  const Ledger::Version seen = workspace.ledger.get(leadKey(run.id)).version;
-  for (const Instant end = now() + kLeadLapse; now() < end;) {
-    sleepFor(kLeadRenewal / 5);
-    if (workspace.ledger.get(leadKey(run.id)).version != seen) return true;
-  }
-  return false;
-}
-
 void describe(Workspace& workspace, Status& status) {
   const Run run = withParameters(workspace, status.run);
   if (run.kind == kBackupKind) {

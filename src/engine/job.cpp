@@ -1,5 +1,8 @@
 #include "engine/job.h"
 
+#include <deque>
+
+#include "base/blocking.h"
 #include "engine/election.h"
 #include "engine/slot.h"
 
@@ -34,12 +37,13 @@ class Job::State {
                 [this] { sendStatusSoon(); },
                 [this] { backOff(); }},
         main_(shared_, options_.walkers),
-        extra_(shared_, 1),
-        election_(workspace, run_, options_, host, reachability_, clock_, factory) {}
+        election_(workspace, run_, options_, host, reachability_, clock_, factory) {
+    while (extras_.size() + 1 < kSlots) extras_.emplace_back(shared_, 1);
+  }
 
   std::optional<Run> run() {
     race({[this] { main_.pool().run(); }, [this] { election_.serve(); }, [this] { follow(); }, [this] { work(); },
- [this] { keepDeadline(); },
+          [this] { keepDeadline(); }, [this] { watchOwnCalls(); },
           [this] {
             changed_.await([this] { return status_.stopping; });
             sleepFor(kStopPatience);
@@ -50,19 +54,19 @@ class Job::State {
   void stop(bool all) {
     status_.stopping = true;
     status_.stop_all |= all;
-    for (Slot* slot : slots()) slot->stop();
+    for (SlotIndex i = 0; i < kSlots; ++i) slot(i).stop();
     sendStatusSoon();
   }
 
  private:
-  std::array<Slot*, kSlots> slots() { return {&main_, &extra_}; }
+  Slot& slot(SlotIndex index) { return index == kMainSlot ? main_ : extras_[index - 1]; }
 
   void work() {
     Group slots;
     slots.spawn([this] {
       while (main_.runShard()) continue;
     });
-    slots.spawn([this] { workInExtraSlot(); });
+    for (Slot& extra : extras_) slots.spawn([this, &extra] { workInExtraSlot(extra); });
     slots.wait();
     sleepFor(kFarewell);
   }
@@ -75,19 +79,23 @@ class Job::State {
   }
 
   // Its walker lives only as long as it has a shard.
-  void workInExtraSlot() {
+  void workInExtraSlot(Slot& extra) {
     for (bool going = true; going;) {
-      changed_.await([this] { return !extra_.idle() || status_.stopping; });
-      if (extra_.idle()) return;
-      race({[&] { going = extra_.runShard(); }, [this] { extra_.pool().run(); }});
+      changed_.await([&] { return !extra.idle() || status_.stopping; });
+      if (extra.idle()) return;
+      race({[&] { going = extra.runShard(); }, [&] { extra.pool().run(); }});
     }
+  }
+
+  void watchOwnCalls() {
+    for (;; sleepFor(kHeartbeat)) reachability_.noteBlocked(longestBlockingCall());
   }
 
   void follow() {
     while (!ended_) {
       std::unique_ptr<Link> link;
-      race(
-          {[&] { link = election_.connect(ended_); }, [this] { main_.watchShard(); }, [this] { extra_.watchShard(); }});
+      race({[&] { link = election_.connect(ended_); },
+            [this] { parallelFor(kSlots, kSlots, [this](SlotIndex i) { slot(i).watchShard(); }); }});
       if (!link) return;
       tolerate(Fault::kUnavailable, [&] { race({[&] { speak(*link); }, [&] { listen(*link); }}); });
       if (backingOff()) election_.abstain();
@@ -96,14 +104,16 @@ class Job::State {
 
   void speak(Link& link) {
     status_.job = options_.name;
+    status_.machine = options_.machine;
     status_.watches = options_.watches;
     status_.walkers = options_.walkers;
     status_.ledger_ms = reachability_.ledgerTime().value() / 1ms;
     while (true) {
-      status_.slots = {main_.status(), extra_.status()};
+      for (SlotIndex i = 0; i < kSlots; ++i) status_.slots[i] = slot(i).status();
       status_.busy_walkers = main_.pool().busyWalkers();
       status_.backing_off = backingOff();
       status_.impaired = reachability_.impaired();
+      status_.hung = reachability_.hung();
       status_.stalled = reachability_.stalled();
       status_.credit = credit_.takeRequest();
       status_.delays = credit_.delays().take();
@@ -130,9 +140,9 @@ class Job::State {
       clock_.hear(order.time);
       // A lead that has not read the ledger yet knows of none.
       if (order.limits && order.deadline != deadline_) {
- deadline_ = order.deadline > clock_.read() ? order.deadline : std::nullopt;
-}
-      for (size_t i = 0; i < kSlots; ++i) slots()[i]->obey(std::move(order.slots.at(i)));
+        deadline_ = order.deadline > clock_.read() ? order.deadline : std::nullopt;
+      }
+      for (size_t i = 0; i < kSlots; ++i) slot(i).obey(std::move(order.slots.at(i)));
       if (order.stop && !status_.stopping) stop(/*all=*/false);
       ended_ = std::move(order.ended);
     }
@@ -169,7 +179,7 @@ class Job::State {
   CreditRelay credit_{changed_};
   Slot::Job shared_;
   Slot main_;
-  Slot extra_;
+  std::deque<Slot> extras_;
   Election election_;
 
   JobStatus status_;

@@ -15,7 +15,8 @@ struct JobOptions {
   bool watches = false;         // whether the host gets the run's notices
   uint64_t checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
   ChartedCounters charted;
-  bool keeps_time = true;  // its clock is the run's (engine/run_clock.h)
+  uint64_t machine = randomNumber();  // equal for the jobs of one command, which share their mounts
+  bool keeps_time = true;             // its clock is the run's (engine/run_clock.h)
 };
 
 // A job daemon: works on whatever shard the lead assigns, and becomes the lead when there is none.

@@ -30,9 +30,10 @@ class Lead {
         jobs_(term_.listener, term_.link_sealer, term_.run.id, term_.clock, [this](Member* member) { hear(member); }) {}
 
   LeadEnd run() {
-    race({[this] { jobs_.serve(); }, [this] { governor_.run(); },
+    race({[this] { jobs_.serve(); }, [this] { governor_.run(); }, [this] { leaveIfHung(); },
           [this] {
-            race({[this] { keepRole(); }, [this] { showProgress(); }, [this] { watchDeadline(); }, [this] { runStagesUnlessOvertaken(); }});
+            race({[this] { keepRole(); }, [this] { showProgress(); }, [this] { watchDeadline(); },
+                  [this] { runStagesUnlessOvertaken(); }});
             if (run_.record.live()) return;
             tolerate(Fault::kUnavailable, [this] { records_.removeAll(); });
             jobs_.dismiss(run_.record);
@@ -44,6 +45,17 @@ class Lead {
   void hear(Member* member) {
     if (scheduler_ != nullptr) scheduler_->hear(member);
     if (member != nullptr) governor_.hear(*member);
+  }
+
+  // A call that hangs cannot be cancelled, but the links close at once, and the key stands still.
+  void leaveIfHung() {
+    const auto isHung = [this](const Member* member) {
+      return member->status.job == term_.record.record.job && member->on_hung_machine;
+    };
+    while (std::ranges::none_of(jobs_.members(), isHung) || std::ranges::none_of(jobs_.members(), &Member::healthy)) {
+      sleepFor(kHeartbeat);
+    }
+    resigning_ = true;
   }
 
   void keepRole() {

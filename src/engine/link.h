@@ -9,9 +9,10 @@
 
 namespace sheaf {
 
-// A job holds up to two shards: one on its walkers, and a lost job's on one extra walker while no job is idle.
-enum SlotIndex : uint8_t { kMainSlot, kExtraSlot };
-constexpr size_t kSlots = 2;
+// A job holds one shard on its walkers. While no job is idle, it holds lost jobs' shards too, each on one extra walker.
+using SlotIndex = size_t;
+constexpr SlotIndex kMainSlot = 0;
+constexpr size_t kSlots = 5;
 
 struct SlotStatus {
   uint64_t ticket = 0;       // of the last assignment that it received
@@ -31,6 +32,8 @@ struct JobStatus {
   uint32_t busy_walkers = 0;
   bool impaired = false;  // see Reachability
   bool stalled = false;
+  bool hung = false;
+  uint64_t machine = 0;
   bool backing_off = false;  // it has proved slow
   bool stopping = false;
   bool stop_all = false;

@@ -87,6 +87,9 @@ void Membership::converse(Link& link) {
 
 void Membership::hear(Member& member) {
   clock_.hear(member.status.time);
+  if (member.status.hung) hang_heard_at_[member.status.machine] = now();
+  const auto hang = hang_heard_at_.find(member.status.machine);
+  member.on_hung_machine = hang != hang_heard_at_.end() && now() - hang->second < kLinkSilence;
   if (!member.status.stalled) member.stalled_since.reset();
   if (member.status.stalled && !member.stalled_since) member.stalled_since = now();
   if (member.status.stop_all && !stop_all_) {

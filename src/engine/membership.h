@@ -43,12 +43,14 @@ struct Member {
   JobStatus status;
   LeadOrder order;
   Account account;
-  std::array<MemberSlot, kSlots> slots{MemberSlot(*this, kMainSlot), MemberSlot(*this, kExtraSlot)};
+  std::array<MemberSlot, kSlots> slots{MemberSlot(*this, kMainSlot), MemberSlot(*this, 1), MemberSlot(*this, 2),
+                                       MemberSlot(*this, 3), MemberSlot(*this, 4)};
   std::optional<Instant> stalled_since;
+  bool on_hung_machine = false;
   bool order_due = false;
   Signal wake;
 
-  bool healthy() const { return !status.impaired && !status.stopping; }
+  bool healthy() const { return !status.impaired && !status.stopping && !on_hung_machine; }
   // Sends `order` soon.
   void post() {
     order_due = true;
@@ -90,6 +92,7 @@ class Membership {
   std::optional<Time> deadline_;
   std::function<void(Member*)> heard_;
   std::list<Member*> members_;
+  std::map<uint64_t, Instant> hang_heard_at_;  // by machine
   bool stop_all_ = false;
   std::optional<Run> ended_;
   Signal left_;

@@ -19,12 +19,25 @@ class Reachability {
   bool impaired() const { return now() < impaired_until_; }
   // The store or the ledger is out of reach now, so nothing can be committed.
   bool stalled() const { return stalled_calls_ > 0; }
+  // Lately, a call to a mount has not returned.
+  bool hung() const { return now() < hung_until_; }
   // How long the ledger's slower answers have lately taken.
   FadingPeak& ledgerTime() { return ledger_time_; }
 
   void noteFailure(const std::string& message) {
     if (!impaired()) host_.notify({.kind = Notice::kWarning, .message = message + "; trying again"});
     impaired_until_ = now() + kImpairedFor;
+  }
+
+  // Of the oldest blocking call of the job or one of its walkers.
+  void noteBlocked(Duration blocked) {
+    if (blocked < hang_patience_) return;
+    hang_patience_ = 2 * blocked;
+    noteHang(fmt::format("a mounted filesystem has not answered for {} s", blocked / 1s));
+  }
+  void noteHang(const std::string& message) {
+    host_.notify({.kind = Notice::kWarning, .message = message + "; other machines take the work, if there are any"});
+    hung_until_ = now() + kHungFor;
   }
 
   // persist(), and stalled() from the first failure until the end.
@@ -56,6 +69,8 @@ class Reachability {
  private:
   Host& host_;
   Instant impaired_until_;
+  Instant hung_until_;
+  Duration hang_patience_ = kHungCall;
   size_t stalled_calls_ = 0;
   FadingPeak ledger_time_{kCommitHalfLife};
 };

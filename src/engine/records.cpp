@@ -61,8 +61,9 @@ void RunRecords::removeAll() {
   }
   for (const Run& run : listRuns(workspace_)) {
     if (!run.live()) continue;
-    std::erase_if(
-        keys, [&](const std::string& key) { return key.starts_with(shardFolder(run.id)) || key == leadKey(run.id) || key == deadlineKey(run.id); });
+    std::erase_if(keys, [&](const std::string& key) {
+      return key.starts_with(shardFolder(run.id)) || key == leadKey(run.id) || key == deadlineKey(run.id);
+    });
   }
   removeKeys(workspace_.ledger, keys);
   removal.wait();

@@ -9,6 +9,7 @@
 //            shards/<run>/<stamp>-<shard>    ShardRecord
 //   store    runs/<run>/<random>             StagePlan or Checkpoint
 
+#include "base/retry.h"
 #include "engine/history.h"
 #include "engine/output.h"
 
@@ -90,6 +91,17 @@ auto prepareSwap(Workspace& workspace, const std::string& key, Ledger::Version e
   return [&ledger = workspace.ledger, key, expected, bytes = workspace.sealer.seal(key, encode(record))] {
     return ledger.swap(key, expected, bytes);
   };
+}
+
+// Whatever the key holds, also if that is damaged. It writes nothing if there is no change.
+template <typename Record>
+void writeRecord(Workspace& workspace, const std::string& key, const Record& record) {
+  while (true) {
+    const Ledger::Value value = workspace.ledger.get(key);
+    bool same = false;
+    tolerate(Fault::kDamaged, [&] { same = openRecord<Record>(workspace, key, value).record == record; });
+    if (same || prepareSwap(workspace, key, value.version, record)()) return;
+  }
 }
 
 // The keys and objects of one run.

@@ -162,12 +162,7 @@ Limits readLimits(Workspace& workspace, const std::string& name) {
 }
 
 void writeLimits(Workspace& workspace, const std::string& name, const Limits& limits) {
-  while (true) {
-    const Ledger::Value value = workspace.ledger.get(limitsKey(name));
-    bool same = false;
-    tolerate(Fault::kDamaged, [&] { same = openRecord<Limits>(workspace, limitsKey(name), value).record == limits; });
-    if (same || prepareSwap(workspace, limitsKey(name), value.version, limits)()) return;
-  }
+  writeRecord(workspace, limitsKey(name), limits);
 }
 
 }  // namespace sheaf

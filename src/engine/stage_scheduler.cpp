@@ -18,6 +18,15 @@ std::vector<MemberSlot*> idleSlots(const std::vector<Member*>& members, SlotInde
   return idle;
 }
 
+// Likewise, and every job's first before any job's second.
+std::vector<MemberSlot*> idleExtraSlots(const std::vector<Member*>& members) {
+  std::vector<MemberSlot*> idle;
+  for (SlotIndex index = kSlots - 1; index != kMainSlot; --index) {
+    std::ranges::copy(idleSlots(members, index), std::back_inserter(idle));
+  }
+  return idle;
+}
+
 }  // namespace
 
 StageScheduler::StageScheduler(RunRecords& records, Membership& jobs, const Governor& governor, const std::string& lead,
@@ -98,7 +107,8 @@ Holders StageScheduler::findHolders() {
   const bool any_healthy = std::ranges::any_of(jobs_.members(), &Member::healthy);
   Holders holders;
   for (Member* member : jobs_.members()) {
-    const bool cut_off = any_healthy && member->stalled_since && now() - *member->stalled_since > kRetryPause;
+    const bool stalled = member->stalled_since && now() - *member->stalled_since > kRetryPause;
+    const bool cut_off = any_healthy && (stalled || member->on_hung_machine);
     for (MemberSlot& slot : member->slots) {
       const std::string& id = slot.status().shard;
       if (id.empty() || slot.status().speculative) continue;
@@ -123,7 +133,7 @@ void StageScheduler::assignFreeShards(std::vector<MemberSlot*>& idle, Holders& h
     // With every job busy, a lost job's shard could wait for hours, and it may hold the run's longest chain of tasks.
     const bool overdue = shard.origin == WorkPeriod::kTakenOver && now() - shard.free_since > kOrphanPatience;
     if (idle.empty() && !overdue) continue;
-    if (idle.empty() && !extra) extra = idleSlots(jobs_.available(), kExtraSlot);
+    if (idle.empty() && !extra) extra = idleExtraSlots(jobs_.available());
     std::vector<MemberSlot*>& slots = idle.empty() ? *extra : idle;
     if (slots.empty()) return;
     shard.free = false;

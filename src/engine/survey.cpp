@@ -21,6 +21,15 @@ RunSurvey surveyStage(Workspace& workspace, const Run& run) {
 
 }  // namespace
 
+bool isRunning(Workspace& workspace, const Run& run, Duration patience) {
+  const Ledger::Version seen = workspace.ledger.get(leadKey(run.id)).version;
+  for (const Instant end = now() + patience; now() < end;) {
+    sleepFor(kLeadRenewal / 5);
+    if (workspace.ledger.get(leadKey(run.id)).version != seen) return true;
+  }
+  return false;
+}
+
 RunSurvey surveyRun(Workspace& workspace, const Run& run) {
   if (run.revision != kRunRevision) return {.phase = "unknown", .counters = run.counters};
   // A stage's keys are removed when it ends, so a survey counts only if the stage has outlasted it.

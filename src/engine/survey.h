@@ -1,6 +1,7 @@
 #pragma once
 
 #include "engine/records.h"
+#include "engine/timing.h"
 
 namespace sheaf {
 
@@ -16,5 +17,7 @@ struct RunSurvey {
 };
 
 RunSurvey surveyRun(Workspace& workspace, const Run& run);
+// Whether a lead renews its record, which takes some time to tell.
+bool isRunning(Workspace& workspace, const Run& run, Duration patience = kLeadLapse);
 
 }  // namespace sheaf

@@ -73,6 +73,10 @@ constexpr Duration kLongestBackOff = 16min;
 // After failing to reach a server: the pause before the next try, and how long the job counts as impaired.
 constexpr Duration kRetryPause = 1s;
 constexpr Duration kImpairedFor = 15s;
+// A job with a call to a mount that has been out this long counts as hung, and its machine as impaired for kHungFor.
+// The first doubles each time, so that slow work still ends.
+constexpr Duration kHungCall = 15s;
+constexpr Duration kHungFor = 2min;
 // A store that has just restarted may deny having a checkpoint for a while.
 constexpr Duration kMissingPatience = 30s;
 

@@ -1,5 +1,6 @@
 #include "engine/walker.h"
 
+#include "base/blocking.h"
 #include "base/retry.h"
 #include "engine/task_runner.h"
 #include "engine/timing.h"
@@ -38,7 +39,8 @@ void runWalker(Stream& stream, Store& store, Sealer& sealer, const ProgramFactor
     race({[&] {
             while (true) {
               sleepFor(kHeartbeat);
-              daemon.send({.warning = warning != nullptr ? std::exchange(*warning, {}) : ""});
+              daemon.send({.warning = warning != nullptr ? std::exchange(*warning, {}) : "",
+                           .blocked_ms = static_cast<uint64_t>(longestBlockingCall() / 1ms)});
             }
           },
           [&] {

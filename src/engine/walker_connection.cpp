@@ -127,6 +127,7 @@ WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Pro
     if (abandoned_) return End::kAbandoned;
     auto message = decode<WalkerMessage>(frame.record);
     if (!message.warning.empty()) state_.host.notify({.kind = Notice::kWarning, .message = message.warning});
+    state_.reachability.noteBlocked(message.blocked_ms * 1ms);
 
     const uint64_t newly_run = message.tasks_run - std::exchange(tasks_run, message.tasks_run);
     state_.tasks_run += newly_run;
@@ -219,6 +220,7 @@ void WalkerConnection::reclaimTasks(End end, bool crashed) {
   if (end == End::kStuck) {
     state_.host.notify({.kind = Notice::kWarning, .message = "replacing a walker: it is stuck"});
     // Only a walker that got nothing done can be held up by the same slow work again.
+    if (!productive_ && patience_ > kWalkerSilence) state_.reachability.noteHang("walkers keep getting stuck");
     if (!productive_) patience_ *= 2;
   } else if (end == End::kDied && busy() && !unreachable_) {
     const unsigned blame = crashed ? kCrashBlame : kKillBlame;

@@ -71,6 +71,7 @@ struct WalkerMessage {
   std::vector<uint64_t> returned;
   bool running_dry = false;  // its queue is empty, and it has room for more
   std::string warning;       // for the user
+  uint64_t blocked_ms = 0;   // see longestBlockingCall()
 };
 
 // Removes every `stride`-th task, starting with the oldest. Old tasks are the large ones, so this

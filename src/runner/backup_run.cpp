@@ -54,14 +54,14 @@ BackupState stateOf(Caller& caller, Runner& runner, const Run& run, const Backup
   // Only labels are at stake, and the store may be the reason why the run stopped.
   try {
     within(kPatience, [&] {
-    const std::optional<Run> latest = findRun(runner.workspace(), run.name);
-    const Stage stage =
-        latest && latest->id == run.id && latest->live() ? loadStage(runner.workspace(), *latest) : Stage();
-    if (!stage.state.empty()) {
-      state = decode<BackupState>(stage.state);
-    } else if (!caller.repository().head(parameters.name)) {
-      state.mode = BackupMode::kFull;
-    }
+      const std::optional<Run> latest = findRun(runner.workspace(), run.name);
+      const Stage stage =
+          latest && latest->id == run.id && latest->live() ? loadStage(runner.workspace(), *latest) : Stage();
+      if (!stage.state.empty()) {
+        state = decode<BackupState>(stage.state);
+      } else if (!caller.repository().head(parameters.name)) {
+        state.mode = BackupMode::kFull;
+      }
     });
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the run's own failure is the one to tell
   }

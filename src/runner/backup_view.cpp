@@ -37,6 +37,8 @@ ViewKeeper::ViewKeeper(Workspace& workspace, ViewCommands commands, const Backup
 
 void ViewKeeper::take(const std::function<void(const View&)>& open_run) {
   if (commands_.make.empty()) return open_run({});
+  // The run of another release is refused before anything is recorded.
+  openRun();
   inTurn([&] {
     adoptUnrecorded();
     const std::optional<BackupParameters> begun = openRun();
@@ -49,11 +51,13 @@ void ViewKeeper::take(const std::function<void(const View&)>& open_run) {
 void ViewKeeper::leave() {
   if (record_.views.empty() && record_.turn == 0) return;
   try {
+    // Whoever has the turn releases them.
+    if (const uint64_t turn = read().record.turn; turn != 0 && turn != turn_) return;
     inTurn([&] {
       const std::optional<BackupParameters> begun = openRun();
       // Where views have one name, any release would hit the one that is in use.
       const auto is_read = [&](const ViewRecord::Entry& entry) { return begun && entry.view == begun->view; };
- if (std::ranges::none_of(record_.views, is_read)) releaseAll();
+      if (std::ranges::none_of(record_.views, is_read)) releaseAll();
     });
   } catch (const Error& error) {
     warnUser(fmt::format("the view is not released: {}. The next backup tries again", error.what()));

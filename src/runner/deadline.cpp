@@ -2,12 +2,15 @@
 
 #include "backup/closing/closing.h"
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "engine/survey.h"
 #include "runner/backup_run.h"
 #include "upkeep/writing.h"
 
 namespace sheaf {
 namespace {
+
+constexpr Duration kLongestLeadChange = 15s;
 
 Run withoutSource(Run run) {
   auto parameters = decode<BackupParameters>(run.parameters);
@@ -19,22 +22,71 @@ Run withoutSource(Run run) {
 bool hasItsSource(Runner& runner, const Run& run) {
   const auto begun = decode<BackupParameters>(run.parameters);
   try {
-    return openSource({begun.location, begun.cross_mounts, begun.recall, begun.view})->info().identity == begun.identity &&
+    return openSource({begun.location, begun.cross_mounts, begun.recall, begun.view})->info().identity ==
+               begun.identity &&
            runner.couldResume(run);
   } catch (const Error&) {
     return false;
   }
 }
 
+std::optional<Run> openRunOf(Workspace& workspace, const std::string& source) {
+  std::optional<Run> run = findRun(workspace, backupRunName(source));
+  if (!run || !run->live() || run->revision != kRunRevision) return std::nullopt;
+  return tolerate(Fault::kNotFound, [&] { run = withParameters(workspace, *run); }) ? run : std::nullopt;
+}
+
+bool isClosing(Workspace& workspace, const Run& run) {
+  return windDownOf(surveyRun(workspace, run).counters) != WindDown::kNone;
+}
+
+bool isSealing(Workspace& workspace, const Run& run) {
+  Stage stage;
+  tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, [&] { stage = loadStage(workspace, run); }); });
+  return run.state == Run::kDecided || (!stage.state.empty() && decode<BackupState>(stage.state).in("seal"));
+}
+
 }  // namespace
 
-void finishClosing(Caller& caller, Runner& runner, const std::string& source) {
-  const std::optional<Run> found = findRun(runner.workspace(), backupRunName(source));
-  if (!found || !found->live() || found->revision != kRunRevision) return;
-  if (windDownOf(surveyRun(runner.workspace(), *found).counters) == WindDown::kNone) return;
+bool isEnding(Workspace& workspace, const Run& run) {
+  if (run.kind != kBackupKind || run.revision != kRunRevision) return false;
+  return isSealing(workspace, run) || isClosing(workspace, run);
+}
+
+void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted) {
+  Workspace& workspace = runner.workspace();
+  const std::optional<Run> run = openRunOf(workspace, wanted.name);
+  if (!run) return;
+  if (isClosing(workspace, *run)) {
+    beginWriting(caller.repository(), Use::kWrite);
+    runner.close(hasItsSource(runner, *run) ? *run : withoutSource(*run));
+    return;
+  }
+  // A snapshot with a date of the user's is made once.
+  if (wanted.dated || !isSealing(workspace, *run) || isRunning(workspace, *run)) return;
   beginWriting(caller.repository(), Use::kWrite);
-  const Run run = withParameters(runner.workspace(), *found);
-  runner.close(hasItsSource(runner, run) ? run : withoutSource(run));
+  const bool needs_none = run->state == Run::kDecided;
+  const bool has_source = hasItsSource(runner, *run);
+  if (!has_source && !needs_none) return;
+  if (runner.drive(has_source ? *run : withoutSource(*run)).exit != Exit::kComplete) return;
+  const auto begun = decode<BackupParameters>(run->parameters);
+  wanted.rescan &= !begun.rescan && !begun.full;
+  wanted.full &= !begun.full;
+}
+
+bool outwaitLesserRun(Workspace& workspace, const BackupParameters& wanted) {
+  const std::optional<Run> run = openRunOf(workspace, wanted.name);
+  if (!run) return false;
+  const auto begun = decode<BackupParameters>(run->parameters);
+  const bool is_lesser = !begun.full && (wanted.full || (wanted.rescan && !begun.rescan));
+  // One that has just been opened has no lead yet.
+  const Duration patience = workspace.ledger.get(leadKey(run->id)).version == Ledger::kAbsent ? 5s : kLeadLapse;
+  if (!is_lesser || !isRunning(workspace, *run, patience)) return false;
+  warnUser("a run that reads less is at work on the source; waiting for its end");
+  while (isRunning(workspace, *run, kLongestLeadChange)) {
+    if (const std::optional<Run> latest = findRun(workspace, run->name); !latest || !latest->live()) break;
+  }
+  return true;
 }
 
 RunReport closeWithoutSource(Caller& caller, Runner& runner, const Run& run) {

@@ -1,13 +1,22 @@
 #pragma once
 
-// Ending a backup with a snapshot before its work is done (docs/nights.md).
+// Ending a backup with a snapshot before its work is done (docs/nights.md), and the runs that a night finds open.
 
+#include "backup/state.h"
 #include "runner/runner.h"
 
 namespace sheaf {
 
-// If the source's open run was stopped while it closed, publishes it: without the source, if that is not as it was.
-void finishClosing(Caller& caller, Runner& runner, const std::string& source);
+// Whether the open run of a backup will look no further at the source: it is closing, or has come to its seal.
+bool isEnding(Workspace& workspace, const Run& run);
+
+// Such a run cannot be the night's own, which must see the source as it is now. If it was stopped, this publishes it:
+// one that was closing also without the source, if that is not as it was. It has then done the --full or --rescan that
+// `wanted` may repeat.
+void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted);
+
+// If a run that reads less than `wanted` is at work, waits until it is not, and returns true.
+bool outwaitLesserRun(Workspace& workspace, const BackupParameters& wanted);
 
 // Closes an open backup at once, with no call to its source.
 RunReport closeWithoutSource(Caller& caller, Runner& runner, const Run& run);

@@ -6,8 +6,6 @@
 namespace sheaf {
 namespace {
 
-constexpr uint64_t kNotGiven = UINT64_MAX;
-
 bool hasMovedOn(Workspace& workspace, const Run& run) {
   const std::optional<Run> latest = findRun(workspace, run.name);
   return !latest || latest->id != run.id || latest->stamp != run.stamp || latest->state != run.state;
@@ -66,20 +64,24 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
 
 Limits applyLimits(Workspace& workspace, const OpenedRun& opened, LimitOptions given) {
   const std::string& name = opened.run.name;
-  const std::string asked_name = "asked-" + name;
+  const std::string asked_key = "asked/" + name;
   Limits limits;
-  Limits asked{kNotGiven, kNotGiven};
+  LimitOptions asked;
   if (opened.resumed) {
     // Damaged records are written anew.
     tolerate(Fault::kDamaged, [&] { limits = readLimits(workspace, name); });
-    tolerate(Fault::kDamaged, [&] { asked = readLimits(workspace, asked_name); });
-    if (given.operations == asked.operations_per_second) given.operations.reset();
-    if (given.bytes == asked.bytes_per_second) given.bytes.reset();
-    if (given.greedy == false && !asked.greedy) given.greedy.reset();
+    tolerate(Fault::kDamaged, [&] { asked = readRecord<LimitOptions>(workspace, asked_key).record; });
   }
+  const auto takeNews = [](auto& wanted, auto& last) {
+    if (wanted == last) wanted.reset();
+    if (wanted) last = wanted;
+  };
+  takeNews(given.operations, asked.operations);
+  takeNews(given.bytes, asked.bytes);
+  takeNews(given.greedy, asked.greedy);
   limits = given.over(limits);
   writeLimits(workspace, name, limits);
-  writeLimits(workspace, asked_name, given.over(asked));
+  writeRecord(workspace, asked_key, asked);
   return limits;
 }
 

@@ -43,6 +43,7 @@ struct LimitOptions {
   std::optional<uint64_t> bytes;
   std::optional<bool> greedy;
 
+  bool operator==(const LimitOptions&) const = default;
   // `limits`, but for the caps that were given.
   Limits over(const Limits& limits) const {
     return {.operations_per_second = operations.value_or(limits.operations_per_second),

@@ -129,8 +129,9 @@ JobMessage runJob(FrameStream& parent, const JobLaunch& launch, ProcessHost& hos
 }  // namespace
 
 void runJobProcess() {
-  // A terminal interrupts every process; the command then stops its jobs in good order.
-  std::signal(SIGINT, SIG_IGN);
+  // A terminal, a batch system and a shutdown signal every process; the command then stops its jobs in good order.
+  // The walkers inherit this.
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, SIG_IGN);
   const std::unique_ptr<Stream> stream = parentStream();
   FrameStream parent(*stream);
   const auto launch = decode<JobLaunch>(parent.receive().record);

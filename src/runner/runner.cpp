@@ -5,21 +5,25 @@
 #include <filesystem>
 
 #include "base/location.h"
+#include "base/retry.h"
 #include "base/warnings.h"
+#include "engine/deadline.h"
+#include "engine/run_clock.h"
 #include "engine/survey.h"
 #include "repository/run_folders.h"
 #include "runner/backup_run.h"
-#include "runner/stopping.h"
-#include "engine/deadline.h"
-#include "engine/run_clock.h"
-#include "base/retry.h"
 #include "runner/fieldwork.h"
+#include "runner/stopping.h"
 #include "runner/supervisor.h"
 
 namespace sheaf {
 namespace {
 
 constexpr Duration kDeadlineRenewal = 500ms;
+// A run that has warned and then stands still keeps other sources waiting for a quarter of the night, within these
+// bounds.
+constexpr Duration kLeastHoldUp = 5s;
+constexpr Duration kMostHoldUp = 10min;
 constexpr Duration kOutlookInterval = 10s;
 constexpr Duration kForecastInterval = 5min;
 
@@ -63,18 +67,23 @@ struct Runner::State {
 
 JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stopped, Counters& seen) {
   std::vector<JobLaunch> launches;
+  const uint64_t machine = randomNumber();
   for (JobOptions& job : planJobs(options, address.scratch.empty() ? address.access.ledger : address.scratch_ledger)) {
     job.watches &= role == Role::kDrives;
+    job.machine = machine;
     job.keeps_time = role == Role::kDrives;
     launches.push_back({address, run, std::move(job)});
     launches.back().site.joins = role == Role::kJoins;
   }
   Estimator estimator;
+  Instant moved_at = now();
+  bool warned = false;
   Supervisor jobs(std::move(launches), [&, show = caller.watchRun(run)](const Notice& notice) {
     if (notice.kind == Notice::kProgress || notice.kind == Notice::kCheckpoint) {
       estimator.observe(notice.phase, notice.counters);
-      if (!notice.counters.empty()) seen = notice.counters;
+      if (!notice.counters.empty() && std::exchange(seen, notice.counters) != seen) moved_at = now();
     }
+    warned |= notice.kind == Notice::kWarning;
     show(notice, estimator.outlook());
   });
   const Interruption interruption;
@@ -85,6 +94,16 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
     caller.stop_requested = true;
     jobs.stop(false);
   });
+  if (caller.others_wait && run.kind == kBackupKind) {
+    helpers.spawn([&] {
+      const Duration left = options.stop_at.empty() ? Duration::max() : timeUntil(options.stop_at);
+      const Duration patience = std::clamp(left / 4, kLeastHoldUp, kMostHoldUp);
+      while (!warned || now() - moved_at < patience) sleepFor(kHeartbeat);
+      stopped = "it is held up, so the other sources have their turns first";
+      caller.gave_way = true;
+      jobs.stop(true);
+    });
+  }
   if (window && role == Role::kDrives) helpers.spawn([&] { upholdDeadline(run); });
   if (!options.stop_at.empty()) {
     helpers.spawn([&, wait = timeUntil(options.stop_at)] {
@@ -147,7 +166,8 @@ void Runner::State::keepOutlook(const Run& run, Estimator& estimator) {
 RunReport Runner::State::work(const Run& run, Role role) {
   const Instant started = now();
   const Counters before = surveyRun(site.workspace(), run).counters;
-  RunReport report{.run = run, .failure = "stopped by the command that drives the run, or at its time", .exit = Exit::kIncomplete};
+  RunReport report{
+      .run = run, .failure = "stopped by the command that drives the run, or at its time", .exit = Exit::kIncomplete};
   Counters seen = before;
   const JobMessage last = runJobs(run, role, report.failure, seen);
   report.seconds = toSeconds(now() - started);
@@ -233,15 +253,17 @@ RunReport Runner::join(const Run& run) { return state_->work(withParameters(work
 std::string defaultScratch(Caller& caller) {
   const char* cache = std::getenv("XDG_CACHE_HOME");
   const char* home = std::getenv("HOME");
-  const char* base = cache != nullptr && *cache == '/' ? cache : home;
-  if (base == nullptr || *base != '/') {
-    fail(Fault::kUsage, "there is no place for checkpoints: set HOME or XDG_CACHE_HOME, or give --scratch");
-  }
-  // Under sudo it may be a user's, who could not use a folder that root had made there.
-  if (struct stat status{}; geteuid() == 0 && stat(base, &status) == 0 && status.st_uid != 0) {
+  const bool has_cache = cache != nullptr && *cache == '/';
+  // Root's shell and root's timers must agree. And under sudo the cache may be a user's, who could not use a folder
+  // that root had made there.
+  if (struct stat status{}; geteuid() == 0 && (has_cache ? stat(cache, &status) == 0 && status.st_uid != 0
+                                                         : access("/var/cache", W_OK) == 0)) {
     return "/var/cache/sheaf/" + caller.access().id;
   }
-  return fmt::format("{}{}/sheaf/{}", base, base == cache ? "" : "/.cache", caller.access().id);
+  if (!has_cache && (home == nullptr || *home != '/')) {
+    fail(Fault::kUsage, "there is no place for checkpoints: set HOME or XDG_CACHE_HOME, or give --scratch");
+  }
+  return fmt::format("{}{}/sheaf/{}", has_cache ? cache : home, has_cache ? "" : "/.cache", caller.access().id);
 }
 
 }  // namespace sheaf

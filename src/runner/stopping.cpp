@@ -14,7 +14,7 @@ const Descriptor kEvent{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
 
 }  // namespace
 
-Interruption::Interruption() {
+Interruption::Interruption() : on_closed_pipe_(std::signal(SIGPIPE, SIG_IGN)) {
   struct sigaction action{};
   action.sa_handler = [](int) { eventfd_write(kEvent.get(), 1); };
   action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
@@ -23,6 +23,7 @@ Interruption::Interruption() {
 
 Interruption::~Interruption() {
   for (const int signal : kSignals) std::signal(signal, SIG_DFL);
+  std::signal(SIGPIPE, on_closed_pipe_);
 }
 
 void Interruption::wait() { waitReadable(kEvent.get()); }

@@ -12,13 +12,17 @@ constexpr const char* kOutOfTime = "stopped at the time that --stop-at gave";
 // What must be done before and after a run, such as making and releasing its view, may take this much longer.
 constexpr Duration kOvertime = 15s;
 
-// While one exists, the first SIGINT or SIGTERM is an event; the second ends the process. They do not nest.
+// While one exists, the first SIGINT or SIGTERM is an event; the second ends the process. A closed pipe only loses
+// output. They do not nest.
 class Interruption {
  public:
   Interruption();
   ~Interruption();
 
   static void wait();
+
+ private:
+  void (*on_closed_pipe_)(int);
 };
 
 // For the waits of a command while no job of its own runs. Cancels `body` at an interrupt, or `overtime` after

@@ -19,8 +19,8 @@ View makeView(const ViewCommands& commands, const std::string& source) {
 
 void releaseView(const ViewCommands& commands, const std::string& source, const View& view) {
   if (commands.release.empty()) return;
-  runSiteCommand({"the command of --release-view", commands.release,
-                 {"SHEAF_SOURCE_PATH=" + source, "SHEAF_VIEW=" + view.path}});
+  runSiteCommand(
+      {"the command of --release-view", commands.release, {"SHEAF_SOURCE_PATH=" + source, "SHEAF_VIEW=" + view.path}});
 }
 
 bool areSnapshotsOfOneTree(ByteView identity, ByteView other) {

@@ -47,11 +47,11 @@ Tree storedTree(MemorySite& site, const SnapshotInfo& info) {
   return tree;
 }
 
-ChangeList parse(MemorySite& site, Bytes text) {
-  std::FILE* input = ::fmemopen(text.data(), text.size(), "r");
-  ChangeList list = readChangeList(input, *site.store, site.repository.sealer(), "list");
-  std::fclose(input);
-  return list;
+ChangeList parse(MemorySite& site, const Bytes& text) {
+  constexpr size_t kPiece = 4093;
+  size_t at = 0;
+  const auto read = [&] { return text.substr(std::min(std::exchange(at, at + kPiece), text.size()), kPiece); };
+  return readChangeList(read, *site.store, site.repository.sealer(), "list");
 }
 
 // The program outside Sheaf. Events give the paths as they were at each change, and a difference tonight's path of each

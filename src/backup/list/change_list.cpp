@@ -44,7 +44,8 @@ class FolderSink final : public BufferedSink {
 
 class ListReader {
  public:
-  ListReader(Store& store, Sealer& sealer, std::string folder) : store_(store), sealer_(sealer), sink_(std::move(folder)) {}
+  ListReader(Store& store, Sealer& sealer, std::string folder)
+      : store_(store), sealer_(sealer), sink_(std::move(folder)) {}
 
   // What is wrong with the line, if anything.
   std::string take(ByteView line) {

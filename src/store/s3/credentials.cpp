@@ -10,8 +10,8 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "base/site_command.h"
 #include "base/error.h"
+#include "base/site_command.h"
 #include "store/http/service.h"
 
 namespace sheaf {

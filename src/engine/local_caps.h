@@ -1,0 +1,10 @@
+#pragma once
+
+#include "engine/program.h"
+
+namespace sheaf {
+
+// Holds the work of one process, outside any run, to these caps. Never ends.
+void holdToLimits(Throttle& throttle, const Limits& limits);
+
+}  // namespace sheaf

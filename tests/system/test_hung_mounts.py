@@ -1,0 +1,77 @@
+"""A mount whose server does not answer holds up only those who cannot do without it."""
+
+import os
+import signal
+
+import pytest
+
+from mounts import needs_root
+from programs import simfs, wait_until
+from test_joiners import ONE, fill, machine
+from test_odd_sources import Quirky
+
+pytestmark = needs_root
+
+
+@pytest.fixture
+def hanging(owned):
+    """A mount, whose hang() stops its server."""
+    mount = owned(Quirky)
+    mount.hang = lambda: mount.daemon.signal_all(signal.SIGSTOP)
+    yield mount
+    mount.daemon.kill()
+
+
+def test_a_machine_whose_source_hangs_loses_its_work_and_the_lead(repo, owned, hanging):
+    for directory in range(30):
+        fill(hanging.shown / str(directory), 10)
+    sound = owned(Quirky)
+    sound.stop()
+    sound.shown = hanging.shown
+    sound.mount()
+    three = ("--jobs", 3, *ONE[2:])
+    elsewhere = machine(f"mount --bind {hanging.path} {sound.path}")
+    backup = repo.start("backup", sound.path, *three, "--max-ops", 20, prefix=elsewhere)
+    backup.wait_for("progress", lambda line: line["busy_walkers"] == 3)
+    hanging.hang()
+    helper = repo.start("join", *ONE)
+    repo("limit", "--max-ops", 0)
+    helper.wait(seconds=120)
+    assert [(snapshot["verdict"], snapshot["files"]) for snapshot in repo.json("snapshots")] == [("complete", 300)]
+
+
+def configure(tmp_path, first):
+    fill(tmp_path / "home", 3)
+    sources = "".join(f'[[source]]\nname = "{name}"\npath = "{path}"\n'
+                      for name, path in (("projects", first), ("home", tmp_path / "home")))
+    (tmp_path / "sheaf.toml").write_text(sources)
+    return "--config", tmp_path / "sheaf.toml"
+
+
+def test_a_source_that_hangs_holds_up_no_other(repo, hanging, tmp_path):
+    configured = configure(tmp_path, hanging.path)
+    hanging.hang()
+    assert "has not answered" in repo("backup", *ONE, *configured, code=1, timeout=120).stderr
+    assert [snapshot["source"] for snapshot in repo.json("snapshots")] == ["home"]
+
+
+def test_a_source_with_a_dead_server_gives_way_to_the_others(repo, simfs_up, tmp_path):
+    projects = simfs_up("--mds", 1, "--oss", 2, "--files", 500, "--sizes", "tiny")
+    configured = configure(tmp_path, projects)
+    simfs("down", projects.folder, "oss1")
+    night = repo.start("backup", *ONE, *configured, "--stop-at", "60s")
+    assert night.wait_for("summary", lambda line: line["source"] == "home")["verdict"] == "complete"
+
+
+def test_every_shard_of_three_lost_jobs_has_a_successor(repo, simfs_up):
+    source = simfs_up("--mds", 2, "--oss", 1, "--files", 400000, "--sizes", "tiny")
+    backup = repo.start("backup", source, *ONE, "--max-ops", 1000)
+    backup.wait_for("progress", lambda line: line["phase"] == "walk")
+    helpers = [repo.start("join", *ONE) for _ in range(3)]
+
+    def owners():
+        return [shard["job"] for shard in repo("status", "--json").lines("shard")]
+    wait_until(lambda: len(set(owners()) - {"", None}) == 4, "work for all")
+    for helper in helpers:
+        os.killpg(helper.process.pid, signal.SIGKILL)
+    wait_until(lambda: len(set(owners())) == 1, "the survivor to have every shard")
