@@ -3,10 +3,11 @@
 #include "base/location.h"
 #include "engine/local.h"
 #include "runner/programs.h"
+#include "runner/stopping.h"
 
 namespace sheaf {
 
-ScratchRun::ScratchRun(Caller& caller, RunnerOptions options, bool small) : caller_(caller) {
+ScratchRun::ScratchRun(Caller& caller, RunnerOptions options, bool small) : caller_(caller), stop_at_(options.stop_at) {
   if (small && options.jobs == 0 && options.walkers == 0 && options.scratch.empty()) {
     memory_.emplace(Workspace{*store_, *ledger_, caller.repository().sealer()});
   } else {
@@ -50,7 +51,11 @@ RunReport ScratchRun::driveInMemory() {
   const Run& run = opened_.run;
   Services services{run.id, workspace().sealer, *cache_};
   const std::unique_ptr<Program> program = programFactory(caller_.repository())(run.kind, run.parameters, services);
-  const Stage last = runLocally(*program, start_, services, workspace().store);
+  Stage last;
+  const auto work = [&] { last = runLocally(*program, start_, services, workspace().store); };
+  if (const auto stopped = unlessStopped(caller_, stop_at_, kOvertime, work)) {
+    return {.run = run, .seconds = toSeconds(now() - started), .failure = *stopped, .exit = Exit::kIncomplete};
+  }
   return {.run = {.parameters = run.parameters, .state = Run::kClosed, .result = last.state, .counters = last.counters},
           .counters = last.counters,
           .seconds = toSeconds(now() - started)};

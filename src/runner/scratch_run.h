@@ -35,6 +35,7 @@ class ScratchRun {
   RunReport driveInMemory();
 
   Caller& caller_;
+  std::string stop_at_;
   std::unique_ptr<Store> store_ = makeMemoryStore();
   std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
   std::optional<Workspace> memory_;

@@ -17,7 +17,7 @@ def source(simfs_up):
 def test_a_resumed_run_that_is_aborted_reports_no_more_than_it_read(repo, source):
     capped = ("backup", source, *ONE, "--max-ops", 500, "--checkpoint-interval", 0.2)
     first = repo.start(*capped)
-    first.wait_for("checkpoint", lambda line: line["saved"] > 0)
+    first.wait_for("checkpoint", lambda line: line["saved"] > 300)
     first.process.send_signal(signal.SIGINT)
     saved = first.wait(code=4).summary["files"]
     second = repo.start(*capped)

@@ -1,0 +1,20 @@
+# A view is on record until it is released
+
+**Found by** four testers, each in another way.
+
+**How it showed.** After `join` or `abort --keep` had ended a run, a kill before the run opened, or a restart that unmounted the view, nobody released
+it. With the manual's fixed name, every later night failed.
+
+**The cause.** Only a run's parameters remembered a view, and a closed run was taken to have released it.
+
+**The fix.** `ViewKeeper` notes a view in the ledger before it is made, and strikes it when it is released. Every backup releases what no open run
+reads before it makes its own. The first design stopped there, and would have let a second command release the view of a first that was still
+reading its list. So making and releasing happen in a turn, which its holder renews and which lapses after 8 s. A view that 0.3.0 left behind is
+found through its run.
+
+A failed `--make-view` is not followed by a release: the name may be taken by somebody else's view. The release command is never stored, as that
+would let whoever writes the ledger run commands.
+
+**What is left.** If Sheaf is killed inside `--make-view`, a view under a new name each night leaks: its path was never told.
+
+**Tests.** `test_site_commands.py`.
