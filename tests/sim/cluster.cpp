@@ -171,6 +171,7 @@ std::optional<Run> Cluster::runJob(Workspace& workspace, Repository& repository,
   const SimProcess& process = *SimProcess::current();
   const JobOptions options{.name = process.name,
                            .walkers = walkers_each.value_or(world.between(1, kMaxWalkers)),
+                           .listen = ":0",
                            .advertised_hosts = {std::to_string(process.machine)},
                            .watches = process.machine < 2,
                            .checkpoint_interval_ms = checkpoint_interval_ms};

@@ -55,10 +55,12 @@ def test_a_prune_while_the_list_is_read_does_no_harm(repo, tree, tmp_path):
     changes.write_text("from 0\nend 1\n")
     repo.backup(tree, *ONE, "--changes", changes)
     (tree / "new").write_text("new")
-    changes.write_text("from 1\nlook new\n" + "".join(f"look {os.urandom(16).hex()}\n" for _ in range(20000)) + "end 2\n")
-    objects = set(repo.path.glob("**/*"))
+    hints = "".join(f"look {os.urandom(16).hex()}\n" for _ in range(20000))
+    changes.write_text(f"from 1\nlook new\n{hints}end 2\n")
+    places = ("segments/*/*", "parameters/*/*")
+    before = {path for place in places for path in repo.path.glob(place)}
     backup = repo.start("backup", tree, *ONE, "--changes-command", f"cat {changes}; exec >&-; {held(gate)}")
-    wait_until(lambda: any(path.stat().st_size > 100000 for path in set(repo.path.glob("[ps]*/*/*")) - objects), "the list")
+    wait_until(lambda: any(set(repo.path.glob(place)) - before for place in places), "the stored list")
     repo("prune")
     gate.unlink()
     assert backup.wait().summary["mode"] == "list"
