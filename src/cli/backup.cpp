@@ -4,7 +4,7 @@
 
 #include "backup/log_lag.h"
 #include "backup/program.h"
-#include "base/fiber.h"
+#include "base/retry.h"
 #include "cli/backup_output.h"
 #include "cli/command.h"
 #include "cli/criteria.h"
@@ -13,9 +13,11 @@
 #include "cli/runner_options.h"
 #include "cli/snapshot_output.h"
 #include "cli/source_name.h"
+#include "engine/local_caps.h"
 #include "runner/backup_run.h"
 #include "runner/backup_view.h"
 #include "runner/deadline.h"
+#include "runner/stopping.h"
 
 namespace sheaf {
 namespace {
@@ -58,20 +60,52 @@ Bytes pathInSource(const std::string& location, const std::string& typed) {
   return text;
 }
 
-Exit backUpSource(Session& session, Options& options) {
-  BackupParameters& parameters = options.parameters;
-  const std::unique_ptr<Source> source =
+std::unique_ptr<Source> openSourceOf(BackupParameters& parameters) {
+  std::unique_ptr<Source> source =
       openSource({parameters.location, parameters.cross_mounts, parameters.recall, parameters.view});
   parameters.identity = source->info().identity;
-  if (options.dry_run) {
-    parameters.own_directories = ownDirectoryPatterns(parameters.location, {session.location});
-    return printDryRun(session, *source, parameters);
-  }
+  return source;
+}
 
-  parameters.has_deadline = options.runner.winds_down = !options.runner.stop_at.empty();
-  Runner runner(session, options.runner);
-  finishClosing(session, runner, parameters.name);
-  const OpenedRun opened = openBackupRun(session, runner, *source, parameters, options.changes);
+Exit tryOut(Session& session, Options& options) {
+  BackupParameters& parameters = options.parameters;
+  const std::unique_ptr<Source> source = openSourceOf(parameters);
+  parameters.own_directories = ownDirectoryPatterns(parameters.location, {session.location});
+  Exit exit = Exit::kIncomplete;
+  const auto stopped = unlessStopped(session, options.runner.stop_at, 0s, [&] {
+    race({[&] { holdToLimits(source->throttle(), options.limits.over({})); },
+          [&] { exit = printDryRun(session, *source, parameters); }});
+  });
+  if (stopped) warn("the dry run is incomplete: " + *stopped);
+  return exit;
+}
+
+Exit reportNoRun(Session& session, const BackupParameters& parameters, const std::string& reason) {
+  const RunReport report{.run = {.state = Run::kAborted},
+                         .failure = fmt::format("incomplete: {}, before the run began", reason),
+                         .exit = Exit::kIncomplete};
+  return printBackupSummary(session, report, parameters.name, {}, {});
+}
+
+Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper& views) {
+  BackupParameters& parameters = options.parameters;
+  std::unique_ptr<Source> source;
+  OpenedRun opened;
+  const auto open = [&](const View& view) {
+    parameters.view = view;
+    source = openSourceOf(parameters);
+    opened = openBackupRun(session, runner, *source, parameters, options.changes);
+  };
+  const auto stopped = unlessStopped(session, options.runner.stop_at, kOvertime, [&] {
+    // A timer's plain backup may open its run at the very moment of a rescan's.
+    for (bool again = parameters.full || parameters.rescan; again;) {
+      if (tolerate(Fault::kUsage, [&] { views.take(open); })) return;
+      views.leave();
+      again = outwaitLesserRun(runner.workspace(), parameters);
+    }
+    views.take(open);
+  });
+  if (stopped) return reportNoRun(session, parameters, *stopped);
   const Limits limits = applyLimits(runner.workspace(), opened, options.limits);
   if (opened.resumed && !session.quiet && !session.json) {
     warn(fmt::format("resuming the run that began at {}", formatLocalTime(opened.run.started)));
@@ -84,6 +118,38 @@ Exit backUpSource(Session& session, Options& options) {
   }
   return printBackupSummary(session, report, parameters.name, stateOf(session, runner, report.run, parameters),
                             source->info().trust);
+}
+
+void leaveView(Session& session, const Options& options, ViewKeeper& views) {
+  const std::string& stop_at = options.runner.stop_at;
+  if (stop_at.empty()) return views.leave();
+  if (within(timeUntil(stop_at) + kOvertime, [&] { views.leave(); })) return;
+  session.stop_requested = true;
+  warn("there was no time to release the view. The next backup does");
+}
+
+Exit backUpSource(Session& session, Options& options) {
+  BackupParameters& parameters = options.parameters;
+  parameters.has_deadline = options.runner.winds_down = !options.runner.stop_at.empty();
+  const std::string& stop_at = options.runner.stop_at;
+  if (!stop_at.empty() && !within(timeUntil(stop_at) + kOvertime, [&] { session.access(); })) {
+    session.stop_requested = true;
+    return reportNoRun(session, parameters, kOutOfTime);
+  }
+  Runner runner(session, options.runner);
+  ViewKeeper views(runner.workspace(), options.view, parameters);
+  finishEndingRun(session, runner, parameters);
+  if (session.gave_way) return Exit::kIncomplete;
+  Exit exit = Exit::kFailed;
+  std::exception_ptr failure;
+  try {
+    exit = openAndDrive(session, options, runner, views);
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+  leaveView(session, options, views);
+  if (failure) std::rethrow_exception(failure);
+  return exit;
 }
 
 Exit backUp(Session& session, Options options) {
@@ -110,10 +176,7 @@ Exit backUp(Session& session, Options options) {
     });
   }
   if (parameters.name.empty()) parameters.name = defaultName(parameters.location);
-  if (options.view.make.empty() || options.dry_run) return backUpSource(session, options);
-  Exit exit = Exit::kFailed;
-  withView(Runner(session, {}).workspace(), options.view, parameters, [&] { exit = backUpSource(session, options); });
-  return exit;
+  return options.dry_run ? tryOut(session, options) : backUpSource(session, options);
 }
 
 Exit release(Session& session, BackupParameters parameters) {
