@@ -26,3 +26,13 @@ target's own clock. On a target without xattrs, and after an attempt by 0.3.0, t
 A restore into a home that holds the cache exits 3, with one remark.
 
 **Tests.** `test_restore_in_place.py`. The seeded test no longer leaves out directories of mode 1700, and now holds directories to the rule too.
+
+## Found afterwards, by a tester of the tools
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A restore in place put the files that a mount had covered for months over that mount's live ones | Any directory of the name was entered | Where the snapshot lists the directory as hidden, and the target's is a mount or subvolume that is not empty, it is `kept` |
+| It stripped the ACL from each mount that the backup had not crossed, and gave a nested subvolume its stand-in's owner | The stand-in's record was applied as if it were the mount's | A directory that is there is left alone |
+| `--suffix .old` put a file under a name that the restore was yet to link | Only the target was asked whether the name was free | So is the snapshot |
+| Xattrs that filled an ext4 inode did not all fit an equal one | They were set in name order | The largest go first |
+| Of two equal small restores at once, one called its files `failed` | The later one removed the earlier one's staging area | The earlier one notices, waits for the other, and looks again |

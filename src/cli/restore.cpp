@@ -19,6 +19,8 @@ namespace {
 constexpr uint64_t kMostPathsSized = 200;
 // Each has stages and staging areas of its own.
 constexpr uint64_t kMostPathsInOrder = 1000;
+constexpr int kMostAttempts = 3;
+constexpr Duration kPatienceWithTwin = 30s;
 
 struct RestoreOptions {
   SnapshotChoice snapshot;
@@ -293,9 +295,8 @@ RunReport drive(ScratchRun& scratch, Target& target) {
   return report;
 }
 
-Exit restore(Session& session, const RestoreOptions& options) {
-  Request request = makeRequest(session, options);
-  if (options.dry_run) return showPlan(session, request);
+// Nothing if the same small restore, begun by another command, has taken the staging area away.
+std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options, Request& request) {
   RestoreParameters& parameters = request.parameters;
   Repository& repository = session.repository();
   const std::string name = parameters.staging.restore;
@@ -329,6 +330,12 @@ Exit restore(Session& session, const RestoreOptions& options) {
     holdForRun(repository, parameters.snapshot, name, "being restored to " + parameters.target.location);
   removeEarlierStaging(*target, parameters);
   const RunReport report = drive(scratch, *target);
+  const Counters& counters = report.run.counters;
+  if (scratch.isInMemory() && counter(counters, kSuperseded) > 0 && !isComplete(parameters, counters)) {
+    // Starting anew would do the same to that one.
+    for (const Instant until = now() + kPatienceWithTwin; now() < until && recordInTarget(*target, parameters);) sleepFor(100ms);
+    return std::nullopt;
+  }
   if (report.exit == Exit::kComplete) {
     if (!request.small || was_begun) releaseForRun(repository, name);
     printRemarks(session, parameters, scratch.cache(), report.run.result);
@@ -341,6 +348,16 @@ Exit restore(Session& session, const RestoreOptions& options) {
   }
   return conclude(session, *target, parameters,
                   {report.exit, report.run.counters, counter(report.counters, "files_written"), report.seconds});
+}
+
+Exit restore(Session& session, const RestoreOptions& options) {
+  Request request = makeRequest(session, options);
+  if (options.dry_run) return showPlan(session, request);
+  for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
+    if (const std::optional<Exit> exit = restoreOnce(session, options, request)) return *exit;
+  }
+  warn("the restore's temporary files keep being removed; the same command resumes the restore");
+  return Exit::kIncomplete;
 }
 
 const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](CLI::App& app) -> Action {

@@ -130,12 +130,4 @@ SnapshotInfo Session::findSnapshot(const std::string& name, const std::string& s
   return info;
 }
 
-bool Session::isInRepository(const std::string& path) {
-  const std::string inner = resolvedLocation(path) + '/';
-  const auto holds = [&](const std::string& place) {
-    return !place.empty() && inner.starts_with(resolvedLocation(place) + '/');
-  };
-  return holds(access().location) || holds(access().ledger);
-}
-
 }  // namespace sheaf

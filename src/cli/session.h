@@ -53,8 +53,6 @@ class Session : public Caller {
   SnapshotInfo findSnapshot(const std::string& name, const std::string& source);
   // Whether that would take the newest snapshot of several sources.
   bool isAmbiguous(const std::string& name, const std::string& source);
-  // Whether the path, which need not exist, lies in the repository's or the ledger's directory.
-  bool isInRepository(const std::string& path);
 
  private:
   std::string sourceAt(const std::string& location);

@@ -117,7 +117,7 @@ void enterRootAgain(Context& context, DirectoryTask& task, const Attributes& sav
   task.target.origin = enter(*root, found, Entering::kReopen, parameters.own_user).value_or(Origin::kForeign);
 }
 
-// Nothing, with a remark, if there is no directory to restore into.
+// Nothing if there is no directory to restore into, with a remark if there was anything to put there.
 std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask& task, const Attributes& saved,
                                            Step& step) {
   const RestoreParameters& parameters = context.parameters;
@@ -151,6 +151,12 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
     }
     if (auto earlier = fromEarlierPass(context, task.id, *directory); earlier && directory->mayBeOwn()) return earlier;
     const DirectoryFacts facts = factsOf(*directory, found, task.target.origin, task.whole, parameters);
+    const StandIn stand_in = facts.on_record ? StandIn::kNone : standInFor(context.snapshot, task.id);
+    if (isBeyond(stand_in, *directory, parent.object())) {
+      if (stand_in == StandIn::kEarlier) return give_up(RestoreRemark::kKept, std::string(kBeyondCause));
+      step.count("directories");
+      return std::nullopt;
+    }
     const Entering entering = decideOnDirectory(parameters.overwrite, saved, found, facts);
     if (entering == Entering::kReopen || entering == Entering::kTakeOver) {
       context.staging.requireUncleared(context.moment.area(Area::kFiles));

@@ -28,6 +28,19 @@ bool isEmpty(TargetObject& directory) {
   return empty;
 }
 
+StandIn standInFor(SnapshotReader& snapshot, ObjectId directory) {
+  const auto has = [&](Note::Reason reason) { return snapshot.notes().get(noteKey({.reason = reason, .id = directory})).has_value(); };
+  // A cache tag gives that note too, and keeps nothing.
+  if (has(Note::kHidden) && !snapshot.lookUp(directory, kCacheTagName)) return StandIn::kEarlier;
+  return has(Note::kMountPoint) ? StandIn::kEmpty : StandIn::kNone;
+}
+
+bool isBeyond(StandIn stand_in, TargetObject& directory, const TargetObject& parent) {
+  if (stand_in != StandIn::kEarlier) return stand_in == StandIn::kEmpty;
+  // An empty one may be the disk that takes the place of a lost one.
+  return directory.liesApartFrom(parent) && !isEmpty(directory);
+}
+
 DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin parent, bool whole,
                        const RestoreParameters& parameters) {
   const RestoreRecord& record = parameters.record;

@@ -12,6 +12,17 @@ Attributes unfinishedDirectory(const Layout& layout);
 // Whether it holds nothing but what a new filesystem does, and staging areas.
 bool isEmpty(TargetObject& directory);
 
+// What the snapshot has in place of a directory that its run did not see.
+enum class StandIn : uint8_t {
+  kNone,
+  kEmpty,    // for a mount that was not crossed. Even its attributes are not that mount's.
+  kEarlier,  // what an earlier run saw there, before a mount or a lock hid it
+};
+StandIn standInFor(SnapshotReader& snapshot, ObjectId directory);
+// Whether the target's directory is one that the stand-in tells nothing of, and so must be left alone.
+bool isBeyond(StandIn stand_in, TargetObject& directory, const TargetObject& parent);
+constexpr std::string_view kBeyondCause = "filesystem (the snapshot has only what lay there before it was mounted)";
+
 // `parent` is the origin of the directory that holds it.
 DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin parent, bool whole,
                        const RestoreParameters& parameters);

@@ -1,6 +1,7 @@
 // What the snapshot itself lacks, or holds otherwise than the source did. Only its notes tell.
 
 #include "browse/skipped.h"
+#include "restore/entering.h"
 #include "restore/worker.h"
 
 namespace sheaf::restoring {
@@ -27,7 +28,7 @@ void remarkIfAltered(const Note& note, const Place& place, Step& step) {
 // `note` is one that leavesTreeStale().
 RestoreRemark staleTree(const Note& note, const Place& place, std::string what) {
   if (note.isPending()) return {RestoreRemark::kPending, place};
-  if (note.reason == Note::kHidden) return {RestoreRemark::kOld, place, "a mount, a lock or a cache tag hid " + what};
+  if (note.reason == Note::kHidden) return {RestoreRemark::kOld, place, "a mount or a lock hid " + what};
   return {RestoreRemark::kMissing, place, "some of " + what};
 }
 
@@ -38,6 +39,7 @@ void remarkOnDirectory(Context& context, const DirectoryTask& directory, JoinCur
     if (directory.whole) remarkIfAltered(note, directory.place, step);
     // One that was deleted under the run has made-up attributes.
     if (directory.whole && note.reason == Note::kVanished && !stale) stale = {RestoreRemark::kOld, directory.place};
+    if (note.reason == Note::kHidden && standInFor(context.snapshot, directory.id) != StandIn::kEarlier) return;
     const bool restless = note.reason == Note::kStillChanging && note.isError();
     if (!(leavesTreeStale(note) || restless) || (stale && stale->kind == RestoreRemark::kPending)) return;
     stale = staleTree(note, directory.place, "what is in this directory");

@@ -25,6 +25,14 @@ bool cannotLink(int error) {
   return error == EPERM || error == EMLINK || error == ENOTSUP || error == ENOSYS || error == EXDEV;
 }
 
+// Whether this restore also brings `name` to the directory of `work`.
+bool isToBeRestored(Context& context, const FileWork& work, const Bytes& name) {
+  const ObjectId parent = work.place.parent;
+  if (context.parameters.wishes.only_file || !context.snapshot.lookUp(parent, name)) return false;
+  TableReader& chosen = context.table(kChosen);
+  return !chosen.get(nameKey(parent, work.place.name)) || chosen.get(nameKey(parent, name));
+}
+
 void countName(Context& context, const FileWork& work, const ObjectRecord& record, Step& step) {
   step.count("files");
   if (context.parameters.snapshot.pending > 0 && isPending(context.snapshot, work.id, work.place)) {
@@ -55,11 +63,12 @@ void replaceLater(FileWork work, const ObjectRecord& record, Step& step) {
   step.put(kWork, workKey(work, record.content), encode(work));
 }
 
-std::optional<FileWork> keepOrGoBeside(const Context& context, const FileWork& work, std::string cause, Step& step) {
+std::optional<FileWork> keepOrGoBeside(Context& context, const FileWork& work, std::string cause, Step& step) {
   const Bytes& suffix = context.parameters.wishes.suffix;
   if (work.mode == FileWork::kAdopt) return std::nullopt;
-  if (suffix.empty() || work.beside) {
-    remark(step, work.beside
+  const bool taken = work.beside || (!suffix.empty() && isToBeRestored(context, work, work.name() + suffix));
+  if (suffix.empty() || taken) {
+    remark(step, taken
                      ? RestoreRemark{RestoreRemark::kFailed, work.place, "its name with the suffix is taken too"}
                      : RestoreRemark{RestoreRemark::kKept, work.place, std::move(cause)});
     return std::nullopt;

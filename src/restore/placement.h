@@ -85,7 +85,7 @@ class Placement {
 };
 
 // For a name whose holder stays. Remarks on it, or returns the same work under the name with the suffix.
-std::optional<FileWork> keepOrGoBeside(const Context& context, const FileWork& work, std::string cause, Step& step);
+std::optional<FileWork> keepOrGoBeside(Context& context, const FileWork& work, std::string cause, Step& step);
 // The key of kWork. Files of one block are neighbours, so that it is read once, and within it those of one directory.
 Bytes workKey(const FileWork& work, const ContentRef& content);
 // Has the next files stage replace what holds the name.

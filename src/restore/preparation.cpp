@@ -10,21 +10,28 @@ namespace sheaf {
 namespace restoring {
 namespace {
 
+struct SavedRoot {
+  Attributes attributes;
+  bool stands_in = false;  // for a mount
+};
+
 // A damaged record is for the restore itself to find.
-Attributes savedRoot(Repository& repository, const RestoreParameters& parameters) {
-  Attributes saved;
+SavedRoot savedRoot(Repository& repository, const RestoreParameters& parameters) {
+  SavedRoot saved;
   tolerate(Fault::kDamaged, [&] {
     SegmentCache cache(repository.store(), repository.sealer());
     SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
     const Scope scope(parameters.wishes, parameters.places, parameters.target.layouts);
-    saved = scope.wanted(snapshot.requireRecord(parameters.places.top).attributes);
+    saved.attributes = scope.wanted(snapshot.requireRecord(parameters.places.top).attributes);
+    saved.stands_in = standInFor(snapshot, parameters.places.top) == StandIn::kEmpty;
   });
   return saved;
 }
 
 // Nothing if the restore must stay out of it.
-std::optional<Origin> enterRoot(TargetObject& root, const Attributes& saved, const RestoreParameters& parameters) {
+std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, const RestoreParameters& parameters) {
   if (parameters.wishes.only_file) return Origin::kForeign;
+  const auto& [saved, stands_in] = top;
   const Attributes found = root.status();
   const DirectoryFacts facts = factsOf(root, found, Origin::kForeign, /*whole=*/!parameters.selective, parameters);
   const Entering entering = decideOnDirectory(parameters.overwrite, saved, found, facts);
@@ -35,7 +42,7 @@ std::optional<Origin> enterRoot(TargetObject& root, const Attributes& saved, con
     root.adjust({.mark = true});
     return Origin::kNew;
   }
-  if (parameters.selective) return Origin::kForeign;
+  if (parameters.selective || stands_in) return Origin::kForeign;
   return enter(root, found, entering, parameters.own_user);
 }
 
@@ -50,7 +57,7 @@ Staging stagingOf(Target& target, const RestoreParameters& parameters) {
 
 Attributes attributesOfNewRoot(Repository& repository, const RestoreParameters& parameters) {
   if (parameters.wishes.only_file) return {.type = FileType::kDirectory, .mode = 0755};
-  return restoring::unfinishedDirectory(restoring::savedRoot(repository, parameters).layout);
+  return restoring::unfinishedDirectory(restoring::savedRoot(repository, parameters).attributes.layout);
 }
 
 std::optional<restoring::RestoreRecord> recordInTarget(Target& target, const RestoreParameters& parameters) {
@@ -68,7 +75,7 @@ std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& par
 
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters) {
   using namespace restoring;  // NOLINT(google-build-using-namespace)
-  const Attributes saved = savedRoot(repository, parameters);
+  const SavedRoot saved = savedRoot(repository, parameters);
   const auto passes = static_cast<uint32_t>(parameters.wishes.order.size() + 1) * kPasses;
   parameters.staging.attempt = randomName();
   parameters.root = {target.root(), Origin::kForeign};

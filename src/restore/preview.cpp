@@ -131,13 +131,23 @@ class Preview {
     }
     const auto trouble = catchTrouble({}, [&] {
       const Bytes other = scope_.otherName({parent.id, listed.name});
-      const auto occupant =
-          parent.handle
-              ? openObject(*target_, *parent.handle, FileType::kDirectory)->lookUp(other.empty() ? listed.name : other)
-              : nullptr;
+      if (!parent.handle) return;
+      const std::unique_ptr<TargetObject> directory = openObject(*target_, *parent.handle, FileType::kDirectory);
+      const std::unique_ptr<TargetObject> occupant = directory->lookUp(other.empty() ? listed.name : other);
+      if (occupant && finding.below && occupant->type() == FileType::kDirectory) {
+        const StandIn stand_in = standInFor(snapshot_, listed.row.id);
+        if (isBeyond(stand_in, *occupant, *directory)) {
+          const auto kind = stand_in == StandIn::kEmpty ? PlannedAction::kNothing : PlannedAction::kKeep;
+          finding = {{kind, finding.action.path, saved.type, 0, std::string(kBeyondCause)}};
+        }
+      }
       if (occupant && finding.below) judgeDirectory(*occupant, saved, parent.origin, whole, finding);
       if (occupant && saved.type != FileType::kDirectory) judgeFile(*occupant, listed.row.id, record, parent, finding);
     });
+    const Bytes beside = listed.name + parameters_.wishes.suffix;
+    if (finding.action.kind == PlannedAction::kBeside && !parameters_.selective && snapshot_.lookUp(parent.id, beside)) {
+      finding.action.kind = PlannedAction::kFail;
+    }
     if (trouble) finding = {{PlannedAction::kFail, finding.action.path, saved.type, saved.size, trouble->cause}};
     return finding;
   }

@@ -99,6 +99,9 @@ struct RestoreRemark {
 // "bytes_read" and "placed_anew".
 std::string_view remarkName(RestoreRemark::Kind kind);
 
+// A counter. Where no task runs twice, it means that another command has removed this attempt's temporary files.
+constexpr std::string_view kSuperseded = "superseded";
+
 // Whether a restore with these counters has brought all that was asked for.
 bool isComplete(const RestoreParameters& parameters, const Counters& counters);
 

@@ -53,7 +53,7 @@ class RestoreWorker final : public Worker {
       case TaskKind::kCheckNames:
         return checkNames(context_, decode<ListTask>(task.state), step);
       case TaskKind::kClear:
-        return clear(decode<std::optional<Area>>(task.state));
+        return clear(decode<std::optional<Area>>(task.state), step);
       case TaskKind::kFinish:
         return finishDirectories(context_, range(), step);
       case TaskKind::kClose:
@@ -73,9 +73,11 @@ class RestoreWorker final : public Worker {
     return std::ranges::find(kReaders, kind) != std::end(kReaders);
   }
 
-  void clear(std::optional<Area> area) {
-    insist(context_.parameters, "remove the temporary files from",
-           [&] { area ? context_.staging.clear(*area) : context_.staging.clearAll(); });
+  void clear(std::optional<Area> area, Step& step) {
+    insist(context_.parameters, "remove the temporary files from", [&] {
+      if (context_.staging.isCleared(area.value_or(context_.moment.area(Area::kLinks)))) step.count(kSuperseded);
+      area ? context_.staging.clear(*area) : context_.staging.clearAll();
+    });
   }
 
   Context context_;

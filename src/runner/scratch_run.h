@@ -17,6 +17,7 @@ class ScratchRun {
   SegmentCache& cache() { return *cache_; }
   // Opens the run or takes it up (see openOrResume()), and returns the parameters that it has.
   const Bytes& open(RunRequest request);
+  bool isInMemory() const { return !runner_; }
   bool resumed() const { return opened_.resumed; }
   void limit(const LimitOptions& given);
   // If the run was an outdated one, it goes on to open and drive the one that was asked for.

@@ -82,6 +82,8 @@ class TargetObject {
 
   // For directories. Null if there is no such name.
   virtual std::unique_ptr<TargetObject> lookUp(ByteView name) = 0;
+  // Whether it is on another mount or subvolume than the directory that holds it.
+  virtual bool liesApartFrom(const TargetObject& /*parent*/) const { return false; }
   // The names as the target spells them, until `visit` returns false.
   virtual void list(const std::function<bool(ByteView)>& visit) = 0;
   // An empty object of any type, with its layout as far as the target takes it, since that cannot be set later. A

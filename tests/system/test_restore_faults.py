@@ -174,3 +174,13 @@ def test_a_plain_user_restores_in_order_whatever_the_permissions(owned, open_fol
     user = owned(Sheaf, root.path, {"XDG_CACHE_HOME": str(open_folder / "cache")}, AS_NOBODY)
     user("restore", "latest", open_folder / "out", "--in-order", order, *JOBS)
     assert_identical(source, open_folder / "out")
+
+
+def test_xattrs_that_fill_an_inode_and_its_block_fit_an_equal_one(repo, owned):
+    mount = owned(Local, "ext4").path
+    file = write(mount / "source/file")
+    for name, size in (("c", 4000), ("b", 60), ("a", 8)):
+        os.setxattr(file, f"user.{name}", bytes(size))
+    repo.backup(mount / "source")
+    repo("restore", "latest", mount / "out")
+    assert_identical(mount / "source", mount / "out")

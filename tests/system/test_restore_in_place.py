@@ -1,13 +1,15 @@
 """A restore among live files changes only what was selected, as --overwrite allows."""
 
+import glob
 import os
 import shutil
+import signal
 import stat
 
 import pytest
 
-from mounts import AS_NOBODY, NOBODY, needs_root
-from programs import Sheaf, run
+from mounts import AS_NOBODY, NOBODY, Local, needs_root
+from programs import Sheaf, run, wait_until
 from trees import write
 
 
@@ -127,3 +129,54 @@ def test_a_dry_run_tells_what_would_happen_to_the_target_itself(repo, source):
     for options, action in (((), "keep"), (("--overwrite", "if-changed"), "attributes")):
         planned = repo("restore", "latest:db", source / "db", *options, "--dry-run", "--json").lines("action")
         assert [(line["action"], line["path"], line["cause"]) for line in planned] == [(action, "db", "mode")]
+
+
+@needs_root
+def test_files_that_a_mount_covers_are_not_put_over_its_own(repo, source, owned, tmp_path):
+    owned(Local, "tmpfs", source / "db")
+    write(source / "db/data", b"today")
+    repo.backup(source, code=None)
+    command = ("restore", "latest", source, "--overwrite", "always", "--json")
+    assert [(line["action"], line["path"]) for line in repo(*command, "-n").lines("action")] == [("keep", "db")]
+    assert remarks(repo(*command, code=3)) == [("kept", "db")]
+    assert (source / "db/data").read_bytes() == b"today"
+    assert ("old", "db") in remarks(repo("restore", "latest", tmp_path / "out", "--json", code=3))
+    assert (tmp_path / "out/db/data").read_bytes() == b"saved"
+
+
+@needs_root
+def test_a_mount_that_was_not_crossed_keeps_its_attributes(repo, source, owned):
+    mount = owned(Local, "tmpfs", source / "mount").path
+    write(mount / "secret")
+    mount.chmod(0o700)
+    run("setfacl", "-m", "u:5001:rwx", mount)
+    repo.backup(source)
+    before = run("getfacl", mount).stdout
+    for options in ((), ("--overwrite", "if-changed")):
+        repo("restore", "latest", source, *options)
+        repo("restore", "latest:mount", mount, *options)
+    assert run("getfacl", mount).stdout == before
+
+
+def test_a_suffix_takes_no_name_that_is_restored_too(repo, source):
+    os.link(source / "db/data", source / "v1.old")
+    os.link(source / "db/data", source / "a")
+    repo.backup(source)
+    write(source / "v1", b"today")
+    (source / "v1.old").unlink()
+    assert remarks(repo("restore", "latest", source, "--suffix", ".old", "--json", code=3)) == [("failed", "v1")]
+    assert (source / "v1.old").samefile(source / "db/data")
+
+
+def test_two_equal_small_restores_do_not_fail_each_other(repo, tmp_path):
+    for number in range(1900):
+        write(tmp_path / "many" / str(number), os.urandom(20_000))
+    repo.backup(tmp_path / "many")
+    out = tmp_path / "out"
+    first = repo.start("restore", "latest", out)
+    wait_until(lambda: glob.glob(f"{out}/.sheaf-*/*-files/*") or not first.running(), "the staging area")
+    first.signal_all(signal.SIGSTOP)
+    repo("restore", "latest", out)
+    first.signal_all(signal.SIGCONT)
+    first.wait()
+    assert sorted(os.listdir(out)) == sorted(os.listdir(tmp_path / "many"))

@@ -76,7 +76,10 @@ class Applier {
       note(node_.removeXattr(name.c_str()));
       readBack(name.c_str());
     }
-    for (const Xattr& xattr : wanted_.xattrs) {
+    // On ext4 the small ones would take the room in the inode that a larger one needs.
+    std::vector<std::reference_wrapper<const Xattr>> by_size(wanted_.xattrs.begin(), wanted_.xattrs.end());
+    std::ranges::sort(by_size, std::greater(), [](const Xattr& each) { return each.name.size() + each.value.size(); });
+    for (const Xattr& xattr : by_size) {
       if (xattr.name == kAccessAcl || xattr.name == kNfs4Acl) continue;
       // Another kind of filesystem has let a user set it, and here it would be an order.
       note(isBookkeeping(xattr.name) ? EPERM : node_.setXattr(xattr.name.c_str(), xattr.value));

@@ -200,6 +200,11 @@ class PosixObject final : public TargetObject {
     return found;
   }
 
+  bool liesApartFrom(const TargetObject& parent) const override {
+    const auto where = [](const Status& s) { return std::tie(s.stx_mnt_id, s.stx_dev_major, s.stx_dev_minor); };
+    return where(status_) != where(static_cast<const PosixObject&>(parent).status_);
+  }
+
   void list(const std::function<bool(ByteView)>& visit) override {
     Node opened;
     std::optional<Listing> listing;
