@@ -333,7 +333,8 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   const Counters& counters = report.run.counters;
   if (scratch.isInMemory() && counter(counters, kSuperseded) > 0 && !isComplete(parameters, counters)) {
     // Starting anew would do the same to that one.
-    for (const Instant until = now() + kPatienceWithTwin; now() < until && recordInTarget(*target, parameters);) sleepFor(100ms);
+    for (const Instant until = now() + kPatienceWithTwin; now() < until && recordInTarget(*target, parameters);)
+      sleepFor(100ms);
     return std::nullopt;
   }
   if (report.exit == Exit::kComplete) {

@@ -29,7 +29,9 @@ bool isEmpty(TargetObject& directory) {
 }
 
 StandIn standInFor(SnapshotReader& snapshot, ObjectId directory) {
-  const auto has = [&](Note::Reason reason) { return snapshot.notes().get(noteKey({.reason = reason, .id = directory})).has_value(); };
+  const auto has = [&](Note::Reason reason) {
+    return snapshot.notes().get(noteKey({.reason = reason, .id = directory})).has_value();
+  };
   // A cache tag gives that note too, and keeps nothing.
   if (has(Note::kHidden) && !snapshot.lookUp(directory, kCacheTagName)) return StandIn::kEarlier;
   return has(Note::kMountPoint) ? StandIn::kEmpty : StandIn::kNone;

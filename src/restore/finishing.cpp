@@ -21,7 +21,9 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
     for (const Area::Use use : {Area::kFiles, Area::kLinks}) context.staging.removeLocal(use, *directory);
   }
   if (made.record.empty()) return;
-  if (task.depth == 0 && task.target.origin == Origin::kForeign && standInFor(context.snapshot, task.id) == StandIn::kEmpty) return;
+  if (task.depth == 0 && task.target.origin == Origin::kForeign &&
+      standInFor(context.snapshot, task.id) == StandIn::kEmpty)
+    return;
   const Attributes saved = context.wanted(made.record).attributes;
   const auto give_attributes = [&] {
     const ReadBack read_back = directory->setAttributes(saved);

@@ -145,7 +145,8 @@ class Preview {
       if (occupant && saved.type != FileType::kDirectory) judgeFile(*occupant, listed.row.id, record, parent, finding);
     });
     const Bytes beside = listed.name + parameters_.wishes.suffix;
-    if (finding.action.kind == PlannedAction::kBeside && !parameters_.selective && snapshot_.lookUp(parent.id, beside)) {
+    if (finding.action.kind == PlannedAction::kBeside && !parameters_.selective &&
+        snapshot_.lookUp(parent.id, beside)) {
       finding.action.kind = PlannedAction::kFail;
     }
     if (trouble) finding = {{PlannedAction::kFail, finding.action.path, saved.type, saved.size, trouble->cause}};
