@@ -48,14 +48,16 @@ std::set<std::string> sourcesHolding(Session& session, ByteView typed) {
   return sources;
 }
 
+bool isConfigured(const Session& session, const std::string& name) {
+  return session.configured_paths.contains(name) || name == session.configuredSourceName();
+}
+
 // Of those, the configuration's come first.
 std::set<std::string> sourcesMeantBy(Session& session, ByteView typed) {
   std::set<std::string> all = sourcesHolding(session, typed);
   if (all.size() < 2) return all;
   std::set<std::string> configured = all;
-  std::erase_if(configured, [&, only = session.configuredSourceName()](const std::string& name) {
-    return name != only && !session.configured_paths.contains(name);
-  });
+  std::erase_if(configured, [&](const std::string& name) { return !isConfigured(session, name); });
   return configured.empty() ? all : configured;
 }
 
@@ -89,18 +91,28 @@ Bytes pathInSource(Session& session, const SnapshotInfo& snapshot, ByteView type
   return pathThroughTime(snapshotsOf(session, snapshot.source, {}, [](const Error& /*damage*/) {}), typed, top);
 }
 
+bool hasEntries(SnapshotReader& snapshot, ObjectId directory) {
+  Cursor names = snapshot.names().scan(prefixRange(idKey(directory)));
+  while (names.row() != nullptr && decodeName(names.row()->value).excluded) names.next();
+  return names.row() != nullptr;
+}
+
 enum class Presence : uint8_t { kAbsent, kListed, kSaved };
 
-// A source has only the name of a mount that it does not cross.
+// Of a mount that it does not cross, or a directory whose entries it excludes, a source has only the name, or what it
+// saved there long ago.
 Presence presenceIn(Session& session, const SnapshotInfo& info, ByteView typed) {
   OpenSnapshot open(session.repository(), info);
   const std::optional<SnapshotEntry> entry = open.reader.find(pathInSource(session, info, typed));
   if (!entry) return Presence::kAbsent;
   const std::optional<SkippedName> note = firstNoteOn(open.reader, entry->id, {});
-  return note && note->note.reason == Note::kMountPoint ? Presence::kListed : Presence::kSaved;
+  const bool is_empty = entry->isDirectory() && !hasEntries(open.reader, entry->id);
+  const bool is_stale = (note && note->note.reason == Note::kMountPoint) || staleNoteAbove(open.reader, entry->id);
+  return is_empty || is_stale ? Presence::kListed : Presence::kSaved;
 }
 
-// The newest snapshot that has the path, among one from each of the sources.
+// The newest snapshot that has the path, among one from each of the sources. Configured ones are all of the same
+// night, and there the innermost is the one that is meant for the path.
 SnapshotInfo findAmong(Session& session, const std::string& which, const std::set<std::string>& sources,
                        ByteView typed) {
   std::vector<std::pair<Presence, SnapshotInfo>> found;
@@ -111,7 +123,10 @@ SnapshotInfo findAmong(Session& session, const std::string& which, const std::se
     });
   }
   if (found.empty()) return findIn(session, which, *sources.begin());
-  const auto rank = [](const auto& each) { return std::pair(each.first, each.second.time()); };
+  const auto rank = [&](const auto& each) {
+    const auto& [presence, info] = each;
+    return std::tuple(presence, isConfigured(session, info.source) ? info.location.size() : 0, info.time());
+  };
   SnapshotInfo best = std::ranges::max_element(found, {}, rank)->second;
   warn(fmt::format("{} lies in several sources: {}. This is {}, of {}; --source chooses another", shownPath(typed),
                    fmt::join(sources, ", "), best.source, formatTime(best.time())));
@@ -189,8 +204,10 @@ SnapshotInfo SnapshotChoice::find(Session& session) const {
 bool SnapshotChoice::isAmbiguous(Session& session, ByteView hint) const {
   const auto [which, typed] = splitName(name);
   if (!source.empty() || (which != "latest" && !isDate(which))) return false;
-  const size_t meant = sourcesMeantBy(session, typed.empty() ? hint : typed).size();
-  return meant == 0 ? session.isAmbiguous("latest", source) : meant > 1;
+  const std::set<std::string> meant = sourcesMeantBy(session, typed.empty() ? hint : typed);
+  if (meant.empty()) return session.isAmbiguous("latest", source);
+  // Without SNAPSHOT:PATH the target stands for the source's root, and so the choice decides where files go.
+  return meant.size() > 1 && (typed.empty() || !isConfigured(session, *meant.begin()));
 }
 
 CLI::Option* addSnapshotChoice(CLI::App& app, SnapshotChoice& choice) {

@@ -4,6 +4,7 @@ import collections
 
 import pytest
 
+from mounts import Local, needs_root
 from trees import write
 
 ONE_JOB = ["--jobs", 1, "--walkers", 1]
@@ -129,3 +130,22 @@ def test_doubt_about_the_source_stops_an_overwrite_and_the_configuration_settles
     configure(repo, tmp_path, table("home", home))
     repo(*command)
     assert ((home / "README").read_bytes(), (home / "ann/README").read_bytes()) == (b"of the site", b"june")
+
+
+@needs_root
+@pytest.mark.parametrize("configured", [False, True])
+@pytest.mark.parametrize("how", ["mount", "exclude"])
+def test_what_an_outer_source_only_lists_does_not_shadow_the_inner_one(repo, owned, tmp_path, how, configured):
+    data, project = tmp_path / "data", tmp_path / "data/project"
+    write(project / "file", b"old")
+    repo.backup(data, "--name", "data")
+    if how == "mount":
+        owned(Local, "tmpfs", project)
+    write(project / "file", b"new")
+    repo.backup(project, "--name", "project")
+    repo.backup(data, "--name", "data", *(["--exclude", "/project/*"] if how == "exclude" else []), code=None)
+    if configured:
+        configure(repo, tmp_path, table("data", data) + table("project", project))
+    assert repo("dump", "latest", project / "file").out == b"new"
+    repo("restore", f"latest:{project}", tmp_path / "out", *(["--overwrite", "always"] if configured else []))
+    assert (tmp_path / "out/file").read_bytes() == b"new"
