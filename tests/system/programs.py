@@ -61,7 +61,9 @@ def run(*command: object, code: int | None = 0, env: Environment | None = None, 
     result = Result(done.returncode, done.stdout, done.stderr)
     if code not in (None, result.code):
         printed = f"{result.stdout[-3000:]}\n{result.stderr[-3000:]}"
-        raise AssertionError(f"{' '.join(words(command))}: exit code {result.code}, not {code}\n{printed}")
+        message = f"{' '.join(words(command))}: exit code {result.code}, not {code}\n{printed}"
+        # A worker of pytest dies of a message that is not UTF-8, and takes the whole run with it.
+        raise AssertionError(message.encode(errors="backslashreplace").decode())
     return result
 
 
