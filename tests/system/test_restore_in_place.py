@@ -91,8 +91,9 @@ def test_an_exclude_that_would_miss_what_it_names_is_refused(repo, source, tmp_p
     copy = shutil.copytree(source, tmp_path / "copy", symlinks=True)
     for tree in (source, copy):
         write(tree / "db/data", b"today")
-    for snapshot, target, pattern in (("latest", source, source / "db/data"), ("latest", copy, copy / "db/data"),
-                                      ("latest:db", copy / "db", copy / "db/data"), ("latest:db", copy / "db", "/data")):
+    mistakes = [("latest", source, source / "db/data"), ("latest", copy, copy / "db/data"),
+                ("latest:db", copy / "db", copy / "db/data"), ("latest:db", copy / "db", "/data")]
+    for snapshot, target, pattern in mistakes:
         refusal = repo("restore", snapshot, target, "--overwrite", "always", "--exclude", pattern, code=2).stderr
         assert "write /db/data" in refusal
     assert {(tree / "db/data").read_bytes() for tree in (source, copy)} == {b"today"}
