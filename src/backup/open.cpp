@@ -31,6 +31,7 @@ void startFromBase(Planner& run) {
   }
   if (run.state.mode == BackupMode::kLog)
     run.stage.tables[kUnseenTable] = tableOf(run.context.base(run.state).tables, kUnseenTable);
+  keepLateHints(run);
   beginOrder(run);
   run.state.walk_began = run.context.services.clock();
 }
@@ -61,6 +62,8 @@ void openBackupRun(Planner& run) {
   run.stage.stamp = std::max(run.stage.stamp, base.stamp + 1);
 
   std::optional<std::string> reason = reasonToWalk(parameters, resume);
+  if (!reason && state.base && base.facts.revision < kNamesRevision)
+    reason = "the last snapshot was made by an older release, and may lack names";
   if (!reason && state.base && parameters.changes) reason = flawOfList(run);
   // A lasting log would fill up on the nights that follow a list.
   const ChangeLog* log = context.source.changeLog();

@@ -7,6 +7,9 @@
 namespace sheaf {
 
 void openBackupRun(Planner& run);
+// RunFacts::revision. Up to release 0.3.0, which has none, nights could lose names that no log or list brings back.
+constexpr uint64_t kNamesRevision = 1;
+
 // Goes back to the last snapshot, for a rescan that finds the contents which the run has stored so far.
 void startOver(Planner& run, const std::string& reason);
 void startOverAfterGap(Planner& run);

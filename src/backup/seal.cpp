@@ -11,6 +11,7 @@
 #include "backup/walk/sightings.h"
 #include "base/fiber.h"
 #include "engine/partition.h"
+#include "backup/list/following.h"
 
 namespace sheaf {
 namespace {
@@ -143,13 +144,14 @@ void stageSnapshot(Planner& run) {
   snapshot.facts.rolling_cursor = turns.cursor;
   snapshot.facts.oldest_look = turns.oldestLook();
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
-  if (parameters.changes) snapshot.facts.list_token = parameters.changes->next;
+  snapshot.facts.revision = kNamesRevision;
+  describeList(parameters, snapshot.facts);
   const Bytes logs = resumeLogs(state);
   BackupResume resume{parameters.identity, describeRules(parameters), logs, bytes, turns};
   describePending(run, snapshot.info, resume);
   snapshot.resume = encode(resume);
   // What is carried over serves only a run that starts from the log, or from a list.
-  const TableId end = !resume.logs.empty() ? kFirstScratchTable : kRevisitTable + (parameters.changes ? 1 : 0);
+  const TableId end = !resume.logs.empty() ? kFirstScratchTable : parameters.changes ? kLateHintsTable + 1 : kRevisitTable;
   for (TableId id = 0; id < end; ++id) {
     if (id < kRevisitTable || hasRows(stage.tables, id)) snapshot.tables[id] = tableOf(stage.tables, id);
   }
@@ -212,13 +214,10 @@ void Sealing::audit(const Task& task, Step& step) {
 // Whether a note that some stage wrote is still true of the catalog.
 bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<ObjectRecord>& record) {
   if (record && explainsSkip(note.reason)) {
-    // The latest reason stands for them all.
-    std::pair<uint64_t, Bytes> latest;
-    for (Cursor rows = notes_.scan(prefixRange(idKey(note.id))); rows.row(); rows.next()) {
-      if (!explainsSkip(decode<Note>(rows.row()->value).reason)) continue;
-      latest = std::max(latest, {rows.row()->stamp, Bytes(rows.row()->key)});
-    }
-    if (record->old || record->data == ObjectRecord::kMissing) return latest.second == noteKey(note);
+    // One reason stands for them all.
+    const bool skipped = record->old || record->data == ObjectRecord::kMissing;
+    if (skipped && noteKey(*reasonToSkip(notes_, note.id, state_.base_stamp)) == noteKey(note)) return true;
+    if (skipped && note.reason != Note::kHidden) return false;
     if (note.reason != Note::kHidden) return note.reason == Note::kMountPoint;
   }
   if (note.reason == Note::kUnlisted) return record && !catalog_.fullyListed(note.id);
@@ -237,9 +236,14 @@ void Sealing::sweepNotes(const KeyRange& range, Step& step) {
     stamped.emplace_back(decode<Note>(rows.row()->value), rows.row()->stamp);
   }
   parallelFor(stamped.size(), kNotesAtOnce, [&](size_t i) {
-    const auto& [note, stamp] = stamped[i];
+    auto& [note, stamp] = stamped[i];
     const std::optional<ObjectRecord> record = note.id ? catalog_.record(note.id) : std::nullopt;
     if (!holds(note, stamp, record)) return;
+    // An earlier run left it, and this one had the time. So it lies behind an error or a mount, and waits for no night.
+    if (note.isPending() && !left_unproved_ && record) {
+      note.error = EAGAIN;
+      step.put(kRevisitTable, idKey(note.id), encode(record->attributes.type));
+    }
     putNote(step, note);
     if (note.isPending()) return pending_.add(note, record ? record->attributes.size : 0, step);
     step.count(note.isError() ? kErrors : kSkipped);

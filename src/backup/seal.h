@@ -11,7 +11,7 @@
 
 namespace sheaf {
 
-enum class SealTask : uint8_t { kSweepNotes = kFirstSealKind, kCheckPacks, kSamplePacks, kFindLostFiles };
+enum class SealTask : uint8_t { kSweepNotes = kFirstSealKind, kCheckPacks, kSamplePacks, kFindLostFiles, kFindLastCopies, kCopyChunks };
 
 void mergeForSnapshot(Planner& run);
 void planAudit(Planner& run);

@@ -18,6 +18,7 @@
 #include "backup/walk/plan.h"
 #include "backup/walk/rounds.h"
 #include "backup/walk/unseen.h"
+#include "backup/last_copies.h"
 
 namespace sheaf {
 namespace {
@@ -189,6 +190,8 @@ const Row kStages[] = {
                                 .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying},
 
   {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
+  {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},
+                                .plan = planLastCopies},
   {.id = "seal/merge",          .shown = "seal", .plan = mergeForSnapshot, .repeats = true},
   {.id = "seal/audit",          .shown = "seal", .drains = {kNotesTable}, .plan = planAudit, .finish = endAudit,
                                 .jumps = {{sealFailed, "open/after the seal"}, {needsRepair, "seal/repair"},

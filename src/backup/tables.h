@@ -14,6 +14,8 @@ namespace sheaf {
 constexpr TableId kRevisitTable = 3;
 // id -> (empty): directories whose entries have not been seen since the log began to cover them (backup/walk/unseen.h).
 constexpr TableId kUnseenTable = 4;
+// The hints of a list that may be younger than the view that was read (backup/list/following.h).
+constexpr TableId kLateHintsTable = 5;
 // id -> encode(Pending): objects that a run closed before it had read or listed them.
 constexpr TableId kPendingTable = 7;
 constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 15
@@ -83,6 +85,15 @@ std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id);
 // What the source answers once the run is closing (backup/closing/source.h).
 constexpr Outcome kPostponed{Outcome::kFailed, Note::kPostponedErrno};
 inline bool isPostponed(Outcome outcome) { return outcome.error == kPostponed.error; }
+
+// Listings and lookups that a run has closed before.
+constexpr std::string_view kPendingNamesCounter = "pending_names";
+
+void putLookupFailed(Step& step, const Place& place, int error);
+// Why the object's record is old or missing.
+std::optional<Note> reasonToSkip(TableReader& notes, ObjectId id, uint64_t base_stamp);
+// A free name~id, for an object whose own name is taken or unknown.
+Place placeWithIdSuffix(CatalogView& catalog, const Place& wanted, ObjectId id);
 
 // Marks a directory whose listing failed, whatever ranges it has.
 void putUnlisted(Step& step, ObjectId id, int error);

@@ -11,6 +11,7 @@ namespace {
 
 // What follows the id in a key of kOrphanTable.
 constexpr ByteView kChunks = "c";
+constexpr ByteView kDead = "d";
 constexpr ByteView kTooFewLinks = "l";
 constexpr ByteView kSurplusNames = "s";
 
@@ -26,6 +27,7 @@ struct DropTask {
   KeyRange range;
   ObjectId id;
   std::vector<uint64_t> keep_attempts;
+  bool may_keep = false;  // the entries, at their last places
 };
 
 Partitioning tidying(SegmentCache& cache, const Tables& tables, size_t width) {
@@ -44,6 +46,7 @@ bool tidyBySummary(ObjectId id, const std::optional<ObjectSummary>& summary, Ste
   if (!summary->places.empty()) return true;
   if (!summary->bare) return false;
   step.erase(kObjectsTable, recordKey(id));
+  if (!summary->missing) step.count(kDroppedObjectsCounter);
   if (summary->old) dropNote(id, step);
   return true;
 }
@@ -51,6 +54,7 @@ bool tidyBySummary(ObjectId id, const std::optional<ObjectSummary>& summary, Ste
 }  // namespace
 
 void dropIfNameless(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id), {}); }
+Bytes deathKey(ObjectId id) { return idKey(id).append(kDead); }
 void dropUnusedChunks(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kChunks), {}); }
 void countLinksByNames(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kTooFewLinks), {}); }
 void dropSurplusNames(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kSurplusNames), {}); }
@@ -67,6 +71,7 @@ Tidier::Tidier(Walk& walk, const Stage& stage)
       catalog_(walk.catalog),
       width_(walk.source.info().width),
       judge_(walk.cache, stage.tables, catalog_, state_.base_stamp),
+      last_places_(walk, stage),
       orphans_(walk.cache, tableOf(stage.tables, inputOf(kOrphanTable))),
       changed_(walk.cache, newerThan(tableOf(stage.tables, kObjectsTable), state_.base_stamp)),
       summaries_(walk.cache, stage.tables),
@@ -85,7 +90,9 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
   for (Cursor rows = orphans_.scan(range); rows.row(); rows.next()) {
     if (!rows.row()->value.empty()) continue;  // it has a name again
     const ByteView key = rows.row()->key;
-    if (key.size() > kIdBytes || !tidyBySummary(keyId(key), summaries.seek(keyId(key)), step)) keys.emplace_back(key);
+    if (key.substr(kIdBytes) == kDead) continue;
+    const bool may_only_drop = key.size() == kIdBytes && !mayKeep(keyId(key));
+    if (!may_only_drop || !tidyBySummary(keyId(key), summaries.seek(keyId(key)), step)) keys.emplace_back(key);
   }
   parallelFor(keys.size(), kAtOnce, [&](size_t i) {
     const ObjectId id = keyId(keys[i]);
@@ -108,19 +115,27 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
   });
 }
 
+bool Tidier::mayKeep(ObjectId id) { return last_places_.active() && !orphans_.get(deathKey(id)); }
+
 void Tidier::dropIfDetached(ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = catalog_.record(id);
   const bool file = record && record->attributes.type != FileType::kDirectory;
   const std::vector<Place> places = catalog_.places(id, file ? 1 : kMostPlaces);
   if (places.empty()) {
+    if (record && mayKeep(id) && last_places_.keep(id, *record, step)) return;
     dropRows(id, prefixRange(idKey(id)), {}, step);
+    if (record && record->data != ObjectRecord::kMissing) step.count(kDroppedObjectsCounter);
     if (record && record->old) dropNote(id, step);
-    if (!file) step.spawn(makeTask(TidyTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
-    return;
+    if (file) return;
+    const DropTask entries{.entries = true, .range = prefixRange(idKey(id)), .may_keep = last_places_.mayKeepEntries(id)};
+    return step.spawn(makeTask(TidyTask::kDrop, entries, shareOf(width_, 64)));
   }
   // Directories that were listed at different times can hold one another.
   if (file || isReached(id)) return;
-  for (const Place& place : places) takeName(id, place, step);
+  for (const Place& place : places) {
+    takeName(id, place, step);
+    if (last_places_.active()) last_places_.list(place, step);  // its directory may be kept
+  }
   dropIfNameless(step, id);
 }
 
@@ -151,7 +166,7 @@ void Tidier::takeName(ObjectId id, const Place& place, Step& step) {
 void Tidier::drop(ByteView task, Step& step) {
   const auto what = decode<DropTask>(task);
   if (what.id) dropRows(what.id, what.entries ? prefixRange(idKey(what.id)) : what.range, what.keep_attempts, step);
-  if (what.entries) dropEntries(what.range, step);
+  if (what.entries) dropEntries(what.range, what.may_keep, step);
 }
 
 void Tidier::dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step) {
@@ -167,10 +182,13 @@ void Tidier::dropRows(ObjectId id, const KeyRange& range, const std::vector<uint
   }
 }
 
-void Tidier::dropEntries(const KeyRange& range, Step& step) {
+void Tidier::dropEntries(const KeyRange& range, bool may_keep, Step& step) {
   const std::vector<KeyRange> parts = catalog_.names.divide(range, kRowsPerDrop, 256, 0);
   if (parts.size() > 1) {
-    for (const KeyRange& part : parts) step.spawn(makeTask(TidyTask::kDrop, DropTask{true, part}, shareOf(width_, 16)));
+    for (const KeyRange& part : parts) {
+      const DropTask entries{.entries = true, .range = part, .may_keep = may_keep};
+      step.spawn(makeTask(TidyTask::kDrop, entries, shareOf(width_, 16)));
+    }
     return;
   }
   for (Cursor rows = catalog_.names.scan(range); rows.row(); rows.next()) {
@@ -179,11 +197,12 @@ void Tidier::dropEntries(const KeyRange& range, Step& step) {
     eraseName(step, place, row);
     if (row.excluded) continue;
     // Going down within the stage saves a deep tree one stage for each level.
-    if (row.type == FileType::kDirectory && row.id != catalog_.root &&
+    if (!may_keep && row.type == FileType::kDirectory && row.id != catalog_.root &&
         catalog_.places(row.id, 2) == std::vector{place}) {
       step.spawn(makeTask(TidyTask::kDrop, DropTask{true, prefixRange(idKey(row.id)), row.id}, shareOf(width_, 64)));
     } else {
       dropIfNameless(step, row.id);
+      if (last_places_.active() && !may_keep) step.put(kOrphanTable, deathKey(row.id), {});
     }
   }
 }

@@ -10,11 +10,16 @@
 #include "backup/summaries.h"
 #include "backup/walk/walk.h"
 #include "engine/task_kinds.h"
+#include "backup/last_places.h"
 
 namespace sheaf {
 
 enum class TidyTask : uint8_t { kTidy = kFirstTidyKind, kDrop, kMendBacklinks, kStoreAgain };
 
+// The key of kOrphanTable that says that the object is not to keep its last place (backup/last_places.h).
+Bytes deathKey(ObjectId id);
+// Objects that the run has dropped.
+constexpr std::string_view kDroppedObjectsCounter = "objects_dropped";
 // Drops the chunks of every attempt but those that the record names.
 void dropUnusedChunks(Step& step, ObjectId id);
 // For a file that was read after it had lost names which the snapshot rightly has.
@@ -38,16 +43,18 @@ class Tidier {
   void drop(ByteView task, Step& step);
   void mendBacklinks(const KeyRange& range, Step& step);
   void dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step);
+  bool mayKeep(ObjectId id);
   void dropIfDetached(ObjectId id, Step& step);
   bool isReached(ObjectId directory);
   void takeName(ObjectId id, const Place& place, Step& step);
-  void dropEntries(const KeyRange& range, Step& step);
+  void dropEntries(const KeyRange& range, bool may_keep, Step& step);
   void trimNames(ObjectId id, Step& step);
 
   const BackupState& state_;
   CatalogView& catalog_;
   size_t width_;
   NameJudge judge_;
+  LastPlaces last_places_;
   TableReader orphans_;
   TableReader changed_;
   Summaries summaries_;

@@ -9,6 +9,7 @@
 #include "backup/rolling/rolling.h"
 #include "backup/seal.h"
 #include "backup/tidy.h"
+#include "backup/last_copies.h"
 
 namespace sheaf {
 namespace {
@@ -29,6 +30,7 @@ class BackupWorker final : public Worker {
     addListTasks(kinds_, walk_);
     addClosingTasks(kinds_, walk_);
     addDamageTasks(kinds_, walk_);
+    addLastCopyTasks(kinds_, walk_);
     tidier_.addTasks(kinds_);
     if (state_.in("catch-up")) addCatchUpTasks(kinds_, catch_up_.emplace(context, stage, walk_));
     if (state_.in("seal")) sealing_.emplace(context, stage, state_, walk_.catalog).addTasks(kinds_);

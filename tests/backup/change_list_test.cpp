@@ -47,10 +47,13 @@ Tree storedTree(MemorySite& site, const SnapshotInfo& info) {
   return tree;
 }
 
+// The filesystem's times are good only to the second.
 ChangeList parse(MemorySite& site, Bytes text) {
+  sleepFor(1s);
   std::FILE* input = ::fmemopen(text.data(), text.size(), "r");
   ChangeList list = readChangeList(input, *site.store, site.repository.sealer(), "list");
   std::fclose(input);
+  sleepFor(1s);
   return list;
 }
 
@@ -189,6 +192,126 @@ TEST(ChangeList, ADirectoryWhoseOldParentMovedAfterTheListIsNotLost) {
     site.parameters.changes = parse(site, "from 2\nlook from\nbelow later\nend 3\n");
     EXPECT_EQ(storedTree(site, site.backUp().info), liveTree(filesystem));
   });
+}
+
+// Follows the list, which is the one after the last.
+SnapshotInfo follow(MemorySite& site, std::string_view lines) {
+  const std::string from = site.parameters.changes ? site.parameters.changes->next : "";
+  site.parameters.changes = parse(site, fmt::format("from {}\n{}end {}x\n", from, lines, from));
+  return site.backUp().info;
+}
+
+void expectExact(MemorySite& site, const SnapshotInfo& info) {
+  EXPECT_EQ(std::pair(info.mode, info.verdict), std::pair(BackupMode::kList, Verdict::kComplete));
+  EXPECT_EQ(storedTree(site, info), liveTree(site.filesystem));
+}
+
+TEST(ChangeList, AFileThatIsRenamedOverAnotherIsFoundByItsDirectory) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Ids::kByPath);
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 2);
+    follow(site, "");
+    filesystem.rename({directory, "1"}, {directory, "0"});
+    expectExact(site, follow(site, "look d\n"));
+  });
+}
+
+TEST(ChangeList, ANamedFileGoesWithItsDirectory) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Ids::kStable);
+    const ObjectId above = makeFiles(filesystem, {kRoot, "d"}, 0);
+    const ObjectId below = makeFiles(filesystem, {above, "e"}, 1);
+    follow(site, "");
+    filesystem.remove({below, "0"});
+    filesystem.remove({above, "e"});
+    expectExact(site, follow(site, "look d/e/0\n"));
+  });
+}
+
+TEST(ChangeList, AnExcludedLinkStandsForTheFile) {
+  for (const char* pattern : {"/scratch/", "deep", "*.tmp"}) {
+    onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Ids::kStable);
+      site.parameters.excludes = {pattern};
+      const ObjectId file = filesystem.make({kRoot, "result"}, FileType::kRegular);
+      filesystem.link(file, {makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "scratch"}, 0), "deep"}, 0), "a.tmp"});
+      follow(site, "");
+      filesystem.write(file);
+      const SnapshotInfo info = follow(site, "look scratch/deep/a.tmp\n");
+      EXPECT_EQ(info.files, 1);
+      EXPECT_EQ(storedTree(site, info).at("./result"), liveTree(filesystem).at("./result"));
+    });
+  }
+}
+
+TEST(ChangeList, AFileThatIsOwedALookGetsItUnderAnyOfItsNames) {
+  for (const char* removed : {"a", "b"}) {
+    onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Ids::kStable);
+      const ObjectId file = filesystem.make({kRoot, "a"}, FileType::kRegular);
+      filesystem.link(file, {kRoot, "b"});
+      follow(site, "");
+      filesystem.write(file);
+      filesystem.failing = [&](ObjectId id) { return id == file; };
+      EXPECT_EQ(follow(site, "look a\n").verdict, Verdict::kPartial);
+      filesystem.failing = [](ObjectId) { return false; };
+      filesystem.remove({kRoot, removed});
+      expectExact(site, follow(site, fmt::format("look {}\n", removed)));
+    });
+  }
+}
+
+// Each call of the night fails in turn.
+TEST(ChangeList, AnErrorOnTheWayLosesNoHint) {
+  for (int failing = 0; failing < 30; ++failing) {
+    onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Ids::kStable);
+      const ObjectId middle = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "a"}, 0), "b"}, 0);
+      const ObjectId file = filesystem.at({makeFiles(filesystem, {middle, "c"}, 1), "0"});
+      follow(site, "");
+      filesystem.write(file);
+      filesystem.failing = [&, calls = 0](ObjectId) mutable { return calls++ == failing; };
+      follow(site, "look a/b/c/0\n");
+      filesystem.failing = [](ObjectId) { return false; };
+      expectExact(site, follow(site, ""));
+    });
+  }
+}
+
+TEST(ChangeList, WhatItNamesAfterTheViewWasMadeIsLookedAtInTheNextView) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.view = {"/view"};
+    const ObjectId file = filesystem.make({kRoot, "f"}, FileType::kRegular);
+    // No list at all tells of what came between the first view and the first token.
+    follow(site, "");
+    filesystem.write(file);
+    EXPECT_EQ(storedTree(site, follow(site, "")), liveTree(filesystem));
+    follow(site, "look f\n");
+    filesystem.write(file);
+    expectExact(site, follow(site, ""));
+  });
+}
+
+TEST(ChangeList, WhatMovesAfterItWasMadeIsKeptForOneNight) {
+  for (const Ids ids : {Ids::kStable, Ids::kOpenable}) {
+    for (const ObjectId goal : {kRoot, MemoryFilesystem::kTop}) {
+      onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        mount(site, ids);
+        const ObjectId from = makeFiles(filesystem, {kRoot, "a"}, 0);
+        const ObjectId to = makeFiles(filesystem, {goal, "b"}, 0);
+        const ObjectId file = filesystem.at({makeFiles(filesystem, {from, "project"}, 1), "0"});
+        follow(site, "");
+        site.parameters.changes = parse(site, "from x\nlook a\nend 2\n");
+        filesystem.rename({from, "project"}, {to, "project"});
+        const MemorySite::Night night = site.backUp();
+        EXPECT_TRUE(SnapshotRows(site.repository, night.info).contents.contains(file));
+        EXPECT_THAT(reasons(site, night), testing::ElementsAre(Note::kStillChanging));
+        site.parameters.changes = parse(site, "from 2\nlook a\nlook b\nend 3\n");
+        filesystem.make({from, "busy"}, FileType::kRegular);
+        expectExact(site, site.backUp().info);
+      });
+    }
+  }
 }
 
 TEST(ChangeList, OneThatCannotBeTrustedMeansARescan) {

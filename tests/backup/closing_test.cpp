@@ -45,6 +45,18 @@ class Untouched {
     }
   }
 
+  // Being pending excuses no file from having the copy that it had.
+  void checkCopies(const SnapshotRows& before, const SnapshotRows& rows, bool proves_deletions) const {
+    for (const auto& [id, file] : files_) {
+      if (!before.contents.contains(id) || rows.contents.contains(id)) continue;
+      if (!filesystem_.options.logged && file.ways.size() != file.first_ways) continue;
+      // A file that another has replaced looks like one that an editor has saved over.
+      const Place& last = *before.backlinks.at(id).begin();
+      const bool replaced = rows.names.contains(last) && rows.names.at(last).id != id;
+      EXPECT_TRUE(replaced && !proves_deletions) << "object " << id.low << " has lost its copy";
+    }
+  }
+
  private:
   struct File {
     MemoryFilesystem::Object was;
@@ -84,6 +96,7 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
   if (random() % 3 == 0) site.parameters.first = {"b/a"};
   change(filesystem, kGrowingMix, 20 + random() % 150);
   const uint64_t churn_percent = std::array{0, 3, 30}[random() % 3];
+  std::optional<SnapshotRows> before;
   for (int number = 0; number < 6 && !testing::Test::HasFailure(); ++number) {
     SCOPED_TRACE(testing::Message() << "night " << number);
     Night::Plan plan{.begin = random() % 150, .loses_source = random() % 8 == 0};
@@ -104,6 +117,8 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
     const SnapshotRows rows(site.repository, info);
     EXPECT_EQ(info.verdict == Verdict::kIncomplete, std::ranges::any_of(rows.notes, &Note::isPending));
     untouched.check(rows, filesystem.options.logged);
+    if (before) untouched.checkCopies(*before, rows, info.mode == BackupMode::kLog);
+    before = rows;
     incomplete += info.verdict == Verdict::kIncomplete;
     change(filesystem, kEvenMix, random() % 20);
     // What takes the source away also closes its files.

@@ -85,5 +85,13 @@ INSTANTIATE_TEST_SUITE_P(Churn, WithoutRule,
                                          Omission{"DoubtMovedDirectories", ChurnRule::kDoubtMovedDirectories, 96}),
                          [](const auto& test) { return test.param.name; });
 
+// In the first three an object was stored as name~id, and the next night had no record of it. In the last a successor
+// was left without a name by new cuts.
+TEST(Churn, RareSeedsOfLustre) {
+  Counters tally;
+  for (const uint64_t seed : {30691, 38433, 42019, 78412})
+    EXPECT_EQ(runTrial(seed, Hazards::kLustre, ChurnRule::kNone, tally), "");
+}
+
 }  // namespace
 }  // namespace sheaf

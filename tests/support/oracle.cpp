@@ -289,7 +289,10 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
     if (!rows.contents.contains(id) || rows.contents.at(id).bytes.size() < 16) return about(id, "has no contents");
     const Bytes& bytes = rows.contents.at(id).bytes;
     version = std::stoull(bytes.substr(bytes.size() - 8));
-    if (rows.contents.at(id) != MemoryFilesystem::contents(id, version, record.attributes.size)) {
+    // A file that could not be read may have the copy of one that had its name.
+    const bool inherited = record.old && record.version == UINT64_MAX;
+    const ObjectId owner = inherited ? ObjectId{id.high, std::stoull(bytes.substr(bytes.size() - 16, 8))} : id;
+    if (rows.contents.at(id) != MemoryFilesystem::contents(owner, version, record.attributes.size)) {
       return about(id, "is torn");
     }
   }

@@ -32,8 +32,11 @@ bool takeSuccessor(CatchUpTools& tools, const Place& place, Step& step) {
   if (!tools.lookUp(place, successor).ok()) return false;
   if (successor.type == FileType::kUnknown) successor.type = tools.probeType(successor.id, FileType::kDirectory);
   if (successor.type == FileType::kDirectory || tools.excluded(place, successor.id, successor.type, step)) return false;
-  if (!tools.catalog.record(successor.id) && !visitObject(tools.walk, {successor.id, successor.type}, step))
-    return false;
+  if (!tools.catalog.record(successor.id)) {
+    if (!visitObject(tools.walk, {successor.id, successor.type}, step)) return false;
+    // If the cuts are taken again, no record may tell of it.
+    markUnnamed(step, successor.id);
+  }
   markLate(step, successor.id, {LateMark::kSuccessor, place});
   return true;
 }
@@ -57,7 +60,7 @@ void follow(CatchUpTools& tools, Departure& departure, Step& step) {
   if (!tools.context.source.allows(ClosingSource::Calls::kNames)) {
     // The next run reads its records again.
     for (const Place& left : departure.places) {
-      putNote(step, {.reason = Note::kLookupFailed, .place = left, .error = kPostponed.error});
+      putLookupFailed(step, left, kPostponed.error);
       // A note in a dead directory may go with it.
       if (isDead(tools, left.parent)) putNote(step, {.reason = Note::kPending, .id = tools.catalog.root});
     }

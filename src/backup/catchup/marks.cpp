@@ -28,7 +28,7 @@ void failLookup(Step& step, const Place& place, const std::optional<NameRow>& ol
   if (outcome.code == Outcome::kHidden) {
     hideEntries(place.parent, step);
   } else {
-    putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = outcome.error});
+    putLookupFailed(step, place, outcome.error);
   }
   carryPlace(step, place);
   if (!old || old->excluded) return;

@@ -116,7 +116,6 @@ struct MovedObject {
   FileType type = FileType::kUnknown;
   bool newborn = false;
   bool empty = false;  // it has no contents from this run
-  bool doubted = false;
   std::vector<Place> choices;         // places that it had, the best first
   std::vector<PlaceStatus> statuses;  // of a directory's choices
   // The rest is for files.

@@ -174,7 +174,7 @@ void chooseLinks(CatchUpTools& tools, const LateObject& file, MovedObject& moved
 
 void unsettle(CatchUpTools& tools, const LateObject& object, Step& step) {
   const Moves& moves = object.moves;
-  MovedObject moved{object.type, moves.newborn, object.empty(), !moves.doubted.empty()};
+  MovedObject moved{object.type, moves.newborn, object.empty()};
   const bool doubt_all = object.directory() && tools.context.obeys(ChurnRule::kDoubtMovedDirectories);
   std::vector<Place> taken_back;
   for (const Place& place : object.places) {

@@ -2,6 +2,8 @@
 
 #include "backup/catchup/worker.h"
 
+#include "backup/tidy.h"
+
 namespace sheaf {
 namespace {
 
@@ -20,6 +22,20 @@ bool seekListed(Cursor& objects, ObjectId id) {
   return coverage.whole();
 }
 
+// If that is all that the records say, it is not worth a call.
+bool lostLastName(const ObjectRecord& record, uint8_t flags) {
+  return flags == ObjectChanges::kLostName &&
+         (record.attributes.links <= 1 || record.attributes.type == FileType::kDirectory);
+}
+
+// A file's count of links must be from before these records, and not older than others.
+bool isProvedDeleted(const CatchUpTools& tools, const DirtyObject& object) {
+  const ObjectRecord& record = *object.record;
+  const bool counted = record.attributes.type == FileType::kDirectory ||
+                       (!record.old && record.attributes.ctime.seconds < tools.walk.known_until);
+  return counted && lostLastName(record, object.changes.flags & (ObjectChanges::kLostName | ObjectChanges::kTookName));
+}
+
 // Only a record that moves an object can make one of its names wrong.
 void markMoved(const CatchUpTools& tools, const DirtyObject& object, Cursor& objects, Step& step) {
   const ObjectSummary summary = readSummary(objects, *object.record);
@@ -29,6 +45,8 @@ void markMoved(const CatchUpTools& tools, const DirtyObject& object, Cursor& obj
     for (const Place& place : summary.places) step.put(kDirtyPlaces, placeKey(place) + idKey(object.id), {});
   }
   if (object.changes.flags & ObjectChanges::kLostName) noteSummary(step, object.id, summary);
+  if (tools.context.parameters.has_deadline && isProvedDeleted(tools, object))
+    step.put(kUnnamed, deathKey(object.id), {});
   tools.notePathChanged(object.id, object.record->attributes.type, step);
 }
 
@@ -37,12 +55,6 @@ void markIfCacheTag(const CatchUpTools& tools, const DirtyObject& object, Cursor
   for (const Place& place : readSummary(objects, *object.record).places) {
     if (tools.isCacheTag(place)) step.put(kDirtyPlaces, placeKey(place), {});
   }
-}
-
-// An object that only lost its last name is not worth a call.
-bool needsCapture(const ObjectRecord& record, uint8_t flags) {
-  return flags != ObjectChanges::kLostName ||
-         (record.attributes.links > 1 && record.attributes.type != FileType::kDirectory);
 }
 
 // What the catalog has must not pass for tonight's.
@@ -102,7 +114,7 @@ void joinObjects(CatchUpTools& tools, Rows rows, Step& step) {
     } else if (type == FileType::kRegular && tools.context.parameters.exclude_caches) {
       markIfCacheTag(tools, object, objects, step);
     }
-    if (object.record ? !needsCapture(*object.record, object.changes.flags) : object.changes.writers.open() == 0)
+    if (object.record ? lostLastName(*object.record, object.changes.flags) : object.changes.writers.open() == 0)
       continue;
     object.listed = type == FileType::kDirectory && seekListed(objects, object.id);
     batch.push_back(std::move(object));

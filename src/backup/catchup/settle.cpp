@@ -10,7 +10,6 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kLongestName = 255;
 constexpr size_t kChoicesAtOnce = 4;
 
 bool taken(CatalogView& catalog, const Place& place) {
@@ -23,16 +22,13 @@ void giveName(Step& step, const Place& place, const NameRow& row) {
   markNamed(step, row.id);
 }
 
-// Stores the object as name~id, shortened to what filesystems take, and lists it.
+// Stores the object as name~id, and lists it.
 void putRenamed(CatalogView& catalog, ObjectId id, const MovedObject& moved, const Place& wanted, Step& step) {
-  Place place;
-  for (Bytes suffix = "~" + formatId(id); place.name.empty() || taken(catalog, place); suffix.insert(0, "~")) {
-    place = {wanted.parent, wanted.name.substr(0, kLongestName - suffix.size()) + suffix};
-  }
+  const Place place = placeWithIdSuffix(catalog, wanted, id);
   giveName(step, place, {id, moved.type});
   putNote(step, {.reason = Note::kRenamed, .id = id, .place = place});
-  // The next run corrects the others when it reads their records again.
-  if (moved.doubted) carryPlace(step, place);
+  // The next run may read no record of the object, as when it only succeeded another.
+  carryPlace(step, place);
 }
 
 // One choice of one directory. The least is tried first.

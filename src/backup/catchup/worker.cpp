@@ -184,11 +184,6 @@ void CatchUpTools::notePathChanged(ObjectId id, FileType type, Step& step) const
   if (rules_depend_on_path && type == FileType::kDirectory) step.put(kMovedDirectories, idKey(id), {});
 }
 
-bool CatchUpTools::excludes() const {
-  const BackupParameters& parameters = context.parameters;
-  return !parameters.excludes.empty() || parameters.exclude_caches || !parameters.own_directories.empty();
-}
-
 std::optional<Attributes> CatchUpTools::probe(ObjectId id) {
   Capture capture;
   if (context.source.capture({id}, FileType::kUnknown, {}, capture).gone()) return std::nullopt;

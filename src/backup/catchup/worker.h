@@ -41,7 +41,7 @@ class CatchUpTools {
   void notePathChanged(ObjectId id, FileType type, Step& step) const;
   bool isCacheTag(const Place& place) const { return context.parameters.exclude_caches && place.name == kCacheTagName; }
   // Whether anything can be excluded at all.
-  bool excludes() const;
+  bool excludes() const { return walk.filter.hasRules(); }
   // Nothing if the object is gone. It reads no contents.
   std::optional<Attributes> probe(ObjectId id);
   // One name, and its object's type if the source tells.

@@ -48,6 +48,10 @@ WindDown windDownOf(const Counters& counters) {
   return counter(counters, kClosingCounter) > 0 ? WindDown::kBegun : WindDown::kNone;
 }
 
+bool leftNamesPending(const Counters& counters, const BackupState& state) {
+  return counter(counters, kPendingNamesCounter) > 0 || counter(counters, kDroppedCounter) > 0 || state.closing.blind;
+}
+
 Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& state)
     : source_(source),
       state_(state),

@@ -12,6 +12,9 @@ namespace sheaf {
 WindDown windDownOf(const Counters& counters);
 bool isClosing(const Planner& run);
 
+// Whether some part of the tree may hold names that the catalog lacks.
+bool leftNamesPending(const Counters& counters, const BackupState& state);
+
 // One worker's part in closing.
 class Closer {
  public:

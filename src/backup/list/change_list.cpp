@@ -1,6 +1,8 @@
 #include "backup/list/change_list.h"
 
 #include <algorithm>
+#include <sys/stat.h>
+
 #include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <cstring>
@@ -86,6 +88,9 @@ class ListReader {
 Bytes hintKey(ByteView path, Hint hint) { return Bytes(path) + '\0' + static_cast<char>(hint); }
 
 ChangeList readChangeList(std::FILE* input, Store& store, Sealer& sealer, const std::string& run) {
+  struct stat status;
+  const bool is_file = ::fstat(::fileno(input), &status) == 0 && S_ISREG(status.st_mode);
+  const Time made = is_file ? Time{status.st_mtim.tv_sec, static_cast<uint32_t>(status.st_mtim.tv_nsec)} : wallClock();
   ListReader reader(store, sealer, run);
   std::vector<char> buffer(kLongestLine + 2);
   for (uint64_t number = 1; std::fgets(buffer.data(), static_cast<int>(buffer.size()), input) != nullptr; ++number) {
@@ -96,7 +101,9 @@ ChangeList readChangeList(std::FILE* input, Store& store, Sealer& sealer, const 
     if (!flaw.empty()) return {.flaw = fmt::format("line {} of the list of changes {}", number, flaw)};
   }
   if (std::ferror(input)) return {.flaw = fmt::format("the list of changes cannot be read: {}", std::strerror(errno))};
-  return reader.finish();
+  ChangeList list = reader.finish();
+  list.made = made;
+  return list;
 }
 
 }  // namespace sheaf

@@ -7,6 +7,7 @@
 
 #include "store/store.h"
 #include "table/writer.h"
+#include "base/time.h"
 
 namespace sheaf {
 
@@ -19,6 +20,7 @@ struct ChangeList {
   std::string next;  // empty if it cannot be trusted to lead anywhere
   Table hints;
   std::string flaw;  // why it cannot be followed, if so
+  Time made;         // the tree may have changed since, and only the next list will say so
 };
 
 // Reads it to its end, and stores the hints as segments of the run. Throws only for the store.

@@ -4,6 +4,7 @@
 #include "backup/walk/paths.h"
 #include "backup/walk/write.h"
 #include "base/retry.h"
+#include "backup/walk/deferred.h"
 
 namespace sheaf {
 namespace {
@@ -20,18 +21,29 @@ struct HintedName {
 
 Partitioning partitioning(HintTask kind) { return {kind, 256, 0, 2}; }
 
+// The hints below such a directory have been used up.
+bool hidesHints(const Note& note) {
+  return note.reason == Note::kUnlisted || note.reason == Note::kLookupFailed || note.reason == Note::kHidden;
+}
+
 // The ids of the last snapshot's objects, or notes.
 void runCarry(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& carried = walk.table(inputOf(kCarriedHintsTable));
   if (spawnPartitions(carried, range, partitioning(HintTask::kCarry), step)) return;
   for (Cursor rows = carried.scan(range); rows.row(); rows.next()) {
     const ObjectId id = keyId(rows.row()->key);
-    std::vector<Place> places = walk.catalog.places(id, 1);
-    if (id == walk.catalog.root) step.put(kHintsTable, hintKey({}, Hint::kLook), {});
-    if (rows.row()->key.size() > kIdBytes) places.push_back(decode<Note>(rows.row()->value).place);
+    // Any of its names may be gone by now.
+    std::vector<Place> places = walk.catalog.places(id, SIZE_MAX);
+    Hint hint = Hint::kLook;
+    if (rows.row()->key.size() > kIdBytes) {
+      const auto note = decode<Note>(rows.row()->value);
+      places.push_back(note.place);
+      if (hidesHints(note)) hint = Hint::kBelow;
+    }
+    if (id == walk.catalog.root) step.put(kHintsTable, hintKey({}, hint), {});
     for (const Place& place : places) {
       const std::optional<Bytes> above = place.parent ? walk.catalog.path(place.parent) : std::nullopt;
-      if (above) step.put(kHintsTable, hintKey(*above + (above->empty() ? "" : "/") + place.name, Hint::kLook), {});
+      if (above) step.put(kHintsTable, hintKey(*above + (above->empty() ? "" : "/") + place.name, hint), {});
     }
   }
 }
@@ -53,6 +65,17 @@ bool isCovered(TableReader& hints, ByteView directory) {
 void hintRoot(Walk& walk, Hint hint, Step& step) {
   step.spawn(makeTask(WalkTask::kRoot, RootTask{hint == Hint::kBelow ? kRescan : kAddUnknown}));
   if (hint == Hint::kLook) listAgainLater(PathFinder(walk).directory(), step);
+}
+
+// A list may name only one link of a file. If the rules leave that one out, the file may still be saved under another.
+void lookBehindRules(Walk& walk, PathFinder& finder, ByteView path, bool stopped, Step& step) {
+  if (!walk.filter.hasRules() || walk.source.info().trust.ids == Trust::Ids::kByPath) return;
+  if (!stopped && !walk.filter.match(finder.directoryWithTag(), splitOffName(path).second, FileType::kRegular, {}))
+    return;
+  FileType type = FileType::kUnknown;
+  std::optional<Handle> found = finder.findBeyond(path, type);
+  if (found && type != FileType::kDirectory && walk.catalog.record(found->id))
+    deferFile({{std::move(*found), kAddUnknown}, type}, step);
 }
 
 void runResolve(Walk& walk, const KeyRange& range, Step& step) {
@@ -77,9 +100,11 @@ void runResolve(Walk& walk, const KeyRange& range, Step& step) {
     uncovered = above;
     // What lies in a directory that the catalog lacks is found by a walk of that.
     const PathFinder::Stop stop = finder.goTo(above);
-    if (stop.absent) continue;
+    if (stop.outcome.ok()) lookBehindRules(walk, finder, path, !stop.name.empty(), step);
     const Node& directory = finder.directoryWithTag();
-    const HintedName hinted{hint == Hint::kBelow && stop.name.empty(), directory};
+    // An error on the way may have passed when the name is looked up again.
+    const bool below = stop.name.empty() ? hint == Hint::kBelow : !stop.outcome.ok();
+    const HintedName hinted{below, directory};
     step.put(kHintedNamesTable, nameKey(directory.handle.id, stop.name.empty() ? name : stop.name), encode(hinted));
     step.put(kHintedNamesTable, nameKey(directory.handle.id, {}), encode(HintedName{.directory = directory}));
   }
@@ -137,6 +162,7 @@ std::optional<std::string> flawOfList(Planner& run) {
   }
   const std::string& token = base.facts.list_token;
   if (token.empty()) return "the last snapshot has no token for a list of changes to start from";
+  if (base.facts.late_token) return "the last snapshot's view is older than the first token of the lists";
   if (list.from != token)
     return fmt::format("the list of changes starts from '{}', and not from '{}'", list.from, token);
   // They were stored before the run was open, so nothing kept a prune from them.
@@ -148,10 +174,23 @@ std::optional<std::string> flawOfList(Planner& run) {
   return std::nullopt;
 }
 
+void keepLateHints(Planner& run) {
+  const BackupParameters& parameters = run.context.parameters;
+  const bool reads_view = !parameters.view.path.empty() || run.context.source.info().trust.frozen();
+  if (parameters.changes && reads_view) run.stage.tables[kLateHintsTable] = parameters.changes->hints;
+}
+
+void describeList(const BackupParameters& parameters, RunFacts& facts) {
+  if (!parameters.changes) return;
+  facts.list_token = parameters.changes->next;
+  facts.late_token = !parameters.view.path.empty() && parameters.changes->from.empty();
+}
+
 void planCarriedHints(Planner& run) {
   const Tables& base = run.context.base(run.state).tables;
   Tables& tables = run.stage.tables;
   tables[kHintsTable] = run.context.parameters.changes->hints;
+  addTables(tables, {{kHintsTable, tableOf(base, kLateHintsTable)}});
   for (const Table& carried : {tableOf(base, kRevisitTable), tableOf(base, kNotesTable), tables[kDamagedTable]}) {
     addTables(tables, {{inputOf(kCarriedHintsTable), carried}});
   }

@@ -11,6 +11,11 @@ namespace sheaf {
 // Why the run cannot follow its list from the base snapshot, if so.
 std::optional<std::string> flawOfList(Planner& run);
 
+// A list for a view may end later than the view was made, and then names changes that only the next view holds. So the
+// next run follows it once more. If it covers no time at all, as a first one, that run is a rescan.
+void keepLateHints(Planner& run);
+void describeList(const BackupParameters& parameters, RunFacts& facts);
+
 // The rows in the table of stages, in their order.
 // Adds to the hints what the last run skipped, could not read or was unsure of, and what was found damaged since.
 void planCarriedHints(Planner& run);

@@ -7,7 +7,6 @@ namespace {
 
 constexpr uint32_t kPasses = 3;
 constexpr uint32_t kMostPasses = 6;
-constexpr size_t kLongestName = 255;
 
 void plan(Planner& run, RelistTask kind, TableId table) { run.partition(table, partitioningOf(kind, run.width)); }
 
@@ -113,11 +112,6 @@ Found findAt(Walk& walk, ObjectId id, const Place& place) {
     if (opened.ok() && directory->lookUp(place.name, handle, type).ok() && handle.id == id) return {std::move(handle)};
   }
   return {.directory_lost = lost};
-}
-
-Bytes withIdSuffix(ByteView name, ObjectId id) {
-  const Bytes suffix = '~' + formatId(id);
-  return Bytes(name.substr(0, kLongestName - suffix.size())) + suffix;
 }
 
 }  // namespace sheaf

@@ -1,10 +1,10 @@
 // After the passes, the names table holds each directory's last listing, and an object's backlinks are the places where
 // it has been seen. Settling makes the two agree again. It looks for nothing new, so it ends.
 //
-// A directory stays where it was first met. A file takes its latest names, as many as it has links. First each object
-// chooses, and claims those of its places that the names table has given up. Then each such name goes to its best
-// claimant. A directory that loses is called name~id, as is a file that loses its present name to one. Any other name
-// that a file loses is listed.
+// A directory stays where it was first met. A file keeps as many names as it has links: those that it still has, the
+// oldest first, and then its latest. First each object chooses, and claims those of its places that the names table has
+// given up. Then each such name goes to its best claimant. A loser that is known to live is called name~id. Any other
+// name that a file loses is listed.
 
 #include <xxhash.h>
 
@@ -27,7 +27,7 @@ struct Sighting {
 
 struct Claim {
   // The best comes first.
-  enum Rank : uint8_t { kDirectory, kListedDirectory, kListedFile, kFile, kListedWithoutContents, kWithoutContents };
+  enum Rank : uint8_t { kDirectory, kListedDirectory, kListedFile, kFile, kListedAndVanished, kWithoutContents };
   Rank rank = kFile;
   uint64_t order = 0;  // within a rank
   ObjectId id;
@@ -135,27 +135,38 @@ void settleFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord record, 
   }
 }
 
+// Any other file without contents must keep its name, or its error would go with it.
+bool vanishedUnread(Walk& walk, ObjectId id) {
+  const std::optional<ObjectRecord> record = walk.catalog.record(id);
+  if (record && record->data != ObjectRecord::kMissing) return false;
+  const std::optional<Note> skip = reasonToSkip(walk.table(kNotesTable), id, walk.state.base_stamp);
+  return !record || !skip || skip->reason == Note::kVanished;
+}
+
 std::optional<Claim> claimOfHolder(Walk& walk, const Place& place) {
   const std::optional<NameRow> row = walk.catalog.name(place);
   if (!row || row->excluded) return std::nullopt;
-  Claim claim{Claim::kListedDirectory, 0, row->id, row->type, place};
-  if (row->type != FileType::kDirectory) {
-    const std::optional<ObjectRecord> record = walk.catalog.record(row->id);
-    claim.rank = record && record->data != ObjectRecord::kMissing ? Claim::kListedFile : Claim::kListedWithoutContents;
-  }
-  return claim;
+  if (row->type == FileType::kDirectory) return Claim{Claim::kListedDirectory, 0, row->id, row->type, place};
+  const Claim::Rank rank = vanishedUnread(walk, row->id) ? Claim::kListedAndVanished : Claim::kListedFile;
+  return Claim{rank, 0, row->id, row->type, place};
+}
+
+// It may have gone to a directory that the last pass had already come to.
+bool livesElsewhere(Walk& walk, ObjectId id) {
+  if (!walk.source.info().trust.opensById()) return false;
+  Capture now;
+  const Outcome outcome = walk.source.capture({id}, FileType::kUnknown, {}, now);
+  const size_t links = isPostponed(outcome) ? 1 : outcome.ok() ? now.attributes.links : 0;
+  return walk.catalog.places(id, links + 1).size() <= links;
 }
 
 void lose(Walk& walk, const Claim& claim, Step& step) {
   step.erase(kObjectsTable, backlinkKey(claim.id, claim.place.parent, claim.place.name));
-  if (claim.rank <= Claim::kListedFile) {
-    putName(step, {claim.place.parent, withIdSuffix(claim.place.name, claim.id)}, {claim.id, claim.type});
+  if (claim.rank <= Claim::kListedFile || livesElsewhere(walk, claim.id)) {
+    putName(step, placeWithIdSuffix(walk.catalog, claim.place, claim.id), {claim.id, claim.type});
     putNote(step, {.reason = Note::kRenamed, .id = claim.id});
   } else {
-    // The run may have closed before it could read the file that has the name now.
-    const bool owed = claim.rank == Claim::kListedWithoutContents && !walk.source.allows(ClosingSource::Calls::kAll);
-    if (owed) putNote(step, {.reason = Note::kLookupFailed, .place = claim.place, .error = kPostponed.error});
-    if (!owed) putNote(step, {.reason = Note::kSlipped, .place = claim.place});
+    putNote(step, {.reason = Note::kSlipped, .place = claim.place});
     dropIfNameless(step, claim.id);
   }
 }

@@ -56,7 +56,7 @@ void takeStray(Walk& walk, const Node& parent, ObjectId id, Step& step) {
   const std::vector<Place> before = walk.base().places(id, 1);
   const Bytes name = before.empty() ? Bytes() : before[0].name;
   if (!name.empty() && walk.filter.match(parent, name, FileType::kDirectory, id)) return;
-  putName(step, {parent.handle.id, withIdSuffix(name, id)}, {id, FileType::kDirectory});
+  putName(step, placeWithIdSuffix(walk.catalog, {parent.handle.id, name}, id), {id, FileType::kDirectory});
   putNote(step, {.reason = Note::kRenamed, .id = id});
   markUnsettled(id, 0, step);
   step.count(kStraysCounter);

@@ -42,8 +42,6 @@ struct Found {
   bool directory_lost = false;   // the name's directory has left its path
 };
 Found findAt(Walk& walk, ObjectId id, const Place& place);
-// A name for an object whose own is taken or unknown.
-Bytes withIdSuffix(ByteView name, ObjectId id);
 
 // revisit.cpp
 void runPassRoot(Walk& walk, const RootTask& task, Step& step);

@@ -92,7 +92,8 @@ size_t takeOnFibers(Walk& walk, BatchTask& batch, EntryTaker& taker) {
   std::vector<std::optional<Bytes>> stored(entries.size());
   const Policy& policy = batch.directory.policy;
   // Where held entries are skipped, few records are asked for.
-  if (!policy.catalog_empty && !policy.skip_held) joinRecords(walk, entries, stored);
+  const bool skips = policy.skip_held && (!policy.replace_names || walk.source.info().lists_ids);
+  if (!policy.catalog_empty && !skips) joinRecords(walk, entries, stored);
   return takeSome(walk, entries.size(), [&](size_t i) { return taker.take(entries[i], {.record = stored[i]}); });
 }
 

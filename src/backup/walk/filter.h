@@ -12,6 +12,7 @@ class Filter {
 
   const ExcludeRules& rules() const { return rules_; }
   bool excludesCaches() const { return parameters_.exclude_caches; }
+  bool hasRules() const { return !rules_.empty() || excludesCaches(); }
   // The state of the directory at `path`.
   Bytes stateAt(ByteView path) const;
   // Whether the directory's entries are left out, but for its tag. Nothing if that cannot be read.

@@ -24,12 +24,12 @@ void identify(const Filter& filter, const Node& parent, ObjectId id, FileType ty
   facts.excluded = !rule ? Facts::kIncluded : filter.isCacheRule(*rule) ? Facts::kByCacheTag : Facts::kByRule;
 }
 
-bool showsHeldObject(const Source& source, const Entry& entry) {
+bool showsHeldObject(const Source& source, const Policy& policy, const Entry& entry) {
   const DirectoryEntry& listed = entry.listed;
   if (!entry.held || entry.held->excluded) return false;
   if (listed.id) return listed.id == entry.held->id;
-  if (listed.type != entry.held->type) return false;
-  // An equal number means that object, or one that was born since.
+  if (policy.replace_names || listed.type != entry.held->type) return false;
+  // An equal number means that object, or one that was born since, which only a pass need not look at.
   return source.info().trust.ids == Trust::Ids::kByPath ||
          (listed.number != 0 && listed.number == source.numberOf(entry.held->id));
 }
@@ -105,7 +105,7 @@ Facts listedFacts(const Source& source, const Filter& filter, const Node& parent
   Facts facts{.entry = &entry,
               .rules_need_type = parent.cache || !filter.rules().empty(),
               .parent_filled = parent.filled,
-              .same_as_held = parent.policy.skip_held && showsHeldObject(source, entry)};
+              .same_as_held = parent.policy.skip_held && showsHeldObject(source, parent.policy, entry)};
   identify(filter, parent, entry.listed.id, entry.listed.type, facts);
   return facts;
 }

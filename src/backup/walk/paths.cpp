@@ -1,5 +1,7 @@
 #include "backup/walk/paths.h"
 
+#include <ranges>
+
 namespace sheaf {
 
 PathFinder::PathFinder(Walk& walk) : walk_(walk) {
@@ -23,7 +25,7 @@ PathFinder::Stop PathFinder::goTo(ByteView path) {
     Outcome outcome = open();
     if (outcome.ok()) outcome = levels_.back().opened->lookUp(name, child.handle, type);
     if (!outcome.ok() || type != FileType::kDirectory || !walk_.catalog.record(child.handle.id)) {
-      return {name, outcome.gone()};
+      return {name, outcome};
     }
     child.rules = walk_.filter.rules().descend(directory().rules, name);
     // A deep path must not use up the descriptors.
@@ -32,6 +34,16 @@ PathFinder::Stop PathFinder::goTo(ByteView path) {
   }
   levels_.resize(depth);
   return {};
+}
+
+std::optional<Handle> PathFinder::findBeyond(ByteView path, FileType& type) {
+  Handle handle = directory().handle;
+  for (const auto name : std::views::split(path, '/') | std::views::drop(levels_.size() - 1)) {
+    std::unique_ptr<Directory> opened;
+    if (!walk_.source.openDirectory(handle, opened).ok()) return std::nullopt;
+    if (!opened->lookUp(ByteView(name.begin(), name.end()), handle, type).ok()) return std::nullopt;
+  }
+  return handle;
 }
 
 const Node& PathFinder::directoryWithTag() {

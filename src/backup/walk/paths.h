@@ -11,11 +11,13 @@ class PathFinder {
   explicit PathFinder(Walk& walk);
 
   struct Stop {
-    ByteView name;        // the first that is not such a directory; empty if the whole path is
-    bool absent = false;  // nothing has that name
+    ByteView name;    // the first that is not such a directory; empty if the whole path is
+    Outcome outcome;  // of looking it up
   };
   // `path` is from the root, with no slash at either end.
   Stop goTo(ByteView path);
+  // What has that path, which starts with that of directory(), whatever the catalog has of the rest.
+  std::optional<Handle> findBeyond(ByteView path, FileType& type);
   // The directory that has been reached.
   const Node& directory() const { return levels_.back().node; }
   // The same with Node::cache set.

@@ -1,6 +1,7 @@
 #include "backup/walk/walk.h"
 
 #include <algorithm>
+#include "backup/last_places.h"
 
 namespace sheaf {
 namespace {
@@ -19,12 +20,12 @@ Walk::Walk(BackupContext& context, const Stage& stage, const BackupState& state,
       state(state),
       tables(stage.tables),
       relists(!state.logged && state.mode != BackupMode::kList && !source.info().trust.frozen()),
+      known_until((state.base ? state.base->started : state.walk_began).seconds - kClockSlackSeconds),
       filter(context.filter),
       catalog(cache, tables, source.info().root.id),
       contents(sealer, sink),
       requests(source.info().width),
-      context_(context),
-      known_until_((state.base ? state.base->started : state.walk_began).seconds - kClockSlackSeconds) {}
+      context_(context) {}
 
 TableReader& Walk::table(TableId id) {
   const auto found = readers_.find(id);
@@ -34,6 +35,13 @@ TableReader& Walk::table(TableId id) {
 CatalogView& Walk::base() {
   const Snapshot& snapshot = context_.base(state);
   return base_ ? *base_ : base_.emplace(cache, snapshot.tables, snapshot.root);
+}
+
+CatalogView& Walk::last() {
+  if (!state.former) return base();
+  if (former_) return *former_;
+  const Tables former{{kNamesTable, tableOf(tables, kFormerNamesTable)}, {kObjectsTable, tableOf(tables, kReusableTable)}};
+  return former_.emplace(cache, former, state.former->root);
 }
 
 std::optional<Previous> Walk::previous(ObjectId id) {
@@ -75,7 +83,7 @@ std::optional<Previous> Walk::copyOfOffline(const Node& node, const Attributes& 
 
 void Walk::takeForNew(Node& node, const Attributes& attributes) const {
   node.policy = has_reusable_ ? kAddUnknown : kAddNew;
-  node.filled = attributes.mtime.seconds >= known_until_;
+  node.filled = attributes.mtime.seconds >= known_until;
 }
 
 std::optional<FileType> Walk::surelyKnown(ObjectId id) { return arrivedKnown(table(kArrivals), id); }
@@ -99,7 +107,7 @@ bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {
 }
 
 Previous Walk::asPrevious(ObjectId id, ObjectRecord record) {
-  const bool damaged = has_damage_ && table(kDamagedTable).get(idKey(id));
+  const bool damaged = isDamaged(id);
   const bool has_contents = record.data == ObjectRecord::kWhole || record.data == ObjectRecord::kChunked;
   const bool valid = has_contents && !damaged && (record.settled || source.info().trust.exactVersions());
   return {.record = std::move(record),
@@ -126,6 +134,13 @@ bool Walk::mayBeInNextList(Time time) const {
   constexpr int64_t kMostSkewSeconds = 600;
   const bool live_list = state.mode == BackupMode::kList && !source.info().trust.frozen();
   return live_list && time.seconds >= state.base->started.seconds - kMostSkewSeconds;
+}
+
+void Walk::compareWithList(const Attributes& directory, Step& step) const {
+  if (state.mode == BackupMode::kList && directory.mtime > context_.parameters.changes->made &&
+      !source.info().trust.frozen()) {
+    step.count(kNewerThanListCounter);
+  }
 }
 
 void Walk::noteEntryCost(size_t bytes) {

@@ -52,6 +52,9 @@ class Walk {
   bool mayBeKept(ObjectId id);
   // Whether a change at this time may have come after tonight's list of changes was made.
   bool mayBeInNextList(Time time) const;
+  // The same for a directory that a list has led to. It counts those that have surely changed since.
+  void compareWithList(const Attributes& directory, Step& step) const;
+
   // Updates `entry_bytes`.
   void noteEntryCost(size_t bytes);
   // The weight of a task with that many requests in flight, or that many bytes in memory.
@@ -65,6 +68,9 @@ class Walk {
   TableReader& table(TableId id);
   // The last snapshot's catalog.
   CatalogView& base();
+  // The same, also in a run that does not build on it.
+  CatalogView& last();
+  bool isDamaged(ObjectId id) { return has_damage_ && table(kDamagedTable).get(idKey(id)); }
 
   ClosingSource& source;
   Sealer& sealer;
@@ -74,6 +80,7 @@ class Walk {
   const Tables& tables;
   const bool relists;  // passes follow the walk (backup/walk/sightings.h)
   const bool has_losses = hasRows(tables, kLossesTable);
+  const int64_t known_until;  // what the catalog holds was true at this second, or later
   const Filter& filter;
   CatalogView catalog;
   ContentWriter contents;
@@ -98,7 +105,7 @@ class Walk {
   const bool has_damage_ = hasRows(tables, kDamagedTable);
   std::map<TableId, TableReader> readers_;
   std::optional<CatalogView> base_;
-  int64_t known_until_;  // what the catalog holds was true at this second, or later
+  std::optional<CatalogView> former_;
 };
 
 // listing.cpp

@@ -167,8 +167,10 @@ void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outco
   } else if (unheld && hidden) {
     hideEntries(place.parent, step);
   } else if (unheld) {
-    putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = outcome.error});
+    putLookupFailed(step, place, outcome.error);
   }
+  // Another object may have taken the name.
+  if (isPostponed(outcome)) step.count(kPendingNamesCounter);
   if (unheld || !parent.policy.replace_names) return;
   if (held->type == FileType::kDirectory && !hidden) {
     putUnlisted(step, held->id, outcome.error);

@@ -127,6 +127,7 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       readLargeFile(walk, file, recordOf(file, capture), capture, previous, step);
       return 0;
     case ObjectAction::kStoreAndList:
+      walk.compareWithList(capture.attributes, step);
       enterDirectory(walk, std::move(file.node), &capture, previous, step);
       return putRecord(id, {.attributes = std::move(capture.attributes), .settled = capture.settled}, previous, step);
     case ObjectAction::kStoreEmpty:
@@ -193,6 +194,8 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   revisitNextRun(id, file.type, step);
   if (!directory) {
     if (walk.relists && outcome.code == Outcome::kAbsent) oweFile(id, step);
+    // It has moved, and the audit does not count the names of a skipped file.
+    if (walk.relists && outcome.gone()) markUnsettled(id, file.links, step);
   } else if (outcome.code != Outcome::kHidden) {
     // Its entries may be readable where its attributes are not.
     enterDirectory(walk, file.node, nullptr, previous, step);

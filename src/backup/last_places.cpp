@@ -1,0 +1,65 @@
+#include "backup/last_places.h"
+
+#include "backup/closing/closing.h"
+
+namespace sheaf {
+
+LastPlaces::LastPlaces(Walk& walk, const Stage& stage)
+    : walk_(walk),
+      leaves_pending_(walk.state.base && leftNamesPending(stage.counters, walk.state)),
+      outran_list_(walk.state.mode == BackupMode::kList && counter(stage.counters, kNewerThanListCounter) > 0) {}
+
+bool LastPlaces::mayLive(ObjectId id, const ObjectRecord& record) {
+  if (record.data == ObjectRecord::kMissing) return record.unfinished.has_value();
+  const bool by_id = walk_.source.info().trust.opensById();
+  if (leaves_pending_) {
+    if (!record.old || !by_id) return true;
+    const std::optional<Note> skip = reasonToSkip(walk_.table(kNotesTable), id, walk_.state.base_stamp);
+    return !skip || skip->reason != Note::kVanished;
+  }
+  for (const Place& place : walk_.base().places(id, 1)) {
+    if (walk_.table(kNotesTable).get(noteKey({.reason = Note::kStillChanging, .place = place}))) return false;
+  }
+  if (!by_id) return record.attributes.type == FileType::kDirectory;
+  Capture capture;
+  return !walk_.source.capture({id}, record.attributes.type, {.status_only = true}, capture).gone();
+}
+
+bool LastPlaces::mayKeepEntries(ObjectId directory) {
+  if (!leaves_pending_) return false;
+  const std::vector<Place> before = walk_.base().places(directory, 1);
+  return before.empty() || !walk_.catalog.name(before[0]).value_or(NameRow{}).excluded;
+}
+
+std::optional<Place> LastPlaces::placeFor(ObjectId id, FileType type) {
+  const std::vector<Place> before = walk_.base().places(id, 1);
+  if (before.empty()) return std::nullopt;
+  Place place = before[0];
+  while (!walk_.catalog.path(place.parent)) place.parent = walk_.base().places(place.parent, 1).at(0).parent;
+  if (place.parent == before[0].parent) {
+    const std::optional<NameRow> holder = walk_.catalog.name(place);
+    if (!holder) return place;
+    // Where deletions are not proved, most such files are those that editors have saved over.
+    const bool proves_deletions =
+        walk_.state.mode == BackupMode::kLog || canRescanById(walk_.source.info(), walk_.filter);
+    if (holder->excluded || (type != FileType::kDirectory && !proves_deletions)) return std::nullopt;
+  }
+  return placeWithIdSuffix(walk_.catalog, place, id);
+}
+
+void LastPlaces::list(const Place& place, Step& step) const {
+  if (!leaves_pending_) return putNote(step, {.reason = Note::kStillChanging, .place = place});
+  putLookupFailed(step, place, kPostponed.error);
+  if (walk_.state.logged) carryPlace(step, place);
+}
+
+bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
+  const FileType type = record.attributes.type;
+  const std::optional<Place> place = mayLive(id, record) ? placeFor(id, type) : std::nullopt;
+  if (!place) return false;
+  putName(step, *place, {id, type});
+  list(*place, step);
+  return true;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,58 @@
+// A name keeps its last good version until the file that has taken it is saved.
+
+#include "backup/night.h"
+
+namespace sheaf {
+namespace {
+
+constexpr ObjectId kTop = MemoryFilesystem::kTop;
+
+TEST(LastCopy, AnUnreadableFileHasThatOfItsPathUntilItIsRead) {
+  for (int variant = 0; variant < 8; ++variant) {
+    const bool large = variant & 1;
+    const bool whole_directory = variant & 2;
+    onSite(variant, {.logged = variant < 4, .all_recent = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 0);
+      const ObjectId saved = filesystem.make({directory, "f"}, FileType::kRegular, large);
+      const SnapshotRows before(site.repository, backUp(site).info);
+      const ObjectId staging = makeFiles(filesystem, {kTop, "new"}, 0);
+      const ObjectId fresh = filesystem.make({staging, "f"}, FileType::kRegular, large);
+      if (whole_directory) {
+        filesystem.rename({kRoot, "d"}, {kTop, "old"});
+        filesystem.rename({kTop, "new"}, {kRoot, "d"});
+      } else {
+        filesystem.rename({staging, "f"}, {directory, "f"});
+      }
+      filesystem.failing = [&](ObjectId id) { return id == fresh; };
+      for (int night = 0; night < 2; ++night) {
+        SnapshotRows rows(site.repository, backUp(site, Verdict::kPartial).info);
+        EXPECT_TRUE(rows.records.at(rows.at({"d", "f"})).old);
+        EXPECT_EQ(rows.contents[rows.at({"d", "f"})], before.contents.at(saved));
+      }
+      filesystem.failing = [](ObjectId) { return false; };
+      backUp(site);
+    });
+  }
+}
+
+TEST(LastCopy, SoHasOneThatAShortNightLeaves) {
+  for (const bool logged : {true, false}) {
+    int pending = 0;
+    for (uint64_t calls = 0; calls < 40; ++calls) {
+      onSite(calls, {.logged = logged}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        const ObjectId saved = filesystem.make({kRoot, "f"}, FileType::kRegular, true);
+        backUp(site);
+        const ObjectId fresh = filesystem.make({kRoot, "f.new"}, FileType::kRegular, true);
+        filesystem.rename({kRoot, "f.new"}, {kRoot, "f"});
+        const SnapshotRows rows(site.repository, Night(site, {.begin = calls}).run([] {}));
+        EXPECT_TRUE(rows.contents.contains(rows.at({"f"})));
+        pending += rows.at({"f"}) == fresh && rows.records.at(fresh).old;
+        EXPECT_FALSE(SnapshotRows(site.repository, backUp(site).info).records.contains(saved));
+      });
+    }
+    EXPECT_GT(pending, 0);
+  }
+}
+
+}  // namespace
+}  // namespace sheaf
