@@ -46,7 +46,6 @@ bool tidyBySummary(ObjectId id, const std::optional<ObjectSummary>& summary, Ste
   if (!summary->places.empty()) return true;
   if (!summary->bare) return false;
   step.erase(kObjectsTable, recordKey(id));
-  if (!summary->missing) step.count(kDroppedObjectsCounter);
   if (summary->old) dropNote(id, step);
   return true;
 }
@@ -92,7 +91,12 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
     const ByteView key = rows.row()->key;
     if (key.substr(kIdBytes) == kDead) continue;
     const bool may_only_drop = key.size() == kIdBytes && !mayKeep(keyId(key));
-    if (!may_only_drop || !tidyBySummary(keyId(key), summaries.seek(keyId(key)), step)) keys.emplace_back(key);
+    const std::optional<ObjectSummary> summary = may_only_drop ? summaries.seek(keyId(key)) : std::nullopt;
+    if (!tidyBySummary(keyId(key), summary, step)) {
+      keys.emplace_back(key);
+    } else if (summary->places.empty() && !summary->missing) {
+      countDropped(keyId(key), step);
+    }
   }
   parallelFor(keys.size(), kAtOnce, [&](size_t i) {
     const ObjectId id = keyId(keys[i]);
@@ -117,6 +121,10 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
 
 bool Tidier::mayKeep(ObjectId id) { return last_places_.active() && !orphans_.get(deathKey(id)); }
 
+void Tidier::countDropped(ObjectId id, Step& step) {
+  if (!orphans_.get(deathKey(id))) step.count(kDroppedObjectsCounter);
+}
+
 void Tidier::dropIfDetached(ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = catalog_.record(id);
   const bool file = record && record->attributes.type != FileType::kDirectory;
@@ -124,7 +132,7 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
   if (places.empty()) {
     if (record && mayKeep(id) && last_places_.keep(id, *record, step)) return;
     dropRows(id, prefixRange(idKey(id)), {}, step);
-    if (record && record->data != ObjectRecord::kMissing) step.count(kDroppedObjectsCounter);
+    if (record && record->data != ObjectRecord::kMissing) countDropped(id, step);
     if (record && record->old) dropNote(id, step);
     if (file) return;
     const DropTask entries{.entries = true, .range = prefixRange(idKey(id)), .may_keep = last_places_.mayKeepEntries(id)};

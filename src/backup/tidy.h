@@ -18,7 +18,7 @@ enum class TidyTask : uint8_t { kTidy = kFirstTidyKind, kDrop, kMendBacklinks, k
 
 // The key of kOrphanTable that says that the object is not to keep its last place (backup/last_places.h).
 Bytes deathKey(ObjectId id);
-// Objects that the run has dropped.
+// Objects that the run has dropped, and does not know to be deleted.
 constexpr std::string_view kDroppedObjectsCounter = "objects_dropped";
 // Drops the chunks of every attempt but those that the record names.
 void dropUnusedChunks(Step& step, ObjectId id);
@@ -44,6 +44,7 @@ class Tidier {
   void mendBacklinks(const KeyRange& range, Step& step);
   void dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step);
   bool mayKeep(ObjectId id);
+  void countDropped(ObjectId id, Step& step);
   void dropIfDetached(ObjectId id, Step& step);
   bool isReached(ObjectId directory);
   void takeName(ObjectId id, const Place& place, Step& step);

@@ -131,6 +131,7 @@ struct Schema<SnapshotInfo> {
     visit(optional(20), &SnapshotInfo::oldest_pending);
     visit(required(21), &SnapshotInfo::removed);
     visit(optional(22), &SnapshotInfo::bytes_added);
+    visit(optional(23), &SnapshotInfo::supersedes);
   }
 };
 

@@ -51,6 +51,8 @@ struct SnapshotInfo {
   std::optional<Time> oldest_pending;
   bool removed = false;                 // only in a head of the ledger: the source has no snapshot left
   std::optional<uint64_t> bytes_added;  // as in RunFacts, so that a list need not read manifests
+  // Of an incomplete one: nothing that its predecessor had can have moved to where the run did not look.
+  bool supersedes = false;
 
   // The time of its contents, which ages and policies go by.
   Time time() const { return contents_time.value_or(started); }

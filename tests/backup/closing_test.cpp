@@ -46,14 +46,17 @@ class Untouched {
   }
 
   // Being pending excuses no file from having the copy that it had.
-  void checkCopies(const SnapshotRows& before, const SnapshotRows& rows, bool proves_deletions) const {
+  void checkCopies(const SnapshotRows& before, const SnapshotRows& rows, const SnapshotInfo& info) const {
     for (const auto& [id, file] : files_) {
       if (!before.contents.contains(id) || rows.contents.contains(id)) continue;
-      if (!filesystem_.options.logged && file.ways.size() != file.first_ways) continue;
-      // A file that another has replaced looks like one that an editor has saved over.
+      const bool carried = file.ways.size() != file.first_ways;
+      if (!filesystem_.options.logged && carried) continue;
+      // A rescan takes a file that another has replaced for one that an editor has saved over, and leaves what moves
+      // behind it to the log. The snapshot must then have `forget` keep the one before.
       const Place& last = *before.backlinks.at(id).begin();
       const bool replaced = rows.names.contains(last) && rows.names.at(last).id != id;
-      EXPECT_TRUE(replaced && !proves_deletions) << "object " << id.low << " has lost its copy";
+      EXPECT_TRUE((replaced || carried) && info.mode != BackupMode::kLog && !info.supersedes)
+          << "object " << id.low << " has lost its copy";
     }
   }
 
@@ -117,7 +120,7 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
     const SnapshotRows rows(site.repository, info);
     EXPECT_EQ(info.verdict == Verdict::kIncomplete, std::ranges::any_of(rows.notes, &Note::isPending));
     untouched.check(rows, filesystem.options.logged);
-    if (before) untouched.checkCopies(*before, rows, info.mode == BackupMode::kLog);
+    if (before) untouched.checkCopies(*before, rows, info);
     before = rows;
     incomplete += info.verdict == Verdict::kIncomplete;
     change(filesystem, kEvenMix, random() % 20);

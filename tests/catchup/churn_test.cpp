@@ -85,6 +85,12 @@ INSTANTIATE_TEST_SUITE_P(Churn, WithoutRule,
                                          Omission{"DoubtMovedDirectories", ChurnRule::kDoubtMovedDirectories, 96}),
                          [](const auto& test) { return test.param.name; });
 
+// A cache tag's note on a directory covered up its error.
+TEST(Churn, RareSeedOfFanotify) {
+  Counters tally;
+  EXPECT_EQ(runTrial(97893, Hazards::kFanotify, ChurnRule::kNone, tally), "");
+}
+
 // In the first three an object was stored as name~id, and the next night had no record of it. In the last a successor
 // was left without a name by new cuts.
 TEST(Churn, RareSeedsOfLustre) {

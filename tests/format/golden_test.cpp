@@ -93,6 +93,11 @@ TEST(Golden, Snapshot) {
               "01040e01051003020c07120d010b02e8030000010000000000140e01076578636c75646502016101620000");
 }
 
+TEST(Golden, WhatRelease040Adds) {
+  expectBytes(SnapshotInfo{.supersedes = true}, "002e010100");
+  expectBytes(RunFacts{.late_token = true, .revision = 2}, "001801011a010200");
+}
+
 TEST(Golden, Chunk) {
   expectBytes(Chunk{7, kContent, {{8, 6}}, {ContentDigest::kBlake3, "dd"}},
               "0003010705080403010203040506070401020806080a0003010105030264640000");

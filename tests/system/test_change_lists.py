@@ -84,6 +84,20 @@ def test_nights_from_the_differences_of_btrfs_snapshots(repo, owned, tmp_path):
         assert_restores(repo, view, tmp_path / f"copy{night}")
 
 
+@needs_root
+def test_the_btrfs_example_lists_a_view_and_refuses_a_live_subvolume(repo, owned, tmp_path):
+    mount = owned(Local, "btrfs").path
+    home = mount / "home"
+    run("btrfs", "subvolume", "create", home)
+    view = f'v={mount}/view-$(date +%s%N); btrfs -q subvolume snapshot -r "$SHEAF_SOURCE_PATH" $v && echo $v'
+    for name, options, last_mode in (("views", ["--make-view", view], "list"), ("live", [], "rescan")):
+        for night in range(3):
+            (home / "file").write_text(f"{name} {night}")
+            summary = repo.backup(home, "--name", name, "--changes-command", BTRFS_CHANGES, *options)
+            assert repo("dump", summary["snapshot"], "file").stdout == f"{name} {night}"
+        assert summary["mode"] == last_mode
+
+
 def test_the_rolling_rescan_takes_no_churn_for_a_gap(repo, simfs_up):
     fs = simfs_up("--files", 10000, "--sizes", "tiny")
     full = repo.backup(fs)

@@ -7,7 +7,8 @@ constexpr int64_t kDay = 86400;
 // Noon on Monday, 1 January 2024, in UTC.
 constexpr int64_t kStart = 1704110400;
 
-// One snapshot for each letter, `step` apart: c is complete, p partial. Those that go come back as dots.
+// One snapshot for each letter, `step` apart: c is complete, p partial, i incomplete, and s one that supersedes the
+// last. Those that go come back as dots.
 std::string kept(const RetentionPolicy& policy, std::string verdicts, int64_t step = kDay,
                  int64_t now = kStart + 9999 * kDay) {
   setenv("TZ", "UTC", 1);
@@ -17,7 +18,8 @@ std::string kept(const RetentionPolicy& policy, std::string verdicts, int64_t st
   for (size_t i = 0; i < verdicts.size(); ++i) {
     snapshots.push_back({.id = std::to_string(i),
                          .started = {kStart + static_cast<int64_t>(i) * step},
-                         .verdict = verdicts[i] == 'c' ? Verdict::kComplete : Verdict::kPartial});
+                         .verdict = verdicts[i] == 'c' ? Verdict::kComplete : verdicts[i] == 'p' ? Verdict::kPartial : Verdict::kIncomplete,
+                         .supersedes = verdicts[i] == 's'});
   }
   const auto reasons = applyPolicy(policy, snapshots, {now});
   for (size_t i = 0; i < verdicts.size(); ++i) {
@@ -36,6 +38,13 @@ RetentionPolicy within(Period period, const char* age) {
   RetentionPolicy policy;
   policy.within.at(static_cast<size_t>(period)) = parseAge(age);
   return policy;
+}
+
+TEST(Retention, KeepsWhatAShortNightMayLack) {
+  EXPECT_EQ(kept(count(Period::kEach, 1), "sssisss"), "..si..s");
+  EXPECT_EQ(kept(count(Period::kEach, 1), "sis"), "sis");
+  EXPECT_EQ(kept(count(Period::kEach, 1), "sisc"), "...c");
+  EXPECT_EQ(kept(count(Period::kEach, 1), "sips"), "...s");
 }
 
 TEST(Retention, KeepsTheNewestOfEachPeriod) {

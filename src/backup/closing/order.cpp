@@ -30,11 +30,14 @@ bool hasEntries(Walk& walk, ObjectId directory) {
 
 // The log has covered whatever the catalog has, so an owed directory only gets what it lacks.
 void takeOwed(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
-  // Its note still stands.
-  if (!walk.source.allows(ClosingSource::Calls::kAll)) return;
   const std::optional<Previous> previous = walk.previous(id);
   if (!previous) return;
   const Attributes& last = previous->record.attributes;
+  // Its note still stands.
+  if (!walk.source.allows(ClosingSource::Calls::kAll)) {
+    if (last.type == FileType::kDirectory) step.count(kPendingNamesCounter);
+    return;
+  }
   FileTask file{.node = {{id}, kAddUnknown}, .type = last.type, .size = last.size, .alone = true, .counts = true};
   file.node.urgency = urgency;
   if (last.type == FileType::kDirectory || last.type == FileType::kUnknown) {

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "backup/closing/closing.h"
+#include "backup/tidy.h"
 
 namespace sheaf {
 namespace {
@@ -48,6 +49,8 @@ void describePending(Planner& run, SnapshotInfo& info, BackupResume& resume) {
   if (run.state.closing.blind) resume.logs.clear();
   if (info.pending == 0) return;
   info.verdict = Verdict::kIncomplete;
+  const bool dropped = !run.state.base || counter(counters, kDroppedObjectsCounter) > 0;
+  info.supersedes = !dropped || !leftNamesPending(counters, run.state);
   resume.rescan_cut_short = cutRescanShort(run);
   resume.full_goes_on = run.context.parameters.full;
 }

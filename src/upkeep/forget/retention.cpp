@@ -123,6 +123,16 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
   return std::move(keeper).reasons();
 }
 
+// A night that was cut short cannot tell a move from a removal. What it has dropped may have no other copy until a look
+// at the whole tree has ended. The night itself stays too, or the next `forget` would not know.
+void keepWhatShortNightsLack(const std::vector<SnapshotInfo>& snapshots, std::vector<std::vector<std::string>>& reasons) {
+  for (size_t i = snapshots.size(); i-- > 1 && snapshots[i].verdict == Verdict::kIncomplete;) {
+    if (snapshots[i].supersedes) continue;
+    if (reasons[i - 1].empty()) reasons[i - 1] = {"has what the next may lack"};
+    if (reasons[i].empty()) reasons[i] = {"may lack what the last has"};
+  }
+}
+
 }  // namespace
 
 Age parseAge(const std::string& text) {
@@ -148,6 +158,7 @@ const char* periodName(Period period) {
 std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
                                                   const std::vector<SnapshotInfo>& snapshots, Time now) {
   std::vector<std::vector<std::string>> reasons = applyByTime(policy, snapshots, now);
+  keepWhatShortNightsLack(snapshots, reasons);
   const auto later = [](const SnapshotInfo& a, const SnapshotInfo& b) { return a.time() > b.time(); };
   const auto fell = std::is_sorted_until(snapshots.rbegin(), snapshots.rend(), later).base();
   if (fell == snapshots.begin()) return reasons;

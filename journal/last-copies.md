@@ -1,0 +1,24 @@
+# A saved file lost its last copy
+
+**Found by** testers of contents and of short nights, and by seed 5913 of the trial of mounts.
+
+**How it showed.** A file that is saved by a rename, and could not be read that night, had no contents in the snapshot. Projects that had been moved were in
+neither place after a short night. `forget` then took the older copies.
+
+**Cause.** The last copy was looked for under the new file's id. And an object without a name was dropped at once, though its new name was still pending.
+
+**Fix.**
+
+- `last_copies.cpp`, one row before the seal: a regular file without contents gets the copy that its path had, marked old, under a version that no file has.
+  I first meant to hand the old id along through the walk, the catch-up, the passes and the lists. One row that goes by tonight's notes serves all four,
+  and also a new filesystem.
+- `last_places.cpp`: while names are pending, an object that would be dropped keeps its last place, as pending, unless the log proves it deleted.
+- Two cases remain in which a rescan takes a move for a removal. Such a snapshot does not *supersede* its predecessor, and `forget` keeps both until a
+  later one has nothing pending. Incomplete snapshots of 0.3.0 count as such.
+
+`Closing.Each*` now asks that each untouched file has the copy that it had, whatever is pending. That found, in one seed of 300, that directories which
+*earlier* nights had left pending did not count as pending names.
+
+**Cost.** Two lookups for each file that a night skips. Without a log, deleted files stay while a directory is pending. More incomplete snapshots are kept.
+
+**Tests.** `LastCopy.*`, `LastPlace.WhatMovesBelowAPendingDirectoryIsKeptAndNotReadAgain`, `Retention.KeepsWhatAShortNightMayLack`.

@@ -1,0 +1,10 @@
+# What nights inherit from 0.3.0
+
+**Found by** reading the round's other faults: 0.3.0 could leave names out, or at old places, and a night from a log or a list never looks there again.
+
+**Fix.** A snapshot carries a revision of the rules that its names were found by. A run whose base has a lower one is a rescan, and says why. It is an optional
+field of `RunFacts`, since 0.3.0 calls the bytes for the next backup damaged if they have a field more. So a night by 0.3.0 in between brings another rescan.
+
+**Cost.** One rescan for each source.
+
+**Test.** `OlderRelease.*` in `backup_test`.
