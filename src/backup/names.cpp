@@ -72,6 +72,12 @@ bool NameJudge::liesUnseen(ObjectId directory) {
   return false;
 }
 
+bool NameJudge::mayHaveLeft(ObjectId id) {
+  return std::ranges::any_of(namesOf(id), [&](const Name& name) {
+    return notes_.get(noteKey({.reason = Note::kLookupFailed, .place = name.place})) || liesUnseen(name.place.parent);
+  });
+}
+
 std::set<Place> NameJudge::unseen(ObjectId id) {
   std::set<Place> places;
   for (Name& name : namesOf(id)) {

@@ -25,6 +25,8 @@ class NameJudge {
   std::multimap<Cost, Place> rank(ObjectId id);
   // Those of its places that the run has only kept: what lies there now is not known.
   std::set<Place> unseen(ObjectId id);
+  // Whether it may have left one of its places unnoticed, also one where this run has met it.
+  bool mayHaveLeft(ObjectId id);
 
  private:
   struct Name {

@@ -191,7 +191,7 @@ void Sealing::audit(const Task& task, Step& step) {
     if (found.surplus_names && !state_.logged) return markUnsettled(found.id, 0, step);
     // A directory is met twice if it is mounted twice, or if its parent had two ids.
     const bool met_twice = context_.parameters.cross_mounts || state_.catch_up.retakes == kMostRetakes;
-    if (found.surplus_names && (met_twice || left_unproved_ || !judge_.unseen(found.id).empty()))
+    if (found.surplus_names && (met_twice || left_unproved_ || judge_.mayHaveLeft(found.id)))
       return dropSurplusNames(step, found.id);
     if (found.surplus_names && !state_.catch_up.traits.names_victims &&
         catalog_.record(found.id)->attributes.type != FileType::kDirectory)

@@ -236,8 +236,7 @@ class Run:
             code, summary, complaints = self.invoke()
             may_stop = self.stopped or self.has_deadline
             if summary and summary["snapshot"] and code == EXIT_CODES[summary["verdict"]]:
-                # What an earlier run left pending may stay so, behind a directory that cannot be listed.
-                if code != 4 or may_stop or self.errors and summary["errors"]:
+                if code != 4 or may_stop:
                     break
             if not may_stop or code == 0:
                 kind = "audit" if "audit" in complaints else "failed"
