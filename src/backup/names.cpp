@@ -17,6 +17,7 @@ Table notesIn(const Tables& tables) {
 NameJudge::NameJudge(SegmentCache& cache, const Tables& tables, CatalogView& catalog, uint64_t base_stamp)
     : catalog_(catalog),
       unlisted_(cache, tableOf(tables, kUnlistedTable)),
+      unseen_(cache, tableOf(tables, kUnseenTable)),
       notes_(cache, notesIn(tables)),
       base_stamp_(base_stamp) {}
 
@@ -62,6 +63,7 @@ bool NameJudge::hasNote(const Note& note) {
 }
 
 bool NameJudge::liesUnseen(ObjectId directory) {
+  if (unseen_.get(idKey(directory))) return true;
   for (std::set<ObjectId> passed; passed.insert(directory).second;) {
     if (unlisted_.get(idKey(directory)) || !catalog_.fullyListed(directory)) return true;
     if (directory == catalog_.root) return hasNote({.reason = Note::kPending, .id = directory});

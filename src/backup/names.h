@@ -42,6 +42,7 @@ class NameJudge {
 
   CatalogView& catalog_;
   TableReader unlisted_;
+  TableReader unseen_;
   TableReader notes_;
   const uint64_t base_stamp_;
 };

@@ -17,15 +17,17 @@ bool taken(CatalogView& catalog, const Place& place) {
   return row && !row->excluded;
 }
 
-void giveName(Step& step, const Place& place, const NameRow& row) {
+void giveName(CatchUpTools& tools, Step& step, const Place& place, const NameRow& row) {
   putName(step, place, row);
   markNamed(step, row.id);
+  // It has turned up too late to be read.
+  if (tools.walk.hasUnseenEntries(row.id) && !tools.walk.hasUnseenEntries(place.parent)) hideEntries(row.id, step);
 }
 
 // Stores the object as name~id, and lists it.
-void putRenamed(CatalogView& catalog, ObjectId id, const MovedObject& moved, const Place& wanted, Step& step) {
-  const Place place = placeWithIdSuffix(catalog, wanted, id);
-  giveName(step, place, {id, moved.type});
+void putRenamed(CatchUpTools& tools, ObjectId id, const MovedObject& moved, const Place& wanted, Step& step) {
+  const Place place = placeWithIdSuffix(tools.catalog, wanted, id);
+  giveName(tools, step, place, {id, moved.type});
   putNote(step, {.reason = Note::kRenamed, .id = id, .place = place});
   // The next run may read no record of the object, as when it only succeeded another.
   carryPlace(step, place);
@@ -75,7 +77,7 @@ void renameRest(CatchUpTools& tools, ObjectId id, MovedObject& moved, Step& step
     if (moved.names >= moved.links || !usable(tools, place)) continue;
     if (!live) live = liveLinks(tools, id);
     if (moved.names >= *live) return;
-    putRenamed(tools.catalog, id, moved, place, step);
+    putRenamed(tools, id, moved, place, step);
     useChoice(moved, place);
   }
 }
@@ -92,7 +94,7 @@ void settleFile(CatchUpTools& tools, ObjectId id, MovedObject moved, Step& step)
   for (const uint64_t choice : std::exchange(moved.claimed, {})) {
     Place& place = moved.choices[choice];
     if (winnerOf(tools, place) != id) continue;
-    giveName(step, place, {id, moved.type});
+    giveName(tools, step, place, {id, moved.type});
     useChoice(moved, place);
   }
   const size_t end = tools.state.claim_rounds < kMostClaimRounds ? moved.choices.size() : 0;
@@ -119,7 +121,7 @@ void giveFirstPlaces(CatchUpTools& tools, Rows rows, Step& step) {
     const bool first =
         tools.table(inputOf(kUnsettledDirectories)).scan(prefixRange(placeKey(place))).row()->key == rows[i].key;
     if (first && usable(tools, place) && !taken(tools.catalog, place))
-      return giveName(step, place, {id, FileType::kDirectory});
+      return giveName(tools, step, place, {id, FileType::kDirectory});
     step.put(kUnsettledDirectories, rows[i].key, rows[i].value);
   });
 }
@@ -161,9 +163,9 @@ void settleDirectories(CatchUpTools& tools, Step& step) {
     const Place& place = directories.at(option.id).choices[option.rank];
     if (placed.contains(option.id)) continue;
     if (option.taken) {
-      putRenamed(tools.catalog, option.id, directories.at(option.id), place, step);
+      putRenamed(tools, option.id, directories.at(option.id), place, step);
     } else if (given.insert(place).second) {
-      giveName(step, place, {option.id, FileType::kDirectory});
+      giveName(tools, step, place, {option.id, FileType::kDirectory});
     } else {
       open.push({true, option.rank, option.id});
       continue;
