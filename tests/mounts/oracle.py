@@ -191,6 +191,12 @@ class Judgement:
                 return True
         return False
 
+    def is_inherited(self, path: str, node: Node) -> bool:
+        """Whether the entry is another file, which was not read, with the copy that its path had."""
+        above, name = split(path)
+        kept = any(line["path"] == path and line["kept"] == "old" for line in self.snapshot.skipped)
+        return kept and path in self.last_paths.get(node, ()) and set(self.holders(self.owners[above], name)) != {node}
+
     def can_hide(self, moments: set[int]) -> bool:
         return not self.logged and len(moments) >= (1 if self.conditions.ids is Ids.NONE else PASSES)
 
@@ -288,7 +294,7 @@ class Judgement:
         night, has_ids = self.night, self.conditions.ids is not Ids.NONE
         for node, places in night.places.items():
             paths = self.paths.get(node, [])
-            certain = [path for path in paths if len(self.owners[path]) == 1]
+            certain = [path for path in paths if len(self.owners[path]) == 1 and not self.is_inherited(path, node)]
             if len(certain) > night.most_links.get(node, len(node.places)) and (has_ids or not self.moments(node)):
                 if self.complete or not any(map(self.may_be_old, certain)):
                     yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")

@@ -49,6 +49,13 @@ def test_a_list_is_followed_and_the_rolling_rescan_finds_what_it_left_out(repo, 
     assert "--rescan-every" in repo("backup", source, "--rescan-every", "7", code=None).stderr
 
 
+def test_a_name_that_no_file_can_have_is_absent(repo, tmp_path):
+    source, changes = tmp_path / "source", tmp_path / "changes"
+    make_many(source, 1, 1)
+    changes.write_text(f"from 1\nlook {'x' * 300}\nlook {'y' * 300}/below\nend 1\n")
+    assert [repo.backup(source, "--changes", changes)["mode"] for _ in range(2)] == ["full", "list"]
+
+
 def change_at_random(root, draw):
     paths = sorted(root.rglob("*"))
     directories = [root, *(path for path in paths if path.is_dir())]

@@ -100,7 +100,7 @@ def test_a_full_run_goes_on_under_the_same_command(repo, tmp_path):
     repo.backup(tmp_path / "source", *JOBS)
     first = until_published(repo, tmp_path / "source", "--full")
     assert first["verdict"] == "incomplete"
-    assert repo.backup(tmp_path / "source", "--full", *JOBS)["files_read"] <= 200 - first["files"] // 2
+    assert repo.backup(tmp_path / "source", "--full", *JOBS)["files_read"] <= 200 - first["files_read"] // 2
     assert repo.backup(tmp_path / "source", "--full", *JOBS)["files_read"] == 200
 
 

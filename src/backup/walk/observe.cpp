@@ -73,6 +73,8 @@ Outcome captureEntry(Directory& directory, const Prefetched& prefetched, Facts& 
     facts.capture = ahead ? std::move(prefetched.capture->capture) : Capture{};
     const Outcome outcome =
         ahead ? prefetched.capture->outcome : directory.capture(entry.listed, request, facts.capture);
+    // A list may give a name that no file can have.
+    if (!entry.shown && !entry.held && outcome.error == ENAMETOOLONG) return {Outcome::kAbsent};
     if (outcome.code != Outcome::kFailed || facts.capture.handle.id || tries == kCaptureTries) return outcome;
   }
 }

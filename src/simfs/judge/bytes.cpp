@@ -72,7 +72,7 @@ uint64_t judgeSample(const Trial& trial, const Testimony& testimony, const std::
     const Claim claim{.attributes = listed.attributes,
                       .digest = digestOf(fs::path(folder) / "restored" / file->path, listed.attributes.size),
                       .prefix = trial.prefix(listed.id.low)};
-    const std::optional<Objection> objection = claim.digest ? examine(trial.history, listed.id.low, window, claim)
+    const std::optional<Objection> objection = claim.digest ? trial.examine(listed, window, claim)
                                                             : Objection{"unrestored", "its bytes did not come back"};
     if (objection) trial.object(listed.id.low, *objection);
   }

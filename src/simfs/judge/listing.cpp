@@ -27,7 +27,7 @@ class ListingCheck {
     (object.attributes.type == FileType::kDirectory ? counts.directories : counts.files) += object.names.size();
     if (trial_.standIn(id, object.attributes)) return;
     const Window window = object.state == Listed::kOld ? Window{0, trial_.window.to} : trial_.window;
-    if (const auto objection = examine(history_, id, window, {object.attributes, object.version})) {
+    if (const auto objection = trial_.examine(object, window, {object.attributes, object.version})) {
       trial_.object(id, *objection);
     }
   }

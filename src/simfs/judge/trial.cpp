@@ -73,6 +73,18 @@ bool Trial::standIn(Id id, const Attributes& claimed) const {
   return !states.empty() && states.back().type == FileType::kDirectory && states.back().links == 0;
 }
 
+std::optional<Objection> Trial::examine(const Listed& listed, Window when, Claim claim) const {
+  if (listed.state != Listed::kOld || listed.version != UINT64_MAX)
+    return simfs::examine(history, listed.id.low, when, claim);
+  claim.version.reset();
+  for (const Tenure& tenure : history.tenures(listed.id.low, when)) {
+    for (const Id holder : history.holders(tenure.parent, tenure.name)) {
+      if (!simfs::examine(history, holder, when, claim)) return std::nullopt;
+    }
+  }
+  return Objection{"torn", "it has a copy of nothing that had its name"};
+}
+
 bool Trial::owed(Id id) const {
   if (id == root) return true;
   const Tenures tenures = history.tenures(id, window);

@@ -43,6 +43,8 @@ class Trial : public Circumstances {
   // Whether the object was below the root for the whole run, so that the snapshot must have it.
   // Without a change log, that is promised only where nothing above it moved.
   bool owed(Id id) const;
+  // A file that was never read may have, under no version, the copy of one that had its name.
+  std::optional<Objection> examine(const Listed& listed, Window when, Claim claim) const;
   // Whether all these names were held for the whole run.
   bool unmoved(const Tenures& tenures) const;
   // Whether the run lists the object as not read, for a reason that may be true.
