@@ -4,6 +4,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/closing/closing.h"
+#include "backup/list/following.h"
 #include "backup/open.h"
 #include "backup/rolling/rolling.h"
 #include "backup/tidy.h"
@@ -11,7 +12,6 @@
 #include "backup/walk/sightings.h"
 #include "base/fiber.h"
 #include "engine/partition.h"
-#include "backup/list/following.h"
 
 namespace sheaf {
 namespace {
@@ -145,13 +145,15 @@ void stageSnapshot(Planner& run) {
   snapshot.facts.oldest_look = turns.oldestLook();
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
   snapshot.facts.revision = kNamesRevision;
-  describeList(parameters, snapshot.facts);
+  describeList(run, snapshot.facts);
   const Bytes logs = resumeLogs(state);
   BackupResume resume{parameters.identity, describeRules(parameters), logs, bytes, turns};
   describePending(run, snapshot.info, resume);
   snapshot.resume = encode(resume);
   // What is carried over serves only a run that starts from the log, or from a list.
-  const TableId end = !resume.logs.empty() ? kFirstScratchTable : parameters.changes ? kLateHintsTable + 1 : kRevisitTable;
+  const TableId end = !resume.logs.empty() ? kFirstScratchTable
+                      : parameters.changes ? kLateHintsTable + 1
+                                           : kRevisitTable;
   for (TableId id = 0; id < end; ++id) {
     if (id < kRevisitTable || hasRows(stage.tables, id)) snapshot.tables[id] = tableOf(stage.tables, id);
   }

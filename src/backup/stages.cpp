@@ -8,6 +8,7 @@
 #include "backup/closing/closing.h"
 #include "backup/closing/order.h"
 #include "backup/damage.h"
+#include "backup/last_copies.h"
 #include "backup/list/following.h"
 #include "backup/open.h"
 #include "backup/relist/passes.h"
@@ -18,7 +19,6 @@
 #include "backup/walk/plan.h"
 #include "backup/walk/rounds.h"
 #include "backup/walk/unseen.h"
-#include "backup/last_copies.h"
 
 namespace sheaf {
 namespace {

@@ -135,7 +135,8 @@ void Tidier::dropIfDetached(ObjectId id, Step& step) {
     if (record && record->data != ObjectRecord::kMissing) countDropped(id, step);
     if (record && record->old) dropNote(id, step);
     if (file) return;
-    const DropTask entries{.entries = true, .range = prefixRange(idKey(id)), .may_keep = last_places_.mayKeepEntries(id)};
+    const DropTask entries{
+        .entries = true, .range = prefixRange(idKey(id)), .may_keep = last_places_.mayKeepEntries(id)};
     return step.spawn(makeTask(TidyTask::kDrop, entries, shareOf(width_, 64)));
   }
   // Directories that were listed at different times can hold one another.

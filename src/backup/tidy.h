@@ -5,12 +5,12 @@
 
 #include <set>
 
+#include "backup/last_places.h"
 #include "backup/names.h"
 #include "backup/planner.h"
 #include "backup/summaries.h"
 #include "backup/walk/walk.h"
 #include "engine/task_kinds.h"
-#include "backup/last_places.h"
 
 namespace sheaf {
 

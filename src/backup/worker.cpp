@@ -4,12 +4,12 @@
 #include "backup/catchup/log_watch.h"
 #include "backup/closing/closing.h"
 #include "backup/damage.h"
+#include "backup/last_copies.h"
 #include "backup/list/following.h"
 #include "backup/relist/passes.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal.h"
 #include "backup/tidy.h"
-#include "backup/last_copies.h"
 
 namespace sheaf {
 namespace {

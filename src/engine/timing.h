@@ -24,6 +24,8 @@ constexpr Duration kConnectTimeout = 1s;
 // The lead renews its record this often, and loses the role after kLeadLapse to a job that cannot reach it.
 constexpr Duration kLeadRenewal = 500ms;
 constexpr Duration kLeadLapse = 1500ms;
+// How often it looks whether a deadline has come near.
+constexpr Duration kDeadlineTick = 50ms;
 // A new lead waits this long for jobs to say which shards they hold.
 constexpr Duration kRollCall = 1500ms;
 // A lead is slow if the ledger, or the store for two stages in a row, takes this much longer to answer it than so many
@@ -71,6 +73,10 @@ constexpr Duration kLongestBackOff = 16min;
 // After failing to reach a server: the pause before the next try, and how long the job counts as impaired.
 constexpr Duration kRetryPause = 1s;
 constexpr Duration kImpairedFor = 15s;
+// A job with a call to a mount that has been out this long counts as hung, and its machine as impaired for kHungFor.
+// The first doubles each time, so that slow work still ends.
+constexpr Duration kHungCall = 15s;
+constexpr Duration kHungFor = 2min;
 // A store that has just restarted may deny having a checkpoint for a while.
 constexpr Duration kMissingPatience = 30s;
 

@@ -2,6 +2,7 @@
 
 #include "backup/closing/closing.h"
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "engine/survey.h"
 #include "runner/backup_run.h"
 #include "upkeep/writing.h"
@@ -9,49 +10,83 @@
 namespace sheaf {
 namespace {
 
-// Closing begins a tenth of the window before its end, within these bounds.
-constexpr Duration kLeastClosingTime = 2500ms;
-constexpr Duration kMostClosingTime = 20min;
-// Or sooner, if there is much to merge and audit. That takes less than half as long as the walk did.
-constexpr Duration kClosingTimeOfAFile = 2us;
+constexpr Duration kLongestLeadChange = 15s;
 
-void setWindDown(Workspace& workspace, const std::string& run_name, WindDown level) {
-  Limits limits = readLimits(workspace, run_name);
-  limits.wind_down = level;
-  writeLimits(workspace, run_name, limits);
+Run withoutSource(Run run) {
+  auto parameters = decode<BackupParameters>(run.parameters);
+  parameters.without_source = true;
+  run.parameters = encode(parameters);
+  return run;
+}
+
+bool hasItsSource(Runner& runner, const Run& run) {
+  const auto begun = decode<BackupParameters>(run.parameters);
+  try {
+    return openSource({begun.location, begun.cross_mounts, begun.recall, begun.view})->info().identity ==
+               begun.identity &&
+           runner.couldResume(run);
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+std::optional<Run> openRunOf(Workspace& workspace, const std::string& source) {
+  std::optional<Run> run = findRun(workspace, backupRunName(source));
+  if (!run || !run->live() || run->revision != kRunRevision) return std::nullopt;
+  return tolerate(Fault::kNotFound, [&] { run = withParameters(workspace, *run); }) ? run : std::nullopt;
+}
+
+bool isClosing(Workspace& workspace, const Run& run) {
+  return windDownOf(surveyRun(workspace, run).counters) != WindDown::kNone;
+}
+
+bool isSealing(Workspace& workspace, const Run& run) {
+  Stage stage;
+  tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, [&] { stage = loadStage(workspace, run); }); });
+  return run.state == Run::kDecided || (!stage.state.empty() && decode<BackupState>(stage.state).in("seal"));
 }
 
 }  // namespace
 
-void windDownBefore(Workspace& workspace, const std::string& run_name, Duration deadline, const uint64_t& files) {
-  const Instant began = now();
-  const Instant end = began + deadline;
-  const Duration least = std::clamp(deadline / 10, std::min(kLeastClosingTime, deadline / 2), kMostClosingTime);
-  const auto closing = [&] {
-    return std::max(least, std::min(kClosingTimeOfAFile * static_cast<int64_t>(files), (now() - began) / 2));
-  };
-  const auto tell = [&](WindDown level) {
-    while (!tolerate(Fault::kUnavailable, [&] { setWindDown(workspace, run_name, level); })) sleepFor(1s);
-  };
-  while (now() + closing() < end) sleepFor(std::min<Duration>(end - closing() - now(), 1s));
-  // Names get the first part of that time, and merging and sealing the rest.
-  const Instant hurry = now() + (end - now()) / 3;
-  tell(WindDown::kBegun);
-  sleepFor(hurry - now());
-  tell(WindDown::kAtOnce);
+bool isEnding(Workspace& workspace, const Run& run) {
+  if (run.kind != kBackupKind || run.revision != kRunRevision) return false;
+  return isSealing(workspace, run) || isClosing(workspace, run);
 }
 
-void finishClosing(Caller& caller, Runner& runner, const std::string& source) {
-  const std::optional<Run> run = findRun(runner.workspace(), backupRunName(source));
-  if (!run || !run->live() || run->revision != kRunRevision) return;
-  if (windDownOf(surveyRun(runner.workspace(), *run).counters) == WindDown::kNone) {
-    // It stopped before it could act on its deadline, which binds no later command.
-    if (readLimits(runner.workspace(), run->name).wind_down == WindDown::kNone) return;
-    return setWindDown(runner.workspace(), run->name, WindDown::kNone);
+void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted) {
+  Workspace& workspace = runner.workspace();
+  const std::optional<Run> run = openRunOf(workspace, wanted.name);
+  if (!run) return;
+  if (isClosing(workspace, *run)) {
+    beginWriting(caller.repository(), Use::kWrite);
+    runner.close(hasItsSource(runner, *run) ? *run : withoutSource(*run));
+    return;
   }
+  // A snapshot with a date of the user's is made once.
+  if (wanted.dated || !isSealing(workspace, *run) || isRunning(workspace, *run)) return;
   beginWriting(caller.repository(), Use::kWrite);
-  setWindDown(runner.workspace(), run->name, WindDown::kAtOnce);
-  runner.drive(withParameters(runner.workspace(), *run));
+  const bool needs_none = run->state == Run::kDecided;
+  const bool has_source = hasItsSource(runner, *run);
+  if (!has_source && !needs_none) return;
+  if (runner.drive(has_source ? *run : withoutSource(*run)).exit != Exit::kComplete) return;
+  const auto begun = decode<BackupParameters>(run->parameters);
+  wanted.rescan &= !begun.rescan && !begun.full;
+  wanted.full &= !begun.full;
+}
+
+bool outwaitLesserRun(Workspace& workspace, const BackupParameters& wanted) {
+  const std::optional<Run> run = openRunOf(workspace, wanted.name);
+  if (!run) return false;
+  const auto begun = decode<BackupParameters>(run->parameters);
+  const bool is_lesser = !begun.full && (wanted.full || (wanted.rescan && !begun.rescan));
+  // One that has just been opened has no lead yet.
+  const Duration patience = workspace.ledger.get(leadKey(run->id)).version == Ledger::kAbsent ? 5s : kLeadLapse;
+  if (!is_lesser || !isRunning(workspace, *run, patience)) return false;
+  warnUser("a run that reads less is at work on the source; waiting for its end");
+  while (isRunning(workspace, *run, kLongestLeadChange)) {
+    if (const std::optional<Run> latest = findRun(workspace, run->name); !latest || !latest->live()) break;
+  }
+  return true;
 }
 
 RunReport closeWithoutSource(Caller& caller, Runner& runner, const Run& run) {
@@ -63,12 +98,7 @@ RunReport closeWithoutSource(Caller& caller, Runner& runner, const Run& run) {
     fail(Fault::kFailed, "{} has saved nothing yet: give it up without --keep", run.name);
   }
   beginWriting(caller.repository(), Use::kWrite);
-  setWindDown(runner.workspace(), run.name, WindDown::kAtOnce);
-  Run local = withParameters(runner.workspace(), run);
-  auto parameters = decode<BackupParameters>(local.parameters);
-  parameters.without_source = true;
-  local.parameters = encode(parameters);
-  return runner.drive(local);
+  return runner.close(withoutSource(withParameters(runner.workspace(), run)));
 }
 
 }  // namespace sheaf

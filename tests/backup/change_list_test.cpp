@@ -48,11 +48,12 @@ Tree storedTree(MemorySite& site, const SnapshotInfo& info) {
 }
 
 // The filesystem's times are good only to the second.
-ChangeList parse(MemorySite& site, Bytes text) {
+ChangeList parse(MemorySite& site, const Bytes& text) {
+  constexpr size_t kPiece = 4093;
+  size_t at = 0;
+  const auto read = [&] { return text.substr(std::min(std::exchange(at, at + kPiece), text.size()), kPiece); };
   sleepFor(1s);
-  std::FILE* input = ::fmemopen(text.data(), text.size(), "r");
-  ChangeList list = readChangeList(input, *site.store, site.repository.sealer(), "list");
-  std::fclose(input);
+  ChangeList list = readChangeList(read, *site.store, site.repository.sealer(), "list");
   sleepFor(1s);
   return list;
 }
@@ -234,7 +235,8 @@ TEST(ChangeList, AnExcludedLinkStandsForTheFile) {
       mount(site, Ids::kStable);
       site.parameters.excludes = {pattern};
       const ObjectId file = filesystem.make({kRoot, "result"}, FileType::kRegular);
-      filesystem.link(file, {makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "scratch"}, 0), "deep"}, 0), "a.tmp"});
+      filesystem.link(file,
+                      {makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "scratch"}, 0), "deep"}, 0), "a.tmp"});
       follow(site, "");
       filesystem.write(file);
       const SnapshotInfo info = follow(site, "look scratch/deep/a.tmp\n");

@@ -194,7 +194,7 @@ class Judgement:
     def is_inherited(self, path: str, node: Node) -> bool:
         """Whether the entry is another file, which was not read, with the copy that its path had."""
         above, name = split(path)
-        kept = any(line["path"] == path and line["kept"] == "old" for line in self.snapshot.skipped)
+        kept = any(line["path"] == path and line.get("kept") == "old" for line in self.snapshot.skipped)
         return kept and path in self.last_paths.get(node, ()) and set(self.holders(self.owners[above], name)) != {node}
 
     def can_hide(self, moments: set[int]) -> bool:

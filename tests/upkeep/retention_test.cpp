@@ -18,7 +18,9 @@ std::string kept(const RetentionPolicy& policy, std::string verdicts, int64_t st
   for (size_t i = 0; i < verdicts.size(); ++i) {
     snapshots.push_back({.id = std::to_string(i),
                          .started = {kStart + static_cast<int64_t>(i) * step},
-                         .verdict = verdicts[i] == 'c' ? Verdict::kComplete : verdicts[i] == 'p' ? Verdict::kPartial : Verdict::kIncomplete,
+                         .verdict = verdicts[i] == 'c'   ? Verdict::kComplete
+                                    : verdicts[i] == 'p' ? Verdict::kPartial
+                                                         : Verdict::kIncomplete,
                          .supersedes = verdicts[i] == 's'});
   }
   const auto reasons = applyPolicy(policy, snapshots, {now});

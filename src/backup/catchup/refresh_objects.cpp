@@ -1,7 +1,6 @@
 // Brings the objects that the records up to the second cut mention up to date.
 
 #include "backup/catchup/worker.h"
-
 #include "backup/tidy.h"
 
 namespace sheaf {

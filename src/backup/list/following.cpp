@@ -1,10 +1,11 @@
 #include "backup/list/following.h"
 
+#include "backup/walk/deferred.h"
 #include "backup/walk/observe.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/write.h"
 #include "base/retry.h"
-#include "backup/walk/deferred.h"
+#include "table/buffered_sink.h"
 
 namespace sheaf {
 namespace {
@@ -20,6 +21,10 @@ struct HintedName {
 };
 
 Partitioning partitioning(HintTask kind) { return {kind, 256, 0, 2}; }
+
+bool readsView(const Planner& run) {
+  return !run.context.parameters.view.path.empty() || run.context.source.info().trust.frozen();
+}
 
 // The hints below such a directory have been used up.
 bool hidesHints(const Note& note) {
@@ -155,6 +160,9 @@ void runDirectories(Walk& walk, const KeyRange& range, Step& step) {
 std::optional<std::string> flawOfList(Planner& run) {
   const ChangeList& list = *run.context.parameters.changes;
   if (!list.flaw.empty()) return list.flaw;
+  // A file's time is that of the kernel's last tick.
+  if (list.made.seconds + 1 < run.context.parameters.view.made.seconds)
+    return "the list of changes is older than the view";
   const Snapshot& base = run.context.base(run.state);
   if (base.info.verdict == Verdict::kIncomplete) return "the last snapshot is incomplete";
   if (run.context.source.info().trust.all_xattrs && !base.facts.trust.all_xattrs) {
@@ -165,7 +173,7 @@ std::optional<std::string> flawOfList(Planner& run) {
   if (base.facts.late_token) return "the last snapshot's view is older than the first token of the lists";
   if (list.from != token)
     return fmt::format("the list of changes starts from '{}', and not from '{}'", list.from, token);
-  // They were stored before the run was open, so nothing kept a prune from them.
+  // A late conclusion of the last run may have removed them.
   const auto verify = [&] {
     Repository& repository = run.context.repository;
     for (const Segment& segment : list.hints) verifySegment(repository.store(), repository.sealer(), segment);
@@ -174,22 +182,40 @@ std::optional<std::string> flawOfList(Planner& run) {
   return std::nullopt;
 }
 
-void keepLateHints(Planner& run) {
-  const BackupParameters& parameters = run.context.parameters;
-  const bool reads_view = !parameters.view.path.empty() || run.context.source.info().trust.frozen();
-  if (parameters.changes && reads_view) run.stage.tables[kLateHintsTable] = parameters.changes->hints;
+Table adoptHints(Planner& run) {
+  Repository& repository = run.context.repository;
+  BufferedSink sink(run.context.services.run);
+  Table adopted;
+  for (const Segment& segment : run.context.parameters.changes->hints) {
+    RowBuffer rows;
+    TableReader hints(run.cache, {segment});
+    for (Cursor row = hints.scan({}); row.row(); row.next()) {
+      rows.add(*row.row());
+      yieldIfBusy();
+    }
+    std::ranges::move(rows.drain(repository.sealer(), sink), std::back_inserter(adopted));
+    sink.storeIn(repository.store());
+  }
+  return adopted;
 }
 
-void describeList(const BackupParameters& parameters, RunFacts& facts) {
+void keepLateHints(Planner& run) {
+  if (!run.context.parameters.changes || !readsView(run)) return;
+  tolerate(Fault::kDamaged, [&] { run.stage.tables[kLateHintsTable] = adoptHints(run); });
+}
+
+void describeList(const Planner& run, RunFacts& facts) {
+  const BackupParameters& parameters = run.context.parameters;
   if (!parameters.changes) return;
   facts.list_token = parameters.changes->next;
-  facts.late_token = !parameters.view.path.empty() && parameters.changes->from.empty();
+  const bool lost_hints = readsView(run) && !parameters.changes->hints.empty() && !run.has(kLateHintsTable);
+  facts.late_token = lost_hints || (!parameters.view.path.empty() && parameters.changes->from.empty());
 }
 
 void planCarriedHints(Planner& run) {
   const Tables& base = run.context.base(run.state).tables;
   Tables& tables = run.stage.tables;
-  tables[kHintsTable] = run.context.parameters.changes->hints;
+  tables[kHintsTable] = run.has(kLateHintsTable) ? tables[kLateHintsTable] : adoptHints(run);
   addTables(tables, {{kHintsTable, tableOf(base, kLateHintsTable)}});
   for (const Table& carried : {tableOf(base, kRevisitTable), tableOf(base, kNotesTable), tables[kDamagedTable]}) {
     addTables(tables, {{inputOf(kCarriedHintsTable), carried}});

@@ -1,6 +1,7 @@
 #include "backup/walk/walk.h"
 
 #include <algorithm>
+
 #include "backup/last_places.h"
 
 namespace sheaf {
@@ -40,7 +41,8 @@ CatalogView& Walk::base() {
 CatalogView& Walk::last() {
   if (!state.former) return base();
   if (former_) return *former_;
-  const Tables former{{kNamesTable, tableOf(tables, kFormerNamesTable)}, {kObjectsTable, tableOf(tables, kReusableTable)}};
+  const Tables former{{kNamesTable, tableOf(tables, kFormerNamesTable)},
+                      {kObjectsTable, tableOf(tables, kReusableTable)}};
   return former_.emplace(cache, former, state.former->root);
 }
 

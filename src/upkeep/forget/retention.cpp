@@ -125,7 +125,8 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
 
 // A night that was cut short cannot tell a move from a removal. What it has dropped may have no other copy until a look
 // at the whole tree has ended. The night itself stays too, or the next `forget` would not know.
-void keepWhatShortNightsLack(const std::vector<SnapshotInfo>& snapshots, std::vector<std::vector<std::string>>& reasons) {
+void keepWhatShortNightsLack(const std::vector<SnapshotInfo>& snapshots,
+                             std::vector<std::vector<std::string>>& reasons) {
   for (size_t i = snapshots.size(); i-- > 1 && snapshots[i].verdict == Verdict::kIncomplete;) {
     if (snapshots[i].supersedes) continue;
     if (reasons[i - 1].empty()) reasons[i - 1] = {"has what the next may lack"};
