@@ -99,8 +99,8 @@ class Examination {
     mtime_shown_ |= !state.mtime;
     const uint64_t size = claim_.attributes.size;
     if (contents_existed_ || state.size < size || (state.size > size && !claim_.prefix)) return;
-    contents_existed_ =
-        claim_.digest ? digestOf(file, size).hash == claim_.digest->hash : claim_.version == state.version;
+    contents_existed_ = claim_.digest ? digestOf(file, size).hash == claim_.digest->hash
+                                      : claim_.any_version || claim_.version == state.version;
   }
 
   const History& history_;

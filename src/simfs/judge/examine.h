@@ -14,6 +14,7 @@ struct Claim {
   std::optional<Digest> digest;
   bool any_servers = false;
   bool prefix = false;  // the file may have been longer
+  bool any_version = false;
 };
 
 struct Objection {
