@@ -101,6 +101,8 @@ struct Schema<RunFacts> {
     visit(optional(9), &RunFacts::parents);
     visit(optional(10), &RunFacts::configuration);
     visit(optional(11), &RunFacts::missed_changes);
+    visit(optional(12), &RunFacts::late_token);
+    visit(optional(13), &RunFacts::revision);
   }
 };
 
@@ -129,6 +131,7 @@ struct Schema<SnapshotInfo> {
     visit(optional(20), &SnapshotInfo::oldest_pending);
     visit(required(21), &SnapshotInfo::removed);
     visit(optional(22), &SnapshotInfo::bytes_added);
+    visit(optional(23), &SnapshotInfo::supersedes);
   }
 };
 

@@ -45,6 +45,21 @@ class Untouched {
     }
   }
 
+  // Being pending excuses no file from having the copy that it had.
+  void checkCopies(const SnapshotRows& before, const SnapshotRows& rows, const SnapshotInfo& info) const {
+    for (const auto& [id, file] : files_) {
+      if (!before.contents.contains(id) || rows.contents.contains(id)) continue;
+      const bool carried = file.ways.size() != file.first_ways;
+      if (!filesystem_.options.logged && carried) continue;
+      // A rescan takes a file that another has replaced for one that an editor has saved over, and leaves what moves
+      // behind it to the log. The snapshot must then have `forget` keep the one before.
+      const Place& last = *before.backlinks.at(id).begin();
+      const bool replaced = rows.names.contains(last) && rows.names.at(last).id != id;
+      EXPECT_TRUE((replaced || carried) && info.mode != BackupMode::kLog && !info.supersedes)
+          << "object " << id.low << " has lost its copy";
+    }
+  }
+
  private:
   struct File {
     MemoryFilesystem::Object was;
@@ -84,6 +99,7 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
   if (random() % 3 == 0) site.parameters.first = {"b/a"};
   change(filesystem, kGrowingMix, 20 + random() % 150);
   const uint64_t churn_percent = std::array{0, 3, 30}[random() % 3];
+  std::optional<SnapshotRows> before;
   for (int number = 0; number < 6 && !testing::Test::HasFailure(); ++number) {
     SCOPED_TRACE(testing::Message() << "night " << number);
     Night::Plan plan{.begin = random() % 150, .loses_source = random() % 8 == 0};
@@ -104,6 +120,8 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
     const SnapshotRows rows(site.repository, info);
     EXPECT_EQ(info.verdict == Verdict::kIncomplete, std::ranges::any_of(rows.notes, &Note::isPending));
     untouched.check(rows, filesystem.options.logged);
+    if (before) untouched.checkCopies(*before, rows, info);
+    before = rows;
     incomplete += info.verdict == Verdict::kIncomplete;
     change(filesystem, kEvenMix, random() % 20);
     // What takes the source away also closes its files.
