@@ -36,3 +36,5 @@ A restore into a home that holds the cache exits 3, with one remark.
 | `--suffix .old` put a file under a name that the restore was yet to link | Only the target was asked whether the name was free | So is the snapshot |
 | Xattrs that filled an ext4 inode did not all fit an equal one | They were set in name order | The largest go first |
 | Of two equal small restores at once, one called its files `failed` | The later one removed the earlier one's staging area | The earlier one notices, waits for the other, and looks again |
+| The first check of patterns written from PATH knew only plain ones that start with `/` | It looked them up as paths | It asks the pattern itself whether it can match below PATH |
+| The first fix for links replaced `/scratch`, a link to a directory, when a symlink was restored into it | Any link counted as the place of a link | Only one of the same name does, or one that leads to no directory |

@@ -8,6 +8,9 @@ at none if a selected name merely looked like the file. That one was then replac
 **Fix.** It looks at up to 16,384 other names, and remarks if there are more. It takes the one whose attributes are nearest to the saved ones. Of two that are right but are different files, the unselected one stays, since the
 restore may not replace that. Keeping the earlier waves' table of linked files was the other choice, but it helps neither a lost scratch nor two restores with `--path`.
 
+The tester's fault harness then showed the same for a plain user, who can read no file of mode 000 and enter no such directory. A closed file that this restore has made now counts as whole, since it was synced before it got its name.
+A name that cannot be looked at gives the remark.
+
 **Cost.** A lookup for each other name, until one is right.
 
-**Tests.** `RestoreInto.PathsInOrderShareTheirFilesHoweverManyNamesThoseHave` and `RestoreOver.PathsInOrderStillShareAFileThatIsReplaced`.
+**Tests.** `RestoreInto.PathsInOrderShareTheirFilesHoweverManyNamesThoseHave` and `RestoreOver.PathsInOrderStillShareAFileThatIsReplaced`; `test_a_plain_user_restores_in_order_whatever_the_permissions`.

@@ -88,6 +88,18 @@ RestoreWishes wishesOf(const RestoreOptions& options) {
   return wishes;
 }
 
+// Whether the pattern excludes only at certain paths, and none of those is in `top`.
+bool isTiedElsewhere(const Bytes& pattern, ByteView top) {
+  if (pattern.starts_with('!') || pattern.starts_with("**/") || pattern.find('/') >= pattern.size() - 1) return false;
+  const ExcludeRules rule({pattern});
+  Bytes state = rule.rootState();
+  for (const ByteView name : splitPath(top)) {
+    if (rule.match(state, name, /*is_directory=*/true)) return false;
+    state = rule.descend(state, name);
+  }
+  return !top.empty() && state.empty() && !pattern.starts_with("/**/");
+}
+
 // A pattern that misses what it was meant for would leave that to be overwritten.
 void checkExcludes(SnapshotReader& snapshot, const RestoreOptions& options, const RestoreParameters& parameters) {
   const RestoreWishes& wishes = parameters.wishes;
@@ -97,10 +109,15 @@ void checkExcludes(SnapshotReader& snapshot, const RestoreOptions& options, cons
     refuseAbsolutePatterns(wishes.excludes, target, wishes.top, has);
   }
   for (const Bytes& pattern : wishes.excludes) {
-    const bool plain = pattern.starts_with('/') && pattern.find("..") == Bytes::npos;
-    if (wishes.top.empty() || !plain || has(pattern) || !has(wishes.top + pattern)) continue;
-    fail(Fault::kUsage, "the exclude pattern {} matches nothing, since a leading / stands for the source: write {}",
-         sheaf::quoted(pattern), sheaf::quoted('/' + wishes.top + pattern));
+    if (!isTiedElsewhere(pattern, wishes.top)) continue;
+    const Bytes below = pattern.substr(pattern.starts_with('/') ? 1 : 0);
+    const Bytes first = below.substr(0, below.find('/'));
+    const bool is_glob = first.find_first_of("*?[\\") != Bytes::npos;
+    const bool fits_top = is_glob || has(joinPath(wishes.top, first));
+    // It may be one of a backup's, for another part of the source.
+    if (!fits_top || (parameters.overwrite == Overwrite::kNever && (is_glob || has(first)))) continue;
+    fail(Fault::kUsage, "the exclude pattern {} matches nothing in {}, since it starts at the source's root: write {}",
+         sheaf::quoted(pattern), shownPath(wishes.top), sheaf::quoted('/' + joinPath(wishes.top, below)));
   }
 }
 
@@ -110,7 +127,7 @@ bool namesLink(Session& session, const ChosenPath& top, const std::string& typed
   const std::optional<SnapshotEntry> entry = OpenSnapshot(session.repository(), top.snapshot).reader.find(top.path);
   if (!entry || entry->isDirectory()) return false;
   const bool same_name = typed.substr(typed.rfind('/') + 1) == entry->place.name;
-  return same_name || entry->record.attributes.type == FileType::kSymlink || !isTargetDirectory(typed);
+  return same_name || !isTargetDirectory(typed);
 }
 
 // A file that is to become the target is the one chosen path of its directory. As with cp, a target that is a directory

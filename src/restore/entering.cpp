@@ -46,7 +46,7 @@ bool isBeyond(StandIn stand_in, TargetObject& directory, const TargetObject& par
 DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin parent, bool whole,
                        const RestoreParameters& parameters) {
   const RestoreRecord& record = parameters.record;
-  DirectoryFacts facts{parameters.own_user, whole, /*on_record=*/false, record.since && found.ctime >= *record.since};
+  DirectoryFacts facts{parameters.own_user, whole, /*on_record=*/false, record.isRecent(found)};
   if (!hasUnfinishedMode(found)) return facts;
   // The mark comes an instant after the directory, or on some targets not at all.
   const auto awaits_mark = [&] {

@@ -26,7 +26,7 @@ void remarkIfAltered(const Note& note, const Place& place, Step& step) {
 }
 
 // `note` is one that leavesTreeStale().
-RestoreRemark staleTree(const Note& note, const Place& place, std::string what) {
+RestoreRemark staleTree(const Note& note, const Place& place, const std::string& what) {
   if (note.isPending()) return {RestoreRemark::kPending, place};
   if (note.reason == Note::kHidden) return {RestoreRemark::kOld, place, "a mount or a lock hid " + what};
   return {RestoreRemark::kMissing, place, "some of " + what};

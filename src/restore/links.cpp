@@ -27,18 +27,19 @@ struct Candidate {
   uint32_t links = 0;
 };
 
+// Throws TargetError.
 std::optional<Candidate> lookAt(Context& context, FileWork work, const Attributes& saved) {
-  std::optional<Candidate> candidate;
-  if (work.directory.origin == Origin::kNew) return candidate;
-  std::ignore = catchTrouble({}, [&] {
-    const auto holder = openObject(context.target, work.directory.handle, FileType::kDirectory)->lookUp(work.name());
-    if (!holder) return;
-    const Attributes found = holder->attributes();
-    if (std::tie(found.type, found.size, found.mtime.seconds) != std::tie(saved.type, saved.size, saved.mtime.seconds))
-      return;
-    candidate = {std::move(work), holder->handle().id, differingFields(saved, found).size(), found.links};
-  });
-  return candidate;
+  if (work.directory.origin == Origin::kNew) return std::nullopt;
+  const auto holder = openObject(context.target, work.directory.handle, FileType::kDirectory)->lookUp(work.name());
+  if (!holder) return std::nullopt;
+  const Attributes found = holder->attributes();
+  const auto glance = [](const Attributes& a) { return std::tie(a.type, a.size, a.mtime.seconds); };
+  if (glance(found) != glance(saved)) return std::nullopt;
+  // Nothing can show that it has the saved bytes.
+  if (work.mode == FileWork::kAdopt && isClosed(context, saved) && !context.parameters.record.isRecent(found)) {
+    throw TargetError{EACCES};
+  }
+  return Candidate{std::move(work), holder->handle().id, differingFields(saved, found).size(), found.links};
 }
 
 // Returns whether it is worth looking for a better one.
@@ -78,14 +79,18 @@ OtherNames searchOtherNames(Context& context, const FileWork& first, const RowGr
       return !others.cut_short;
     });
     std::optional<TargetDirectory> directory;
-    for (size_t i = 0; i < places.size(); ++i) {
-      if (i == 0 || places[i].parent != places[i - 1].parent) {
-        directory.reset();
-        std::ignore = catchTrouble({}, [&] { directory = findInTarget(context, places[i].parent); });
-      }
-      if (!directory) continue;
-      FileWork work{first.id, places[i], *directory, first.record, /*linked=*/true, FileWork::kAdopt};
-      if (!keepBetter(others.best, lookAt(context, std::move(work), saved))) return;
+    bool goes_on = true;
+    for (size_t i = 0; i < places.size() && goes_on; ++i) {
+      const auto trouble = catchTrouble({}, [&] {
+        if (i == 0 || places[i].parent != places[i - 1].parent) {
+          directory.reset();
+          directory = findInTarget(context, places[i].parent);
+        }
+        if (!directory) return;
+        FileWork work{first.id, places[i], *directory, first.record, /*linked=*/true, FileWork::kAdopt};
+        goes_on = keepBetter(others.best, lookAt(context, std::move(work), saved));
+      });
+      others.cut_short |= trouble.has_value();
     }
   });
   return others;
@@ -109,16 +114,19 @@ FileWork pickName(Context& context, const RowGroup& group, const Bytes& encoded)
   for (const Batch::Entry& row : group.rows) {
     FileWork work = workOf(context, row, encoded);
     work.linked = several;
-    if (!keepBetter(best, lookAt(context, std::move(work), saved))) break;
+    bool goes_on = true;
+    std::ignore = catchTrouble({}, [&] { goes_on = keepBetter(best, lookAt(context, std::move(work), saved)); });
+    if (!goes_on) break;
   }
   if (!has_others || (best && best->differences == 0 && best->links >= saved.links)) return best ? best->work : first;
   const auto [other, cut_short] = searchOtherNames(context, first, group, saved);
   // Of two that are as good, the one that is not this restore's to replace must be the one that stays.
-  if (other &&
-      (!best || (other->holder != best->holder && (other->differences == 0 || other->differences < best->differences))))
-    return other->work;
-  first.may_lack_links = cut_short && omits_names;
-  return best ? best->work : first;
+  const bool wins_ties = other && (other->differences == 0 || context.moment.wave > 0);
+  const bool better = other && (!best || other->differences < best->differences + (wins_ties ? 1 : 0));
+  if (better && (!best || other->holder != best->holder)) return other->work;
+  FileWork picked = best ? best->work : first;
+  picked.may_lack_links = cut_short && !other && omits_names && (!best || best->links < saved.links);
+  return picked;
 }
 
 // Two walkers that overwrite one name each make a file, and the one that was committed may not be the last.

@@ -221,8 +221,8 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
   if (!object) return std::nullopt;
   Occupant occupant{.found = object->attributes()};
   occupant.object = std::move(object);
-  // The pass before has restored it, with a mode that lets not even its owner read it back.
-  const bool closed = context_.parameters.own_user != 0 && (saved_.mode & S_IRUSR) == 0 && wasRestoredInEarlierPass();
+  // What this restore has made whole and closed even to its owner, it cannot read back.
+  const bool closed = isClosed(context_, saved_) && context_.parameters.record.isRecent(occupant.found);
   if (closed && !context_.table(kEarlierRemarks).get(remarkKey(RestoreRemark::kInexact, work_.place))) {
     std::tie(occupant.found.xattrs, occupant.found.project) = std::tie(saved_.xattrs, saved_.project);
   }
@@ -439,7 +439,7 @@ void countRestored(Context& context, const RestoredFile& file, const ObjectRecor
     if (file.placed_anew) step.count("placed_anew");
     std::vector<std::string> differences = file.differences;
     if (file.placed_anew && !context.parameters.target.any_servers) differences.emplace_back("servers");
-    if (work.may_lack_links) differences.emplace_back("link, perhaps: it has too many names to look for");
+    if (work.may_lack_links) differences.emplace_back("link, perhaps: not all of its other names could be looked at");
     remarkIfInexact(step, work.place, differences, file.error);
   }
   if (work.linked) step.put(kMade, idKey(work.id), encode(file));

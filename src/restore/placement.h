@@ -3,12 +3,19 @@
 // Bringing one file to one name: looking at what holds the name, making the file in a staging directory, reading it
 // back and moving it in. The decisions are in rules.h. Calls throw TargetError, and Error for damage.
 
+#include <sys/stat.h>
+
 #include "restore/worker.h"
 
 namespace sheaf::restoring {
 
 // Counts a restored name, remarks on what it lacks, and keeps it for the file's other names.
 void countRestored(Context& context, const RestoredFile& file, const ObjectRecord& record, Step& step);
+
+// Whether this user cannot read a file that has these attributes.
+inline bool isClosed(const Context& context, const Attributes& saved) {
+  return context.parameters.own_user != 0 && saved.type == FileType::kRegular && (saved.mode & S_IRUSR) == 0;
+}
 
 // A small file that is whole, and waits in a staging directory for a sync of the target.
 struct StagedFile {

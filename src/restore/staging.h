@@ -29,6 +29,8 @@ struct RestoreRecord {
   uint64_t series = 0;        // of its receipts
   std::optional<Time> since;  // when the first attempt began, by the target's clock
   bool marks = false;         // the directories made since then have kUnfinishedMark
+
+  bool isRecent(const Attributes& found) const { return since && found.ctime >= *since; }
 };
 
 struct Area {

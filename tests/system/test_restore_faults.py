@@ -163,6 +163,7 @@ def test_a_plain_user_restores_in_order_whatever_the_permissions(owned, open_fol
         write(source / path, b"x")
     os.setxattr(source / "closed", "user.note", b"x")
     (source / "closed").chmod(0)
+    os.link(source / "closed", source / "lab/urgent/closed")
     run("setfacl", "-d", "-m", "u::rw", source / "lab")
     source.chmod(0o555)
     order = write(open_folder / "order", b"lab/urgent")
@@ -174,6 +175,11 @@ def test_a_plain_user_restores_in_order_whatever_the_permissions(owned, open_fol
     user = owned(Sheaf, root.path, {"XDG_CACHE_HOME": str(open_folder / "cache")}, AS_NOBODY)
     user("restore", "latest", open_folder / "out", "--in-order", order, *JOBS)
     assert_identical(source, open_folder / "out")
+
+    (open_folder / "out/lab/urgent/closed").unlink()
+    (open_folder / "out").chmod(0o755)
+    result = user("restore", "latest", open_folder / "out", "--path", "lab/urgent/closed", "--json", code=3)
+    assert remarks(result) == [("inexact", "lab/urgent/closed")]
 
 
 def test_xattrs_that_fill_an_inode_and_its_block_fit_an_equal_one(repo, owned):

@@ -84,7 +84,8 @@ def test_a_link_is_restored_in_its_place_and_not_in_that_of_its_file(repo, sourc
 def test_a_file_goes_into_the_directory_that_a_link_leads_to(repo, source, tmp_path):
     (tmp_path / "way").symlink_to(source / "empty")
     repo("restore", "latest:v1", tmp_path / "way")
-    assert (source / "empty/v1").read_bytes() == b"first"
+    repo("restore", "latest:current", tmp_path / "way", "--overwrite", "always")
+    assert (source / "empty/current").read_bytes() == b"first" and (tmp_path / "way").is_dir()
 
 
 def test_an_exclude_that_would_miss_what_it_names_is_refused(repo, source, tmp_path):
@@ -97,6 +98,18 @@ def test_an_exclude_that_would_miss_what_it_names_is_refused(repo, source, tmp_p
         refusal = repo("restore", snapshot, target, "--overwrite", "always", "--exclude", pattern, code=2).stderr
         assert "write /db/data" in refusal
     assert {(tree / "db/data").read_bytes() for tree in (source, copy)} == {b"today"}
+
+
+@pytest.mark.parametrize("pattern", ["db/data", "/db/*", "/*/data", "db/new"])
+def test_an_exclude_that_is_written_from_the_chosen_directory_is_refused(repo, tmp_path, pattern):
+    file = write(tmp_path / "source/home/ann/db/data", b"saved")
+    repo.backup(tmp_path / "source")
+    write(file, b"today")
+    command = ("restore", "latest:home/ann", file.parents[1], "--overwrite", "always", "--exclude")
+    assert "write /home/ann/" in repo(*command, pattern, code=2).stderr.replace('"', "")
+    for right in ("/home/ann/db/*", "**/db/data", "/*/*/db"):
+        repo(*command, right, "--exclude", "/bob/mail")
+    assert file.read_bytes() == b"today"
 
 
 def test_a_name_on_the_way_to_a_path_is_never_replaced(repo, source, tmp_path):
