@@ -1,5 +1,7 @@
 #include "upkeep/copy/copy.h"
 
+#include <filesystem>
+
 #include "base/location.h"
 #include "base/retry.h"
 #include "cli/output.h"
@@ -7,7 +9,6 @@
 #include "repository/config.h"
 #include "repository/holds.h"
 #include "repository/places.h"
-#include "upkeep/scratch.h"
 #include "upkeep/writing.h"
 
 namespace sheaf {
@@ -46,12 +47,16 @@ RepositoryAccess openDestination(Session& session, const Options& options) {
         "this repository is not encrypted, so its copy cannot be either: --to-password-file would keep nothing secret");
   }
   parseLocation(options.to, "a repository", {Location::kPath, Location::kS3});
-  if (hasCopiedTo(origin, options.to) && !readConfig(*openStore(options.to))) {
+  const bool is_new = !readConfig(*openStore(options.to));
+  if (is_new && hasCopiedTo(origin, options.to)) {
     fail(Fault::kFailed,
          "{} has held a copy, and holds none now: is its disk mounted? For a new copy there, first run `sheaf init` on "
          "it",
          options.to);
   }
+  // A new key is not made from the first of several lines.
+  if (is_new && encrypted && options.to_password_file.empty() && std::filesystem::is_regular_file(session.password_file))
+    readPasswordFile(session.password_file);
   const auto given = [&] { return session.givenPassword(); };
   RepositoryAccess access = openCopy(origin.access(), options.to, options.to_ledger,
                                      encrypted ? otherPassword(session, options.to_password_file) : given);
@@ -59,16 +64,15 @@ RepositoryAccess openDestination(Session& session, const Options& options) {
   return access;
 }
 
-void holdDueSnapshots(Repository& origin, Repository& destination, const std::string& source) {
-  Workspace workspace = workspaceOf(destination);
-  const std::vector<Run> runs = listRuns(workspace);
-  for (const SnapshotInfo& info : snapshotsToCopy(origin, destination, source)) {
-    if (std::ranges::any_of(runs, [&](const Run& run) { return isOpenBackup(run, info.source); })) {
+std::vector<SnapshotInfo> holdDueSnapshots(Repository& origin, Repository& destination, const std::string& source) {
+  std::vector<SnapshotInfo> due = snapshotsToCopy(origin, destination, source);
+  for (const SnapshotInfo& info : due) {
+    if (hasOpenBackup(destination, info.source))
       fail(Fault::kFailed, "the copy has an open backup of {} of its own", info.source);
-    }
     const std::string reason = "being copied to " + destination.access().location;
     tolerate(Fault::kNotFound, [&] { holdForRun(origin, info, copyHolder(destination), reason); });
   }
+  return due;
 }
 
 Exit runCopy(Session& session, const Options& options) {
@@ -76,24 +80,29 @@ Exit runCopy(Session& session, const Options& options) {
   Repository& origin = session.repository();
   const std::string source = session.sourceNamed(options.source);
   OtherRepository to(session, openDestination(session, options));
+  rememberSecrecy(to);
   Repository& destination = to.repository();
   beginWriting(destination, Use::kWrite);
 
   Runner runner(to, options.runner);
   const size_t holds_before = countLastingHolds(destination);
   const RunRequest request{kCopyKind, kCopyKind, encode(CopyParameters{from.location, from.ledger, from.id, source})};
-  holdDueSnapshots(origin, destination, source);
-  const OpenedRun opened = runner.open(request);
+  const std::vector<SnapshotInfo> due = holdDueSnapshots(origin, destination, source);
+  OpenedRun opened = runner.open(request);
   RunReport report = runner.drive(opened.run);
-  if (opened.outdated && report.exit == Exit::kComplete) {
+  while (opened.outdated && report.exit == Exit::kComplete) {
     const Counters earlier = report.run.counters;
     holdDueSnapshots(origin, destination, source);
-    report = runner.drive(runner.open(request).run);
+    opened = runner.open(request);
+    report = runner.drive(opened.run);
     addCounters(report.run.counters, earlier);
   }
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
   // It throws if a backup has taken their place.
-  snapshotsToCopy(origin, destination, source);
+  for (const SnapshotInfo& info : snapshotsToCopy(origin, destination, source)) {
+    if (std::ranges::count(due, info) == 0) continue;
+    fail(Fault::kFailed, "snapshot {} was not published, since a backup of {} into the copy has begun", info.id, info.source);
+  }
   const std::vector<Listed> passed = snapshotsPassedOver(origin, destination, source);
   for (const Listed& listed : passed) {
     warn(fmt::format(

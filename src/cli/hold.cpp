@@ -65,6 +65,7 @@ const Command kCommand(
     "hold", "Keep a snapshot whatever the policy says, or list the holds", [](CLI::App& app) -> Action {
       auto options = std::make_shared<Options>();
       CLI::Option* snapshot = app.add_option("snapshot", options->snapshot, "An id, a prefix of one, or \"latest\"");
+      snapshot->check([](const std::string& name) { return name.empty() ? "its name is empty" : ""; });
       app.add_option("--source", options->source, "Only those of the source with this name or location");
       CLI::Option* reason = app.add_option("--reason", options->reason, "Why it must stay")->needs(snapshot);
       app.add_flag("--release", options->release, "Release all of its holds")->needs(snapshot)->excludes(reason);

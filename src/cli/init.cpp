@@ -1,5 +1,5 @@
-#include "cli/command.h"
 #include "cli/output.h"
+#include "cli/upkeep_run.h"
 
 namespace sheaf {
 namespace {
@@ -7,6 +7,8 @@ namespace {
 Exit init(Session& session, bool encrypt) {
   const RepositoryAccess access = initRepository(session.requireLocation(), session.ledger, encrypt,
                                                  encrypt ? session.password(true) : session.givenPassword());
+  OtherRepository made(session, access);
+  rememberSecrecy(made);
   if (session.json) {
     Json line = {{"type", "repository"}, {"id", access.id}, {"encrypted", encrypt}};
     setBytes(line, "location", access.location);

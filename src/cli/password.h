@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "runner/caller.h"
 
 namespace sheaf {
 
@@ -15,5 +16,11 @@ Bytes readOldPasswordFile(const std::string& path);
 Bytes promptPassword();
 // Asks twice.
 Bytes promptNewPassword();
+
+// Whoever can write a store can put an unencrypted repository in its place, for which no password is asked. So each
+// account remembers, in its cache, the locations at which it has found an encrypted one.
+void rememberSecrecy(Caller& caller);
+// Throws for an unencrypted one there.
+void requireRememberedSecrecy(Caller& caller);
 
 }  // namespace sheaf

@@ -1,5 +1,6 @@
 #include "cli/session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <filesystem>
@@ -43,8 +44,11 @@ const std::string& Session::requireLocation() const {
 const RepositoryAccess& Session::access() {
   if (!access_) {
     access_ = unlockRepository(requireLocation(), [this] { return password(); });
+    absl::Cleanup refuse = [this] { access_.reset(); };
     if (const Bytes given = access_->key.encrypt ? "" : givenPassword(); !given.empty())
       requireMadeWith(*access_, given);
+    requireRememberedSecrecy(*this);
+    std::move(refuse).Cancel();
     if (!ledger.empty()) access_->ledger = ledger;
   }
   return *access_;

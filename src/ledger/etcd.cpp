@@ -20,6 +20,11 @@ using Json = nlohmann::json;
 // A proposal that went to a leader which has since died is never answered.
 constexpr std::string_view kAlarmMethod = "maintenance/alarm";
 constexpr Duration kStallLimit = 2s;
+// Any client may ask this.
+constexpr const char* kMembersMethod = "cluster/member/list";
+constexpr Duration kForeignersWait = 500ms;
+constexpr Duration kVotePatience = 8s;
+constexpr Duration kVoteInterval = 250ms;
 constexpr size_t kPageKeys = 2000;
 
 // etcd keeps every old value until it is told to compact. Whoever writes a round revision tells it.
@@ -34,6 +39,8 @@ uint64_t number(const Json& object, const char* field) {
   std::from_chars(text.data(), text.data() + text.size(), value);
   return value;
 }
+
+std::string textOf(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
 [[noreturn]] void failNotEtcd() {
   fail(Fault::kFailed, "the ledger's server does not answer as etcd 3.4 or later does");
@@ -111,7 +118,8 @@ class EtcdLedger final : public Ledger {
                                  .direct = true},
                   .probe = {"GET", "/health"},
                   .stall_limit = kStallLimit,
-                  .refusal = [this](const HttpRequest&, const HttpResponse& response) { return refusal(response); }}) {}
+                  .refusal = [this](const HttpRequest&, const HttpResponse& response) { return refusal(response); },
+ .is_foreign = [this](const HttpResponse& response) { return isForeign(response); }}) {}
 
   Value get(const std::string& key) override { return call("kv/range", {{"key", wireKey(key)}}, firstValueOf); }
 
@@ -175,6 +183,8 @@ class EtcdLedger final : public Ledger {
   std::optional<std::string> refusal(const HttpResponse& response) const {
     if (isForeign(response))
       return fmt::format("it belongs to the cluster {}, and not to {}", clusterOf(response), cluster_);
+    // Sheaf logs in only when it is told to, so this is not the member that told it.
+    if (mentions(response, "authentication is not enabled")) return reasonOf(response);
     if (!isPassing(response)) return std::nullopt;
     // The gateway is itself a client of etcd, with the server's certificate.
     const bool own_connection = mentions(response, "connection reset") || mentions(response, "bad certificate");
@@ -186,25 +196,53 @@ class EtcdLedger final : public Ledger {
     return !cluster_.empty() && !cluster.empty() && cluster != cluster_;
   }
 
-  // Settles on the cluster of most endpoints. `first` is that of the first answer.
-  void chooseCluster(const std::string& first) {
-    const Budget::Lease turn = choosing_.take();
-    if (!cluster_.empty()) return;
-    std::map<std::string, size_t> votes{{first, 0}};
-    const std::string body = Json{{"key", wireKey("any")}, {"serializable", true}}.dump();
+  // Settles on the cluster that most endpoints belong to. Those that do not answer may be members of one that does, and
+  // it knows how many it has: a member that came back empty is alone.
+  bool tryToChooseCluster() {
+    std::map<std::string, size_t> votes;
+    std::map<std::string, size_t> members;
     Signal majority;
     const auto vote = [&](const HttpService::Ask& ask) {
-      const std::string cluster = clusterOf(ask(request("kv/range", body, token_)));
-      if (!cluster.empty() && 2 * ++votes[cluster] > endpoints_) majority.notifyAll();
+      HttpResponse response = ask(request(kMembersMethod, "{}", ""));
+      if (wantsLogin(response)) response = ask(request(kMembersMethod, "{}", tokenFrom(ask)));
+      const std::string cluster = clusterOf(response);
+      if (cluster.empty()) return;
+      members[cluster] =
+          interpret(response, [](const Json& answer) { return answer.contains("members") ? answer.at("members").size() : 0; });
+      if (2 * ++votes[cluster] > endpoints_) majority.notifyAll();
     };
     race({[&] { majority.wait(); }, [&] { service_.askEach(vote); }});
-    const auto count = &decltype(votes)::value_type::second;
-    const auto best = std::ranges::max_element(votes, {}, count);
-    if (std::ranges::count(votes, best->second, count) > 1) {
-      fail(Fault::kUnavailable,
-           "the ledger's endpoints belong to different etcd clusters: has a member lost its disk?");
+    for (const auto& [cluster, count] : votes) {
+      const bool unopposed = votes.size() == 1 && 2 * members[cluster] >= endpoints_;
+      if (2 * count > endpoints_ || unopposed) cluster_ = cluster;
     }
-    cluster_ = best->first;
+    split_ = votes.size() > 1;
+    if (!cluster_.empty()) leaveOutForeigners();
+    return !cluster_.empty();
+  }
+
+  // By a harmless request, so that they get no write.
+  void leaveOutForeigners() {
+    within(kForeignersWait,
+           [&] { service_.askEach([](const HttpService::Ask& ask) { ask(request(kMembersMethod, "{}", "")); }); });
+  }
+
+  // Before any request that counts.
+  void chooseCluster() {
+    const Instant began = now();
+    const Budget::Lease turn = choosing_.take();
+    while (cluster_.empty() && !tryToChooseCluster()) {
+      // If nobody serves, this says why.
+      const HttpResponse response = post(kMembersMethod, Json::object(), "");
+      if (response.status != 200 && !wantsLogin(response)) failRefused(response);
+      if (now() - began > kVotePatience) {
+        fail(Fault::kUnavailable, "{}: has a member lost its disk?",
+             split_ ? "the ledger's endpoints belong to different etcd clusters"
+                    : "too few of the ledger's endpoints answer to tell which etcd cluster is meant");
+      }
+      sleepFor(kVoteInterval);
+    }
+    chosen_ = true;
   }
 
   std::string wireKey(const std::string& key) const {
@@ -219,12 +257,12 @@ class EtcdLedger final : public Ledger {
   }
 
   HttpResponse post(std::string_view method, const Json& arguments, const std::string& token) {
-    const std::string body = arguments.dump(-1, ' ', false, Json::error_handler_t::replace);
+    const std::string body = textOf(arguments);
     return service_.send(request(method, body, token));
   }
 
   template <typename Read>
-  static auto interpret(const HttpResponse& response, const Read& read, bool of_alarms = false) {
+  static std::invoke_result_t<Read, const Json&> interpret(const HttpResponse& response, const Read& read, bool of_alarms = false) {
     if (response.status != 200) failRefused(response);
     try {
       const Json answer = Json::parse(response.body);
@@ -237,9 +275,9 @@ class EtcdLedger final : public Ledger {
 
   template <typename Read>
   std::invoke_result_t<Read, const Json&> call(std::string_view method, const Json& arguments, const Read& read) {
-    HttpResponse response = postLoggedIn(method, arguments);
-    if (cluster_.empty() && !clusterOf(response).empty()) chooseCluster(clusterOf(response));
-    if (isForeign(response)) response = postLoggedIn(method, arguments);
+    if (!chosen_ && endpoints_ > 1) chooseCluster();
+    const HttpResponse response = postLoggedIn(method, arguments);
+    if (cluster_.empty()) cluster_ = clusterOf(response);
     return interpret(response, read, /*of_alarms=*/method == kAlarmMethod);
   }
 
@@ -247,6 +285,8 @@ class EtcdLedger final : public Ledger {
     const std::string token = token_;
     HttpResponse response = post(method, arguments, token);
     if (!wantsLogin(response)) return response;
+    // A member that has come back empty since the vote knows no token.
+    if (!token.empty()) leaveOutForeigners();
     logIn(token);
     return post(method, arguments, token_);
   }
@@ -255,19 +295,35 @@ class EtcdLedger final : public Ledger {
   void logIn(const std::string& refused_token) {
     const Budget::Lease turn = login_.take();
     if (token_ != refused_token) return;
+    token_ = tokenFrom([this](const HttpRequest& login) { return service_.send(login); });
+  }
+
+  static std::string tokenFrom(const HttpService::Ask& ask) {
     const std::string user = environmentVariable("SHEAF_ETCD_USER");
     if (user.empty()) fail(Fault::kFailed, "the etcd ledger needs SHEAF_ETCD_USER and SHEAF_ETCD_PASSWORD");
-    const Json identity = {{"name", user}, {"password", environmentVariable("SHEAF_ETCD_PASSWORD")}};
-    token_ = interpret(post("auth/authenticate", identity, ""),
-                       [](const Json& answer) { return answer.at("token").get<std::string>(); });
+    const std::string identity = textOf({{"name", user}, {"password", environmentVariable("SHEAF_ETCD_PASSWORD")}});
+    return interpret(ask(request("auth/authenticate", identity, "")),
+                     [](const Json& answer) { return answer.at("token").get<std::string>(); });
+  }
+
+  // Compaction covers the whole cluster, and another program may need its history.
+  bool seesOthersKeys() {
+    const auto hasAny = [&](ByteView from, ByteView to) {
+      const Json range = {{"key", toBase64(from)}, {"range_end", toBase64(to)}, {"limit", 1}, {"keys_only", true}};
+      const HttpResponse response = post("kv/range", range, token_);
+      return response.status == 200 && interpret(response, [](const Json& answer) { return answer.contains("kvs"); });
+    };
+    const Bytes unbounded(1, '\0');
+    return hasAny(unbounded, "sheaf/") || hasAny("sheaf0", unbounded);
   }
 
   void compactAt(uint64_t revision) {
     if (revision % kCompactEvery != 0 || revision <= kRevisionsKept) return;
     // Whatever the outcome, the caller's write stands, and the next round revision tries again.
     try {
-      within(kCompactionWait,
-             [&] { post("kv/compaction", {{"revision", std::to_string(revision - kRevisionsKept)}}, token_); });
+      within(kCompactionWait, [&] {
+        if (!seesOthersKeys()) post("kv/compaction", {{"revision", std::to_string(revision - kRevisionsKept)}}, token_);
+      });
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     }
   }
@@ -275,6 +331,8 @@ class EtcdLedger final : public Ledger {
   std::string prefix_;
   size_t endpoints_;
   std::string cluster_;  // empty until the first answer
+  bool chosen_ = false;
+  bool split_ = false;  // in the last vote
   Budget choosing_{1};
   std::string token_;
   Budget login_{1};

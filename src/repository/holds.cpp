@@ -17,14 +17,24 @@ Hold newHold(const SnapshotInfo& snapshot, const std::string& reason) {
   return {snapshot, reason, wallClock(), hostName()};
 }
 
-// A prune may have begun to delete a snapshot that has a tombstone, so the hold must not bring it back.
-void withdrawIfLate(Store& store, const std::string& key, const SnapshotInfo& snapshot) {
+// Twice the twin, since a repair may write it again.
+void removeHolds(Store& store, const std::vector<std::string>& keys) {
+  removeWithTwins(store, keys);
+  removeWithTwins(store, keys);
+}
+
+enum class Lateness : uint8_t { kInTime, kHeldByOthers, kForgotten };
+
+// A prune may have begun to delete a snapshot that has a tombstone, so the hold must not bring it back. Another hold
+// proves nothing: it may be as late.
+Lateness withdrawIfLate(Store& store, const std::string& key, const SnapshotInfo& snapshot) {
   for (const Listed& listed : readListing(store, snapshot.source)) {
     if (listed.id != snapshot.id || listed.tombstones.empty()) continue;
-    if (std::ranges::any_of(listed.holds, [&](const std::string& other) { return other != key; })) continue;
-    removeWithTwins(store, {key});
-    fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
+    removeHolds(store, {key});
+    const bool others = std::ranges::any_of(listed.holds, [&](const std::string& other) { return other != key; });
+    return others ? Lateness::kHeldByOthers : Lateness::kForgotten;
   }
+  return Lateness::kInTime;
 }
 
 // The last part of a key has no dash.
@@ -39,10 +49,13 @@ void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::
   const std::string key = holdKey(snapshot, randomName());
   putSealed(repository.store(), repository.sealer(), key, newHold(snapshot, reason));
   outwaitListingLag(repository.store(), "so that no forget overlooks the hold");
-  withdrawIfLate(repository.store(), key, snapshot);
+  const Lateness lateness = withdrawIfLate(repository.store(), key, snapshot);
+  if (lateness == Lateness::kInTime) return;
+  fail(Fault::kNotFound, "snapshot {} has been forgotten{}", snapshot.id,
+       lateness == Lateness::kHeldByOthers ? ", and stays only for as long as its present holds do" : "");
 }
 
-void releaseHolds(Repository& repository, const Listed& listed) { removeWithTwins(repository.store(), listed.holds); }
+void releaseHolds(Repository& repository, const Listed& listed) { removeHolds(repository.store(), listed.holds); }
 
 std::vector<Hold> readHolds(Repository& repository, const Listed& listed) {
   std::vector<Hold> holds;
@@ -60,24 +73,26 @@ void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std:
   Store& store = repository.store();
   const std::string key = holdKey(snapshot, holderOf(run));
   try {
-    // Release 0.2.0 would take a hold for a damaged entry.
-    if (readConfig(store).value_or(Config{}).format < kRepositoryFormat) return;
-    if (tolerate(Fault::kNotFound, [&] { store.getRange(key, 0, 1); })) return;
+    if (isWhole(store, key, 1) || isWhole(store, twinKey(key), 1)) return;
     Hold hold = newHold(snapshot, reason);
     hold.of_a_run = true;
-    putSealed(store, repository.sealer(), key, hold);
+    const Bytes sealed = repository.sealer().seal(key, encode(hold));
+    // Release 0.2.0 would take a hold for a damaged entry, but it reads no twins.
+    if (readConfig(store).value_or(Config{}).format == kRepositoryFormat) store.put(key, sealed);
+    store.put(twinKey(key), sealed);
   } catch (const Error& error) {
     return warnUser(fmt::format("cannot hold snapshot {}, so see to it that nobody forgets it meanwhile: {}",
                                 snapshot.id, error.what()));
   }
-  withdrawIfLate(store, key, snapshot);
+  if (withdrawIfLate(store, key, snapshot) == Lateness::kForgotten)
+    fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
 }
 
 void releaseForRun(Repository& repository, const std::string& run) {
   try {
     for (const Listed& listed : readListing(repository.store())) {
       const std::string key = holdKey({listed.id, listed.source, listed.sequence}, holderOf(run));
-      if (std::ranges::count(listed.holds, key) > 0) removeWithTwins(repository.store(), {key});
+      if (std::ranges::count(listed.holds, key) > 0) removeHolds(repository.store(), {key});
     }
   } catch (const Error& error) {
     warnUser(fmt::format("the snapshot may still be held for the run: {}", error.what()));

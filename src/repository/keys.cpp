@@ -196,11 +196,17 @@ void removeReplacedKey(Store& store, const std::string& id, const std::string& s
 }
 
 MasterKey openKey(Store& store, const std::string& repository_id, ByteView password) {
-  const std::vector<std::string> keys = awaitKeys(store, kKeys);
+  std::vector<std::string> keys = awaitKeys(store, kKeys);
   if (keys.empty()) fail(Fault::kDamaged, "the repository has lost its keys: nothing is under {}", kKeys);
-  for (const std::string& key : keys) {
-    if (const auto secret = tryKey(store, key, repository_id, password)) return {*secret, true};
-  }
+  std::optional<Bytes> secret;
+  std::set<std::string> tried;
+  const auto opens = [&] {
+    if (!tried.empty()) keys = listKeys(store, kKeys);
+    return std::ranges::any_of(keys, [&](const std::string& key) {
+      return tried.insert(key).second && (secret = tryKey(store, key, repository_id, password));
+    });
+  };
+  if (awaitListed(store, "a key that this password opens", opens)) return {secret.value(), true};
   for (const KeyInfo& key : listPasswordKeys(store)) {
     if (!key.damaged) continue;
     fail(Fault::kDamaged,

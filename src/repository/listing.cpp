@@ -176,7 +176,11 @@ std::string holdKey(const SnapshotInfo& info, const std::string& holder) {
 void forgetListed(Store& store, const Listed& listed) {
   // It is empty so that it takes no block of a full disk.
   const std::string tombstone = newKey(listed.source, listed.sequence, listed.id).append(kForgotten);
-  if (listed.tombstones.empty()) withReserve(store, [&] { putWithTwin(store, tombstone, {}); });
+  if (listed.tombstones.empty()) {
+    withReserve(store, [&] { store.put(tombstone, {}); });
+    // Its twin may need a folder. A repair can write it later.
+    tolerate(Fault::kNoSpace, [&] { withReserve(store, [&] { store.put(twinKey(tombstone), {}); }); });
+  }
   removeWithTwins(store, listed.entries);
 }
 

@@ -10,13 +10,19 @@ const std::string kReserve = "reserve";
 // A hundred blocks and more. A tombstone takes none of its own, and a change of the ledger a few.
 constexpr size_t kReserveBytes = 448 * kKiB;
 // A disk or a quota may also run out of files. A tombstone takes up to a dozen, with its twin, drafts and folders.
-constexpr int kSpareFiles = 64;
+constexpr size_t kSpareFiles = 32;
+constexpr size_t kPutsAtOnce = 8;
+
+std::vector<std::string> spareFiles() {
+  std::vector<std::string> keys(kSpareFiles);
+  for (size_t i = 0; i < keys.size(); ++i) keys[i] = fmt::format("reserve-files/{}", i);
+  return keys;
+}
 
 }  // namespace
 
 std::vector<std::string> reserveKeys() {
-  std::vector<std::string> keys;
-  for (int number = 0; number < kSpareFiles; ++number) keys.push_back(fmt::format("reserve-files/{}", number));
+  std::vector<std::string> keys = spareFiles();
   keys.push_back(kReserve);
   return keys;
 }
@@ -27,6 +33,11 @@ void keepReserve(Store& store) {
   };
   // Random, since a filesystem may compress.
   if (!has(kReserve)) store.put(kReserve, randomBytes(kReserveBytes));
+  const std::vector<std::string> spare = spareFiles();
+  if (has(spare.front())) return;
+  // The first comes last, and stands for all.
+  parallelFor(spare.size() - 1, kPutsAtOnce, [&](size_t i) { store.put(spare[i + 1], {}); });
+  store.put(spare.front(), {});
 }
 
 void withReserve(Store& store, const std::function<void()>& write) {

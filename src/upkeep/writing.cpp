@@ -41,8 +41,9 @@ std::optional<Run> upgrade(Repository& repository, const Config& config) {
   if (!listRunsForCertain(workspace)) rebuildRunNames(workspace);
   writeConfig(repository.store(), upgraded(config));
   // Not before, since an older release would remove a key and leave its twin.
-  for (const char* folder : {"keys/", "ledgers/"}) {
+  for (const char* folder : {"keys/", "ledgers/", "snapshots/"}) {
     for (const std::string& key : listKeys(repository.store(), folder)) {
+      if (key.starts_with("snapshots/") && !key.ends_with(".held")) continue;
       tolerate(Fault::kNotFound, [&] { completePair(repository.store(), key); });
     }
   }
@@ -103,7 +104,12 @@ LedgerRebuilt rebuildLedger(Repository& repository) {
   if (!listRunsForCertain(workspace)) rebuildRunNames(workspace);
   upgrade(repository, config);
   // A head of which the store holds nothing stays, for `backup --full` to go on from.
-  tolerate(Fault::kFailed, [&] { repository.relist(repository.listingUpTo(repository.heads())); });
+  try {
+    repository.relist(repository.listingUpTo(repository.heads()));
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kFailed) throw;
+    rebuilt.mismatch = error.what();
+  }
   recordLedger(store, repository.access());
   return rebuilt;
 }

@@ -16,13 +16,30 @@ namespace {
 
 // The inodes that this thread has synced.
 thread_local std::set<ino_t> synced;
+// Unless they are 0: the error of its syncs, and a file that it cannot read.
+thread_local int sync_error = 0;
+thread_local ino_t bad_inode = 0;
+// Then only the page cache answers for the other files.
+thread_local bool disk_is_dead = false;
 
 }  // namespace
 
 extern "C" int fsync(int file) {
+  errno = sync_error;
+  if (sync_error != 0) return -1;
   struct stat status{};
   if (fstat(file, &status) == 0) synced.insert(status.st_ino);
   return static_cast<int>(syscall(SYS_fsync, file));
+}
+
+extern "C" ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
+  struct stat status{};
+  if (bad_inode != 0 && fstat(file, &status) == 0 &&
+      (status.st_ino == bad_inode || (disk_is_dead && (fcntl(file, F_GETFL) & O_DIRECT) != 0))) {
+    errno = EIO;
+    return -1;
+  }
+  return syscall(SYS_pread64, file, bytes, size, offset);
 }
 
 namespace sheaf {
@@ -43,6 +60,52 @@ size_t ageDrafts(const ScratchPath& scratch) {
     ++count;
   }
   return count;
+}
+
+TEST(DirectoryStore, ABadSectorIsDamageOfItsObjectButADeadDiskIsNot) {
+  const ScratchPath scratch;
+  runFibers(*makeVirtualDriver(1), [&] {
+    openStore(scratch.path)->put("config", "the-id");
+    const std::unique_ptr<Store> store = openStore(scratch.path, "the-id");
+    store->put("a", "x");
+    struct stat status{};
+    ASSERT_EQ(stat((scratch.path + "/a").c_str(), &status), 0);
+    bad_inode = status.st_ino;
+    EXPECT_EQ(faultOf([&] { store->get("a"); }), Fault::kDamaged);
+    disk_is_dead = true;
+    if (Descriptor(open((scratch.path + "/config").c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC)))
+      EXPECT_EQ(faultOf([&] { store->get("a"); }), Fault::kUnavailable);
+    disk_is_dead = false;
+    bad_inode = 0;
+  });
+}
+
+TEST(DirectoryStore, AWriteToAMountThatReconnectsCanBeRepeated) {
+  const ScratchPath scratch;
+  runFibers(*makeVirtualDriver(1), [&] {
+    const std::unique_ptr<Store> store = openStore(scratch.path);
+    for (const int code : {EIO, ENOTCONN}) {
+      sync_error = code;
+      EXPECT_EQ(faultOf([&] { store->put("a", "x"); }), Fault::kUnavailable);
+    }
+    sync_error = 0;
+    store->put("a", "x");
+    EXPECT_EQ(store->get("a"), "x");
+  });
+}
+
+TEST(DirectoryStore, ListsLinkedFilesWhereNothingCanBeSynced) {
+  const ScratchPath scratch;
+  runFibers(*makeVirtualDriver(1), [&] {
+    const std::unique_ptr<Store> store = openStore(scratch.path);
+    store->put("a/b", "x");
+    fs::create_hard_link(scratch.path + "/a/b", scratch.path + "/other");
+    sync_error = EINVAL;
+    size_t listed = 0;
+    EXPECT_EQ(faultOf([&] { store->list("a/", [&](const Store::Entry&) { ++listed; }); }), std::nullopt);
+    sync_error = 0;
+    EXPECT_EQ(listed, 1);
+  });
 }
 
 TEST(DirectoryStore, ARootThatDoesNotShowTheRepositoryIsUnreachable) {

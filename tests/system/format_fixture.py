@@ -123,7 +123,7 @@ def make(folder: Path, scratch: Path) -> None:
     repo("forget", oldest, "--prune", "--max-unused", 0)
     repo("check", "--instalments", 3)
     expected = {**striped, **expected}
-    shutil.copytree(repo.path, folder / "repository", ignore=shutil.ignore_patterns("reserve"))
+    shutil.copytree(repo.path, folder / "repository", ignore=shutil.ignore_patterns("reserve*"))
     (folder / "contents.json").write_text(json.dumps(expected, indent=0) + "\n")
 
 

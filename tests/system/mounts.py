@@ -22,12 +22,12 @@ def unmount(path: Path) -> None:
 class Local:
     """A new ext4, XFS or btrfs in an image file, or a tmpfs."""
 
-    def __init__(self, folder: Path, kind: str, path: Path | None = None) -> None:
+    def __init__(self, folder: Path, kind: str, path: Path | None = None, size: str = "2G") -> None:
         self.kind, self.image, self.path = kind, folder / "image", path or folder / "mount"
         folder.mkdir(parents=True)
         self.path.mkdir(parents=True, exist_ok=True)
         if kind != "tmpfs":
-            run("truncate", "--size=2G", self.image)
+            run("truncate", f"--size={size}", self.image)
             run(f"mkfs.{kind}", "-q", self.image)
         if (refusal := self.mount()) is not None:
             pytest.skip(f"this machine cannot mount {kind}: {refusal}")

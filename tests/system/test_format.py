@@ -8,6 +8,8 @@ from pathlib import Path
 import pytest
 
 from format_fixture import SECOND_PASSWORD, SOURCE, inventory
+from mounts import Local, needs_root
+from programs import run
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 FORMAT_1_RELEASES = ["release-0.1.0", "release-0.2.0"]
@@ -38,6 +40,27 @@ def test_it_opens_checks_and_restores(sheaf, expected, tmp_path):
     assert "password" in sheaf("snapshots", env={"SHEAF_PASSWORD": "wrong"}, code=1).stderr
     for snapshot, contents in expected.items():
         assert restored(sheaf, snapshot, tmp_path / snapshot) == contents
+
+
+@pytest.mark.parametrize("expected", ["release-0.2.0"], indirect=True)
+def test_a_restore_holds_its_snapshot_in_the_old_format_too(sheaf, expected, tmp_path):
+    oldest = next(iter(expected))
+    sheaf("restore", oldest, tmp_path / "out", "--jobs", 1, "--stop-at", "0s", code=4)
+    assert format_of(sheaf) == 1 and not list(sheaf.path.glob("snapshots/*/*.held"))
+    assert "held" in sheaf("forget", oldest, code=1).stderr
+
+
+@needs_root
+@pytest.mark.parametrize("expected", ["release-0.2.0"], indirect=True)
+def test_the_old_format_can_forget_on_a_full_disk(owned, sheaf, expected):
+    disk = owned(Local, "ext4", size="16M")
+    shutil.copytree(sheaf.path, disk.path / "repo", ignore=shutil.ignore_patterns("~drafts"))
+    run("dd", "if=/dev/zero", f"of={disk.path}/filler", "bs=1k", code=1)
+    run("sync", "--file-system", disk.path)
+    run("mkdir", *(disk.path / f"filler-{number}" for number in range(1000)), code=1)
+    oldest = next(iter(expected))
+    sheaf("-r", disk.path / "repo", "forget", oldest)
+    assert oldest not in [line["id"] for line in sheaf.json("-r", disk.path / "repo", "snapshots")]
 
 
 @pytest.mark.parametrize("ledger_lost", [False, True])

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from faulty_proxy import ScriptedServer
+from faulty_proxy import ScriptedServer, SilentServer
 from programs import BIN, PASSWORD, Sheaf, run
 from servers import Etcd
 from test_backends import contract, etcdctl
@@ -19,6 +19,29 @@ def test_a_member_that_became_a_cluster_of_its_own_is_ignored(owned, needs_etcd)
     contract("ledger", f"{cluster.location},{stray.addresses[0]}", {}, "*:-*MoreThanAPage*")
     even = f"etcd://{cluster.addresses[0]},{stray.addresses[0]}"
     assert "different etcd clusters" in contract("ledger", even, {}, "KeepsAnyBytes*", 1)
+
+
+def test_an_empty_member_is_ignored_where_the_others_want_a_login(owned, needs_etcd):
+    cluster, stray = owned(Etcd, ["127.0.0.1"] * 2), owned(Etcd)
+    for words in ("user add root:secret", "role add root", "user grant-role root root", "auth enable"):
+        etcdctl(cluster, *words.split())
+    login = {"SHEAF_ETCD_USER": "root", "SHEAF_ETCD_PASSWORD": "secret"}
+    for _ in range(6):
+        contract("ledger", f"{cluster.location},{stray.addresses[0]}", login, "KeepsAnyBytes*")
+    assert not etcdctl(stray, "get", "--prefix", "sheaf/")
+
+
+def test_an_empty_member_is_not_believed_while_the_others_are_silent(owned, etcd, sheaf):
+    silent = [owned(SilentServer).address for _ in range(2)]
+    assert "too few" in sheaf("init", "--ledger", ",".join([etcd.location, *silent]), code=1).stderr
+    assert not etcdctl(etcd, "get", "--prefix", "sheaf/")
+
+
+def test_the_history_of_a_shared_etcd_stays(etcd):
+    etcdctl(etcd, "put", "another/program", "x")
+    for _ in range(3):
+        contract("ledger", etcd.location, {}, "ListsMoreThanAPage*")
+    assert "another/program" in etcdctl(etcd, "get", "--rev", 2, "another/program")
 
 
 @pytest.mark.parametrize("status, message", [(400, "etcdserver: rpc not supported for learner"), (499, "canceled")])

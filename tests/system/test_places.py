@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from mounts import Local, Overlay, needs_root
 from programs import Sheaf, run, wait_until
 from trees import write
 
@@ -39,6 +40,13 @@ def test_a_run_waits_for_a_directory_that_is_away(sheaf, tree, tmp_path, away):
     sheaf("limit", "--max-ops", 0, code=None)
     assert backup.wait().summary["verdict"] == "complete"
     sheaf("check", "--read-data")
+
+
+@needs_root
+def test_a_repository_in_an_overlays_lower_layer_takes_a_backup(owned, tree):
+    layers = owned(Local, "ext4").path
+    owned(Sheaf, layers / "lower" / "repo")("init")
+    owned(Sheaf, owned(Overlay, layers).path / "repo").backup(tree, *SMALL)
 
 
 def test_a_later_copy_makes_no_repository_where_its_disk_should_be(owned, repo, tree, tmp_path):

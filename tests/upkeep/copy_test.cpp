@@ -123,6 +123,18 @@ TEST(Copy, NamesASnapshotThatItCanNoLongerBring) {
   });
 }
 
+TEST(Copy, LeavesItsNumberToABackupThatHasBegunMeanwhile) {
+  simulate(1, [] {
+    Site origin;
+    Site copy;
+    begin(origin);
+    copy.startRun(openRun(copy.workspace, "backup-home", "backup", {}).id);
+    copyTo(copy, origin);
+    begin(copy);
+    EXPECT_EQ(copy.repository.snapshots().size(), 1);
+  });
+}
+
 TEST(Copy, RefusesASourceThatHasGoneItsOwnWay) {
   simulate(1, [] {
     Site origin;

@@ -2,6 +2,7 @@
 
 #include "base/retry.h"
 #include "repository/holds.h"
+#include "source/view.h"
 #include "upkeep/site.h"
 
 namespace sheaf {
@@ -65,6 +66,48 @@ TEST(Hold, NoPolicyOrNameForgetsAHeldSnapshot) {
     releaseHolds(site.repository, readListing(site.store).front());
     site.keepLast(1);
     EXPECT_THAT(listed(site), ElementsAre(newest));
+  });
+}
+
+TEST(Hold, TwoThatComeTooLateDoNotVouchForEachOther) {
+  simulate(1, [] {
+    Site site;
+    const SnapshotInfo first = site.repository.findSnapshot(night(site));
+    night(site);
+    site.keepLast(1);
+    site.prune();
+    site.store.before = [](auto, auto&) { sleepFor(1ms); };
+    parallelFor(2, 2, [&](size_t) {
+      EXPECT_FALSE(tolerate(Fault::kNotFound, [&] { placeHold(site.repository, first, ""); }));
+    });
+    EXPECT_EQ(listed(site).size(), 1);
+  });
+}
+
+TEST(Hold, ARepairDoesNotBringOneBackThatIsBeingReleased) {
+  simulate(1, [] {
+    Site site;
+    placeHold(site.repository, site.repository.findSnapshot(night(site)), "");
+    const Listed held = readListing(site.store).front();
+    bool repaired = false;
+    site.store.before = [&](std::string_view call, const std::string& key) {
+      if (call == "remove" && key == held.holds.front() && !std::exchange(repaired, true)) completePair(site.store, key);
+    };
+    releaseHolds(site.repository, held);
+    EXPECT_TRUE(repaired);
+    EXPECT_TRUE(readListing(site.store).front().holds.empty());
+  });
+}
+
+TEST(Forget, ViewsOfOneTreeAreOneFilesystem) {
+  simulate(1, [] {
+    Site site;
+    for (const char* instance : {"monday", "tuesday", "wednesday"}) {
+      site.filesystem = "tree" + Bytes(kInstanceMark) + instance;
+      night(site);
+    }
+    site.keepLast(1);
+    EXPECT_EQ(listed(site).size(), 1);
   });
 }
 

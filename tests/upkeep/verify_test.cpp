@@ -26,5 +26,35 @@ TEST(Verify, NamesAFileWhoseAuthenticBytesDoNotMatchItsDigest) {
   });
 }
 
+TEST(Verify, WidensASampleThatHoldsTooFewFiles) {
+  simulate(1, [] {
+    Site site;
+    for (uint64_t file = 0; file < 1000; ++file) site.write(file, 100);
+    const VerifyParameters parameters{
+        .snapshot = site.repository.findSnapshot(site.publish()), .sample = 100, .least_pieces = 200};
+    const uint64_t pieces = counter(site.runProgram(makeVerify, parameters).counters, kPiecesRead);
+    EXPECT_GE(pieces, 100);
+    EXPECT_LT(pieces, 1000);
+  });
+}
+
+TEST(Verify, ASnapshotThatIsPrunedMeanwhileIsNotDamaged) {
+  simulate(1, [] {
+    Site site;
+    site.write(0, 100);
+    const SnapshotInfo first = site.repository.findSnapshot(site.publish());
+    site.write(0, 100);
+    site.publish();
+    bool pruned = false;
+    site.store.before = [&](std::string_view, const std::string& key) {
+      if (!key.starts_with("pack-tables/") || std::exchange(pruned, true)) return;
+      site.keepLast(1);
+      site.prune();
+    };
+    EXPECT_THAT(errorOf([&] { site.runProgram(makeVerify, VerifyParameters{first}); }).what(),
+                testing::HasSubstr("forgotten during the drill"));
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -35,6 +35,7 @@ constexpr Duration kNeverLate = 2s;
 constexpr Duration kAlwaysLate = 8s;
 constexpr Duration kWarnAfter = 10s;
 constexpr Duration kBlocksRemembered = 10min;
+constexpr Duration kForeignRemembered = 10min;
 
 constexpr Duration kLongestLookUp = 30s;
 constexpr Duration kLookUpsOfOthers = 500ms;  // once one endpoint's name is known
@@ -131,6 +132,7 @@ bool HttpService::attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpRes
   endpoint.unreachable = response.unsent;
   if (failure) {
     endpoint.failure = *failure;
+    if (options_.is_foreign && options_.is_foreign(response)) endpoint.foreign_until = now() + kForeignRemembered;
     if (now() - sent >= kLeastSilence) call.stalls = std::min(call.stalls + 1, kMaxDoublings);
     // One endpoint's silence is no sign of an overload, if others answer.
     if (response.status >= 429 || (!response.unsent && !anyWell())) window_.narrow(sent);
@@ -149,13 +151,13 @@ bool HttpService::attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpRes
 
 // The least busy of those that are well, taking turns among equals.
 HttpService::Endpoint& HttpService::choose() {
+  const auto rank = [](const Endpoint& endpoint) { return std::tuple(endpoint.foreign(), endpoint.down, endpoint.busy); };
   Endpoint* best = nullptr;
   ++turn_;
   for (size_t i = 0; i < endpoints_.size(); ++i) {
     Endpoint& endpoint = endpoints_[(turn_ + i) % endpoints_.size()];
     if (endpoint.down && endpoints_.size() > 1) advanceProbe(endpoint);
-    if (best == nullptr || std::pair(endpoint.down, endpoint.busy) < std::pair(best->down, best->busy))
-      best = &endpoint;
+    if (best == nullptr || rank(endpoint) < rank(*best)) best = &endpoint;
   }
   return *best;
 }
@@ -258,6 +260,7 @@ HttpService::Endpoint* HttpService::overtaker(const HttpRequest& request, Instan
 }
 
 void HttpService::advanceProbe(Endpoint& endpoint) {
+  if (endpoint.foreign()) return;
   if (endpoint.probed < endpoint.heard || now() - endpoint.probed > kProbeLifetime) endpoint.probe.reset();
   if (!endpoint.probe) {
     if (endpoint.down && now() - endpoint.probed < kProbeInterval) return;

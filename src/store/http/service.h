@@ -35,6 +35,8 @@ class HttpService {
     Duration stall_limit;
     // The server's reason, if a response means "try again".
     std::function<std::optional<std::string>(const HttpRequest&, const HttpResponse&)> refusal;
+    // Whether a refusal shows that its endpoint is not of this service at all. It is then left alone for long. Optional.
+    std::function<bool(const HttpResponse&)> is_foreign;
     // How long a write may stand still at a service that answers, before it throws WriteBlocked. Optional.
     std::optional<Duration> block_limit;
     // Hears of requests that have stood still for long. Optional.
@@ -65,6 +67,9 @@ class HttpService {
     Instant heard;             // when it last answered
     std::unique_ptr<HttpConnection> probe;
     Instant probed;  // when the last probe began
+    Instant foreign_until;
+
+    bool foreign() const { return now() < foreign_until; }
   };
 
   // One request, over all of its attempts.

@@ -16,8 +16,7 @@ PairState checkPair(Store& store, const std::string& key,
   if (!first && !second) return {};
   const bool never_had_twin = second && second->ends_with(" is missing");
   if (repair == Repair::kNo) {
-    if (never_had_twin) return {PairState::kWithoutTwin};
-    return {PairState::kHalfLost, fmt::format("{}; {} is sound, and `sheaf check --repair` mends it from that",
+    return {never_had_twin ? PairState::kWithoutTwin : PairState::kHalfLost, fmt::format("{}; {} is sound, and `sheaf check --repair` mends it from that",
                                               first ? *first : *second, first ? twin : key)};
   }
   if (!tolerate(Fault::kNotFound, [&] { store.put(first ? key : twin, store.get(first ? twin : key)); })) return {};
@@ -46,7 +45,10 @@ PairState checkObjectPair(Store& store, const std::string& key, const std::funct
   const auto damageOf = [&](Copy copy) -> std::optional<std::string> {
     const std::string name = copy == Copy::kTwin ? twinKey(key) : key;
     Bytes bytes;
-    if (!tolerate(Fault::kNotFound, [&] { bytes = store.get(name); })) return name + " is missing";
+    bool found = true;
+    if (auto unreadable = damageIn([&] { found = tolerate(Fault::kNotFound, [&] { bytes = store.get(name); }); }))
+      return unreadable;
+    if (!found) return name + " is missing";
     return damageIn([&] { parse(bytes); }) ? std::optional(name + " is damaged") : std::nullopt;
   };
   return checkPair(store, key, damageOf, repair);

@@ -19,6 +19,9 @@ struct PairState {
   std::string message;  // what is wrong, or was
 };
 
+// Then its manifest and segments had their twins before it was listed. Format 1 did not record what a run added.
+inline bool isMadeWithTwins(const SnapshotInfo& info) { return info.bytes_added.has_value(); }
+
 enum class Repair : uint8_t { kNo, kYes };
 
 PairState checkSegmentPair(Repository& repository, const Segment& segment, Repair repair);

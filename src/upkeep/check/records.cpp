@@ -30,7 +30,9 @@ class RecordCheck {
       : repository_(repository), store_(repository.store()), repair_(repair), visit_(visit) {}
 
   uint64_t run() {
+    store_.readFromDisk(true);
     checkPairs();
+    store_.readFromDisk(false);
     checkKeys();
     checkLedger();
     checkListing();
@@ -79,7 +81,11 @@ class RecordCheck {
 
   void checkPairs() {
     Sealer& sealer = repository_.sealer();
-    note(check::checkObjectPair(store_, "config", parseConfig, repair_));
+    // The config has been read, so one that calls itself newer is damaged.
+    const auto parse = [](ByteView text) {
+      if (!tolerate(Fault::kNewer, [&] { parseConfig(text); })) Decoder::malformed();
+    };
+    note(check::checkObjectPair(store_, "config", parse, repair_));
     for (const std::string& key : listKeys(store_, "keys/"))
       note(check::checkObjectPair(store_, key, requireSoundKey, repair_));
 
@@ -92,7 +98,11 @@ class RecordCheck {
       add(listed.holds);
       add(listed.forgotten() ? listed.tombstones : listed.entries);
     }
-    for (const SnapshotInfo& info : repository_.describe(listing, [](const Error&) {})) sealed.push_back(info.manifest);
+    std::map<std::string, std::string> twinned;  // manifests, with their snapshots
+    for (const SnapshotInfo& info : repository_.describe(listing, [](const Error&) {})) {
+      sealed.push_back(info.manifest);
+      if (check::isMadeWithTwins(info)) twinned[info.manifest] = info.id;
+    }
     std::vector<std::string> roots = listKeys(store_, "pack-tables/");
     std::erase_if(roots, [](const std::string& key) { return key.find("/roots/") == std::string::npos; });
     add(roots);
@@ -100,7 +110,11 @@ class RecordCheck {
       const auto open = [&](ByteView bytes) {
         if (!sealed[i].ends_with(".forgotten")) sealer.open(sealed[i], bytes);
       };
-      note(check::checkObjectPair(store_, sealed[i], open, repair_));
+      const check::PairState pair = check::checkObjectPair(store_, sealed[i], open, repair_);
+      note(pair);
+      if (pair.kind == check::PairState::kWithoutTwin && twinned.contains(sealed[i]) &&
+          !forgottenIds(store_).contains(twinned.at(sealed[i])))
+        visit_({pair.message});
     });
     for (const std::string& key : roots) {
       Table table;

@@ -7,7 +7,6 @@
 #include "upkeep/check/pairs.h"
 #include "upkeep/check/state.h"
 #include "upkeep/pack_uses.h"
-#include "upkeep/prune/compact.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
 #include "upkeep/versions.h"
@@ -29,6 +28,12 @@ std::optional<std::pair<TableId, Bytes>> rowOfBundle(const std::string& key) {
   if (!isBundleKey(key)) return std::nullopt;
   return {{kBundles, key}};
 }
+
+struct SoundBlock {
+  BlockSlot slot;
+  Bytes sealed;
+  uint64_t worth = 0;  // the bytes that it holds, or the most if those are all that is in use
+};
 
 struct OpenCopy {
   explicit OpenCopy(const RepositoryAccess& access) : repository(access) {}
@@ -54,6 +59,7 @@ class CheckWorker final : public Worker {
         packs_(services.cache, tableOf(stage.tables, kPacks)),
         lost_(services.cache, tableOf(stage.tables, kLostBlocks)),
         reach_(services.cache, stage.tables) {
+    store_.readFromDisk(state_.phase == Phase::kCatalogs || state_.phase == Phase::kPacks);
     if (!parameters_.copy.empty())
       copy_.emplace(RepositoryAccess{.location = parameters_.copy, .key = repository.access().key});
   }
@@ -94,6 +100,16 @@ class CheckWorker final : public Worker {
     }
   }
 
+  // Prune removes the twin first.
+  bool hadTwin(const HeldSegment& held) {
+    std::vector<SnapshotInfo> holders;
+    for (const uint32_t place : held.places) holders.push_back(state_.snapshots.at(place));
+    std::erase_if(holders, std::not_fn(isMadeWithTwins));
+    if (holders.empty()) return false;
+    const std::set<std::string> forgotten = forgottenIds(store_);
+    return std::ranges::any_of(holders, [&](const SnapshotInfo& info) { return !forgotten.contains(info.id); });
+  }
+
   void verifySegments(const std::vector<HeldSegment>& segments, Step& step) {
     parallelFor(segments.size(), segments.size(), [&](size_t i) {
       const auto [kind, message] =
@@ -103,6 +119,7 @@ class CheckWorker final : public Worker {
       }
       if (kind == PairState::kHalfLost) report(step, message, kUnlisted);
       if (kind == PairState::kMended && !message.empty()) report(step, message, kMended);
+      if (kind == PairState::kWithoutTwin && hadTwin(segments[i])) report(step, message, kUnlisted);
       if (kind == PairState::kWithoutTwin) step.count(kWithoutTwin);
       step.count(kSegmentsChecked);
       step.count("bytes_read", segments[i].segment.size);
@@ -170,10 +187,10 @@ class CheckWorker final : public Worker {
   }
 
   // As a restore does, since a store may serve whole objects well and ranges wrongly. It stops where the copy ends.
-  Bytes readByRanges(const PackCopy& copy) {
+  static Bytes readByRanges(Store& store, const PackCopy& copy) {
     Bytes bytes(kPackHeaderBytes, '\0');
     const auto append = [&](uint64_t size) {
-      return size == 0 || !damageIn([&] { bytes += store_.getRange(copy.key, copy.offset + bytes.size(), size); });
+      return size == 0 || !damageIn([&] { bytes += store.getRange(copy.key, copy.offset + bytes.size(), size); });
     };
     if (append(copy.header.copySize() - bytes.size())) return bytes;
     for (const BlockSlot& slot : copy.header.slots) {
@@ -188,7 +205,7 @@ class CheckWorker final : public Worker {
   };
 
   Losses readCopy(const PackUse& use, const PackCopy& copy, Step& step) {
-    const Bytes bytes = readByRanges(copy);
+    const Bytes bytes = readByRanges(store_, copy);
     step.count("bytes_read", bytes.size());
     const auto lossOf = [&](uint32_t number, const std::vector<Extent>& extents) -> std::optional<Loss> {
       std::optional<ContentBlock> block;
@@ -210,14 +227,18 @@ class CheckWorker final : public Worker {
     return losses;
   }
 
-  // None that matter if some copy holds all that is in use. Otherwise those of the first that could be read.
+  // A block is lost only if no copy has it, since a reader tries them all.
   Losses findLosses(const PackUse& use, Step& step) {
     std::optional<Losses> losses;
     const auto damage = damageIn([&] {
       finder_.reading(use.pack, [&](const PackCopy& copy) {
         const Losses found = readCopy(use, copy, step);
         if (!losses || found.used.empty()) losses = found;
-        if (!found.used.empty()) Decoder::malformed();
+        std::erase_if(losses->used, [&](const auto& lost) { return !found.used.contains(lost.first); });
+        for (auto& [number, loss] : losses->used) {
+          if (sizeOf(found.used.at(number).held) > sizeOf(loss.held)) loss.held = found.used.at(number).held;
+        }
+        if (!losses->used.empty()) Decoder::malformed();
       });
     });
     if (losses) return *losses;
@@ -226,19 +247,51 @@ class CheckWorker final : public Worker {
     return all;
   }
 
-  bool mendFromCopy(const PackUse& use, Step& step) {
-    if (!copy_) return false;
-    Bytes sound;
-    if (damageIn([&] { sound = readCompacted(copy_->repository, copy_->finder, use); })) return false;
-    store_.put(successorKey(finder_.latestKey(use.pack)), sound);
-    return findLosses(use, step).used.empty();
+  // Notes each block in use of which a copy holds more than `best` does.
+  void gatherBlocks(Store& store, PackFinder& finder, const PackUse& use, std::map<uint32_t, SoundBlock>& best) {
+    const auto gather = [&](const PackCopy& copy) {
+      const Bytes bytes = readByRanges(store, copy);
+      for (const auto& [number, extents] : use.extents) {
+        damageIn([&] {
+          const BlockSlot& slot = copy.header.slot(number);
+          const ContentBlock block = openBlock(sealer_, use.pack, number, slot, bytes);
+          const bool whole = !damageIn([&] { requireExtents(block, extents); });
+          const uint64_t worth = whole ? UINT64_MAX : sizeOf(block.extents());
+          if (worth > best[number].worth) best[number] = {slot, Bytes(sealedBlock(slot, bytes)), worth};
+        });
+      }
+      // On to the next copy.
+      Decoder::malformed();
+    };
+    damageIn([&] { finder.reading(use.pack, gather); });
+  }
+
+  // Block by block, since the other side may have pruned what is sound here. False if it has nothing to add.
+  bool mendFromCopy(const PackUse& use) {
+    std::map<uint32_t, SoundBlock> best;
+    gatherBlocks(store_, finder_, use, best);
+    std::map<uint32_t, uint64_t> own;
+    for (const auto& [number, block] : best) own[number] = block.worth;
+    gatherBlocks(copy_->repository.store(), copy_->finder, use, best);
+    if (std::ranges::none_of(best, [&](const auto& block) { return block.second.worth > own[block.first]; }))
+      return false;
+    PackBuilder mended(sealer_, use.pack);
+    for (const auto& [number, block] : best) {
+      while (mended.blocks() < number) mended.addSealed({}, {});
+      mended.addSealed(block.slot, block.sealed);
+    }
+    store_.put(successorKey(finder_.latestKey(use.pack)), ByteView(mended.finish()));
+    return true;
   }
 
   void readPack(const PackUse& use, Step& step) {
-    const Losses losses = findLosses(use, step);
+    Losses losses = findLosses(use, step);
     step.count(kPacksRead);
-    if (!losses.used.empty() && mendFromCopy(use, step))
-      return report(step, losses.used.begin()->second.message, kMended);
+    if (!losses.used.empty() && copy_ && mendFromCopy(use)) {
+      const std::string message = losses.used.begin()->second.message;
+      losses = findLosses(use, step);
+      if (losses.used.empty()) return report(step, message, kMended);
+    }
     for (const auto& [number, loss] : losses.used) step.put(kLostBlocks, blockKey(use.pack, number), encode(loss));
     for (const std::string& message : losses.unused) report(step, message, kNoSnapshot);
   }

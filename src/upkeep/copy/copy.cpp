@@ -72,13 +72,16 @@ class CopyProgram final : public Program {
         services_(services) {}
 
   Resumption mayResume(ByteView begun, const Stage& stage) override {
-    if (begun != encode(parameters_)) return {Resumption::kReplace};
-    if (stage.state.empty()) return {};
-    const std::vector<SnapshotInfo> due = snapshotsToCopy(origin_, destination_, parameters_.source);
+    auto other = decode<CopyParameters>(begun);
+    const std::string source = std::exchange(other.source, parameters_.source);
+    if (encode(other) != encode(parameters_)) return {Resumption::kReplace};
+    const bool same = source == parameters_.source;
+    if (stage.state.empty()) return {same ? Resumption::kResume : Resumption::kFinishFirst};
+    const std::vector<SnapshotInfo> due = snapshotsToCopy(origin_, destination_, source);
     const std::vector<SnapshotInfo> planned = decode<State>(stage.state).snapshots;
     const auto isDue = [&](const SnapshotInfo& info) { return std::ranges::count(due, info) > 0; };
     if (!std::ranges::all_of(planned, isDue)) return {Resumption::kReplace};
-    return {due.size() > planned.size() ? Resumption::kFinishFirst : Resumption::kResume};
+    return {!same || due.size() > planned.size() ? Resumption::kFinishFirst : Resumption::kResume};
   }
 
   void advance(Stage& stage) override {
@@ -122,8 +125,8 @@ class CopyProgram final : public Program {
       SnapshotInfo& base = state.bases[original.source];
       const SnapshotInfo head = headsBySource(destination_)[original.source];
       if (head.id == original.id) destination_.publish(head);
-      // Otherwise an earlier call has published it, or a backup has taken its place.
-      if (head.id == base.id) {
+      // Otherwise an earlier call has published it, or a backup has taken its place, or is about to.
+      if (head.id == base.id && !hasOpenBackup(destination_, original.source)) {
         auto snapshot = decode<Snapshot>(manifests.get(original.id).value());
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run));
@@ -253,6 +256,11 @@ std::vector<Listed> snapshotsPassedOver(Repository& origin, Repository& destinat
     }
   }
   return passed;
+}
+
+bool hasOpenBackup(Repository& destination, const std::string& source) {
+  Workspace workspace = workspaceOf(destination);
+  return std::ranges::any_of(listRuns(workspace), [&](const Run& run) { return isOpenBackup(run, source); });
 }
 
 std::string copyHolder(const Repository& destination) { return "copy-" + destination.access().id; }

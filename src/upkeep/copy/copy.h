@@ -43,6 +43,9 @@ std::vector<SnapshotInfo> snapshotsToCopy(Repository& origin, Repository& destin
 // The origin's that the destination never had, and cannot take since it has a later one.
 std::vector<Listed> snapshotsPassedOver(Repository& origin, Repository& destination, const std::string& source);
 
+// Such a backup has the source's next number, so nothing of that source is published meanwhile.
+bool hasOpenBackup(Repository& destination, const std::string& source);
+
 // Under which a copy to that destination holds the origin's snapshots. Its conclusion releases them.
 std::string copyHolder(const Repository& destination);
 // The destination's holds that an administrator has placed. The conclusion adds those of the origin.

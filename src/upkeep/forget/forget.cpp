@@ -9,6 +9,7 @@
 #include "repository/listing.h"
 #include "repository/reserve.h"
 #include "repository/sealed_object.h"
+#include "source/view.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -54,6 +55,10 @@ void guardAgainstFall(Store& store, std::vector<Decision>& decisions, const Forg
   }
 }
 
+bool isSameFilesystem(ByteView identity, ByteView other) {
+  return identity == other || areSnapshotsOfOneTree(identity, other);
+}
+
 // When a source's filesystem is replaced, as after a disaster, no later snapshot stands in for the old one's last.
 void keepLastOfEachFilesystem(Repository& repository, std::vector<Decision>& decisions) {
   std::map<size_t, std::optional<Bytes>> identities;
@@ -70,7 +75,8 @@ void keepLastOfEachFilesystem(Repository& repository, std::vector<Decision>& dec
     if (!decisions[i].reasons.empty() || !identityOf(i)) continue;
     bool followed = false;
     for (size_t later = i + 1; later < decisions.size() && !followed; ++later) {
-      followed = (isComplete(later) || !isComplete(i)) && identityOf(later) == identityOf(i);
+      followed = (isComplete(later) || !isComplete(i)) && identityOf(later) &&
+ isSameFilesystem(*identityOf(later), *identityOf(i));
     }
     if (!followed) decisions[i].reasons.emplace_back("last of its filesystem");
   }
@@ -207,14 +213,20 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
   if (options.all) removeHead(repository, heads, options.source);
   // What stays must be restorable from the store alone.
   if (!options.all) repository.relist(listing);
-  parallelFor(listing.size(), kForgottenAtOnce, [&](size_t i) {
+  const auto forgetIfDue = [&](size_t i) {
     const Listed& listed = listing[i];
     const auto drops = [&](const Decision& decision) {
       return decision.info.id == listed.id && decision.reasons.empty();
     };
     // An earlier call may have stopped between a tombstone and its entries.
     if (listed.forgotten() || std::ranges::any_of(report.decisions, drops)) forgetListed(store, listed);
+  };
+  // On a full disk, what one snapshot frees pays for the next.
+  std::vector<size_t> without_room;
+  parallelFor(listing.size(), kForgottenAtOnce, [&](size_t i) {
+    if (!tolerate(Fault::kNoSpace, [&] { forgetIfDue(i); })) without_room.push_back(i);
   });
+  for (const size_t i : without_room) forgetIfDue(i);
   return report;
 }
 

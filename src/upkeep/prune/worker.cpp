@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kObjectsInTask = 1000;
 constexpr size_t kFanOut = 64;
+// For the folder of its copy, and the rest of its last block.
+constexpr uint64_t kRoomBesidePack = 16 * kKiB;
 // A value of kUsedRuns, which beats the empty one: it is unknown which bundle holds one of the run's packs.
 constexpr ByteView kUnplaced = "?";
 
@@ -165,7 +167,7 @@ class PruneWorker final : public Worker {
     if (!thin) step.count(kBytesUnused, unused);
     if (!parameters_.dry_run) {
       if (thin || !alone)
-        step.put(kRewrites, latest.key, encode(makeTask(kRewrite, Rewrite{use.pack, thin}, kPackWeight)));
+        step.put(kRewrites, rewriteKey(0, latest.key), encode(makeTask(kRewrite, Rewrite{use.pack, thin}, kPackWeight)));
       return;
     }
     step.count(kPacksRewritten, thin ? 1 : 0);
@@ -192,9 +194,11 @@ class PruneWorker final : public Worker {
     if (uses.empty()) return step.put(kDead, bundle.key, encode(bundle.size));
     Split split;
     uint64_t unused = bundle.size;
+    uint64_t room = 0;
     for (const BundledUse& use : uses) {
       split.left.emplace_back(use.pack, use.place);
       unused -= std::min(unused, use.used_bytes);
+      if (!use.moved) room += use.used_bytes + kRoomBesidePack;
     }
     if (!isMuch(unused, bundle.size) && std::ranges::none_of(uses, &BundledUse::moved)) {
       step.count(kBytesUnused, unused);
@@ -202,7 +206,7 @@ class PruneWorker final : public Worker {
       step.count(kPacksRewritten, uses.size());
       step.count(kBytesFreed, unused);
     } else {
-      step.put(kRewrites, bundle.key, encode(makeTask(kSplit, split, kPackWeight)));
+      step.put(kRewrites, rewriteKey(room, bundle.key), encode(makeTask(kSplit, split, kPackWeight)));
     }
   }
 

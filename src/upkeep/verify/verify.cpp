@@ -22,17 +22,26 @@ struct Piece {
   Span range;
 };
 
+// The millionths that a stage draws.
+struct Share {
+  uint64_t from = 0;
+  uint64_t to = 0;
+};
+
 Partitioning drawing() { return {kDraw, kRowsInTask, 0, kPackWeight}; }
 
 class VerifyWorker final : public Worker {
  public:
-  VerifyWorker(Repository& repository, const VerifyParameters& parameters)
+  VerifyWorker(Repository& repository, const VerifyParameters& parameters, Share share)
       : parameters_(parameters),
+        share_(share),
         sealer_(repository.sealer()),
         catalog_(repository.store(), repository.sealer()),
         snapshot_(catalog_, repository.load(parameters.snapshot)),
         contents_(repository.store(), repository.sealer()),
-        source_(parameters.source ? openSource(*parameters.source) : nullptr) {}
+        source_(parameters.source ? openSource(*parameters.source) : nullptr) {
+    repository.store().readFromDisk(true);
+  }
 
   size_t width() const override { return kUpkeepWidth; }
 
@@ -65,8 +74,8 @@ class VerifyWorker final : public Worker {
     };
     for (Cursor rows = snapshot_.objects().scan(range); rows.row() != nullptr; rows.next()) {
       const Row& row = *rows.row();
-      if (XXH3_64bits_withSeed(row.key.data(), row.key.size(), parameters_.seed) % kWholeSample >= parameters_.sample)
-        continue;
+      const uint64_t lot = XXH3_64bits_withSeed(row.key.data(), row.key.size(), parameters_.seed) % kWholeSample;
+      if (lot < share_.from || lot >= share_.to) continue;
       const ObjectKey key = parseObjectKey(row.key);
       if (key.part == ObjectPart::kRecord) {
         const ObjectRecord record = decodeRecord(row.value);
@@ -132,12 +141,15 @@ class VerifyWorker final : public Worker {
     if (bytes != saved) step.put(kFailures, path, "it differs from the source, which shows no change");
   }
 
-  static bool isUnchanged(const ObjectRecord& record, ObjectId id, const Capture& live) {
-    return live.handle.id == id && record.settled && !record.old && live.version == record.version &&
-           live.attributes.size == record.attributes.size;
+  bool isUnchanged(const ObjectRecord& record, ObjectId id, const Capture& live) const {
+    const Attributes& saved = record.attributes;
+    if (!record.settled || record.old || live.attributes.size != saved.size) return false;
+    if (parameters_.by_times) return live.attributes.ctime == saved.ctime && live.attributes.mtime == saved.mtime;
+    return live.handle.id == id && live.version == record.version;
   }
 
   VerifyParameters parameters_;
+  Share share_;
   Sealer& sealer_;
   SegmentCache catalog_;
   SnapshotReader snapshot_;
@@ -157,17 +169,27 @@ class Verify final : public Program {
   }
 
   void advance(Stage& stage) override {
-    if (stage.name.empty()) {
+    uint64_t& drawn = stage.counters[std::string(kSampleDrawn)];
+    const uint64_t pieces = counter(stage.counters, kPiecesRead);
+    // The snapshot counts names, of which a file may have many, and not all are files.
+    const bool too_few = 2 * pieces < parameters_.least_pieces && !hasRows(stage.tables, kFailures);
+    if (drawn == 0 || (too_few && drawn < kWholeSample)) {
+      const uint64_t wanted = drawn == 0 ? parameters_.sample : drawn * parameters_.least_pieces / (pieces + 1);
+      const Share share{drawn, std::clamp(wanted, drawn + 1, kWholeSample)};
+      drawn = share.to;
       stage.name = "verify";
+      stage.state = encode(share);
       stage.tasks.push_back(makeTask(kDraw, KeyRange(), kPackWeight));
     } else if (!planMerges(stage, {kFailures}, kMostScratchDepth)) {
+      if (hasRows(stage.tables, kFailures) && isForgotten(repository_.store(), parameters_.snapshot.id))
+        fail(Fault::kNotFound, "snapshot {} has been forgotten during the drill", parameters_.snapshot.id);
       stage.state = encode(tableOf(stage.tables, kFailures));
       stage.last = true;
     }
   }
 
-  std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
-    return std::make_unique<VerifyWorker>(repository_, parameters_);
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
+    return std::make_unique<VerifyWorker>(repository_, parameters_, decode<Share>(stage.state));
   }
 
  private:
