@@ -28,6 +28,7 @@ struct Adjustment {
   std::optional<uint32_t> mode;
   std::optional<uint32_t> project;
   std::optional<Time> mtime;
+  bool mark = false;  // gives a directory kUnfinishedMark, if the target takes xattrs
 };
 
 struct ReadBack {
@@ -53,17 +54,22 @@ class TargetObject {
   // It leads to this object until it, or a directory above it, is moved.
   virtual const Handle& handle() const = 0;
   virtual FileType type() const = 0;
+  // If not, its id tells it only from objects that are open at the same time, and its handle goes by its path alone.
+  virtual bool hasLastingId() const { return true; }
   // False if this user cannot have made it. Some mounts show all that is made as another user's.
   virtual bool mayBeOwn() const = 0;
 
-  // At least the type, mode, owner, size, mtime and link count, for one request at most.
+  // At least the type, mode, owner, size, times and link count, for one request at most.
   virtual Attributes status() = 0;
   virtual Attributes attributes() = 0;
   // Sets as much as the target takes, and removes what `wanted` lacks. It comes after the last write.
   virtual ReadBack setAttributes(const Attributes& wanted) = 0;
   virtual void adjust(const Adjustment& change) = 0;
 
-  // For regular files. Holes, and all past the end, read as zeros.
+  // The room for more beside it, under its quota. Nothing if the target does not tell.
+  virtual std::optional<uint64_t> freeBytes() { return std::nullopt; }
+
+  // For regular files. Holes, and all past the end, read as zeros. What has been written back is read from the disk.
   virtual Bytes read(Span range) = 0;
   // The first offset from `offset` on that may hold data, or UINT64_MAX.
   virtual uint64_t nextData(uint64_t offset) = 0;
@@ -71,13 +77,15 @@ class TargetObject {
   virtual void write(const Contents& contents, uint64_t size) = 0;
   // Ends all changes to a file. Only then are they sure to have worked, and to be covered by Target::sync().
   virtual void close() = 0;
+  // Whether close() has made its contents durable already.
+  virtual bool syncsOnClose() const { return false; }
 
   // For directories. Null if there is no such name.
   virtual std::unique_ptr<TargetObject> lookUp(ByteView name) = 0;
   // The names as the target spells them, until `visit` returns false.
   virtual void list(const std::function<bool(ByteView)>& visit) = 0;
   // An empty object of any type, with its layout as far as the target takes it, since that cannot be set later. A
-  // directory also gets its mode. The rest is for setAttributes(). Null if the name is taken.
+  // directory also gets its mode and its kUnfinishedMark. The rest is for setAttributes(). Null if the name is taken.
   virtual std::unique_ptr<TargetObject> create(ByteView name, const Attributes& attributes,
                                                const Destination& destination) = 0;
   // What a name in this directory must start with, for a move from it to `destination` to be cheap.
@@ -110,9 +118,7 @@ class Target {
   virtual Handle root() const = 0;
   // Null if the object is not there any more.
   virtual std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) = 0;
-  // Nothing if the target does not tell.
-  virtual std::optional<uint64_t> freeBytes() { return std::nullopt; }
-  // Makes durable whatever this process has done so far.
+  // Makes durable whatever this process has done so far. Once that has failed, or the mount has died, it always throws.
   virtual void sync() = 0;
   // The target pays for its own requests. Bytes are the caller's to pay for.
   virtual Throttle& throttle() = 0;
@@ -126,9 +132,13 @@ struct TargetOptions {
 
 // A location as every process can use it: a URL, or an absolute path without links. It need not exist. A link on
 // the way that belongs to neither this user nor root is refused.
-std::string resolveTarget(const std::string& typed);
+// With kKept, a link that has the last name is itself the location.
+enum class LastLink : uint8_t { kFollowed, kKept };
+std::string resolveTarget(const std::string& typed, LastLink last = LastLink::kFollowed);
 
+// The first follows links.
 bool isTargetDirectory(const std::string& location);
+bool isTargetLink(const std::string& typed);
 
 // If the root is missing, it is made with the mode and the layout of `if_missing`; without that, it throws
 // Error(kNotFound).

@@ -5,6 +5,7 @@
 
 #include "browse/file_reader.h"
 #include "target/target.h"
+#include "target/xattrs.h"
 
 namespace sheaf {
 
@@ -54,6 +55,12 @@ class MemoryTarget final : public Target {
   }
 
   void losePower() { objects = synced_; }
+  // As a journal would have it: the names and attributes are there, and of the contents only what was synced.
+  std::map<ObjectId, Object> afterLosingOnlyData() const {
+    std::map<ObjectId, Object> after = objects;
+    for (auto& [id, object] : after) object.data = synced_.contains(id) ? synced_.at(id).data : Data();
+    return after;
+  }
   ObjectId add(ObjectId parent, const Bytes& name, Object object) {
     const ObjectId id{kRoot.high, ++last_id_};
     objects[id] = std::move(object);
@@ -104,6 +111,7 @@ class MemoryTarget final : public Target {
       now.mode = change.mode.value_or(now.mode);
       now.project = change.project.value_or(now.project);
       now.mtime = change.mtime.value_or(now.mtime);
+      if (change.mark && !isMarked(now)) now.xattrs.push_back(unfinishedMark());
       target_.distort(now);
     }
 
@@ -143,8 +151,9 @@ class MemoryTarget final : public Target {
       Object& self = reach();
       if (self.children.contains(spelling(self, name))) return nullptr;
       ++self.attributes.mtime.seconds;
-      return target_.open({target_.add(handle_.id, Bytes(name), {{.type = attributes.type, .mode = attributes.mode}})},
-                          {});
+      Attributes made{.type = attributes.type, .mode = attributes.mode};
+      if (isMarked(attributes)) made.xattrs = {unfinishedMark()};
+      return target_.open({target_.add(handle_.id, Bytes(name), {made})}, {});
     }
 
     int link(TargetObject& file, ByteView name) override {
