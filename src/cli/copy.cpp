@@ -55,7 +55,8 @@ RepositoryAccess openDestination(Session& session, const Options& options) {
          options.to);
   }
   // A new key is not made from the first of several lines.
-  if (is_new && encrypted && options.to_password_file.empty() && std::filesystem::is_regular_file(session.password_file))
+  if (is_new && encrypted && options.to_password_file.empty() &&
+      std::filesystem::is_regular_file(session.password_file))
     readPasswordFile(session.password_file);
   const auto given = [&] { return session.givenPassword(); };
   RepositoryAccess access = openCopy(origin.access(), options.to, options.to_ledger,
@@ -101,7 +102,8 @@ Exit runCopy(Session& session, const Options& options) {
   // It throws if a backup has taken their place.
   for (const SnapshotInfo& info : snapshotsToCopy(origin, destination, source)) {
     if (std::ranges::count(due, info) == 0) continue;
-    fail(Fault::kFailed, "snapshot {} was not published, since a backup of {} into the copy has begun", info.id, info.source);
+    fail(Fault::kFailed, "snapshot {} was not published, since a backup of {} into the copy has begun", info.id,
+         info.source);
   }
   const std::vector<Listed> passed = snapshotsPassedOver(origin, destination, source);
   for (const Listed& listed : passed) {

@@ -76,7 +76,8 @@ void requireRememberedSecrecy(Caller& caller) {
   if (caller.access().key.encrypt) return rememberSecrecy(caller);
   std::error_code ignored;
   if (const std::filesystem::path note = secrecyNote(caller); std::filesystem::exists(note, ignored)) {
-    fail(Fault::kFailed, "{} is not encrypted, but it was: somebody has replaced it. If that is as it should be, remove {}",
+    fail(Fault::kFailed,
+         "{} is not encrypted, but it was: somebody has replaced it. If that is as it should be, remove {}",
          caller.access().location, note.string());
   }
 }

@@ -119,7 +119,7 @@ class EtcdLedger final : public Ledger {
                   .probe = {"GET", "/health"},
                   .stall_limit = kStallLimit,
                   .refusal = [this](const HttpRequest&, const HttpResponse& response) { return refusal(response); },
- .is_foreign = [this](const HttpResponse& response) { return isForeign(response); }}) {}
+                  .is_foreign = [this](const HttpResponse& response) { return isForeign(response); }}) {}
 
   Value get(const std::string& key) override { return call("kv/range", {{"key", wireKey(key)}}, firstValueOf); }
 
@@ -207,8 +207,8 @@ class EtcdLedger final : public Ledger {
       if (wantsLogin(response)) response = ask(request(kMembersMethod, "{}", tokenFrom(ask)));
       const std::string cluster = clusterOf(response);
       if (cluster.empty()) return;
-      members[cluster] =
-          interpret(response, [](const Json& answer) { return answer.contains("members") ? answer.at("members").size() : 0; });
+      members[cluster] = interpret(
+          response, [](const Json& answer) { return answer.contains("members") ? answer.at("members").size() : 0; });
       if (2 * ++votes[cluster] > endpoints_) majority.notifyAll();
     };
     race({[&] { majority.wait(); }, [&] { service_.askEach(vote); }});
@@ -262,7 +262,8 @@ class EtcdLedger final : public Ledger {
   }
 
   template <typename Read>
-  static std::invoke_result_t<Read, const Json&> interpret(const HttpResponse& response, const Read& read, bool of_alarms = false) {
+  static std::invoke_result_t<Read, const Json&> interpret(const HttpResponse& response, const Read& read,
+                                                           bool of_alarms = false) {
     if (response.status != 200) failRefused(response);
     try {
       const Json answer = Json::parse(response.body);

@@ -91,7 +91,8 @@ TEST(Hold, ARepairDoesNotBringOneBackThatIsBeingReleased) {
     const Listed held = readListing(site.store).front();
     bool repaired = false;
     site.store.before = [&](std::string_view call, const std::string& key) {
-      if (call == "remove" && key == held.holds.front() && !std::exchange(repaired, true)) completePair(site.store, key);
+      if (call == "remove" && key == held.holds.front() && !std::exchange(repaired, true))
+        completePair(site.store, key);
     };
     releaseHolds(site.repository, held);
     EXPECT_TRUE(repaired);

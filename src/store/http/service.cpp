@@ -151,7 +151,9 @@ bool HttpService::attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpRes
 
 // The least busy of those that are well, taking turns among equals.
 HttpService::Endpoint& HttpService::choose() {
-  const auto rank = [](const Endpoint& endpoint) { return std::tuple(endpoint.foreign(), endpoint.down, endpoint.busy); };
+  const auto rank = [](const Endpoint& endpoint) {
+    return std::tuple(endpoint.foreign(), endpoint.down, endpoint.busy);
+  };
   Endpoint* best = nullptr;
   ++turn_;
   for (size_t i = 0; i < endpoints_.size(); ++i) {

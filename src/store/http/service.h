@@ -35,7 +35,8 @@ class HttpService {
     Duration stall_limit;
     // The server's reason, if a response means "try again".
     std::function<std::optional<std::string>(const HttpRequest&, const HttpResponse&)> refusal;
-    // Whether a refusal shows that its endpoint is not of this service at all. It is then left alone for long. Optional.
+    // Whether a refusal shows that its endpoint is not of this service at all. It is then left alone for long.
+    // Optional.
     std::function<bool(const HttpResponse&)> is_foreign;
     // How long a write may stand still at a service that answers, before it throws WriteBlocked. Optional.
     std::optional<Duration> block_limit;

@@ -16,8 +16,9 @@ PairState checkPair(Store& store, const std::string& key,
   if (!first && !second) return {};
   const bool never_had_twin = second && second->ends_with(" is missing");
   if (repair == Repair::kNo) {
-    return {never_had_twin ? PairState::kWithoutTwin : PairState::kHalfLost, fmt::format("{}; {} is sound, and `sheaf check --repair` mends it from that",
-                                              first ? *first : *second, first ? twin : key)};
+    return {never_had_twin ? PairState::kWithoutTwin : PairState::kHalfLost,
+            fmt::format("{}; {} is sound, and `sheaf check --repair` mends it from that", first ? *first : *second,
+                        first ? twin : key)};
   }
   if (!tolerate(Fault::kNotFound, [&] { store.put(first ? key : twin, store.get(first ? twin : key)); })) return {};
   // A removal that has passed the twin meanwhile must not be undone.

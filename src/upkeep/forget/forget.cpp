@@ -76,7 +76,7 @@ void keepLastOfEachFilesystem(Repository& repository, std::vector<Decision>& dec
     bool followed = false;
     for (size_t later = i + 1; later < decisions.size() && !followed; ++later) {
       followed = (isComplete(later) || !isComplete(i)) && identityOf(later) &&
- isSameFilesystem(*identityOf(later), *identityOf(i));
+                 isSameFilesystem(*identityOf(later), *identityOf(i));
     }
     if (!followed) decisions[i].reasons.emplace_back("last of its filesystem");
   }

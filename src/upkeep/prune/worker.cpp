@@ -167,7 +167,8 @@ class PruneWorker final : public Worker {
     if (!thin) step.count(kBytesUnused, unused);
     if (!parameters_.dry_run) {
       if (thin || !alone)
-        step.put(kRewrites, rewriteKey(0, latest.key), encode(makeTask(kRewrite, Rewrite{use.pack, thin}, kPackWeight)));
+        step.put(kRewrites, rewriteKey(0, latest.key),
+                 encode(makeTask(kRewrite, Rewrite{use.pack, thin}, kPackWeight)));
       return;
     }
     step.count(kPacksRewritten, thin ? 1 : 0);
