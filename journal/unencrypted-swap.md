@@ -22,4 +22,5 @@ expects secrecy.
 
 **What is left.** A user who types the password at a prompt gives none beforehand. After a swap there is no prompt, and that is
 the only sign. An older unencrypted repository that was made with the same password is accepted. Closing either takes a record
-on the client of which repository to expect, and Sheaf keeps none.
+on the client of which repository to expect, and Sheaf kept none until
+[passwords-and-the-clear.md](passwords-and-the-clear.md).
