@@ -80,6 +80,10 @@ std::vector<Listed> listOnce(Store& store, const std::string& source, const std:
 
 }  // namespace
 
+bool Listed::hasTombstoneOf(const std::string& writer) const {
+  return std::ranges::count(tombstones, newKey(source, sequence, id, writer).append(kForgotten)) > 0;
+}
+
 std::vector<Listed> readListing(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads) {
   // A listing may miss what is published or forgotten while it runs, and so show a gap.
   for (int attempt = 1;; ++attempt) {
@@ -173,10 +177,10 @@ std::string holdKey(const SnapshotInfo& info, const std::string& holder) {
   return newKey(info.source, info.sequence, info.id, holder).append(kHeld);
 }
 
-void forgetListed(Store& store, const Listed& listed) {
+void forgetListed(Store& store, const Listed& listed, const std::string& writer) {
   // It is empty so that it takes no block of a full disk.
-  const std::string tombstone = newKey(listed.source, listed.sequence, listed.id).append(kForgotten);
-  if (listed.tombstones.empty()) {
+  const std::string tombstone = newKey(listed.source, listed.sequence, listed.id, writer).append(kForgotten);
+  if (listed.tombstones.empty() || (!listed.entries.empty() && !listed.hasTombstoneOf(writer))) {
     withReserve(store, [&] { store.put(tombstone, {}); });
     // Its twin may need a folder. A repair can write it later.
     tolerate(Fault::kNoSpace, [&] { withReserve(store, [&] { store.put(twinKey(tombstone), {}); }); });

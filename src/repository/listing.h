@@ -24,6 +24,7 @@ struct Listed {
   std::optional<SnapshotInfo> unlisted;  // a head, if only the ledger tells of it
 
   bool forgotten() const { return !tombstones.empty() && holds.empty(); }
+  bool hasTombstoneOf(const std::string& writer) const;
   // Only a gap in the sequence shows it, and its id is made up.
   bool lost() const { return entries.empty() && tombstones.empty() && holds.empty() && !unlisted; }
 };
@@ -46,7 +47,7 @@ std::optional<SnapshotInfo> readListed(Store& store, Sealer& sealer, const Liste
 void addListed(Store& store, Sealer& sealer, const SnapshotInfo& info);
 // `holder` is [a-z0-9._].
 std::string holdKey(const SnapshotInfo& info, const std::string& holder);
-// Leaves a tombstone, then removes the entries. Bears repeating.
-void forgetListed(Store& store, const Listed& listed);
+// Leaves a tombstone of that writer, then removes the entries. Bears repeating.
+void forgetListed(Store& store, const Listed& listed, const std::string& writer);
 
 }  // namespace sheaf

@@ -116,6 +116,26 @@ TEST(PruneProof, ARunOnAnotherLedgerIsEitherKeptOrCannotPublish) {
   });
 }
 
+TEST(PruneProof, ATombstoneThatForgetDidNotWriteFreesNothing) {
+  simulate(1, [] {
+    Site site;
+    const std::string first = night(site);
+    night(site);
+    const std::string forged = site.repository.listing().front().entries.front() + ".forgotten";
+    site.store.put(forged, {});
+    site.keepLast(5);
+    EXPECT_THAT(decode<PruneResult>(site.prune().state).doubt, HasSubstr(forged));
+    site.store.remove({forged});
+    EXPECT_EQ(site.repository.snapshots().size(), 2);
+    site.expectAllRestore();
+
+    site.store.put(forged, {});
+    forget(site.repository, {.names = {first}});
+    EXPECT_EQ(decode<PruneResult>(site.prune().state).doubt, "");
+    EXPECT_TRUE(listKeys(site.store, "manifests/" + first + "/").empty());
+  });
+}
+
 TEST(PruneProof, ABundleStaysIfAnEarlierCopyOfOneOfItsPacksHasGone) {
   simulate(1, [] {
     Site site;

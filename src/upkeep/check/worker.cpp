@@ -103,8 +103,9 @@ class CheckWorker final : public Worker {
   // Prune removes the twin first.
   bool hadTwin(const HeldSegment& held) {
     std::vector<SnapshotInfo> holders;
-    for (const uint32_t place : held.places) holders.push_back(state_.snapshots.at(place));
-    std::erase_if(holders, std::not_fn(isMadeWithTwins));
+    for (const uint32_t place : held.places) {
+      if (isMadeWithTwins(state_.snapshots.at(place))) holders.push_back(state_.snapshots.at(place));
+    }
     if (holders.empty()) return false;
     const std::set<std::string> forgotten = forgottenIds(store_);
     return std::ranges::any_of(holders, [&](const SnapshotInfo& info) { return !forgotten.contains(info.id); });

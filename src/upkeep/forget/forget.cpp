@@ -187,7 +187,6 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
     fail(Fault::kUsage, "give either the snapshots to forget, or --keep-* rules that keep some, or --all");
   }
   if (options.all && options.source.empty()) fail(Fault::kUsage, "--all needs --source");
-  Store& store = repository.store();
   ForgetReport report;
   const std::vector<std::string> names =
       options.names.empty() ? options.names : removeStrays(repository, options, report);
@@ -195,6 +194,10 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
   std::vector<Listed> listing = repository.listingUpTo(heads);
   std::erase_if(listing,
                 [&](const Listed& listed) { return !options.source.empty() && listed.source != options.source; });
+  // No policy counts such a snapshot, but it can be forgotten properly.
+  for (Listed& listed : listing) {
+    if (!by_policy && repository.isForgottenWithoutProof(listed)) listed.tombstones.clear();
+  }
   const std::vector<SnapshotInfo> snapshots = repository.describe(listing, [&](const Error& damage) {
     if (by_policy) report.problems.emplace_back(damage.what());
   });
@@ -219,7 +222,8 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
       return decision.info.id == listed.id && decision.reasons.empty();
     };
     // An earlier call may have stopped between a tombstone and its entries.
-    if (listed.forgotten() || std::ranges::any_of(report.decisions, drops)) forgetListed(store, listed);
+    if ((listed.forgotten() && !repository.isForgottenWithoutProof(listed)) || std::ranges::any_of(report.decisions, drops))
+      repository.forget(listed);
   };
   // On a full disk, what one snapshot frees pays for the next.
   std::vector<size_t> without_room;
