@@ -13,4 +13,4 @@ withdraw.
 
 **Cost.** A snapshot that has a tombstone, and is kept only by a hold that raced with it, takes no further hold.
 
-**Tests.** `test_a_restore_holds_its_snapshot_in_the_old_format_too`, and the tests of `Hold`.
+**Tests.** `test_a_run_holds_its_snapshot_in_the_old_format_too`, and the tests of `Hold`.

@@ -44,9 +44,9 @@ def test_it_opens_checks_and_restores(sheaf, expected, tmp_path):
 
 
 @pytest.mark.parametrize("expected", ["release-0.2.0"], indirect=True)
-def test_a_restore_holds_its_snapshot_in_the_old_format_too(sheaf, expected, tmp_path):
+def test_a_run_holds_its_snapshot_in_the_old_format_too(sheaf, expected, tmp_path):
     oldest = next(iter(expected))
-    sheaf("restore", oldest, tmp_path / "out", "--jobs", 1, "--stop-at", "0s", code=4)
+    sheaf("copy", "--to", tmp_path / "second", "--jobs", 1, "--stop-at", "0s", code=4)
     assert format_of(sheaf) == 1 and not list(sheaf.path.glob("snapshots/*/*.held"))
     assert "held" in sheaf("forget", oldest, code=1).stderr
 

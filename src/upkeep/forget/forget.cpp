@@ -222,7 +222,8 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
       return decision.info.id == listed.id && decision.reasons.empty();
     };
     // An earlier call may have stopped between a tombstone and its entries.
-    if ((listed.forgotten() && !repository.isForgottenWithoutProof(listed)) || std::ranges::any_of(report.decisions, drops))
+    if ((listed.forgotten() && !repository.isForgottenWithoutProof(listed)) ||
+        std::ranges::any_of(report.decisions, drops))
       repository.forget(listed);
   };
   // On a full disk, what one snapshot frees pays for the next.
