@@ -4,6 +4,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/closing/closing.h"
+#include "backup/list/following.h"
 #include "backup/open.h"
 #include "backup/rolling/rolling.h"
 #include "backup/tidy.h"
@@ -143,13 +144,16 @@ void stageSnapshot(Planner& run) {
   snapshot.facts.rolling_cursor = turns.cursor;
   snapshot.facts.oldest_look = turns.oldestLook();
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
-  if (parameters.changes) snapshot.facts.list_token = parameters.changes->next;
+  snapshot.facts.revision = kNamesRevision;
+  describeList(run, snapshot.facts);
   const Bytes logs = resumeLogs(state);
   BackupResume resume{parameters.identity, describeRules(parameters), logs, bytes, turns};
   describePending(run, snapshot.info, resume);
   snapshot.resume = encode(resume);
   // What is carried over serves only a run that starts from the log, or from a list.
-  const TableId end = !resume.logs.empty() ? kFirstScratchTable : kRevisitTable + (parameters.changes ? 1 : 0);
+  const TableId end = !resume.logs.empty() ? kFirstScratchTable
+                      : parameters.changes ? kLateHintsTable + 1
+                                           : kRevisitTable;
   for (TableId id = 0; id < end; ++id) {
     if (id < kRevisitTable || hasRows(stage.tables, id)) snapshot.tables[id] = tableOf(stage.tables, id);
   }
@@ -189,7 +193,7 @@ void Sealing::audit(const Task& task, Step& step) {
     if (found.surplus_names && !state_.logged) return markUnsettled(found.id, 0, step);
     // A directory is met twice if it is mounted twice, or if its parent had two ids.
     const bool met_twice = context_.parameters.cross_mounts || state_.catch_up.retakes == kMostRetakes;
-    if (found.surplus_names && (met_twice || left_unproved_ || !judge_.unseen(found.id).empty()))
+    if (found.surplus_names && (met_twice || left_unproved_ || judge_.mayHaveLeft(found.id)))
       return dropSurplusNames(step, found.id);
     if (found.surplus_names && !state_.catch_up.traits.names_victims &&
         catalog_.record(found.id)->attributes.type != FileType::kDirectory)
@@ -212,13 +216,10 @@ void Sealing::audit(const Task& task, Step& step) {
 // Whether a note that some stage wrote is still true of the catalog.
 bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<ObjectRecord>& record) {
   if (record && explainsSkip(note.reason)) {
-    // The latest reason stands for them all.
-    std::pair<uint64_t, Bytes> latest;
-    for (Cursor rows = notes_.scan(prefixRange(idKey(note.id))); rows.row(); rows.next()) {
-      if (!explainsSkip(decode<Note>(rows.row()->value).reason)) continue;
-      latest = std::max(latest, {rows.row()->stamp, Bytes(rows.row()->key)});
-    }
-    if (record->old || record->data == ObjectRecord::kMissing) return latest.second == noteKey(note);
+    // One reason stands for them all.
+    const bool skipped = record->old || record->data == ObjectRecord::kMissing;
+    if (skipped && noteKey(*reasonToSkip(notes_, note.id, state_.base_stamp)) == noteKey(note)) return true;
+    if (skipped && note.reason != Note::kHidden) return false;
     if (note.reason != Note::kHidden) return note.reason == Note::kMountPoint;
   }
   if (note.reason == Note::kUnlisted) return record && !catalog_.fullyListed(note.id);
@@ -237,9 +238,14 @@ void Sealing::sweepNotes(const KeyRange& range, Step& step) {
     stamped.emplace_back(decode<Note>(rows.row()->value), rows.row()->stamp);
   }
   parallelFor(stamped.size(), kNotesAtOnce, [&](size_t i) {
-    const auto& [note, stamp] = stamped[i];
+    auto& [note, stamp] = stamped[i];
     const std::optional<ObjectRecord> record = note.id ? catalog_.record(note.id) : std::nullopt;
     if (!holds(note, stamp, record)) return;
+    // An earlier run left it, and this one had the time. So it lies behind an error or a mount, and waits for no night.
+    if (note.isPending() && !left_unproved_ && record) {
+      note.error = EAGAIN;
+      step.put(kRevisitTable, idKey(note.id), encode(record->attributes.type));
+    }
     putNote(step, note);
     if (note.isPending()) return pending_.add(note, record ? record->attributes.size : 0, step);
     step.count(note.isError() ? kErrors : kSkipped);

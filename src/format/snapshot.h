@@ -51,6 +51,8 @@ struct SnapshotInfo {
   std::optional<Time> oldest_pending;
   bool removed = false;                 // only in a head of the ledger: the source has no snapshot left
   std::optional<uint64_t> bytes_added;  // as in RunFacts, so that a list need not read manifests
+  // Of an incomplete one: nothing that its predecessor had can have moved to where the run did not look.
+  bool supersedes = false;
 
   // The time of its contents, which ages and policies go by.
   Time time() const { return contents_time.value_or(started); }
@@ -72,6 +74,8 @@ struct RunFacts {
   std::vector<Attributes> parents;  // of the directories above the source's root, the nearest first
   std::map<std::string, std::vector<Bytes>> configuration;  // the values of each option; never a secret
   uint64_t missed_changes = 0;  // that the rolling rescan found, and the log or the list had not shown
+  bool late_token = false;      // `list_token` was taken after the view was made, and no list covers the time between
+  uint64_t revision = 0;        // of the rules that the names were found by; a run that has newer ones is a rescan
 
   bool operator==(const RunFacts&) const = default;
   void encodeTo(Encoder& out) const;

@@ -86,7 +86,7 @@ class ListReader {
   Sealer& sealer_;
   FolderSink sink_;
   RowBuffer rows_;
-  ChangeList list_;
+  ChangeList list_{.made = wallClock()};
   bool begun_ = false;
 };
 
