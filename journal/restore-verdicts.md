@@ -12,8 +12,12 @@
 | An id map that was empty, had old Mac line ends or a `#N/A` row mapped nothing | All was taken for a comment | Refused |
 
 **Left as it is.** A name that is `kept` under `--overwrite never` or `if-newer` gets its remark and exit 0: the user has asked for exactly that, and without the option it is 3. A Lustre directory of one stripe comes back as a plain
-one on the same server, which is the same to every client. A walker that wakes after the end can still land the few calls that the manual lists; no filesystem lets one client fence another.
+one on the same server, which is the same to every client.
+
+**Late walkers, in part.** A task that runs late, or again after a crash, no longer resets a directory that has been handed over: it sees that the mark is gone. It can still land the few calls that the manual lists. A process can be
+paused between any look and its next call, and no filesystem lets one client fence another. Making directories in the staging area would fence those, but they would then inherit their layout, project and server from the wrong parent.
+`test_a_walker_that_wakes_after_the_end_makes_no_directory` shows it, and is expected to fail.
 
 **Cost.** Scripts see exit 3 for more restores. One lookup for each name of a very large directory.
 
-**Tests.** `test_restore_verdicts.py`, and `RestoreOver.ANameThatIsLostAmongManyOthersIsBroughtBack`.
+**Tests.** `test_restore_verdicts.py`, `RestoreInto.ADirectoryThatHasBeenHandedOverIsNotFinishedAgain` and `RestoreOver.ANameThatIsLostAmongManyOthersIsBroughtBack`.

@@ -29,6 +29,11 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
     const ReadBack read_back = directory->setAttributes(saved);
     remarkIfInexact(step, task.place, differingFields(saved, read_back.attributes), read_back.error);
   };
+  if (isOwn(task.target.origin) && context.parameters.record.marks && (directory->status().mode & S_ISVTX) == 0) {
+    // Another run of this task has handed it over, and its users may have changed it since.
+    const Attributes found = directory->attributes();
+    if (!isMarked(found)) return remarkIfInexact(step, task.place, differingFields(saved, found), 0);
+  }
   if (isOwn(task.target.origin) || (task.whole && context.parameters.overwrite != Overwrite::kNever)) {
     return give_attributes();
   }

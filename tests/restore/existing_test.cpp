@@ -228,6 +228,17 @@ TEST(RestoreOver, WhatComesLateChangesNothing) {
   }
 }
 
+TEST(RestoreInto, ADirectoryThatHasBeenHandedOverIsNotFinishedAgain) {
+  withRestoredFiles([](Scene& scene) { EXPECT_EQ(scene.at({"d"}).attributes.mode, 0500); },
+                    [](Scene& scene) {
+                      scene.before_stage = [&](Repeating& program, const std::string& name) {
+                        if (name != "end") return;
+                        scene.at({"d"}).attributes.mode = 0500;
+                        program.repeatLate("attributes");
+                      };
+                    });
+}
+
 TEST(RestoreOver, NoNameEverLeadsToContentsThatAreNotSynced) {
   withRestoredFiles([](Scene& scene) {
     MemoryTarget& target = *scene.target;
