@@ -31,7 +31,7 @@ A restore into a home that holds the cache exits 3, with one remark.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A restore in place put the files that a mount had covered for months over that mount's live ones | Any directory of the name was entered | Where the snapshot lists the directory as hidden, and the target's is a mount or subvolume that is not empty, it is `kept` |
+| A restore in place put the files that a mount had covered for months over that mount's live ones | Any directory of the name was entered | Where the snapshot lists the directory as hidden, and the target's is a mount or subvolume, nothing in it is replaced. Staying out of one that is not empty was tried first: a replacement disk then got only its first path. |
 | It stripped the ACL from each mount that the backup had not crossed, and gave a nested subvolume its stand-in's owner | The stand-in's record was applied as if it were the mount's | A directory that is there is left alone |
 | `--suffix .old` put a file under a name that the restore was yet to link | Only the target was asked whether the name was free | So is the snapshot |
 | Xattrs that filled an ext4 inode did not all fit an equal one | They were set in name order | The largest go first |

@@ -6,6 +6,8 @@
 another now wait in a table. Each round fills as many as half of the free room holds, at least one, and publishes them. The room is measured in the round, at the file's directory, so project quotas
 and other mounts count. Publishing each file from its last task was not built: a late walker could still be writing to it.
 
+A tester then showed that new large files took the room which a grown file was about to free. In place they now take turns too, after those that free room.
+
 Small files are staged in batches of 8 MiB. A batch that finds the target full names what is whole, and tries the rest again, at last alone in its process.
 
 A replaced file with several names frees its room only in the stage of the links, so those still need room twice.
@@ -16,4 +18,4 @@ FUSE filesystems that have true numbers.
 
 **Cost.** Three more stages for each round; a disk that is 90% full takes about 20 rounds.
 
-**Tests.** `test_a_restore_in_place_needs_room_for_little_more_than_one_file` and `test_a_target_that_numbers_its_directories_anew_gets_every_file`.
+**Tests.** `test_the_room_that_replacing_frees_serves_the_files_that_were_lost`, `test_a_restore_in_place_needs_room_for_little_more_than_one_file` and `test_a_target_that_numbers_its_directories_anew_gets_every_file`.

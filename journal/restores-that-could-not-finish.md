@@ -8,6 +8,7 @@
 | A full target dropped xattrs for good, with exit 3 | ENOSPC counted as a refusal of that attribute | With no room on the filesystem it is a full target |
 | A quota made files `failed`, and in order its paths were handed over half empty, for good | Only ENOSPC counted as a full target | So does EDQUOT. Going on with other owners' files was not built: root is seldom held to quotas, and a plain user has only one. |
 | One directory that took no more names stopped everything, with exit 4 | Every ENOSPC counted as a full target | If there is room, and the staging area takes a directory, that name is `failed` |
+| In order, with `--overwrite`, a path below a directory that another user now owns never came | That directory counted as only on the way | In a restore of everything it is selected, and taken over |
 | A plain user could not finish below a read-only root | Later paths did not reopen the root | They do |
 | Directories stayed at mode 1600 below a default ACL | It masked `mkdir` | The owner's rights are put back |
 | A plain user's files of mode 000 with an xattr were `failed` | Reading the xattr was refused | What cannot be read is left out, of the probe that it is compared with too |
@@ -15,4 +16,4 @@
 
 **Cost.** None that was measured.
 
-**Tests.** The last five of `test_restore_faults.py`.
+**Tests.** `test_an_urgent_path_comes_back_below_a_directory_that_must_be_taken_over`, and the later ones of `test_restore_faults.py`.

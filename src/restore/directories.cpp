@@ -128,6 +128,13 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
     remark(step, {kind, task.place, std::move(cause)});
     return std::nullopt;
   };
+  // In a restore in order, what is on the way to a path is restored too.
+  const bool selected = task.whole || !parameters.selective;
+  TargetDirectory entered = task.target;
+  const auto as = [&](const TargetObject& directory, Origin origin) {
+    std::tie(entered.handle, entered.origin) = std::tie(directory.handle(), origin);
+    return entered;
+  };
   // The further looks are for another process that replaces the same file.
   for (int look = 0; look < 3; ++look) {
     std::unique_ptr<TargetObject> directory;
@@ -139,25 +146,25 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
         return failure.error;
       }
     }));
-    if (directory && directory->mayBeOwn()) return {{directory->handle(), Origin::kNew, task.target.stages_locally}};
+    if (directory && directory->mayBeOwn()) return as(*directory, Origin::kNew);
     if (!directory) directory = parent.object().lookUp(name);
     if (!directory) continue;
     const Attributes found = directory->status();
     if (found.type != FileType::kDirectory) {
-      const bool selected = task.whole || !parameters.selective;
-      if (!selected || !mayReplace(parameters.overwrite, saved, found)) return give_up(RestoreRemark::kKept, "type");
+      if (!selected || !mayReplace(ruleIn(task.target, parameters), saved, found))
+        return give_up(RestoreRemark::kKept, "type");
       removeFile(parent, name);
       continue;
     }
     if (auto earlier = fromEarlierPass(context, task.id, *directory); earlier && directory->mayBeOwn()) return earlier;
-    const DirectoryFacts facts = factsOf(*directory, found, task.target.origin, task.whole, parameters);
+    const DirectoryFacts facts = factsOf(*directory, found, task.target.origin, selected, parameters);
     const StandIn stand_in = facts.on_record ? StandIn::kNone : standInFor(context.snapshot, task.id);
-    if (isBeyond(stand_in, *directory, parent.object())) {
-      if (stand_in == StandIn::kEarlier) return give_up(RestoreRemark::kKept, std::string(kBeyondCause));
+    if (stand_in == StandIn::kEmpty) {
       step.count("directories");
       return std::nullopt;
     }
-    const Entering entering = decideOnDirectory(parameters.overwrite, saved, found, facts);
+    entered.unseen |= stand_in == StandIn::kEarlier && directory->liesApartFrom(parent.object());
+    const Entering entering = decideOnDirectory(ruleIn(entered, parameters), saved, found, facts);
     if (entering == Entering::kReopen || entering == Entering::kTakeOver) {
       context.staging.requireUncleared(context.moment.area(Area::kFiles));
     }
@@ -167,7 +174,8 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
         context.scope.wasPassed(task.id) && isOwn(parameters.root.origin) && !passesProjectOn(context, saved);
     const bool may_be_beyond_border =
         entering != Entering::kAsUnfinished && !made_by_earlier_wave && context.target.habits().has_borders;
-    return {{directory->handle(), *origin, task.target.stages_locally || may_be_beyond_border}};
+    entered.stages_locally |= may_be_beyond_border;
+    return as(*directory, *origin);
   }
   throw TargetError{EBUSY};
 }

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "target/xattrs.h"
 
 namespace sheaf::restoring {
@@ -14,6 +16,15 @@ bool succeeds(const std::function<void()>& call) {
   } catch (const TargetError&) {
     return false;
   }
+}
+
+// A cache tag gives the same note as a mount, and keeps nothing but itself.
+bool isEmptiedCache(SnapshotReader& snapshot, ObjectId directory) {
+  if (!snapshot.lookUp(directory, kCacheTagName)) return false;
+  for (Cursor names = snapshot.names().scan(prefixRange(idKey(directory))); names.row() != nullptr; names.next()) {
+    if (!decodeName(names.row()->value).excluded && names.row()->key.substr(kIdBytes) != kCacheTagName) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -32,15 +43,18 @@ StandIn standInFor(SnapshotReader& snapshot, ObjectId directory) {
   const auto has = [&](Note::Reason reason) {
     return snapshot.notes().get(noteKey({.reason = reason, .id = directory})).has_value();
   };
-  // A cache tag gives that note too, and keeps nothing.
-  if (has(Note::kHidden) && !snapshot.lookUp(directory, kCacheTagName)) return StandIn::kEarlier;
+  if (has(Note::kHidden) && !isEmptiedCache(snapshot, directory)) return StandIn::kEarlier;
   return has(Note::kMountPoint) ? StandIn::kEmpty : StandIn::kNone;
 }
 
-bool isBeyond(StandIn stand_in, TargetObject& directory, const TargetObject& parent) {
-  if (stand_in != StandIn::kEarlier) return stand_in == StandIn::kEmpty;
-  // An empty one may be the disk that takes the place of a lost one.
-  return directory.liesApartFrom(parent) && !isEmpty(directory);
+bool isTopUnseen(SnapshotReader& snapshot, const RestoreParameters& parameters) {
+  const Bytes& top = parameters.wishes.top;
+  if (normalPath(parameters.target.location) != normalPath(joinPath(parameters.snapshot.location, top))) return false;
+  ObjectId directory = snapshot.root();
+  return std::ranges::any_of(splitPath(top), [&](ByteView name) {
+    directory = snapshot.lookUp(directory, name).value_or(NameRow{}).id;
+    return standInFor(snapshot, directory) == StandIn::kEarlier;
+  });
 }
 
 DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin parent, bool whole,

@@ -19,9 +19,8 @@ enum class StandIn : uint8_t {
   kEarlier,  // what an earlier run saw there, before a mount or a lock hid it
 };
 StandIn standInFor(SnapshotReader& snapshot, ObjectId directory);
-// Whether the target's directory is one that the stand-in tells nothing of, and so must be left alone.
-bool isBeyond(StandIn stand_in, TargetObject& directory, const TargetObject& parent);
-constexpr std::string_view kBeyondCause = "filesystem (the snapshot has only what lay there before it was mounted)";
+// Whether this is a restore in place, and its top is such an earlier directory or lies below one.
+bool isTopUnseen(SnapshotReader& snapshot, const RestoreParameters& parameters);
 
 // `parent` is the origin of the directory that holds it.
 DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin parent, bool whole,

@@ -34,7 +34,8 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
     const Attributes found = directory->attributes();
     if (!isMarked(found)) return remarkIfInexact(step, task.place, differingFields(saved, found), 0);
   }
-  if (isOwn(task.target.origin) || (task.whole && context.parameters.overwrite != Overwrite::kNever)) {
+  const bool selected = task.whole || !context.parameters.selective;
+  if (isOwn(task.target.origin) || (selected && ruleIn(task.target, context.parameters) != Overwrite::kNever)) {
     return give_attributes();
   }
   if (task.target.origin == Origin::kReopened) directory->adjust({.mode = saved.mode});

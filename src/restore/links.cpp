@@ -230,7 +230,7 @@ void separateFiles(Context& context, const RangeTask& task, Step& step) {
           attempt(step, work.place, [&] { countRestored(context, file, record, step); });
         } else if (work.mode == FileWork::kAdopt) {
           continue;
-        } else if (mayReplace(context.parameters.overwrite, record.attributes, record.attributes)) {
+        } else if (mayReplace(ruleIn(work.directory, context.parameters), record.attributes, record.attributes)) {
           replaceLater(work, record, step);
         } else if (const std::optional<FileWork> beside = keepOrGoBeside(context, work, "link", step)) {
           step.put(kWork, workKey(*beside, record.content), encode(*beside));

@@ -110,6 +110,7 @@ void Placement::link(TargetObject& file) {
 
 std::optional<StagedFile> Placement::beginWithName() {
   bool replaces = work_.mode == FileWork::kReplace;
+  uint64_t freed = saved_.size;
   if (!replaces) {
     // Asking costs a request, which is worth it only if the name may well be taken or the file is dear to make.
     const bool looks = work_.directory.origin != Origin::kNew || isLarge();
@@ -121,13 +122,21 @@ std::optional<StagedFile> Placement::beginWithName() {
     }
     if ((occupant && settle(*occupant)) || work_.mode == FileWork::kAdopt) return std::nullopt;
     replaces = occupant.has_value();
+    freed = occupant ? occupant->found.size : 0;
   }
   if (!isLarge()) return make(replaces ? IfTaken::kReplace : IfTaken::kFail);
-  replaces ? awaitTurn() : stage();
+  // A new one may need the room that replacing others will free.
+  const RestoreParameters& parameters = context_.parameters;
+  const bool in_place = parameters.overwrite != Overwrite::kNever && !isOwn(parameters.root.origin);
+  replaces || in_place ? awaitTurn(freed) : stage();
   return std::nullopt;
 }
 
-void Placement::awaitTurn() { step_.put(kReplacing, workKey(work_, record_.content), encode(work_)); }
+// Those that free room come first, and those that take more than they free come last.
+void Placement::awaitTurn(uint64_t freed) {
+  const char rank = freed > saved_.size ? '0' : freed == saved_.size ? '1' : '2';
+  step_.put(kReplacing, rank + workKey(work_, record_.content), encode(work_));
+}
 
 // Where ids do not last, only two that are open at once can be told apart.
 bool Placement::isFile(const TargetObject* holder, const Handle& file) const {
@@ -157,8 +166,7 @@ void Placement::publishToName(const LargeFile& large, std::optional<Match> compa
   if (!holds) {
     const std::unique_ptr<TargetObject> staging = openObject(context_.target, large.staging, FileType::kDirectory);
     const std::unique_ptr<TargetObject> file = context_.target.open(large.file, FileType::kRegular);
-    const bool replaces = holder && (work_.mode == FileWork::kReplace ||
-                                     mayReplace(context_.parameters.overwrite, saved_, holder->status()));
+    const bool replaces = holder && (work_.mode == FileWork::kReplace || mayReplace(rule(), saved_, holder->status()));
     // An earlier run of this task may have got as far as a mode that shuts its owner out.
     if (file && context_.parameters.own_user != 0) file->adjust({.mode = 0600});
     if (file) {
@@ -236,7 +244,7 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
   const bool is_private = isOwn(work_.directory.origin) && context_.parameters.wishes.order.empty();
   if (!compared && evidence.looks_restored && is_private && wasRestoredInEarlierPass())
     evidence.contents = Match::kSame;
-  const auto decide = [&] { return decideOnFile(context_.parameters.overwrite, saved_, occupant.found, evidence); };
+  const auto decide = [&] { return decideOnFile(rule(), saved_, occupant.found, evidence); };
   if (decide() == Decision::kCompare && (!isLarge() || at_once_)) {
     Span all{0, saved_.size};
     evidence.contents = compareContents(context_.saved(work_.id, record_, step_), *occupant.object, all);
@@ -285,7 +293,7 @@ bool Placement::settle(const Occupant& occupant) {
     step_.put(kShared, idKey(file.target_id) + idKey(work_.id), encode(file));
   } else if (occupant.found.links > std::max(saved_.links, 1U) && !isOwn(work_.directory.origin)) {
     // It is too late to find out whose its other names are.
-    if (mayReplace(context_.parameters.overwrite, saved_, occupant.found)) return false;
+    if (mayReplace(rule(), saved_, occupant.found)) return false;
     keep("link");
   } else {
     count(file);
@@ -366,8 +374,7 @@ void Placement::complete(TargetObject& file, TargetObject& staging, const Staged
   const Bytes& temporary = staged.temporary;
   const ReadBack& read_back = staged.read_back;
   // What was older when it was judged may have been written to since.
-  const bool judges_again =
-      context_.parameters.overwrite == Overwrite::kIfNewer && !isOwn(work_.directory.origin) && !isLarge() && !at_once_;
+  const bool judges_again = rule() == Overwrite::kIfNewer && !isOwn(work_.directory.origin) && !isLarge() && !at_once_;
   int error = moveIn(file, staging, temporary, judges_again ? IfTaken::kFail : staged.if_taken);
   if (error == EEXIST || error == ENOENT || error == EISDIR) {
     at_once_ |= isLarge();

@@ -55,6 +55,7 @@ class Placement {
   };
 
   const Bytes& name() const { return work_.name(); }
+  Overwrite rule() const { return ruleIn(work_.directory, context_.parameters); }
   bool isLarge() const { return record_.data == ObjectRecord::kChunked; }
 
   std::optional<Occupant> examine(std::unique_ptr<TargetObject> object, std::optional<Match> compared = {});
@@ -64,7 +65,7 @@ class Placement {
   void keep(std::string cause);
   void goBesideLater();
   std::optional<StagedFile> beginWithName();
-  void awaitTurn();
+  void awaitTurn(uint64_t freed);
   void publishToName(const LargeFile& large, std::optional<Match> compared);
   void linkName(TargetObject& file);
 

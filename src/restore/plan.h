@@ -27,7 +27,7 @@ enum ScratchTable : TableId {
   kEarlierRemarks,                  // those of the pass before
   kFinalRemarks,                    // those of the waves that are done
   kEarlierDirectories,              // those of the pass before
-  kReplacing,                       // as kWork: large files that need room beside those that they replace
+  kReplacing,                       // rank, and as kWork: large files that need room among the target's own
   kInTurn,                          // those of them that are being worked through
   kNextTurn,                        // the key in kInTurn that the next round starts at
 };

@@ -13,6 +13,7 @@ namespace {
 struct SavedRoot {
   Attributes attributes;
   bool stands_in = false;  // for a mount
+  bool unseen = false;
 };
 
 // A damaged record is for the restore itself to find.
@@ -24,6 +25,7 @@ SavedRoot savedRoot(Repository& repository, const RestoreParameters& parameters)
     const Scope scope(parameters.wishes, parameters.places, parameters.target.layouts);
     saved.attributes = scope.wanted(snapshot.requireRecord(parameters.places.top).attributes);
     saved.stands_in = standInFor(snapshot, parameters.places.top) == StandIn::kEmpty;
+    saved.unseen = isTopUnseen(snapshot, parameters);
   });
   return saved;
 }
@@ -31,7 +33,7 @@ SavedRoot savedRoot(Repository& repository, const RestoreParameters& parameters)
 // Nothing if the restore must stay out of it.
 std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, const RestoreParameters& parameters) {
   if (parameters.wishes.only_file) return Origin::kForeign;
-  const auto& [saved, stands_in] = top;
+  const auto& [saved, stands_in, unseen] = top;
   const Attributes found = root.status();
   const DirectoryFacts facts = factsOf(root, found, Origin::kForeign, /*whole=*/!parameters.selective, parameters);
   const Entering entering = decideOnDirectory(parameters.overwrite, saved, found, facts);
@@ -42,7 +44,7 @@ std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, const 
     root.adjust({.mark = true});
     return Origin::kNew;
   }
-  if (parameters.selective || stands_in) return Origin::kForeign;
+  if (parameters.selective || stands_in || unseen) return Origin::kForeign;
   return enter(root, found, entering, parameters.own_user);
 }
 
@@ -98,7 +100,7 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
     if (!owner) parameters.staging.attempt.clear();
     // The kernel's clock for files may lag by a tick.
     if (!record.since) record = {record.snapshot, record.series, Time{wallClock().seconds - 1}, /*marks=*/true};
-    parameters.root = {target.root(), *origin, /*stages_locally=*/!owner};
+    parameters.root = {target.root(), *origin, /*stages_locally=*/!owner, saved.unseen};
     target.sync();
   });
 }

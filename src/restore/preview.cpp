@@ -25,6 +25,7 @@ struct Directory {
   Bytes state;                   // for the excludes
   std::optional<Handle> handle;  // if the target has it
   Origin origin = Origin::kForeign;
+  Overwrite rule = Overwrite::kNever;
 };
 
 struct Finding {
@@ -45,7 +46,9 @@ class Preview {
         visit_(visit) {}
 
   Directory top() const {
-    return {parameters_.places.top, {}, scope_.topState(), target_ ? std::optional(target_->root()) : std::nullopt};
+    return {parameters_.places.top, {},
+            scope_.topState(),      target_ ? std::optional(target_->root()) : std::nullopt,
+            Origin::kForeign,       isTopUnseen(snapshot_, parameters_) ? Overwrite::kNever : parameters_.overwrite};
   }
 
   // Judges the top as enterRoot() does, and returns it unless the restore would be refused.
@@ -128,6 +131,7 @@ class Preview {
     }
     if (saved.type == FileType::kDirectory) {
       finding.below = {listed.row.id, finding.action.path, scope_.stateBelow(parent.state, listed.name)};
+      finding.below->rule = parent.rule;
     }
     const auto trouble = catchTrouble({}, [&] {
       const Bytes other = scope_.otherName({parent.id, listed.name});
@@ -136,10 +140,9 @@ class Preview {
       const std::unique_ptr<TargetObject> occupant = directory->lookUp(other.empty() ? listed.name : other);
       if (occupant && finding.below && occupant->type() == FileType::kDirectory) {
         const StandIn stand_in = standInFor(snapshot_, listed.row.id);
-        if (isBeyond(stand_in, *occupant, *directory)) {
-          const auto kind = stand_in == StandIn::kEmpty ? PlannedAction::kNothing : PlannedAction::kKeep;
-          finding = {{kind, finding.action.path, saved.type, 0, std::string(kBeyondCause)}};
-        }
+        if (stand_in == StandIn::kEmpty) finding = {{PlannedAction::kNothing, finding.action.path, saved.type}};
+        if (stand_in == StandIn::kEarlier && occupant->liesApartFrom(*directory))
+          finding.below->rule = Overwrite::kNever;
       }
       if (occupant && finding.below) judgeDirectory(*occupant, saved, parent.origin, whole, finding);
       if (occupant && saved.type != FileType::kDirectory) judgeFile(*occupant, listed.row.id, record, parent, finding);
@@ -159,12 +162,12 @@ class Preview {
     const Attributes found = occupant.attributes();
     const std::vector<std::string> differences = differingFields(saved, found);
     Evidence evidence{parent.origin, differences.empty(), /*dear_to_read=*/record.data == ObjectRecord::kChunked};
-    if (decideOnFile(parameters_.overwrite, saved, found, evidence) == Decision::kCompare) {
+    if (decideOnFile(parent.rule, saved, found, evidence) == Decision::kCompare) {
       Span all{0, saved.size};
       const auto admit = [](uint64_t /*bytes*/) { return Budget::Lease(); };
       evidence.contents = compareContents({snapshot_, contents_, id, record, admit}, occupant, all);
     }
-    const Decision decision = decideOnFile(parameters_.overwrite, saved, found, evidence);
+    const Decision decision = decideOnFile(parent.rule, saved, found, evidence);
     if (decision == Decision::kAccept) {
       finding.action.kind = PlannedAction::kNothing;
       if (std::max(saved.links, found.links) > 1) finding.accepted = occupant.handle().id;
@@ -177,7 +180,7 @@ class Preview {
   void judgeDirectory(TargetObject& occupant, const Attributes& saved, Origin parent, bool whole,
                       Finding& finding) const {
     const Attributes found = occupant.attributes();
-    const Overwrite rule = parameters_.overwrite;
+    const Overwrite rule = finding.below->rule;
     PlannedAction& action = finding.action;
     if (found.type != FileType::kDirectory) {
       action.kind = whole && mayReplace(rule, saved, found) ? PlannedAction::kReplace : PlannedAction::kKeep;

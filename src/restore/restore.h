@@ -20,6 +20,7 @@ struct TargetDirectory {
   Handle handle;
   restoring::Origin origin = restoring::Origin::kNew;
   bool stages_locally = false;
+  bool unseen = false;  // the snapshot's run could not see what it holds, so none of that is replaced
 };
 
 struct RestoreParameters {
@@ -38,6 +39,10 @@ struct RestoreParameters {
   restoring::RestoreRecord record;  // the caller gives the series, and what it knows of earlier attempts
   Bytes vantage;                    // what the opening command saw (runner/vantage.h)
 };
+
+inline Overwrite ruleIn(const TargetDirectory& directory, const RestoreParameters& parameters) {
+  return directory.unseen ? Overwrite::kNever : parameters.overwrite;
+}
 
 // What a missing root is made with, for openTarget().
 Attributes attributesOfNewRoot(Repository& repository, const RestoreParameters& parameters);

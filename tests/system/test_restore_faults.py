@@ -93,6 +93,17 @@ def test_a_restore_in_place_needs_room_for_little_more_than_one_file(repo, owned
     assert all(path.read_bytes() == contents for path, contents in saved.items())
 
 
+def test_the_room_that_replacing_frees_serves_the_files_that_were_lost(repo, owned):
+    tree = make_files(owned(Local, "tmpfs").path, 6, 5 * MIB)
+    repo.backup(tree)
+    for number in range(1, 6):
+        (tree / "lab" / str(number)).unlink()
+    write(tree / "lab/0", b"x" * 30 * MIB)
+    run("mount", "-o", "remount,size=40M", tree)
+    repo("restore", "latest", tree, "--overwrite", "if-changed", *JOBS)
+    assert [path.stat().st_size for path in tree.glob("lab/*")] == [5 * MIB] * 6
+
+
 def test_a_target_that_numbers_its_directories_anew_gets_every_file(repo, owned, tmp_path):
     source = make_files(tmp_path / "source", 40, 100_000)
     write(source / "lab/large", os.urandom(5 * MIB))

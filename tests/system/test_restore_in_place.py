@@ -147,13 +147,17 @@ def test_a_dry_run_tells_what_would_happen_to_the_target_itself(repo, source):
 
 @needs_root
 def test_files_that_a_mount_covers_are_not_put_over_its_own(repo, source, owned, tmp_path):
+    write(source / "db/CACHEDIR.TAG")
+    repo.backup(source)
     owned(Local, "tmpfs", source / "db")
     write(source / "db/data", b"today")
     repo.backup(source, code=None)
-    command = ("restore", "latest", source, "--overwrite", "always", "--json")
-    assert [(line["action"], line["path"]) for line in repo(*command, "-n").lines("action")] == [("keep", "db")]
-    assert remarks(repo(*command, code=3)) == [("kept", "db")]
-    assert (source / "db/data").read_bytes() == b"today"
+    for snapshot, target in (("latest", source), ("latest:db", source / "db"), ("latest:db/data", source / "db/data")):
+        command = ("restore", snapshot, target, "--overwrite", "always", "--json")
+        assert "replace" not in [line["action"] for line in repo(*command, "-n").lines("action")]
+        assert ("kept", "db/data") in remarks(repo(*command, code=3))
+        assert (source / "db/data").read_bytes() == b"today"
+    assert (source / "db/CACHEDIR.TAG").exists()
     assert ("old", "db") in remarks(repo("restore", "latest", tmp_path / "out", "--json", code=3))
     assert (tmp_path / "out/db/data").read_bytes() == b"saved"
 
@@ -194,3 +198,11 @@ def test_two_equal_small_restores_do_not_fail_each_other(repo, tmp_path):
     first.signal_all(signal.SIGCONT)
     first.wait()
     assert sorted(os.listdir(out)) == sorted(os.listdir(tmp_path / "many"))
+
+
+@needs_root
+def test_an_urgent_path_comes_back_below_a_directory_that_must_be_taken_over(repo, source, tmp_path):
+    (source / "db/data").unlink()
+    os.chown(source / "db", 5002, 5002)
+    repo("restore", "latest", source, "--overwrite", "if-changed", "--in-order", write(tmp_path / "order", b"db/data"))
+    assert ((source / "db").stat().st_uid, (source / "db/data").read_bytes()) == (0, b"saved")
