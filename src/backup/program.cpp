@@ -19,12 +19,8 @@ class Backup final : public Program {
     if (source) context_.emplace(repository_, closing_.emplace(*source), services_, parameters_).omitted_rule = omitted;
   }
 
-  Resumption mayResume(ByteView begun, const Stage& stage) override {
-    Resumption resumption = mayResumeBackup(decode<BackupParameters>(begun), parameters_);
-    if (resumption.answer != Resumption::kResume || stage.last) return resumption;
-    const std::optional<std::string> lost = lostSegment(repository_.store(), stage.tables, services_.run);
-    return lost ? Resumption{Resumption::kReplace, fmt::format("the store has lost {} of the open run", *lost)}
-                : resumption;
+  Resumption mayResume(ByteView begun, const Stage& /*stage*/) override {
+    return mayResumeBackup(decode<BackupParameters>(begun), parameters_);
   }
 
   void advance(Stage& stage) override {

@@ -8,6 +8,7 @@
 #include "repository/reserve.h"
 #include "restore/restore.h"
 #include "runner/deadline.h"
+#include "upkeep/copy/copy.h"
 
 namespace sheaf {
 namespace {
@@ -26,28 +27,55 @@ void releaseUnusedLog(Repository& repository, const BackupParameters& parameters
   }
 }
 
+void releaseHolds(Session& session, Workspace& workspace, const Run& run) {
+  if (run.kind == kRestoreKind) releaseForRun(session.repository(), run.name);
+  if (run.kind != kCopyKind) return;
+  try {
+    const auto from = decode<CopyParameters>(loadParameters(workspace, run));
+    Repository origin(RepositoryAccess{from.location, from.ledger, from.id, session.access().key});
+    releaseForRun(origin, copyHolder(session.repository()));
+  } catch (const Error& error) {
+    warn(fmt::format("the origin's snapshots may stay held until the next copy: {}", error.what()));
+  }
+}
+
+// A run that has done all of its work is given up only if it cannot be finished.
+bool finishDecided(Session& session, Runner& runner, const Run& run) {
+  if (run.state != Run::kDecided || run.revision != kRunRevision) return false;
+  const RunReport report = finishWithoutSource(runner, run);
+  if (report.exit == Exit::kIncomplete) fail(Fault::kFailed, "the run is still open: {}", report.failure);
+  if (report.exit != Exit::kComplete) return false;
+  if (session.json) {
+    printJson({{"type", "finished"}, {"run", run.id}, {"name", run.name}});
+  } else {
+    fmt::print("{} ({}) had done all of its work, and is now finished\n", run.name, run.id);
+  }
+  return true;
+}
+
 Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
   const Run run = choice.require(runner.workspace());
   std::optional<BackupParameters> backup;
   if (run.kind == kBackupKind && run.revision == kRunRevision) {
-    tolerate(Fault::kNotFound,
-             [&] { backup = decode<BackupParameters>(withParameters(runner.workspace(), run).parameters); });
+    const auto load = [&] { backup = decode<BackupParameters>(loadParameters(runner.workspace(), run)); };
+    tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
   }
   runner.workspace().store.ignoreDeniedRemovals();
   Repository& repository = session.repository();
+  const auto write = [&](const std::function<void()>& body) {
+    livesInRepository(run) ? withReserve(repository.store(), body) : body();
+  };
+  if (livesInRepository(run)) write([&] { requireKnownPlace(repository); });
+  if (finishDecided(session, runner, run)) return Exit::kComplete;
   bool abandoned = false;
-  if (livesInRepository(run)) {
-    withReserve(repository.store(), [&] {
-      requireKnownPlace(repository);
-      abandoned = runner.abandon(run);
-    });
-  } else {
+  write([&] {
+    // It may have made its snapshot the head, and not have listed it.
+    if (run.state == Run::kDecided && livesInRepository(run))
+      repository.relist(repository.listingUpTo(repository.heads()));
     abandoned = runner.abandon(run);
-    if (abandoned && run.kind == kRestoreKind) releaseForRun(repository, run.name);
-  }
-  if (!abandoned) {
-    fail(Fault::kFailed, "{} has done all of its work; 'sheaf join' finishes it", run.name);
-  }
+  });
+  if (!abandoned) fail(Fault::kFailed, "{} has just ended, or is about to", run.name);
+  releaseHolds(session, runner.workspace(), run);
   if (backup) releaseUnusedLog(repository, *backup);
   if (session.json) {
     printJson({{"type", "aborted"}, {"run", run.id}, {"name", run.name}});

@@ -23,7 +23,7 @@ class Job::State {
         host_(host),
         records_(workspace, run.id),
         reachability_(host),
-        clock_(run.started, options_.keeps_time),
+        clock_(run.started, options_.drives),
         shared_{run_,
                 records_,
                 {host,
@@ -58,6 +58,8 @@ class Job::State {
     sendStatusSoon();
   }
 
+  bool attended() const { return attended_; }
+
  private:
   Slot& slot(SlotIndex index) { return index == kMainSlot ? main_ : extras_[index - 1]; }
 
@@ -73,8 +75,8 @@ class Job::State {
 
   // A driving command stops its own jobs.
   void keepDeadline() {
-    while (!options_.keeps_time && (!deadline_ || clock_.read() < *deadline_)) sleepFor(kHeartbeat);
-    if (!options_.keeps_time) stop(/*all=*/false);
+    while (!options_.drives && (!deadline_ || clock_.read() < *deadline_)) sleepFor(kHeartbeat);
+    if (!options_.drives) stop(/*all=*/false);
     Signal().wait();
   }
 
@@ -104,6 +106,7 @@ class Job::State {
 
   void speak(Link& link) {
     status_.job = options_.name;
+    status_.drives = options_.drives;
     status_.machine = options_.machine;
     status_.watches = options_.watches;
     status_.walkers = options_.walkers;
@@ -137,6 +140,7 @@ class Job::State {
       credit_.grant(order.credit);
       credit_.shareWindows(std::move(order.windows));
       jobs_ = order.jobs;
+      attended_ = order.attended;
       clock_.hear(order.time);
       // A lead that has not read the ledger yet knows of none.
       if (order.limits && order.deadline != deadline_) {
@@ -188,6 +192,7 @@ class Job::State {
   Instant back_off_until_;
   Duration next_back_off_ = kFirstBackOff;
   std::optional<Run> ended_;
+  bool attended_ = false;
   std::optional<Time> deadline_;  // unless it had passed when the job heard of it
 };
 
@@ -197,6 +202,8 @@ Job::Job(Workspace& workspace, const Run& run, JobOptions options, Host& host, c
 Job::~Job() = default;
 
 std::optional<Run> Job::run() { return state_->run(); }
+
+bool Job::attended() const { return state_->attended(); }
 
 void Job::stop(bool all) { state_->stop(all); }
 

@@ -16,7 +16,7 @@ struct JobOptions {
   uint64_t checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
   ChartedCounters charted;
   uint64_t machine = randomNumber();  // equal for the jobs of one command, which share their mounts
-  bool keeps_time = true;             // its clock is the run's (engine/run_clock.h)
+  bool drives = true;                 // its command does, and so its clock is the run's (engine/run_clock.h)
 };
 
 // A job daemon: works on whatever shard the lead assigns, and becomes the lead when there is none.
@@ -32,6 +32,8 @@ class Job {
   // Commits what has been done, and ends, within kStopPatience whatever the store does. With `all`, so do the
   // run's other jobs.
   void stop(bool all);
+  // Whether a command was driving the run when this job last heard of it.
+  bool attended() const;
 
  private:
   class State;

@@ -35,7 +35,7 @@ class Lead {
             race({[this] { keepRole(); }, [this] { showProgress(); }, [this] { watchDeadline(); },
                   [this] { runStagesUnlessOvertaken(); }});
             if (run_.record.live()) return;
-            tolerate(Fault::kUnavailable, [this] { records_.removeAll(); });
+            cleanUp();
             jobs_.dismiss(run_.record);
           }});
     return resigning_ ? LeadEnd::kResigned : LeadEnd::kOver;
@@ -45,6 +45,14 @@ class Lead {
   void hear(Member* member) {
     if (scheduler_ != nullptr) scheduler_->hear(member);
     if (member != nullptr) governor_.hear(*member);
+  }
+
+  void cleanUp() {
+    try {
+      records_.removeAll();
+    } catch (
+        const Error&) {  // NOLINT(bugprone-empty-catch): the run has ended all the same, and a prune makes up for it
+    }
   }
 
   // A call that hangs cannot be cancelled, but the links close at once, and the key stands still.
@@ -149,7 +157,7 @@ class Lead {
     if (!run_.record.live()) return;
     stamp_ = run_.record.stamp;
     readCaps();
-    plan_ = records_.getPlan(run_.record.stage_object);
+    plan_ = loadPlan(workspace_, run_.record);
     term_.clock.hear(plan_.planned);
     program_ = term_.factory(term_.run.kind, term_.run.parameters, services_);
 

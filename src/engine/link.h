@@ -33,6 +33,7 @@ struct JobStatus {
   bool impaired = false;  // see Reachability
   bool stalled = false;
   bool hung = false;
+  bool drives = false;  // its command does
   uint64_t machine = 0;
   bool backing_off = false;  // it has proved slow
   bool stopping = false;
@@ -74,6 +75,7 @@ struct LeadOrder {
   // By the run's clock.
   Time time;
   std::optional<Time> deadline;
+  bool attended = false;  // a command drives the run
 
   // What is left to say after this has been sent.
   LeadOrder lasting() const {

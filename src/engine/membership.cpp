@@ -60,7 +60,10 @@ void Membership::serve() {
 void Membership::converse(Link& link) {
   Member member{decode<JobStatus>(link.receive()), {.ended = ended_}};
   const auto place = members_.insert(members_.end(), &member);
+  const size_t drives = member.status.drives ? 1 : 0;
+  drivers_ += drives;
   const absl::Cleanup leave = [&] {
+    if (!ended_) drivers_ -= drives;
     members_.erase(place);
     left_.notifyAll();
   };
@@ -79,6 +82,7 @@ void Membership::converse(Link& link) {
             order.credit = std::exchange(member.account.granted, {});
             order.time = clock_.read();
             order.deadline = deadline_;
+            order.attended = drivers_ > 0;
             link.send(encode(std::exchange(order, order.lasting())));
             member.wake.awaitFor(kHeartbeat, [&] { return member.order_due; });
           }

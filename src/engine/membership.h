@@ -93,6 +93,7 @@ class Membership {
   std::function<void(Member*)> heard_;
   std::list<Member*> members_;
   std::map<uint64_t, Instant> hang_heard_at_;  // by machine
+  size_t drivers_ = 0;                         // among the members; it stays as it is when the run has ended
   bool stop_all_ = false;
   std::optional<Run> ended_;
   Signal left_;

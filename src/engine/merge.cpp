@@ -168,12 +168,17 @@ std::vector<Task> takeTierMerges(Tables& tables, size_t fan_in) {
   return tasks;
 }
 
+Table mergedSegments(const std::vector<Task>& tasks) {
+  Table segments;
+  for (const Task& task : tasks) {
+    if (task.kind == kMergeKind) append(segments, decode<Merge>(task.state).inputs);
+  }
+  return segments;
+}
+
 std::set<std::string> mergeInputs(const std::vector<Task>& tasks) {
   std::set<std::string> objects;
-  for (const Task& task : tasks) {
-    if (task.kind != kMergeKind) continue;
-    for (Segment& segment : decode<Merge>(task.state).inputs) objects.insert(std::move(segment.object));
-  }
+  for (Segment& segment : mergedSegments(tasks)) objects.insert(std::move(segment.object));
   return objects;
 }
 

@@ -34,7 +34,9 @@ bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole = D
 // the tasks that merge them.
 std::vector<Task> takeTierMerges(Tables& tables, size_t fan_in = kLeastFanIn);
 
-// The objects that the merges among `tasks` read or pass on.
+// The segments that the merges among `tasks` read or pass on.
+Table mergedSegments(const std::vector<Task>& tasks);
+// Their objects.
 std::set<std::string> mergeInputs(const std::vector<Task>& tasks);
 
 // The share of a walker that a merge task takes while it runs, as 1 / kMergesAtOnce of its width.

@@ -59,14 +59,28 @@ void RunRecords::removeAll() {
   for (const char* folder : {"shards/", "leads/", "deadlines/"}) {
     for (const auto& [key, value] : workspace_.ledger.list(folder)) keys.push_back(key);
   }
-  for (const Run& run : listRuns(workspace_)) {
-    if (!run.live()) continue;
-    std::erase_if(keys, [&](const std::string& key) {
-      return key.starts_with(shardFolder(run.id)) || key == leadKey(run.id) || key == deadlineKey(run.id);
-    });
+  const auto isOf = [](const std::string& run) {
+    return [&run](const std::string& key) {
+      return key.starts_with(shardFolder(run)) || key == leadKey(run) || key == deadlineKey(run);
+    };
+  };
+  std::vector<Run> runs;
+  // A damaged record may be that of any other run.
+  if (!tolerate(Fault::kDamaged, [&] { runs = listRuns(workspace_); })) std::erase_if(keys, std::not_fn(isOf(run_)));
+  for (const Run& run : runs) {
+    if (run.live()) std::erase_if(keys, isOf(run.id));
   }
   removeKeys(workspace_.ledger, keys);
   removal.wait();
+}
+
+StagePlan loadPlan(Workspace& workspace, const Run& run) {
+  try {
+    return RunRecords(workspace, run.id).getPlan(run.stage_object);
+  } catch (const Error& error) {
+    if (run.state != Run::kDecided || !isLoss(error)) throw;
+    return {{.name = "ending", .stamp = run.stamp, .state = run.result, .counters = run.counters, .last = true}};
+  }
 }
 
 }  // namespace sheaf

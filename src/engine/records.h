@@ -61,6 +61,8 @@ std::string limitsKey(const std::string& name);
 std::string deadlineKey(const std::string& run);
 std::string leadKey(const std::string& run);
 
+inline bool isLoss(const Error& error) { return error.fault() == Fault::kNotFound || error.fault() == Fault::kDamaged; }
+
 template <typename Record>
 struct Versioned {
   Record record;
@@ -145,5 +147,8 @@ class RunRecords {
   Workspace& workspace_;
   std::string run_;
 };
+
+// If that of a decided run is lost, its record stands in, with no tables.
+StagePlan loadPlan(Workspace& workspace, const Run& run);
 
 }  // namespace sheaf

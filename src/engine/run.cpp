@@ -153,9 +153,16 @@ bool abortRun(Workspace& workspace, const std::string& name, const std::string& 
   }
 }
 
-Stage loadStage(Workspace& workspace, const Run& run) {
-  return RunRecords(workspace, run.id).getPlan(run.stage_object).stage;
+bool disownRun(Workspace& workspace, const Run& run) {
+  const auto [latest, version] = readRecord<Run>(workspace, runKey(run.name));
+  if (latest.id != run.id || latest.state != Run::kDecided) return false;
+  const Run nameless{.name = run.name, .id = randomName(), .state = Run::kAborted};
+  if (!prepareSwap(workspace, runKey(run.name), version, nameless)()) return false;
+  RunRecords(workspace, run.id).removeAll();
+  return true;
 }
+
+Stage loadStage(Workspace& workspace, const Run& run) { return loadPlan(workspace, run).stage; }
 
 Limits readLimits(Workspace& workspace, const std::string& name) {
   return readRecord<Limits>(workspace, limitsKey(name)).record;

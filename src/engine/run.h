@@ -15,6 +15,7 @@ struct Workspace {
   Store& store;
   Ledger& ledger;
   Sealer& sealer;
+  bool is_scratch = false;  // it may be lost at any time, in whole or in part
 };
 
 // Raise it whenever a run's own records change their encoding or their meaning: parameters, stages, checkpoints,
@@ -73,6 +74,9 @@ Run withParameters(Workspace& workspace, Run run);
 
 // Gives up the open run, after which it can commit nothing. False if there was none, or `id` is given and is not its.
 bool abortRun(Workspace& workspace, const std::string& name, const std::string& id = {});
+// Gives up a decided run whose conclusion cannot be finished. A lead may yet publish, so the ledger forgets the run's
+// id: prune then takes the care that it takes with any run that it does not know.
+bool disownRun(Workspace& workspace, const Run& run);
 // Replaces the records that cannot be read with those of aborted runs, and counts them.
 size_t abortDamagedRuns(Workspace& workspace);
 

@@ -8,7 +8,7 @@ namespace {
 
 RunSurvey surveyStage(Workspace& workspace, const Run& run) {
   RunRecords records(workspace, run.id);
-  const auto plan = records.getPlan(run.stage_object);
+  const auto plan = loadPlan(workspace, run);
   ShardTracker shards = ShardTracker::load(records, plan);
   RunSurvey survey{.phase = run.state == Run::kOpen && plan.shards.empty() ? "open" : plan.stage.name,
                    .lead = readRecord<LeadRecord>(workspace, leadKey(run.id)).record.job,

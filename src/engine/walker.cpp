@@ -48,6 +48,9 @@ void runWalker(Stream& stream, Store& store, Sealer& sealer, const ProgramFactor
               work(daemon, store, sealer, factory);
             } catch (const Error& error) {
               daemon.send({.failure = Failure{error.fault(), error.what()}});
+            } catch (const std::bad_alloc&) {
+              // The process dies of it, and is replaced.
+              throw;
             } catch (const std::exception& error) {
               daemon.send({.failure = Failure{Fault::kFailed, error.what()}});
             }

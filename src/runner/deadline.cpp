@@ -89,6 +89,17 @@ bool outwaitLesserRun(Workspace& workspace, const BackupParameters& wanted) {
   return true;
 }
 
+RunReport finishWithoutSource(Runner& runner, const Run& run) {
+  Run local;
+  try {
+    local = withParameters(runner.workspace(), run);
+  } catch (const Error& error) {
+    if (!isLoss(error)) throw;
+    return {.run = run, .failure = error.what(), .exit = Exit::kFailed};
+  }
+  return runner.drive(run.kind == kBackupKind ? withoutSource(local) : local);
+}
+
 RunReport closeWithoutSource(Caller& caller, Runner& runner, const Run& run) {
   if (run.kind != kBackupKind) fail(Fault::kUsage, "--keep is for backups, and {} is none", run.name);
   if (run.revision != kRunRevision) {

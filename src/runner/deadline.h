@@ -18,6 +18,9 @@ void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted);
 // If a run that reads less than `wanted` is at work, waits until it is not, and returns true.
 bool outwaitLesserRun(Workspace& workspace, const BackupParameters& wanted);
 
+// Concludes a decided run of any kind, with no call to a backup's source.
+RunReport finishWithoutSource(Runner& runner, const Run& run);
+
 // Closes an open backup at once, with no call to its source.
 RunReport closeWithoutSource(Caller& caller, Runner& runner, const Run& run);
 

@@ -1,7 +1,10 @@
 #include "runner/open.h"
 
 #include "base/retry.h"
+#include "base/warnings.h"
+#include "engine/losses.h"
 #include "engine/survey.h"
+#include "store/listing_lag.h"
 
 namespace sheaf {
 namespace {
@@ -11,26 +14,48 @@ bool hasMovedOn(Workspace& workspace, const Run& run) {
   return !latest || latest->id != run.id || latest->stamp != run.stamp || latest->state != run.state;
 }
 
+// A decided run of the repository publishes what it can. A store that has just restarted may deny what it has.
+std::optional<std::string> lastingLoss(Workspace& workspace, const Run& run) {
+  if (run.revision != kRunRevision || (run.state == Run::kDecided && !workspace.is_scratch)) return std::nullopt;
+  std::optional<std::string> loss;
+  const auto look = [&] { return !(loss = findLoss(workspace, run)) || hasMovedOn(workspace, run); };
+  if (!look()) awaitListed(workspace.store, "a part of the open run", look);
+  return loss;
+}
+
+Resumption ask(Workspace& workspace, Run& run, const RunRequest& request, const ProgramFactory& factory) {
+  SegmentCache cache(workspace.store, workspace.sealer);
+  Services services{run.id, workspace.sealer, cache};
+  run = withParameters(workspace, run);
+  Stage stage = loadStage(workspace, run);
+  stage.counters = surveyRun(workspace, run).counters;
+  Resumption resumption = factory(request.kind, request.parameters, services)->mayResume(run.parameters, stage);
+  // All of its work is done, so it is not given up.
+  if (resumption.answer == Resumption::kReplace && run.state == Run::kDecided) return {Resumption::kFinishFirst};
+  return resumption;
+}
+
 // Adds its parameters to `run`. Nothing if the run has moved on meanwhile, and must be read again.
 std::optional<Resumption> judge(Workspace& workspace, Run& run, const RunRequest& request,
                                 const ProgramFactory& factory) {
-  SegmentCache cache(workspace.store, workspace.sealer);
-  Services services{run.id, workspace.sealer, cache};
+  Resumption resumption;
+  std::optional<std::string> loss;
   try {
-    run = withParameters(workspace, run);
-    Stage stage = loadStage(workspace, run);
-    stage.counters = surveyRun(workspace, run).counters;
-    Resumption resumption = factory(request.kind, request.parameters, services)->mayResume(run.parameters, stage);
-    if (resumption.answer == Resumption::kResume) return resumption;
-    if (hasMovedOn(workspace, run)) return std::nullopt;
-    // All of its work is done, so it cannot be given up.
-    if (resumption.answer == Resumption::kReplace && run.state == Run::kDecided) return {{Resumption::kFinishFirst}};
-    return resumption;
+    loss = lastingLoss(workspace, run);
+    if (!loss) resumption = ask(workspace, run, request, factory);
   } catch (const Error& error) {
-    if (error.fault() != Fault::kNotFound) throw;
+    if (!isLoss(error)) throw;
     if (hasMovedOn(workspace, run)) return std::nullopt;
-    fail(Fault::kDamaged, "the open run cannot go on: {}. `sheaf abort {}` gives it up", error.what(), run.name);
+    if (!workspace.is_scratch) {
+      if (error.fault() == Fault::kDamaged) throw;
+      fail(Fault::kDamaged, "the open run cannot go on: {}. `sheaf abort {}` gives it up", error.what(), run.name);
+    }
+    loss = error.what();
   }
+  if (loss) resumption = {Resumption::kReplace, *loss};
+  if (resumption.answer != Resumption::kResume && hasMovedOn(workspace, run)) return std::nullopt;
+  if (loss) warnUser(fmt::format("the open run has lost a part of its work, and begins anew: {}", *loss));
+  return resumption;
 }
 
 }  // namespace
@@ -54,7 +79,8 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
     NewRun fresh{.parameters = request.parameters};
     if (request.prepare) request.prepare(fresh);
     // Last, as machines that have joined it wait only a moment for the next.
-    if (live && abortRun(workspace, run->name, run->id)) replaced = run->id;
+    if (live && (run->state == Run::kDecided ? disownRun(workspace, *run) : abortRun(workspace, run->name, run->id)))
+      replaced = run->id;
     run = openRun(workspace, request.name, request.kind, fresh.parameters, fresh.start, fresh.id);
     if (run->id != fresh.id) continue;
     run->parameters = std::move(fresh.parameters);

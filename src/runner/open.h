@@ -3,9 +3,10 @@
 // The one rule by which a command opens a run, or takes up the open run of that name:
 //
 // 1. A run of another revision is refused, with the name of the release that began it.
-// 2. Otherwise Program::mayResume() decides, and a run that goes on keeps the parameters that it began with.
-// 3. A run is given up only if it has not moved on since the program looked at it.
-// 4. If another command opens a run first, the same rule is applied to that one.
+// 2. One that has lost a part of what it stored is given up.
+// 3. Otherwise Program::mayResume() decides, and a run that goes on keeps the parameters that it began with.
+// 4. A run is given up only if it has not moved on since the program looked at it.
+// 5. If another command opens a run first, the same rule is applied to that one.
 
 #include "engine/run.h"
 

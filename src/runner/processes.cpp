@@ -69,9 +69,9 @@ class ProcessHost : public Host {
   // Returns after the last message.
   void deliver() {
     for (bool last = false; !last; outbox_.pop_front()) {
-      posted_.await([this] { return !outbox_.empty(); });
+      if (!posted_.awaitFor(kJobHeartbeat, [this] { return !outbox_.empty(); })) post({.goes_on = true});
       parent_.send(encode(outbox_.front()));
-      last = !outbox_.front().notice;
+      last = outbox_.front().isLast();
     }
   }
 
@@ -113,12 +113,18 @@ JobMessage runJob(FrameStream& parent, const JobLaunch& launch, ProcessHost& hos
     if (launch.run.kind == kBackupKind) site.workspace().store.ignoreDeniedRemovals();
     host.startFirstWalker();
     Job job(site.workspace(), launch.run, launch.options, host, site.factory());
-    race({[&] { last.ended = job.run(); },
+    race({[&] {
+            last.ended = job.run();
+            last.attended = job.attended();
+          },
           [&] {
             while (true) job.stop(decode<JobStop>(parent.receive().record).all);
           }});
   } catch (const Error& error) {
     last.failure = {error.fault(), error.what()};
+  } catch (const std::bad_alloc&) {
+    // The process dies of it, and is replaced.
+    throw;
   } catch (const std::exception& error) {
     last.failure = {Fault::kFailed, error.what()};
   }

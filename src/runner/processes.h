@@ -21,12 +21,17 @@ struct JobStop {
   bool all = false;
 };
 
-// A job's last message has no notice.
+constexpr Duration kJobHeartbeat = 1s;
+
 struct JobMessage {
   std::optional<Notice> notice;
   std::optional<Run> ended;
   std::optional<Failure> failure;
-  bool starved = false;  // the failure is that it could start no walker
+  bool attended = false;  // see Job::attended()
+  bool goes_on = false;   // it is not the last, but only a sign of life
+  bool starved = false;   // the failure is that it could start no walker
+
+  bool isLast() const { return !notice && !goes_on; }
 };
 
 // The bodies of `sheaf job` and `sheaf walker`.

@@ -2,17 +2,15 @@
 
 #include <sys/stat.h>
 
-#include <filesystem>
-
 #include "base/location.h"
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "engine/deadline.h"
 #include "engine/run_clock.h"
 #include "engine/survey.h"
-#include "repository/run_folders.h"
 #include "runner/backup_run.h"
 #include "runner/fieldwork.h"
+#include "runner/scratch_tables.h"
 #include "runner/stopping.h"
 #include "runner/supervisor.h"
 
@@ -35,13 +33,13 @@ SiteAddress siteAddress(Caller& caller, const std::string& scratch) {
   return {caller.access(), scratch, isDirectory(scratch) ? scratch + "/ledger" : caller.access().ledger};
 }
 
-// Only what runs put there, as the user may have named a directory that holds other things.
-void emptyScratch(const std::filesystem::path& scratch, const std::string& run) {
-  std::error_code ignored;
-  for (const char* folder : kRunFolders) {
-    std::filesystem::remove_all(scratch / folder / run, ignored);
-    std::filesystem::remove(scratch / folder, ignored);
-  }
+// True if they have moved. Within a phase none falls, whatever a lead says whose run has just been given up.
+bool takeCounts(RunSurvey& seen, const Notice& notice) {
+  if (notice.counters.empty()) return false;
+  const Counters before = std::exchange(seen.counters, notice.counters);
+  if (std::exchange(seen.phase, notice.phase) != notice.phase) return true;
+  for (const auto& [name, amount] : before) seen.counters[name] = std::max(amount, seen.counters[name]);
+  return seen.counters != before;
 }
 
 }  // namespace
@@ -52,7 +50,7 @@ struct Runner::State {
 
   RunReport work(const Run& run, Role role);
   // Keeps `seen` at the counts that the run has last acknowledged.
-  JobMessage runJobs(const Run& run, Role role, std::string& stopped, Counters& seen);
+  JobMessage runJobs(const Run& run, Role role, std::string& stopped, RunSurvey& seen);
   void setDeadline(const Run& run, bool closes_at_once);
   void upholdDeadline(const Run& run);
   void keepOutlook(const Run& run, Estimator& estimator);
@@ -62,16 +60,16 @@ struct Runner::State {
   SiteAddress address;
   Site site;
   std::optional<Deadline::Window> window;  // of the run that it drives
-  std::vector<std::string> ended;
+  ScratchTables scratch{isDirectory(options.scratch) ? options.scratch : ""};
 };
 
-JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stopped, Counters& seen) {
+JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stopped, RunSurvey& seen) {
   std::vector<JobLaunch> launches;
   const uint64_t machine = randomNumber();
   for (JobOptions& job : planJobs(options, address.scratch.empty() ? address.access.ledger : address.scratch_ledger)) {
     job.watches &= role == Role::kDrives;
     job.machine = machine;
-    job.keeps_time = role == Role::kDrives;
+    job.drives = role == Role::kDrives;
     launches.push_back({address, run, std::move(job)});
     launches.back().site.joins = role == Role::kJoins;
   }
@@ -81,7 +79,7 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
   Supervisor jobs(std::move(launches), [&, show = caller.watchRun(run)](const Notice& notice) {
     if (notice.kind == Notice::kProgress || notice.kind == Notice::kCheckpoint) {
       estimator.observe(notice.phase, notice.counters);
-      if (!notice.counters.empty() && std::exchange(seen, notice.counters) != seen) moved_at = now();
+      if (takeCounts(seen, notice)) moved_at = now();
     }
     warned |= notice.kind == Notice::kWarning;
     show(notice, estimator.outlook());
@@ -165,26 +163,30 @@ void Runner::State::keepOutlook(const Run& run, Estimator& estimator) {
 
 RunReport Runner::State::work(const Run& run, Role role) {
   const Instant started = now();
-  const Counters before = surveyRun(site.workspace(), run).counters;
+  RunSurvey seen = surveyRun(site.workspace(), run);
+  const Counters before = seen.counters;
   RunReport report{
       .run = run, .failure = "stopped by the command that drives the run, or at its time", .exit = Exit::kIncomplete};
-  Counters seen = before;
   const JobMessage last = runJobs(run, role, report.failure, seen);
   report.seconds = toSeconds(now() - started);
 
+  bool is_stuck = false;
   if (last.ended) {
     report.run = *last.ended;
+    report.run.parameters = run.parameters;
     const bool closed = report.run.state == Run::kClosed;
     report.failure = closed ? "" : "the run was aborted";
     report.exit = closed ? Exit::kComplete : Exit::kFailed;
-    if (role == Role::kDrives) ended.push_back(run.id);
+    if (role == Role::kDrives) scratch.discard(run.id);
+    report.attended = last.attended;
   } else {
     if (last.failure) {
       report.failure = last.failure->message;
       const Fault fault = last.failure->fault;
       if (!isResumable(fault)) report.exit = Exit::kFailed;
+      is_stuck = !isResumable(fault) && report.failure.find("sheaf abort") == std::string::npos;
     }
-    report.run.counters = seen;
+    report.run.counters = seen.counters;
     // The store may be why the run has stopped.
     constexpr Duration kSurveyPatience = 3s;
     try {
@@ -199,8 +201,12 @@ RunReport Runner::State::work(const Run& run, Role role) {
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the first failure is the one to tell
     }
   }
+  if (is_stuck && report.run.live()) {
+    report.failure += fmt::format(" (if that lasts, `sheaf abort {}{}` gives the run up)", run.name,
+                                  options.scratch.empty() ? "" : " --scratch " + options.scratch);
+  }
   // The record of a run that was given up lacks what its last stage had done.
-  if (report.run.state == Run::kAborted) report.run.counters = seen;
+  if (report.run.state == Run::kAborted) report.run.counters = seen.counters;
   if (run.kind == kBackupKind && !report.run.live()) {
     reportStoredSnapshot(caller.repository(), decode<BackupParameters>(run.parameters), report);
   }
@@ -209,23 +215,29 @@ RunReport Runner::State::work(const Run& run, Role role) {
   return report;
 }
 
-Runner::Runner(Caller& caller, RunnerOptions options) : state_(std::make_unique<State>(caller, std::move(options))) {}
-
-Runner::~Runner() {
-  if (!isDirectory(state_->options.scratch)) return;
-  for (const std::string& run : state_->ended) emptyScratch(state_->options.scratch, run);
+Runner::Runner(Caller& caller, RunnerOptions options) : state_(std::make_unique<State>(caller, std::move(options))) {
+  // As a cleaner of old files leaves them.
+  if (isDirectory(state_->options.scratch)) abortDamagedRuns(workspace());
 }
 
+Runner::~Runner() = default;
+
 OpenedRun Runner::open(const RunRequest& request) {
+  // `join` leaves the tables of a run that it has ended.
+  const std::optional<Run> last = findRun(workspace(), request.name);
   OpenedRun opened = openOrResume(workspace(), notingVantage(request), state_->site.factory());
-  if (!opened.replaced.empty()) state_->ended.push_back(opened.replaced);
+  state_->scratch.use(opened.run.id);
+  if (last && last->id != opened.run.id) state_->scratch.discard(last->id);
+  if (!opened.replaced.empty()) state_->scratch.discard(opened.replaced);
   if (!opened.remark.empty()) warnUser(opened.remark);
   return opened;
 }
 
 bool Runner::abandon(const Run& run) {
-  if (!abortRun(workspace(), run.name, run.id)) return false;
-  state_->ended.push_back(run.id);
+  if (!(run.state == Run::kDecided && run.revision == kRunRevision ? disownRun(workspace(), run)
+                                                                   : abortRun(workspace(), run.name, run.id)))
+    return false;
+  state_->scratch.discard(run.id);
   return true;
 }
 

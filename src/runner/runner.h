@@ -23,6 +23,7 @@ struct RunReport {
   double seconds = 0;
   std::string failure;          // why it did not finish
   Exit exit = Exit::kComplete;  // kIncomplete or kFailed if it did not
+  bool attended = false;        // a command was driving it when it ended, and tells its verdict
 };
 
 // Holds a workspace, and drives runs in it.
@@ -44,7 +45,7 @@ class Runner {
   bool couldResume(const Run& run);
   // Like drive(), for a run that another command drives: it shows no progress, and empties no scratch.
   RunReport join(const Run& run);
-  // Aborts the run, whose scratch then goes with the Runner. False if it was not open.
+  // Gives the run up, and its scratch then goes with the Runner. False if it is no longer in the state that `run` has.
   bool abandon(const Run& run);
 
  private:

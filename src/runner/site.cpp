@@ -29,7 +29,8 @@ Site::Site(const SiteAddress& address)
                           ? nullptr
                           : openLedger(address.scratch_ledger, scratchScope(address, repository_.sealer()))),
       workspace_{scratch_store_ ? *scratch_store_ : repository_.store(),
-                 scratch_ledger_ ? *scratch_ledger_ : repository_.ledger(), repository_.sealer()},
+                 scratch_ledger_ ? *scratch_ledger_ : repository_.ledger(), repository_.sealer(),
+                 scratch_store_ != nullptr},
       factory_(comparingVantage(programFactory(repository_), address.joins)) {}
 
 }  // namespace sheaf

@@ -106,11 +106,22 @@ JobMessage Supervisor::converse(Stream& stream, const JobLaunch& launch) {
     changed_.await([this] { return stop_.has_value(); });
     frames.send(encode(*stop_));
   });
-  while (true) {
-    auto message = decode<JobMessage>(frames.receive().record);
-    if (!message.notice) return message;
-    show_(*message.notice);
-  }
+  JobMessage message;
+  // Counted in beats, so that a pause of this process too does not count.
+  int silent_beats = 0;
+  race({[&] {
+          while (!(message = decode<JobMessage>(frames.receive().record)).isLast()) {
+            silent_beats = 0;
+            if (message.notice) show_(*message.notice);
+          }
+        },
+        [&] {
+          while (silent_beats++ < most_silent_beats_) sleepFor(kJobHeartbeat);
+          // Slow work must end too.
+          most_silent_beats_ *= 2;
+          fail(Fault::kUnavailable, "job {} is silent", launch.options.name);
+        }});
+  return message;
 }
 
 }  // namespace sheaf

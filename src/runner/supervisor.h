@@ -5,8 +5,8 @@
 
 namespace sheaf {
 
-// Keeps the job processes of one command running on this machine. One that dies is replaced. One that the machine has
-// no room for waits while the others work, and only the last one fails.
+// Keeps the job processes of one command running on this machine. One that dies or falls silent is replaced. One that
+// the machine has no room for waits while the others work, and only the last one fails.
 class Supervisor {
  public:
   Supervisor(std::vector<JobLaunch> launches, std::function<void(const Notice&)> show);
@@ -27,6 +27,7 @@ class Supervisor {
   JobMessage outcome_;
   size_t running_ = 0;
   size_t waiting_ = 0;  // among those
+  int most_silent_beats_ = 8;
   bool watched_to_the_end_ = false;
   Signal changed_;
 };

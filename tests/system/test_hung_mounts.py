@@ -61,6 +61,7 @@ def test_a_source_with_a_dead_server_gives_way_to_the_others(repo, simfs_up, tmp
     simfs("down", projects.folder, "oss1")
     night = repo.start("backup", *ONE, *configured, "--stop-at", "60s")
     assert night.wait_for("summary", lambda line: line["source"] == "home")["verdict"] == "complete"
+    assert night.lines("summary")[0]["snapshot"] is None
 
 
 def test_every_shard_of_three_lost_jobs_has_a_successor(repo, simfs_up):
@@ -72,6 +73,7 @@ def test_every_shard_of_three_lost_jobs_has_a_successor(repo, simfs_up):
     def owners():
         return [shard["job"] for shard in repo("status", "--json").lines("shard")]
     wait_until(lambda: len(set(owners()) - {"", None}) == 4, "work for all")
+    repo("limit", "--max-ops", 1)
     for helper in helpers:
         os.killpg(helper.process.pid, signal.SIGKILL)
-    wait_until(lambda: len(set(owners())) == 1, "the survivor to have every shard")
+    wait_until(lambda: len(jobs := owners()) > 3 and all(jobs) and len(set(jobs)) == 1, "one job with all shards")
