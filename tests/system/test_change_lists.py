@@ -49,6 +49,13 @@ def test_a_list_is_followed_and_the_rolling_rescan_finds_what_it_left_out(repo, 
     assert "--rescan-every" in repo("backup", source, "--rescan-every", "7", code=None).stderr
 
 
+def test_a_name_that_no_file_can_have_is_absent(repo, tmp_path):
+    source, changes = tmp_path / "source", tmp_path / "changes"
+    make_many(source, 1, 1)
+    changes.write_text(f"from 1\nlook {'x' * 300}\nlook {'y' * 300}/below\nend 1\n")
+    assert [repo.backup(source, "--changes", changes)["mode"] for _ in range(2)] == ["full", "list"]
+
+
 def change_at_random(root, draw):
     paths = sorted(root.rglob("*"))
     directories = [root, *(path for path in paths if path.is_dir())]
@@ -82,6 +89,20 @@ def test_nights_from_the_differences_of_btrfs_snapshots(repo, owned, tmp_path):
         summary = repo.backup(view, "--name", "home", "--changes-command", BTRFS_CHANGES, "--rescan-every", "0")
         assert (summary["mode"], summary["proof"]) == ({0: "full", 4: "rescan"}.get(night, "list"), "frozen")
         assert_restores(repo, view, tmp_path / f"copy{night}")
+
+
+@needs_root
+def test_the_btrfs_example_lists_a_view_and_refuses_a_live_subvolume(repo, owned, tmp_path):
+    mount = owned(Local, "btrfs").path
+    home = mount / "home"
+    run("btrfs", "subvolume", "create", home)
+    view = f'v={mount}/view-$(date +%s%N); btrfs -q subvolume snapshot -r "$SHEAF_SOURCE_PATH" $v && echo $v'
+    for name, options, last_mode in (("views", ["--make-view", view], "list"), ("live", [], "rescan")):
+        for night in range(3):
+            (home / "file").write_text(f"{name} {night}")
+            summary = repo.backup(home, "--name", name, "--changes-command", BTRFS_CHANGES, *options)
+            assert repo("dump", summary["snapshot"], "file").stdout == f"{name} {night}"
+        assert summary["mode"] == last_mode
 
 
 def test_the_rolling_rescan_takes_no_churn_for_a_gap(repo, simfs_up):

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/site_command.h"
+#include "base/time.h"
 #include "store/store.h"
 #include "table/writer.h"
 
@@ -19,6 +20,7 @@ struct ChangeList {
   std::string next;  // empty if it cannot be trusted to lead anywhere
   Table hints;
   std::string flaw;  // why it cannot be followed, if so
+  Time made;         // the tree may have changed since, and only the next list will say so
 };
 
 // A list is read before its run is open, when nothing pins an object under the run's id. So its hints lie in this
