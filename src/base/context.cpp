@@ -32,10 +32,10 @@ Context::Context() {
 
 Context::Context(void (*entry)()) : entry_(entry), size_(kStackBytes) {
   void* mapping = mmap(nullptr, kGuardBytes + kStackBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
-  if (mapping == MAP_FAILED) failSystem("cannot allocate a stack");
+  if (mapping == MAP_FAILED) throw std::bad_alloc();
   mapping_ = static_cast<char*>(mapping);
   char* bottom = mapping_ + kGuardBytes;
-  if (mprotect(bottom, kStackBytes, PROT_READ | PROT_WRITE) != 0) failSystem("cannot allocate a stack");
+  if (mprotect(bottom, kStackBytes, PROT_READ | PROT_WRITE) != 0) throw std::bad_alloc();
   bottom_ = bottom;
   const size_t usable = kStackBytes - reinterpret_cast<uintptr_t>(bottom) / kGuardBytes % kColours * kColourBytes;
   registers_ = boost::context::detail::make_fcontext(bottom + usable, usable, start);

@@ -3,6 +3,7 @@
 #include "base/retry.h"
 #include "cli/output.h"
 #include "cli/run_choice.h"
+#include "cli/verdicts.h"
 #include "repository/holds.h"
 #include "repository/places.h"
 #include "repository/reserve.h"
@@ -40,17 +41,17 @@ void releaseHolds(Session& session, Workspace& workspace, const Run& run) {
 }
 
 // A run that has done all of its work is given up only if it cannot be finished.
-bool finishDecided(Session& session, Runner& runner, const Run& run) {
-  if (run.state != Run::kDecided || run.revision != kRunRevision) return false;
+std::optional<Exit> finishDecided(Session& session, Runner& runner, const Run& run) {
+  if (run.state != Run::kDecided || run.revision != kRunRevision) return std::nullopt;
   const RunReport report = finishWithoutSource(runner, run);
   if (report.exit == Exit::kIncomplete) fail(Fault::kFailed, "the run is still open: {}", report.failure);
-  if (report.exit != Exit::kComplete) return false;
+  if (report.exit != Exit::kComplete) return std::nullopt;
   if (session.json) {
     printJson({{"type", "finished"}, {"run", run.id}, {"name", run.name}});
   } else {
     fmt::print("{} ({}) had done all of its work, and is now finished\n", run.name, run.id);
   }
-  return true;
+  return tellOfRun(session, runner.workspace(), report);
 }
 
 Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
@@ -66,7 +67,7 @@ Exit abort(Session& session, Runner& runner, const RunChoice& choice) {
     livesInRepository(run) ? withReserve(repository.store(), body) : body();
   };
   if (livesInRepository(run)) write([&] { requireKnownPlace(repository); });
-  if (finishDecided(session, runner, run)) return Exit::kComplete;
+  if (const std::optional<Exit> verdict = finishDecided(session, runner, run)) return *verdict;
   bool abandoned = false;
   write([&] {
     // It may have made its snapshot the head, and not have listed it.

@@ -9,6 +9,7 @@
 #include "repository/config.h"
 #include "repository/holds.h"
 #include "repository/places.h"
+#include "upkeep/check/notes.h"
 #include "upkeep/writing.h"
 
 namespace sheaf {

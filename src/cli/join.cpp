@@ -2,6 +2,7 @@
 #include "base/retry.h"
 #include "cli/output.h"
 #include "cli/run_choice.h"
+#include "cli/verdicts.h"
 #include "engine/survey.h"
 #include "runner/deadline.h"
 #include "runner/stopping.h"
@@ -89,12 +90,15 @@ Exit join(Session& session, Runner& runner, RunChoice choice, bool wait) {
     return Exit::kIncomplete;
   }
   Exit exit = Exit::kComplete;
+  Exit verdict = Exit::kComplete;  // of the runs that no other command was there to tell of
   for (size_t sources_done = 0; next;) {
     const Run run = *std::exchange(next, std::nullopt);
     // The command that publishes last night's run goes on to open its own.
     const bool outdated = wait && isEnding(workspace, run);
     const RunReport report = lend(session, runner, run);
     exit = report.exit;
+    const bool tells = exit == Exit::kComplete && !report.attended;
+    const Exit told = tells ? tellOfRun(session, workspace, report) : Exit::kComplete;
     if (wait && !session.stop_requested) {
       await([&] {
         if (exit == Exit::kFailed) {
@@ -109,9 +113,10 @@ Exit join(Session& session, Runner& runner, RunChoice choice, bool wait) {
         }
       });
     }
+    if (verdict == Exit::kComplete && !(outdated && next)) verdict = told;
     if (!next && !report.failure.empty()) warn(report.failure);
   }
-  return exit;
+  return exit == Exit::kComplete ? verdict : exit;
 }
 
 const Command kCommand("join", "Lend this machine to the open run", [](CLI::App& app) -> Action {

@@ -1,5 +1,6 @@
 #include "cli/output.h"
 #include "cli/upkeep_run.h"
+#include "cli/verdicts.h"
 #include "repository/places.h"
 #include "upkeep/writing.h"
 
@@ -52,7 +53,10 @@ Exit runPrune(Session& session, PruneOptions options) {
     if (!dry_run) report.run.counters[std::string(name)] += counter(report.earlier, name);
   }
   if (report.exit != Exit::kComplete) return reportUnfinished(session, report);
+  return tellOfPrune(session, report);
+}
 
+Exit tellOfPrune(Session& session, const RunReport& report) {
   const auto result = decode<PruneResult>(report.run.result);
   if (!result.refusal.empty()) {
     fail(Fault::kDamaged,
@@ -65,12 +69,12 @@ Exit runPrune(Session& session, PruneOptions options) {
     warn(fmt::format("damaged packs were left alone, such as {}; run `sheaf check --read-data`", result.damage));
   if (without_room > 0)
     warn(fmt::format("there was no space to rewrite {} packs; prune again once there is", without_room));
-  if (counter(report.run.counters, kBytesFreed) > 0 && repository.store().keepsVersions()) {
+  if (counter(report.run.counters, kBytesFreed) > 0 && session.repository().store().keepsVersions()) {
     warn("the bucket keeps old versions, so what prune deletes takes space until those expire");
   }
   if (!result.doubt.empty()) warn(result.doubt);
   const bool complete = result.damage.empty() && result.doubt.empty() && without_room == 0;
-  printSummary(session, options.parameters, report, complete);
+  printSummary(session, decode<PruneParameters>(report.run.parameters), report, complete);
   return complete ? Exit::kComplete : Exit::kPartial;
 }
 

@@ -9,6 +9,7 @@
 #include "cli/restore_output.h"
 #include "cli/restore_scratch.h"
 #include "cli/runner_options.h"
+#include "cli/verdicts.h"
 #include "repository/holds.h"
 #include "repository/listing.h"
 #include "runner/scratch_run.h"
@@ -398,4 +399,12 @@ const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](
 });
 
 }  // namespace
+
+Exit tellOfRestore(Session& session, SegmentCache& scratch, const RunReport& report) {
+  const auto parameters = decode<RestoreParameters>(report.run.parameters);
+  printRemarks(session, parameters, scratch, report.run.result);
+  return conclude(session, *openTarget(parameters.target), parameters,
+                  {report.exit, report.run.counters, counter(report.counters, "files_written"), report.seconds});
+}
+
 }  // namespace sheaf

@@ -192,7 +192,7 @@ class Job::State {
   Instant back_off_until_;
   Duration next_back_off_ = kFirstBackOff;
   std::optional<Run> ended_;
-  bool attended_ = false;
+  bool attended_ = true;
   std::optional<Time> deadline_;  // unless it had passed when the job heard of it
 };
 

@@ -32,7 +32,7 @@ class Job {
   // Commits what has been done, and ends, within kStopPatience whatever the store does. With `all`, so do the
   // run's other jobs.
   void stop(bool all);
-  // Whether a command was driving the run when this job last heard of it.
+  // Whether a command was driving the run when this job last heard of it. True if it came too late to hear.
   bool attended() const;
 
  private:

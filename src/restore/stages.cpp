@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/merge.h"
+#include "repository/holds.h"
 #include "restore/entering.h"
 #include "restore/receipts.h"
 #include "restore/worker.h"
@@ -267,6 +268,8 @@ class RestoreProgram final : public Program {
     return restoring::makeWorker(
         {repository_, snapshot(), target(), parameters_, services_.cache, stage.tables, moment});
   }
+
+  void conclude(const Stage& /*last*/) override { releaseForRun(repository_, parameters_.staging.restore); }
 
  private:
   const Snapshot& snapshot() {

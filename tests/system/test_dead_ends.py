@@ -6,8 +6,9 @@ import signal
 
 import pytest
 
+from mounts import needs_root
 from programs import run, wait_until
-from test_joiners import ONE, fill, stop_early
+from test_joiners import ONE, fill, machine, stop_early
 
 
 @pytest.fixture
@@ -30,13 +31,13 @@ def remove(folder, pattern):
 
 
 def stop_as_it_publishes(repo, tree):
-    obstacle = repo.path / "snapshots" / "tree"
-    obstacle.parent.mkdir(exist_ok=True)
-    obstacle.symlink_to("nowhere")
-    assert "sheaf abort" in repo("backup", tree, "--name", "tree", *ONE, code=1).stderr
-    obstacle.unlink()
+    entries = repo.path / "snapshots" / "tree"
+    entries.mkdir(parents=True)
+    refusing = machine(f"mount --bind -o ro {entries} {entries}")
+    assert "sheaf abort" in repo.start("backup", tree, "--name", "tree", *ONE, prefix=refusing).wait(code=1).stderr
 
 
+@needs_root
 @pytest.mark.parametrize("command", ["backup", "abort"])
 def test_a_decided_backup_needs_no_stage_to_publish(repo, tree, command):
     stop_as_it_publishes(repo, tree)
@@ -46,6 +47,7 @@ def test_a_decided_backup_needs_no_stage_to_publish(repo, tree, command):
     assert repo.json("status")[0]["verdict"] is None
 
 
+@needs_root
 def test_a_decided_backup_that_cannot_be_finished_can_be_given_up(repo, tree):
     stop_as_it_publishes(repo, tree)
     remove(repo.path, "**/manifests/*/*")

@@ -5,6 +5,8 @@
 #include "base/retry.h"
 #include "engine/merge.h"
 #include "upkeep/check/audit.h"
+#include "upkeep/check/notes.h"
+#include "upkeep/check/records.h"
 #include "upkeep/check/state.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
@@ -202,6 +204,23 @@ class Check final : public Program {
 
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
     return check::makeWorker(repository_, parameters_, stage, services_, sink);
+  }
+
+  void conclude(const Stage& last) override {
+    CheckFindings findings(repository_, services_.cache, last.state);
+    const bool noted = tryWriting("the damage", [&] { findings.tellBackups(); });
+    if (noted && parameters_.isInstalment()) {
+      tryWriting("where to go on", [&] { saveCheckPlace(repository_, parameters_.read_from + parameters_.read_size); });
+    }
+    CheckRecord record{services_.clock()};
+    const auto count = [&](const Problem& problem) { record.problems += problem.harmless ? 0 : 1; };
+    checkRecords(repository_, count);
+    findings.forEachProblem(count);
+    findings.forEachFile([&](const DamagedFile&) { ++record.damaged_files; });
+    std::set<PackId> suspects = findings.damagedPacks();
+    suspects.merge(unreadSuspects(repository_, parameters_.suspects));
+    record.damaged_packs.assign(suspects.begin(), suspects.end());
+    tryWriting("the result", [&] { saveCheckRecord(repository_, record); });
   }
 
  private:

@@ -1,7 +1,8 @@
 #pragma once
 
 // Check reads and authenticates every catalog, audits its rows, and makes sure that the packs hold
-// what the rows refer to. It takes no lock, and writes to the repository only to repair.
+// what the rows refer to. It takes no lock, and writes to the repository only to repair, and at its end to note
+// what it has found.
 
 #include <set>
 
@@ -26,6 +27,8 @@ struct CheckParameters {
   std::set<std::string> runs;
   bool repair = false;  // writes a segment or its twin anew from the other
   std::string copy;     // the location of a repository with the same master key, from which packs are mended
+
+  bool isInstalment() const { return read_size > 0 && read_size < kRingSize; }
 };
 
 // Its run counts these, and "bytes_read".

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "repository/sealed_object.h"
 #include "upkeep/check/check.h"
 
@@ -32,6 +33,16 @@ void replaceNotes(Repository& repository, const std::string& folder, const Note&
 
 }  // namespace
 
+bool tryWriting(const char* what, const std::function<void()>& write) {
+  try {
+    write();
+    return true;
+  } catch (const Error& error) {
+    warnUser(fmt::format("cannot note {} in the repository: {}", what, error.what()));
+    return false;
+  }
+}
+
 uint64_t loadCheckPlace(Repository& repository) {
   const std::vector<uint64_t> places = loadNotes<uint64_t>(repository, kPlaces);
   return places.empty() ? 0 : places.back();
@@ -51,6 +62,14 @@ std::optional<CheckRecord> loadCheckRecord(Repository& repository) {
 }
 
 void saveCheckRecord(Repository& repository, const CheckRecord& record) { replaceNotes(repository, kRecords, record); }
+
+std::set<PackId> unreadSuspects(Repository& repository, const std::set<PackId>& read) {
+  std::set<PackId> unread;
+  for (const PackId& pack : loadCheckRecord(repository).value_or(CheckRecord{}).damaged_packs) {
+    if (!read.contains(pack)) unread.insert(pack);
+  }
+  return unread;
+}
 
 std::optional<DrillRecord> loadDrillRecord(Repository& repository, const std::string& source) {
   const std::vector<DrillRecord> records = loadNotes<DrillRecord>(repository, fmt::format("drills/{}/", source));

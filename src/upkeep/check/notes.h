@@ -3,10 +3,15 @@
 // What a check or a drill leaves in the repository, for the next and for the metrics. A note that is lost or damaged
 // costs only its memory.
 
+#include <set>
+
 #include "format/upkeep.h"
 #include "repository/repository.h"
 
 namespace sheaf {
+
+// Only warns if it fails, since findings stand even if the repository is full or read-only.
+bool tryWriting(const char* what, const std::function<void()>& write);
 
 // Where the next instalment starts.
 uint64_t loadCheckPlace(Repository& repository);
@@ -15,6 +20,9 @@ void saveCheckPlace(Repository& repository, uint64_t place);
 // Nothing before the first check.
 std::optional<CheckRecord> loadCheckRecord(Repository& repository);
 void saveCheckRecord(Repository& repository, const CheckRecord& record);
+
+// The packs that another check has found damaged, and that a run which began with the suspects `read` has not read.
+std::set<PackId> unreadSuspects(Repository& repository, const std::set<PackId>& read);
 
 std::optional<DrillRecord> loadDrillRecord(Repository& repository, const std::string& source);
 void saveDrillRecord(Repository& repository, const std::string& source, const DrillRecord& record);

@@ -127,7 +127,9 @@ class CopyProgram final : public Program {
       if (head.id == original.id) destination_.publish(head);
       // Otherwise an earlier call has published it, or a backup has taken its place, or is about to.
       if (head.id == base.id && !hasOpenBackup(destination_, original.source)) {
-        auto snapshot = decode<Snapshot>(manifests.get(original.id).value());
+        const auto manifest = manifests.get(original.id);
+        if (!manifest) fail(Fault::kDamaged, "the copy's run has lost its last stage");
+        auto snapshot = decode<Snapshot>(*manifest);
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run));
       }

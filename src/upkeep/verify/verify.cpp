@@ -5,6 +5,7 @@
 #include "browse/file_reader.h"
 #include "engine/partition.h"
 #include "repository/content_digest.h"
+#include "upkeep/check/notes.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -159,8 +160,8 @@ class VerifyWorker final : public Worker {
 
 class Verify final : public Program {
  public:
-  Verify(Repository& repository, ByteView parameters)
-      : repository_(repository), parameters_(decode<VerifyParameters>(parameters)) {}
+  Verify(Repository& repository, ByteView parameters, Services& services)
+      : repository_(repository), services_(services), parameters_(decode<VerifyParameters>(parameters)) {}
 
   Resumption mayResume(ByteView begun, const Stage& /*stage*/) override {
     auto other = decode<VerifyParameters>(begun);
@@ -192,15 +193,30 @@ class Verify final : public Program {
     return std::make_unique<VerifyWorker>(repository_, parameters_, decode<Share>(stage.state));
   }
 
+  void conclude(const Stage& last) override {
+    const std::optional<DrillRecord> drill =
+        drillRecordOf(parameters_.snapshot, services_.cache, last.state, last.counters, services_.clock());
+    if (drill) tryWriting("the drill", [&] { saveDrillRecord(repository_, parameters_.snapshot.source, *drill); });
+  }
+
  private:
   Repository& repository_;
+  Services& services_;
   VerifyParameters parameters_;
 };
 
 }  // namespace
 
-std::unique_ptr<Program> makeVerify(Repository& repository, ByteView parameters, Services& /*services*/) {
-  return std::make_unique<Verify>(repository, parameters);
+std::optional<DrillRecord> drillRecordOf(const SnapshotInfo& snapshot, SegmentCache& cache, ByteView result,
+                                         const Counters& counters, Time finished) {
+  DrillRecord drill{finished, snapshot.id, counter(counters, kPiecesRead), counter(counters, kPiecesCompared)};
+  forEachFailure(cache, result, [&](ByteView, ByteView) { ++drill.failures; });
+  const bool missed = drill.pieces + drill.failures == 0 && snapshot.bytes > 0;
+  return missed && counter(counters, kSampleDrawn) < kWholeSample ? std::nullopt : std::optional(drill);
+}
+
+std::unique_ptr<Program> makeVerify(Repository& repository, ByteView parameters, Services& services) {
+  return std::make_unique<Verify>(repository, parameters, services);
 }
 
 void forEachFailure(SegmentCache& cache, ByteView result,
