@@ -6,7 +6,7 @@
 |---|---|---|
 | In order, symlinks below a finished project directory failed with EXDEV | They were staged at the top, under another project | Such a directory stages locally, the root too |
 | A full target dropped xattrs for good, with exit 3 | ENOSPC counted as a refusal of that attribute | With no room on the filesystem it is a full target |
-| A quota made files `failed`, and in order its paths were handed over half empty, for good | Only ENOSPC counted as a full target | So does EDQUOT. Going on with other owners' files was not built: root is seldom held to quotas, and a plain user has only one. |
+| A quota made files `failed`, and in order its paths were handed over half empty, for good | Only ENOSPC counted as a full target | In a listed path EDQUOT stops the restore, and names the file. Elsewhere the rest restores, the exit code is 4, and the record stays for the same command. Stopping everywhere was tried first: one btrfs subvolume at its quota then held up all the others. |
 | One directory that took no more names stopped everything, with exit 4 | Every ENOSPC counted as a full target | If there is room, and the staging area takes a directory, that name is `failed` |
 | In order, with `--overwrite`, a path below a directory that another user now owns never came | That directory counted as only on the way | In a restore of everything it is selected, and taken over |
 | A plain user could not finish below a read-only root | Later paths did not reopen the root | They do |

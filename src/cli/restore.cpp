@@ -176,7 +176,13 @@ void checkChoice(Session& session, const RestoreOptions& options, const RestoreP
   }
 }
 
-std::optional<SnapshotInfo> beingRestoredTo(Repository& repository, const std::string& target) {
+// By the record in the target, or else by a hold.
+std::optional<SnapshotInfo> beingRestored(Repository& repository, const RestoreParameters& parameters) {
+  const std::string& target = parameters.target.location;
+  if (isTargetDirectory(target)) {
+    const auto record = recordInTarget(*openTarget(parameters.target), parameters);
+    if (record && !record->snapshot.empty()) return repository.findSnapshot(record->snapshot);
+  }
   for (const Listed& listed : readListing(repository.store())) {
     for (const Hold& hold : readHolds(repository, listed)) {
       if (hold.reason.ends_with(" to " + target)) return hold.snapshot;
@@ -229,7 +235,7 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
   } catch (const Error& error) {
     // And that one may lack the paths, as a backup of the half-restored target does.
     const std::optional<RestoreParameters>& open = request.earlier.parameters;
-    const auto begun = open ? open->snapshot : beingRestoredTo(session.repository(), parameters.target.location);
+    const auto begun = open ? open->snapshot : beingRestored(session.repository(), parameters);
     if (error.fault() != Fault::kNotFound || !begun || !options.snapshot.name.starts_with("latest") ||
         begun->source != parameters.snapshot.source)
       throw;
@@ -283,6 +289,10 @@ Counters takeUp(Session& session, const RestoreOptions& options, Target& target,
 }
 
 Exit conclude(Session& session, Target& target, const RestoreParameters& parameters, RestoreSummary summary) {
+  if (summary.exit == Exit::kComplete && counter(summary.counters, kOverQuota) > 0) {
+    warn("a quota of the target has refused some names; once it is raised, the same command restores them");
+    summary.exit = Exit::kIncomplete;
+  }
   if (summary.exit == Exit::kComplete) {
     const std::vector<RestoreRemark> gone = pathsGoneSince(session.repository(), target, parameters);
     printRemarks(session, parameters, gone);

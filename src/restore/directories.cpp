@@ -187,12 +187,12 @@ bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<By
     const Attributes saved = record ? context.wanted(*record).attributes
                                     : Attributes{.type = FileType::kDirectory, .uid = context.parameters.own_user};
     std::optional<TargetDirectory> made;
-    attempt(step, task.place, [&] { made = makeOrEnter(context, task, saved, step); });
+    attempt(context, step, task.place, [&] { made = makeOrEnter(context, task, saved, step); });
     if (!made) return false;
     task.target = std::move(*made);
     if (!context.scope.wasPassed(task.id)) step.count("directories");
   } else if (context.moment.wave > 0 && record) {
-    attempt(step, task.place, [&] { enterRootAgain(context, task, context.wanted(*record).attributes); });
+    attempt(context, step, task.place, [&] { enterRootAgain(context, task, context.wanted(*record).attributes); });
   }
   step.put(kDirectories, idKey(task.id), encode(MadeDirectory{task, record.value_or("")}));
   return true;

@@ -1,6 +1,7 @@
 #include "restore/entering.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -16,6 +17,12 @@ bool succeeds(const std::function<void()>& call) {
   } catch (const TargetError&) {
     return false;
   }
+}
+
+bool isInGroup(gid_t group) {
+  std::vector<gid_t> groups(std::max(::getgroups(0, nullptr), 0));
+  ::getgroups(static_cast<int>(groups.size()), groups.data());
+  return group == ::getegid() || std::ranges::count(groups, group) > 0;
 }
 
 // A cache tag gives the same note as a mount, and keeps nothing but itself.
@@ -90,6 +97,8 @@ std::optional<Origin> enter(TargetObject& directory, const Attributes& found, En
     case Entering::kAsForeign:
       return Origin::kForeign;
     case Entering::kReopen:
+      // Any change of mode would cost it its setgid bit for good.
+      if ((found.mode & S_ISGID) != 0 && !isInGroup(found.gid)) return Origin::kForeign;
       return reopen() ? Origin::kReopened : Origin::kForeign;
     case Entering::kTakeOver:
       // What it holds is still its user's. The rule that lets it be taken also gives it the saved attributes.

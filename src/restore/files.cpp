@@ -3,7 +3,6 @@
 
 #include <algorithm>
 
-#include "base/retry.h"
 #include "browse/file_reader.h"
 #include "restore/placement.h"
 
@@ -79,24 +78,33 @@ void writePiece(Context& context, const PartTask& task, const FilePiece& piece, 
 }
 
 // A name that is not selected gets no remark.
-void attemptOn(Step& step, const FileWork& work, absl::FunctionRef<void()> call) {
+void attemptOn(Context& context, Step& step, const FileWork& work, absl::FunctionRef<void()> call) {
   const std::optional<RestoreRemark> trouble = catchTrouble(work.place, call);
-  if (trouble && work.mode != FileWork::kAdopt) remark(step, *trouble);
+  if (!trouble || work.mode == FileWork::kAdopt) return;
+  stopIfQuotaSpoilsPath(context, *trouble);
+  remark(step, *trouble);
 }
 
 // Once the target is full, it attempts nothing more.
 class Fullness {
  public:
   // As attemptOn(). False if the work is left for lack of room.
-  bool attempt(Step& step, const FileWork& work, absl::FunctionRef<void()> call) {
+  bool attempt(Context& context, Step& step, const FileWork& work, absl::FunctionRef<void()> call) {
     if (full_) return false;
-    const bool done = tolerate(Fault::kNoSpace, [&] { attemptOn(step, work, call); });
-    full_ |= !done;
-    return done;
+    try {
+      attemptOn(context, step, work, call);
+      return true;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNoSpace) throw;
+      full_ = error;
+      return false;
+    }
   }
 
+  [[noreturn]] void raise() const { full_ ? throw Error(*full_) : failAsFull(); }
+
  private:
-  bool full_ = false;
+  std::optional<Error> full_;
 };
 
 // Visits the files of one directory in turn, and several such runs at once.
@@ -121,8 +129,11 @@ void discard(Context& context, const Handle& staging, const Bytes& temporary) {
       {}, [&] { openObject(context.target, staging, FileType::kDirectory)->remove(temporary, FileType::kRegular); });
 }
 
-void spoilOnTrouble(ObjectId id, Step& step, absl::FunctionRef<void()> work) {
-  if (const auto trouble = catchTrouble({}, work)) step.put(kSpoiled, idKey(id), encode(*trouble));
+void spoilOnTrouble(Context& context, ObjectId id, Step& step, absl::FunctionRef<void()> work) {
+  const std::optional<RestoreRemark> trouble = catchTrouble({}, work);
+  if (!trouble) return;
+  stopIfQuotaSpoilsPath(context, *trouble, id);
+  step.put(kSpoiled, idKey(id), encode(*trouble));
 }
 
 }  // namespace
@@ -135,7 +146,7 @@ void makeFiles(Context& context, const RangeTask& task, Step& step) {
     const Budget::Lease share = context.room.take(alone ? kWidth : kBatchWeight);
     Fullness fullness;
     forEachInRuns(context, files, [&](File& file, OpenDirectory& directory) {
-      file.left = !fullness.attempt(step, file.work, [&] {
+      file.left = !fullness.attempt(context, step, file.work, [&] {
         file.staged = Placement(context, directory.at(file.work.directory), file.work, file.record, step).begin();
       });
     });
@@ -144,14 +155,14 @@ void makeFiles(Context& context, const RangeTask& task, Step& step) {
       const std::optional<StagedFile> staged = std::exchange(file.staged, std::nullopt);
       if (!staged) return;
       bool named = false;
-      file.left = !Fullness().attempt(step, file.work, [&] {
+      file.left = !Fullness().attempt(context, step, file.work, [&] {
         Placement(context, directory.at(file.work.directory), file.work, file.record, step).giveName(*staged);
         named = true;
       });
       if (!named) discard(context, staged->staging, staged->temporary);
     });
     std::erase_if(files, [](const File& file) { return !file.left; });
-    if (files.size() == before && std::exchange(alone, true)) failAsFull();
+    if (files.size() == before && std::exchange(alone, true)) fullness.raise();
   }
 }
 
@@ -180,7 +191,7 @@ void takeTurns(Context& context, const TurnTask& task, Step& step) {
     files.push_back(std::move(file));
   }
   forEachInRuns(context, files, [&](File& file, OpenDirectory& directory) {
-    attemptOn(step, file.work,
+    attemptOn(context, step, file.work,
               [&] { Placement(context, directory.at(file.work.directory), file.work, file.record, step).stage(); });
   });
   if (files.size() < batch.rows.size() || !batch.rest) return;
@@ -189,15 +200,16 @@ void takeTurns(Context& context, const TurnTask& task, Step& step) {
 }
 
 void fillPart(Context& context, const PartTask& task, Step& step) {
-  spoilOnTrouble(task.id, step, [&] {
+  spoilOnTrouble(context, task.id, step, [&] {
     const auto pieces = takePieces(context, TaskKind::kFill, task, step).value_or(std::vector<FilePiece>());
-    parallelFor(pieces.size(), kFanOut,
-                [&](size_t i) { spoilOnTrouble(task.id, step, [&] { writePiece(context, task, pieces[i], step); }); });
+    parallelFor(pieces.size(), kFanOut, [&](size_t i) {
+      spoilOnTrouble(context, task.id, step, [&] { writePiece(context, task, pieces[i], step); });
+    });
   });
 }
 
 void comparePart(Context& context, const PartTask& task, Step& step) {
-  spoilOnTrouble(task.id, step, [&] {
+  spoilOnTrouble(context, task.id, step, [&] {
     if (!takePieces(context, TaskKind::kCompare, task, step)) return;
     const std::unique_ptr<TargetObject> file = context.target.open(task.file, FileType::kRegular);
     PartTask rest = task;
@@ -219,14 +231,14 @@ void publishFiles(Context& context, const RangeTask& task, Step& step) {
     const FileWork& work = large.work;
     if (const auto spoiled = context.table(inputOf(kSpoiled)).get(rows[i].key)) {
       const auto trouble = decode<RestoreRemark>(*spoiled);
-      if (work.mode != FileWork::kAdopt) remark(step, {trouble.kind, work.place, trouble.cause});
+      if (work.mode != FileWork::kAdopt) remark(step, {trouble.kind, work.place, trouble.cause, trouble.over_quota});
       if (large.staging.id) discard(context, large.staging, large.temporary);
       return;
     }
     const auto mismatch = context.table(inputOf(kMismatched)).get(rows[i].key);
     const ObjectRecord record = context.wanted(work.record);
     OpenDirectory directory(context, Area::kFiles);
-    attemptOn(step, work, [&] {
+    attemptOn(context, step, work, [&] {
       Placement(context, directory.at(work.directory), work, record, step)
           .publish(large, mismatch ? decode<Match>(*mismatch) : Match::kSame);
     });

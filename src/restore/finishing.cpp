@@ -38,9 +38,18 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
   if (isOwn(task.target.origin) || (selected && ruleIn(task.target, context.parameters) != Overwrite::kNever)) {
     return give_attributes();
   }
-  if (task.target.origin == Origin::kReopened) directory->adjust({.mode = saved.mode});
+  // Once it is closed again, its xattrs may not be read.
+  Attributes found = task.whole ? directory->attributes() : Attributes();
+  if (task.target.origin == Origin::kReopened) {
+    directory->adjust({.mode = saved.mode});
+    found.mode = saved.mode;
+    // Its mode is part of its ACL.
+    const auto is_acl = [](const Xattr& xattr) { return xattr.name == "system.posix_acl_access"; };
+    const std::vector<Xattr> closed = task.whole ? directory->attributes().xattrs : std::vector<Xattr>();
+    const auto acl = std::ranges::find_if(closed, is_acl);
+    if (acl != closed.end()) std::ranges::replace_if(found.xattrs, is_acl, *acl);
+  }
   if (!task.whole) return;
-  Attributes found = directory->attributes();
   // A restore was cut off just before it took its mark away.
   const bool marked = !isMarked(saved) && std::erase(found.xattrs, unfinishedMark()) > 0;
   // It keeps its own attributes. Its time is none of those, since the restore itself moves it.
@@ -60,7 +69,7 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
 
 void finishAll(Context& context, const std::vector<MadeDirectory>& directories, Step& step) {
   parallelFor(directories.size(), context.callsAtOnce(), [&](size_t i) {
-    attempt(step, directories[i].directory.place, [&] { finish(context, directories[i], step); });
+    attempt(context, step, directories[i].directory.place, [&] { finish(context, directories[i], step); });
   });
 }
 

@@ -153,7 +153,7 @@ void linkGroup(Context& context, const RowGroup& group, Step& step) {
   OpenDirectory directory(context, Area::kLinks);
   for (const Batch::Entry& name : group.rows) {
     const FileWork work = workOf(context, name);
-    attempt(step, work.place, [&] {
+    attempt(context, step, work.place, [&] {
       if (!file) file = openMadeFile(context, made, record.attributes);
       Placement(context, directory.at(work.directory), work, record, step).link(*file);
     });
@@ -161,7 +161,7 @@ void linkGroup(Context& context, const RowGroup& group, Step& step) {
   // A walker may have died while the file had the project of a directory.
   const bool had_project = std::ranges::find(made.differences, "project") == made.differences.end();
   if (!file || !had_project || !context.target.habits().has_borders || record.data == ObjectRecord::kNone) return;
-  attempt(step, made.work.place, [&] {
+  attempt(context, step, made.work.place, [&] {
     if (file->attributes().project == record.attributes.project) return;
     file->adjust({.project = record.attributes.project});
     file->close();
@@ -182,7 +182,7 @@ void substituteInGroup(Context& context, RowGroup& group, Step& step) {
     work.record = *encoded;
     work.linked = true;
     const ObjectRecord record = context.wanted(*encoded);
-    attempt(step, work.place, [&] {
+    attempt(context, step, work.place, [&] {
       group.continued = Placement(context, directory.at(work.directory), work, record, step).restoreNow();
     });
   }
@@ -227,7 +227,7 @@ void separateFiles(Context& context, const RangeTask& task, Step& step) {
         const FileWork& work = file.work;
         const ObjectRecord record = context.wanted(work.record);
         if (!group.continued) {
-          attempt(step, work.place, [&] { countRestored(context, file, record, step); });
+          attempt(context, step, work.place, [&] { countRestored(context, file, record, step); });
         } else if (work.mode == FileWork::kAdopt) {
           continue;
         } else if (mayReplace(ruleIn(work.directory, context.parameters), record.attributes, record.attributes)) {

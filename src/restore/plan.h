@@ -53,6 +53,7 @@ enum class TaskKind : uint8_t {
   kFinish,           // RangeTask
   kClose,            // RangeTask
   kTakeTurns,        // TurnTask
+  kClearAllButRecord,
 };
 
 // What the lead keeps between stages.

@@ -38,6 +38,7 @@ Bytes remarkKey(RestoreRemark::Kind kind, const Place& place) {
 void remark(Step& step, const RestoreRemark& remark) {
   step.put(kRemarks, remarkKey(remark.kind, remark.place), encode(remark));
   step.count(remarkName(remark.kind));
+  if (remark.over_quota) step.count(kOverQuota);
 }
 
 std::string listOf(const std::vector<std::string>& differences) {
@@ -60,25 +61,35 @@ bool isRemarkedAsLacking(TableReader& remarks, const Place& place) {
   return std::ranges::any_of(kLacking, [&](auto kind) { return remarks.get(remarkKey(kind, place)).has_value(); });
 }
 
-void failAsFull() { fail(Fault::kNoSpace, "the target is full, or over a quota"); }
+void failAsFull() { fail(Fault::kNoSpace, "the target is full"); }
 
 std::optional<RestoreRemark> catchTrouble(const Place& place, absl::FunctionRef<void()> work) {
   try {
     work();
     return std::nullopt;
   } catch (const TargetError& failure) {
-    if (failure.error == ENOSPC || failure.error == EDQUOT) failAsFull();
+    if (failure.error == ENOSPC) failAsFull();
     if (failure.error == kDirectoryFull)
       return RestoreRemark{RestoreRemark::kFailed, place, "its directory takes no more names"};
-    return RestoreRemark{RestoreRemark::kFailed, place, std::generic_category().message(failure.error)};
+    return RestoreRemark{RestoreRemark::kFailed, place, std::generic_category().message(failure.error),
+                         failure.error == EDQUOT};
   } catch (const Error& error) {
     if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
     return RestoreRemark{RestoreRemark::kDamaged, place, error.what()};
   }
 }
 
-bool attempt(Step& step, const Place& place, absl::FunctionRef<void()> work) {
+void stopIfQuotaSpoilsPath(Context& context, const RestoreRemark& trouble, ObjectId file) {
+  if (!trouble.over_quota || context.moment.wave == context.parameters.wishes.order.size()) return;
+  const Place& place = trouble.place;
+  const Bytes path = place.parent ? context.snapshot.pathOf(place)
+                                  : context.snapshot.pathOf(file ? file : context.parameters.places.top);
+  fail(Fault::kNoSpace, "a quota of the target has no room for {:?}", path);
+}
+
+bool attempt(Context& context, Step& step, const Place& place, absl::FunctionRef<void()> work) {
   const std::optional<RestoreRemark> trouble = catchTrouble(place, work);
+  if (trouble) stopIfQuotaSpoilsPath(context, *trouble);
   if (trouble) remark(step, *trouble);
   return !trouble;
 }

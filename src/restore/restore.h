@@ -98,7 +98,11 @@ struct RestoreRemark {
   Kind kind = kFailed;
   Place place;  // zero for the root; with kNotFound, the name is the whole path
   std::string cause;
+  bool over_quota = false;
 };
+
+// The counter of such remarks. With any, the restore is to be repeated, and leaves its record in the target.
+constexpr std::string_view kOverQuota = "over_quota";
 
 // The name of the run's counter of that kind. The others are "files", "directories", "bytes", "files_written",
 // "bytes_read" and "placed_anew".

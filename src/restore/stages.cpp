@@ -34,6 +34,7 @@ struct Planner {
   void clear(std::optional<Area> area) const { stage.tasks.push_back(makeTask(TaskKind::kClear, area)); }
   Area area(Area::Use use) const { return areaOf(progress.wave, progress.pass, use); }
   const std::vector<Bytes>& order() const { return parameters.wishes.order; }
+  bool metQuota() const { return counter(stage.counters, kOverQuota) > 0; }
   bool isLastWave() const { return progress.wave == order().size(); }
   bool repeatsPass() const {
     return progress.pass + 1 < kPasses && (counter(stage.counters, kRemoved) > 0 || !order().empty());
@@ -91,13 +92,18 @@ void forgetPass(Planner& run) {
   moveTable(run.stage.tables, kDirectories, kEarlierDirectories);
   run.stage.tables.erase(kChosen);
   for (const std::string& name : resultCounters()) run.stage.counters[name] = counter(run.progress.before_wave, name);
-  run.stage.counters.erase(std::string(kRemoved));
+  for (const std::string_view name : {kRemoved, kOverQuota}) run.stage.counters.erase(std::string(name));
+}
+
+void planClearingAll(Planner& run) {
+  if (!run.metQuota()) return run.clear(std::nullopt);
+  run.stage.tasks.push_back(makeTask(TaskKind::kClearAllButRecord, Bytes()));
 }
 
 void handOver(Planner& run) {
   addTables(run.stage.tables, {{kFinalRemarks, tableOf(run.stage.tables, kRemarks)}});
   for (const TableId table : {kChosen, kRemarks, kEarlierRemarks, kEarlierDirectories}) run.stage.tables.erase(table);
-  if (run.order().empty()) return;
+  if (run.order().empty() || run.metQuota()) return;
   const RestoreParameters& parameters = run.parameters;
   Receipt receipt{parameters.snapshot.id, parameters.target.location};
   if (!run.isLastWave()) receipt.path = run.order()[run.progress.wave];
@@ -186,7 +192,7 @@ const std::vector<StageRow<Planner>> kStages{
     {.id = "clear all",
      .shown = "clearing",
      .due = [](Planner& run) { return run.isLastWave(); },
-     .plan = [](Planner& run) { run.clear(std::nullopt); }},
+     .plan = planClearingAll},
     // Hands the directories over. Those that their owner may not enter come last, in one chain of tasks.
     {.id = "finish",
      .shown = "attributes",

@@ -177,6 +177,13 @@ void Staging::clearAll() {
   if (!attempt_.empty()) removeAreas([&](ByteView name) { return name.starts_with(attempt_); });
 }
 
+void Staging::clearAllButRecord() {
+  const auto is_area = [&](ByteView name) {
+    return name.starts_with(attempt_) && name.find(kRecordInfix) == ByteView::npos;
+  };
+  if (!attempt_.empty()) removeAreas(is_area);
+}
+
 bool Staging::isCleared(Area area) {
   // A lookup may be answered from a network filesystem's cache, and a listing is not.
   return !attempt_.empty() && !unlessGone([&] { requireOwn(find(area))->list([](ByteView) { return false; }); });

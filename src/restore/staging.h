@@ -59,6 +59,7 @@ class Staging {
   void clear(Area area);
   // Leaves nothing of this attempt in the root.
   void clearAll();
+  void clearAllButRecord();
 
   // A name that nobody else will use, in a directory that only this user can enter.
   class Slot {

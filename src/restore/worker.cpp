@@ -54,6 +54,9 @@ class RestoreWorker final : public Worker {
         return checkNames(context_, decode<ListTask>(task.state), step);
       case TaskKind::kClear:
         return clear(decode<std::optional<Area>>(task.state), step);
+      case TaskKind::kClearAllButRecord:
+        return insist(context_.parameters, "remove the temporary files from",
+                      [&] { context_.staging.clearAllButRecord(); });
       case TaskKind::kFinish:
         return finishDirectories(context_, range(), step);
       case TaskKind::kClose:

@@ -96,8 +96,11 @@ bool isRemarkedAsLacking(TableReader& remarks, const Place& place);
 // Runs work on one name. Damage in the repository and errors of the target cost only that name, and give a remark. A
 // full target throws Error(kNoSpace), which leaves the restore to be resumed.
 std::optional<RestoreRemark> catchTrouble(const Place& place, absl::FunctionRef<void()> work);
-// The same, and it makes the remark. True if all went well.
-bool attempt(Step& step, const Place& place, absl::FunctionRef<void()> work);
+// A quota costs only the names that it refuses. But a listed path must not be handed over without them, so there this
+// throws Error(kNoSpace). `file` is where it was met, if the remark has no place.
+void stopIfQuotaSpoilsPath(Context& context, const RestoreRemark& trouble, ObjectId file = {});
+// The same as both, and it makes the remark. True if all went well.
+bool attempt(Context& context, Step& step, const Place& place, absl::FunctionRef<void()> work);
 
 // A TargetError that is no errno.
 constexpr int kDirectoryFull = -1;

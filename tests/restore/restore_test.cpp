@@ -166,8 +166,12 @@ TEST(Restore, AFailedWriteDiscardsTheFileAndAFullTargetStops) {
     scene.restore();
     EXPECT_THAT(scene.namesIn(), IsEmpty());
     EXPECT_THAT(scene.remarks, ElementsAre(Pair(RestoreRemark::kFailed, "large")));
+    scene.target->write_error = EDQUOT;
+    scene.restore();
+    EXPECT_EQ(counter(scene.counters, kOverQuota), 1);
     for (const int error : {ENOSPC, EDQUOT}) {
       scene.target->write_error = error;
+      if (error == EDQUOT) scene.wishes.order = {"large"};
       EXPECT_THAT([&] { scene.restore(); }, testing::Throws<Error>(testing::Property(&Error::fault, Fault::kNoSpace)));
     }
   });

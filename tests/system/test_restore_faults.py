@@ -143,6 +143,27 @@ def test_a_directory_that_takes_no_more_names_costs_only_those(repo, owned, tmp_
     assert_same(source / "other", disk.path / "other")
 
 
+@pytest.mark.parametrize("order", [None, b"bob", b"ann"])
+def test_a_quota_holds_up_as_little_as_it_can_until_it_is_raised(repo, owned, tmp_path, order):
+    source, out = tmp_path / "source", owned(Local, "btrfs").path
+    for user in ("ann", "bob"):
+        make_files(source / user, 40, 200_000)
+        run("btrfs", "subvolume", "create", out / user)
+    repo.backup(source, "--name", "source")
+    run("btrfs", "quota", "enable", out)
+    run("btrfs", "quota", "rescan", "-w", out)
+    run("btrfs", "qgroup", "limit", "4M", out / "ann")
+    options = ("--in-order", write(tmp_path / "order", order)) if order else ()
+    command = ("restore", "latest", out, "--overwrite", "if-changed", *options, *JOBS)
+    assert "ann/lab/" in repo(*command, code=4).stderr
+    if order != b"ann":
+        assert_same(source / "bob", out / "bob")
+    repo.backup(write(tmp_path / "later/file").parent, "--name", "source", "--accept-new-filesystem")
+    run("btrfs", "qgroup", "limit", "none", out / "ann")
+    repo(*command)
+    assert_same(source, out)
+
+
 def test_a_full_target_drops_no_xattrs(repo, owned, tmp_path):
     source, disk = tmp_path / "source", owned(Local, "ext4")
     for number in range(100):
@@ -176,6 +197,9 @@ def test_a_plain_user_restores_in_order_whatever_the_permissions(owned, open_fol
     (source / "closed").chmod(0)
     os.link(source / "closed", source / "lab/urgent/closed")
     run("setfacl", "-d", "-m", "u::rw", source / "lab")
+    os.setxattr(source / "lab", "user.note", b"x")
+    run("setfacl", "-m", "u:5001:r", source / "lab")
+    (source / "lab").chmod(0o351)
     source.chmod(0o555)
     order = write(open_folder / "order", b"lab/urgent")
     run("chown", "-R", f"{NOBODY}:{NOBODY}", open_folder)

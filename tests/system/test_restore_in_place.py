@@ -51,6 +51,12 @@ def test_a_read_only_directory_is_opened_and_closed_again_and_keeps_all_that_it_
     assert (mode_of(tree / "raw"), mode_of(tree / "raw/list")) == (0o555, 0o600)
     assert os.listxattr(tree / "raw") == ["user.note"]
 
+    os.chown(tree / "raw", NOBODY, 5001)
+    (tree / "raw").chmod(0o2555)
+    sheaf.backup(tree)
+    sheaf("restore", "latest", tree, "--path", "raw/lost")
+    assert mode_of(tree / "raw") == 0o2555
+
 
 @pytest.mark.parametrize("mode", [0o1700, 0o1777])
 def test_no_mode_makes_a_users_directory_pass_for_an_unfinished_one(repo, source, mode):
