@@ -1,5 +1,6 @@
 #include "browse/ordered_listing.h"
 
+#include <ranges>
 #include <span>
 
 namespace sheaf {
@@ -13,9 +14,29 @@ constexpr size_t kStretchBytes = 4 * kMiB;
 constexpr size_t kStretchDepth = 64;
 constexpr size_t kFanOut = 32;
 
+// A stretch may wait at every level of a deep tree, so they share what their paths have in common.
+struct SharedPath {
+  SharedPath(std::shared_ptr<SharedPath> above, Bytes rest) : above(std::move(above)), rest(std::move(rest)) {}
+  // Without recursion.
+  ~SharedPath() {
+    while (above.use_count() == 1) above = std::shared_ptr(above->above);
+  }
+
+  Bytes whole() const {
+    std::vector<ByteView> parts;
+    for (const SharedPath* part = this; part != nullptr; part = part->above.get()) parts.emplace_back(part->rest);
+    Bytes path;
+    for (const ByteView part : std::views::reverse(parts)) path += part;
+    return path;
+  }
+
+  std::shared_ptr<SharedPath> above;
+  Bytes rest;
+};
+
 // Some names of one directory, with all below them.
 struct Stretch {
-  Bytes path;
+  std::shared_ptr<SharedPath> path;
   KeyRange names;
 };
 
@@ -41,8 +62,11 @@ struct StretchWalk {
 
   bool full() const { return entries >= share || bytes >= kStretchBytes; }
 
-  void walk(Stretch stretch, size_t depth) {
-    if (full() || depth == kStretchDepth) return leave(std::move(stretch));
+  // `above` is the whole of the stretch's path.
+  void walk(Stretch stretch, const Bytes& above, size_t depth) {
+    // What follows on the way up would have to wait as text, with its whole path at each level.
+    if (depth == kStretchDepth) bytes = kStretchBytes;
+    if (full()) return leave(std::move(stretch));
     std::vector<ListedName> page;
     const std::optional<KeyRange> rest = listPage(snapshot, stretch.names, share - entries, false, page);
     size_t next = 0;
@@ -50,12 +74,13 @@ struct StretchWalk {
     size_t subtree_entries = 0;
     for (; next < page.size() && !full(); ++next) {
       const NameRow row = page[next].row;
-      const Bytes path = joinPath(stretch.path, page[next].name);
+      const Bytes path = joinPath(above, page[next].name);
       runs.back().entries.push_back({path, keyId(stretch.names.from), std::move(page[next])});
       const size_t before = entries++;
       bytes += path.size();
       if (!descends(row)) continue;
-      walk({path, prefixRange(idKey(row.id))}, depth + 1);
+      walk({std::make_shared<SharedPath>(stretch.path, path.substr(above.size())), prefixRange(idKey(row.id))}, path,
+           depth + 1);
       subtrees += full() ? 0 : 1;
       subtree_entries += full() ? 0 : entries - before;
     }
@@ -70,7 +95,8 @@ struct StretchWalk {
   bool descends(const NameRow& row) const { return recursive && row.type == FileType::kDirectory; }
 
   // The last names of `page`, in stretches of about a share, since neighbours are in the same blocks.
-  void leaveNames(const Bytes& path, const KeyRange& page, std::span<const ListedName> names, size_t subtree_entries) {
+  void leaveNames(const std::shared_ptr<SharedPath>& path, const KeyRange& page, std::span<const ListedName> names,
+                  size_t subtree_entries) {
     const auto keyAt = [&](size_t i) { return i < names.size() ? nameKey(keyId(page.from), names[i].name) : page.to; };
     for (size_t from = 0, to = 0; from < names.size(); from = to) {
       for (size_t guess = 0; to < names.size() && guess < kStretchEntries / 2; ++to) {
@@ -91,12 +117,12 @@ struct StretchWalk {
 };
 
 Part stretchWork(Stretch stretch, size_t first_share, WalkOptions options, const Render& render) {
-  const size_t held_bytes = stretch.path.size();
+  const size_t held_bytes = stretch.path->rest.size();
   auto work = [stretch = std::move(stretch), first_share, options, &render](Readers& readers) {
     // A share of one always fits.
     for (size_t share = first_share;; share = (share + 3) / 4) {
       StretchWalk walk{readers.snapshot, options.recursive, share};
-      walk.walk(stretch, 0);
+      walk.walk(stretch, stretch.path->whole(), 0);
       if (options.records && !walk.addRecords()) continue;
       std::vector<Part> parts;
       for (StretchWalk::Run& run : walk.runs) {
@@ -112,7 +138,8 @@ Part stretchWork(Stretch stretch, size_t first_share, WalkOptions options, const
 }  // namespace
 
 Part listingWork(ObjectId directory, const Bytes& path, WalkOptions options, const Render& render) {
-  return stretchWork({path, prefixRange(idKey(directory))}, kFirstStretchEntries, options, render);
+  return stretchWork({std::make_shared<SharedPath>(nullptr, path), prefixRange(idKey(directory))}, kFirstStretchEntries,
+                     options, render);
 }
 
 void listInOrder(const Origin& origin, Readers& readers, ObjectId directory, const Bytes& path, WalkOptions options,

@@ -16,6 +16,8 @@ constexpr size_t kStepsAlone = 3;
 // and leave the front to one thread.
 constexpr size_t kBytesBefore = 40 * kMiB;
 constexpr size_t kBytesHeld = 80 * kMiB;
+// In a deep tree, what was made ahead of the front keeps falling behind it. From here on only the front is worked at.
+constexpr size_t kMostBytesHeld = 2 * kBytesHeld;
 constexpr size_t kShortTextBytes = 64 * kKiB;
 constexpr size_t kPartBytes = 256;
 
@@ -105,6 +107,7 @@ class Sequencer {
     if (untaken_.empty()) return false;
     size_t before = 0;
     for (auto part = parts_.begin(); part->first != *untaken_.begin(); ++part) {
+      if (held_ >= kMostBytesHeld) return false;
       before += memoryOf(part->second);
       if (before >= kBytesBefore || (held_ >= kBytesHeld && before >= kBytesBefore / 2)) return false;
     }

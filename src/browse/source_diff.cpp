@@ -22,6 +22,7 @@ constexpr size_t kFoundDepth = 32;
 constexpr uint32_t kWidth = 64;
 constexpr uint32_t kBytesWeight = kWidth / 8;
 constexpr size_t kPageNames = 4096;
+constexpr size_t kLeastPageNames = 4;
 constexpr size_t kFanOut = 32;
 // A directory that can be listed only in one go is listed by one task, however long that takes.
 constexpr size_t kPagesPerTask = 16;
@@ -87,6 +88,11 @@ class SourceDiffWorker final : public Worker {
     if (pair.saved) step.spawn(makeTask(TaskKind::kSaved, pair));
   }
 
+  // Each name may become two tasks, which hold its path, and often again in their handles.
+  static size_t namesAtOnce(const Pair& pair) {
+    return std::clamp<size_t>(kMiB / (pair.path.size() + 1), kLeastPageNames, kPageNames);
+  }
+
   size_t lanes() const { return std::max<size_t>(1, source_.info().width / 8); }
 
   static void report(const Difference& difference, Step& step) {
@@ -122,7 +128,7 @@ class SourceDiffWorker final : public Worker {
     const Partitioning how{TaskKind::kSaved, kPageNames / 2, 0, kBytesWeight, kFanOut, Partitioning::kRows, state};
     if (spawnPartitions(snapshot_.names(), pair.range, how, step)) return;
     std::vector<ListedName> page;
-    if (const auto rest = listPage(snapshot_, pair.range, kPageNames, true, page)) {
+    if (const auto rest = listPage(snapshot_, pair.range, namesAtOnce(pair), true, page)) {
       step.spawn({how.kind.value, kBytesWeight, state(*rest)});
     }
     parallelFor(page.size(), lanes(), [&](size_t i) { compareName(pair, directory, page[i], step); });
@@ -192,11 +198,15 @@ class SourceDiffWorker final : public Worker {
   }
 
   void findAdded(Pair pair, Directory& directory, Step& step) {
-    for (size_t pages = 0; pages < kPagesPerTask || directory.cookies().kind == Cookies::kStream; ++pages) {
+    const size_t names = namesAtOnce(pair);
+    size_t added_names = 0;
+    for (size_t pages = 0;
+         (pages < kPagesPerTask && added_names < names) || directory.cookies().kind == Cookies::kStream; ++pages) {
       DirectoryPage page;
-      if (!check(directory.list(pair.position, kPageNames, page), pair.path, step)) return;
+      if (!check(directory.list(pair.position, names, page), pair.path, step)) return;
       std::ranges::sort(page.entries, {}, &DirectoryEntry::name);
       if (pair.saved) dropSaved(pair.saved, page.entries);
+      added_names += page.entries.size();
       parallelFor(page.entries.size(), lanes(), [&](size_t i) {
         Pair added{joinPath(pair.path, page.entries[i].name), {}, Handle{}};
         FileType type = FileType::kUnknown;

@@ -3,6 +3,8 @@
 #include <filesystem>
 
 #include "cli/browsing.h"
+#include "cli/source_name.h"
+#include "runner/own_directories.h"
 
 namespace sheaf {
 namespace {
@@ -12,6 +14,11 @@ Exit mount(Session& session, MountOptions options) {
   std::error_code ignored;
   if (!std::filesystem::is_directory(options.directory, ignored)) {
     fail(Fault::kNotFound, "there is no directory {} to mount on", shownPath(options.directory));
+  }
+  // It would wait for its own answers, and no signal could end it.
+  if (!ownDirectoriesIn(resolvedLocation(options.directory), {session.access().location, session.access().ledger})
+           .empty()) {
+    fail(Fault::kUsage, "{} holds the repository or lies in it: mount elsewhere", shownPath(options.directory));
   }
   options.source = session.sourceNamed(options.source);
   options.format_time = [](Time time) { return formatTime(time); };

@@ -19,12 +19,18 @@ class FrameStream {
  public:
   explicit FrameStream(Stream& stream, size_t max_bytes = kMaxFrameBytes) : stream_(stream), max_bytes_(max_bytes) {}
 
+  // With the default limit, a longer record goes in several frames. A lower limit is for a peer that is not trusted.
   void send(ByteView record, ByteView payload = {});
   // A whole frame or none: throws Error(kUnavailable) at the end of the stream, and kDamaged for a
   // frame that is garbled, oversized or of another version.
   Frame receive();
 
  private:
+  void sendOne(uint8_t version, ByteView record, ByteView payload);
+  // False if the record goes on in the next frame.
+  bool receiveOne(Frame& frame);
+  bool joinsFrames() const { return max_bytes_ == kMaxFrameBytes; }
+
   Stream& stream_;
   size_t max_bytes_;
   Budget turn_{1};

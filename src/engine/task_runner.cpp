@@ -12,6 +12,8 @@ constexpr size_t kReportRowBytes = 20 * kMiB;
 constexpr size_t kMaxRowBytes = 24 * kMiB;
 // No task starts while this much waits for the daemon: a slow store slows the walker down.
 constexpr size_t kMaxUnsentBytes = 40 * kMiB;
+// Tasks that hold a very long path pass it on to all that they spawn, so only a few of those run at once.
+constexpr size_t kMaxRunningBytes = 8 * kMiB;
 constexpr size_t kLeastSharedBytes = 512 * kKiB;
 constexpr uint64_t kIsolatedTasks = 1000;
 constexpr ptrdiff_t kLeastKnownTasks = 4;
@@ -167,7 +169,7 @@ bool TaskRunner::canStart() const {
   if (queue_.empty()) return false;
   const size_t unstored = output_.objectBytes() + sending_bytes_ + daemon_.lentBytes();
   if (unstored > kMaxUnsentBytes || output_.rowBytes() > kMaxRowBytes) return false;
-  if (daemon_.setup.isolating) return running_.empty();
+  if (daemon_.setup.isolating || running_bytes_ > kMaxRunningBytes) return running_.empty();
   return busy_weight_ + output_.weight(queue_.back().held.task) <= output_.width();
 }
 
@@ -175,11 +177,13 @@ void TaskRunner::startNewest(Group& steps) {
   const auto entry = running_.insert(running_.end(), std::move(queue_.back()));
   queue_.pop_back();
   busy_weight_ += output_.weight(entry->held.task);
+  running_bytes_ += entry->held.task.state.size();
   steps.spawn([this, entry] { runTask(entry); });
 }
 
 void TaskRunner::runTask(Running::iterator entry) {
   const size_t weight = output_.weight(entry->held.task);
+  const size_t bytes = entry->held.task.state.size();
   try {
     if (daemon_.setup.isolating) report(entry->held.number);
     for (Task& task : output_.run(entry->held.task, entry->held.salvage)) {
@@ -198,6 +202,7 @@ void TaskRunner::runTask(Running::iterator entry) {
   }
   running_.erase(entry);
   busy_weight_ -= weight;
+  running_bytes_ -= bytes;
   if (++daemon_.tasks_run >= kIsolatedTasks) daemon_.setup.isolating = false;
   changed_.notifyAll();
 }

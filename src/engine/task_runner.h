@@ -68,6 +68,7 @@ class TaskRunner {
   uint64_t next_number_ = 2;
   uint64_t known_below_ = 0;  // of its own numbers; a report that is still on its way does not count
   size_t busy_weight_ = 0;
+  size_t running_bytes_ = 0;
   size_t sending_bytes_ = 0;
 
   bool share_ = false;

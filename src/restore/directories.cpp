@@ -196,8 +196,14 @@ void makeAndList(Context& context, std::vector<DirectoryTask> directories, size_
   std::vector<std::optional<Bytes>> records;
   records.reserve(directories.size());
   JoinCursor objects(context.snapshot.objects(), last);
-  for (const DirectoryTask& directory : directories) {
+  for (size_t bytes = 0; records.size() < directories.size() && bytes < kBatchBytes;) {
+    const DirectoryTask& directory = directories[records.size()];
     records.push_back(joinRecord(objects, directory.id, directory.place, step));
+    bytes += records.back() ? records.back()->size() : 0;
+  }
+  if (const auto rest = directories.begin() + std::ssize(records); rest != directories.end()) {
+    step.spawn(makeTask(TaskKind::kMakeDirectories, std::vector(rest, directories.end()), kBatchWeight));
+    directories.erase(rest, directories.end());
   }
   parallelFor(directories.size(), context.callsAtOnce(), [&](size_t i) {
     if (!makeDirectory(context, directories[i], records[i], step)) directories[i].id = {};

@@ -191,16 +191,20 @@ void substituteInGroup(Context& context, RowGroup& group, Step& step) {
 }  // namespace
 
 void planFiles(Context& context, const RangeTask& task, Step& step) {
-  takeGroups(context.table(inputOf(kWanted)), TaskKind::kPlan, task, step, [&](std::span<RowGroup> groups) {
+  takeGroups(context.table(inputOf(kWanted)), TaskKind::kPlan, task, step, [&](std::span<RowGroup>& groups) {
     JoinCursor objects(context.snapshot.objects(), keyId(groups.back().rows.front().key));
     JoinCursor notes(context.snapshot.notes(), keyId(groups.back().rows.front().key));
     std::vector<std::optional<Bytes>> records;
+    size_t bytes = 0;
     for (const RowGroup& group : groups) {
+      if (bytes >= kBatchBytes) break;
       const ByteView key = group.rows.front().key;
       const Place place = parseNameKey(key.substr(kIdBytes));
       records.push_back(group.continued ? std::nullopt : joinRecord(objects, keyId(key), place, step));
       if (records.back()) remarkOnNotes(notes, keyId(key), place, step);
+      bytes += records.back() ? records.back()->size() : 0;
     }
+    groups = groups.first(records.size());
     parallelFor(groups.size(), context.callsAtOnce(), [&](size_t i) {
       RowGroup& group = groups[i];
       // Without a record, the first name has its remark, and the others get theirs when they are to stand in.

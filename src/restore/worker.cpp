@@ -136,7 +136,7 @@ std::vector<Batch::Entry> takeBatch(TableReader& table, TaskKind kind, const Ran
 }
 
 void takeGroups(TableReader& table, TaskKind kind, const RangeTask& task, Step& step,
-                const std::function<void(std::span<RowGroup>)>& visit) {
+                const std::function<void(std::span<RowGroup>&)>& visit) {
   if (!task.divided && spawnPartitions(table, task.range, batchesOf(kind, kIdBytes), step)) return;
   Batch batch = readBatch(table, task.range);
   std::vector<RowGroup> groups;
@@ -151,7 +151,10 @@ void takeGroups(TableReader& table, TaskKind kind, const RangeTask& task, Step& 
     groups.pop_back();
   }
   groups.front().continued = task.continued;
-  visit(groups);
+  std::span<RowGroup> taken = groups;
+  visit(taken);
+  if (taken.size() < groups.size())
+    return spawnRest(step, kind, {groups[taken.size()].rows.front().key, task.range.to});
   if (batch.rest) spawnRest(step, kind, *batch.rest, groups.back().goes_on && groups.back().continued);
 }
 

@@ -80,9 +80,9 @@ struct RowGroup {
   bool goes_on = false;    // in the next batch
 };
 // As takeBatch(), for a table whose keys start with an id. The rows of one id are visited in order, and a batch ends
-// among them only if they fill it.
+// among them only if they fill it. `visit` may cut its span short, and so leave the later groups to another task.
 void takeGroups(TableReader& table, TaskKind kind, const RangeTask& task, Step& step,
-                const std::function<void(std::span<RowGroup>)>& visit);
+                const std::function<void(std::span<RowGroup>&)>& visit);
 
 Bytes remarkKey(RestoreRemark::Kind kind, const Place& place);
 void remark(Step& step, const RestoreRemark& remark);

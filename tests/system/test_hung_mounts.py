@@ -77,3 +77,12 @@ def test_every_shard_of_three_lost_jobs_has_a_successor(repo, simfs_up):
     for helper in helpers:
         os.killpg(helper.process.pid, signal.SIGKILL)
     wait_until(lambda: len(jobs := owners()) > 3 and all(jobs) and len(set(jobs)) == 1, "one job with all shards")
+
+
+@pytest.mark.parametrize("place", [".", "..", "snapshots"])
+def test_no_mount_covers_the_repository_that_it_reads(repo, tmp_path, place):
+    fill(tmp_path / "tree", 1)
+    repo.backup(tmp_path / "tree")
+    command = repo.start("mount", repo.path / place, prefix=machine("true"))
+    wait_until(lambda: not command.running() or command.lines("mounted"), "its answer")
+    assert not command.lines("mounted") and "mount elsewhere" in command.wait(code=2).stderr

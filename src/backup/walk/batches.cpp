@@ -135,6 +135,17 @@ size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& t
 void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) {
   std::vector<Entry>& entries = batch.entries;
   if (entries.empty()) return finishBatch(batch, step);
+  // Where a handle holds its path, so does each task for what lies below. The rest is spawned first, and so runs last.
+  constexpr size_t kMostSpawnedBytes = 2 * kMiB;
+  const size_t most = kMostSpawnedBytes / (batch.directory.handle.hint.size() + 1) + 1;
+  if (entries.size() > most) {
+    const auto cut = entries.begin() + static_cast<ptrdiff_t>(most);
+    spawnBatch(walk,
+               {batch.directory, {std::move_iterator(cut), std::move_iterator(entries.end())}, batch.from, batch.to},
+               step);
+    entries.erase(cut, entries.end());
+    batch.to = batch.from;
+  }
   const bool in_waves = batch.directory.policy == kFirstWalk && walk.source.info().captures_together;
   EntryTaker taker(walk, directory, batch.directory, step);
   const size_t next = in_waves ? takeInWaves(walk, directory, batch, taker) : takeOnFibers(walk, batch, taker);

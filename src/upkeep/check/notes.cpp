@@ -38,6 +38,7 @@ bool tryWriting(const char* what, const std::function<void()>& write) {
     write();
     return true;
   } catch (const Error& error) {
+    if (error.fault() == Fault::kUnavailable) throw;
     warnUser(fmt::format("cannot note {} in the repository: {}", what, error.what()));
     return false;
   }

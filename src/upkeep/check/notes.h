@@ -10,7 +10,7 @@
 
 namespace sheaf {
 
-// Only warns if it fails, since findings stand even if the repository is full or read-only.
+// Only warns if it fails for good, since findings stand even if the repository is full or read-only.
 bool tryWriting(const char* what, const std::function<void()>& write);
 
 // Where the next instalment starts.

@@ -1,0 +1,18 @@
+# Shapes that filled memory
+
+**Found by** a tester of stress, and one of users' reports.
+
+| How it showed | The cause | The fix |
+|---|---|---|
+| One user's deep, wide tree stopped every backup with "a frame is over the limit", and a live `diff` too | Where ids cannot be opened, each task holds its whole path, and a step spawned thousands | A step takes only so many names as make 2 MiB of paths, and its rest runs after their subtrees. Few such tasks run at once. A long record goes in several frames. |
+| A restore took 3 GiB for files with large xattrs | A batch was bounded by its names, and then fetched all records | It stops at 4 MiB of records, and spawns the rest |
+| `ls -R` and `dump` of a deep tree took gigabytes | What waited at each level had its own copy of the path | They share their paths, and once 160 MiB wait, only the front is worked at. Sharing alone changed nothing: idle threads rendered what waited. |
+| A mount over the repository hung for good | The server waited for its own answer | It is refused |
+
+Halving a batch, as for a task that kills walkers, was the first idea. But its first half would claim the listing before the second was done.
+
+**What is left.** Where ids cannot be opened, a tree with further directories at each of thousands of levels keeps one whole path waiting for each
+level. That is the square of the depth: about 180 MB for 1,200 levels with the longest names, several times over in a job. It no longer fails. The cure is
+a handle that holds its parent's handle and one name, which not every filesystem allows.
+
+**Tests.** `test_large_shapes.py`, and `test_no_mount_covers_the_repository_that_it_reads`.
