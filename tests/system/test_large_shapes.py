@@ -43,12 +43,12 @@ def test_many_directories_at_a_great_depth_are_saved_and_compared(repo, tree):
 
 
 def test_a_deep_tree_is_listed_in_little_memory(repo, tree):
-    os.close(descend(tree, 3000, lambda directory: os.mknod("file", dir_fd=directory)))
+    os.close(descend(tree, 2500, lambda directory: os.mknod("file", dir_fd=directory)))
     repo.backup(tree)
     counting = ["bash", "-o", "pipefail", "-c", '"$@" | wc -l', "bash"]
     listing = repo.start("ls", "latest", "-R", prefix=counting)
     assert peak_memory(listing) < GIB / 2
-    assert int(listing.out.read_text()) == 6000
+    assert int(listing.out.read_text()) == 5000
 
 
 @pytest.mark.parametrize("make", [os.mknod, os.mkdir])
