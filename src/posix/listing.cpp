@@ -88,11 +88,14 @@ bool Listing::readSome(size_t wanted, DirectoryPage& page) {
   return size > 0 && !(traits_.handles == Traits::kExt4 && position_ == kHashEnd);
 }
 
-void awaitChanges(const Node& directory) {
+bool isRemoved(const Node& directory) {
   // On a descriptor of its own, so that no listing loses its place.
   const Node own = openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return directory.open(".", flags); });
   char too_small = 0;
-  ::getdents64(own.fd(), &too_small, 1);
+  return (!own || ::getdents64(own.fd(), &too_small, 1) < 0) && errno == ENOENT;
 }
+
+// A listing takes the directory's lock.
+void awaitChanges(const Node& directory) { isRemoved(directory); }
 
 }  // namespace sheaf::posix

@@ -25,6 +25,9 @@ class Listing {
   uint64_t position_ = 0;
 };
 
+// Whether a local directory that is still open has been removed.
+bool isRemoved(const Node& directory);
+
 // Returns once no change to the directory's entries is under way. The kernel tells fanotify of a change
 // before it unlocks the directory, but a lookup takes no lock and may see the change sooner.
 void awaitChanges(const Node& directory);

@@ -117,6 +117,21 @@ inline Bytes joinPath(ByteView directory, ByteView name) {
   return path.append(name);
 }
 
+// The directory and the last name.
+inline std::pair<ByteView, ByteView> splitPath(ByteView path) {
+  const size_t slash = path.rfind('/');
+  if (slash == ByteView::npos) return {ByteView(), path};
+  return {path.substr(0, slash), path.substr(slash + 1)};
+}
+
+// What leads from `directory` to `path`. Nothing if it lies outside.
+inline std::optional<ByteView> pathBelow(ByteView directory, ByteView path) {
+  if (directory.ends_with('/')) directory.remove_suffix(1);
+  if (path == directory) return ByteView();
+  if (!path.starts_with(directory) || path[directory.size()] != '/') return std::nullopt;
+  return path.substr(directory.size() + 1);
+}
+
 // False for what would lead elsewhere than to one entry of a directory.
 inline bool isPlainName(ByteView name) {
   return !name.empty() && name != "." && name != ".." && name.find_first_of(ByteView("/\0", 2)) == ByteView::npos;

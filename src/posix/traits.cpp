@@ -50,6 +50,8 @@ const Traits& traitsOf(std::string_view type) {
        .projects = true,
        .fresh_lookups = true,
        .layouts = &simfsLayouts()},
+      // By default it keeps them for 20 whole seconds.
+      {.type = "fuse.sshfs", .handles = Traits::kFuse, .known = false, .hides_holes = true, .stale_for = 21s},
       {.type = "fuse.glusterfs", .handles = Traits::kFuse, .hides_holes = true},
   };
   // Of these it is only known that their inode numbers and sizes can be believed.

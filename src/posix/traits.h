@@ -30,6 +30,7 @@ struct Traits {
   bool shows_dirty_pages = true;
   bool hides_holes = false;
   bool fresh_lookups = false;  // looking a name up always fetches its attributes
+  Duration stale_for{};        // its listings come from a cache that may be this old, and that no call gets past
   const LayoutFormat* layouts = nullptr;
 
   bool rebuildsHandles() const { return handles < kFuse; }

@@ -66,8 +66,12 @@ Node openByHandle(const Node& mount, const FileHandle& handle, int flags) {
 
 uint32_t foreignVolume(ByteView path) { return hash32(path) | kForeignBit; }
 
-Volume::Volume(const Node& node, const Mount& mount, const Traits& traits, uint32_t number)
-    : traits_(traits), mount_(mount), number_(number), device_minor_(node.status().stx_dev_minor) {
+Volume::Volume(const Node& node, const Mount& mount, const Traits& traits, std::optional<uint64_t> name)
+    : traits_(traits),
+      mount_(mount),
+      number_(name ? *name >> 32 | kForeignBit : kOwn),
+      mixed_in_(name.value_or(0)),
+      device_minor_(node.status().stx_dev_minor) {
   const bool shows_default = traits.layouts != nullptr && traits.layouts->showsRootDefault();
   if (!shows_default && traits.handles != Traits::kSimfs) return;
   const Node root = checked(Node(::open(mount.point.c_str(), O_PATH | O_CLOEXEC), O_PATH));
@@ -76,6 +80,12 @@ Volume::Volume(const Node& node, const Mount& mount, const Traits& traits, uint3
 }
 
 ObjectId Volume::identify(const Node& node, const Status& status, FileHandle& handle) const {
+  ObjectId id = identifyUnmixed(node, status, handle);
+  id.low ^= mixed_in_;
+  return id;
+}
+
+ObjectId Volume::identifyUnmixed(const Node& node, const Status& status, FileHandle& handle) const {
   HandleBuffer buffer;
   buffer.get()->handle_bytes = MAX_HANDLE_SZ;
   int mount = 0;
@@ -109,8 +119,11 @@ uint32_t Volume::generationWithoutHandle(const Node& node, const Status& status)
 ObjectId Volume::idOf(int32_t type, ByteView handle) const {
   if (traits_.handles == Traits::kBtrfs) {
     const auto subvolume = static_cast<uint32_t>(numberAt<uint64_t>(handle, 8));
-    const uint32_t volume = number_ == kOwn ? subvolume : (number_ + subvolume) | kForeignBit;
-    return makeId(volume, numberAt<uint64_t>(handle, 0), numberAt<uint32_t>(handle, 16));
+    const auto inode = numberAt<uint64_t>(handle, 0);
+    const auto generation = numberAt<uint32_t>(handle, 16);
+    if (number_ == kOwn) return makeId(subvolume, inode, generation);
+    // Both count up from a small number, so each can have one end of the 64 bits.
+    return makeId(number_, inode ^ __builtin_bswap64(subvolume), generation);
   }
   if (traits_.handles == Traits::kLustre) {
     return idOfFid(numberAt<uint64_t>(handle, 0), numberAt<uint32_t>(handle, 8), numberAt<uint32_t>(handle, 12));

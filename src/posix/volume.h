@@ -3,7 +3,8 @@
 // One mounted filesystem: the ids of its objects, and their attributes beyond the status.
 //
 // An id is 32 bits of volume, 64 of inode number and 32 of generation. The volume is 1 on the source's
-// own filesystem (on btrfs, the subvolume), and elsewhere a hash of where the mount is, with the top bit set.
+// own filesystem (on btrfs, the subvolume). A mount below it has a name of 64 bits: one half is the volume, with the
+// top bit set, and the other is mixed into the generation.
 // On Lustre an id is the FID.
 
 #include <map>
@@ -24,7 +25,7 @@ struct FileHandle {
 // Needs root. `mount` is any open directory of the filesystem.
 Node openByHandle(const Node& mount, const FileHandle& handle, int flags);
 
-// The volume part of the ids on the mount at `path` below the source's root.
+// The volume part of the id of a mount point that is not crossed, at `path` below the source's root.
 uint32_t foreignVolume(ByteView path);
 inline bool isForeign(ObjectId id) { return id.high >> 63 != 0; }
 inline uint32_t volumeOf(ObjectId id) { return id.high >> 32; }
@@ -42,8 +43,8 @@ class Volume {
  public:
   static constexpr uint32_t kOwn = 1;
 
-  // `node` is any object on it.
-  Volume(const Node& node, const Mount& mount, const Traits& traits, uint32_t number = kOwn);
+  // `node` is any object on it. Only a mount below the source's own has a `name`.
+  Volume(const Node& node, const Mount& mount, const Traits& traits, std::optional<uint64_t> name = std::nullopt);
 
   const Traits& traits() const { return traits_; }
   const Mount& mount() const { return mount_; }
@@ -62,12 +63,14 @@ class Volume {
   bool readLayout(const Node& node, FileType type, Layout& layout) const;
 
  private:
+  ObjectId identifyUnmixed(const Node& node, const Status& status, FileHandle& handle) const;
   uint32_t projectOf(const Node& node, FileType type) const;
   int readXattrs(const Node& node, std::vector<Xattr>& xattrs) const;
 
   const Traits& traits_;
   Mount mount_;
   uint32_t number_;
+  uint32_t mixed_in_;
   uint32_t device_minor_;
   uint64_t root_inode_ = 0;
   Layout root_default_;

@@ -2,8 +2,10 @@
 
 // The filesystem that is backed up. Calls wait as fibers, and many run at once.
 //
-// A name that leads nowhere is always kAbsent. Only a call on an id or a handle can answer kDeleted, and it too
-// answers kAbsent where it has no proof. Trouble of the machine or the mount throws Error(kUnavailable).
+// A name that leads nowhere is kAbsent, and only if its directory, on the mount that it was on, shows that. Only a call
+// on an id or a handle can answer kDeleted. Where a mount or a lock hides the way, any call answers kHidden. An id that
+// comes without a hint and cannot be opened is kAbsent with no proof: see handleAt(). Nothing that a frozen source has
+// listed is ever gone. Trouble of the machine or the mount throws Error(kUnavailable).
 
 #include <memory>
 #include <span>
@@ -52,8 +54,8 @@ struct Capture {
   // An errno if some attributes are missing: xattrs that are refused or too large, or an owner that cannot be seen
   // (EOVERFLOW). Such an object is never `unchanged`, so every run meets this again until it is mended.
   int lacks = 0;
-  // A filesystem was mounted on this directory (`known_id`), and now other entries show in its place. If none do,
-  // the outcome is kHidden.
+  // This directory's name showed another filesystem last time (`known_id`), and now other entries show in its place. If
+  // none do, the outcome is kHidden.
   bool lost_mount = false;
 };
 
@@ -117,8 +119,11 @@ class Source {
 
   // The DirectoryEntry::number of the object, or 0 if that cannot be told.
   virtual uint64_t numberOf(ObjectId /*id*/) const { return 0; }
-  // The best handle for an object that was last seen at `place`. The source must open by id.
-  virtual Handle handleAt(ObjectId id, const Place& /*place*/) const { return {id}; }
+  // The best handle for an object that was last seen at `place`, in the directory with the path `above`. The source
+  // must open by id.
+  virtual Handle handleAt(ObjectId id, const Place& /*place*/, const std::optional<Bytes>& /*above*/) const {
+    return {id};
+  }
   // The directory that holds this one now; kMountPoint at the top of its filesystem. The source must open by id.
   virtual Outcome parentOf(const Handle& /*directory*/, ObjectId& /*parent*/) { return {Outcome::kFailed, ENOTSUP}; }
 

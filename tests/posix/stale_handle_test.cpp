@@ -48,7 +48,7 @@ POSIX_TEST(StaleHandles, ProveADeletionOnlyOnceTheNameHasGone) {
   all_stale = true;
 
   EXPECT_EQ(captureBy(first.handle), Outcome::kOk);
-  EXPECT_EQ(captureBy(source_->handleAt(id, {source_->info().root.id, "file"})), Outcome::kOk);
+  EXPECT_EQ(captureBy(source_->handleAt(id, {source_->info().root.id, "file"}, "")), Outcome::kOk);
   EXPECT_EQ(captureBy({id}), Outcome::kAbsent);
   std::filesystem::remove(root_ / "file");
   EXPECT_EQ(captureBy(first.handle), Outcome::kDeleted);

@@ -1,6 +1,7 @@
 // Brings the names that the records up to the second cut mention up to date.
 
 #include "backup/catchup/worker.h"
+#include "backup/walk/by_place.h"
 
 namespace sheaf {
 namespace {
@@ -39,7 +40,7 @@ std::optional<FileType> knownType(CatchUpTools& tools, ObjectId id, const std::o
 }
 
 // The row that a name which was just looked up should have. Nothing if its object has gone since.
-std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameRow row, Step& step) {
+std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameRow row, const Bytes& hint, Step& step) {
   const bool same = dirty.old && !dirty.old->excluded && dirty.old->id == row.id;
   if (row.type == FileType::kUnknown) row.type = tools.probeType(row.id, FileType::kUnknown);
   row.excluded = tools.excluded(dirty.place, row.id, row.type, step);
@@ -54,7 +55,8 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
   const Bytes rules = row.type == FileType::kRegular ? Bytes() : tools.ruleState(dirty.place);
   // One that has moved here may be open since before the log.
   const bool watched = tools.state.traits.logs_opens && arrival && arrival->born;
-  const std::optional<FileType> type = visitObject(tools.walk, {row.id, row.type, nullptr, rules, watched}, step);
+  const std::optional<FileType> type =
+      visitObject(tools.walk, {row.id, row.type, nullptr, rules, watched, false, hint}, step);
   return type ? std::optional(NameRow{row.id, *type}) : std::nullopt;
 }
 
@@ -65,7 +67,7 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
       parent.outcome.ok() ? parent.directory->lookUp(dirty.place.name, handle, type) : parent.outcome;
   std::optional<NameRow> row;
   if (outcome.ok() || (outcome.code == Outcome::kMountPoint && handle.id)) {
-    row = admit(tools, dirty, {handle.id, type}, step);
+    row = admit(tools, dirty, {handle.id, type}, handle.hint, step);
   } else if (!outcome.gone()) {
     failLookup(step, dirty.place, dirty.old, outcome.error);
     row = dirty.old;
@@ -128,13 +130,7 @@ void lookUpAgain(CatchUpTools& tools, const std::vector<DirtyPlace>& places, Ste
   }
   tools.fanOut(ids.size(), [&](size_t i) {
     Parent& parent = parents.at(ids[i]);
-    parent.outcome = tools.context.source.openDirectory({ids[i]}, parent.directory);
-    // A bare id can seem dead when it is not, and the directory's names would go.
-    if (parent.outcome.code != Outcome::kAbsent) return;
-    for (const Place& place : tools.catalog.places(ids[i], 1)) {
-      parent.outcome =
-          tools.context.source.openDirectory(tools.context.source.handleAt(ids[i], place), parent.directory);
-    }
+    parent.outcome = openDirectoryById(tools.walk, ids[i], parent.directory);
   });
   tools.fanOut(places.size(),
                [&](size_t i) { refreshName(tools, places[i], parents.at(places[i].place.parent), step); });

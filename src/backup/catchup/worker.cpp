@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "backup/walk/by_place.h"
 #include "engine/partition.h"
 
 namespace sheaf {
@@ -191,14 +192,14 @@ bool CatchUpTools::excludes() const {
 
 std::optional<Attributes> CatchUpTools::probe(ObjectId id) {
   Capture capture;
-  if (context.source.capture({id}, FileType::kUnknown, {}, capture).gone()) return std::nullopt;
+  if (captureById(walk, {id}, FileType::kUnknown, {}, capture).gone()) return std::nullopt;
   return std::move(capture.attributes);
 }
 
 Outcome CatchUpTools::lookUp(const Place& place, NameRow& row) {
   std::unique_ptr<Directory> directory;
   Handle handle;
-  Outcome outcome = context.source.openDirectory({place.parent}, directory);
+  Outcome outcome = openDirectoryById(walk, place.parent, directory);
   if (outcome.ok()) outcome = directory->lookUp(place.name, handle, row.type);
   row.id = handle.id;
   return outcome;

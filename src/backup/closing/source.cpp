@@ -76,8 +76,8 @@ Kinship ClosingSource::kinship(ByteView identity) const {
   return gone() ? Source::kinship(identity) : real_->kinship(identity);
 }
 
-Handle ClosingSource::handleAt(ObjectId id, const Place& place) const {
-  return gone() ? Handle{id} : real_->handleAt(id, place);
+Handle ClosingSource::handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const {
+  return gone() ? Handle{id} : real_->handleAt(id, place, above);
 }
 
 Outcome ClosingSource::parentOf(const Handle& directory, ObjectId& parent) {

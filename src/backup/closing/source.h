@@ -30,7 +30,7 @@ class ClosingSource final : public Source {
   Kinship kinship(ByteView identity) const override;
   ChangeLog* changeLog() override { return gone() || log_hidden_ ? nullptr : real_->changeLog(); }
   uint64_t numberOf(ObjectId id) const override { return gone() ? 0 : real_->numberOf(id); }
-  Handle handleAt(ObjectId id, const Place& place) const override;
+  Handle handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const override;
   Outcome parentOf(const Handle& directory, ObjectId& parent) override;
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
   Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override;

@@ -31,11 +31,11 @@ void runFind(Walk& walk, const KeyRange& range, Step& step) {
 
 std::optional<Node> locate(Walk& walk, const LookTask& task) {
   const bool by_id = walk.source.info().trust.opensById() && task.directory != walk.catalog.root;
-  if (by_id && !walk.filter.rules().dependsOnPath()) return Node{walk.source.handleAt(task.directory, task.place)};
+  if (by_id && !walk.filter.rules().dependsOnPath()) return Node{walk.source.handleAt(task.directory, task.place, {})};
   const std::optional<Bytes> path = walk.catalog.path(task.directory);
   if (!path) return std::nullopt;
   if (by_id)
-    return Node{.handle = walk.source.handleAt(task.directory, task.place), .rules = walk.filter.stateAt(*path)};
+    return Node{.handle = walk.source.handleAt(task.directory, task.place, {}), .rules = walk.filter.stateAt(*path)};
   PathFinder finder(walk);
   finder.goTo(*path);
   return finder.directory().handle.id == task.directory ? std::optional(finder.directory()) : std::nullopt;

@@ -17,6 +17,7 @@ struct Visit {
   // The log shows its writers, so it need not be revisited for having changed lately.
   bool watched = false;
   bool listed = false;  // a known directory, whose ranges the caller has seen to leave no gap
+  Bytes hint;           // of its Handle, if a lookup has just given one
 };
 
 // Writes no name for the object itself. Returns its type, or nothing if it is gone, in which case nothing is written.

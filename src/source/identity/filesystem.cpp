@@ -12,28 +12,33 @@ namespace {
 // The bytes at `offset` of what an ioctl returns, or none.
 Bytes uuidBy(const Node& node, unsigned long request, size_t offset) {
   std::array<char, sizeof(btrfs_ioctl_fs_info_args)> answer{};
-  return ::ioctl(node.fd(), request, answer.data()) == 0 ? Bytes(answer.data() + offset, 16) : Bytes();
+  Node opened;
+  if (node.pathOnly()) {
+    // Opening a device could set it going.
+    const uint32_t mode = node.status().stx_mode;
+    if (S_ISDIR(mode) || S_ISREG(mode)) opened = node.reopen(O_RDONLY);
+  }
+  const int fd = opened ? opened.fd() : node.fd();
+  return ::ioctl(fd, request, answer.data()) == 0 ? Bytes(answer.data() + offset, 16) : Bytes();
 }
 
 bool isOnDevice(const Mount& mount) { return mount.device.starts_with("/dev/"); }
 
 }  // namespace
 
-Bytes filesystemName(const Volume& volume, const Node& directory) {
-  const Traits& traits = volume.traits();
-  const Mount& mount = volume.mount();
+Bytes filesystemName(const Mount& mount, const Traits& traits, const Node& node) {
   // XFS, and lately btrfs, put the device number into f_fsid.
-  if (traits.handles == Traits::kXfs) return "xfs:" + uuidBy(directory, _IOR('X', 100, char[112]), 64);
+  if (traits.handles == Traits::kXfs) return "xfs:" + uuidBy(node, _IOR('X', 100, char[112]), 64);
   if (traits.handles == Traits::kBtrfs) {
-    return "btrfs:" + uuidBy(directory, BTRFS_IOC_FS_INFO, offsetof(btrfs_ioctl_fs_info_args, fsid));
+    return "btrfs:" + uuidBy(node, BTRFS_IOC_FS_INFO, offsetof(btrfs_ioctl_fs_info_args, fsid));
   }
-  if (traits.listing == Traits::kCephHash) return "ceph:" + directory.xattr("ceph.cluster_fsid").value_or("");
+  if (traits.listing == Traits::kCephHash) return "ceph:" + node.xattr("ceph.cluster_fsid").value_or("");
   if (traits.handles == Traits::kExt4 || traits.handles == Traits::kTmpfs) {
     struct statfs about;
-    checked(::fstatfs(directory.fd(), &about));
+    checked(::fstatfs(node.fd(), &about));
     return mount.type + ":" + Bytes(reinterpret_cast<const char*>(&about.f_fsid), sizeof about.f_fsid);
   }
-  if (isOnDevice(mount)) return mount.type + ":" + uuidBy(directory, _IOR(0x15, 0, char[17]), 1);  // FS_IOC_GETFSUUID
+  if (isOnDevice(mount)) return mount.type + ":" + uuidBy(node, _IOR(0x15, 0, char[17]), 1);  // FS_IOC_GETFSUUID
   // What is exported, without the servers: machines may reach them under other names.
   return mount.type + ":" + mount.device.substr(mount.device.rfind(':') + 1);
 }

@@ -7,7 +7,11 @@
 namespace sheaf::posix {
 
 // It holds no device number.
-Bytes filesystemName(const Volume& volume, const Node& directory);
+// `node` is any object on it.
+Bytes filesystemName(const Mount& mount, const Traits& traits, const Node& node);
+inline Bytes filesystemName(const Volume& volume, const Node& node) {
+  return filesystemName(volume.mount(), volume.traits(), node);
+}
 // The path from the top of the filesystem, or of what its server exports.
 Bytes pathInFilesystem(const Volume& volume, const Node& directory);
 

@@ -1,5 +1,9 @@
 #include "source/posix/capture.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
 #include "posix/layouts.h"
 #include "posix/listing.h"
 #include "posix/rights.h"
@@ -23,9 +27,22 @@ bool isKnownDirectory(const Found& found, ObjectId id, const CaptureRequest& req
   return now == *request.known_directory;
 }
 
-bool hasLostMount(const Tree& tree, const Found& directory, ObjectId id, ObjectId known) {
-  return tree.crossesMounts() && isForeign(known) && volumeOf(known) != volumeOf(id) &&
-         (directory.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0;
+// Whether the name showed another filesystem last time: a mount has gone, or has come.
+bool hasOtherMount(const Tree& tree, const Found& directory, ObjectId known) {
+  if (!tree.crossesMounts() || !known) return false;
+  const uint32_t last = isForeign(known) ? volumeOf(known) : Volume::kOwn;
+  if (last == directory.trail.volume) return false;
+  if ((directory.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return isForeign(known);
+  // Up to release 0.3.0 a mount was numbered by its path.
+  return last != foreignVolume(directory.trail.path);
+}
+
+// Without its key the kernel makes a target up, in base64 that begins with a hash of zero.
+bool isLockedSymlink(const Status& status, ByteView target) {
+  constexpr size_t kShortest = 32;
+  const auto in_base64 = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; };
+  return (status.stx_attributes & STATX_ATTR_ENCRYPTED) != 0 && target.size() >= kShortest &&
+         target.starts_with("AAAAAAAAAA") && std::ranges::all_of(target, in_base64);
 }
 
 bool isEmpty(Found& directory) {
@@ -49,6 +66,7 @@ bool readAttributes(const Tree& tree, Found& found, Capture& capture) {
     if (Node quiet = tree.quietSymlink(found)) found.node = std::move(quiet);
   }
   const bool laid_out = found.parts->volume.readExtras(found.node, capture.attributes, &capture.lacks);
+  if (isLockedSymlink(found.status, capture.attributes.link_target)) refuse(Outcome::kHidden);
   return type != FileType::kRegular || mayRead(found, laid_out);
 }
 
@@ -61,7 +79,7 @@ void requireReadable(const Found& file) {
 
 void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, Capture& capture) {
   if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
-  capture.lost_mount = hasLostMount(tree, found, capture.handle.id, request.known_id);
+  capture.lost_mount = hasOtherMount(tree, found, request.known_id);
   if (capture.lost_mount && isEmpty(found)) refuse(Outcome::kHidden);
   const bool known = isKnownDirectory(found, capture.handle.id, request);
   const Version version = found.parts->versions->of(found.node, found.status, moment,

@@ -62,8 +62,8 @@ Parts::Parts(const Node& root, const Mount& mount, const Traits& traits, const S
   versions = frozen ? frozenVersions(volume, frozen->made) : chooseVersions(volume, &root);
 }
 
-Parts::Parts(const Node& node, const Mount& mount, uint32_t volume_number, bool recall)
-    : volume(node, mount, traitsOf(mount.type), volume_number),
+Parts::Parts(const Node& node, const Mount& mount, uint64_t name, bool recall)
+    : volume(node, mount, traitsOf(mount.type), name),
       recall(recall),
       identity(chooseIdentity(volume, node, nullptr)),
       versions(chooseVersions(volume, nullptr)) {}

@@ -11,8 +11,8 @@ namespace sheaf::posix {
 struct Parts {
   // For the source's own filesystem. `root`, its open root directory, must outlive this.
   Parts(const Node& root, const Mount& mount, const Traits& traits, const SourceOptions& options);
-  // For a filesystem that is mounted below it. `node` is any object there.
-  Parts(const Node& node, const Mount& mount, uint32_t volume_number, bool recall);
+  // For a filesystem that is mounted below it. `node` is any object there, and `name` is the Volume's.
+  Parts(const Node& node, const Mount& mount, uint64_t name, bool recall);
   Parts(const Parts&) = delete;
   Parts& operator=(const Parts&) = delete;
 

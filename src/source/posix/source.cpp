@@ -46,7 +46,9 @@ class PosixSource : public Source {
   Kinship kinship(ByteView identity) const override;
   ChangeLog* changeLog() override { return log_.get(); }
   uint64_t numberOf(ObjectId id) const override { return isForeign(id) ? 0 : first_->parts().identity->numberOf(id); }
-  Handle handleAt(ObjectId id, const Place& place) const override { return Tree::handleAt(id, place); }
+  Handle handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const override {
+    return first_->handleAt(id, place, above);
+  }
   Outcome parentOf(const Handle& directory, ObjectId& parent) override;
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
   Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override;
@@ -65,11 +67,16 @@ class PosixSource : public Source {
   }
   template <typename Find>
   Outcome captureFrom(const Tree& tree, Pace pace, Find find, const CaptureRequest& request, Capture& capture);
+  // For the outcome of a call on something that a listing has shown.
+  Outcome ofListed(Outcome outcome) const {
+    return outcome.gone() && info_.trust.frozen() ? Outcome{Outcome::kFailed, ENOENT} : outcome;
+  }
 
  private:
   template <typename Find>
   uint64_t payForContents(const Tree& tree, Pace pace, Find& find, const CaptureRequest& request);
 
+  const Instant opened_ = now();
   Connection connection_;
   TreePointer first_;  // as it was opened; the log refers to it
   std::unique_ptr<ChangeLog> log_;
@@ -99,7 +106,7 @@ class PosixDirectory : public Directory {
     if (found_.parts->identity->trust() == Trust::Ids::kByPath) {
       for (DirectoryEntry& entry : page.entries) entry.number = 0;
     }
-    return unlessGone(outcome);
+    return source_.ofListed(unlessGone(outcome));
   }
 
   Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
@@ -122,7 +129,9 @@ class PosixDirectory : public Directory {
                  .unchanged = true};
       return {};
     }
-    return unlessGone(source_.captureFrom(*tree_, pace_, [&] { return find(entry, request); }, request, capture));
+    const Outcome outcome =
+        unlessGone(source_.captureFrom(*tree_, pace_, [&] { return find(entry, request); }, request, capture));
+    return entry.number != 0 ? source_.ofListed(outcome) : outcome;
   }
 
  private:
@@ -195,21 +204,26 @@ Outcome PosixSource::parentOf(const Handle& directory, ObjectId& parent) {
 
 Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) {
   const TreePointer tree = connection_.tree();
-  return run(*tree, Pace::kCapped, [&] {
+  Duration stale_for{};
+  const Outcome outcome = run(*tree, Pace::kCapped, [&] {
     Found found = tree->find(handle, FileType::kDirectory);
     if (found.parts == nullptr) refuse(Outcome::kMountPoint);
     if (!S_ISDIR(found.status.stx_mode)) refuse(Outcome::kAbsent);
     Tree::makeReadable(found);
     if (found.unreadable != 0) refuseErrno(found.unreadable);
     if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
+    stale_for = found.parts->traits().stale_for;
     directory = std::make_unique<PosixDirectory>(*this, tree, std::move(found));
   });
+  // What the filesystem had cached before the run would hide changes that the run must have.
+  if (now() < opened_ + stale_for) sleepFor(opened_ + stale_for - now());
+  return ofListed(outcome);
 }
 
 Outcome PosixSource::capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) {
   const TreePointer tree = connection_.tree();
   const auto find = [&] { return tree->find(handle, openedAs(*tree, type, request)); };
-  return outlastLease([&] { return captureFrom(*tree, Pace::kCapped, find, request, capture); });
+  return ofListed(outlastLease([&] { return captureFrom(*tree, Pace::kCapped, find, request, capture); }));
 }
 
 // Under a cap on bytes, a look of its own tells the size. The capture itself meets whatever goes wrong here.
@@ -279,7 +293,7 @@ Outcome PosixSource::read(const Handle& handle, std::optional<uint64_t> version,
         kByteMeter);
   });
   throttle_.settle(kByteMeter, range.size, outcome.ok() ? contents.bytes.size() : 0);
-  return outcome;
+  return ofListed(outcome);
 }
 
 }  // namespace

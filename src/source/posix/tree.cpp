@@ -1,11 +1,16 @@
 #include "source/posix/tree.h"
 
+#include <absl/strings/str_split.h>
 #include <linux/openat2.h>
 #include <sys/mount.h>
 #include <sys/statfs.h>
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "posix/dispatcher.h"
+#include "posix/listing.h"
+#include "posix/rights.h"
 
 namespace sheaf::posix {
 namespace {
@@ -13,13 +18,9 @@ namespace {
 // Where a snapshot's original had a subvolume, btrfs shows an empty directory. All have this number.
 constexpr uint64_t kBtrfsStubInode = 2;
 
-// Handle::hint. A file handle or an id survives renames, but its failure says nothing: the kernel turns every error
-// into ESTALE. So the name has the last word.
-struct Hint {
-  std::optional<ObjectId> parent;  // where ids can be opened; `path` is then the name in it
-  Bytes path;
-  FileHandle handle;
-};
+// In a tree that opens by id, a trail starts afresh beyond this, so that handles stay small at any depth.
+constexpr size_t kLongestTrail = kKiB;
+constexpr size_t kScannedPage = 1024;
 
 // Whatever keeps an object from being read, it can still be located.
 template <typename Open>
@@ -39,44 +40,88 @@ Node quietCopy(const Node& directory) {
   return copy.open(".", O_RDONLY | O_DIRECTORY);
 }
 
+ObjectId mountPointId(ByteView path) { return makeId(foreignVolume(path), 0, 0); }
+
+// The kernel refuses to look up a directory that it has cached as an ancestor of `directory`, as it does after another
+// machine has moved one below its former child. The listing tells which ancestor that is.
+Node ancestorNamed(const Node& directory, const Bytes& name) {
+  const Node own = checked(openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return directory.open(".", flags); }));
+  const Status below = own.status(AT_STATX_DONT_SYNC);
+  Listing listing(own, below, traitsOf(""));
+  std::optional<uint64_t> number;
+  for (DirectoryPage page{.resume = 0}; page.resume && !number;) {
+    listing.list(*page.resume, kScannedPage, page);
+    const auto entry = std::ranges::find(page.entries, name, &DirectoryEntry::name);
+    if (entry != page.entries.end()) number = entry->number;
+  }
+  if (!number) refuse(Outcome::kAbsent);
+  Node ancestor = own.open("..", O_PATH);
+  for (uint64_t last = below.stx_ino; ancestor; ancestor = ancestor.open("..", O_PATH)) {
+    const Status status = ancestor.status(AT_STATX_DONT_SYNC);
+    if (status.stx_mnt_id != below.stx_mnt_id || std::exchange(last, status.stx_ino) == status.stx_ino) break;
+    if (status.stx_ino == *number) return ancestor;
+  }
+  refuseErrno(ELOOP);
+}
+
+bool mayBeGone(Outcome outcome) {
+  return outcome.code == Outcome::kFailed && (outcome.error == ESTALE || outcome.error == ENOENT);
+}
+
 }  // namespace
+
+// Handle::hint. A file handle or an id survives renames, but its failure says nothing: the kernel turns every error
+// into ESTALE. So the name has the last word.
+struct Tree::Hint {
+  std::optional<ObjectId> parent;  // where ids can be opened: the directory that has the trail's last name
+  Trail trail;
+  FileHandle handle;
+};
 
 Tree::Tree(const SourceOptions& options, const Traits* traits) : cross_mounts_(options.cross_mounts) {
   root_.node = checked(Node(::open(options.location.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY));
   const Node& node = root_.node;
   root_.status = node.status();
-  root_path_ = node.realPath();
   const Mount mount = mountOf(root_.status);
+  crossings_.emplace(node, options);
   root_.parts = &own_.emplace(node, mount, traits != nullptr ? *traits : traitsOf(mount.type), options);
   FileHandle handle;
   root_.handle.id = own_->identity->idOf(node, root_.status, "", handle);
+  root_.trail = {.start = root_.handle.id, .volume = Volume::kOwn};
   opens_handles_ = !handle.bytes.empty() && openByHandle(node, handle, O_PATH);
   opens_by_id_ = own_->identity->trust() == Trust::Ids::kOpenable;
   if (!opens_by_id_) root_.handle.hint = encode(Hint{});
   if (opens_by_id_ && own_->traits().local) quiet_mount_ = quietCopy(node);
 }
 
+Trail Tree::trailTo(const Found& directory, ByteView name) const {
+  const Trail& above = directory.trail;
+  if (!opens_by_id_) return {{}, joinPath(above.path, name), above.volume, above.mount_end};
+  if (!above.start || above.path.size() > kLongestTrail) return {directory.handle.id, Bytes(name), above.volume};
+  return {above.start, joinPath(above.path, name), above.volume};
+}
+
 Found Tree::find(const Found& directory, const Bytes& name, Opening opening) const {
-  if (!opens_by_id_) return findIn(directory.node, name, joinPath(directory.path, name), opening);
-  Found found = findIn(directory.node, name, {}, opening);
-  found.handle = handleAt(directory, name, found.handle.id);
+  Found found = findIn(directory.node, name, trailTo(directory, name), opening);
+  if (opens_by_id_) found.handle.hint = encode(Hint{directory.handle.id, found.trail});
   return found;
 }
 
-Found Tree::findIn(const Node& directory, const Bytes& name, Bytes path, Opening opening) const {
+Found Tree::findIn(const Node& directory, const Bytes& name, Trail trail, Opening opening) const {
   if (!isPlainName(name)) refuse(Outcome::kAbsent);
   // A mount is only located at first: opening it could hang on its server, or set off an automount.
   Node node = openAs(opening, ENOENT, [&](int flags) {
     return directory.open(name.c_str(), flags, 0, (flags & O_PATH) != 0 ? 0 : RESOLVE_NO_XDEV);
   });
-  // ELOOP: another machine has just moved a directory here that this one still takes for an ancestor. That
-  // is no different from a move that came just after the listing.
-  if (!node && (errno == ENOENT || errno == ELOOP)) refuse(Outcome::kAbsent);
-  return describe(checked(std::move(node)), std::move(path), /*by_name=*/true);
+  if (!node && errno == ENOENT) {
+    refuse(isLocked(directory, directory.status(AT_STATX_DONT_SYNC)) ? Outcome::kHidden : Outcome::kAbsent);
+  }
+  if (!node && errno == ELOOP) node = ancestorNamed(directory, name);
+  return describe(checked(std::move(node)), std::move(trail), /*by_name=*/true);
 }
 
 Found Tree::find(const Handle& handle, Opening opening) const {
-  if (handle.id == root_.handle.id) return findByPath(handle.id, "", opening);
+  if (handle.id == root_.handle.id) return findByPath(handle.id, root_.trail, opening);
   if (!opens_by_id_) return findByHint(handle, opening);
   Found found = isForeign(handle.id) ? findMountPoint(handle.id) : findById(handle, opening);
   found.handle.hint = handle.hint;
@@ -85,48 +130,54 @@ Found Tree::find(const Handle& handle, Opening opening) const {
 
 Found Tree::findById(const Handle& handle, Opening opening) const {
   const Identity& identity = *own_->identity;
-  Hint hint = handle.hint.empty() ? Hint() : decode<Hint>(handle.hint);
-  const auto place = hint.parent ? std::optional(Place{*hint.parent, std::move(hint.path)}) : std::nullopt;
+  const Hint hint = handle.hint.empty() ? Hint() : decode<Hint>(handle.hint);
   Found found;
-  if (place && opening.type == FileType::kDirectory && findAt(*place, handle.id, opening, found).ok()) return found;
+  if (hint.parent && opening.type == FileType::kDirectory && findAt(hint, handle.id, opening, found).ok()) return found;
 
+  // An inode that the kernel has cached opens, and only its status is stale.
   const auto open = [&] {
-    return openAs(opening, ESTALE, [&](int flags) { return identity.openDetached(handle.id, flags); });
+    Node node = openAs(opening, ESTALE, [&](int flags) { return identity.openDetached(handle.id, flags); });
+    found = describe(checked(std::move(node)), hint.trail, /*by_name=*/false);
   };
-  Node node = open();
+  Outcome outcome = Dispatcher::guarded(open);
   // A passing error is stale too.
-  if (!node && errno == ESTALE) node = open();
-  if (node) {
-    found = describe(std::move(node), {}, /*by_name=*/false);
-    if (found.handle.id != handle.id) refuse(Outcome::kAbsent);
-    return found;
-  }
-  if (errno != ESTALE && errno != ENOENT) refuseErrno();
-  // And so is an inode that cannot be read. It is dead only if its name has gone with it.
-  if (!place) refuse(Outcome::kAbsent);
-  const Outcome outcome = findAt(*place, handle.id, opening, found);
+  if (outcome.error == ESTALE) outcome = Dispatcher::guarded(open);
+  if (outcome.ok() && found.handle.id != handle.id) refuse(Outcome::kAbsent);
   if (outcome.ok()) return found;
-  if (!outcome.gone()) throw Refusal{outcome};
-  refuse(outcome.code == Outcome::kDeleted && !identity.renumbers() ? Outcome::kDeleted : Outcome::kAbsent);
+  if (!mayBeGone(outcome)) throw Refusal{outcome};
+  // And so is an inode that cannot be read. It is dead only if its name has gone with it.
+  if (!hint.parent) refuse(Outcome::kAbsent);
+  outcome = findAt(hint, handle.id, opening, found);
+  if (outcome.ok()) return found;
+  if (outcome.code == Outcome::kDeleted && identity.renumbers()) refuse(Outcome::kAbsent);
+  throw Refusal{outcome};
 }
 
-// kDeleted if the directory no longer has the object under that name, and kAbsent if the directory cannot be found.
-Outcome Tree::findAt(const Place& place, ObjectId id, Opening opening, Found& found) const {
-  const bool in_root = place.parent == root_.handle.id;
-  const Node parent = in_root ? Node() : own_->identity->open(place.parent, O_PATH | O_DIRECTORY);
-  if (!in_root && !parent) return {Outcome::kAbsent};
-  const Outcome outcome =
-      Dispatcher::guarded([&] { found = findIn(in_root ? root_.node : parent, place.name, {}, opening); });
-  return outcome.gone() || (outcome.ok() && found.handle.id != id) ? Outcome{Outcome::kDeleted} : outcome;
-}
-
-Found Tree::findMountPoint(ObjectId id) const {
-  for (const Mount& mount : listMounts()) {
-    if (mount.point.starts_with(root_path_) && mountPointId(mount.point) == id) {
-      return findByPath(id, Bytes(relative(mount.point)), FileType::kUnknown);
-    }
+// kDeleted if the directory no longer has the object under that name, and kAbsent if the directory itself is gone.
+Outcome Tree::findAt(const Hint& hint, ObjectId id, Opening opening, Found& found) const {
+  Node opened;
+  const auto directory = [&](ObjectId wanted) -> const Node& {
+    if (wanted == root_.handle.id) return root_.node;
+    return opened = own_->identity->open(wanted, O_PATH | O_DIRECTORY);
+  };
+  if (const Node& parent = directory(*hint.parent)) {
+    const Bytes name(splitPath(hint.trail.path).second);
+    const Outcome outcome = Dispatcher::guarded([&] { found = findIn(parent, name, hint.trail, opening); });
+    if (outcome.ok() && found.parts == nullptr) return {Outcome::kHidden};
+    if (outcome.gone() || (outcome.ok() && found.handle.id != id)) return {Outcome::kDeleted};
+    if (!mayBeGone(outcome) || hint.trail.start == hint.parent) return outcome;
   }
-  refuse(Outcome::kAbsent);
+  const Node& start = directory(hint.trail.start);
+  if (!start) return errno == ESTALE || errno == ENOENT ? Outcome{Outcome::kAbsent} : Outcome{Outcome::kFailed, errno};
+  return Dispatcher::guarded([&] { found = follow(start, hint.trail, id, opening); });
+}
+
+// An id of a mount that another run has crossed leads nowhere, which does not mean that its object is gone.
+Found Tree::findMountPoint(ObjectId id) const {
+  for (const Bytes& point : crossings_->points()) {
+    if (mountPointId(point) == id) return findByPath(id, {.path = point}, FileType::kUnknown);
+  }
+  refuse(id == makeId(volumeOf(id), 0, 0) ? Outcome::kAbsent : Outcome::kHidden);
 }
 
 Found Tree::findByHint(const Handle& handle, Opening opening) const {
@@ -139,28 +190,56 @@ Found Tree::findByHint(const Handle& handle, Opening opening) const {
     if (Node node = openAs(opening, ESTALE, [&](int flags) { return openByHandle(root_.node, hint.handle, flags); })) {
       Found found;
       const Outcome outcome =
-          Dispatcher::guarded([&] { found = describe(std::move(node), hint.path, /*by_name=*/false); });
+          Dispatcher::guarded([&] { found = describe(std::move(node), hint.trail, /*by_name=*/false); });
       if (outcome.ok() && found.handle.id == handle.id) return found;
     }
   }
-  return findByPath(handle.id, hint.path, opening);
+  return findByPath(handle.id, hint.trail, opening);
 }
 
-Found Tree::findByPath(ObjectId id, const Bytes& path, Opening opening) const {
+Found Tree::findByPath(ObjectId id, const Trail& trail, Opening opening) const {
   if (isForeign(id) && !cross_mounts_) opening = FileType::kUnknown;
-  Node node = openAs(opening, ENOENT, [&](int flags) { return root_.node.openBeneath(path, flags); });
-  if (!node && (errno == ENOENT || errno == ENOTDIR || errno == ELOOP)) refuse(Outcome::kAbsent);
-  Found found = describe(checked(std::move(node)), path, !path.empty());
-  if (found.handle.id != id) refuse(Outcome::kAbsent);
-  return found;
+  Node node = openAs(opening, ENOENT, [&](int flags) { return root_.node.openBeneath(trail.path, flags); });
+  if (trail.path.empty()) return describe(checked(std::move(node)), trail, /*by_name=*/false);
+  if (node) {
+    Found found = describe(std::move(node), trail, /*by_name=*/true);
+    if (found.handle.id == id) return found;
+  }
+  return follow(root_.node, trail, id, opening);
+}
+
+// Name by name, to see where the way ends, and why.
+Found Tree::follow(const Node& start, const Trail& trail, ObjectId id, Opening opening) const {
+  Found found{.trail = {.start = trail.start, .volume = Volume::kOwn}};
+  const std::vector<Bytes> names = absl::StrSplit(trail.path, '/');
+  for (const Bytes& name : names) {
+    if (found.node && (found.parts == nullptr || !S_ISDIR(found.status.stx_mode))) break;
+    Trail next = found.trail;
+    next.path = joinPath(next.path, name);
+    const Opening how = next.path.size() == trail.path.size() ? opening : FileType::kUnknown;
+    const Outcome outcome =
+        Dispatcher::guarded([&] { found = findIn(found.node ? found.node : start, name, next, how); });
+    if (outcome.gone()) break;
+    if (!outcome.ok()) throw Refusal{outcome};
+  }
+  if (found.trail.path == trail.path && found.handle.id == id) return found;
+  if (trail.volume == 0) refuse(Outcome::kAbsent);
+  // Where the way ends before the object's mount, that has moved with a directory above it, unless it is covered.
+  const bool hidden = found.trail.path.size() >= trail.mount_end
+                          ? found.trail.volume != trail.volume
+                          : std::ranges::count(crossings_->points(), trail.path.substr(0, trail.mount_end)) != 0;
+  refuse(hidden ? Outcome::kHidden : Outcome::kAbsent);
 }
 
 Handle Tree::handleAt(const Found& directory, ByteView name, ObjectId id) const {
-  if (opens_by_id_) return handleAt(id, {directory.handle.id, Bytes(name)});
-  return {id, encode(Hint{.path = joinPath(directory.path, name)})};
+  const auto parent = opens_by_id_ ? std::optional(directory.handle.id) : std::nullopt;
+  return {id, encode(Hint{parent, trailTo(directory, name)})};
 }
 
-Handle Tree::handleAt(ObjectId id, const Place& place) { return {id, encode(Hint{place.parent, place.name})}; }
+Handle Tree::handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const {
+  const Trail trail{above ? root_.handle.id : place.parent, joinPath(above.value_or(""), place.name), Volume::kOwn};
+  return {id, encode(Hint{place.parent, trail})};
+}
 
 ObjectId Tree::parentOf(const Handle& directory) const {
   const Node child = own_->identity->open(directory.id, O_PATH | O_DIRECTORY);
@@ -174,22 +253,31 @@ ObjectId Tree::parentOf(const Handle& directory) const {
   return parent.handle.id;
 }
 
-Found Tree::describe(Node node, Bytes path, bool by_name) const {
-  Found found{.node = std::move(node), .path = std::move(path)};
+// `trail` has the mount that is expected, or that of the object's directory.
+Found Tree::describe(Node node, Trail trail, bool by_name) const {
+  Found found{.node = std::move(node), .trail = std::move(trail)};
   found.parts = partsOf(found);
+  if (S_ISDIR(found.status.stx_mode)) crossings_->requireAttached();
+  const uint32_t volume = found.parts != nullptr ? found.parts->volume.number() : 0;
+  if (std::exchange(found.trail.volume, volume) != volume) found.trail.mount_end = found.trail.path.size();
   FileHandle handle;
   if (found.parts == nullptr) {
-    found.handle.id = mountPointId(found.node.realPath());
+    found.handle.id = mountPointId(crossings_->pathOf(found.node.realPath()));
   } else {
     const Traits& traits = found.parts->traits();
-    if (!traits.local && !(by_name && traits.fresh_lookups)) found.status = found.node.status(AT_STATX_FORCE_SYNC);
+    if (!traits.local && !(by_name && traits.fresh_lookups)) {
+      const Outcome outcome = Dispatcher::guarded([&] { found.status = found.node.status(AT_STATX_FORCE_SYNC); });
+      // The kernel still knew a name of which the server has now said that it is gone.
+      if (by_name && outcome.error == ENOENT) refuse(Outcome::kAbsent);
+      if (!outcome.ok()) throw Refusal{outcome};
+    }
     // Deleted, and only held open by someone. Some network filesystems count no links at all.
     if (found.status.stx_nlink == 0 && traits.local) refuse(by_name ? Outcome::kAbsent : Outcome::kDeleted);
     if (found.status.stx_nlink == 0 && !by_name && traits.known) refuse(Outcome::kAbsent);
-    found.handle.id = found.parts->identity->idOf(found.node, found.status, found.path, handle);
+    found.handle.id = found.parts->identity->idOf(found.node, found.status, found.trail.path, handle);
   }
   if (!opens_handles_ || found.parts != root_.parts) handle = {};
-  if (!opens_by_id_) found.handle.hint = encode(Hint{.path = found.path, .handle = std::move(handle)});
+  if (!opens_by_id_) found.handle.hint = encode(Hint{.trail = found.trail, .handle = std::move(handle)});
   return found;
 }
 
@@ -206,28 +294,11 @@ const Parts* Tree::partsOf(Found& found) const {
   const Parts* parts = root_.parts;
   if (found.status.stx_mnt_id != root_.status.stx_mnt_id) {
     if (!cross_mounts_) return nullptr;
-    const std::lock_guard lock(mutex_);
-    if (watch_.changed()) mounted_.clear();
-    const Parts*& known = mounted_[found.status.stx_mnt_id];
-    if (known == nullptr) {
-      const Mount mount = mountOf(found.status);
-      const uint32_t number = foreignVolume(relative(mount.point));
-      known = &crossed_.try_emplace({mount.point, mount.type, mount.device}, found.node, mount, number, own_->recall)
-                   .first->second;
-    }
-    parts = known;
+    parts = &crossings_->partsOf(found.node, found.status, [&](const Bytes& path) {
+      return describe(checked(root_.node.openBeneath(path, O_PATH)), {.path = path}, /*by_name=*/false).handle.id;
+    });
   }
   return parts->traits().handles == Traits::kBtrfs && found.status.stx_ino == kBtrfsStubInode ? nullptr : parts;
-}
-
-ObjectId Tree::mountPointId(ByteView absolute_path) const {
-  return makeId(foreignVolume(relative(absolute_path)), 0, 0);
-}
-
-ByteView Tree::relative(ByteView absolute_path) const {
-  if (absolute_path.starts_with(root_path_)) absolute_path.remove_prefix(root_path_.size());
-  if (absolute_path.starts_with('/')) absolute_path.remove_prefix(1);
-  return absolute_path;
 }
 
 void Tree::makeReadable(Found& found) {
@@ -241,7 +312,12 @@ Node Tree::quietSymlink(const Found& found) const {
   return quiet_mount_ ? openByHandle(quiet_mount_, own_->volume.handleOf(found.handle.id), O_PATH) : Node();
 }
 
-void Tree::probe() const { root_.node.status(AT_STATX_FORCE_SYNC); }
+void Tree::probe() const {
+  crossings_->requireAttached();
+  root_.node.status(AT_STATX_FORCE_SYNC);
+  // A subvolume that was deleted still has a status, and says of every name that there is none.
+  if (own_->traits().local && isRemoved(root_.node)) refuseErrno(ENOENT);
+}
 
 void Tree::probeFully() const {
   probe();

@@ -1,17 +1,30 @@
 #pragma once
 
 // Finding a source's objects: by name, by id, or by the hint of a Handle.
+//
+// This is the one place that decides that something is gone: when a directory on its way, on the same mount and not
+// locked, has no such name or has another object under it. An error on the way is an error, and a mount or a lock
+// there hides the object.
 
-#include "source/posix/parts.h"
+#include "source/posix/crossings.h"
 
 namespace sheaf::posix {
+
+// How an object was reached.
+struct Trail {
+  // Where `path` starts, in a tree that opens by id: the root, unless that is far or unknown. Else always the root.
+  ObjectId start;
+  Bytes path;
+  uint32_t volume = 0;     // Volume::number() of its mount; 0 at a mount point that is not crossed
+  uint64_t mount_end = 0;  // so many bytes of `path` lead to that mount
+};
 
 // An open object. A regular file is open for reading unless `unreadable` tells why not.
 struct Found {
   Node node;
   Status status{};
   Handle handle;
-  Bytes path;                    // from the root; empty if the tree opens by id
+  Trail trail;
   const Parts* parts = nullptr;  // null at a mount point that is not crossed
   int unreadable = 0;
 };
@@ -38,8 +51,8 @@ class Tree {
   Found find(const Handle& handle, Opening opening) const;
   // What find() would give for a name that is known to have `id`.
   Handle handleAt(const Found& directory, ByteView name, ObjectId id) const;
-  // The same, in a tree that opens by id.
-  static Handle handleAt(ObjectId id, const Place& place);
+  // The same, in a tree that opens by id. `above` is the path of the place's directory, if that is known.
+  Handle handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const;
   ObjectId parentOf(const Handle& directory) const;
 
   // Opens for reading what was only located.
@@ -52,30 +65,26 @@ class Tree {
   void probeFully() const;
 
  private:
-  Found findIn(const Node& directory, const Bytes& name, Bytes path, Opening opening) const;
+  struct Hint;
+
+  Trail trailTo(const Found& directory, ByteView name) const;
+  Found findIn(const Node& directory, const Bytes& name, Trail trail, Opening opening) const;
   Found findById(const Handle& handle, Opening opening) const;
-  Outcome findAt(const Place& place, ObjectId id, Opening opening, Found& found) const;
+  Outcome findAt(const Hint& hint, ObjectId id, Opening opening, Found& found) const;
   Found findMountPoint(ObjectId id) const;
   Found findByHint(const Handle& handle, Opening opening) const;
-  Found findByPath(ObjectId id, const Bytes& path, Opening opening) const;
-  Found describe(Node node, Bytes path, bool by_name) const;
+  Found findByPath(ObjectId id, const Trail& trail, Opening opening) const;
+  Found follow(const Node& start, const Trail& trail, ObjectId id, Opening opening) const;
+  Found describe(Node node, Trail trail, bool by_name) const;
   const Parts* partsOf(Found& found) const;
-  ObjectId mountPointId(ByteView absolute_path) const;
-  ByteView relative(ByteView absolute_path) const;
 
   bool cross_mounts_;
   bool opens_handles_ = false;
   bool opens_by_id_ = false;
-  std::string root_path_;
   Found root_;
   std::optional<Parts> own_;
   Node quiet_mount_;
-
-  MountWatch watch_;
-  mutable std::mutex mutex_;
-  // Every mount that was crossed, by its place, type and device; and those that are still there, by the kernel's id.
-  mutable std::map<std::tuple<std::string, std::string, std::string>, Parts> crossed_;
-  mutable std::map<uint64_t, const Parts*> mounted_;
+  std::optional<Crossings> crossings_;
 };
 
 }  // namespace sheaf::posix

@@ -1,0 +1,82 @@
+#include "source/posix/crossings.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "source/identity/filesystem.h"
+
+namespace sheaf::posix {
+
+std::vector<Bytes> pointsBelow(ByteView directory, const std::vector<Mount>& mounts) {
+  std::vector<Bytes> points;
+  for (const Mount& mount : mounts) {
+    const std::optional<ByteView> path = pathBelow(directory, mount.point);
+    if (path && !path->empty()) points.emplace_back(*path);
+  }
+  return points;
+}
+
+Crossings::Crossings(const Node& root, const SourceOptions& options)
+    : root_(root), root_mount_(root.mountId()), recall_(options.recall), root_path_(root.realPath()) {
+  readTable();
+}
+
+void Crossings::refresh() const {
+  if (watch_.changed()) readTable();
+}
+
+void Crossings::readTable() const {
+  mounted_.clear();
+  const std::vector<Mount> mounts = listMounts();
+  if (std::ranges::count(mounts, root_mount_, &Mount::id) != 0) {
+    attached_ = true;
+    root_path_ = root_.realPath();
+    points_ = pointsBelow(root_path_, mounts);
+  } else if (attached_ && !points_.empty()) {
+    torn_off_ = true;
+  }
+}
+
+void Crossings::requireAttached() const {
+  const std::lock_guard lock(mutex_);
+  refresh();
+  if (torn_off_) refuseErrno(ENOTCONN);
+}
+
+// A mount is named by its filesystem, and by its place in the directory that holds it. So no rename above it changes
+// its ids, and no other filesystem at its place gets them.
+const Parts& Crossings::partsOf(const Node& node, const Status& status, const IdAt& id_at) const {
+  {
+    const std::lock_guard lock(mutex_);
+    refresh();
+    if (const auto known = mounted_.find(status.stx_mnt_id); known != mounted_.end()) return *known->second;
+  }
+  const Mount mount = mountOf(status);
+  if (mount.point.empty()) {
+    requireAttached();
+    refuse(Outcome::kHidden);
+  }
+  const Bytes path = pathOf(mount.point);
+  const auto [above, name] = splitPath(path);
+  const Bytes whole = encode(std::vector{encode(id_at(Bytes(above))), Bytes(name), mount.root,
+                                         filesystemName(mount, traitsOf(mount.type), node)});
+  const uint64_t hash = XXH3_64bits(whole.data(), whole.size());
+  const std::lock_guard lock(mutex_);
+  const Parts& parts = crossed_.try_emplace({hash, mount.type, mount.device}, node, mount, hash, recall_).first->second;
+  return *(mounted_[mount.id] = &parts);
+}
+
+Bytes Crossings::pathOf(ByteView absolute_path) const {
+  const std::lock_guard lock(mutex_);
+  return Bytes(pathBelow(root_path_, absolute_path).value_or(absolute_path));
+}
+
+std::vector<Bytes> Crossings::points() const {
+  const std::lock_guard lock(mutex_);
+  refresh();
+  return points_;
+}
+
+}  // namespace sheaf::posix

@@ -1,0 +1,54 @@
+#pragma once
+
+// The mounts below a source's root: which parts each gets, and whether they are still where they were.
+
+#include <functional>
+#include <tuple>
+
+#include "source/posix/parts.h"
+
+namespace sheaf::posix {
+
+// The paths from `directory`, an absolute path, of those mounts that lie below it.
+std::vector<Bytes> pointsBelow(ByteView directory, const std::vector<Mount>& mounts);
+
+// Calls block, throw Refusal, and may come from several threads.
+class Crossings {
+ public:
+  // The id of the directory at a path from the root.
+  using IdAt = std::function<ObjectId(const Bytes& path)>;
+
+  // `root` must outlive this.
+  Crossings(const Node& root, const SourceOptions& options);
+
+  // Of the mount that `node` is on, which is not the root's. Refuses with kHidden if that has been unmounted.
+  const Parts& partsOf(const Node& node, const Status& status, const IdAt& id_at) const;
+  // From the root.
+  Bytes pathOf(ByteView absolute_path) const;
+  // Where the mounts below the root are, also those that another one covers.
+  std::vector<Bytes> points() const;
+
+  // Refuses once the root's mount has been unmounted lazily. It still answers then, but has lost the mounts below it.
+  void requireAttached() const;
+
+ private:
+  // These need the lock.
+  void refresh() const;
+  void readTable() const;
+
+  const Node& root_;
+  uint64_t root_mount_;
+  bool recall_;
+
+  MountWatch watch_;
+  mutable std::mutex mutex_;
+  mutable std::string root_path_;
+  mutable std::vector<Bytes> points_;
+  mutable bool attached_ = false;  // in a chroot the table may never show the root's mount
+  mutable bool torn_off_ = false;
+  // Every mount that was crossed, by its name, type and device; and those that are still there, by the kernel's id.
+  mutable std::map<std::tuple<uint64_t, std::string, std::string>, Parts> crossed_;
+  mutable std::map<uint64_t, const Parts*> mounted_;
+};
+
+}  // namespace sheaf::posix
