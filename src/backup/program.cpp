@@ -39,6 +39,7 @@ class Backup final : public Program {
     stage.bundles_packs = true;
     Planner run{context(state), stage, state};
     StageDriver(backupStages(), run).advance();
+    if (stage.last) run.context.source.confirm();
     stage.state = encode(state);
   }
 

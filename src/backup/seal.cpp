@@ -137,6 +137,7 @@ void stageSnapshot(Planner& run) {
                    .errors = swept(kErrors)};
   if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;
   if (state.logged && !parameters.dated) snapshot.info.contents_time = state.catch_up_began;
+  if (state.closing.source.made && !parameters.dated) snapshot.info.contents_time = state.closing.source.made;
   snapshot.facts = {.trust = context.source.info().trust,
                     .release = SHEAF_VERSION,
                     .rescan_reason = state.rescan_reason,

@@ -88,6 +88,18 @@ bool Listing::readSome(size_t wanted, DirectoryPage& page) {
   return size > 0 && !(traits_.handles == Traits::kExt4 && position_ == kHashEnd);
 }
 
+uint64_t listedNumberOf(const Node& directory) {
+  alignas(dirent64) char buffer[kBufferBytes];
+  while (const ssize_t size = checked(::getdents64(directory.fd(), buffer, sizeof buffer))) {
+    for (ssize_t at = 0; at < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer + at);
+      if (ByteView(buffer + at + offsetof(dirent64, d_name)) == ".") return entry->d_ino;
+      at += entry->d_reclen;
+    }
+  }
+  return 0;
+}
+
 bool isRemoved(const Node& directory) {
   // On a descriptor of its own, so that no listing loses its place.
   const Node own = openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return directory.open(".", flags); });

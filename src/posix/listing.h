@@ -25,6 +25,9 @@ class Listing {
   uint64_t position_ = 0;
 };
 
+// The inode number that a directory, which has just been opened, lists for itself.
+uint64_t listedNumberOf(const Node& directory);
+
 // Whether a local directory that is still open has been removed.
 bool isRemoved(const Node& directory);
 

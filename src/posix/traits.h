@@ -20,7 +20,7 @@ struct Traits {
   Listing listing = kStream;
   // Its inode numbers are unique and outlast the mount, and its sizes are true.
   bool known = true;
-  // Only this kernel writes to it, and seeking for a hole waits for a write that is under way.
+  // Only this kernel writes to it, and seeking or reading waits for a write that is under way.
   bool local = false;
   // A change may leave a ctime as it is for this long, with the usual skew of writers' clocks.
   Duration tick = 5s;
@@ -28,6 +28,8 @@ struct Traits {
   bool coherent = false;       // its page cache is never behind the server
   bool projects = false;
   bool shows_dirty_pages = true;
+  bool in_memory = false;  // a store through a mapping may move no time
+  bool image = false;      // it is built as a whole, and its inode numbers and times come again in the next build
   bool hides_holes = false;
   bool fresh_lookups = false;  // looking a name up always fetches its attributes
   Duration stale_for{};        // its listings come from a cache that may be this old, and that no call gets past

@@ -82,6 +82,8 @@ Volume::Volume(const Node& node, const Mount& mount, const Traits& traits, std::
 ObjectId Volume::identify(const Node& node, const Status& status, FileHandle& handle) const {
   ObjectId id = identifyUnmixed(node, status, handle);
   id.low ^= mixed_in_;
+  // A number that comes again in the next image is taken for a rename, which cannot change a type.
+  if (traits_.image) id.low ^= status.stx_mode & S_IFMT;
   return id;
 }
 

@@ -57,6 +57,10 @@ struct Capture {
   // This directory's name showed another filesystem last time (`known_id`), and now other entries show in its place. If
   // none do, the outcome is kHidden.
   bool lost_mount = false;
+  // With `needs_second_read`: for so long the file must stand still between the two readings.
+  Duration pause{};
+  // It was written while the view was made, so the view may show no state that it ever had.
+  bool restless = false;
 };
 
 struct EntryCapture {
@@ -98,6 +102,7 @@ struct SourceInfo {
   size_t width = 1;
   // What a change log would take, if the filesystem keeps one that this process cannot read.
   std::string log_needs;
+  std::optional<Time> made;  // of a view
 };
 
 // How a source stands to the SourceInfo::identity of an earlier run.
@@ -114,6 +119,8 @@ class Source {
   virtual Kinship kinship(ByteView identity) const {
     return identity == info().identity ? Kinship::kSame : Kinship::kOther;
   }
+  // Throws unless a view is still the one that was opened, and unchanged if it is frozen.
+  virtual void confirm() {}
   // Null if there is none. A source with a log opens by id.
   virtual ChangeLog* changeLog() = 0;
 

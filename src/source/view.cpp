@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/fiber.h"
 #include "source/command.h"
+#include "source/posix/views.h"
 
 namespace sheaf {
 
@@ -14,7 +15,9 @@ View makeView(const ViewCommands& commands, const std::string& source) {
   if (!path.starts_with('/')) {
     fail(Fault::kFailed, "the command of --make-view must print the view's absolute path as its last line");
   }
-  return {std::move(path), began};
+  View view{std::move(path), began};
+  posix::describeView(view, source);
+  return view;
 }
 
 void releaseView(const ViewCommands& commands, const std::string& source, const View& view) {

@@ -3,6 +3,7 @@
 // A view is a filesystem's own snapshot of the source, which a run reads in the source's place.
 
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -13,6 +14,13 @@ namespace sheaf {
 struct View {
   std::string path;  // empty for none
   Time made;         // no later than it was
+  // What tells it from any other snapshot at that path. Empty unless it is proved that it cannot change.
+  Bytes instance;
+  std::string machine;  // set if `instance` means nothing to another one
+  // Of the live source: its real path, the mounts below it, and whether it has any entries.
+  std::string live;
+  std::vector<Bytes> mounts;
+  bool has_entries = false;
   bool operator==(const View&) const = default;
 };
 

@@ -130,7 +130,7 @@ void lookUpAgain(CatchUpTools& tools, const std::vector<DirtyPlace>& places, Ste
   }
   tools.fanOut(ids.size(), [&](size_t i) {
     Parent& parent = parents.at(ids[i]);
-    parent.outcome = openDirectoryById(tools.walk, ids[i], parent.directory);
+    parent.outcome = openDirectoryById(tools.walk, {ids[i]}, parent.directory);
   });
   tools.fanOut(places.size(),
                [&](size_t i) { refreshName(tools, places[i], parents.at(places[i].place.parent), step); });

@@ -199,7 +199,7 @@ std::optional<Attributes> CatchUpTools::probe(ObjectId id) {
 Outcome CatchUpTools::lookUp(const Place& place, NameRow& row) {
   std::unique_ptr<Directory> directory;
   Handle handle;
-  Outcome outcome = openDirectoryById(walk, place.parent, directory);
+  Outcome outcome = openDirectoryById(walk, {place.parent}, directory);
   if (outcome.ok()) outcome = directory->lookUp(place.name, handle, row.type);
   row.id = handle.id;
   return outcome;

@@ -52,14 +52,19 @@ void confirmOtherChunks(Walk& walk, Attempt attempt, Step& step) {
   begin(Attempt::kOtherChunks, walk, attempt, attempt.range(RangeTask::kConfirm, from, to), step);
 }
 
+void readAgain(Walk& walk, Attempt& attempt, Step& step) {
+  RangeTask all = attempt.range(RangeTask::kConfirm, 0, attempt.record.attributes.size);
+  all.pause = attempt.pause;
+  begin(Attempt::kSecondReading, walk, attempt, all, step);
+}
+
 void goOn(Walk& walk, Attempt attempt, const Findings& findings, Step& step) {
   attempt.moved |= findings.grew;
   switch (attempt.phase) {
     case Attempt::kFirstReading:
       if (attempt.moved || attempt.old_digests_end > 0) return spawnInstant(walk, attempt, step);
       if (provedByVersion(attempt)) return finish(walk, attempt, step);
-      return begin(Attempt::kSecondReading, walk, attempt,
-                   attempt.range(RangeTask::kConfirm, 0, attempt.record.attributes.size), step);
+      return readAgain(walk, attempt, step);
     case Attempt::kSecondReading:
       return attempt.moved ? spawnInstant(walk, attempt, step) : finish(walk, attempt, step);
     case Attempt::kOldChunks:
@@ -83,6 +88,7 @@ void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const 
                    const std::optional<Previous>& previous, Step& step) {
   Attempt attempt = newAttempt(file, std::move(record));
   attempt.needs_second_read = capture.needs_second_read;
+  attempt.pause = capture.pause;
   const uint64_t size = attempt.record.attributes.size;
   if (file.grew) {
     attempt.moved = true;

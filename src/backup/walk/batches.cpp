@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/walk/by_place.h"
 #include "backup/walk/entries.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
@@ -145,7 +146,7 @@ void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) 
 
 void runBatch(Walk& walk, BatchTask batch, Step& step) {
   std::unique_ptr<Directory> directory;
-  const Outcome outcome = walk.source.openDirectory(batch.directory.handle, directory);
+  const Outcome outcome = openDirectoryById(walk, batch.directory.handle, directory);
   if (outcome.ok()) return takeEntries(walk, *directory, std::move(batch), step);
   const ObjectId id = batch.directory.handle.id;
   if (!outcome.gone()) return putUnlisted(step, id, outcome.error);

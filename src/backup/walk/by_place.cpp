@@ -28,8 +28,8 @@ Outcome captureById(Walk& walk, const Handle& handle, FileType type, const Captu
   });
 }
 
-Outcome openDirectoryById(Walk& walk, ObjectId id, std::unique_ptr<Directory>& directory) {
-  return withPlaces(walk, {id}, [&](const Handle& best) { return walk.source.openDirectory(best, directory); });
+Outcome openDirectoryById(Walk& walk, const Handle& handle, std::unique_ptr<Directory>& directory) {
+  return withPlaces(walk, handle, [&](const Handle& best) { return walk.source.openDirectory(best, directory); });
 }
 
 }  // namespace sheaf

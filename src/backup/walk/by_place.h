@@ -9,6 +9,6 @@ namespace sheaf {
 
 // As the Source's own. `handle` may have no hint.
 Outcome captureById(Walk& walk, const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture);
-Outcome openDirectoryById(Walk& walk, ObjectId id, std::unique_ptr<Directory>& directory);
+Outcome openDirectoryById(Walk& walk, const Handle& handle, std::unique_ptr<Directory>& directory);
 
 }  // namespace sheaf

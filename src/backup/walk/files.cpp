@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/walk/by_place.h"
 #include "backup/walk/observe.h"
 #include "backup/walk/write.h"
 
@@ -28,7 +29,7 @@ void runFile(Walk& walk, FileTask file, Step& step) {
   CaptureRequest request = requestFor(previous, limit);
   request.skip_linked = !file.alone;
   Capture capture;
-  Outcome outcome = walk.source.capture(handle, file.type, request, capture);
+  Outcome outcome = captureById(walk, handle, file.type, request, capture);
   if (capture.handle.id && capture.handle.id != handle.id) outcome = {Outcome::kAbsent};
   if (outcome.gone()) return skipObject(walk, file, outcome, {}, step);
   const uint64_t size = capture.attributes.size;
@@ -36,7 +37,7 @@ void runFile(Walk& walk, FileTask file, Step& step) {
   // A source that keeps withholding contents, as for a version that hides a new size, must not loop.
   if (outcome.ok() && withheld && !hasSameContents(capture, previous)) {
     capture = {};
-    outcome = walk.source.capture(handle, file.type, {.read_limit = limit}, capture);
+    outcome = captureById(walk, handle, file.type, {.read_limit = limit}, capture);
     if (outcome.gone()) return skipObject(walk, file, outcome, {}, step);
     if (outcome.ok() && !capture.contents) outcome = {Outcome::kBusy};
   }

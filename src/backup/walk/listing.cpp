@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "backup/walk/by_place.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/rounds.h"
 #include "backup/walk/sightings.h"
@@ -44,7 +45,7 @@ class Listing {
 
   void run() {
     if (task_.part == ListTask::kNothing) return deliver();
-    Outcome outcome = walk_.source.openDirectory(task_.directory.handle, directory_);
+    Outcome outcome = openDirectoryById(walk_, task_.directory.handle, directory_);
     if (outcome.ok()) outcome = read();
     if (left_alone_) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {

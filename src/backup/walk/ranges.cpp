@@ -147,6 +147,7 @@ void spawnRanges(Walk& walk, const RangeTask& task, Step& step) {
 }
 
 void runRange(Walk& walk, RangeTask task, Step& step) {
+  if (task.pause > 0s) sleepFor(std::exchange(task.pause, {}));
   switch (task.action) {
     case RangeTask::kRead:
       return read(walk, std::move(task), step);

@@ -112,8 +112,8 @@ constexpr ByteView kSnapshotMark("\0snapshot\0", 10);
 // The file handles of two snapshots differ, and on btrfs so does the subvolume.
 class SnapshotIdentity : public InodeIdentity {
  public:
-  SnapshotIdentity(const Volume& volume, Bytes origin, Bytes instance)
-      : InodeIdentity(volume, nullptr), origin_(std::move(origin)), instance_(std::move(instance)) {}
+  SnapshotIdentity(const Volume& volume, SnapshotNames names)
+      : InodeIdentity(volume, nullptr), names_(std::move(names)) {}
 
   ObjectId idOf(const Node& node, const Status& status, ByteView /*path*/, FileHandle& handle) const override {
     if (volume_.traits().handles != Traits::kBtrfs) {
@@ -121,11 +121,12 @@ class SnapshotIdentity : public InodeIdentity {
                     volume_.generationWithoutHandle(node, status) ^ (status.stx_mode & S_IFMT));
     }
     const ObjectId id = volume_.identify(node, status, handle);
-    return makeId(Volume::kOwn, inodeOf(id), static_cast<uint32_t>(id.low));
+    const auto lasting = names_.volumes.find(volumeOf(id));
+    return makeId(lasting != names_.volumes.end() ? lasting->second : volumeOf(id), inodeOf(id), static_cast<uint32_t>(id.low));
   }
 
   Bytes source(const Node& root) const override {
-    return name(root) + Bytes(kSnapshotMark) + origin_ + encodedId(root) + Bytes(kInstanceMark) + instance_;
+    return name(root) + Bytes(kSnapshotMark) + names_.origin + encodedId(root) + Bytes(kInstanceMark) + names_.instance;
   }
   Kinship kinship(const Node& root, ByteView earlier) const override {
     if (areSnapshotsOfOneTree(earlier, source(root))) return Kinship::kSame;
@@ -141,8 +142,7 @@ class SnapshotIdentity : public InodeIdentity {
     return whole.substr(0, std::min({whole.find('@'), whole.find("/.snap"), whole.find("/.zfs/")}));
   }
 
-  Bytes origin_;
-  Bytes instance_;
+  SnapshotNames names_;
 };
 
 class PathIdentity : public Identity {
@@ -182,8 +182,8 @@ std::unique_ptr<Identity> fidIdentity(const Volume& volume, const Node* mount) {
   return std::make_unique<FidIdentity>(volume, mount);
 }
 
-std::unique_ptr<Identity> snapshotIdentity(const Volume& volume, Bytes origin, Bytes instance) {
-  return std::make_unique<SnapshotIdentity>(volume, std::move(origin), std::move(instance));
+std::unique_ptr<Identity> snapshotIdentity(const Volume& volume, SnapshotNames names) {
+  return std::make_unique<SnapshotIdentity>(volume, std::move(names));
 }
 
 std::unique_ptr<Identity> pathIdentity(const Volume& volume, RootKind root) {

@@ -37,9 +37,15 @@ class Identity {
 std::unique_ptr<Identity> inodeIdentity(const Volume& volume, const Node* mount);
 // Lustre's FIDs, likewise. They are opened through .lustre/fid where the mount has that.
 std::unique_ptr<Identity> fidIdentity(const Volume& volume, const Node* mount);
-// Inode numbers, the same in every snapshot of one tree. `origin` tells that tree from others, and `instance`
-// this snapshot from others, where anything does.
-std::unique_ptr<Identity> snapshotIdentity(const Volume& volume, Bytes origin, Bytes instance);
+// What btrfs tells of a snapshot.
+struct SnapshotNames {
+  Bytes origin;    // tells its tree from others
+  Bytes instance;  // and it from the other snapshots of that tree
+  // For its subvolume and those within it, volumes that are the same in the next snapshot.
+  std::map<uint32_t, uint32_t> volumes;
+};
+// Inode numbers, the same in every snapshot of one tree.
+std::unique_ptr<Identity> snapshotIdentity(const Volume& volume, SnapshotNames names);
 // Paths, for a filesystem whose numbers may change with a mount, or repeat within one.
 // The root of a view is the same wherever it lies.
 enum class RootKind : uint8_t { kLive, kView };

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "posix/layouts.h"
-#include "posix/listing.h"
 #include "posix/rights.h"
 #include "source/posix/reading.h"
 #include "source/posix/tiers.h"
@@ -19,7 +18,7 @@ constexpr uint64_t kLacking = uint64_t{1} << 63;
 
 // Whatever else a directory has changes only with its ctime, unless it is shown the root's default layout.
 bool isKnownDirectory(const Found& found, ObjectId id, const CaptureRequest& request) {
-  if (request.known_directory == nullptr || request.known_id != id) return false;
+  if (request.known_directory == nullptr || request.known_id != id || found.parts->traits().image) return false;
   const LayoutFormat* layouts = found.parts->traits().layouts;
   if (layouts != nullptr && layouts->showsRootDefault()) return false;
   Attributes now = *request.known_directory;
@@ -45,12 +44,9 @@ bool isLockedSymlink(const Status& status, ByteView target) {
          target.starts_with("AAAAAAAAAA") && std::ranges::all_of(target, in_base64);
 }
 
-bool isEmpty(Found& directory) {
+bool showsNothing(Found& directory) {
   Tree::makeReadable(directory);
-  if (directory.unreadable != 0) return true;
-  DirectoryPage page;
-  Listing(directory.node, directory.status, directory.parts->traits()).list(0, 1, page);
-  return page.entries.empty();
+  return directory.unreadable != 0 || isEmpty(directory.node);
 }
 
 // `laid_out` is whether its layout says that it is on disk.
@@ -80,7 +76,7 @@ void requireReadable(const Found& file) {
 void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, Capture& capture) {
   if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
   capture.lost_mount = hasOtherMount(tree, found, request.known_id);
-  if (capture.lost_mount && isEmpty(found)) refuse(Outcome::kHidden);
+  if (capture.lost_mount && showsNothing(found)) refuse(Outcome::kHidden);
   const bool known = isKnownDirectory(found, capture.handle.id, request);
   const Version version = found.parts->versions->of(found.node, found.status, moment,
                                                     known ? std::optional(versionOf(found.status)) : std::nullopt);
@@ -105,9 +101,11 @@ Version takeContents(Found& file, Moment moment, const CaptureRequest& request, 
     version.second_read = true;
   }
   capture.settled = version.settled;
+  capture.restless = version.restless && size > 0;
   if (request.read_limit == 0 || size > request.read_limit) {
     capture.needs_second_read = version.second_read;
-    return request.read_limit == 0 ? Version{} : version;
+    capture.pause = version.pause;
+    return request.read_limit == 0 || version.second_read ? Version{} : version;
   }
   uint64_t next_data = 0;
   capture.contents = readRange(file, size, {0, size}, next_data);
@@ -155,7 +153,6 @@ void finishCapture(const Found& file, const Version& version, Capture& capture) 
   const Versions& versions = *file.parts->versions;
   if (capture.contents && version.second_read) requireSameContents(file, capture.attributes.size, *capture.contents);
   if (!versions.holds(file.node, version.number)) refuse(Outcome::kBusy);
-  if (capture.contents) capture.version = versions.numberWith(*capture.contents, capture.version);
 }
 
 Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, uint64_t& next_data) {

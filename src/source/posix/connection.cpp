@@ -14,12 +14,16 @@ bool meansOutage(int error) {
 
 Connection::Connection(SourceOptions options, const Traits* traits) : options_(std::move(options)), traits_(traits) {
   if (!options_.view.path.empty()) options_.location = options_.view.path;
+  bool lacks_all = false;
   const Outcome outcome = Dispatcher::guarded([&] {
     tree_ = std::make_shared<const Tree>(options_, traits_);
     identity_ = tree_->parts().identity->source(tree_->root().node);
+    if (options_.view.has_entries) lacks_all = isEmpty(tree_->root().node);
   });
+  if (lacks_all) fail(Fault::kFailed, "the view {} is empty, and the source is not: is it mounted?", options_.location);
   if (meansOutage(outcome.error)) failOutage(std::generic_category().message(outcome.error));
   if (!outcome.ok()) failSystem("cannot open the source " + options_.location, outcome.error);
+  is_view_ = tree_->parts().view.has_value();
   dispatcher_ = Dispatcher(tree_->parts().traits().local && !options_.cross_mounts);
 }
 
@@ -41,8 +45,24 @@ std::shared_ptr<const Tree> Connection::tree() {
 void Connection::requireWell(const Tree& tree, Outcome outcome) {
   const Outcome probe = dispatcher_.run([&] { outcome.gone() ? tree.probe() : tree.probeFully(); });
   if (probe.ok()) return;
+  if (is_view_ && probe.error == ENOENT) failView("deleted");
   if (tree_.get() == &tree) tree_.reset();
   failOutage(std::generic_category().message(probe.error));
+}
+
+void Connection::confirmView() {
+  if (!is_view_) return;
+  bool same = false;
+  const Outcome outcome = Dispatcher::runOnPool([&] {
+    const Tree now(options_, traits_);
+    same = now.parts().identity->source(now.root().node) == identity_;
+  });
+  if (!outcome.ok() && outcome.error != ENOENT) failOutage(std::generic_category().message(outcome.error));
+  if (!same) failView("changed, replaced or removed");
+}
+
+void Connection::failView(std::string_view what) const {
+  fail(Fault::kFailed, "the view {} was {} while it was read. A backup of a new one begins again", options_.location, what);
 }
 
 void Connection::failOutage(std::string_view cause) const {

@@ -15,6 +15,8 @@ class Connection {
   // The tree on a mount that works. After an outage this opens it again, or throws Error(kUnavailable).
   std::shared_ptr<const Tree> tree();
   const Bytes& identity() const { return identity_; }
+  // As Source::confirm().
+  void confirmView();
   size_t width() const { return dispatcher_.width(); }
 
   bool local() const { return dispatcher_.local(); }
@@ -37,12 +39,14 @@ class Connection {
   static bool mayPass(int error) { return error != EACCES && error != EPERM; }
 
   void requireWell(const Tree& tree, Outcome outcome);
+  [[noreturn]] void failView(std::string_view what) const;
   [[noreturn]] void failOutage(std::string_view cause) const;
 
   SourceOptions options_;
   const Traits* traits_;
   std::shared_ptr<const Tree> tree_;  // null during an outage
   Bytes identity_;
+  bool is_view_ = false;
   Dispatcher dispatcher_{false};
 };
 

@@ -19,7 +19,7 @@ std::vector<Bytes> pointsBelow(ByteView directory, const std::vector<Mount>& mou
 }
 
 Crossings::Crossings(const Node& root, const SourceOptions& options)
-    : root_(root), root_mount_(root.mountId()), recall_(options.recall), root_path_(root.realPath()) {
+    : root_(root), root_mount_(root.mountId()), recall_(options.recall), live_path_(options.view.live), root_path_(root.realPath()) {
   readTable();
 }
 
@@ -70,7 +70,8 @@ const Parts& Crossings::partsOf(const Node& node, const Status& status, const Id
 
 Bytes Crossings::pathOf(ByteView absolute_path) const {
   const std::lock_guard lock(mutex_);
-  return Bytes(pathBelow(root_path_, absolute_path).value_or(absolute_path));
+  const std::optional<ByteView> path = pathBelow(root_path_, absolute_path);
+  return Bytes(path ? *path : pathBelow(live_path_, absolute_path).value_or(absolute_path));
 }
 
 std::vector<Bytes> Crossings::points() const {

@@ -39,6 +39,7 @@ class Crossings {
   const Node& root_;
   uint64_t root_mount_;
   bool recall_;
+  std::string live_path_;  // where the root is a view
 
   MountWatch watch_;
   mutable std::mutex mutex_;

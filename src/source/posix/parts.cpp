@@ -1,9 +1,9 @@
 #include "source/posix/parts.h"
 
+#include "posix/listing.h"
 #include "posix/rights.h"
 #include "source/changes/fanotify.h"
 #include "source/changes/lustre.h"
-#include "source/posix/frozen.h"
 #include "source/simfs/change_log.h"
 
 namespace sheaf::posix {
@@ -22,9 +22,18 @@ bool tellsDataVersions(const Node& root) {
   return false;
 }
 
+// An overlay of several filesystems, unless it has `xino`, shows each layer's own numbers for files, which then repeat,
+// and draws a directory's anew whenever it loads it. That is also when a listing shows another number than the status.
+bool hasLastingNumbers(const Volume& volume, const Node& node) {
+  if (volume.traits().handles != Traits::kOverlay) return volume.traits().known;
+  const Node directory = volume.number() == Volume::kOwn
+ ? node.open(".", O_RDONLY | O_DIRECTORY) : Node(::open(volume.mount().point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY);
+  return directory && listedNumberOf(directory) == directory.status().stx_ino;
+}
+
 // `root` is null unless objects may be opened by id.
 std::unique_ptr<Identity> chooseIdentity(const Volume& volume, const Node& node, const Node* root) {
-  if (!volume.traits().known) return pathIdentity(volume);
+  if (!hasLastingNumbers(volume, node)) return pathIdentity(volume);
   if (volume.traits().handles == Traits::kLustre && volume.number() == Volume::kOwn && givesHandles(volume, node)) {
     return fidIdentity(volume, root);
   }
@@ -32,41 +41,42 @@ std::unique_ptr<Identity> chooseIdentity(const Volume& volume, const Node& node,
 }
 
 // `root` is null below another mount, where walkers may not have the same directory to ask.
-std::unique_ptr<Versions> chooseVersions(const Volume& volume, const Node* root) {
+std::unique_ptr<Versions> chooseVersions(const Volume& volume, const Node* root, const std::optional<Making>& making) {
   const Traits& traits = volume.traits();
-  if (traits.handles == Traits::kTmpfs) return memoryVersions(volume);
+  if (traits.in_memory || traits.image || traits.handles == Traits::kOverlay) return hashedVersions(volume, making);
   // Every Lustre has data versions, but tells none for a directory.
   if (traits.data_versions && (traits.handles == Traits::kLustre || (root != nullptr && tellsDataVersions(*root)))) {
     return dataVersions(volume);
   }
-  return timeVersions(volume);
+  return timeVersions(volume, making);
 }
 
 }  // namespace
 
 Parts::Parts(const Node& root, const Mount& mount, const Traits& traits, const SourceOptions& options)
-    : volume(root, mount, traits), recall(options.recall) {
-  const std::optional<Frozen> frozen = probeFrozen(volume, root, options);
+    : volume(root, mount, traits), recall(options.recall), view(probeView(volume, root, options.view)) {
+  // The next image may have other bytes under the same status.
+  const bool frozen = view && view->frozen && !traits.image;
   // A snapshot of a whole device has the handles of its original.
-  const bool in_snapshot =
-      traits.handles == Traits::kBtrfs ? frozen.has_value() : !options.view.path.empty() && !traits.rebuildsHandles();
+  const bool in_snapshot = view && (view->names || !traits.rebuildsHandles());
   // An id does not tell which mount it is on, and where nothing is renamed, a path is as good.
   const bool by_id = !options.cross_mounts && !frozen;
   if (!in_snapshot) {
     identity = chooseIdentity(volume, root, by_id ? &root : nullptr);
-  } else if (traits.known) {
-    identity = snapshotIdentity(volume, frozen ? frozen->origin : "", frozen ? frozen->id : "");
+  } else if (hasLastingNumbers(volume, root)) {
+    identity = snapshotIdentity(volume, view->names.value_or(SnapshotNames{}));
   } else {
     identity = pathIdentity(volume, RootKind::kView);
   }
-  versions = frozen ? frozenVersions(volume, frozen->made) : chooseVersions(volume, &root);
+  const std::optional<Making> making = view ? std::optional(view->making) : std::nullopt;
+  versions = frozen ? frozenVersions(volume, *making) : chooseVersions(volume, &root, making);
 }
 
 Parts::Parts(const Node& node, const Mount& mount, uint64_t name, bool recall)
     : volume(node, mount, traitsOf(mount.type), name),
       recall(recall),
       identity(chooseIdentity(volume, node, nullptr)),
-      versions(chooseVersions(volume, nullptr)) {}
+      versions(chooseVersions(volume, nullptr, std::nullopt)) {}
 
 std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root) {
   if (parts.identity->trust() != Trust::Ids::kOpenable) return nullptr;

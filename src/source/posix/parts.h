@@ -2,8 +2,7 @@
 
 // Which parts each mount gets. A part is strong only where the filesystem is known to honour it and a probe agrees.
 
-#include "source/identity/identity.h"
-#include "source/versions/versions.h"
+#include "source/posix/views.h"
 
 namespace sheaf::posix {
 
@@ -20,6 +19,7 @@ struct Parts {
 
   Volume volume;
   bool recall;
+  std::optional<ViewFacts> view;
   std::unique_ptr<Identity> identity;
   std::unique_ptr<Versions> versions;
 };

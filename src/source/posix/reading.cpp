@@ -99,6 +99,8 @@ Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_
 
   const uint64_t end = range.offset + range.size;
   uint64_t next = 0;
+  // On XFS only reading waits for a write, and a file that seems all hole would not be read.
+  if (char beyond = 0; traits.handles == Traits::kXfs) file.node.readAt(size, &beyond, 1);
   if (traits.local && range.size == size) return readSpans(file.node, dataSpans(file.node, range));
   if (!traits.local && !traits.coherent) bypassCache(file.node, range, size);
   // Seeking would go by the size that is shown.

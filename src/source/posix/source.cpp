@@ -44,6 +44,7 @@ class PosixSource : public Source {
 
   const SourceInfo& info() const override { return info_; }
   Kinship kinship(ByteView identity) const override;
+  void confirm() override { connection_.confirmView(); }
   ChangeLog* changeLog() override { return log_.get(); }
   uint64_t numberOf(ObjectId id) const override { return isForeign(id) ? 0 : first_->parts().identity->numberOf(id); }
   Handle handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const override {
@@ -138,7 +139,7 @@ class PosixDirectory : public Directory {
   // A new file with the old one's inode number would have a later ctime.
   bool hasVersion(const Bytes& name, uint64_t version) {
     const Parts& parts = *found_.parts;
-    if (parts.versions->trust() == Trust::Versions::kExact) return false;
+    if (parts.versions->trust() == Trust::Versions::kExact || !parts.traits().known) return false;
     const int sync = parts.traits().fresh_lookups ? AT_STATX_DONT_SYNC : AT_STATX_FORCE_SYNC;
     bool same = false;
     const Outcome outcome = source_.run(*tree_, pace_, [&] {
@@ -184,6 +185,7 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
            .root = first_->root().handle,
            .trust = trustOf(first_->parts(), log_.get(), options),
            .width = connection_.width()};
+  if (const std::optional<ViewFacts>& view = first_->parts().view) info_.made = view->making.ended.value_or(view->making.began);
   if (!log_ && first_->parts().traits().handles == Traits::kLustre) {
     info_.log_needs = "Lustre's change log needs root, the devices /dev/changelog-*, and no --cross-mounts";
   }

@@ -84,6 +84,7 @@ Tree::Tree(const SourceOptions& options, const Traits* traits) : cross_mounts_(o
   root_.status = node.status();
   const Mount mount = mountOf(root_.status);
   crossings_.emplace(node, options);
+  left_out_.emplace(node, options.view);
   root_.parts = &own_.emplace(node, mount, traits != nullptr ? *traits : traitsOf(mount.type), options);
   FileHandle handle;
   root_.handle.id = own_->identity->idOf(node, root_.status, "", handle);
@@ -117,6 +118,7 @@ Found Tree::findIn(const Node& directory, const Bytes& name, Trail trail, Openin
     refuse(isLocked(directory, directory.status(AT_STATX_DONT_SYNC)) ? Outcome::kHidden : Outcome::kAbsent);
   }
   if (!node && errno == ELOOP) node = ancestorNamed(directory, name);
+  if (node && cross_mounts_ && left_out_->has(trail.path)) node = left_out_->live().openBeneath(trail.path, O_PATH);
   return describe(checked(std::move(node)), std::move(trail), /*by_name=*/true);
 }
 
@@ -199,13 +201,17 @@ Found Tree::findByHint(const Handle& handle, Opening opening) const {
 
 Found Tree::findByPath(ObjectId id, const Trail& trail, Opening opening) const {
   if (isForeign(id) && !cross_mounts_) opening = FileType::kUnknown;
-  Node node = openAs(opening, ENOENT, [&](int flags) { return root_.node.openBeneath(trail.path, flags); });
+  Node node = openAs(opening, ENOENT, [&](int flags) { return topFor(trail.path).openBeneath(trail.path, flags); });
   if (trail.path.empty()) return describe(checked(std::move(node)), trail, /*by_name=*/false);
   if (node) {
     Found found = describe(std::move(node), trail, /*by_name=*/true);
     if (found.handle.id == id) return found;
   }
   return follow(root_.node, trail, id, opening);
+}
+
+const Node& Tree::topFor(ByteView path) const {
+  return cross_mounts_ && left_out_->holds(path) ? left_out_->live() : root_.node;
 }
 
 // Name by name, to see where the way ends, and why.
@@ -291,11 +297,12 @@ const Parts* Tree::partsOf(Found& found) const {
     found.status = {.stx_nlink = 1, .stx_mode = S_IFDIR | S_IRWXU};
     return nullptr;
   }
+  if (left_out_->isStandIn(found.status)) return nullptr;
   const Parts* parts = root_.parts;
   if (found.status.stx_mnt_id != root_.status.stx_mnt_id) {
     if (!cross_mounts_) return nullptr;
     parts = &crossings_->partsOf(found.node, found.status, [&](const Bytes& path) {
-      return describe(checked(root_.node.openBeneath(path, O_PATH)), {.path = path}, /*by_name=*/false).handle.id;
+      return describe(checked(topFor(path).openBeneath(path, O_PATH)), {.path = path}, /*by_name=*/false).handle.id;
     });
   }
   return parts->traits().handles == Traits::kBtrfs && found.status.stx_ino == kBtrfsStubInode ? nullptr : parts;

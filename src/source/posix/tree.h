@@ -7,6 +7,7 @@
 // there hides the object.
 
 #include "source/posix/crossings.h"
+#include "source/posix/left_out.h"
 
 namespace sheaf::posix {
 
@@ -74,6 +75,7 @@ class Tree {
   Found findMountPoint(ObjectId id) const;
   Found findByHint(const Handle& handle, Opening opening) const;
   Found findByPath(ObjectId id, const Trail& trail, Opening opening) const;
+  const Node& topFor(ByteView path) const;
   Found follow(const Node& start, const Trail& trail, ObjectId id, Opening opening) const;
   Found describe(Node node, Trail trail, bool by_name) const;
   const Parts* partsOf(Found& found) const;
@@ -85,6 +87,7 @@ class Tree {
   std::optional<Parts> own_;
   Node quiet_mount_;
   std::optional<Crossings> crossings_;
+  std::optional<LeftOut> left_out_;
 };
 
 }  // namespace sheaf::posix

@@ -1,5 +1,6 @@
 #include "source/versions/mappings.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
@@ -82,11 +83,17 @@ bool Mappings::pagesMappedElsewhere(const Node& file, Span pages) const {
   const uint64_t page = ::getpagesize();
   const auto [start, size] = pages;
   std::vector<uint64_t> entries(size / page);
-  void* mapping = ::mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, file.fd(), static_cast<off_t>(start));
+  // Where a huge page is mapped as one, the map says of all its parts what is true of the first. An address that is
+  // one page out of step with the offset prevents that.
+  void* room = ::mmap(nullptr, size + page, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (room == MAP_FAILED) return true;
+  const absl::Cleanup release = [&] { ::munmap(room, entries.size() * page + page); };
+  const bool in_step = (reinterpret_cast<uintptr_t>(room) - start) / page % 2 == 0;
+  void* mapping = ::mmap(static_cast<char*>(room) + (in_step ? page : 0), size, PROT_READ,
+                         MAP_SHARED | MAP_POPULATE | MAP_FIXED, file.fd(), static_cast<off_t>(start));
   if (mapping == MAP_FAILED) return errno != ENODEV;
   const auto at = static_cast<off_t>(reinterpret_cast<uintptr_t>(mapping) / page * sizeof(uint64_t));
   const bool told = ::pread(page_map_.fd(), entries.data(), entries.size() * sizeof(uint64_t), at) > 0;
-  ::munmap(mapping, size);
   return !told ||
          std::ranges::any_of(entries, [](uint64_t entry) { return (entry & (kPresent | kExclusive)) == kPresent; });
 }

@@ -16,7 +16,7 @@ class Mappings {
  public:
   enum Finding : uint8_t {
     kClean,   // any store will move the ctime
-    kDirty,   // so it should here, but it costs little to make sure
+    kDirty,   // no mapping is seen, but one may be missed, or none can be seen
     kShared,  // someone may be storing into it unseen
   };
 

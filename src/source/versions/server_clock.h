@@ -18,6 +18,11 @@ inline Duration ageOf(Time then, Time now) {
 // Where a server's clock cannot be bounded from what it has shown, ours is believed to within this much.
 constexpr Duration kWorstClockError = 24h;
 
+// The kernel stamps a write before it copies the bytes, and a dirty page takes stores with no stamp. These are how long
+// that may go on where no call can wait for it or see it: a direct write here, or anything on another machine.
+constexpr Duration kLongestLocalWrite = 10s;
+constexpr Duration kLongestRemoteWrite = 10min;
+
 // How long a clock may go on giving this time. Kernels tick every 10 ms at worst, and FAT counts in steps of 2 s.
 inline Duration tickOf(Time time) {
   if (time.nanoseconds != 0) return 20ms;

@@ -5,10 +5,6 @@
 namespace sheaf::posix {
 namespace {
 
-// The kernel stamps a write before it copies the bytes. These are how long such a write may go on
-// where no call can wait for it: a direct one here, or any on another machine.
-constexpr Duration kLongestLocalWrite = 10s;
-constexpr Duration kLongestRemoteWrite = 10min;
 // A store through a mapping may be held up by the disk, when it faults on a page that is being written back.
 constexpr Duration kMappedStandStill = 2s;
 
@@ -25,42 +21,73 @@ uint64_t versionOf(const Status& status) {
   return XXH3_64bits(fields, sizeof fields);
 }
 
+// Inode numbers that are not known to last may differ between the machines that read one file. So there only the low
+// half depends on it.
+uint64_t TimeVersions::numberOf(const Status& status) const {
+  if (traits_.known) return versionOf(status);
+  Status unnumbered = status;
+  unnumbered.stx_ino = 0;
+  return joinHalves(versionOf(unnumbered), versionOf(status));
+}
+
+// An unknown filesystem may answer from a cache of its own until the file is opened.
+Versions::Comparison TimeVersions::compare(const Status& status, uint64_t known) const {
+  if (!traits_.known) return sameHigh(numberOf(status), known) ? kUnknown : kChanged;
+  return versionOf(status) == known ? kSame : kChanged;
+}
+
 Version TimeVersions::of(const Node& /*node*/, Status& status, Moment moment, std::optional<uint64_t> known) const {
-  Version version{.number = versionOf(status)};
-  const Time ctime = timeOf(status.stx_ctime);
-  const Duration age = ageOf(ctime, moment.wall);
+  Version version{.number = numberOf(status)};
   if (traits_.local) {
+    const Time ctime = timeOf(status.stx_ctime);
+    const Duration age = ageOf(ctime, moment.wall);
     // Small inodes of ext4 hold whole seconds only.
     version.settled = age > traits_.tick + (ctime.nanoseconds == 0 ? 1s : 0s);
     version.second_read = age < kLongestLocalWrite;
-    return version;
+  } else {
+    judgeRemote(status, moment, version);
   }
-  const Duration least_age = server_clock_.leastAge(ctime, moment);
-  if (known == version.number) return version;
-  // Our clock counts as well, since on some filesystems each writer stamps by its own.
-  version.settled = age > traits_.tick && least_age > tickOf(ctime);
-  if (age > traits_.tick && !version.settled) version.wait = tickOf(ctime) - std::max(least_age, Duration()) + 1ms;
-  // The newest files of a quiet server always seem that young to its own clock.
-  version.second_read = age < kLongestRemoteWrite || (least_age < kLongestRemoteWrite && age < kWorstClockError);
+  if (known == version.number) return {.number = version.number};
+  // Whatever could tear this copy could also change the file after it, with no new time.
+  if (S_ISREG(status.stx_mode) && version.second_read) version.settled = false;
+  if (view_ages_) view_ages_->judge(status, version);
+  // The status that is fetched after the reading may be a cached one.
+  version.second_read |= !traits_.known;
   return version;
 }
 
-void TimeVersions::beforeReading(const Node& file, const Status& status, Moment /*moment*/, Version& version) const {
-  if (!traits_.local && !version.settled) {
-    version.second_read = true;
-    version.pause = kStandStill;
-  }
-  // A writer that is held up by writeback has just stamped the file, and may have left no page dirty.
-  const bool suspect = !traits_.shows_dirty_pages || (traits_.local && version.second_read);
-  const Mappings::Finding finding =
-      suspect ? mappings_.examineAll(file, status.stx_size) : mappings_.examineDirty(file, status.stx_size);
-  if (finding != Mappings::kClean) version.second_read = true;
-  if (finding == Mappings::kShared) {
-    version.settled = false;
-    version.pause = kMappedStandStill;
-  }
+void TimeVersions::judgeRemote(const Status& status, Moment moment, Version& version) const {
+  const Time ctime = timeOf(status.stx_ctime);
+  const Duration age = ageOf(ctime, moment.wall);
+  const Duration least_age = server_clock_.leastAge(ctime, moment);
+  // Our clock counts as well, since on some filesystems each writer stamps by its own.
+  version.settled = age > traits_.tick && least_age > tickOf(ctime);
+  if (age > traits_.tick && !version.settled) version.wait = tickOf(ctime) - std::max(least_age, Duration()) + 1ms;
+  // Where the ctime may be the mtime, which anybody can set, one file's tells nothing of the server's clock.
+  const bool unbounded = !traits_.known && age < kWorstClockError;
+  if (!version.settled || unbounded) version.stand_still = kStandStill;
+  // The newest files of a quiet server always seem that young to its own clock.
+  version.second_read =
+      age < kLongestRemoteWrite || (least_age < kLongestRemoteWrite && age < kWorstClockError) || unbounded;
 }
 
-std::unique_ptr<Versions> timeVersions(const Volume& volume) { return std::make_unique<TimeVersions>(volume); }
+void TimeVersions::beforeReading(const Node& file, const Status& status, Moment /*moment*/, Version& version) const {
+  version.pause = version.stand_still;
+  version.second_read |= version.pause > 0s;
+  // A writer that is held up by writeback has just stamped the file, and may have left no page dirty.
+  const bool suspect = !traits_.shows_dirty_pages || (traits_.local && version.second_read);
+  heed(suspect ? mappings_.examineAll(file, status.stx_size) : mappings_.examineDirty(file, status.stx_size), version);
+}
+
+void TimeVersions::heed(Mappings::Finding finding, Version& version) {
+  if (finding == Mappings::kClean) return;
+  version.second_read = true;
+  version.settled = false;
+  if (finding == Mappings::kShared) version.pause = kMappedStandStill;
+}
+
+std::unique_ptr<Versions> timeVersions(const Volume& volume, const std::optional<Making>& making) {
+  return std::make_unique<TimeVersions>(volume, making);
+}
 
 }  // namespace sheaf::posix

@@ -1,19 +1,19 @@
 #pragma once
 
 #include "source/versions/mappings.h"
-#include "source/versions/server_clock.h"
+#include "source/versions/view_ages.h"
 
 namespace sheaf::posix {
 
 // See timeVersions(). The other kinds build on it.
 class TimeVersions : public Versions {
  public:
-  explicit TimeVersions(const Volume& volume) : traits_(volume.traits()) {}
+  explicit TimeVersions(const Volume& volume, const std::optional<Making>& making = std::nullopt) : traits_(volume.traits()) {
+    if (making) view_ages_.emplace(*making);
+  }
 
   Trust::Versions trust() const override { return Trust::Versions::kTimes; }
-  Comparison compare(const Status& status, uint64_t known) const override {
-    return versionOf(status) == known ? kSame : kChanged;
-  }
+  Comparison compare(const Status& status, uint64_t known) const override;
   Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const override;
   void beforeReading(const Node& file, const Status& status, Moment moment, Version& version) const override;
   bool holds(const Node& file, uint64_t number) const override {
@@ -30,10 +30,17 @@ class TimeVersions : public Versions {
   }
   static bool sameHigh(uint64_t one, uint64_t other) { return (one ^ other) >> 32 == 0; }
 
+  uint64_t numberOf(const Status& status) const;
+  // Adds what follows from the state of a file's pages.
+  static void heed(Mappings::Finding finding, Version& version);
+
   const Traits& traits_;
+  Mappings mappings_;
+  mutable std::optional<ViewAges> view_ages_;
 
  private:
-  Mappings mappings_;
+  void judgeRemote(const Status& status, Moment moment, Version& version) const;
+
   mutable ServerClock server_clock_;
 };
 

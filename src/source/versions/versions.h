@@ -20,9 +20,18 @@ struct Moment {
 struct Version {
   uint64_t number = 0;
   bool settled = true;       // every later change will give another number
+  bool restless = false;     // it was written while its view was made, so the view may show no state that it had
   bool second_read = false;  // a copy counts only if a second reading matches it
+  Duration stand_still{};    // the `pause` that its age alone asks for, should it be read
   Duration pause{};          // for which the file must stand still, between the copy and the last look
   Duration wait{};           // after which a new look would find it settled, unless it has changed
+};
+
+// When a view was made.
+struct Making {
+  Time began;                 // as far as is known
+  std::optional<Time> ended;  // where the filesystem tells
+  bool watched = false;       // this backup's own command made it, here, and so not before `began`
 };
 
 class Versions {
@@ -44,8 +53,6 @@ class Versions {
   virtual void beforeReading(const Node& file, const Status& status, Moment moment, Version& version) const = 0;
   // After reading: whether the file still has that version.
   virtual bool holds(const Node& file, uint64_t number) const = 0;
-  // The number to keep with a copy of the whole file.
-  virtual uint64_t numberWith(const Contents& /*whole*/, uint64_t number) const { return number; }
 };
 
 // A hash of the inode number, the size, both times, the owner, the mode and the link count.
@@ -54,15 +61,15 @@ uint64_t versionOf(const Status& status);
 // LL_IOC_DATA_VERSION. Nothing, and errno, if it is refused.
 std::optional<uint64_t> askDataVersion(const Node& node);
 
-// The volume must outlive the result.
+// The volume must outlive the result. `making` is set for a view.
 
 // The status, with waits and second readings for a file that changed lately.
-std::unique_ptr<Versions> timeVersions(const Volume& volume);
-// The same, and the bytes themselves where a store through a mapping may have moved no time: for tmpfs.
-std::unique_ptr<Versions> memoryVersions(const Volume& volume);
+std::unique_ptr<Versions> timeVersions(const Volume& volume, const std::optional<Making>& making);
+// The status and the bytes themselves, where these can change and leave the status as it is.
+std::unique_ptr<Versions> hashedVersions(const Volume& volume, const std::optional<Making>& making);
 // Lustre's data versions.
 std::unique_ptr<Versions> dataVersions(const Volume& volume);
-// The status alone, for a snapshot that was made at that time.
-std::unique_ptr<Versions> frozenVersions(const Volume& volume, Time made);
+// The status alone, for a view that cannot change.
+std::unique_ptr<Versions> frozenVersions(const Volume& volume, const Making& making);
 
 }  // namespace sheaf::posix

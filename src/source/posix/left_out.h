@@ -1,0 +1,32 @@
+#pragma once
+
+#include <set>
+#include <tuple>
+
+#include "posix/node.h"
+#include "source/view.h"
+
+namespace sheaf::posix {
+
+// The mounts below a live source that its view lacks. In their places the view shows what they cover, as a rule empty
+// directories. It does not change once made, so any thread may use it.
+class LeftOut {
+ public:
+  LeftOut(const Node& view_root, const View& view);
+
+  // Paths are from the root.
+  bool has(ByteView path) const { return paths_.contains(path); }
+  // Whether the path leads to one, or into it.
+  bool holds(ByteView path) const;
+  // Whether this is what the view shows for one.
+  bool isStandIn(const Status& status) const { return stand_ins_.contains({status.stx_dev_major, status.stx_dev_minor, status.stx_ino}); }
+  // The live source's root.
+  const Node& live() const;
+
+ private:
+  std::set<Bytes, std::less<>> paths_;
+  std::set<std::tuple<uint32_t, uint32_t, uint64_t>> stand_ins_;
+  Node live_;
+};
+
+}  // namespace sheaf::posix

@@ -1,0 +1,28 @@
+#pragma once
+
+// btrfs's subvolumes. Calls block. None needs any rights but those to read the directory.
+
+#include "posix/node.h"
+
+namespace sheaf::posix {
+
+struct Subvolume {
+  uint32_t number = 0;
+  Bytes uuid;
+  Bytes origin;  // the UUID of the one that it is a snapshot of, if it is
+  bool read_only = false;
+  uint64_t transaction = 0;  // of its last change
+  Time made;
+  Bytes path;  // only from subvolumesBelow()
+};
+
+// The one that an open directory lies in. Nothing on another filesystem.
+std::optional<Subvolume> subvolumeOf(const Node& directory);
+// All that lie below it, at any depth, and that this user can reach, in the order of their paths.
+std::vector<Subvolume> subvolumesBelow(const Node& directory);
+
+// Where the directory at `live` shows in the snapshot that `source` lies in, if that is one of its subvolume.
+// Both are absolute paths.
+std::optional<std::string> pathInSnapshot(const std::string& source, const std::string& live);
+
+}  // namespace sheaf::posix

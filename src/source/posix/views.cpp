@@ -1,0 +1,132 @@
+#include "source/posix/views.h"
+
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
+#include <xxhash.h>
+
+#include <fstream>
+#include <set>
+
+#include "base/codec.h"
+#include "base/process.h"
+#include "posix/dispatcher.h"
+#include "posix/listing.h"
+#include "source/posix/crossings.h"
+#include "source/posix/subvolumes.h"
+#include "source/versions/server_clock.h"
+
+namespace sheaf::posix {
+namespace {
+
+// In the number of a subvolume within a snapshot. No subvolume's own number is that high, and no foreign one that low.
+constexpr uint32_t kNestedBit = 1U << 30;
+
+// What tells a snapshot that cannot change from all others.
+struct Instance {
+  Bytes name;            // empty if nothing proves that it cannot
+  bool of_boot = false;  // it means nothing to another machine, or after a restart
+};
+
+std::string firstLine(const std::string& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  return line;
+}
+
+// A read-only mount proves nothing, since another mount or a server's other clients may write.
+Instance instanceOf(const Node& root, const Mount& mount) {
+  const Traits& traits = traitsOf(mount.type);
+  const Status status = root.status(AT_STATX_FORCE_SYNC);
+  const Bytes top = encode(uint64_t{status.stx_ino}) + encode(timeOf(status.stx_ctime));
+  struct statfs about;
+  checked(::fstatfs(root.fd(), &about));
+  if (mount.type == "zfs") {
+    if (mount.device.find('@') == std::string::npos) return {};
+    return {top + Bytes(reinterpret_cast<const char*>(&about.f_fsid), sizeof about.f_fsid)};
+  }
+  if (status.stx_dev_major != 0) {
+    if (!mount.takes_no_writes || mount.type == "gfs2" || mount.type == "ocfs2") return {};
+    const std::string device = fmt::format("/sys/dev/block/{}:{}/", status.stx_dev_major, status.stx_dev_minor);
+    const Bytes used = top + encode(uint64_t{about.f_bfree}) + encode(uint64_t{about.f_ffree});
+    if (const std::string uuid = firstLine(device + "dm/uuid"); uuid.starts_with("LVM-")) return {used + uuid};
+    // The kernel counts every disk that it is given.
+    const std::string count = firstLine(device + "diskseq");
+    return {count.empty() ? "" : used + firstLine("/proc/sys/kernel/random/boot_id") + count, true};
+  }
+  // The filesystem itself refuses, as it does in its snapshots, whose file handles tell them apart.
+  const bool refuses = (about.f_flags & ST_RDONLY) == 0 && ::faccessat(root.fd(), ".", W_OK, AT_EACCESS) != 0 && errno == EROFS;
+  if (!refuses || !traits.known || mount.type.starts_with("fuse")) return {};
+  FileHandle handle;
+  Volume(root, mount, traits).identify(root, status, handle);
+  return {handle.bytes.empty() ? "" : top + handle.bytes};
+}
+
+std::optional<ViewFacts> probeBtrfs(const Node& root, const View& view) {
+  const std::optional<Subvolume> own = subvolumeOf(root);
+  // A snapshot that can be written to may well be the live tree, as after a rollback.
+  if (!own || own->origin.empty() || (!own->read_only && view.path.empty())) return std::nullopt;
+  ViewFacts facts{.frozen = own->read_only, .making = {.began = own->made, .ended = own->made}};
+  SnapshotNames& names = facts.names.emplace(SnapshotNames{.origin = own->origin, .instance = own->uuid});
+  names.volumes[own->number] = Volume::kOwn;
+  // One can be made writable for a while, but that moves its transaction.
+  Bytes transactions = encode(own->transaction);
+  std::set<uint32_t> taken;
+  for (const Subvolume& nested : subvolumesBelow(root)) {
+    const Bytes name = (nested.origin.empty() ? nested.uuid : nested.origin) + nested.path;
+    uint32_t volume = XXH3_64bits(name.data(), name.size()) % kNestedBit;
+    while (!taken.insert(volume).second) volume = (volume + 1) % kNestedBit;
+    names.volumes[nested.number] = volume | kNestedBit;
+    transactions = encode(uint64_t{XXH3_64bits(transactions.data(), transactions.size())}) + nested.uuid + encode(nested.transaction);
+    facts.frozen &= nested.read_only;
+    facts.making.began = std::min(facts.making.began, nested.made);
+  }
+  if (facts.frozen) names.instance += transactions;
+  // btrfs stamps a snapshot when it ends, by a clock that is up to a tick behind.
+  facts.making.watched = !view.path.empty() && ageOf(facts.making.began, view.made) < tickOf(facts.making.began);
+  if (facts.making.watched) facts.making.began = view.made;
+  return facts;
+}
+
+Node openDirectory(const std::string& path) {
+  return checked(Node(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY));
+}
+
+}  // namespace
+
+std::optional<ViewFacts> probeView(const Volume& volume, const Node& root, const View& view) {
+  if (volume.traits().handles == Traits::kBtrfs) {
+    if (std::optional<ViewFacts> facts = probeBtrfs(root, view)) return facts;
+  }
+  if (view.path.empty()) return std::nullopt;
+  if (!view.instance.empty()) {
+    const Bytes now = instanceOf(root, volume.mount()).name;
+    const bool comparable = view.machine.empty() || view.machine == hostName();
+    if (comparable ? now != view.instance : now.empty()) refuseErrno(ENOENT);
+  }
+  return ViewFacts{.frozen = !view.instance.empty(), .making = {.began = view.made}};
+}
+
+// What cannot be found out leaves the view a live tree. If it cannot be opened, the backup will say so.
+void describeView(View& view, const std::string& source) {
+  std::ignore = Dispatcher::runOnPool([&] {
+    const Node root = openDirectory(view.path);
+    const Instance instance = instanceOf(root, mountOf(root.status()));
+    view.instance = instance.name;
+    if (instance.of_boot) view.machine = hostName();
+  });
+  std::ignore = Dispatcher::runOnPool([&] {
+    const Node live = openDirectory(source);
+    view.live = live.realPath();
+    view.mounts = pointsBelow(view.live, listMounts());
+    view.has_entries = !isEmpty(live);
+  });
+}
+
+bool isEmpty(const Node& directory) {
+  const Node own = checked(openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return directory.open(".", flags); }));
+  DirectoryPage page;
+  Listing(own, own.status(), traitsOf("")).list(0, 1, page);
+  return page.entries.empty();
+}
+
+}  // namespace sheaf::posix

@@ -1,0 +1,25 @@
+#pragma once
+
+// What can be proved of a view, or of a source that is a snapshot by itself. Calls block, and throw Refusal.
+
+#include "source/identity/identity.h"
+#include "source/versions/versions.h"
+
+namespace sheaf::posix {
+
+struct ViewFacts {
+  bool frozen = false;  // it shows one instant, and cannot change
+  Making making;
+  std::optional<SnapshotNames> names;  // on btrfs, if it is a snapshot
+};
+
+// Nothing for a live tree. Refuses with ENOENT if the view's path now shows another snapshot than it did.
+std::optional<ViewFacts> probeView(const Volume& volume, const Node& root, const View& view);
+
+// Fills in what `view` shows now, and what the live `source` has that it may lack.
+void describeView(View& view, const std::string& source);
+
+// Whether an open directory has no entries.
+bool isEmpty(const Node& directory);
+
+}  // namespace sheaf::posix

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "source/versions/server_clock.h"
+
+namespace sheaf::posix {
+
+// In a view, a file's age counts from the view's making, and not from the reading. A write that was under way then, or
+// came within the same tick, shows in the next view with the same times.
+class ViewAges {
+ public:
+  explicit ViewAges(const Making& making) : making_(making) {}
+
+  // Any thread may call it.
+  void judge(const Status& status, Version& version) {
+    const Time ctime = timeOf(status.stx_ctime);
+    const Duration age = ageOf(ctime, making_.began);
+    Duration margin = tickOf(ctime);
+    if (S_ISREG(status.stx_mode)) margin += making_.watched ? kLongestLocalWrite : kLongestRemoteWrite;
+    version.settled &= age > margin;
+    // btrfs writes a file out page by page while its writers go on.
+    version.restless = making_.watched && age < tickOf(ctime);
+    if (making_.ended || age >= kWorstClockError) return;
+    // The command may only have picked an older snapshot, and the clock may be a server's. That clock had at least
+    // reached the latest ctime in the snapshot.
+    Duration least = least_age_;
+    while (age >= 0s && age < least && !least_age_.compare_exchange_weak(least, age)) continue;
+    version.settled &= age - least > margin;
+  }
+
+ private:
+  Making making_;
+  std::atomic<Duration> least_age_{kWorstClockError};
+};
+
+}  // namespace sheaf::posix
