@@ -54,7 +54,7 @@ void confirmOtherChunks(Walk& walk, Attempt attempt, Step& step) {
 
 void readAgain(Walk& walk, Attempt& attempt, Step& step) {
   RangeTask all = attempt.range(RangeTask::kConfirm, 0, attempt.record.attributes.size);
-  all.pause = attempt.pause;
+  all.pause_ms = attempt.pause_ms;
   begin(Attempt::kSecondReading, walk, attempt, all, step);
 }
 
@@ -88,7 +88,7 @@ void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const 
                    const std::optional<Previous>& previous, Step& step) {
   Attempt attempt = newAttempt(file, std::move(record));
   attempt.needs_second_read = capture.needs_second_read;
-  attempt.pause = capture.pause;
+  attempt.pause_ms = capture.pause / 1ms;
   const uint64_t size = attempt.record.attributes.size;
   if (file.grew) {
     attempt.moved = true;
