@@ -195,6 +195,13 @@ std::vector<lustre::StaleComponent> staleComponents(const std::optional<Bytes>& 
 
 }  // namespace
 
+std::optional<uint32_t> mirroredGeneration(const Node& file) {
+  const std::optional<Bytes> lov = file.xattr("lustre.lov");
+  if (!lov || structAt<uint32_t>(*lov, 0) != kComposite) return std::nullopt;
+  const auto header = structAt<CompositeHeader>(*lov, 0);
+  return header.further_mirrors > 0 ? std::optional(uint32_t{header.generation}) : std::nullopt;
+}
+
 // Only root is shown whether a directory's default is its own. The xattr hides its first server, and the ioctl does
 // not.
 std::optional<Bytes> LustreLayouts::ownDefault(const Node& directory) const {

@@ -28,4 +28,7 @@ class LustreLayouts : public LayoutFormat {
   std::string lov_;  // a file's layout, or a directory's default
 };
 
+// The generation of a file's layout, if it has mirrors. The first write after they were made equal moves it.
+std::optional<uint32_t> mirroredGeneration(const Node& file);
+
 }  // namespace sheaf::posix

@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 
+#include <climits>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -23,6 +24,7 @@ namespace {
 constexpr uint32_t kOwnStriping = 0x0CD20CD0;
 constexpr uint32_t kRequest = 0x0CD30CD0;
 constexpr uint32_t kRequestWithServers = 0x0CD40CD0;
+constexpr uint32_t kOfOneStripe = 0x0CD40CD0;
 constexpr uint32_t kAnyServer = UINT32_MAX;
 constexpr uint32_t kAsStored = 1;                      // not what the directory inherits
 constexpr uint32_t kHashAndOverstriping = 0x0100ffff;  // the other flags are its state
@@ -40,8 +42,15 @@ struct Striping {
   char unused[26] = {};
 };
 
+struct Fid {
+  uint64_t sequence;
+  uint32_t object;
+  uint32_t version;
+};
+
 struct Stripe {
-  char unused[20];
+  Fid fid;
+  uint32_t unused;
   uint32_t server;
 };
 
@@ -66,6 +75,7 @@ struct Envelope {
 };
 static_assert(sizeof(Striping) == 48 && sizeof(Envelope) == 576);
 
+constexpr unsigned long kGetPath = _IOWR('f', 150, long);
 constexpr unsigned long kGetServer = _IOR('f', 175, int);
 constexpr unsigned long kGetServerOfFid = _IOWR('f', 248, char[16]);
 constexpr unsigned long kMakeStriped = _IOWR('f', 240, Striping);
@@ -164,6 +174,42 @@ int request(Opened& parent, const Bytes& name, uint32_t mode, const Bytes& strip
 void readStriping(const Node& directory, Layout& layout) {
   Opened opened(directory);
   layout.native = placementText(directory, opened, layout) + defaultText(directory, opened, layout);
+}
+
+bool isStripe(const Node& directory) {
+  const std::optional<Bytes> striping = directory.xattr("trusted.lmv");
+  return striping && striping->starts_with(ByteView(reinterpret_cast<const char*>(&kOfOneStripe), sizeof kOfOneStripe));
+}
+
+std::vector<ObjectId> stripesOf(const Node& directory) {
+  const auto own = std::make_unique_for_overwrite<StripingWithStripes>();
+  own->head = {.magic = kOwnStriping, .count = kMostStripes};
+  std::vector<ObjectId> ids;
+  if (Opened(directory).call(kGetStriping, own.get()) != 0 || own->head.magic != kOwnStriping) return ids;
+  for (const Stripe& stripe : std::span(own->stripes, std::min(own->head.count, kMostStripes))) {
+    ids.push_back(idOfFid(stripe.fid.sequence, stripe.fid.object, stripe.fid.version));
+  }
+  return ids;
+}
+
+std::optional<Bytes> pathOf(const Node& top, ObjectId id) {
+  struct Request {
+    Fid fid;
+    uint64_t record = UINT64_MAX;
+    uint32_t link = 0;
+    uint32_t room = PATH_MAX;
+    char path[PATH_MAX] = {};
+  } request{.fid = {id.high, static_cast<uint32_t>(id.low >> 32), static_cast<uint32_t>(id.low)}};
+  const int error = Opened(top).call(kGetPath, &request);
+  // ENODATA: it has been removed, and someone holds it open.
+  if (error == ENOENT || error == ENODATA) return std::nullopt;
+  if (error != 0) refuseErrno(error);
+  // Where the way passes from one server to another, a stripe leaves an empty name.
+  Bytes path;
+  for (ByteView rest = request.path; !rest.empty();) {
+    if (const ByteView name = layout_text::take(rest, '/'); !name.empty()) path = joinPath(path, name);
+  }
+  return path;
 }
 
 ByteView afterStriping(ByteView native) {

@@ -13,6 +13,13 @@ int makeDirectory(const Node& parent, const Bytes& name, uint32_t mode, const La
 int makeForeignDirectory(const Node& parent, const Bytes& name, uint32_t mode, ByteView description);
 int writeDefaultStriping(const Node& directory, const Layout& layout);
 
+// Whether this is one stripe of a directory, which only its FID leads to. Needs root.
+bool isStripe(const Node& directory);
+// The FIDs of a directory's stripes; none if it is not striped.
+std::vector<ObjectId> stripesOf(const Node& directory);
+// The path from `top` to a FID. A stripe has that of its directory. Nothing if it is gone or lies elsewhere.
+std::optional<Bytes> pathOf(const Node& top, ObjectId id);
+
 // What follows the part of `native` that readStriping() has set.
 ByteView afterStriping(ByteView native);
 

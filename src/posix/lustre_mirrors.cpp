@@ -8,7 +8,8 @@
 namespace sheaf::posix::lustre {
 namespace {
 
-// A request for a lease is three numbers, and then ids of components.
+// A request for a lease is three numbers, and then ids of components. The one that starts a resync has three
+// more in their place, of which the first would choose one mirror.
 constexpr unsigned long kSetLease = _IOWR('f', 243, uint32_t[3]);
 constexpr uint32_t kWriteLease = 2;
 constexpr uint32_t kEndLease = 4;
@@ -49,7 +50,7 @@ void copyInto(const Node& file, const StaleComponent& component, uint64_t size, 
 void resyncMirrors(const Node& path, const std::vector<StaleComponent>& stale) {
   const Node file = checked(path.reopen(O_RDWR | O_DIRECT));
   const uint64_t size = file.status().stx_size;
-  std::vector<uint32_t> lease{kWriteLease, kResync, 0};
+  std::vector<uint32_t> lease{kWriteLease, kResync, 0, 0, 0, 0};
   checked(::ioctl(file.fd(), kSetLease, lease.data()));
   const std::unique_ptr<char, void (*)(void*)> buffer(static_cast<char*>(std::aligned_alloc(kAlignment, kCopiedAtOnce)),
                                                       std::free);

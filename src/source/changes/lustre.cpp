@@ -51,7 +51,7 @@ struct Scan {
 
 class LustreLog : public ChangeLog {
  public:
-  explicit LustreLog(std::unique_ptr<LustreDevices> devices) : devices_(std::move(devices)) {}
+  LustreLog(std::unique_ptr<LustreDevices> devices, std::unique_ptr<LustreNames> names) : devices_(std::move(devices)), names_(std::move(names)) {}
 
   std::vector<Bytes> logs() override { return devices_->targets(); }
   bool persistent() const override { return true; }
@@ -102,20 +102,10 @@ class LustreLog : public ChangeLog {
 
   std::optional<uint64_t> read(const std::string& /*reader*/, size_t log, uint64_t from, uint64_t to,
                                std::vector<Change>& changes) override {
-    auto parked = parked_.extract(log);
-    const bool goes_on = parked && parked.mapped().first == from;
-    Records records = goes_on ? std::move(parked.mapped().second) : Records(*devices_, logs().at(log), from + 1);
-    uint64_t reached = from;
-    for (; reached < std::min(to, from + kRecordsPerRead); ++reached) {
-      std::optional<LustreRecord> record = records.next();
-      if (!record || record->index != reached + 1) {
-        if (reached > from) return reached;
-        // A cut has seen them all, but a stream that is older than it may not.
-        return goes_on ? read({}, log, from, to, changes) : std::nullopt;
-      }
-      std::ranges::move(record->changes, std::back_inserter(changes));
-    }
-    parked_.insert_or_assign(log, std::pair(reached, std::move(records)));
+    std::vector<Change> found;
+    const std::optional<uint64_t> reached = readAsLogged(log, from, to, found);
+    if (!reached || (names_ && !names_->translate(found))) return std::nullopt;
+    std::ranges::move(found, std::back_inserter(changes));
     return reached;
   }
 
@@ -130,6 +120,24 @@ class LustreLog : public ChangeLog {
   }
 
  private:
+  std::optional<uint64_t> readAsLogged(size_t log, uint64_t from, uint64_t to, std::vector<Change>& changes) {
+    auto parked = parked_.extract(log);
+    const bool goes_on = parked && parked.mapped().first == from;
+    Records records = goes_on ? std::move(parked.mapped().second) : Records(*devices_, logs().at(log), from + 1);
+    uint64_t reached = from;
+    for (; reached < std::min(to, from + kRecordsPerRead); ++reached) {
+      std::optional<LustreRecord> record = records.next();
+      if (!record || record->index != reached + 1) {
+        if (reached > from) return reached;
+        // A cut has seen them all, but a stream that is older than it may not.
+        return goes_on ? readAsLogged(log, from, to, changes) : std::nullopt;
+      }
+      std::ranges::move(record->changes, std::back_inserter(changes));
+    }
+    parked_.insert_or_assign(log, std::pair(reached, std::move(records)));
+    return reached;
+  }
+
   static std::string howToRegister(const Bytes& target, std::string_view where) {
     return fmt::format(
         "On {} run `lctl --device {} changelog_register`, and give the users that this prints, in the order of the "
@@ -190,14 +198,15 @@ class LustreLog : public ChangeLog {
   }
 
   std::unique_ptr<LustreDevices> devices_;
+  std::unique_ptr<LustreNames> names_;
   // Where each log was last read to. A seek would scan what lies before.
   std::map<size_t, std::pair<uint64_t, Records>> parked_;
 };
 
 }  // namespace
 
-std::unique_ptr<ChangeLog> makeLustreLog(std::unique_ptr<LustreDevices> devices) {
-  return std::make_unique<LustreLog>(std::move(devices));
+std::unique_ptr<ChangeLog> makeLustreLog(std::unique_ptr<LustreDevices> devices, std::unique_ptr<LustreNames> names) {
+  return std::make_unique<LustreLog>(std::move(devices), std::move(names));
 }
 
 }  // namespace sheaf::posix

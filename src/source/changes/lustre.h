@@ -11,9 +11,11 @@
 
 #include "source/changes/change_log.h"
 #include "source/changes/lustre_devices.h"
+#include "source/changes/lustre_names.h"
 
 namespace sheaf::posix {
 
-std::unique_ptr<ChangeLog> makeLustreLog(std::unique_ptr<LustreDevices> devices);
+// Without `names`, places are taken as they are logged.
+std::unique_ptr<ChangeLog> makeLustreLog(std::unique_ptr<LustreDevices> devices, std::unique_ptr<LustreNames> names = nullptr);
 
 }  // namespace sheaf::posix

@@ -54,7 +54,7 @@ constexpr uint16_t kHasExtras = 0x8000;
 constexpr size_t kJobBytes = 32;
 // By their bits among the extras: the user, the client, the mode of an open, and the name of an xattr.
 constexpr size_t kExtraBytes[] = {16, 24, 4, 256};
-// Among the flags of a close.
+// Among the flags of an open or a close.
 constexpr uint16_t kWasWritable = 2;
 constexpr int kNanosecondBits = 30;
 
@@ -107,12 +107,13 @@ std::vector<Change> changesOf(const Fields& record, uint16_t flags) {
       }
       return {from == to ? Change{.id = source} : Change{.id = source, .from = from, .to = to}};
     }
+    // A write makes no record.
+    case kOpen:
     case kClose:
       if ((flags & kWasWritable) == 0) return {};
       return {{.id = target}};
     // Another reader may have asked for these, which the backup's own reading causes too.
     case kMark:
-    case kOpen:
     case kAccessTime:
     case kGetXattr:
     case kDeniedOpen:

@@ -87,7 +87,8 @@ std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root) {
   }
   if (parts.traits().handles == Traits::kLustre) {
     std::unique_ptr<LustreDevices> devices = openLustreDevices(parts.volume.mount());
-    return devices ? makeLustreLog(std::move(devices)) : nullptr;
+    if (!devices) return nullptr;
+    return makeLustreLog(std::move(devices), std::make_unique<LustreNames>(parts.volume, *parts.identity));
   }
   // fanotify sees only what this kernel does.
   return parts.traits().local ? openFanotifyLog(root, parts.volume) : nullptr;

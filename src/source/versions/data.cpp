@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 #include <xxhash.h>
 
+#include "posix/lustre.h"
 #include "source/versions/times.h"
 
 namespace sheaf::posix {
@@ -38,7 +39,7 @@ class DataVersions : public TimeVersions {
     if (!S_ISREG(status.stx_mode) || node.pathOnly()) return TimeVersions::of(node, status, moment, known);
     if (!traits_.coherent) writeBack(node);
     const std::optional<uint64_t> data = dataVersion(node);
-    if (!data) return byTimes(node, status, moment);
+    if (!data || generationIfMirrored(node)) return byTimes(node, status, moment);
     // Only a size that is taken after the version belongs to it.
     status = node.status();
     return {.number = joinHalves(hashOfSizeAndMtime(status), *data),
@@ -52,6 +53,7 @@ class DataVersions : public TimeVersions {
   }
 
   void beforeReading(const Node& /*file*/, const Status& status, Moment moment, Version& version) const override {
+    version.pause = version.stand_still;
     if (status.stx_size >= kSmallestStripe && ageOf(timeOf(status.stx_ctime), moment.wall) < traits_.tick) {
       version.pause = kStandStill;
     }
@@ -59,14 +61,27 @@ class DataVersions : public TimeVersions {
 
   bool holds(const Node& file, uint64_t number) const override {
     const std::optional<uint64_t> data = dataVersion(file);
-    return joinHalves(number, data ? *data : versionOf(file.status(AT_STATX_FORCE_SYNC))) == number;
+    const bool has_own = data && !generationIfMirrored(file);
+    return joinHalves(number, has_own ? *data : standIn(file, file.status(AT_STATX_FORCE_SYNC))) == number;
   }
 
  private:
+  // A client tells the data version of the mirror that it has picked, whichever a descriptor has chosen.
+  std::optional<uint32_t> generationIfMirrored(const Node& file) const {
+    return traits_.handles == Traits::kLustre ? mirroredGeneration(file) : std::nullopt;
+  }
+
+  // For a data version. Each mirror also has a ctime of its own.
+  uint64_t standIn(const Node& file, const Status& status) const {
+    const std::optional<uint32_t> generation = generationIfMirrored(file);
+    return generation ? hashOfSizeAndMtime(status) + *generation : versionOf(status);
+  }
+
   // The next run believes an equal number here even if it was not settled, so such a number must not come again.
   Version byTimes(const Node& file, Status& status, Moment moment) const {
     Version version = TimeVersions::of(file, status, moment, std::nullopt);
-    version.number = joinHalves(version.settled ? hashOfSizeAndMtime(status) : randomNumber(), version.number);
+    version.number = joinHalves(version.settled ? hashOfSizeAndMtime(status) : randomNumber(), standIn(file, status));
+    version.settled &= ageOf(timeOf(status.stx_ctime), moment.wall) > kMayBeOpen;
     return version;
   }
 };
