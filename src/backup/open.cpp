@@ -3,6 +3,7 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
 #include "backup/closing/order.h"
+#include "backup/kinship.h"
 #include "backup/list/following.h"
 #include "backup/program.h"
 #include "backup/rolling/rolling.h"
@@ -52,7 +53,7 @@ void openBackupRun(Planner& run) {
   bool same_ids = false;
   if (head) {
     resume = resumeOf(context.repository, context.source, parameters, *head).value_or(BackupResume{});
-    same_ids = context.source.kinship(resume.identity) == Kinship::kSame;
+    same_ids = !resume.identity.empty() && kinshipWith(context.repository, context.source, context.repository.load(*head), resume.identity) == Kinship::kSame;
     if ((parameters.full && !resume.full_goes_on) || catalog_damaged || !same_ids) state.base.reset();
   }
   state.closing = {.must_finish_walk = state.base && resume.rescan_cut_short, .source = context.source.info()};

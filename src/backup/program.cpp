@@ -1,6 +1,7 @@
 #include "backup/program.h"
 
 #include "backup/catchup/catch_up.h"
+#include "backup/kinship.h"
 #include "backup/open.h"
 #include "backup/resumption.h"
 #include "backup/stages.h"
@@ -105,18 +106,20 @@ class Backup final : public Program {
 
 }  // namespace
 
-std::optional<BackupResume> resumeOf(Repository& repository, const Source& source, const BackupParameters& parameters,
+std::optional<BackupResume> resumeOf(Repository& repository, Source& source, const BackupParameters& parameters,
                                      const SnapshotInfo& last) {
+  Snapshot snapshot;
   BackupResume resume;
   try {
-    resume = decode<BackupResume>(repository.load(last).resume);
+    snapshot = repository.load(last);
+    resume = decode<BackupResume>(snapshot.resume);
   } catch (const Error& error) {
     if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
     if (parameters.full) return std::nullopt;
     fail(Fault::kDamaged, "cannot build on snapshot {}: {}. --full makes a backup that needs nothing of it", last.id,
          error.what());
   }
-  if (source.kinship(resume.identity) != Kinship::kOther || parameters.accept_change) return resume;
+  if (parameters.accept_change || kinshipWith(repository, source, snapshot, resume.identity) != Kinship::kOther) return resume;
   fail(Fault::kFailed,
        "{} is not the same filesystem and root as in snapshot {}: is it mounted? If it has really been replaced, "
        "run once with --accept-new-filesystem, which makes a full backup",

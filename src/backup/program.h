@@ -13,7 +13,7 @@ std::unique_ptr<Program> openBackup(Repository& repository, ByteView parameters,
 
 // What the source's last snapshot left for the next run; nothing if that is damaged and the run is a
 // full one. Refuses another filesystem than that snapshot's, unless the parameters accept it.
-std::optional<BackupResume> resumeOf(Repository& repository, const Source& source, const BackupParameters& parameters,
+std::optional<BackupResume> resumeOf(Repository& repository, Source& source, const BackupParameters& parameters,
                                      const SnapshotInfo& last);
 
 }  // namespace sheaf

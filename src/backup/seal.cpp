@@ -141,6 +141,8 @@ void stageSnapshot(Planner& run) {
                     .configuration = parameters.configuration};
   snapshot.info.bytes_added = snapshot.facts.bytes_added;
   const Turns turns = turnsAfter(state);
+  snapshot.facts.birth = state.closing.source.birth;
+  snapshot.facts.server = state.closing.source.server;
   snapshot.facts.rolling_cursor = turns.cursor;
   snapshot.facts.oldest_look = turns.oldestLook();
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);

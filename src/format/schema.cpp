@@ -101,6 +101,8 @@ struct Schema<RunFacts> {
     visit(optional(9), &RunFacts::parents);
     visit(optional(10), &RunFacts::configuration);
     visit(optional(11), &RunFacts::missed_changes);
+    visit(optional(12), &RunFacts::birth);
+    visit(optional(13), &RunFacts::server);
   }
 };
 

@@ -14,6 +14,8 @@
 namespace sheaf {
 
 constexpr const char* kSimfsLayoutXattr = "user.simfs.layout";
+// The number that a simfs was born with. Like the layout, it is in no list of xattrs.
+constexpr const char* kSimfsIdXattr = "user.simfs.filesystem";
 
 namespace layout_text {
 

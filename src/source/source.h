@@ -103,6 +103,11 @@ struct SourceInfo {
   // What a change log would take, if the filesystem keeps one that this process cannot read.
   std::string log_needs;
   std::optional<Time> made;  // of a view
+  // True if another filesystem can have the same identity. Then these help, where they are known: something that this
+  // one was born with, and its server by the name that this machine has for it.
+  bool identity_is_weak = false;
+  Bytes birth;
+  Bytes server;
 };
 
 // How a source stands to the SourceInfo::identity of an earlier run.

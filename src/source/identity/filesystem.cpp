@@ -6,6 +6,8 @@
 
 #include <array>
 
+#include "model/layout_text.h"
+
 namespace sheaf::posix {
 namespace {
 
@@ -49,6 +51,14 @@ Bytes pathInFilesystem(const Volume& volume, const Node& directory) {
   const Bytes path = directory.realPath();
   const size_t skipped = path.starts_with(mount.point) ? trimmed(mount.point).size() : 0;
   return Bytes(trimmed(mount.root)).append(trimmed(ByteView(path).substr(skipped)));
+}
+
+Bytes birthOf(const Volume& volume, const Node& directory) {
+  if (volume.traits().handles == Traits::kSimfs) return directory.xattr(kSimfsIdXattr).value_or("");
+  Status status;
+  checked(::statx(directory.fd(), "", AT_EMPTY_PATH, STATX_BTIME, &status));
+  const bool told = (status.stx_mask & STATX_BTIME) != 0 && status.stx_btime.tv_sec != 0;
+  return told ? std::to_string(status.stx_btime.tv_sec) : "";
 }
 
 bool isSameFilesystem(ByteView one, ByteView other, const Mount& mount) {

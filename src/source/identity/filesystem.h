@@ -15,6 +15,9 @@ inline Bytes filesystemName(const Volume& volume, const Node& node) {
 // The path from the top of the filesystem, or of what its server exports.
 Bytes pathInFilesystem(const Volume& volume, const Node& directory);
 
+// What tells this one from a Lustre or a simfs that was made anew under its name. Empty if the client does not tell.
+Bytes birthOf(const Volume& volume, const Node& directory);
+
 // Whether the two are one name. A UUID that an older kernel does not tell matches any.
 bool isSameFilesystem(ByteView one, ByteView other, const Mount& mount);
 

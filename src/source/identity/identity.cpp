@@ -131,6 +131,9 @@ class SnapshotIdentity : public InodeIdentity {
   Kinship kinship(const Node& root, ByteView earlier) const override {
     if (areSnapshotsOfOneTree(earlier, source(root))) return Kinship::kSame;
     const bool was_live = earlier.find(kSnapshotMark) == ByteView::npos;
+    // On btrfs a snapshot's root has the inode number and the generation that it had in the live tree.
+    const Bytes id = encode(decode<ObjectId>(encodedId(root)).low);
+    if (volume_.traits().handles == Traits::kBtrfs && !earlier.ends_with(id)) return Kinship::kOther;
     return was_live && earlier.starts_with(name(root)) ? Kinship::kRenumbered : Kinship::kOther;
   }
 

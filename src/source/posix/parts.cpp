@@ -4,6 +4,7 @@
 #include "posix/rights.h"
 #include "source/changes/fanotify.h"
 #include "source/changes/lustre.h"
+#include "source/identity/filesystem.h"
 #include "source/simfs/change_log.h"
 
 namespace sheaf::posix {
@@ -92,6 +93,18 @@ std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root) {
   }
   // fanotify sees only what this kernel does.
   return parts.traits().local ? openFanotifyLog(root, parts.volume) : nullptr;
+}
+
+void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
+  const Traits& traits = parts.traits();
+  // The roots of all such filesystems have one id.
+  const bool one_root = traits.handles == Traits::kLustre || traits.handles == Traits::kSimfs;
+  const Bytes name = filesystemName(parts.volume, root);
+  const bool nameless = name == parts.volume.mount().type + ":";
+  info.identity_is_weak = one_root || nameless || traits.image || parts.identity->trust() == Trust::Ids::kByPath;
+  if (one_root) info.birth = birthOf(parts.volume, root);
+  const std::string& device = parts.volume.mount().device;
+  if (const size_t colon = device.rfind(':'); colon != std::string::npos) info.server = device.substr(0, colon);
 }
 
 Trust trustOf(const Parts& parts, const ChangeLog* log, const SourceOptions& options) {

@@ -27,6 +27,9 @@ struct Parts {
 // The change log of the source's own filesystem, or null. Both arguments must outlive it.
 std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root);
 
+// Fills in SourceInfo::identity_is_weak, and what goes with it.
+void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info);
+
 // What a source with these parts can vouch for, on all of its mounts.
 Trust trustOf(const Parts& parts, const ChangeLog* log, const SourceOptions& options);
 

@@ -1,3 +1,5 @@
+#include <system_error>
+
 #include "base/budget.h"
 #include "posix/listing.h"
 #include "posix/rights.h"
@@ -68,6 +70,10 @@ class PosixSource : public Source {
   }
   template <typename Find>
   Outcome captureFrom(const Tree& tree, Pace pace, Find find, const CaptureRequest& request, Capture& capture);
+  // What a filesystem had cached before the run would hide changes that the run must have.
+  void outlastCache(const Traits& traits) const {
+    if (traits.stale_for > 0s && now() < opened_ + traits.stale_for) sleepFor(opened_ + traits.stale_for - now());
+  }
   // For the outcome of a call on something that a listing has shown.
   Outcome ofListed(Outcome outcome) const {
     return outcome.gone() && info_.trust.frozen() ? Outcome{Outcome::kFailed, ENOENT} : outcome;
@@ -98,6 +104,7 @@ class PosixDirectory : public Directory {
   void setUrgent(bool urgent) override { pace_ = urgent ? PosixSource::Pace::kUrgent : PosixSource::Pace::kCapped; }
 
   Outcome list(uint64_t cookie, size_t most, DirectoryPage& page) override {
+    source_.outlastCache(found_.parts->traits());
     const Budget::Lease turn = listing_turn_.take();
     const Outcome outcome = source_.run(*tree_, pace_, [&] {
       listing_.list(cookie, most, page);
@@ -123,6 +130,7 @@ class PosixDirectory : public Directory {
   }
 
   Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) override {
+    source_.outlastCache(found_.parts->traits());
     if (entry.id && request.known_version && request.known_attributes &&
         hasVersion(entry.name, *request.known_version)) {
       capture = {.handle = tree_->handleAt(found_, entry.name, entry.id),
@@ -186,6 +194,8 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
            .trust = trustOf(first_->parts(), log_.get(), options),
            .width = connection_.width()};
   if (const std::optional<ViewFacts>& view = first_->parts().view) info_.made = view->making.ended.value_or(view->making.began);
+  const Outcome outcome = Dispatcher::guarded([&] { describeOrigin(first_->parts(), first_->root().node, info_); });
+  if (!outcome.ok()) fail(Fault::kUnavailable, "cannot reach the source {}: {}", options.location, std::generic_category().message(outcome.error));
   if (!log_ && first_->parts().traits().handles == Traits::kLustre) {
     info_.log_needs = "Lustre's change log needs root, the devices /dev/changelog-*, and no --cross-mounts";
   }
@@ -206,20 +216,15 @@ Outcome PosixSource::parentOf(const Handle& directory, ObjectId& parent) {
 
 Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) {
   const TreePointer tree = connection_.tree();
-  Duration stale_for{};
-  const Outcome outcome = run(*tree, Pace::kCapped, [&] {
+  return ofListed(run(*tree, Pace::kCapped, [&] {
     Found found = tree->find(handle, FileType::kDirectory);
     if (found.parts == nullptr) refuse(Outcome::kMountPoint);
     if (!S_ISDIR(found.status.stx_mode)) refuse(Outcome::kAbsent);
     Tree::makeReadable(found);
     if (found.unreadable != 0) refuseErrno(found.unreadable);
     if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
-    stale_for = found.parts->traits().stale_for;
     directory = std::make_unique<PosixDirectory>(*this, tree, std::move(found));
-  });
-  // What the filesystem had cached before the run would hide changes that the run must have.
-  if (now() < opened_ + stale_for) sleepFor(opened_ + stale_for - now());
-  return ofListed(outcome);
+  }));
 }
 
 Outcome PosixSource::capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) {

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "repository/repository.h"
+#include "source/source.h"
+
+namespace sheaf {
+
+// How the source stands to a snapshot, which has `identity`. Where identities cannot tell two filesystems apart, what
+// they were born with does, or else whether the root still has the snapshot's names.
+Kinship kinshipWith(Repository& repository, Source& source, const Snapshot& snapshot, ByteView identity);
+
+}  // namespace sheaf
