@@ -19,7 +19,7 @@ struct ReasonText {
   const char* meaning;
 };
 
-constexpr std::array<ReasonText, 14> kReasons{{
+constexpr std::array<ReasonText, 15> kReasons{{
     {"busy", "kept changing while it was read"},
     {"vanished", "was deleted or renamed before it was read"},
     {"offline", "is on tape"},
@@ -34,6 +34,7 @@ constexpr std::array<ReasonText, 14> kReasons{{
     {"prefix", "kept growing, so only its start is saved"},
     {"lacks_attributes", "is saved without some of its attributes"},
     {"pending", "was not read before the run stopped"},
+    {"written_in_view", "was written while the view was made, so its copy may be of no one instant"},
 }};
 
 std::string_view keptName(const std::optional<ObjectRecord>& record) {
@@ -41,12 +42,21 @@ std::string_view keptName(const std::optional<ObjectRecord>& record) {
   return record->old ? "old" : "current";
 }
 
+bool hasNothingSaved(SnapshotReader& snapshot, ObjectId id, const ObjectRecord& record) {
+  if (record.attributes.type != FileType::kDirectory) return record.data == ObjectRecord::kMissing;
+  return record.old && snapshot.names().scan(prefixRange(idKey(id))).row() == nullptr;
+}
+
 // One for each name that the note is about.
 std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
   if (note.isPending()) note = {.reason = Note::kPending, .id = note.id, .place = note.place, .path = note.path};
-  const ReasonText text = note.reason < kReasons.size() ? kReasons[note.reason] : ReasonText{"unknown", "was skipped"};
+  ReasonText text = note.reason < kReasons.size() ? kReasons[note.reason] : ReasonText{"unknown", "was skipped"};
   const std::optional<ObjectRecord> record = note.id ? snapshot.record(note.id) : std::nullopt;
-  const std::string_view kept = keptName(record);
+  std::string_view kept = keptName(record);
+  if (note.reason == Note::kHidden && record && hasNothingSaved(snapshot, note.id, *record)) {
+    text.meaning = "is hidden behind a lock or a mount";
+    kept = keptName(std::nullopt);
+  }
   const bool never_got =
       !note.id ? leavesNameOpen(note) && !snapshot.lookUp(note.place.parent, note.place.name)
                : record && (record->attributes.type == FileType::kDirectory ? leavesDirectoryOpen(note)

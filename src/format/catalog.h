@@ -91,8 +91,9 @@ struct Note {
     kPrefix,           // a file that kept growing: only its start is saved
     kLacksAttributes,  // saved, but for some attributes that could not be read or kept
     kPending,          // the run stopped before it got there
+    kWrittenInView,    // saved as the view has it, which may be no state that the file had
   };
-  static constexpr Reason kLastReason = kPending;
+  static constexpr Reason kLastReason = kWrittenInView;
 
   Reason reason = kBusy;
   ObjectId id;  // zero if unknown

@@ -88,6 +88,21 @@ bool Listing::readSome(size_t wanted, DirectoryPage& page) {
   return size > 0 && !(traits_.handles == Traits::kExt4 && position_ == kHashEnd);
 }
 
+void listAll(const Node& directory, const std::function<bool(DirectoryEntry&)>& take) {
+  const Node own = checked(openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return directory.open(".", flags); }));
+  Listing listing(own, {}, traitsOf(""));
+  for (DirectoryPage page{.resume = 0}; page.resume;) {
+    listing.list(*page.resume, kBufferBytes / kUsualEntryBytes, page);
+    if (!std::ranges::all_of(page.entries, take)) return;
+  }
+}
+
+bool isEmpty(const Node& directory) {
+  bool empty = true;
+  listAll(directory, [&](DirectoryEntry&) { return empty = false; });
+  return empty;
+}
+
 uint64_t listedNumberOf(const Node& directory) {
   alignas(dirent64) char buffer[kBufferBytes];
   while (const ssize_t size = checked(::getdents64(directory.fd(), buffer, sizeof buffer))) {

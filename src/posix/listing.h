@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "model/listing.h"
 #include "posix/node.h"
 #include "posix/traits.h"
@@ -24,6 +26,10 @@ class Listing {
   std::optional<uint64_t> resume_ = 0;  // the cookie that goes on from where the descriptor stands
   uint64_t position_ = 0;
 };
+
+// Lists a directory on a descriptor of its own, until `take` returns false.
+void listAll(const Node& directory, const std::function<bool(DirectoryEntry&)>& take);
+bool isEmpty(const Node& directory);
 
 // The inode number that a directory, which has just been opened, lists for itself.
 uint64_t listedNumberOf(const Node& directory);

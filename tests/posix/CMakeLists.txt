@@ -1,11 +1,13 @@
 sheaf_test(posix sheaf_target)
 
-# The whole-system tests preload this into `sheaf`.
-add_library(listing_faults MODULE preload/listing_faults.cpp)
-set_target_properties(listing_faults PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
-target_compile_options(listing_faults PRIVATE -fno-sanitize=all)
-target_link_options(listing_faults PRIVATE -fno-sanitize=all)
-add_dependencies(posix_test listing_faults)
+# The whole-system tests preload these into `sheaf`.
+foreach(name listing_faults stale_handles as_lustre)
+  add_library(${name} MODULE preload/${name}.cpp)
+  set_target_properties(${name} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+  target_compile_options(${name} PRIVATE -fno-sanitize=all)
+  target_link_options(${name} PRIVATE -fno-sanitize=all)
+  add_dependencies(posix_test ${name})
+endforeach()
 
 # And they run it on, or under, these.
 pkg_check_modules(MOCK_FUSE REQUIRED IMPORTED_TARGET fuse3)

@@ -1,10 +1,8 @@
 """Sources whose ids, times, sizes or rights cannot be believed, and machines that lose them or lack a system call."""
 
-import fcntl
 import mmap
 import os
 import signal
-import struct
 import subprocess
 import sys
 import time
@@ -12,45 +10,12 @@ import time
 import pytest
 
 from mounts import Local, needs_root, unmount
-from programs import BIN, Background, run, wait_until
+from odd_sources import FEW, Encrypted, Quirky, assert_restores_as, listed, saved
+from programs import BIN, run, wait_until
 from trees import MIB, assert_identical, make_plain_tree, write
 
 pytestmark = needs_root
-FEW = ("--jobs", 1, "--walkers", 2)
 OPENAT2, CACHESTAT = 437, 451  # the same on every architecture
-
-
-class Quirky:
-    """Shows `shown` at `path`: see tests/posix/mocks/quirky_fs.cpp."""
-
-    def __init__(self, folder, *quirks):
-        self.folder, self.shown, self.path, self.quirks = folder, folder / "shown", folder / "mount", quirks
-        self.shown.mkdir(parents=True)
-        self.path.mkdir()
-        self.mount()
-
-    def mount(self):
-        self.daemon = Background([BIN / "quirky_fs", self.shown, self.path, *self.quirks], self.folder / "log")
-        wait_until(self.path.is_mount, "the mock filesystem")
-
-    def stop(self):
-        self.daemon.kill()
-        unmount(self.path)
-
-
-def saved(repo, name):
-    return repo("dump", "latest", name).out
-
-
-def listed(repo):
-    return set(repo("skipped", "latest", "-0").out.split(b"\0")[:-1])
-
-
-def assert_restores_as(repo, original):
-    copy = repo.folder / "copy"
-    repo("restore", "latest", copy, *FEW)
-    run("diff", "-r", original, copy)
-    run("rm", "-r", copy)
 
 
 @pytest.mark.parametrize("quirk", ["lookup-numbers", "one-number"])
@@ -306,43 +271,6 @@ def test_an_unmapped_owner_is_listed_until_a_run_can_see_it(repo, owned):
     assert listed(repo) == set()
     repo("restore", "latest", tree.parent / "copy", *FEW)
     assert_identical(tree, tree.parent / "copy")
-
-
-class Encrypted(Local):
-    """An ext4 whose directory `home` is encrypted, by a policy of either version."""
-
-    def __init__(self, folder, version):
-        super().__init__(folder, "ext4")
-        unmount(self.path)
-        run("tune2fs", "-O", "encrypt", self.image)
-        assert self.mount() is None
-        self.version, self.name = version, b"12345678"
-        self.home = self.path / "tree/home"
-        self.home.mkdir(parents=True)
-        self.unlock()
-        if version == 1:
-            policy = bytes([0, 1, 4, 0]) + self.name
-        else:
-            policy = bytes([2, 1, 4, 0, 0, 0, 0, 0]) + self.name
-        self.control(self.home, 0x800C6613, policy)  # FS_IOC_SET_ENCRYPTION_POLICY
-
-    def control(self, path, request, argument):
-        descriptor, answer = os.open(path, os.O_RDONLY), bytearray(argument)
-        try:
-            fcntl.ioctl(descriptor, request, answer)
-        finally:
-            os.close(descriptor)
-        return bytes(answer)
-
-    def key(self):
-        return struct.pack("I4x32s", self.version, self.name)
-
-    def unlock(self):
-        answer = self.control(self.path, 0xC0506617, self.key() + struct.pack("I36x", 64) + bytes(range(64)))
-        self.name = answer[8:8 + 8 * self.version]
-
-    def lock(self):
-        self.control(self.path, 0xC0406618, self.key() + bytes(24))
 
 
 @pytest.mark.parametrize("version", [1, 2])

@@ -3,6 +3,7 @@
 import os
 import random
 import stat
+import time
 from pathlib import Path
 
 from programs import run
@@ -26,6 +27,13 @@ def write_sparse(path: Path, size: int, offsets: list[int]) -> None:
             file.seek(offset)
             file.write(random.Random(offset).randbytes(65536))
         file.truncate(size)
+
+
+def settle(root: Path) -> None:
+    """Waits until the files that a disk has now are clean and so old that one reading proves them."""
+    run("sync", "--file-system", root)
+    newest = max(map(float, run("find", root, "-printf", "%C@ ").stdout.split()))
+    time.sleep(max(0, newest + 10.1 - time.time()))
 
 
 def make_plain_tree(root: Path, files: int = 300) -> None:

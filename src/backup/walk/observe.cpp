@@ -80,7 +80,9 @@ Outcome captureEntry(Directory& directory, const Prefetched& prefetched, Facts& 
 bool coversSaved(Walk& walk, const Facts& facts) {
   const std::optional<NameRow>& held = facts.entry->held;
   const bool covers = facts.captured->code == Outcome::kMountPoint || facts.captured->code == Outcome::kHidden;
-  if (!covers || !held || held->excluded || held->type != facts.type) return false;
+  if (!covers || !held || held->excluded) return false;
+  // A file can be covered by anything but a directory, as containers do with /dev/null.
+  if ((held->type == FileType::kDirectory) != (facts.type == FileType::kDirectory)) return false;
   return held->type != FileType::kDirectory || walk.catalog.names.scan(prefixRange(idKey(held->id))).row() != nullptr;
 }
 

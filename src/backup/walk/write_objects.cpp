@@ -227,7 +227,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
     putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = capture.lacks});
     revisitNextRun(id, file.type, step);
   }
-  if (capture.restless) putNote(step, {.reason = Note::kBusy, .id = id});
+  if (capture.restless) putNote(step, {.reason = Note::kWrittenInView, .id = id});
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
   if (outcome.code == Outcome::kOffline && !previous && walk.state.former && walk.state.former->same_ids) {
     const std::optional<Previous> copy = walk.copyOfOffline(file.node, attributes);

@@ -14,7 +14,6 @@ namespace {
 
 constexpr size_t kAtOnce = 32;
 constexpr size_t kMostRemembered = 65536;
-constexpr size_t kPage = 2048;
 // A rename can come between asking for a path and following it.
 constexpr int kPathTries = 3;
 
@@ -59,16 +58,13 @@ void LustreNames::decrypt(ObjectId directory, std::vector<Change>& changes) cons
   for (const Change& change : changes) {
     if (change.to && change.to->parent == directory) names[identity_.numberOf(change.id)];
   }
-  const Node opened = openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return identity_.openDetached(directory, flags); });
+  const Node opened = identity_.openDetached(directory, O_PATH);
   if (!opened && (errno == ESTALE || errno == ENOENT)) return;
   if (!opened) refuseErrno();
-  Listing listing(opened, opened.status(), volume_.traits());
-  for (DirectoryPage page{.resume = 0}; page.resume;) {
-    listing.list(*page.resume, kPage, page);
-    for (DirectoryEntry& entry : page.entries) {
-      if (const auto wanted = names.find(entry.number); wanted != names.end()) wanted->second.push_back(std::move(entry.name));
-    }
-  }
+  listAll(opened, [&](DirectoryEntry& entry) {
+    if (const auto wanted = names.find(entry.number); wanted != names.end()) wanted->second.push_back(std::move(entry.name));
+    return true;
+  });
   std::vector<Change> translated;
   for (Change& change : changes) {
     const bool arrives = change.to && change.to->parent == directory;

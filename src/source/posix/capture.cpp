@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "posix/layouts.h"
+#include "posix/listing.h"
 #include "posix/rights.h"
 #include "source/posix/reading.h"
 #include "source/posix/tiers.h"

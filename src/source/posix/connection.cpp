@@ -2,6 +2,8 @@
 
 #include <system_error>
 
+#include "posix/listing.h"
+
 namespace sheaf::posix {
 namespace {
 

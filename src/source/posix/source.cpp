@@ -6,6 +6,7 @@
 #include "source/posix/capture.h"
 #include "source/posix/connection.h"
 #include "source/posix/posix.h"
+#include "source/posix/spelling.h"
 
 namespace sheaf::posix {
 namespace {
@@ -121,6 +122,7 @@ class PosixDirectory : public Directory {
     return unlessGone(source_.run(*tree_, pace_, [&] {
       const Outcome outcome = Dispatcher::guarded([&] {
         Found found = tree_->find(found_, Bytes(name), FileType::kUnknown);
+        spelling_.require(Bytes(name));
         handle = std::move(found.handle);
         type = typeOf(found.status.stx_mode);
       });
@@ -159,13 +161,15 @@ class PosixDirectory : public Directory {
     return outcome.ok() && same;
   }
 
-  Found find(const DirectoryEntry& entry, const CaptureRequest& request) const {
+  Found find(const DirectoryEntry& entry, const CaptureRequest& request) {
     const Opening opening = openedAs(*tree_, entry.type, request);
     if (entry.id && tree_->opensById() && !isForeign(entry.id)) {
       return tree_->find(tree_->handleAt(found_, entry.name, entry.id), opening);
     }
     Found found = tree_->find(found_, entry.name, opening);
     if (entry.id && found.handle.id != entry.id) refuse(Outcome::kAbsent);
+    // Only a name that no listing has given comes with nothing else.
+    if (entry.type == FileType::kUnknown && entry.number == 0) spelling_.require(entry.name);
     return found;
   }
 
@@ -181,6 +185,7 @@ class PosixDirectory : public Directory {
   TreePointer tree_;
   Found found_;
   Listing listing_;
+  Spelling spelling_{found_};
   Budget listing_turn_{1};
   PosixSource::Pace pace_ = PosixSource::Pace::kCapped;
 };

@@ -20,7 +20,6 @@ constexpr uint64_t kBtrfsStubInode = 2;
 
 // In a tree that opens by id, a trail starts afresh beyond this, so that handles stay small at any depth.
 constexpr size_t kLongestTrail = kKiB;
-constexpr size_t kScannedPage = 1024;
 
 // Whatever keeps an object from being read, it can still be located.
 template <typename Open>
@@ -45,17 +44,14 @@ ObjectId mountPointId(ByteView path) { return makeId(foreignVolume(path), 0, 0);
 // The kernel refuses to look up a directory that it has cached as an ancestor of `directory`, as it does after another
 // machine has moved one below its former child. The listing tells which ancestor that is.
 Node ancestorNamed(const Node& directory, const Bytes& name) {
-  const Node own = checked(openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return directory.open(".", flags); }));
-  const Status below = own.status(AT_STATX_DONT_SYNC);
-  Listing listing(own, below, traitsOf(""));
   std::optional<uint64_t> number;
-  for (DirectoryPage page{.resume = 0}; page.resume && !number;) {
-    listing.list(*page.resume, kScannedPage, page);
-    const auto entry = std::ranges::find(page.entries, name, &DirectoryEntry::name);
-    if (entry != page.entries.end()) number = entry->number;
-  }
+  listAll(directory, [&](const DirectoryEntry& entry) {
+    if (entry.name == name) number = entry.number;
+    return !number;
+  });
   if (!number) refuse(Outcome::kAbsent);
-  Node ancestor = own.open("..", O_PATH);
+  const Status below = directory.status(AT_STATX_DONT_SYNC);
+  Node ancestor = directory.open("..", O_PATH);
   for (uint64_t last = below.stx_ino; ancestor; ancestor = ancestor.open("..", O_PATH)) {
     const Status status = ancestor.status(AT_STATX_DONT_SYNC);
     if (status.stx_mnt_id != below.stx_mnt_id || std::exchange(last, status.stx_ino) == status.stx_ino) break;

@@ -122,11 +122,4 @@ void describeView(View& view, const std::string& source) {
   });
 }
 
-bool isEmpty(const Node& directory) {
-  const Node own = checked(openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return directory.open(".", flags); }));
-  DirectoryPage page;
-  Listing(own, own.status(), traitsOf("")).list(0, 1, page);
-  return page.entries.empty();
-}
-
 }  // namespace sheaf::posix

@@ -19,7 +19,4 @@ std::optional<ViewFacts> probeView(const Volume& volume, const Node& root, const
 // Fills in what `view` shows now, and what the live `source` has that it may lack.
 void describeView(View& view, const std::string& source);
 
-// Whether an open directory has no entries.
-bool isEmpty(const Node& directory);
-
 }  // namespace sheaf::posix

@@ -7,6 +7,10 @@
 //   whole-seconds   times have no fraction
 //   slow-clock      times are whole seconds, of a clock that is an hour behind
 //   old-pages       times never move, and the kernel keeps a file's pages between opens
+//   caseless        a name is found in any case
+//   old-names       the kernel keeps names for an hour, and does not ask whether they are still there
+//   sshfs           it has that type, and keeps each listing for 20 s
+//   from=SERVER:    it is mounted from there
 
 #define FUSE_USE_VERSION 31
 
@@ -16,25 +20,50 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <chrono>
+#include <cstring>
+#include <filesystem>
+#include <map>
+#include <mutex>
 #include <set>
 #include <string>
+#include <vector>
 
 namespace {
 
 int folder = -1;
 std::set<std::string> quirks;
 
-const char* below(const char* path) { return path[1] == '\0' ? "." : path + 1; }
+std::vector<std::string> namesIn(const std::string& path) {
+  std::vector<std::string> names;
+  DIR* directory = ::fdopendir(::openat(folder, path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
+  if (directory == nullptr) return names;
+  while (const dirent* entry = ::readdir(directory)) names.emplace_back(entry->d_name);
+  ::closedir(directory);
+  return names;
+}
+
+std::string below(const char* path) {
+  std::string found = ".";
+  for (std::string name : std::filesystem::path(path).relative_path()) {
+    if (quirks.contains("caseless")) {
+      for (const std::string& other : namesIn(found)) name = ::strcasecmp(other.c_str(), name.c_str()) == 0 ? other : name;
+    }
+    found += "/" + name;
+  }
+  return found;
+}
 
 void* start(fuse_conn_info* connection, fuse_config* config) {
   config->use_ino = quirks.contains("lookup-numbers") ? 0 : 1;
   config->entry_timeout = config->attr_timeout = 0;
+  if (quirks.contains("old-names")) config->entry_timeout = 3600;
   connection->want &= ~FUSE_CAP_READDIRPLUS;
   return nullptr;
 }
 
 int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
-  if (::fstatat(folder, below(path), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
+  if (::fstatat(folder, below(path).c_str(), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
   if (quirks.contains("lookup-numbers")) status->st_ctim = status->st_mtim;
   if (quirks.contains("whole-seconds")) status->st_ctim.tv_nsec = status->st_mtim.tv_nsec = 0;
   if (quirks.contains("slow-clock")) status->st_ctim = status->st_mtim = {status->st_mtim.tv_sec - 3600, 0};
@@ -48,14 +77,21 @@ int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
 
 int list(const char* path, void* out, fuse_fill_dir_t add, off_t /*offset*/, fuse_file_info* /*file*/,
          fuse_readdir_flags /*flags*/) {
-  DIR* directory = ::fdopendir(::openat(folder, below(path), O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
-  if (directory == nullptr) return -errno;
-  while (const dirent* entry = ::readdir(directory)) add(out, entry->d_name, nullptr, 0, {});
-  return ::closedir(directory);
+  using Clock = std::chrono::steady_clock;
+  static std::mutex mutex;
+  static std::map<std::string, std::pair<Clock::time_point, std::vector<std::string>>> listings;
+  const std::lock_guard lock(mutex);
+  auto& [until, names] = listings[path];
+  if (Clock::now() >= until) {
+    names = namesIn(below(path));
+    until = Clock::now() + std::chrono::seconds(quirks.contains("sshfs") ? 20 : 0);
+  }
+  for (const std::string& name : names) add(out, name.c_str(), nullptr, 0, {});
+  return names.empty() ? -errno : 0;
 }
 
 int openFile(const char* path, fuse_file_info* file) {
-  const int fd = ::openat(folder, below(path), O_RDONLY | O_NOFOLLOW);
+  const int fd = ::openat(folder, below(path).c_str(), O_RDONLY | O_NOFOLLOW);
   file->fh = fd;
   file->direct_io = quirks.contains("empty") || quirks.contains("page") ? 1 : 0;
   file->keep_cache = quirks.contains("old-pages") ? 1 : 0;
@@ -84,6 +120,8 @@ int main(int count, char** words) {
     return quirks.contains("no-xattrs") && path[1] != '\0' ? -EACCES : 0;
   };
   std::string foreground = "-f";
-  char* arguments[] = {words[0], words[2], foreground.data()};
-  return fuse_main(3, arguments, &operations, nullptr);
+  std::string options = quirks.contains("sshfs") ? "-osubtype=sshfs" : "-osubtype=quirky_fs";
+  for (const std::string& quirk : quirks) options += quirk.starts_with("from=") ? ",fsname=" + quirk.substr(5) : "";
+  char* arguments[] = {words[0], words[2], foreground.data(), options.data()};
+  return fuse_main(4, arguments, &operations, nullptr);
 }

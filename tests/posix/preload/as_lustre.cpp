@@ -1,0 +1,156 @@
+// Makes the tmpfs that is mounted from "lustre:/mock" answer as a client of Lustre 2.15 does. Its change log is the file
+// /dev/changelog-mock-MDT0000, with records of one size. A FID is the inode number, the generation and a version of 0.
+//
+// Files have xattrs for what a tmpfs lacks:
+//   trusted.lmv        a directory has two stripes, whose FIDs have the versions 1 and 2, and cannot be opened
+//   trusted.encrypted  a directory is encrypted
+//   trusted.lov        a file's layout. Its data version then differs from process to process, as that of a mirror may.
+// With LUSTRE_DAYS_OLD, every ctime is so much older. LUSTRE_BORN is every time of birth.
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdarg>
+#include <cstdint>
+#include <cstring>
+#include <filesystem>
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name, readability-identifier-naming): they replace others
+#define REAL(name) reinterpret_cast<decltype(&(name))>(::dlsym(RTLD_NEXT, #name))
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr off_t kRecordBytes = 256;
+constexpr int kFidHandle = 0x97;
+
+struct Fid {
+  uint64_t sequence = 0;
+  uint32_t object = 0;
+  uint32_t version = 0;
+};
+
+// Of a tmpfs.
+struct Handle {
+  uint32_t size = 12, type = 1, generation = 0, inode = 0, high = 0;
+};
+
+fs::path pathOf(int fd) {
+  std::error_code none;
+  return fs::read_symlink("/proc/self/fd/" + std::to_string(fd), none);
+}
+
+bool isMock(int fd) {
+  struct stat status{};
+  return ::fstat(fd, &status) == 0 && std::to_string(status.st_dev) == std::getenv("LUSTRE_DEVICE");
+}
+
+bool isLog(int fd) { return pathOf(fd).native().starts_with("/dev/changelog-"); }
+bool has(int fd, const char* xattr) { return ::getxattr(("/proc/self/fd/" + std::to_string(fd)).c_str(), xattr, nullptr, 0) >= 0; }
+
+int openFid(int mount, Fid fid, int flags) {
+  Handle own{.generation = fid.object, .inode = static_cast<uint32_t>(fid.sequence)};
+  return REAL(open_by_handle_at)(mount, reinterpret_cast<file_handle*>(&own), flags);
+}
+
+Fid fidOf(int fd) {
+  Handle own;
+  int mount = 0;
+  REAL(name_to_handle_at)(fd, "", reinterpret_cast<file_handle*>(&own), &mount, AT_EMPTY_PATH);
+  return {own.inode, own.generation};
+}
+
+int tellPath(int top, char* request) {
+  Fid fid;
+  std::memcpy(&fid, request, sizeof fid);
+  const int fd = openFid(top, fid, O_PATH);
+  if (fd < 0) return errno = ENOENT, -1;
+  const std::string path = pathOf(fd).lexically_relative(pathOf(top));
+  request[32 + path.copy(request + 32, path.size())] = '\0';
+  return ::close(fd);
+}
+
+int tellStripes(int fd, uint32_t* answer) {
+  answer[1] = 2;
+  for (Fid stripe = fidOf(fd); ++stripe.version <= 2;) std::memcpy(answer + 6 + size_t{6} * stripe.version, &stripe, sizeof stripe);
+  return 0;
+}
+
+int tellDataVersion(int fd, uint64_t* version) {
+  struct stat status{};
+  ::fstat(fd, &status);
+  *version = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec + (has(fd, "trusted.lov") ? ::getpid() : 0);
+  return 0;
+}
+
+}  // namespace
+
+extern "C" {
+
+const char* mnt_fs_get_fstype(void* entry) {
+  static const auto source_of = reinterpret_cast<const char* (*)(void*)>(::dlsym(RTLD_NEXT, "mnt_fs_get_source"));
+  const char* source = source_of(entry);
+  return source != nullptr && std::strcmp(source, "lustre:/mock") == 0 ? "lustre" : REAL(mnt_fs_get_fstype)(entry);
+}
+
+int name_to_handle_at(int fd, const char* name, file_handle* handle, int* mount, int flags) noexcept {
+  if (!isMock(fd)) return REAL(name_to_handle_at)(fd, name, handle, mount, flags);
+  const Fid fids[2] = {fidOf(fd)};
+  handle->handle_type = kFidHandle;
+  std::memcpy(handle->f_handle, fids, handle->handle_bytes = sizeof fids);
+  return 0;
+}
+
+int open_by_handle_at(int mount, file_handle* handle, int flags) {
+  if (handle->handle_type != kFidHandle) return REAL(open_by_handle_at)(mount, handle, flags);
+  Fid fid;
+  std::memcpy(&fid, handle->f_handle, sizeof fid);
+  return fid.version == 0 ? openFid(mount, fid, flags) : (errno = ESTALE, -1);
+}
+
+int statx(int fd, const char* name, int flags, unsigned mask, struct statx* status) noexcept {
+  const int result = REAL(statx)(fd, name, flags, mask, status);
+  if (result != 0 || !isMock(fd)) return result;
+  if (has(fd, "trusted.encrypted")) status->stx_attributes |= STATX_ATTR_ENCRYPTED;
+  if (const char* days = std::getenv("LUSTRE_DAYS_OLD")) status->stx_ctime.tv_sec -= std::stol(days) * 86400;
+  if (const char* born = std::getenv("LUSTRE_BORN")) status->stx_btime.tv_sec = std::stol(born);
+  return 0;
+}
+
+ssize_t fgetxattr(int fd, const char* name, void* value, size_t room) noexcept {
+  return REAL(fgetxattr)(fd, std::strcmp(name, "lustre.lov") == 0 ? "trusted.lov" : name, value, room);
+}
+
+int ioctl(int fd, unsigned long request, ...) noexcept {
+  va_list arguments;
+  va_start(arguments, request);
+  void* argument = va_arg(arguments, void*);
+  va_end(arguments);
+  const unsigned number = _IOC_TYPE(request) == 'f' && isMock(fd) ? _IOC_NR(request) : 0;
+  if (number == 150) return tellPath(fd, static_cast<char*>(argument));
+  if (number == 175) return *static_cast<int*>(argument) = 0;
+  if (number == 218) return tellDataVersion(fd, static_cast<uint64_t*>(argument));
+  if (number == 241 && has(fd, "trusted.lmv")) return tellStripes(fd, static_cast<uint32_t*>(argument));
+  return REAL(ioctl)(fd, request, argument);
+}
+
+// An offset in the log is the index of a record.
+off_t lseek(int fd, off_t offset, int whence) noexcept {
+  const bool in_log = whence == SEEK_SET && offset > 0 && isLog(fd);
+  return REAL(lseek)(fd, in_log ? (offset - 1) * kRecordBytes : offset, whence);
+}
+
+// The log keeps what is cleared.
+ssize_t write(int fd, const void* bytes, size_t size) {
+  static const auto real = REAL(write);
+  const bool clears = std::string_view(static_cast<const char*>(bytes), size).starts_with("clear:") && isLog(fd);
+  return clears ? static_cast<ssize_t>(size) : real(fd, bytes, size);
+}
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name, readability-identifier-naming)

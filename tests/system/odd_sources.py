@@ -1,0 +1,111 @@
+"""Sources that misbehave, and ways to act on a source at a chosen point of a backup."""
+
+import contextlib
+import ctypes
+import fcntl
+import os
+import select
+import struct
+from pathlib import Path
+from typing import Iterator
+
+from mounts import Local, unmount
+from programs import BIN, Background, Sheaf, run, wait_until
+from trees import write
+
+FEW = ("--jobs", 1, "--walkers", 2)
+# Like a plain user's, such a run opens nothing by its handle.
+BY_PATHS = ["setpriv", "--bounding-set=-dac_read_search,-sys_admin"]
+
+
+class Quirky:
+    """Shows `shown` at `path`: see tests/posix/mocks/quirky_fs.cpp."""
+
+    def __init__(self, folder: Path, *quirks: str) -> None:
+        self.folder, self.shown, self.path, self.quirks = folder, folder / "shown", folder / "mount", quirks
+        self.shown.mkdir(parents=True)
+        self.path.mkdir()
+        self.mount()
+
+    def mount(self) -> None:
+        self.daemon = Background([BIN / "quirky_fs", self.shown, self.path, *self.quirks], self.folder / "log")
+        wait_until(self.path.is_mount, "the mock filesystem")
+
+    def stop(self) -> None:
+        self.daemon.kill()
+        unmount(self.path)
+
+
+class Encrypted(Local):
+    """An ext4 whose directory `home` is encrypted, by a policy of either version."""
+
+    def __init__(self, folder: Path, version: int) -> None:
+        super().__init__(folder, "ext4")
+        unmount(self.path)
+        run("tune2fs", "-O", "encrypt", self.image)
+        assert self.mount() is None
+        self.version, self.name = version, b"12345678"
+        self.home = self.path / "tree/home"
+        self.home.mkdir(parents=True)
+        self.unlock()
+        if version == 1:
+            policy = bytes([0, 1, 4, 0]) + self.name
+        else:
+            policy = bytes([2, 1, 4, 0, 0, 0, 0, 0]) + self.name
+        self.control(self.home, 0x800C6613, policy)  # FS_IOC_SET_ENCRYPTION_POLICY
+
+    def control(self, path: Path, request: int, argument: bytes) -> bytes:
+        descriptor, answer = os.open(path, os.O_RDONLY), bytearray(argument)
+        try:
+            fcntl.ioctl(descriptor, request, answer)
+        finally:
+            os.close(descriptor)
+        return bytes(answer)
+
+    def key(self) -> bytes:
+        return struct.pack("I4x32s", self.version, self.name)
+
+    def unlock(self) -> None:
+        answer = self.control(self.path, 0xC0506617, self.key() + struct.pack("I36x", 64) + bytes(range(64)))
+        self.name = answer[8:8 + 8 * self.version]
+
+    def lock(self) -> None:
+        self.control(self.path, 0xC0406618, self.key() + bytes(24))
+
+
+def saved(repo: Sheaf, name: str) -> bytes:
+    return repo("dump", "latest", name).out
+
+
+def listed(repo: Sheaf) -> set[bytes]:
+    return set(repo("skipped", "latest", "-0").out.split(b"\0")[:-1])
+
+
+def assert_restores_as(repo: Sheaf, original: Path) -> None:
+    copy = repo.folder / "copy"
+    repo("restore", "latest", copy, *FEW)
+    run("diff", "-r", original, copy)
+    run("rm", "-r", copy)
+
+
+def fill(directory: Path, files: int = 3) -> Path:
+    for number in range(files):
+        write(directory / f"f{number}", f"{directory.name} {number}".encode())
+    return directory
+
+
+@contextlib.contextmanager
+def held_at(path: Path, repo: Sheaf, *arguments: object) -> Iterator[Background]:
+    """Starts a backup, and keeps it waiting in its first open of `path` while the body runs."""
+    class_content, close_on_exec, mark_add, open_permission, on_directory, at_cwd = 4, 1, 1, 0x10000, 0x40000000, -100
+    libc = ctypes.CDLL(None)
+    group = libc.fanotify_init(class_content | close_on_exec, os.O_RDONLY | os.O_CLOEXEC)
+    try:
+        mask = ctypes.c_uint64(open_permission | on_directory)
+        assert libc.fanotify_mark(group, mark_add, mask, at_cwd, bytes(path)) == 0
+        backup = repo.start("backup", *arguments, *FEW)
+        wait_until(lambda: select.select([group], [], [], 0)[0] or not backup.running(), f"the open of {path}", 120)
+        assert backup.running(), backup.err.read_text()
+        yield backup
+    finally:
+        os.close(group)

@@ -1,0 +1,178 @@
+"""An id is believed only where it lasts and is unique, and a source only if it is the filesystem that it was."""
+
+import os
+
+import pytest
+
+from conftest import require
+from mounts import Local, needs_root, unmount
+from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
+from programs import run
+from trees import MIB, write
+
+pytestmark = needs_root
+
+
+class Image:
+    """A squashfs whose files all have one time, and their names for contents."""
+
+    def __init__(self, folder, path, *names):
+        require("mksquashfs", "it is in Debian's squashfs-tools")
+        self.path = path
+        for name in names:
+            write(folder / "files" / name, name.encode())
+        run("mksquashfs", folder / "files", folder / "image", "-all-time", 0, "-quiet")
+        path.mkdir(parents=True, exist_ok=True)
+        run("mount", folder / "image", path)
+
+    def stop(self):
+        unmount(self.path)
+
+
+@pytest.fixture
+def tree(owned):
+    return fill(owned(Local, "ext4").path / "tree", 1)
+
+
+@pytest.mark.parametrize("crossed", [False, True])
+def test_an_image_that_is_built_again_gets_its_own_bytes(repo, owned, tree, crossed):
+    source = (tree, "--cross-mounts") if crossed else (tree / "image",)
+    for names in (["b", "c", "d", "e/f"], ["a", "b", "c", "e/f"], ["a", "b/f", "c", "e"]):
+        image = owned(Image, tree / "image", *names)
+        repo.backup(*source, *FEW)
+        assert_restores_as(repo, source[0])
+        image.stop()
+
+
+def test_an_overlay_of_several_filesystems_keeps_their_files_apart(repo, owned, tmp_path, request):
+    layers = [owned(Image, tmp_path / side, f"{side}/1", f"{side}/2").path for side in "ab"]
+    merged = tmp_path / "merged"
+    merged.mkdir()
+    run("mount", "-t", "overlay", "-o", f"lowerdir={layers[0]}:{layers[1]},xino=off", "overlay", merged)
+    request.addfinalizer(lambda: unmount(merged))
+    assert repo.backup(merged, *FEW)["ids"] == "by-path"
+    assert_restores_as(repo, merged)
+
+
+def test_mounts_whose_paths_have_one_hash_stay_apart(repo, owned, tree):
+    for name in ("u10549", "u48959"):
+        fill(owned(Local, "ext4", tree / name).path / name)
+    repo.backup(tree, "--cross-mounts", *FEW)
+    assert_restores_as(repo, tree)
+
+
+def test_a_rename_above_a_crossed_mount_changes_no_id(repo, owned, tree):
+    disk = owned(Local, "tmpfs", tree / "before/disk")
+    fill(disk.path / "data")
+    repo.backup(tree, "--cross-mounts", *FEW)
+    (tree / "f0").unlink()
+    (tree / "before").rename(tree / "after")
+    disk.path = tree / "after/disk"
+    assert repo.backup(tree, "--cross-mounts", *FEW)["files_read"] == 0
+    assert_restores_as(repo, tree)
+
+
+def test_a_new_mount_at_an_old_path_leaves_the_absent_one_its_files(repo, owned, tree):
+    old = owned(Local, "ext4", tree / "current/disk")
+    write(old.path / "old", b"text")
+    repo.backup(tree, "--cross-mounts", *FEW)
+    old.stop()
+    (tree / "current").rename(tree / "previous")
+    write(owned(Local, "ext4", tree / "current/disk").path / "new", b"other")
+    repo.backup(tree, "--cross-mounts", *FEW)
+    assert (saved(repo, "previous/disk/old"), saved(repo, "current/disk/new")) == (b"text", b"other")
+
+
+def test_another_disk_at_a_crossed_mount_point_is_saved(repo, owned, tree):
+    for first in ("monday/file", "file"):
+        disk = owned(Local, "btrfs", tree / "usb")
+        write(disk.path / first, first.encode())
+        fill(disk.path / "tuesday")
+        repo.backup(tree, "--cross-mounts", *FEW)
+        assert_restores_as(repo, tree)
+        disk.stop()
+
+
+def test_a_subvolume_that_is_made_anew_is_no_lost_mount(repo, owned, tree):
+    subvolume = owned(Local, "btrfs", tree / "disk").path / "scratch"
+    run("btrfs", "subvolume", "create", subvolume)
+    fill(subvolume)
+    repo.backup(tree, "--cross-mounts", *FEW)
+    run("btrfs", "subvolume", "delete", subvolume)
+    run("btrfs", "subvolume", "create", subvolume)
+    repo.backup(tree, "--cross-mounts", *FEW)
+    assert listed(repo) == set()
+    assert_restores_as(repo, tree)
+
+
+def test_a_large_file_may_have_another_number_for_its_next_chunk(repo, owned):
+    """Each mount numbers its files in the order in which it meets them."""
+    mock = owned(Quirky, "lookup-numbers")
+    for name in ("large", "other"):
+        os.utime(write(mock.shown / name, os.urandom(9 * MIB)), (10**9, 10**9))
+    theirs = owned(Quirky, "lookup-numbers")
+    theirs.stop()
+    theirs.shown = mock.shown
+    theirs.mount()
+    numbers = [[(side.path / name).stat().st_ino for name in order]
+               for side, order in ((mock, ("large", "other")), (theirs, ("other", "large")))]
+    assert numbers[0] == numbers[1]
+    elsewhere = ["unshare", "--mount", "sh", "-c", f'mount --bind {theirs.path} {mock.path} && exec "$@"', "sh"]
+    stopped = repo.start("backup", mock.path, *FEW, "--max-rate", "2M", prefix=elsewhere)
+    stopped.wait_for("checkpoint", lambda line: line["bytes_read"] > 0)
+    stopped.kill()
+    assert repo.backup(mock.path, *FEW, "--max-rate", 0)["skipped"] == 0
+    assert_restores_as(repo, mock.shown)
+
+
+def test_a_name_whose_case_was_changed_is_saved_once(repo, owned):
+    mock = owned(Quirky, "caseless")
+    fill(mock.shown / "project", 1)
+    other = write(mock.shown / "other/file", b"text")
+    repo.backup(mock.path, *FEW)
+    (mock.shown / "project").rename(mock.shown / "Project")
+    with held_at(other, repo, mock.path, "--rescan") as backup:
+        write(mock.shown / "log")
+    backup.wait()
+    assert repo.paths() == [b"Project", b"Project/f0", b"log", b"other", b"other/file"]
+
+
+def assert_refused_until_accepted(repo, source, *options):
+    assert "--accept-new-filesystem" in repo("backup", source, *options, code=1).stderr
+    assert repo.backup(source, *options, "--accept-new-filesystem", *FEW)["mode"] == "full"
+    repo.backup(source, *options, *FEW)
+
+
+def test_another_servers_export_needs_most_of_the_names(repo, owned):
+    mock = owned(Quirky, "from=production:/export")
+    fill(mock.shown, 4)
+    repo.backup(mock.path, *FEW)
+
+    def mount_from(server):
+        mock.stop()
+        mock.quirks = [f"from={server}:/export"]
+        mock.mount()
+
+    mount_from("alias")
+    repo.backup(mock.path, *FEW)
+    for name in ("f0", "f1", "f2"):
+        (mock.shown / name).unlink()
+    mount_from("testing")
+    assert_refused_until_accepted(repo, mock.path)
+
+
+def test_an_image_with_none_of_the_names_is_another_source(repo, owned, tmp_path):
+    image = owned(Image, tmp_path / "image", "a", "b")
+    repo.backup(image.path, *FEW)
+    image.stop()
+    assert_refused_until_accepted(repo, owned(Image, image.path, "c", "d").path)
+
+
+def test_a_snapshot_of_another_subvolume_does_not_follow_the_live_tree(repo, owned):
+    top = owned(Local, "btrfs").path
+    for name in ("home", "other"):
+        run("btrfs", "subvolume", "create", top / name)
+        write(top / name / name)
+    repo.backup(top / "home", "--name", "home", *FEW)
+    run("btrfs", "subvolume", "snapshot", "-r", top / "other", top / "view")
+    assert_refused_until_accepted(repo, top / "view", "--name", "home")

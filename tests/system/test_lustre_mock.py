@@ -1,0 +1,140 @@
+"""What Lustre's servers and clients do differently, on a mock: see tests/posix/preload/as_lustre.cpp."""
+
+import ctypes
+import os
+import struct
+import time
+
+import pytest
+
+from mounts import needs_root, unmount
+from odd_sources import FEW, saved
+from programs import BIN, run
+from trees import MIB, write
+
+pytestmark = needs_root
+CREATE, MKDIR, UNLINK, RENAME, OPEN, CLOSE = 1, 2, 6, 8, 10, 11
+FOR_WRITING, HAS_SOURCE, RECORD_BYTES = 2, 0x2000, 256
+
+
+def fid(path, version=0):
+    handle = ctypes.create_string_buffer(struct.pack("I", 12), 20)
+    assert ctypes.CDLL(None).name_to_handle_at(-100, bytes(path), handle, ctypes.byref(ctypes.c_int()), 0) == 0
+    generation, inode = struct.unpack_from("II", handle, 8)
+    return struct.pack("QII", inode, generation, version)
+
+
+class Mock:
+    def __init__(self, folder, repo):
+        self.repo, self.path, self.devices = repo, folder / "mount", folder / "dev"
+        for point, name in ((self.path, "lustre:/mock"), (self.devices, "devices")):
+            point.mkdir(parents=True)
+            run("mount", "-t", "tmpfs", name, point)
+        run("cp", "-a", "/dev/null", "/dev/urandom", self.devices)
+        self.log = write(self.devices / "changelog-mock-MDT0000")
+        repo.prefix = ["unshare", "--mount", "sh", "-c", f'mount --bind {self.devices} /dev && exec "$@"', "sh", "env",
+                       f"LD_PRELOAD={BIN / 'as_lustre.so'}", f"LUSTRE_DEVICE={self.path.stat().st_dev}"]
+        for name in ("one", "two"):
+            (self.path / name).mkdir()
+            self.record(MKDIR, fid(self.path / name), fid(self.path), name)
+
+    def record(self, kind, target, parent=bytes(16), name="", flags=0, source=b""):
+        room = RECORD_BYTES - 64 - len(source)
+        index = self.log.stat().st_size // RECORD_BYTES + 1
+        head = struct.pack("HHIQQQ", room, flags, kind, index, 0, int(time.time()) << 30)
+        with self.log.open("ab") as log:
+            log.write(head + target + parent + source + name.encode().ljust(room, b"\0"))
+
+    def night(self, *options, days_old=0):
+        return self.repo.backup(self.path, "--changelog-user", "cl1", "--rescan-every", 0, *FEW, *options,
+                                env={"LUSTRE_DAYS_OLD": str(days_old)})
+
+    def stop(self):
+        unmount(self.path)
+        unmount(self.devices)
+
+
+@pytest.fixture
+def lustre(owned, repo):
+    return owned(Mock, repo)
+
+
+def test_names_that_are_logged_under_a_stripe_belong_to_its_directory(repo, lustre):
+    striped = lustre.path / "one"
+    os.setxattr(striped, "trusted.lmv", struct.pack("I", 0x0CD20CD0))
+    gone, old = write(striped / "gone"), write(striped / "old", b"moved")
+    lustre.night()
+    new = write(striped / "project/new", b"text")
+    lustre.record(MKDIR, fid(new.parent), fid(striped, 1), "project")
+    lustre.record(CREATE, fid(new), fid(new.parent), "new")
+    lustre.record(UNLINK, fid(gone), fid(striped, 2), "gone")
+    gone.unlink()
+    lustre.record(RENAME, bytes(16), fid(striped, 2), "renamed\0old", HAS_SOURCE, fid(old) + fid(striped, 1))
+    old.rename(striped / "renamed")
+    assert lustre.night()["mode"] == "log"
+    assert repo.paths() == [b"one", b"one/project", b"one/project/new", b"one/renamed", b"two"]
+
+
+def test_names_that_are_logged_encrypted_are_found(repo, lustre):
+    vault = lustre.path / "one"
+    os.setxattr(vault, "trusted.encrypted", b"")
+    old = write(vault / "old", b"moved")
+    lustre.night()
+    lustre.record(CREATE, fid(write(vault / "new", b"text")), fid(vault), "cipher1")
+    lustre.record(RENAME, bytes(16), fid(vault), "cipher2\0cipher3", HAS_SOURCE, fid(old) + fid(vault))
+    old.rename(vault / "renamed")
+    assert lustre.night()["mode"] == "log"
+    assert repo.paths() == [b"one", b"one/new", b"one/renamed", b"two"]
+
+
+def test_a_logged_open_for_writing_is_a_change(repo, lustre):
+    file = write(lustre.path / "results", b"last week")
+    lustre.night(days_old=5)
+    lustre.record(OPEN, fid(file), flags=FOR_WRITING)
+    write(file, b"today")
+    assert lustre.night()["mode"] == "log"
+    assert saved(repo, "results") == b"today"
+
+
+@pytest.mark.parametrize("days_old, missed", [(0, 0), (5, 1)])
+def test_a_write_that_is_not_logged_counts_as_missed_unless_the_file_was_watched(repo, lustre, days_old, missed):
+    file = write(lustre.path / "results", b"old")
+    lustre.night(days_old=days_old)
+    write(file, b"through a handle that is still open")
+    time.sleep(1)
+    summary = repo.backup(lustre.path, "--changelog-user", "cl1", "--rescan-every", "1s", *FEW)
+    assert (summary["mode"], summary["missed_changes"]) == ("log", missed)
+    assert saved(repo, "results") == file.read_bytes()
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: by default Lustre logs neither an open nor a write")
+def test_an_old_file_that_is_written_and_stays_open_is_saved(repo, lustre):
+    file = write(lustre.path / "results", b"last week")
+    lustre.night(days_old=5)
+    write(file, b"today")
+    lustre.night()
+    assert saved(repo, "results") == b"today"
+
+
+def mirrored_layout():
+    component = struct.pack("II16xIHH24x", 0x0BD10BD0, 1, MIB, 1, 0)
+    heads = b"".join(struct.pack("IIQQII16x", mirror << 16 | mirror, 0x10, 0, 2**64 - 1, 72 + 56 * mirror, 56)
+                     for mirror in (1, 2))
+    return struct.pack("IIIHHH14x", 0x0BD60BD0, 240, 1, 1, 2, 1) + heads + 2 * component
+
+
+def test_a_mirrored_file_has_one_version_for_all_clients(repo, lustre):
+    file = write(lustre.path / "mirrored", os.urandom(17 * MIB))
+    os.setxattr(file, "trusted.lov", mirrored_layout())
+    assert lustre.night(days_old=5)["skipped"] == 0
+    assert lustre.night("--rescan", days_old=5)["files_read"] == 0
+    write(file, os.urandom(17 * MIB))
+    lustre.night("--rescan")
+    assert saved(repo, "mirrored") == file.read_bytes()
+
+
+def test_a_filesystem_that_was_born_later_is_another_though_its_root_has_the_same_fid(repo, lustre):
+    lustre.night()
+    later = {"LUSTRE_BORN": str(int(time.time()) + 1)}
+    assert "--accept-new-filesystem" in repo("backup", lustre.path, env=later, code=1).stderr
+    assert repo.backup(lustre.path, "--accept-new-filesystem", *FEW, env=later)["mode"] == "full"

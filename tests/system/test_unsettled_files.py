@@ -1,0 +1,120 @@
+"""What can change with no new time is read again, and what can tear with no new time is read twice."""
+
+import mmap
+import os
+import shutil
+import time
+
+import pytest
+
+from mounts import AS_NOBODY, NOBODY, Local, Overlay, needs_root
+from odd_sources import FEW, Quirky, listed, saved
+from programs import BIN, Sheaf, run
+from trees import MIB, settle, write
+
+pytestmark = needs_root
+PAGE = mmap.PAGESIZE
+
+
+def test_a_local_file_is_read_until_it_is_clean_and_old(repo, owned):
+    tree = owned(Local, "ext4").path / "tree"
+    file = write(tree / "file", b"text")
+    run("sync", file)
+    first = repo.backup(tree, *FEW)
+    young = time.time() < file.stat().st_ctime + 10
+    settle(tree)
+    assert first["files_read"] == 1 and (repo.backup(tree, *FEW)["files_read"] == 1 or not young)
+    assert repo.backup(tree, *FEW)["files_read"] == 0
+
+
+@pytest.mark.parametrize("age, reads", [(60, 1), (3600, 1), (3 * 86400, 0)])
+def test_a_servers_file_is_read_again_until_no_clock_can_call_it_young(repo, owned, age, reads):
+    """The directory's time was set from a clock that is right, and so tells nothing of the server's."""
+    mock = owned(Quirky, "lookup-numbers")
+    os.utime(write(mock.shown / "file", b"text"), (time.time() - age,) * 2)
+    repo.backup(mock.path, *FEW)
+    assert repo.backup(mock.path, *FEW)["files_read"] == reads
+
+
+@pytest.mark.parametrize("kind", ["ext4", "xfs"])
+def test_a_mapping_of_one_page_of_a_large_file_is_followed(repo, owned, kind):
+    tree = owned(Local, kind).path / "tree"
+    file = write(tree / "file", b"o" * 8 * MIB)
+    with open(file, "r+b") as opened, mmap.mmap(opened.fileno(), PAGE, offset=3 * MIB) as mapping:
+        for value in b"ab":
+            mapping[0] = value
+            repo.backup(tree, *FEW)
+            assert saved(repo, "file") == file.read_bytes()
+
+
+def test_a_mapping_is_followed_by_a_run_that_cannot_see_mappings(owned, open_folder):
+    """A program that its user may not read may not read its own page map."""
+    tree = owned(Local, "ext4", open_folder / "disk").path / "tree"
+    file = write(tree / "file", b"o" * PAGE)
+    program = shutil.copy(BIN / "sheaf", open_folder)
+    os.chmod(program, 0o711)
+    own = Sheaf(open_folder / "own", open_folder / "own/repo")
+    run("chown", "-R", NOBODY, own.folder, tree)
+    run(*AS_NOBODY, program, "init", env=own.env)
+    with open(file, "r+b") as opened, mmap.mmap(opened.fileno(), 0) as mapping:
+        for value in b"ab":
+            mapping[0] = value
+            time.sleep(0.1)
+            run(*AS_NOBODY, program, "backup", tree, *FEW, env=own.env)
+            assert saved(own, "file") == mapping[:]
+    run("umount", "--lazy", tree.parent)
+
+
+@pytest.mark.parametrize("overlay", [False, True])
+@pytest.mark.parametrize("size", [PAGE, 5 * MIB])
+def test_a_store_into_memory_that_moves_no_time_is_saved(repo, owned, overlay, size):
+    tree = owned(Local, "tmpfs").path
+    tree = owned(Overlay, tree).path if overlay else tree
+    file = write(tree / "file", b"o" * size)
+    time.sleep(0.1)
+    repo.backup(tree, *FEW)
+    with open(os.open(file, os.O_RDWR | os.O_NOATIME), "r+b") as opened, mmap.mmap(opened.fileno(), 0) as mapping:
+        mapping[0] = mapping[0] - 1
+    repo.backup(tree, *FEW)
+    assert saved(repo, "file") == file.read_bytes()
+    assert repo.backup(tree, *FEW)["files_read"] == 0
+
+
+def test_a_file_in_a_writable_view_has_the_age_that_it_had_at_the_making(repo, owned):
+    tree = owned(Local, "ext4").path / "tree"
+    write(tree / "file", b"text")
+    repo.backup(tree, "--make-view", f"sync -f {tree} && sleep 10.1 && echo {tree}", *FEW)
+    assert repo.backup(tree, *FEW)["files_read"] == 1
+
+
+def test_a_file_on_tmpfs_that_is_mapped_while_it_is_read_is_not_torn(repo, owned):
+    file = write(owned(Local, "tmpfs").path / "file", b"o" * 32 * MIB)
+    settle(file.parent)
+    backup = repo.start("backup", file.parent, *FEW, "--max-rate", "8M")
+    backup.wait_for("progress", lambda line: line["bytes_read"] > 0)
+    with open(file, "r+b") as opened, mmap.mmap(opened.fileno(), 0) as mapping:
+        for at in range(0, len(mapping), MIB):
+            mapping[at:at + MIB] = mapping[at:at + MIB].replace(b"o", b"n")
+    backup.wait(None)
+    assert b"file" in listed(repo) or len(set(saved(repo, "file"))) == 1
+
+
+def test_a_file_whose_status_is_cached_is_read_twice(repo, owned):
+    mock = owned(Quirky, "old-pages")
+    file = write(mock.shown / "file", b"o" * 32 * MIB)
+    backup = repo.start("backup", mock.path, *FEW, "--max-rate", "8M")
+    backup.wait_for("progress", lambda line: line["bytes_read"] > 0)
+    with open(file, "r+b") as opened:
+        opened.write(b"n" * 32 * MIB)
+    repo("limit", "--max-rate", 0, code=None)
+    backup.wait(None)
+    assert b"file" in listed(repo) or len(set(saved(repo, "file"))) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a change that leaves the whole status as it was is not seen")
+def test_a_change_that_leaves_no_trace_in_the_status_is_saved(repo, owned):
+    mock = owned(Quirky, "old-pages")
+    for text in (b"old", b"new"):
+        write(mock.shown / "file", text)
+        repo.backup(mock.path, *FEW)
+    assert saved(repo, "file") == b"new"

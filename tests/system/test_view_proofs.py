@@ -1,0 +1,137 @@
+"""A snapshot is called frozen only if its view is proved to be one instant of the source, from the start to the seal."""
+
+import signal
+
+import pytest
+
+from mounts import Bound, Local, needs_root, unmount
+from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
+from programs import run
+from trees import settle, write
+
+pytestmark = needs_root
+
+
+@pytest.fixture
+def home(owned):
+    path = owned(Local, "btrfs").path / "home"
+    run("btrfs", "subvolume", "create", path)
+    fill(path / "a/b")
+    return path
+
+
+def snapshot(subvolume, path, *flags):
+    run("btrfs", "subvolume", "snapshot", *flags, subvolume, path)
+    return path
+
+
+def made_by_command(home, flags="-r", before="true"):
+    view = home.parent / "view"
+    return ("--make-view", f"{before} && btrfs subvolume snapshot {flags} {home} {view} && echo {view}",
+            "--release-view", f"btrfs subvolume delete {view}")
+
+
+def test_a_view_that_is_deleted_during_the_run_gives_no_snapshot(repo, home):
+    view = snapshot(home, home.parent / "view", "-r")
+    with held_at(view / "a", repo, view) as backup:
+        run("btrfs", "subvolume", "delete", view)
+    result = backup.wait(1)
+    assert "while it was read" in result.stdout + result.stderr and repo.json("snapshots") == []
+    assert repo.backup(snapshot(home, view, "-r"), *FEW)["proof"] == "frozen"
+    assert_restores_as(repo, home)
+
+
+def test_a_view_that_is_changed_during_the_run_gives_no_snapshot(repo, home):
+    view = snapshot(home, home.parent / "view", "-r")
+    with held_at(view / "a/b/f0", repo, view) as backup:
+        run("btrfs", "property", "set", view, "ro", "false")
+        write(view / "a/new")
+        run("btrfs", "property", "set", view, "ro", "true")
+    backup.wait(1)
+    assert repo.json("snapshots") == []
+    repo.backup(view, *FEW)
+    assert_restores_as(repo, view)
+
+
+def test_a_read_only_mount_of_the_live_tree_is_not_frozen(repo, owned, tmp_path):
+    tree = fill(owned(Local, "ext4").path / "tree")
+    (tmp_path / "view").mkdir()
+    view = owned(Bound, tree, tmp_path / "view").path
+    run("mount", "-o", "remount,bind,ro", view)
+    assert repo.backup(tree, "--make-view", f"echo {view}", *FEW)["proof"] != "frozen"
+
+
+def test_a_stopped_run_does_not_go_on_with_another_snapshot_at_the_same_path(repo, owned, tmp_path, request):
+    disk, view = owned(Local, "ext4"), tmp_path / "newest"
+    view.mkdir()
+    request.addfinalizer(lambda: unmount(view))
+    for number in range(60):
+        fill(disk.path / f"tree/d{number}", 2)
+
+    def rotate(copy):
+        unmount(view)
+        run("sh", "-c", f"fsfreeze -f {disk.path}; cp --sparse=always {disk.image} {copy}; fsfreeze -u {disk.path}")
+        run("mount", "-o", "ro,noload", copy, view)
+
+    rotate(tmp_path / "monday")
+    command = (disk.path / "tree", "--make-view", f"echo {view}/tree", *FEW)
+    backup = repo.start("backup", *command, "--max-ops", 20)
+    backup.wait_for("checkpoint", lambda line: line["saved"] > 0)
+    backup.process.send_signal(signal.SIGINT)
+    backup.wait(4)
+    run("find", disk.path / "tree", "-type", "f", "-exec", "truncate", "--size=1", "{}", "+")
+    rotate(tmp_path / "tuesday")
+    assert repo.backup(*command, "--max-ops", 0)["proof"] == "frozen"
+    assert_restores_as(repo, disk.path / "tree")
+
+
+def test_a_writable_snapshot_serves_every_night(repo, home):
+    for text in (b"monday", b"tuesday"):
+        write(home / "file", text)
+        assert repo.backup(home, *made_by_command(home, flags=""), *FEW)["proof"] != "frozen"
+        assert saved(repo, "file") == text
+
+
+def test_an_empty_directory_is_no_view_of_a_tree_with_files(repo, owned):
+    mock = owned(Quirky)
+    fill(mock.shown / "live")
+    (mock.shown / "unmounted").mkdir()
+    refusal = repo("backup", mock.path / "live", "--make-view", f"echo {mock.path}/unmounted", code=1)
+    assert "is empty" in refusal.stderr
+
+
+def test_a_mount_that_the_view_lacks_is_listed_or_crossed(repo, owned, home):
+    fill(owned(Local, "tmpfs", home / "a/mounted").path / "inner")
+    repo.backup(home, *made_by_command(home), *FEW)
+    assert listed(repo) >= {b"a/mounted"}
+    repo.backup(home, *made_by_command(home), "--cross-mounts", *FEW)
+    assert_restores_as(repo, home)
+
+
+def test_a_dated_snapshot_leaves_out_the_repository_in_its_subvolume(sheaf, home):
+    sheaf.env["SHEAF_REPOSITORY"] = str(home / "a/repo")
+    sheaf("init")
+    sheaf.backup(snapshot(home, home.parent / "monday", "-r"), *FEW)
+    assert not [path for path in sheaf.paths() if path.startswith(b"a/repo")]
+
+
+def test_a_file_that_is_written_while_the_view_is_made_is_saved_and_listed(repo, home):
+    settle(home)
+    repo.backup(home, *made_by_command(home, before=f"echo text > {home}/busy"), *FEW)
+    assert (saved(repo, "busy"), listed(repo)) == (b"text\n", {b"busy"})
+    settle(home)
+    assert repo.backup(home, *made_by_command(home), *FEW)["files_read"] == 1
+    assert listed(repo) == set()
+    assert repo.backup(home, *made_by_command(home), *FEW)["files_read"] == 0
+
+
+@pytest.mark.parametrize("flags, frozen", [(["-r"], True), ([], False)])
+def test_the_subvolumes_of_a_recursive_snapshot_stay_apart(repo, home, flags, frozen):
+    users = [snapshot(home, home.parent / name) for name in ("ann", "bob")]
+    view = snapshot(home, home.parent / "view")
+    for user in users:
+        write(user / "a/b/f0", user.name.encode())
+        snapshot(user, view / user.name, *flags)
+    run("btrfs", "property", "set", view, "ro", "true")
+    assert (repo.start("backup", view, *FEW).wait(seconds=120).summary["proof"] == "frozen") == frozen
+    assert_restores_as(repo, view)
