@@ -53,7 +53,9 @@ void openBackupRun(Planner& run) {
   bool same_ids = false;
   if (head) {
     resume = resumeOf(context.repository, context.source, parameters, *head).value_or(BackupResume{});
-    same_ids = !resume.identity.empty() && kinshipWith(context.repository, context.source, context.repository.load(*head), resume.identity) == Kinship::kSame;
+    same_ids = !resume.identity.empty() &&
+               kinshipWith(context.repository, context.source, context.repository.load(*head), resume.identity) ==
+                   Kinship::kSame;
     if ((parameters.full && !resume.full_goes_on) || catalog_damaged || !same_ids) state.base.reset();
   }
   state.closing = {.must_finish_walk = state.base && resume.rescan_cut_short, .source = context.source.info()};

@@ -119,7 +119,8 @@ std::optional<BackupResume> resumeOf(Repository& repository, Source& source, con
     fail(Fault::kDamaged, "cannot build on snapshot {}: {}. --full makes a backup that needs nothing of it", last.id,
          error.what());
   }
-  if (parameters.accept_change || kinshipWith(repository, source, snapshot, resume.identity) != Kinship::kOther) return resume;
+  if (parameters.accept_change || kinshipWith(repository, source, snapshot, resume.identity) != Kinship::kOther)
+    return resume;
   fail(Fault::kFailed,
        "{} is not the same filesystem and root as in snapshot {}: is it mounted? If it has really been replaced, "
        "run once with --accept-new-filesystem, which makes a full backup",

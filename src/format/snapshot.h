@@ -72,7 +72,7 @@ struct RunFacts {
   std::vector<Attributes> parents;  // of the directories above the source's root, the nearest first
   std::map<std::string, std::vector<Bytes>> configuration;  // the values of each option; never a secret
   uint64_t missed_changes = 0;  // that the rolling rescan found, and the log or the list had not shown
-  Bytes birth;  // these two are SourceInfo's
+  Bytes birth;                  // these two are SourceInfo's
   Bytes server;
 
   bool operator==(const RunFacts&) const = default;

@@ -13,8 +13,8 @@ struct Mount {
   std::string type;
   std::string device;
   bool maps_owners = false;
-  uint64_t parent = 0;  // the id of the mount that `point` lies on
-  uint64_t number = 0;  // of the device
+  uint64_t parent = 0;           // the id of the mount that `point` lies on
+  uint64_t number = 0;           // of the device
   bool takes_no_writes = false;  // the filesystem, and not only this mount of it
 };
 

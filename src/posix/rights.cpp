@@ -2,6 +2,8 @@
 
 #include <linux/capability.h>
 #include <linux/fscrypt.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 
@@ -29,6 +31,13 @@ struct IdMap {
   bool whole = true;
 };
 
+// Only there do capabilities count for `trusted.` xattrs. Another one may map all ids too.
+bool isInFirstUserNamespace() {
+  constexpr ino_t kFirst = 0xEFFFFFFD;  // the kernel's PROC_USER_INIT_INO
+  struct stat status{};
+  return ::stat("/proc/self/ns/user", &status) != 0 || status.st_ino == kFirst;
+}
+
 // A made-up name is the base64 of a hash and at least one block of cipher text.
 bool looksMadeUp(const DirectoryEntry& entry) {
   constexpr size_t kShortest = 22;
@@ -42,13 +51,29 @@ bool seesTrustedXattrs() {
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
   __user_cap_data_struct sets[_LINUX_CAPABILITY_U32S_3]{};
   ::syscall(SYS_capget, &header, sets);
-  return (sets[CAP_TO_INDEX(CAP_SYS_ADMIN)].effective & CAP_TO_MASK(CAP_SYS_ADMIN)) != 0 && IdMap("uid").whole;
+  return (sets[CAP_TO_INDEX(CAP_SYS_ADMIN)].effective & CAP_TO_MASK(CAP_SYS_ADMIN)) != 0 && isInFirstUserNamespace();
 }
 
 bool hidesOwner(const Status& status, const Mount& mount) {
   static const IdMap users("uid");
   static const IdMap groups("gid");
   return users.hides(status.stx_uid, mount) || groups.hides(status.stx_gid, mount);
+}
+
+bool dropUnmappedEntries(std::vector<Xattr>& xattrs) {
+  bool any = false;
+  for (Xattr& xattr : xattrs) {
+    if (xattr.name != kAccessAcl && xattr.name != kDefaultAcl) continue;
+    posix_acl_xattr_entry entry{};
+    for (size_t at = sizeof(posix_acl_xattr_header); at + sizeof entry <= xattr.value.size();) {
+      std::memcpy(&entry, xattr.value.data() + at, sizeof entry);
+      const bool unmapped = (le16toh(entry.e_tag) & (ACL_USER | ACL_GROUP)) != 0 && entry.e_id == UINT32_MAX;
+      if (unmapped) xattr.value.erase(at, sizeof entry);
+      at += unmapped ? 0 : sizeof entry;
+      any |= unmapped;
+    }
+  }
+  return any;
 }
 
 bool isLocked(const Node& directory, const Status& status) {

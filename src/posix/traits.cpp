@@ -25,7 +25,12 @@ const Traits& traitsOf(std::string_view type) {
        .tick = kTick,
        .projects = true},
       {.type = "btrfs", .handles = Traits::kBtrfs, .listing = Traits::kSaved, .local = true, .tick = kTick},
-      {.type = "tmpfs", .handles = Traits::kTmpfs, .local = true, .tick = kTick, .shows_dirty_pages = false, .in_memory = true},
+      {.type = "tmpfs",
+       .handles = Traits::kTmpfs,
+       .local = true,
+       .tick = kTick,
+       .shows_dirty_pages = false,
+       .in_memory = true},
       {.type = "ramfs", .known = false, .in_memory = true, .hides_holes = true},
       {.type = "hugetlbfs", .known = false, .in_memory = true, .hides_holes = true},
       {.type = "squashfs", .image = true, .hides_holes = true},
@@ -60,8 +65,8 @@ const Traits& traitsOf(std::string_view type) {
       {.type = "fuse.glusterfs", .handles = Traits::kFuse, .hides_holes = true},
   };
   // Of these it is only known that their inode numbers and sizes can be believed.
-  constexpr std::string_view kPlain[] = {"nfs",  "nfs4", "gpfs", "beegfs",   "panfs", "wekafs", "gfs2",     "ocfs2",
-                                         "ext2", "ext3", "f2fs", "bcachefs", "jfs"};
+  constexpr std::string_view kPlain[] = {"nfs",   "nfs4", "gpfs", "beegfs", "panfs",    "wekafs", "gfs2",
+                                         "ocfs2", "ext2", "ext3", "f2fs",   "bcachefs", "jfs"};
   static const Traits plain{.hides_holes = true};
   static const Traits fuse{.type = "fuse", .handles = Traits::kFuse, .known = false, .hides_holes = true};
   static const Traits unknown{.known = false, .hides_holes = true};

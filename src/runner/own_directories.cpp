@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/location.h"
+#include "source/posix/subvolumes.h"
 
 namespace sheaf {
 namespace {
@@ -72,7 +73,12 @@ std::vector<Bytes> ownDirectoriesIn(const std::string& root, const std::vector<s
 }
 
 std::vector<Bytes> ownDirectoryPatterns(const std::string& source, std::initializer_list<std::string> places) {
-  std::vector<Bytes> patterns = ownDirectoriesIn(source, places);
+  std::vector<std::string> all(places);
+  for (const std::string& place : places) {
+    if (place.empty() || !parseLocation(place).isPath()) continue;
+    if (const auto copy = posix::pathInSnapshot(source, parseLocation(place).canonical())) all.push_back(*copy);
+  }
+  std::vector<Bytes> patterns = ownDirectoriesIn(source, all);
   for (Bytes& pattern : patterns) {
     if (pattern.empty())
       fail(Fault::kUsage, "{} is part of the repository, which cannot be backed up into itself", source);

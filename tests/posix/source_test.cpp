@@ -1,5 +1,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
@@ -26,6 +28,7 @@ class Reading : public InDirectory {
     return directory;
   }
   Capture settledCapture(const std::string& name) {
+    ::fsync(Descriptor(::open((root_ / name).c_str(), O_RDONLY | O_NONBLOCK)).get());
     Capture settled;
     const auto done = [&] { return capture(name, settled) == Outcome::kOk && settled.settled; };
     for (int tries = 0; tries < 300 && !done(); ++tries) sleepFor(50ms);
@@ -116,7 +119,7 @@ POSIX_TEST(Reading, WriteInTheSameTickIsNotSettled) {
   source_.reset();
 }
 
-POSIX_TEST(Reading, FileWithNoDataVersionIsKnownByItsTimes) {
+POSIX_TEST(Reading, YoungFileWithNoDataVersionIsReadAgain) {
   posix::Traits lustre{.handles = posix::Traits::kLustre, .tick = 1h, .data_versions = true};
   put("a", "one");
   open(&lustre);
@@ -131,7 +134,7 @@ POSIX_TEST(Reading, FileWithNoDataVersionIsKnownByItsTimes) {
   };
   EXPECT_TRUE(is_read_again());
   lustre.tick = 0s;
-  EXPECT_FALSE(is_read_again());
+  EXPECT_TRUE(is_read_again());
   top_.reset();
   source_.reset();
 }
@@ -164,7 +167,11 @@ POSIX_TEST(Reading, KnownVersionIsNotReadUntilItChanges) {
   const CaptureRequest request{.read_limit = 10, .known_version = first.version, .known_attributes = true};
   Capture again;
   ASSERT_TRUE(top_->capture(entry, request, again).ok());
-  EXPECT_TRUE(again.unchanged);
+  EXPECT_FALSE(again.contents);
+  // On tmpfs the status vouches for nothing.
+  struct statfs about;
+  ASSERT_EQ(::statfs(root_.c_str(), &about), 0);
+  EXPECT_EQ(again.unchanged, about.f_type != TMPFS_MAGIC);
 
   const auto mtime = fs::last_write_time(root_ / "a");
   put("a", "two");

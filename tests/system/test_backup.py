@@ -3,12 +3,12 @@
 import os
 import random
 import shutil
-import time
 
 import pytest
 
 from programs import run
 from sample_tree import MIB, assert_same, make_many, make_tree, paths_below
+from trees import settle
 
 CACHE_TAG = "Signature: 8a477f597d28d172789f06886806bc55\n"
 
@@ -18,14 +18,9 @@ def source(tmp_path):
     return make_tree(tmp_path / "source")
 
 
-def settle():
-    """A file that changed lately is read again by the next run, whatever its times say."""
-    time.sleep(3.2)
-
-
 def test_a_rescan_reads_and_stores_only_what_changed(repo, source, tmp_path):
     make_many(source / "many", 5, 40)
-    settle()
+    settle(source)
     full = repo.backup(source)
     assert (full["verdict"], full["mode"], full["skipped"], full["errors"]) == ("complete", "full", 0, 0)
     assert full["files"] + full["directories"] == len(paths_below(source))
@@ -123,7 +118,7 @@ def test_damaged_files_are_stored_again(repo, tmp_path):
     source.mkdir()
     (source / "small").write_text("small")
     (source / "large").write_bytes(random.Random(2).randbytes(5 * MIB))
-    settle()
+    settle(source)
     repo.backup(source)
     for pack in (repo.path / "packs").rglob("*"):
         if pack.is_file():

@@ -9,6 +9,7 @@ from pathlib import Path
 from mounts import Local, needs_root
 from programs import run, simfs
 from sample_tree import assert_same, make_many
+from trees import settle
 
 BTRFS_CHANGES = Path(__file__).parents[2] / "packaging" / "examples" / "btrfs_changes.py"
 
@@ -24,7 +25,7 @@ def test_a_list_is_followed_and_the_rolling_rescan_finds_what_it_left_out(repo, 
     for name in ("named", "left out"):
         (source / "d1" / name).write_text("old")
     changes.write_text("from\nend first\n")
-    time.sleep(3.2)  # until nothing counts as lately changed
+    settle(source)
     assert repo.backup(source, "--changes", changes)["mode"] == "full"
 
     for name in ("named", "left out"):

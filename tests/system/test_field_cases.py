@@ -10,7 +10,7 @@ import pytest
 
 from mounts import LOCAL_KINDS, Bound, Local, SimfsMount, needs_root
 from programs import BIN, run, simfs
-from trees import MIB, ODD_NAMES, allocated, assert_identical, make_plain_tree, write, write_sparse
+from trees import MIB, ODD_NAMES, allocated, assert_identical, make_plain_tree, settle, write, write_sparse
 
 FEW = ("--jobs", 1, "--walkers", 2)
 
@@ -114,7 +114,7 @@ def test_write_in_the_same_tick_as_the_read_is_found_by_the_next_run(repo, simfs
 def test_other_device_numbers_change_nothing(repo, owned, kind, request):
     mount = owned(Local, kind)
     fill(mount.path / "tree", 20)
-    time.sleep(0.1)
+    settle(mount.path)
     first, device = repo.backup(mount.path / "tree", *FEW), mount.path.stat().st_dev
     # The copy is attached first, so that it cannot get the original's numbers.
     run("fsfreeze", "--freeze", mount.path)

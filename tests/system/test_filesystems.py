@@ -2,14 +2,13 @@
 
 import os
 import shutil
-import time
 
 import pytest
 
 from churning import Churn
 from mounts import AS_NOBODY, LOCAL_KINDS, NOBODY, Ceph, Local, Overlay, SimfsMount, needs_root
 from programs import BIN, PASSWORD, run, simfs
-from trees import MIB, allocated, assert_identical, describe, make_plain_tree, make_rich_tree, write
+from trees import MIB, allocated, assert_identical, describe, make_plain_tree, make_rich_tree, settle, write
 
 LONG = bool(os.environ.get("SHEAF_LONG"))
 CHURN_RUNS = 50 if LONG else 2
@@ -42,7 +41,7 @@ def test_unit_tests_hold_on(owned, kind):
 def test_rescan_reads_only_what_changed(repo, owned, kind):
     tree = owned(Local, kind).path / "tree"
     make_plain_tree(tree)
-    time.sleep(0.1)
+    settle(tree)
     repo.backup(tree, *FEW)
     (tree / "d0").rename(tree / "d1/moved")
     (tree / "d2/e2/f2").unlink()
@@ -61,7 +60,7 @@ def test_rescan_sees_what_no_log_would_show(repo, owned, kind):
     with open(tree / "d0/held", "wb", buffering=0) as held:
         held.write(b"opened before the first backup")
         os.utime(held.fileno(), (0, 0))
-        time.sleep(0.1)
+        settle(tree)
         repo.backup(tree, *FEW)
         os.pwrite(held.fileno(), b"OPENED", 0)
         os.setxattr(tree / "d1", "user.late", b"1")
@@ -89,6 +88,7 @@ def test_overlay(repo, owned):
     (layers / "lower/tree").mkdir(parents=True)
     make_rich_tree(layers / "lower/tree")
     mount = owned(Overlay, layers).path
+    settle(layers)
     repo.backup(mount / "tree", *FEW)
     write(mount / "tree/d0/e1/f7", b"copied up")
     (mount / "tree/d2/e2/f2").unlink()
@@ -113,6 +113,7 @@ def test_plain_user(owned):
                    cwd=home, env=env, **options)
 
     sheaf("init")
+    settle(home / "tree")
     assert sheaf("backup", "tree", *FEW).summary["verdict"] == "complete"
     sheaf("restore", "latest", "copy", *FEW)
     assert_identical(home / "tree", home / "copy")

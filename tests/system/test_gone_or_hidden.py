@@ -1,13 +1,14 @@
 """An error, a mount or a lock on the way to a file is never its deletion."""
 
 import os
+import signal
 
 import pytest
 
 from mounts import Bound, Local, SimfsMount, needs_root
 from odd_sources import BY_PATHS, FEW, Encrypted, Quirky, assert_restores_as, fill, held_at, listed, saved
 from programs import BIN, run
-from trees import write
+from trees import settle, write
 
 pytestmark = needs_root
 
@@ -156,3 +157,22 @@ def test_a_listing_that_sshfs_cached_before_the_run_is_not_believed(repo, owned)
     write(mock.shown / "new")
     repo.backup(mock.path, *FEW)
     assert repo.paths() == [b"new", b"old"]
+
+
+@pytest.mark.parametrize("crossed", [False, True])
+def test_a_mount_that_hangs_costs_only_what_lies_on_it(repo, owned, tree, crossed):
+    mock = owned(Quirky)
+    write(mock.shown / "file", b"theirs")
+    write(tree / "place/file" if crossed else tree / "place", b"covered")
+    options = ["--cross-mounts"] if crossed else []
+    if crossed:
+        owned(Bound, mock.path, tree / "place")
+    settle(tree)
+    repo.backup(tree, *options, *FEW)
+    if not crossed:
+        owned(Bound, mock.path / "file", tree / "place")
+    write(tree / "new", b"ours")
+    mock.daemon.process.send_signal(signal.SIGSTOP)
+    repo.start("backup", tree, *options, *FEW).wait(3 if crossed else 0, 200)
+    assert saved(repo, "new") == b"ours"
+    assert saved(repo, "place/file" if crossed else "place") == (b"theirs" if crossed else b"covered")

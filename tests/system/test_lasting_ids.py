@@ -1,6 +1,7 @@
 """An id is believed only where it lasts and is unique, and a source only if it is the filesystem that it was."""
 
 import os
+import signal
 
 import pytest
 
@@ -119,9 +120,10 @@ def test_a_large_file_may_have_another_number_for_its_next_chunk(repo, owned):
     assert numbers[0] == numbers[1]
     elsewhere = ["unshare", "--mount", "sh", "-c", f'mount --bind {theirs.path} {mock.path} && exec "$@"', "sh"]
     stopped = repo.start("backup", mock.path, *FEW, "--max-rate", "2M", prefix=elsewhere)
-    stopped.wait_for("checkpoint", lambda line: line["bytes_read"] > 0)
-    stopped.kill()
-    assert repo.backup(mock.path, *FEW, "--max-rate", 0)["skipped"] == 0
+    stopped.wait_for("progress", lambda line: line["bytes_read"] > 0)
+    stopped.process.send_signal(signal.SIGINT)
+    stopped.wait(4)
+    assert repo.backup(mock.path, *FEW, "--max-rate", 0)["files_read"] <= 2
     assert_restores_as(repo, mock.shown)
 
 

@@ -45,8 +45,8 @@ class Mock:
         with self.log.open("ab") as log:
             log.write(head + target + parent + source + name.encode().ljust(room, b"\0"))
 
-    def night(self, *options, days_old=0):
-        return self.repo.backup(self.path, "--changelog-user", "cl1", "--rescan-every", 0, *FEW, *options,
+    def night(self, *options, days_old=0, rolling=0):
+        return self.repo.backup(self.path, "--changelog-user", "cl1", "--rescan-every", rolling, *FEW, *options,
                                 env={"LUSTRE_DAYS_OLD": str(days_old)})
 
     def stop(self):
@@ -102,7 +102,7 @@ def test_a_write_that_is_not_logged_counts_as_missed_unless_the_file_was_watched
     lustre.night(days_old=days_old)
     write(file, b"through a handle that is still open")
     time.sleep(1)
-    summary = repo.backup(lustre.path, "--changelog-user", "cl1", "--rescan-every", "1s", *FEW)
+    summary = lustre.night(days_old=days_old, rolling="1s")
     assert (summary["mode"], summary["missed_changes"]) == ("log", missed)
     assert saved(repo, "results") == file.read_bytes()
 

@@ -8,6 +8,7 @@ import pytest
 
 from programs import simfs, wait_until
 from simfs_tools import judge, mounted
+from trees import settle
 
 JOBS = ("--jobs", 1, "--walkers", 2)
 MIB = 1 << 20
@@ -97,6 +98,7 @@ def test_a_file_larger_than_a_night_gains_each_night_through_prune_and_check(rep
 
 def test_a_full_run_goes_on_under_the_same_command(repo, tmp_path):
     fill(tmp_path / "source", 200, 256 * 1024)
+    settle(tmp_path / "source")
     repo.backup(tmp_path / "source", *JOBS)
     first = until_published(repo, tmp_path / "source", "--full")
     assert first["verdict"] == "incomplete"

@@ -6,12 +6,13 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
 from mounts import Local, needs_root, unmount
 from odd_sources import FEW, Encrypted, Quirky, assert_restores_as, listed, saved
-from programs import BIN, run, wait_until
+from programs import BIN, Background, run, wait_until
 from trees import MIB, assert_identical, make_plain_tree, write
 
 pytestmark = needs_root
@@ -92,6 +93,8 @@ def test_a_write_in_the_same_second_of_a_slow_server_is_not_missed(repo, owned):
     backup.wait()
     repo.backup(mock.path, *FEW)
     assert saved(repo, "file") == file.read_bytes()
+    os.utime(file, (second - 86400, second - 86400))
+    repo.backup(mock.path, *FEW)
     assert repo.backup(mock.path, *FEW)["files_read"] == 0
 
 
@@ -303,3 +306,47 @@ def test_a_mount_that_has_gone_is_listed(repo, owned, stray):
     repo.backup(tree, "--cross-mounts", *FEW)
     assert listed(repo) == {b"inner"}
     assert (b"inner/stray" if stray else b"inner/file") in repo.paths()
+
+
+def test_an_acl_with_an_unmapped_user_is_listed_until_a_run_can_see_it(repo, owned):
+    tree = owned(Local, "ext4").path / "tree"
+    run("setfacl", "-m", "u:4321:r", write(tree / "shared/file", b"text"), tree / "shared")
+    repo.prefix = ["unshare", "--user", "--map-root-user"]
+    repo.backup(tree, *FEW)
+    assert listed(repo) == {b"shared", b"shared/file"}
+    repo.prefix = []
+    repo.backup(tree, *FEW)
+    repo("restore", "latest", tree.parent / "copy", *FEW)
+    assert_identical(tree, tree.parent / "copy")
+
+
+def test_a_user_namespace_with_all_ids_drops_no_trusted_xattr(repo, owned, tmp_path):
+    file = write(owned(Local, "ext4").path / "tree/file", b"old")
+    os.setxattr(file, "trusted.note", b"kept")
+    repo.backup(file.parent, *FEW)
+    write(file, b"new")
+    holder = Background(["unshare", "--user", "sh", "-c", "echo up; exec sleep 1h"], tmp_path / "holder")
+    try:
+        wait_until(holder.out.read_text, "the namespace")
+        for kind in ("uid", "gid"):
+            Path(f"/proc/{holder.process.pid}/{kind}_map").write_text("0 0 4294967295")
+        repo.prefix = ["nsenter", "--user", "--target", holder.process.pid]
+        repo.backup(file.parent, *FEW)
+    finally:
+        holder.kill()
+    repo.prefix = []
+    repo("restore", "latest", file.parent.parent / "copy", *FEW)
+    assert_identical(file.parent, file.parent.parent / "copy")
+
+
+def test_a_mount_point_may_lie_deeper_than_a_path_is_long(repo, owned):
+    tree = owned(Local, "tmpfs").path
+    descend = "for n in $(seq 20); do mkdir $0 && cd -P $0; done; mkdir point"
+    run("bash", "-c", f"{descend} && mount --no-canonicalize -t tmpfs deep point", "x" * 250, cwd=tree)
+    assert repo.backup(tree, *FEW)["skipped"] == 1
+
+
+def test_a_list_may_name_what_is_too_long_to_be_a_name(repo, tmp_path):
+    tree = write(tmp_path / "tree/file").parent
+    for text in ("from 0\nend 1\n", f"from 1\nlook {'x' * 300}\nend 2\n"):
+        assert repo.backup(tree, "--changes", write(tmp_path / "list", text.encode()), *FEW)["verdict"] == "complete"

@@ -7,7 +7,7 @@ import sys
 
 from mounts import Local, needs_root
 from programs import run
-from trees import assert_identical
+from trees import assert_identical, settle
 
 LONG = bool(os.environ.get("SHEAF_LONG"))
 CHANGES = 2000 if LONG else 150
@@ -53,6 +53,7 @@ def test_installed_software_through_an_upgrade(repo, owned, tmp_path):
         shutil.rmtree(mount / "copy")
         return summary
 
+    settle(tree)
     back_up_and_compare()
     files = upgrade(tree)
     assert CHANGES // 3 < back_up_and_compare()["files_read"] < files // 2

@@ -118,3 +118,12 @@ def test_a_change_that_leaves_no_trace_in_the_status_is_saved(repo, owned):
         write(mock.shown / "file", text)
         repo.backup(mock.path, *FEW)
     assert saved(repo, "file") == b"new"
+
+
+def test_a_second_reading_counts_against_the_cap(repo, owned):
+    tree = owned(Local, "tmpfs").path
+    for number in range(12):
+        write(tree / str(number), os.urandom(MIB))
+    began = time.monotonic()
+    repo.backup(tree, *FEW, "--max-rate", "4M")
+    assert time.monotonic() - began > 5

@@ -7,11 +7,17 @@ import time
 import pytest
 
 from mounts import Local, needs_root
-from programs import run
+from programs import BIN, run
 from trees import MIB, assert_identical, make_plain_tree, write
 
 pytestmark = needs_root
 FEW = ("--jobs", 1, "--walkers", 2)
+
+
+@pytest.fixture
+def old_files(repo):
+    """A file that changed shortly before its view was made is read again by the next run."""
+    repo.env["LD_PRELOAD"] = str(BIN / "old_ctimes.so")
 
 
 @pytest.fixture
@@ -41,7 +47,7 @@ def assert_holds(repo, original):
 
 
 @pytest.mark.parametrize("names", [("nightly", "nightly"), ("monday", "tuesday")])
-def test_a_fresh_snapshot_is_an_incremental(repo, home, names):
+def test_a_fresh_snapshot_is_an_incremental(repo, old_files, home, names):
     first = repo.backup(snapshot(home, names[0]), "--name", "home", *FEW)
     assert first["proof"] == "frozen"
     assert first["bytes_read"] < 1.1 * first["bytes"]
@@ -89,7 +95,7 @@ def configure_view(repo, make, release):
     return ("--config", configuration), lambda: log.read_text().split()
 
 
-def test_commands_make_a_view_that_lasts_as_long_as_its_run(repo, home):
+def test_commands_make_a_view_that_lasts_as_long_as_its_run(repo, old_files, home):
     make = 'v="$SHEAF_SOURCE_PATH-$$" && btrfs subvolume snapshot -r "$SHEAF_SOURCE_PATH" "$v" && echo "$v"'
     options, commands = configure_view(repo, make, 'btrfs subvolume delete "$SHEAF_VIEW"')
     then = snapshot(home, "then")
@@ -108,11 +114,11 @@ def test_commands_make_a_view_that_lasts_as_long_as_its_run(repo, home):
 
 
 @pytest.mark.parametrize("kind", ["ext4", "ext3"])
-def test_a_snapshot_of_a_whole_device_is_frozen(repo, owned, tmp_path, kind):
+def test_a_snapshot_of_a_whole_device_is_frozen(repo, old_files, owned, tmp_path, kind):
     """Sheaf knows nothing of ext3's file handles, as of those of ZFS, so there the first view is matched by path."""
     disk = owned(Local, kind)
     make_plain_tree(disk.path / "tree")
-    time.sleep(0.1)
+    run("sync", "--file-system", disk.path)
     (tmp_path / "view").mkdir()
     make = (f"fsfreeze -f {disk.path} && cp --sparse=always {disk.image} {tmp_path}/copy; fsfreeze -u {disk.path} && "
             f"mount -o ro {tmp_path}/copy {tmp_path}/view && echo {tmp_path}/view/tree")
@@ -124,8 +130,7 @@ def test_a_snapshot_of_a_whole_device_is_frozen(repo, owned, tmp_path, kind):
     write(disk.path / "tree/new", b"text")
     summary = repo.backup(disk.path / "tree", *options, *FEW)
     assert (summary["proof"], commands()) == ("frozen", ["make", "release"] * 2)
-    # Where the clock may be a server's, the newest files of the first view are read once more.
-    assert summary["files_read"] == 1 if kind == "ext4" else summary["files_read"] < first["files_read"]
+    assert summary["files_read"] == 1
     assert not (tmp_path / "view").is_mount()
     assert_holds(repo, disk.path / "tree")
 

@@ -29,8 +29,8 @@ class ClosingSource final : public Source {
   const SourceInfo& info() const override { return info_; }
   Kinship kinship(ByteView identity) const override;
   void confirm() override {
- if (!gone()) real_->confirm();
- }
+    if (!gone()) real_->confirm();
+  }
   ChangeLog* changeLog() override { return gone() || log_hidden_ ? nullptr : real_->changeLog(); }
   uint64_t numberOf(ObjectId id) const override { return gone() ? 0 : real_->numberOf(id); }
   Handle handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const override;

@@ -28,7 +28,7 @@ struct Attempt {
   uint64_t tail_start = 0;         // the chunks from here on were read twice at the instant
   uint32_t laps = 0;               // stages that were spent on catching up with the file's end
   bool prefix = false;             // the file was longer at the instant
-  uint32_t pause_ms = 0;             // between the two readings of a file that stands still
+  uint32_t pause_ms = 0;           // between the two readings of a file that stands still
 
   ChunkRows chunks() const { return {file.node.handle.id, record.attempt}; }
   RangeTask range(RangeTask::Action action, uint64_t from, uint64_t to) const;

@@ -24,7 +24,7 @@ struct RangeTask {
   uint64_t to = 0;
   std::optional<ChunkRows> previous;    // whose contents may serve
   std::optional<ChunkRows> unfinished;  // likewise. If they are this attempt's own, they need no reading.
-  uint32_t pause_ms = 0;                  // before its first read
+  uint32_t pause_ms = 0;                // before its first read
 };
 
 void spawnRanges(Walk& walk, const RangeTask& task, Step& step);

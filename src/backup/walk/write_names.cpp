@@ -130,7 +130,8 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
       spawnRevisit(walk, visitOf(childOf(walk, parent, facts), facts.capture), step);
       break;
     case Object::kHideHeld:
-      skipObject(walk, {{{facts.entry->held->id}, parent.policy}, facts.entry->held->type}, {Outcome::kHidden}, {}, step);
+      skipObject(walk, {{{facts.entry->held->id}, parent.policy}, facts.entry->held->type}, {Outcome::kHidden}, {},
+                 step);
       break;
   }
   return 0;

@@ -51,7 +51,8 @@ struct Scan {
 
 class LustreLog : public ChangeLog {
  public:
-  LustreLog(std::unique_ptr<LustreDevices> devices, std::unique_ptr<LustreNames> names) : devices_(std::move(devices)), names_(std::move(names)) {}
+  LustreLog(std::unique_ptr<LustreDevices> devices, std::unique_ptr<LustreNames> names)
+      : devices_(std::move(devices)), names_(std::move(names)) {}
 
   std::vector<Bytes> logs() override { return devices_->targets(); }
   bool persistent() const override { return true; }

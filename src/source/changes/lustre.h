@@ -16,6 +16,7 @@
 namespace sheaf::posix {
 
 // Without `names`, places are taken as they are logged.
-std::unique_ptr<ChangeLog> makeLustreLog(std::unique_ptr<LustreDevices> devices, std::unique_ptr<LustreNames> names = nullptr);
+std::unique_ptr<ChangeLog> makeLustreLog(std::unique_ptr<LustreDevices> devices,
+                                         std::unique_ptr<LustreNames> names = nullptr);
 
 }  // namespace sheaf::posix

@@ -51,8 +51,8 @@ LustreNames::Parent LustreNames::resolve(ObjectId logged) const {
   refuseErrno(ESTALE);
 }
 
-// What took a name there gets those that a listing shows for it now. If it has none, a later record tells where it went.
-// What lost a name has its old ones looked up in any case.
+// What took a name there gets those that a listing shows for it now. If it has none, a later record tells where it
+// went. What lost a name has its old ones looked up in any case.
 void LustreNames::decrypt(ObjectId directory, std::vector<Change>& changes) const {
   std::map<uint64_t, std::vector<Bytes>> names;
   for (const Change& change : changes) {
@@ -62,7 +62,8 @@ void LustreNames::decrypt(ObjectId directory, std::vector<Change>& changes) cons
   if (!opened && (errno == ESTALE || errno == ENOENT)) return;
   if (!opened) refuseErrno();
   listAll(opened, [&](DirectoryEntry& entry) {
-    if (const auto wanted = names.find(entry.number); wanted != names.end()) wanted->second.push_back(std::move(entry.name));
+    if (const auto wanted = names.find(entry.number); wanted != names.end())
+      wanted->second.push_back(std::move(entry.name));
     return true;
   });
   std::vector<Change> translated;
@@ -89,10 +90,10 @@ bool LustreNames::translate(std::vector<Change>& changes) {
       if (!*place || !parents.try_emplace((*place)->parent).second) continue;
       const auto known = parents_.find((*place)->parent);
       if (known == parents_.end()) {
- unknown.push_back((*place)->parent);
- } else {
- parents[known->first] = known->second;
- }
+        unknown.push_back((*place)->parent);
+      } else {
+        parents[known->first] = known->second;
+      }
     }
   }
   bool told = true;

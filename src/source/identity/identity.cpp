@@ -122,7 +122,8 @@ class SnapshotIdentity : public InodeIdentity {
     }
     const ObjectId id = volume_.identify(node, status, handle);
     const auto lasting = names_.volumes.find(volumeOf(id));
-    return makeId(lasting != names_.volumes.end() ? lasting->second : volumeOf(id), inodeOf(id), static_cast<uint32_t>(id.low));
+    return makeId(lasting != names_.volumes.end() ? lasting->second : volumeOf(id), inodeOf(id),
+                  static_cast<uint32_t>(id.low));
   }
 
   Bytes source(const Node& root) const override {

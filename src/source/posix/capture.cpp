@@ -63,6 +63,7 @@ bool readAttributes(const Tree& tree, Found& found, Capture& capture) {
     if (Node quiet = tree.quietSymlink(found)) found.node = std::move(quiet);
   }
   const bool laid_out = found.parts->volume.readExtras(found.node, capture.attributes, &capture.lacks);
+  if (dropUnmappedEntries(capture.attributes.xattrs)) capture.lacks = EOVERFLOW;
   if (isLockedSymlink(found.status, capture.attributes.link_target)) refuse(Outcome::kHidden);
   return type != FileType::kRegular || mayRead(found, laid_out);
 }
@@ -88,7 +89,8 @@ void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureR
   }
   capture.version = version.number;
   // Nor must the next run take the xattrs from this one.
-  capture.settled = version.settled && (capture.lacks == 0 || capture.lacks == EOVERFLOW);
+  capture.settled =
+      version.settled && (capture.lacks == 0 || (capture.lacks == EOVERFLOW && capture.attributes.xattrs.empty()));
 }
 
 Version takeContents(Found& file, Moment moment, const CaptureRequest& request, Version version, Capture& capture) {
@@ -154,6 +156,8 @@ void finishCapture(const Found& file, const Version& version, Capture& capture) 
   const Versions& versions = *file.parts->versions;
   if (capture.contents && version.second_read) requireSameContents(file, capture.attributes.size, *capture.contents);
   if (!versions.holds(file.node, version.number)) refuse(Outcome::kBusy);
+  if (capture.contents && version.by_contents)
+    capture.version = versions.numberWith(*capture.contents, capture.version);
 }
 
 Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, uint64_t& next_data) {

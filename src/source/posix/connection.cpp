@@ -64,7 +64,8 @@ void Connection::confirmView() {
 }
 
 void Connection::failView(std::string_view what) const {
-  fail(Fault::kFailed, "the view {} was {} while it was read. A backup of a new one begins again", options_.location, what);
+  fail(Fault::kFailed, "the view {} was {} while it was read. A backup of a new one begins again", options_.location,
+       what);
 }
 
 void Connection::failOutage(std::string_view cause) const {

@@ -1,5 +1,6 @@
 #include "source/posix/crossings.h"
 
+#include <sys/sysmacros.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -19,7 +20,11 @@ std::vector<Bytes> pointsBelow(ByteView directory, const std::vector<Mount>& mou
 }
 
 Crossings::Crossings(const Node& root, const SourceOptions& options)
-    : root_(root), root_mount_(root.mountId()), recall_(options.recall), live_path_(options.view.live), root_path_(root.realPath()) {
+    : root_(root),
+      root_mount_(root.mountId()),
+      recall_(options.recall),
+      live_path_(options.view.live),
+      root_path_(root.realPath()) {
   readTable();
 }
 
@@ -33,7 +38,8 @@ void Crossings::readTable() const {
   if (std::ranges::count(mounts, root_mount_, &Mount::id) != 0) {
     attached_ = true;
     root_path_ = root_.realPath();
-    points_ = pointsBelow(root_path_, mounts);
+    const std::vector<Bytes> points = pointsBelow(root_path_, mounts);
+    points_ = {points.begin(), points.end()};
   } else if (attached_ && !points_.empty()) {
     torn_off_ = true;
   }
@@ -48,11 +54,14 @@ void Crossings::requireAttached() const {
 // A mount is named by its filesystem, and by its place in the directory that holds it. So no rename above it changes
 // its ids, and no other filesystem at its place gets them.
 const Parts& Crossings::partsOf(const Node& node, const Status& status, const IdAt& id_at) const {
-  {
-    const std::lock_guard lock(mutex_);
-    refresh();
-    if (const auto known = mounted_.find(status.stx_mnt_id); known != mounted_.end()) return *known->second;
-  }
+  std::unique_lock lock(mutex_);
+  refresh();
+  const auto found = mounted_.find(status.stx_mnt_id);
+  const Parts* known = found != mounted_.end() ? found->second : nullptr;
+  Pulse& pulse = pulses_[makedev(status.stx_dev_major, status.stx_dev_minor)];
+  lock.unlock();
+  if (known == nullptr || !known->traits().local) pulse.require(node);
+  if (known != nullptr) return *known;
   const Mount mount = mountOf(status);
   if (mount.point.empty()) {
     requireAttached();
@@ -63,7 +72,7 @@ const Parts& Crossings::partsOf(const Node& node, const Status& status, const Id
   const Bytes whole = encode(std::vector{encode(id_at(Bytes(above))), Bytes(name), mount.root,
                                          filesystemName(mount, traitsOf(mount.type), node)});
   const uint64_t hash = XXH3_64bits(whole.data(), whole.size());
-  const std::lock_guard lock(mutex_);
+  lock.lock();
   const Parts& parts = crossed_.try_emplace({hash, mount.type, mount.device}, node, mount, hash, recall_).first->second;
   return *(mounted_[mount.id] = &parts);
 }
@@ -74,7 +83,17 @@ Bytes Crossings::pathOf(ByteView absolute_path) const {
   return Bytes(path ? *path : pathBelow(live_path_, absolute_path).value_or(absolute_path));
 }
 
-std::vector<Bytes> Crossings::points() const {
+std::vector<Bytes> Crossings::pointsOnTheWay(ByteView path) const {
+  const std::lock_guard lock(mutex_);
+  refresh();
+  std::vector<Bytes> found;
+  for (; !path.empty(); path = splitPath(path).first) {
+    if (points_.contains(path)) found.emplace(found.begin(), path);
+  }
+  return found;
+}
+
+std::set<Bytes, std::less<>> Crossings::points() const {
   const std::lock_guard lock(mutex_);
   refresh();
   return points_;

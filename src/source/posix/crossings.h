@@ -3,9 +3,11 @@
 // The mounts below a source's root: which parts each gets, and whether they are still where they were.
 
 #include <functional>
+#include <set>
 #include <tuple>
 
 #include "source/posix/parts.h"
+#include "source/posix/pulse.h"
 
 namespace sheaf::posix {
 
@@ -21,12 +23,15 @@ class Crossings {
   // `root` must outlive this.
   Crossings(const Node& root, const SourceOptions& options);
 
-  // Of the mount that `node` is on, which is not the root's. Refuses with kHidden if that has been unmounted.
+  // Of the mount that `node` is on, which is not the root's. Refuses with kHidden if that has been unmounted, and
+  // with ETIMEDOUT if it hangs.
   const Parts& partsOf(const Node& node, const Status& status, const IdAt& id_at) const;
   // From the root.
   Bytes pathOf(ByteView absolute_path) const;
   // Where the mounts below the root are, also those that another one covers.
-  std::vector<Bytes> points() const;
+  std::set<Bytes, std::less<>> points() const;
+  // Those of them that a path leads through or to, from the top down.
+  std::vector<Bytes> pointsOnTheWay(ByteView path) const;
 
   // Refuses once the root's mount has been unmounted lazily. It still answers then, but has lost the mounts below it.
   void requireAttached() const;
@@ -44,7 +49,8 @@ class Crossings {
   MountWatch watch_;
   mutable std::mutex mutex_;
   mutable std::string root_path_;
-  mutable std::vector<Bytes> points_;
+  mutable std::set<Bytes, std::less<>> points_;
+  mutable std::map<dev_t, Pulse> pulses_;
   mutable bool attached_ = false;  // in a chroot the table may never show the root's mount
   mutable bool torn_off_ = false;
   // Every mount that was crossed, by its name, type and device; and those that are still there, by the kernel's id.

@@ -19,7 +19,9 @@ class LeftOut {
   // Whether the path leads to one, or into it.
   bool holds(ByteView path) const;
   // Whether this is what the view shows for one.
-  bool isStandIn(const Status& status) const { return stand_ins_.contains({status.stx_dev_major, status.stx_dev_minor, status.stx_ino}); }
+  bool isStandIn(const Status& status) const {
+    return stand_ins_.contains({status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
+  }
   // The live source's root.
   const Node& live() const;
 

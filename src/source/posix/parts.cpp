@@ -28,7 +28,8 @@ bool tellsDataVersions(const Node& root) {
 bool hasLastingNumbers(const Volume& volume, const Node& node) {
   if (volume.traits().handles != Traits::kOverlay) return volume.traits().known;
   const Node directory = volume.number() == Volume::kOwn
- ? node.open(".", O_RDONLY | O_DIRECTORY) : Node(::open(volume.mount().point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY);
+                             ? node.open(".", O_RDONLY | O_DIRECTORY)
+                             : Node(::open(volume.mount().point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY);
   return directory && listedNumberOf(directory) == directory.status().stx_ino;
 }
 

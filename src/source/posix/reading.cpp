@@ -124,13 +124,15 @@ Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_
 
 void requireSameContents(const Found& file, uint64_t size, const Contents& contents) {
   uint64_t next_data = 0;
+  bytesOfProofs() += contents.bytes.size();
   // A write that began before the first read ends before this call does.
   const bool local = file.parts->traits().local;
   const std::vector<Span> spans = local ? dataSpans(file.node, {0, size}) : std::vector<Span>{{0, size}};
   if (!local || spans != contents.spans) {
     // After it has lost its server, sshfs can give a descriptor another file's bytes.
     Found reopened{.status = file.status, .parts = file.parts};
-    if (!file.parts->traits().known) reopened.node = checked(openQuietly(O_RDONLY, [&](int flags) { return file.node.reopen(flags); }));
+    if (!file.parts->traits().known)
+      reopened.node = checked(openQuietly(O_RDONLY, [&](int flags) { return file.node.reopen(flags); }));
     // Preallocated blocks turn from holes into zeros just by being cached.
     const Contents again = readRange(reopened.node ? reopened : file, size, {0, size}, next_data);
     if (again != contents && withoutZeroBlocks(again) != withoutZeroBlocks(contents)) refuse(Outcome::kBusy);

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <system_error>
 
 #include "base/budget.h"
@@ -66,8 +68,12 @@ class PosixSource : public Source {
   Outcome run(const Tree& tree, Pace pace, Call&& call, Meter window = meterOfServer(0)) {
     pace == Pace::kUrgent ? throttle_.settle(meterOfServer(0), 0, 1) : throttle_.take(meterOfServer(0));
     ++operations_;
-    const auto perform = [&] { return connection_.run(tree, call); };
-    return pace == Pace::kUrgent || connection_.local() ? perform() : throttle_.window(window).run(perform);
+    uint64_t proofs = 0;
+    const auto perform = [&] { return runCounting(tree, call, proofs); };
+    const Outcome outcome =
+        pace == Pace::kUrgent || connection_.local() ? perform() : throttle_.window(window).run(perform);
+    pace == Pace::kUrgent ? throttle_.settle(kByteMeter, 0, proofs) : throttle_.take(kByteMeter, proofs);
+    return outcome;
   }
   template <typename Find>
   Outcome captureFrom(const Tree& tree, Pace pace, Find find, const CaptureRequest& request, Capture& capture);
@@ -81,6 +87,15 @@ class PosixSource : public Source {
   }
 
  private:
+  // Adds bytesOfProofs(), which are not known until they have been read.
+  template <typename Call>
+  Outcome runCounting(const Tree& tree, Call&& call, uint64_t& proofs) {
+    return connection_.run(tree, [&] {
+      bytesOfProofs() = 0;
+      const absl::Cleanup count = [&] { proofs += bytesOfProofs(); };
+      call();
+    });
+  }
   template <typename Find>
   uint64_t payForContents(const Tree& tree, Pace pace, Find& find, const CaptureRequest& request);
 
@@ -150,13 +165,17 @@ class PosixDirectory : public Directory {
   bool hasVersion(const Bytes& name, uint64_t version) {
     const Parts& parts = *found_.parts;
     if (parts.versions->trust() == Trust::Versions::kExact || !parts.traits().known) return false;
-    const int sync = parts.traits().fresh_lookups ? AT_STATX_DONT_SYNC : AT_STATX_FORCE_SYNC;
     bool same = false;
     const Outcome outcome = source_.run(*tree_, pace_, [&] {
       Status status;
-      same = ::statx(found_.node.fd(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | sync, STATX_BASIC_STATS,
-                     &status) == 0 &&
-             parts.versions->compare(status, version) == Versions::kSame;
+      const auto ask = [&](int sync) {
+        return ::statx(found_.node.fd(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | sync,
+                       STATX_BASIC_STATS | STATX_MNT_ID, &status) == 0;
+      };
+      // The server of something that is mounted there may not answer.
+      if (!ask(AT_STATX_DONT_SYNC) || status.stx_mnt_id != found_.status.stx_mnt_id) return;
+      const bool fresh = parts.traits().local || parts.traits().fresh_lookups || ask(AT_STATX_FORCE_SYNC);
+      same = fresh && parts.versions->compare(status, version) == Versions::kSame;
     });
     return outcome.ok() && same;
   }
@@ -198,9 +217,12 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
            .root = first_->root().handle,
            .trust = trustOf(first_->parts(), log_.get(), options),
            .width = connection_.width()};
-  if (const std::optional<ViewFacts>& view = first_->parts().view) info_.made = view->making.ended.value_or(view->making.began);
+  if (const std::optional<ViewFacts>& view = first_->parts().view)
+    info_.made = view->making.ended.value_or(view->making.began);
   const Outcome outcome = Dispatcher::guarded([&] { describeOrigin(first_->parts(), first_->root().node, info_); });
-  if (!outcome.ok()) fail(Fault::kUnavailable, "cannot reach the source {}: {}", options.location, std::generic_category().message(outcome.error));
+  if (!outcome.ok())
+    fail(Fault::kUnavailable, "cannot reach the source {}: {}", options.location,
+         std::generic_category().message(outcome.error));
   if (!log_ && first_->parts().traits().handles == Traits::kLustre) {
     info_.log_needs = "Lustre's change log needs root, the devices /dev/changelog-*, and no --cross-mounts";
   }
@@ -279,6 +301,7 @@ Outcome PosixSource::captureFrom(const Tree& tree, Pace pace, Find find, const C
   }
   if (outcome.ok() && version.pause > 0s) {
     sleepFor(version.pause);
+    if (capture.contents && version.second_read) throttle_.take(kByteMeter, capture.contents->bytes.size());
     outcome = connection_.run(tree, [&] {
       finishCapture(held, version, capture);
       held = {};

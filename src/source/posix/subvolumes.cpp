@@ -28,13 +28,16 @@ std::vector<Bytes> pathsOfChildren(const Node& directory) {
     for (size_t i = 0; i < children.num_items; ++i) {
       btrfs_ioctl_ino_lookup_user_args place{.dirid = children.rootref[i].dirid, .treeid = children.rootref[i].treeid};
       // It refuses for one that lies outside the directory.
-      if (::ioctl(directory.fd(), BTRFS_IOC_INO_LOOKUP_USER, &place) == 0) paths.push_back(Bytes(place.path) + place.name);
+      if (::ioctl(directory.fd(), BTRFS_IOC_INO_LOOKUP_USER, &place) == 0)
+        paths.push_back(Bytes(place.path) + place.name);
     }
   }
   return paths;
 }
 
-Node openDirectory(const fs::path& path) { return {::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY}; }
+Node openDirectory(const fs::path& path) {
+  return {::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY};
+}
 
 // The top of the subvolume that an absolute path lies in. Empty if the mount shows only a part of it.
 fs::path topOf(fs::path path) {
@@ -66,7 +69,8 @@ std::vector<Subvolume> subvolumesBelow(const Node& directory) {
     const Bytes path = std::move(paths.back());
     paths.pop_back();
     const Node top = directory.openBeneath(path, O_RDONLY | O_DIRECTORY);
-    const std::optional<Subvolume> subvolume = top && top.mountId() == directory.mountId() ? subvolumeOf(top) : std::nullopt;
+    const std::optional<Subvolume> subvolume =
+        top && top.mountId() == directory.mountId() ? subvolumeOf(top) : std::nullopt;
     if (!subvolume) continue;
     found.emplace_back(*subvolume).path = path;
     for (const Bytes& below : pathsOfChildren(top)) paths.push_back(joinPath(path, below));

@@ -6,6 +6,7 @@
 #include <sys/statfs.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "base/codec.h"
 #include "posix/dispatcher.h"
@@ -40,6 +41,15 @@ Node quietCopy(const Node& directory) {
 }
 
 ObjectId mountPointId(ByteView path) { return makeId(foreignVolume(path), 0, 0); }
+
+// The table of mounts has a path that is too long for the kernel to tell otherwise.
+std::string pointOf(const Node& node) {
+  std::string path;
+  const Outcome outcome = Dispatcher::guarded([&] { path = node.realPath(); });
+  if (outcome.error == ENAMETOOLONG) return mountOf(node.status(AT_STATX_DONT_SYNC)).point;
+  if (!outcome.ok()) throw Refusal{outcome};
+  return path;
+}
 
 // The kernel refuses to look up a directory that it has cached as an ancestor of `directory`, as it does after another
 // machine has moved one below its former child. The listing tells which ancestor that is.
@@ -113,6 +123,7 @@ Found Tree::findIn(const Node& directory, const Bytes& name, Trail trail, Openin
   if (!node && errno == ENOENT) {
     refuse(isLocked(directory, directory.status(AT_STATX_DONT_SYNC)) ? Outcome::kHidden : Outcome::kAbsent);
   }
+  if (!node && errno == ENAMETOOLONG && name.size() > NAME_MAX) refuse(Outcome::kAbsent);
   if (!node && errno == ELOOP) node = ancestorNamed(directory, name);
   if (node && cross_mounts_ && left_out_->has(trail.path)) node = left_out_->live().openBeneath(trail.path, O_PATH);
   return describe(checked(std::move(node)), std::move(trail), /*by_name=*/true);
@@ -197,6 +208,11 @@ Found Tree::findByHint(const Handle& handle, Opening opening) const {
 
 Found Tree::findByPath(ObjectId id, const Trail& trail, Opening opening) const {
   if (isForeign(id) && !cross_mounts_) opening = FileType::kUnknown;
+  // No path is followed into a mount that hangs, or that is not to be crossed.
+  for (const Bytes& point : crossings_->pointsOnTheWay(trail.path)) {
+    Found top{.node = root_.node.openBeneath(point, O_PATH)};
+    if (top.node && partsOf(top) == nullptr && point != trail.path) return follow(root_.node, trail, id, opening);
+  }
   Node node = openAs(opening, ENOENT, [&](int flags) { return topFor(trail.path).openBeneath(trail.path, flags); });
   if (trail.path.empty()) return describe(checked(std::move(node)), trail, /*by_name=*/false);
   if (node) {
@@ -229,7 +245,7 @@ Found Tree::follow(const Node& start, const Trail& trail, ObjectId id, Opening o
   // Where the way ends before the object's mount, that has moved with a directory above it, unless it is covered.
   const bool hidden = found.trail.path.size() >= trail.mount_end
                           ? found.trail.volume != trail.volume
-                          : std::ranges::count(crossings_->points(), trail.path.substr(0, trail.mount_end)) != 0;
+                          : crossings_->points().contains(trail.path.substr(0, trail.mount_end));
   refuse(hidden ? Outcome::kHidden : Outcome::kAbsent);
 }
 
@@ -264,7 +280,7 @@ Found Tree::describe(Node node, Trail trail, bool by_name) const {
   if (std::exchange(found.trail.volume, volume) != volume) found.trail.mount_end = found.trail.path.size();
   FileHandle handle;
   if (found.parts == nullptr) {
-    found.handle.id = mountPointId(crossings_->pathOf(found.node.realPath()));
+    found.handle.id = mountPointId(crossings_->pathOf(pointOf(found.node)));
   } else {
     const Traits& traits = found.parts->traits();
     if (!traits.local && !(by_name && traits.fresh_lookups)) {

@@ -54,7 +54,8 @@ Instance instanceOf(const Node& root, const Mount& mount) {
     return {count.empty() ? "" : used + firstLine("/proc/sys/kernel/random/boot_id") + count, true};
   }
   // The filesystem itself refuses, as it does in its snapshots, whose file handles tell them apart.
-  const bool refuses = (about.f_flags & ST_RDONLY) == 0 && ::faccessat(root.fd(), ".", W_OK, AT_EACCESS) != 0 && errno == EROFS;
+  const bool refuses =
+      (about.f_flags & ST_RDONLY) == 0 && ::faccessat(root.fd(), ".", W_OK, AT_EACCESS) != 0 && errno == EROFS;
   if (!refuses || !traits.known || mount.type.starts_with("fuse")) return {};
   FileHandle handle;
   Volume(root, mount, traits).identify(root, status, handle);
@@ -76,7 +77,8 @@ std::optional<ViewFacts> probeBtrfs(const Node& root, const View& view) {
     uint32_t volume = XXH3_64bits(name.data(), name.size()) % kNestedBit;
     while (!taken.insert(volume).second) volume = (volume + 1) % kNestedBit;
     names.volumes[nested.number] = volume | kNestedBit;
-    transactions = encode(uint64_t{XXH3_64bits(transactions.data(), transactions.size())}) + nested.uuid + encode(nested.transaction);
+    transactions = encode(uint64_t{XXH3_64bits(transactions.data(), transactions.size())}) + nested.uuid +
+                   encode(nested.transaction);
     facts.frozen &= nested.read_only;
     facts.making.began = std::min(facts.making.began, nested.made);
   }

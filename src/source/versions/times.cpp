@@ -10,6 +10,11 @@ constexpr Duration kMappedStandStill = 2s;
 
 }  // namespace
 
+uint64_t& bytesOfProofs() {
+  thread_local uint64_t bytes = 0;
+  return bytes;
+}
+
 uint64_t versionOf(const Status& status) {
   const uint64_t fields[] = {status.stx_ino,
                              status.stx_size,

@@ -8,7 +8,8 @@ namespace sheaf::posix {
 // See timeVersions(). The other kinds build on it.
 class TimeVersions : public Versions {
  public:
-  explicit TimeVersions(const Volume& volume, const std::optional<Making>& making = std::nullopt) : traits_(volume.traits()) {
+  explicit TimeVersions(const Volume& volume, const std::optional<Making>& making = std::nullopt)
+      : traits_(volume.traits()) {
     if (making) view_ages_.emplace(*making);
   }
 

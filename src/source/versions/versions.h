@@ -22,6 +22,7 @@ struct Version {
   bool settled = true;       // every later change will give another number
   bool restless = false;     // it was written while its view was made, so the view may show no state that it had
   bool second_read = false;  // a copy counts only if a second reading matches it
+  bool by_contents = false;  // the number to keep with a copy of the whole file is numberWith()'s
   Duration stand_still{};    // the `pause` that its age alone asks for, should it be read
   Duration pause{};          // for which the file must stand still, between the copy and the last look
   Duration wait{};           // after which a new look would find it settled, unless it has changed
@@ -53,10 +54,14 @@ class Versions {
   virtual void beforeReading(const Node& file, const Status& status, Moment moment, Version& version) const = 0;
   // After reading: whether the file still has that version.
   virtual bool holds(const Node& file, uint64_t number) const = 0;
+  virtual uint64_t numberWith(const Contents& /*whole*/, uint64_t number) const { return number; }
 };
 
 // A hash of the inode number, the size, both times, the owner, the mode and the link count.
 uint64_t versionOf(const Status& status);
+
+// Bytes that this thread has read only to prove a version or a copy. They count against a cap like any others.
+uint64_t& bytesOfProofs();
 
 // LL_IOC_DATA_VERSION. Nothing, and errno, if it is refused.
 std::optional<uint64_t> askDataVersion(const Node& node);

@@ -47,7 +47,8 @@ std::string below(const char* path) {
   std::string found = ".";
   for (std::string name : std::filesystem::path(path).relative_path()) {
     if (quirks.contains("caseless")) {
-      for (const std::string& other : namesIn(found)) name = ::strcasecmp(other.c_str(), name.c_str()) == 0 ? other : name;
+      for (const std::string& other : namesIn(found))
+        name = ::strcasecmp(other.c_str(), name.c_str()) == 0 ? other : name;
     }
     found += "/" + name;
   }

@@ -1,5 +1,6 @@
-// Makes the tmpfs that is mounted from "lustre:/mock" answer as a client of Lustre 2.15 does. Its change log is the file
-// /dev/changelog-mock-MDT0000, with records of one size. A FID is the inode number, the generation and a version of 0.
+// Makes the tmpfs that is mounted from "lustre:/mock" answer as a client of Lustre 2.15 does. Its change log is the
+// file /dev/changelog-mock-MDT0000, with records of one size. A FID is the inode number, the generation and a version
+// of 0.
 //
 // Files have xattrs for what a tmpfs lacks:
 //   trusted.lmv        a directory has two stripes, whose FIDs have the versions 1 and 2, and cannot be opened
@@ -52,7 +53,9 @@ bool isMock(int fd) {
 }
 
 bool isLog(int fd) { return pathOf(fd).native().starts_with("/dev/changelog-"); }
-bool has(int fd, const char* xattr) { return ::getxattr(("/proc/self/fd/" + std::to_string(fd)).c_str(), xattr, nullptr, 0) >= 0; }
+bool has(int fd, const char* xattr) {
+  return ::getxattr(("/proc/self/fd/" + std::to_string(fd)).c_str(), xattr, nullptr, 0) >= 0;
+}
 
 int openFid(int mount, Fid fid, int flags) {
   Handle own{.generation = fid.object, .inode = static_cast<uint32_t>(fid.sequence)};
@@ -78,7 +81,8 @@ int tellPath(int top, char* request) {
 
 int tellStripes(int fd, uint32_t* answer) {
   answer[1] = 2;
-  for (Fid stripe = fidOf(fd); ++stripe.version <= 2;) std::memcpy(answer + 6 + size_t{6} * stripe.version, &stripe, sizeof stripe);
+  for (Fid stripe = fidOf(fd); ++stripe.version <= 2;)
+    std::memcpy(answer + 6 + size_t{6} * stripe.version, &stripe, sizeof stripe);
   return 0;
 }
 
