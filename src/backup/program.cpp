@@ -7,6 +7,7 @@
 #include "backup/stages.h"
 #include "backup/stored_objects.h"
 #include "backup/worker.h"
+#include "repository/sealed_object.h"
 
 namespace sheaf {
 namespace {
@@ -60,6 +61,7 @@ class Backup final : public Program {
     const Snapshot published = repository_.load(state.result);
     if (hasRows(last.tables, kDamagedTable)) repository_.clearDamage(published, last.tables.at(kDamagedTable));
     repository_.removeUnusedSegments(published);
+    if (parameters_.changes) repository_.store().remove(listKeys(repository_.store(), listFolder(parameters_.name)));
   }
 
  private:

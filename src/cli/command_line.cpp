@@ -83,9 +83,7 @@ std::vector<const ConfiguredSource*> sourcesMatching(const std::vector<Configure
   look([&](const ConfiguredSource& source) { return wanted.empty() || source.name == wanted; });
   if (may_be_path) {
     look([&](const ConfiguredSource& source) { return isSpeltAlike(source.path, wanted); });
-    look([&](const ConfiguredSource& source) {
-      return parseLocation(source.path).canonical() == parseLocation(wanted).canonical();
-    });
+    look([&](const ConfiguredSource& source) { return resolvedLocation(source.path) == resolvedLocation(wanted); });
   }
   if (found.empty()) found.push_back(nullptr);
   return found;
@@ -136,9 +134,11 @@ CommandLine::CommandLine(Session& session)
   }
   for (CLI::Option* option : allOptions(app_)) {
     if (option->get_type_name().starts_with("UINT")) option->transform(asDecimal);
-    if (!option->nonpositional() || option->get_expected_max() == 0) continue;
-    option->transform([this](const std::string& value) {
-      checkValue(value);
+    if (option->get_expected_max() == 0) continue;
+    // An empty PATH is a snapshot's root.
+    if (!option->nonpositional() && option->get_name() == "PATH") continue;
+    option->transform([this, option](const std::string& value) {
+      if (option->nonpositional() || value.empty()) checkValue(value);
       return value;
     });
   }

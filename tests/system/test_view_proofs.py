@@ -1,4 +1,4 @@
-"""A snapshot is called frozen only if its view is proved to be one instant of the source, from the start to the seal."""
+"""A snapshot is called frozen only if its view is provably one instant of the source, from its start to the seal."""
 
 import signal
 
