@@ -95,17 +95,27 @@ def fill(directory: Path, files: int = 3) -> Path:
 
 
 @contextlib.contextmanager
-def held_at(path: Path, repo: Sheaf, *arguments: object) -> Iterator[Background]:
-    """Starts a backup, and keeps it waiting in its first open of `path` while the body runs."""
-    class_content, close_on_exec, mark_add, open_permission, on_directory, at_cwd = 4, 1, 1, 0x10000, 0x40000000, -100
+def held_at(path: Path, repo: Sheaf, *arguments: object, reads: int | None = None) -> Iterator[Background]:
+    """Starts a backup, and holds it while the body runs: in its first open of `path`, or after `reads` of it."""
+    class_content, close_on_exec, mark_add, at_cwd, allow = 4, 1, 1, -100, 1
+    on_open, on_read, on_directory = 0x10000, 0x20000, 0x40000000
     libc = ctypes.CDLL(None)
     group = libc.fanotify_init(class_content | close_on_exec, os.O_RDONLY | os.O_CLOEXEC)
+
+    def await_event() -> None:
+        wait_until(lambda: select.select([group], [], [], 0)[0] or not backup.running(), f"a use of {path}", 120)
+        assert backup.running(), backup.err.read_text()
+
     try:
-        mask = ctypes.c_uint64(open_permission | on_directory)
+        mask = ctypes.c_uint64(on_open | on_directory if reads is None else on_read)
         assert libc.fanotify_mark(group, mark_add, mask, at_cwd, bytes(path)) == 0
         backup = repo.start("backup", *arguments, *FEW)
-        wait_until(lambda: select.select([group], [], [], 0)[0] or not backup.running(), f"the open of {path}", 120)
-        assert backup.running(), backup.err.read_text()
+        for _ in range(reads or 0):
+            await_event()
+            opened = struct.unpack("16xii", os.read(group, 24))[0]
+            os.write(group, struct.pack("iI", opened, allow))
+            os.close(opened)
+        await_event()
         yield backup
     finally:
         os.close(group)

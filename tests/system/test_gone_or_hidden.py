@@ -118,13 +118,13 @@ def test_a_file_that_a_device_covers_keeps_its_last_version(repo, owned, tree):
 
 def test_a_directory_that_is_locked_during_the_run_keeps_its_last_version(repo, owned):
     disk = owned(Encrypted, 2)
-    for name in "ab":
-        fill(disk.home / "open" / name / "deep")
-        (disk.home / "open" / name / "link").symlink_to("deep/f0")
+    for name in "abcdefgh":
+        fill(disk.home / name / "deep")
+        (disk.home / name / "link").symlink_to("deep/f0")
     repo.prefix = BY_PATHS
     repo.backup(disk.home.parent, *FEW)
     before = repo.paths()
-    with held_at(disk.home / "open/a/deep", repo, disk.home.parent) as backup:
+    with held_at(disk.home / "a/deep", repo, disk.home.parent, "--max-ops", 50) as backup:
         disk.lock()
     backup.wait()
     assert repo.paths() == before

@@ -1,7 +1,6 @@
 """An id is believed only where it lasts and is unique, and a source only if it is the filesystem that it was."""
 
 import os
-import signal
 
 import pytest
 
@@ -106,25 +105,22 @@ def test_a_subvolume_that_is_made_anew_is_no_lost_mount(repo, owned, tree):
     assert_restores_as(repo, tree)
 
 
-def test_a_large_file_may_have_another_number_for_its_next_chunk(repo, owned):
-    """Each mount numbers its files in the order in which it meets them."""
-    mock = owned(Quirky, "lookup-numbers")
-    for name in ("large", "other"):
-        os.utime(write(mock.shown / name, os.urandom(9 * MIB)), (10**9, 10**9))
-    theirs = owned(Quirky, "lookup-numbers")
+def test_two_machines_that_number_files_differently_share_the_large_ones(repo, owned):
+    ours, theirs = owned(Quirky, "lookup-numbers"), owned(Quirky, "lookup-numbers")
     theirs.stop()
-    theirs.shown = mock.shown
+    theirs.shown = ours.shown
     theirs.mount()
-    numbers = [[(side.path / name).stat().st_ino for name in order]
-               for side, order in ((mock, ("large", "other")), (theirs, ("other", "large")))]
-    assert numbers[0] == numbers[1]
-    elsewhere = ["unshare", "--mount", "sh", "-c", f'mount --bind {theirs.path} {mock.path} && exec "$@"', "sh"]
-    stopped = repo.start("backup", mock.path, *FEW, "--max-rate", "2M", prefix=elsewhere)
-    stopped.wait_for("progress", lambda line: line["bytes_read"] > 0)
-    stopped.process.send_signal(signal.SIGINT)
-    stopped.wait(4)
-    assert repo.backup(mock.path, *FEW, "--max-rate", 0)["files_read"] <= 2
-    assert_restores_as(repo, mock.shown)
+    names = [f"large{number}" for number in range(4)]
+    for name in names:
+        os.utime(write(ours.shown / name, os.urandom(32 * MIB)), (10**9, 10**9))
+    numbers = [{name: (side.path / name).stat().st_ino for name in order}
+               for side, order in ((ours, names), (theirs, names[::-1]))]
+    assert not numbers[0].items() & numbers[1].items()
+    elsewhere = ["unshare", "--mount", "sh", "-c", f'mount --bind {theirs.path} {ours.path} && exec "$@"', "sh"]
+    repo.start("join", "--wait", *FEW, prefix=elsewhere)
+    summary = repo.backup(ours.path, *FEW, "--max-rate", "30M")
+    assert (summary["skipped"], summary["files_read"]) == (0, len(names))
+    assert_restores_as(repo, ours.shown)
 
 
 def test_a_name_whose_case_was_changed_is_saved_once(repo, owned):

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from mounts import AS_NOBODY, NOBODY, Local, Overlay, needs_root
-from odd_sources import FEW, Quirky, listed, saved
+from odd_sources import FEW, Quirky, held_at, listed, saved
 from programs import BIN, Sheaf, run
 from trees import MIB, settle, write
 
@@ -90,11 +90,9 @@ def test_a_file_in_a_writable_view_has_the_age_that_it_had_at_the_making(repo, o
 def test_a_file_on_tmpfs_that_is_mapped_while_it_is_read_is_not_torn(repo, owned):
     file = write(owned(Local, "tmpfs").path / "file", b"o" * 32 * MIB)
     settle(file.parent)
-    backup = repo.start("backup", file.parent, *FEW, "--max-rate", "8M")
-    backup.wait_for("progress", lambda line: line["bytes_read"] > 0)
-    with open(file, "r+b") as opened, mmap.mmap(opened.fileno(), 0) as mapping:
-        for at in range(0, len(mapping), MIB):
-            mapping[at:at + MIB] = mapping[at:at + MIB].replace(b"o", b"n")
+    with held_at(file, repo, file.parent, reads=2) as backup:
+        with open(file, "r+b") as opened, mmap.mmap(opened.fileno(), 0) as mapping:
+            mapping[:] = mapping[:].replace(b"o", b"n")
     backup.wait(None)
     assert b"file" in listed(repo) or len(set(saved(repo, "file"))) == 1
 
@@ -102,11 +100,8 @@ def test_a_file_on_tmpfs_that_is_mapped_while_it_is_read_is_not_torn(repo, owned
 def test_a_file_whose_status_is_cached_is_read_twice(repo, owned):
     mock = owned(Quirky, "old-pages")
     file = write(mock.shown / "file", b"o" * 32 * MIB)
-    backup = repo.start("backup", mock.path, *FEW, "--max-rate", "8M")
-    backup.wait_for("progress", lambda line: line["bytes_read"] > 0)
-    with open(file, "r+b") as opened:
+    with held_at(file, repo, mock.path, reads=40) as backup, open(file, "r+b") as opened:
         opened.write(b"n" * 32 * MIB)
-    repo("limit", "--max-rate", 0, code=None)
     backup.wait(None)
     assert b"file" in listed(repo) or len(set(saved(repo, "file"))) == 1
 
