@@ -8,6 +8,7 @@
 #include "backup/closing/closing.h"
 #include "backup/closing/order.h"
 #include "backup/damage.h"
+#include "backup/last_copies.h"
 #include "backup/list/following.h"
 #include "backup/open.h"
 #include "backup/relist/passes.h"
@@ -189,6 +190,8 @@ const Row kStages[] = {
                                 .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying},
 
   {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
+  {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},
+                                .plan = planLastCopies},
   {.id = "seal/merge",          .shown = "seal", .plan = mergeForSnapshot, .repeats = true},
   {.id = "seal/audit",          .shown = "seal", .drains = {kNotesTable}, .plan = planAudit, .finish = endAudit,
                                 .jumps = {{sealFailed, "open/after the seal"}, {needsRepair, "seal/repair"},

@@ -1,5 +1,6 @@
 #include "cli/session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <filesystem>
@@ -38,8 +39,11 @@ const std::string& Session::requireLocation() const {
 const RepositoryAccess& Session::access() {
   if (!access_) {
     access_ = unlockRepository(requireLocation(), [this] { return password(); });
+    absl::Cleanup refuse = [this] { access_.reset(); };
     if (const Bytes given = access_->key.encrypt ? "" : givenPassword(); !given.empty())
       requireMadeWith(*access_, given);
+    requireRememberedSecrecy(*this);
+    std::move(refuse).Cancel();
     if (!ledger.empty()) access_->ledger = ledger;
   }
   return *access_;
@@ -128,14 +132,6 @@ SnapshotInfo Session::findSnapshot(const std::string& name, const std::string& s
                      info.source, sheaf::quoted(info.location)));
   }
   return info;
-}
-
-bool Session::isInRepository(const std::string& path) {
-  const std::string inner = resolvedLocation(path) + '/';
-  const auto holds = [&](const std::string& place) {
-    return !place.empty() && inner.starts_with(resolvedLocation(place) + '/');
-  };
-  return holds(access().location) || holds(access().ledger);
 }
 
 }  // namespace sheaf

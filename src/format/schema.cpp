@@ -101,8 +101,10 @@ struct Schema<RunFacts> {
     visit(optional(9), &RunFacts::parents);
     visit(optional(10), &RunFacts::configuration);
     visit(optional(11), &RunFacts::missed_changes);
-    visit(optional(12), &RunFacts::birth);
-    visit(optional(13), &RunFacts::server);
+    visit(optional(12), &RunFacts::late_token);
+    visit(optional(13), &RunFacts::revision);
+    visit(optional(14), &RunFacts::birth);
+    visit(optional(15), &RunFacts::server);
   }
 };
 
@@ -131,6 +133,7 @@ struct Schema<SnapshotInfo> {
     visit(optional(20), &SnapshotInfo::oldest_pending);
     visit(required(21), &SnapshotInfo::removed);
     visit(optional(22), &SnapshotInfo::bytes_added);
+    visit(optional(23), &SnapshotInfo::supersedes);
   }
 };
 

@@ -61,6 +61,8 @@ std::optional<ChangeList> fetchChangeList(const ListOrigin& origin, Repository& 
     if (storing) throw;
     return ChangeList{.flaw = fmt::format("the list of changes has failed: {}", error.what())};
   }
+  if (struct stat status{}; ::stat(origin.file.c_str(), &status) == 0 && S_ISREG(status.st_mode))
+    list.made = {status.st_mtim.tv_sec, static_cast<uint32_t>(status.st_mtim.tv_nsec)};
   return list;
 }
 

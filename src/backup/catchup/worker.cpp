@@ -185,11 +185,6 @@ void CatchUpTools::notePathChanged(ObjectId id, FileType type, Step& step) const
   if (rules_depend_on_path && type == FileType::kDirectory) step.put(kMovedDirectories, idKey(id), {});
 }
 
-bool CatchUpTools::excludes() const {
-  const BackupParameters& parameters = context.parameters;
-  return !parameters.excludes.empty() || parameters.exclude_caches || !parameters.own_directories.empty();
-}
-
 std::optional<Attributes> CatchUpTools::probe(ObjectId id) {
   Capture capture;
   if (captureById(walk, {id}, FileType::kUnknown, {}, capture).gone()) return std::nullopt;
