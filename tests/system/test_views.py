@@ -164,7 +164,7 @@ def test_a_stub_is_not_recalled(repo, owned):
     repo.backup(tree, *FEW)
     migrate(saved)
     assert repo.backup(tree, *FEW)["bytes_read"] == 0
-    assert repo("dump", "latest", "saved").out == contents
+    assert repo("dump", "latest", "saved", code=3).out == contents
     assert repo("skipped", "latest", "-0").out.split(b"\0")[:-1] in ([b"saved", b"unsaved"], [b"unsaved", b"saved"])
     assert repo("dump", "latest", "sparse").out == bytes(MIB)
     assert repo.backup(tree, "--recall", *FEW)["skipped"] == 0

@@ -1,0 +1,17 @@
+# Ids that did not last, or were not unique
+
+**Found by** a tester of mounts. Files of a rebuilt squashfs got each other's bytes, an overlay of two images lost half of its files, two homes became one, and another disk at a mount point stopped every night.
+
+| Cause | Fix |
+|---|---|
+| An image's numbers are positions, and its times can be equal | Its files are hashed, and the type is part of the id. A number that comes again is then a rename and a change. |
+| An overlay of several filesystems has no lasting numbers without `xino` | By-path. The mount's options do not tell; the number that a directory lists for itself does. |
+| A mount's volume was 31 bits of its path | 63 bits of its filesystem's name, its root, the id of the directory above, and its name there. On btrfs the subvolume goes into the inode number. |
+| A version held an inode number that differs between machines | Only its low half does, and chunks compare the high half |
+| A lookup finds a name in another case | A name that no listing gave must be in a listing, if the other case is found too |
+
+**Why an image is not named by its superblock.** A plain user cannot read the device, and a reproducible build of other files can have the same one.
+
+**Costs.** Each rescan reads all of an image. Crossed mounts get new ids once: their files are read again, and matched by path. Hard links on such an overlay are saved as separate files.
+
+**Tests:** `tests/system/test_lasting_ids.py`.

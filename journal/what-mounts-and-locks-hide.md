@@ -1,0 +1,13 @@
+# What a mount covers or a lock hides
+
+**Found by** a tester of mounts.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With `--cross-mounts`, a new mount dropped what it covers, unlisted | Only a mount that went was noticed | `hasOtherMount` notices both |
+| `/dev/null` over a file dropped its copy | The types had to be equal | Only directory or not is compared |
+| A locked directory's symlinks became cipher text | `readlink` succeeds without the key | Such a target is known by its form, since a symlink cannot be asked for its key |
+| `skipped` called a directory kept that was never saved | One text for `hidden` | Another where nothing is saved |
+| One hung mount stopped the whole backup | A call on it cannot be given up | A thread of its own asks first (`pulse.cpp`); after 30 s the mount is unreadable. A status by name no longer asks what is mounted there. |
+
+**Tests:** `tests/system/test_gone_or_hidden.py`.
