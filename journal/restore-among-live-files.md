@@ -31,8 +31,10 @@ A restore into a home that holds the cache exits 3, with one remark.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A restore in place put the files that a mount had covered for months over that mount's live ones | Any directory of the name was entered | Where the snapshot lists the directory as hidden, and the target's is a mount or subvolume that is not empty, it is `kept` |
+| A restore in place put the files that a mount had covered for months over that mount's live ones | Any directory of the name was entered | Where the snapshot lists the directory as hidden, and the target's is a mount or subvolume, nothing in it is replaced. Staying out of one that is not empty was tried first: a replacement disk then got only its first path. |
 | It stripped the ACL from each mount that the backup had not crossed, and gave a nested subvolume its stand-in's owner | The stand-in's record was applied as if it were the mount's | A directory that is there is left alone |
 | `--suffix .old` put a file under a name that the restore was yet to link | Only the target was asked whether the name was free | So is the snapshot |
 | Xattrs that filled an ext4 inode did not all fit an equal one | They were set in name order | The largest go first |
 | Of two equal small restores at once, one called its files `failed` | The later one removed the earlier one's staging area | The earlier one notices, waits for the other, and looks again |
+| The first check of patterns written from PATH knew only plain ones that start with `/` | It looked them up as paths | It asks the pattern itself whether it can match below PATH |
+| The first fix for links replaced `/scratch`, a link to a directory, when a symlink was restored into it | Any link counted as the place of a link | Only one of the same name does, or one that leads to no directory |

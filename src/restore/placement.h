@@ -3,12 +3,19 @@
 // Bringing one file to one name: looking at what holds the name, making the file in a staging directory, reading it
 // back and moving it in. The decisions are in rules.h. Calls throw TargetError, and Error for damage.
 
+#include <sys/stat.h>
+
 #include "restore/worker.h"
 
 namespace sheaf::restoring {
 
 // Counts a restored name, remarks on what it lacks, and keeps it for the file's other names.
 void countRestored(Context& context, const RestoredFile& file, const ObjectRecord& record, Step& step);
+
+// Whether this user cannot read a file that has these attributes.
+inline bool isClosed(const Context& context, const Attributes& saved) {
+  return context.parameters.own_user != 0 && saved.type == FileType::kRegular && (saved.mode & S_IRUSR) == 0;
+}
 
 // A small file that is whole, and waits in a staging directory for a sync of the target.
 struct StagedFile {
@@ -48,6 +55,7 @@ class Placement {
   };
 
   const Bytes& name() const { return work_.name(); }
+  Overwrite rule() const { return ruleIn(work_.directory, context_.parameters); }
   bool isLarge() const { return record_.data == ObjectRecord::kChunked; }
 
   std::optional<Occupant> examine(std::unique_ptr<TargetObject> object, std::optional<Match> compared = {});
@@ -57,7 +65,7 @@ class Placement {
   void keep(std::string cause);
   void goBesideLater();
   std::optional<StagedFile> beginWithName();
-  void awaitTurn();
+  void awaitTurn(uint64_t freed);
   void publishToName(const LargeFile& large, std::optional<Match> compared);
   void linkName(TargetObject& file);
 

@@ -93,6 +93,17 @@ def test_a_restore_in_place_needs_room_for_little_more_than_one_file(repo, owned
     assert all(path.read_bytes() == contents for path, contents in saved.items())
 
 
+def test_the_room_that_replacing_frees_serves_the_files_that_were_lost(repo, owned):
+    tree = make_files(owned(Local, "tmpfs").path, 6, 5 * MIB)
+    repo.backup(tree)
+    for number in range(1, 6):
+        (tree / "lab" / str(number)).unlink()
+    write(tree / "lab/0", b"x" * 30 * MIB)
+    run("mount", "-o", "remount,size=40M", tree)
+    repo("restore", "latest", tree, "--overwrite", "if-changed", *JOBS)
+    assert [path.stat().st_size for path in tree.glob("lab/*")] == [5 * MIB] * 6
+
+
 def test_a_target_that_numbers_its_directories_anew_gets_every_file(repo, owned, tmp_path):
     source = make_files(tmp_path / "source", 40, 100_000)
     write(source / "lab/large", os.urandom(5 * MIB))
@@ -163,6 +174,7 @@ def test_a_plain_user_restores_in_order_whatever_the_permissions(owned, open_fol
         write(source / path, b"x")
     os.setxattr(source / "closed", "user.note", b"x")
     (source / "closed").chmod(0)
+    os.link(source / "closed", source / "lab/urgent/closed")
     run("setfacl", "-d", "-m", "u::rw", source / "lab")
     source.chmod(0o555)
     order = write(open_folder / "order", b"lab/urgent")
@@ -174,6 +186,11 @@ def test_a_plain_user_restores_in_order_whatever_the_permissions(owned, open_fol
     user = owned(Sheaf, root.path, {"XDG_CACHE_HOME": str(open_folder / "cache")}, AS_NOBODY)
     user("restore", "latest", open_folder / "out", "--in-order", order, *JOBS)
     assert_identical(source, open_folder / "out")
+
+    (open_folder / "out/lab/urgent/closed").unlink()
+    (open_folder / "out").chmod(0o755)
+    result = user("restore", "latest", open_folder / "out", "--path", "lab/urgent/closed", "--json", code=3)
+    assert remarks(result) == [("inexact", "lab/urgent/closed")]
 
 
 def test_xattrs_that_fill_an_inode_and_its_block_fit_an_equal_one(repo, owned):

@@ -84,18 +84,32 @@ def test_a_link_is_restored_in_its_place_and_not_in_that_of_its_file(repo, sourc
 def test_a_file_goes_into_the_directory_that_a_link_leads_to(repo, source, tmp_path):
     (tmp_path / "way").symlink_to(source / "empty")
     repo("restore", "latest:v1", tmp_path / "way")
-    assert (source / "empty/v1").read_bytes() == b"first"
+    repo("restore", "latest:current", tmp_path / "way", "--overwrite", "always")
+    assert (source / "empty/current").read_bytes() == b"first" and (tmp_path / "way").is_dir()
 
 
 def test_an_exclude_that_would_miss_what_it_names_is_refused(repo, source, tmp_path):
     copy = shutil.copytree(source, tmp_path / "copy", symlinks=True)
     for tree in (source, copy):
         write(tree / "db/data", b"today")
-    for snapshot, target, pattern in (("latest", source, source / "db/data"), ("latest", copy, copy / "db/data"),
-                                      ("latest:db", copy / "db", copy / "db/data"), ("latest:db", copy / "db", "/data")):
+    mistakes = [("latest", source, source / "db/data"), ("latest", copy, copy / "db/data"),
+                ("latest:db", copy / "db", copy / "db/data"), ("latest:db", copy / "db", "/data")]
+    for snapshot, target, pattern in mistakes:
         refusal = repo("restore", snapshot, target, "--overwrite", "always", "--exclude", pattern, code=2).stderr
         assert "write /db/data" in refusal
     assert {(tree / "db/data").read_bytes() for tree in (source, copy)} == {b"today"}
+
+
+@pytest.mark.parametrize("pattern", ["db/data", "/db/*", "/*/data", "db/new"])
+def test_an_exclude_that_is_written_from_the_chosen_directory_is_refused(repo, tmp_path, pattern):
+    file = write(tmp_path / "source/home/ann/db/data", b"saved")
+    repo.backup(tmp_path / "source")
+    write(file, b"today")
+    command = ("restore", "latest:home/ann", file.parents[1], "--overwrite", "always", "--exclude")
+    assert "write /home/ann/" in repo(*command, pattern, code=2).stderr.replace('"', "")
+    for right in ("/home/ann/db/*", "**/db/data", "/*/*/db"):
+        repo(*command, right, "--exclude", "/bob/mail")
+    assert file.read_bytes() == b"today"
 
 
 def test_a_name_on_the_way_to_a_path_is_never_replaced(repo, source, tmp_path):
@@ -133,13 +147,17 @@ def test_a_dry_run_tells_what_would_happen_to_the_target_itself(repo, source):
 
 @needs_root
 def test_files_that_a_mount_covers_are_not_put_over_its_own(repo, source, owned, tmp_path):
+    write(source / "db/CACHEDIR.TAG")
+    repo.backup(source)
     owned(Local, "tmpfs", source / "db")
     write(source / "db/data", b"today")
     repo.backup(source, code=None)
-    command = ("restore", "latest", source, "--overwrite", "always", "--json")
-    assert [(line["action"], line["path"]) for line in repo(*command, "-n").lines("action")] == [("keep", "db")]
-    assert remarks(repo(*command, code=3)) == [("kept", "db")]
-    assert (source / "db/data").read_bytes() == b"today"
+    for snapshot, target in (("latest", source), ("latest:db", source / "db"), ("latest:db/data", source / "db/data")):
+        command = ("restore", snapshot, target, "--overwrite", "always", "--json")
+        assert "replace" not in [line["action"] for line in repo(*command, "-n").lines("action")]
+        assert ("kept", "db/data") in remarks(repo(*command, code=3))
+        assert (source / "db/data").read_bytes() == b"today"
+    assert (source / "db/CACHEDIR.TAG").exists()
     assert ("old", "db") in remarks(repo("restore", "latest", tmp_path / "out", "--json", code=3))
     assert (tmp_path / "out/db/data").read_bytes() == b"saved"
 
@@ -180,3 +198,11 @@ def test_two_equal_small_restores_do_not_fail_each_other(repo, tmp_path):
     first.signal_all(signal.SIGCONT)
     first.wait()
     assert sorted(os.listdir(out)) == sorted(os.listdir(tmp_path / "many"))
+
+
+@needs_root
+def test_an_urgent_path_comes_back_below_a_directory_that_must_be_taken_over(repo, source, tmp_path):
+    (source / "db/data").unlink()
+    os.chown(source / "db", 5002, 5002)
+    repo("restore", "latest", source, "--overwrite", "if-changed", "--in-order", write(tmp_path / "order", b"db/data"))
+    assert ((source / "db").stat().st_uid, (source / "db/data").read_bytes()) == (0, b"saved")
