@@ -5,6 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | With `--cross-mounts`, a new mount dropped what it covers, unlisted | Only a mount that went was noticed | `hasOtherMount` notices both |
+| A directory that was renamed and then covered lost its last version | Only the name's own row was asked | As root, a private copy of the mount shows what is covered. The listed number alone would not do: a new mount point often gets that of a deleted directory. A plain user's run still loses it. |
 | `/dev/null` over a file dropped its copy | The types had to be equal | Only directory or not is compared |
 | A locked directory's symlinks became cipher text | `readlink` succeeds without the key | Such a target is known by its form, since a symlink cannot be asked for its key |
 | `skipped` called a directory kept that was never saved | One text for `hidden` | Another where nothing is saved |

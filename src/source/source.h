@@ -57,6 +57,8 @@ struct Capture {
   // This directory's name showed another filesystem last time (`known_id`), and now other entries show in its place. If
   // none do, the outcome is kHidden.
   bool lost_mount = false;
+  // With kMountPoint: the directory that the mount covers, if the source can look beneath it.
+  ObjectId covered;
   // With `needs_second_read`: for so long the file must stand still between the two readings.
   Duration pause{};
   // It was written while the view was made, so the view may show no state that it ever had.

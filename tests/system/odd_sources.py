@@ -73,8 +73,9 @@ class Encrypted(Local):
         self.control(self.path, 0xC0406618, self.key() + bytes(24))
 
 
-def saved(repo: Sheaf, name: str) -> bytes:
-    return repo("dump", "latest", name).out
+def saved(repo: Sheaf, name: str, code: int = 0) -> bytes:
+    """`code` is 3 for a copy that is old, or lacks something."""
+    return repo("dump", "latest", name, code=code).out
 
 
 def listed(repo: Sheaf) -> set[bytes]:

@@ -108,12 +108,21 @@ def test_a_crossed_mount_over_a_saved_directory_is_listed(repo, owned, tree, str
     assert (files(repo), listed(repo)) == (["data/stray" if stray else "data/f0"], {b"data"})
 
 
+def test_a_directory_that_is_renamed_and_then_covered_keeps_its_last_version(repo, owned, tree):
+    fill(tree / "data", 1)
+    repo.backup(tree, *FEW)
+    owned(Local, "tmpfs", (tree / "data").rename(tree / "projects"))
+    for _ in range(2):
+        repo.backup(tree, *FEW)
+        assert (files(repo), listed(repo)) == (["projects/f0"], {b"projects"})
+
+
 def test_a_file_that_a_device_covers_keeps_its_last_version(repo, owned, tree):
     file = write(tree / "secret", b"text")
     repo.backup(tree, *FEW)
     owned(Bound, "/dev/null", file)
     repo.backup(tree, *FEW)
-    assert (saved(repo, "secret"), listed(repo)) == (b"text", {b"secret"})
+    assert (saved(repo, "secret", 3), listed(repo)) == (b"text", {b"secret"})
 
 
 def test_a_directory_that_is_locked_during_the_run_keeps_its_last_version(repo, owned):
@@ -175,4 +184,4 @@ def test_a_mount_that_hangs_costs_only_what_lies_on_it(repo, owned, tree, crosse
     mock.daemon.process.send_signal(signal.SIGSTOP)
     repo.start("backup", tree, *options, *FEW).wait(3 if crossed else 0, 200)
     assert saved(repo, "new") == b"ours"
-    assert saved(repo, "place/file" if crossed else "place") == (b"theirs" if crossed else b"covered")
+    assert saved(repo, "place/file" if crossed else "place", 3) == (b"theirs" if crossed else b"covered")

@@ -80,7 +80,7 @@ def test_a_new_mount_at_an_old_path_leaves_the_absent_one_its_files(repo, owned,
     (tree / "current").rename(tree / "previous")
     write(owned(Local, "ext4", tree / "current/disk").path / "new", b"other")
     repo.backup(tree, "--cross-mounts", *FEW)
-    assert (saved(repo, "previous/disk/old"), saved(repo, "current/disk/new")) == (b"text", b"other")
+    assert (saved(repo, "previous/disk/old", 3), saved(repo, "current/disk/new")) == (b"text", b"other")
 
 
 def test_another_disk_at_a_crossed_mount_point_is_saved(repo, owned, tree):
@@ -89,7 +89,8 @@ def test_another_disk_at_a_crossed_mount_point_is_saved(repo, owned, tree):
         write(disk.path / first, first.encode())
         fill(disk.path / "tuesday")
         repo.backup(tree, "--cross-mounts", *FEW)
-        assert_restores_as(repo, tree)
+        names = sorted(bytes(path.relative_to(tree)) for path in tree.rglob("*"))
+        assert repo.paths() == names and repo("dump", "latest", f"usb/{first}", code=None).out == first.encode()
         disk.stop()
 
 

@@ -239,7 +239,7 @@ def test_refused_xattrs_are_listed_every_night_and_cost_no_reading(repo, owned):
     write(mock.shown / "file", b"text")
     for reads in (1, 0):
         assert repo.backup(mock.path, *FEW)["files_read"] == reads
-        assert (saved(repo, "file"), listed(repo)) == (b"text", {b"file"})
+        assert (saved(repo, "file", 3), listed(repo)) == (b"text", {b"file"})
 
 
 @pytest.mark.parametrize("count, name_bytes, value_bytes", [(300, 240, 1), (300, 3, 65536)])
@@ -251,7 +251,7 @@ def test_a_file_with_too_many_xattrs_is_saved_and_listed(repo, owned, count, nam
     for name in names:
         os.setxattr(file, name, bytes(value_bytes))
     repo.backup(tree, *FEW)
-    assert (saved(repo, "file"), listed(repo)) == (b"text", {b"file"})
+    assert (saved(repo, "file", 3), listed(repo)) == (b"text", {b"file"})
     repo("restore", "latest", tree / "copy", *FEW, code=None)
     assert "user:77:r" in run("getfacl", "-n", tree / "copy/file").stdout
     run("rm", "-r", tree / "copy")
@@ -287,7 +287,7 @@ def test_a_locked_directory_keeps_its_last_version(repo, owned, version):
     for _ in range(2):
         repo.backup(tree, *FEW)
         assert repo.paths() == [b"home", b"home/below", b"home/below/paper"]
-        assert saved(repo, "home/below/paper") == b"one" and b"home" in listed(repo)
+        assert saved(repo, "home/below/paper", 3) == b"one" and b"home" in listed(repo)
     disk.unlock()
     write(disk.home / "below/paper", b"two")
     repo.backup(tree, *FEW)

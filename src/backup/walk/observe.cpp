@@ -79,17 +79,35 @@ Outcome captureEntry(Directory& directory, const Prefetched& prefetched, Facts& 
   }
 }
 
+bool hasEntries(Walk& walk, ObjectId directory) {
+  return walk.catalog.names.scan(prefixRange(idKey(directory))).row() != nullptr;
+}
+
 bool coversSaved(Walk& walk, const Facts& facts) {
   const std::optional<NameRow>& held = facts.entry->held;
   const bool covers = facts.captured->code == Outcome::kMountPoint || facts.captured->code == Outcome::kHidden;
   if (!covers || !held || held->excluded) return false;
   // A file can be covered by anything but a directory, as containers do with /dev/null.
   if ((held->type == FileType::kDirectory) != (facts.type == FileType::kDirectory)) return false;
-  return held->type != FileType::kDirectory || walk.catalog.names.scan(prefixRange(idKey(held->id))).row() != nullptr;
+  return held->type != FileType::kDirectory || hasEntries(walk, held->id);
+}
+
+// What a change of mounts means depends on what was saved.
+Outcome weighMounts(Walk& walk, Directory& directory, Outcome outcome, Facts& facts) {
+  const Entry& entry = *facts.entry;
+  Capture& capture = facts.capture;
+  if (!capture.lost_mount && !capture.covered) return outcome;
+  if (entry.held && hasEntries(walk, entry.held->id)) return outcome;
+  // Nothing was saved under this name, so nothing is hidden there, unless it has been renamed to it.
+  if (capture.lost_mount) return directory.capture(entry.listed, {}, capture = {});
+  if (!hasEntries(walk, capture.covered)) return outcome;
+  capture.handle = {capture.covered};
+  return {Outcome::kHidden};
 }
 
 void capture(Walk& walk, Directory& directory, const Node& parent, const Prefetched& prefetched, Facts& facts) {
-  learnFromCapture(walk.filter, parent, captureEntry(directory, prefetched, facts), facts);
+  const Outcome outcome = weighMounts(walk, directory, captureEntry(directory, prefetched, facts), facts);
+  learnFromCapture(walk.filter, parent, outcome, facts);
   if (facts.captured->gone() || !facts.id || facts.excluded != Facts::kIncluded) return;
   facts.covers_saved = coversSaved(walk, facts);
   if (parent.policy == kAddNew && facts.captured->ok()) {

@@ -157,6 +157,9 @@ class PosixDirectory : public Directory {
     }
     const Outcome outcome =
         unlessGone(source_.captureFrom(*tree_, pace_, [&] { return find(entry, request); }, request, capture));
+    if (outcome.code == Outcome::kMountPoint) {
+      std::ignore = source_.run(*tree_, pace_, [&] { capture.covered = tree_->coveredAt(found_, entry.name); });
+    }
     return entry.number != 0 ? source_.ofListed(outcome) : outcome;
   }
 

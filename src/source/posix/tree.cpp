@@ -331,6 +331,15 @@ Node Tree::quietSymlink(const Found& found) const {
   return quiet_mount_ ? openByHandle(quiet_mount_, own_->volume.handleOf(found.handle.id), O_PATH) : Node();
 }
 
+// The private copy has none of the mounts below it.
+ObjectId Tree::coveredAt(const Found& directory, const Bytes& name) const {
+  if (!quiet_mount_) return {};
+  const Node parent = openByHandle(quiet_mount_, own_->volume.handleOf(directory.handle.id), O_PATH);
+  const Node covered = parent ? parent.open(name.c_str(), O_PATH | O_DIRECTORY) : Node();
+  FileHandle unused;
+  return covered ? own_->identity->idOf(covered, covered.status(), "", unused) : ObjectId();
+}
+
 void Tree::probe() const {
   crossings_->requireAttached();
   root_.node.status(AT_STATX_FORCE_SYNC);
