@@ -2,8 +2,10 @@
 
 // The filesystem that is backed up. Calls wait as fibers, and many run at once.
 //
-// A name that leads nowhere is always kAbsent. Only a call on an id or a handle can answer kDeleted, and it too
-// answers kAbsent where it has no proof. Trouble of the machine or the mount throws Error(kUnavailable).
+// A name that leads nowhere is kAbsent, and only if its directory, on the mount that it was on, shows that. Only a call
+// on an id or a handle can answer kDeleted. Where a mount or a lock hides the way, any call answers kHidden. An id that
+// comes without a hint and cannot be opened is kAbsent with no proof: see handleAt(). Nothing that a frozen source has
+// listed is ever gone. Trouble of the machine or the mount throws Error(kUnavailable).
 
 #include <memory>
 #include <span>
@@ -52,9 +54,15 @@ struct Capture {
   // An errno if some attributes are missing: xattrs that are refused or too large, or an owner that cannot be seen
   // (EOVERFLOW). Such an object is never `unchanged`, so every run meets this again until it is mended.
   int lacks = 0;
-  // A filesystem was mounted on this directory (`known_id`), and now other entries show in its place. If none do,
-  // the outcome is kHidden.
+  // This directory's name showed another filesystem last time (`known_id`), and now other entries show in its place. If
+  // none do, the outcome is kHidden.
   bool lost_mount = false;
+  // With kMountPoint: the directory that the mount covers, if the source can look beneath it.
+  ObjectId covered;
+  // With `needs_second_read`: for so long the file must stand still between the two readings.
+  Duration pause{};
+  // It was written while the view was made, so the view may show no state that it ever had.
+  bool restless = false;
 };
 
 struct EntryCapture {
@@ -96,6 +104,12 @@ struct SourceInfo {
   size_t width = 1;
   // What a change log would take, if the filesystem keeps one that this process cannot read.
   std::string log_needs;
+  std::optional<Time> made;  // of a view
+  // True if another filesystem can have the same identity. Then these help, where they are known: something that this
+  // one was born with, and its server by the name that this machine has for it.
+  bool identity_is_weak = false;
+  Bytes birth;
+  Bytes server;
 };
 
 // How a source stands to the SourceInfo::identity of an earlier run.
@@ -112,13 +126,18 @@ class Source {
   virtual Kinship kinship(ByteView identity) const {
     return identity == info().identity ? Kinship::kSame : Kinship::kOther;
   }
+  // Throws unless a view is still the one that was opened, and unchanged if it is frozen.
+  virtual void confirm() {}
   // Null if there is none. A source with a log opens by id.
   virtual ChangeLog* changeLog() = 0;
 
   // The DirectoryEntry::number of the object, or 0 if that cannot be told.
   virtual uint64_t numberOf(ObjectId /*id*/) const { return 0; }
-  // The best handle for an object that was last seen at `place`. The source must open by id.
-  virtual Handle handleAt(ObjectId id, const Place& /*place*/) const { return {id}; }
+  // The best handle for an object that was last seen at `place`, in the directory with the path `above`. The source
+  // must open by id.
+  virtual Handle handleAt(ObjectId id, const Place& /*place*/, const std::optional<Bytes>& /*above*/) const {
+    return {id};
+  }
   // The directory that holds this one now; kMountPoint at the top of its filesystem. The source must open by id.
   virtual Outcome parentOf(const Handle& /*directory*/, ObjectId& /*parent*/) { return {Outcome::kFailed, ENOTSUP}; }
 

@@ -147,6 +147,7 @@ void spawnRanges(Walk& walk, const RangeTask& task, Step& step) {
 }
 
 void runRange(Walk& walk, RangeTask task, Step& step) {
+  if (task.pause_ms > 0) sleepFor(std::exchange(task.pause_ms, 0) * 1ms);
   switch (task.action) {
     case RangeTask::kRead:
       return read(walk, std::move(task), step);

@@ -2,8 +2,7 @@
 
 // Which parts each mount gets. A part is strong only where the filesystem is known to honour it and a probe agrees.
 
-#include "source/identity/identity.h"
-#include "source/versions/versions.h"
+#include "source/posix/views.h"
 
 namespace sheaf::posix {
 
@@ -11,8 +10,8 @@ namespace sheaf::posix {
 struct Parts {
   // For the source's own filesystem. `root`, its open root directory, must outlive this.
   Parts(const Node& root, const Mount& mount, const Traits& traits, const SourceOptions& options);
-  // For a filesystem that is mounted below it. `node` is any object there.
-  Parts(const Node& node, const Mount& mount, uint32_t volume_number, bool recall);
+  // For a filesystem that is mounted below it. `node` is any object there, and `name` is the Volume's.
+  Parts(const Node& node, const Mount& mount, uint64_t name, bool recall);
   Parts(const Parts&) = delete;
   Parts& operator=(const Parts&) = delete;
 
@@ -20,12 +19,16 @@ struct Parts {
 
   Volume volume;
   bool recall;
+  std::optional<ViewFacts> view;
   std::unique_ptr<Identity> identity;
   std::unique_ptr<Versions> versions;
 };
 
 // The change log of the source's own filesystem, or null. Both arguments must outlive it.
 std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root);
+
+// Fills in SourceInfo::identity_is_weak, and what goes with it.
+void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info);
 
 // What a source with these parts can vouch for, on all of its mounts.
 Trust trustOf(const Parts& parts, const ChangeLog* log, const SourceOptions& options);
