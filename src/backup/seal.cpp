@@ -132,6 +132,7 @@ void stageSnapshot(Planner& run) {
                    .errors = swept(kErrors)};
   if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;
   if (state.logged && !parameters.dated) snapshot.info.contents_time = state.catch_up_began;
+  if (state.closing.source.made && !parameters.dated) snapshot.info.contents_time = state.closing.source.made;
   snapshot.facts = {.trust = context.source.info().trust,
                     .release = SHEAF_VERSION,
                     .rescan_reason = state.rescan_reason,
@@ -141,6 +142,8 @@ void stageSnapshot(Planner& run) {
                     .configuration = parameters.configuration};
   snapshot.info.bytes_added = snapshot.facts.bytes_added;
   const Turns turns = turnsAfter(state);
+  snapshot.facts.birth = state.closing.source.birth;
+  snapshot.facts.server = state.closing.source.server;
   snapshot.facts.rolling_cursor = turns.cursor;
   snapshot.facts.oldest_look = turns.oldestLook();
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);

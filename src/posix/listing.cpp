@@ -88,11 +88,41 @@ bool Listing::readSome(size_t wanted, DirectoryPage& page) {
   return size > 0 && !(traits_.handles == Traits::kExt4 && position_ == kHashEnd);
 }
 
-void awaitChanges(const Node& directory) {
+void listAll(const Node& directory, const std::function<bool(DirectoryEntry&)>& take) {
+  const Node own = checked(openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return directory.open(".", flags); }));
+  Listing listing(own, {}, traitsOf(""));
+  for (DirectoryPage page{.resume = 0}; page.resume;) {
+    listing.list(*page.resume, kBufferBytes / kUsualEntryBytes, page);
+    if (!std::ranges::all_of(page.entries, take)) return;
+  }
+}
+
+bool isEmpty(const Node& directory) {
+  bool empty = true;
+  listAll(directory, [&](DirectoryEntry&) { return empty = false; });
+  return empty;
+}
+
+uint64_t listedNumberOf(const Node& directory) {
+  alignas(dirent64) char buffer[kBufferBytes];
+  while (const ssize_t size = checked(::getdents64(directory.fd(), buffer, sizeof buffer))) {
+    for (ssize_t at = 0; at < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer + at);
+      if (ByteView(buffer + at + offsetof(dirent64, d_name)) == ".") return entry->d_ino;
+      at += entry->d_reclen;
+    }
+  }
+  return 0;
+}
+
+bool isRemoved(const Node& directory) {
   // On a descriptor of its own, so that no listing loses its place.
   const Node own = openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return directory.open(".", flags); });
   char too_small = 0;
-  ::getdents64(own.fd(), &too_small, 1);
+  return (!own || ::getdents64(own.fd(), &too_small, 1) < 0) && errno == ENOENT;
 }
+
+// A listing takes the directory's lock.
+void awaitChanges(const Node& directory) { isRemoved(directory); }
 
 }  // namespace sheaf::posix

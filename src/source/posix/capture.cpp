@@ -1,5 +1,9 @@
 #include "source/posix/capture.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
 #include "posix/layouts.h"
 #include "posix/listing.h"
 #include "posix/rights.h"
@@ -15,7 +19,7 @@ constexpr uint64_t kLacking = uint64_t{1} << 63;
 
 // Whatever else a directory has changes only with its ctime, unless it is shown the root's default layout.
 bool isKnownDirectory(const Found& found, ObjectId id, const CaptureRequest& request) {
-  if (request.known_directory == nullptr || request.known_id != id) return false;
+  if (request.known_directory == nullptr || request.known_id != id || found.parts->traits().image) return false;
   const LayoutFormat* layouts = found.parts->traits().layouts;
   if (layouts != nullptr && layouts->showsRootDefault()) return false;
   Attributes now = *request.known_directory;
@@ -23,17 +27,27 @@ bool isKnownDirectory(const Found& found, ObjectId id, const CaptureRequest& req
   return now == *request.known_directory;
 }
 
-bool hasLostMount(const Tree& tree, const Found& directory, ObjectId id, ObjectId known) {
-  return tree.crossesMounts() && isForeign(known) && volumeOf(known) != volumeOf(id) &&
-         (directory.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0;
+// Whether the name showed another filesystem last time: a mount has gone, or has come.
+bool hasOtherMount(const Tree& tree, const Found& directory, ObjectId known) {
+  if (!tree.crossesMounts() || !known) return false;
+  const uint32_t last = isForeign(known) ? volumeOf(known) : Volume::kOwn;
+  if (last == directory.trail.volume) return false;
+  if ((directory.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return isForeign(known);
+  // Up to release 0.3.0 a mount was numbered by its path.
+  return last != foreignVolume(directory.trail.path);
 }
 
-bool isEmpty(Found& directory) {
+// Without its key the kernel makes a target up, in base64 that begins with a hash of zero.
+bool isLockedSymlink(const Status& status, ByteView target) {
+  constexpr size_t kShortest = 32;
+  const auto in_base64 = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; };
+  return (status.stx_attributes & STATX_ATTR_ENCRYPTED) != 0 && target.size() >= kShortest &&
+         target.starts_with("AAAAAAAAAA") && std::ranges::all_of(target, in_base64);
+}
+
+bool showsNothing(Found& directory) {
   Tree::makeReadable(directory);
-  if (directory.unreadable != 0) return true;
-  DirectoryPage page;
-  Listing(directory.node, directory.status, directory.parts->traits()).list(0, 1, page);
-  return page.entries.empty();
+  return directory.unreadable != 0 || isEmpty(directory.node);
 }
 
 // `laid_out` is whether its layout says that it is on disk.
@@ -49,6 +63,8 @@ bool readAttributes(const Tree& tree, Found& found, Capture& capture) {
     if (Node quiet = tree.quietSymlink(found)) found.node = std::move(quiet);
   }
   const bool laid_out = found.parts->volume.readExtras(found.node, capture.attributes, &capture.lacks);
+  if (dropUnmappedEntries(capture.attributes.xattrs)) capture.lacks = EOVERFLOW;
+  if (isLockedSymlink(found.status, capture.attributes.link_target)) refuse(Outcome::kHidden);
   return type != FileType::kRegular || mayRead(found, laid_out);
 }
 
@@ -61,8 +77,8 @@ void requireReadable(const Found& file) {
 
 void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, Capture& capture) {
   if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
-  capture.lost_mount = hasLostMount(tree, found, capture.handle.id, request.known_id);
-  if (capture.lost_mount && isEmpty(found)) refuse(Outcome::kHidden);
+  capture.lost_mount = hasOtherMount(tree, found, request.known_id);
+  if (capture.lost_mount && showsNothing(found)) refuse(Outcome::kHidden);
   const bool known = isKnownDirectory(found, capture.handle.id, request);
   const Version version = found.parts->versions->of(found.node, found.status, moment,
                                                     known ? std::optional(versionOf(found.status)) : std::nullopt);
@@ -73,7 +89,8 @@ void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureR
   }
   capture.version = version.number;
   // Nor must the next run take the xattrs from this one.
-  capture.settled = version.settled && (capture.lacks == 0 || capture.lacks == EOVERFLOW);
+  capture.settled =
+      version.settled && (capture.lacks == 0 || (capture.lacks == EOVERFLOW && capture.attributes.xattrs.empty()));
 }
 
 Version takeContents(Found& file, Moment moment, const CaptureRequest& request, Version version, Capture& capture) {
@@ -87,9 +104,11 @@ Version takeContents(Found& file, Moment moment, const CaptureRequest& request, 
     version.second_read = true;
   }
   capture.settled = version.settled;
+  capture.restless = version.restless && size > 0;
   if (request.read_limit == 0 || size > request.read_limit) {
     capture.needs_second_read = version.second_read;
-    return request.read_limit == 0 ? Version{} : version;
+    capture.pause = version.pause;
+    return request.read_limit == 0 || version.second_read ? Version{} : version;
   }
   uint64_t next_data = 0;
   capture.contents = readRange(file, size, {0, size}, next_data);
@@ -137,7 +156,8 @@ void finishCapture(const Found& file, const Version& version, Capture& capture) 
   const Versions& versions = *file.parts->versions;
   if (capture.contents && version.second_read) requireSameContents(file, capture.attributes.size, *capture.contents);
   if (!versions.holds(file.node, version.number)) refuse(Outcome::kBusy);
-  if (capture.contents) capture.version = versions.numberWith(*capture.contents, capture.version);
+  if (capture.contents && version.by_contents)
+    capture.version = versions.numberWith(*capture.contents, capture.version);
 }
 
 Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, uint64_t& next_data) {
