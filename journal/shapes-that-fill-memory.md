@@ -11,8 +11,9 @@
 
 Halving a batch, as for a task that kills walkers, was the first idea. But its first half would claim the listing before the second was done.
 
-**What is left.** Where ids cannot be opened, a tree with further directories at each of thousands of levels keeps one whole path waiting for each
-level. That is the square of the depth: about 180 MB for 1,200 levels with the longest names, several times over in a job. It no longer fails. The cure is
-a handle that holds its parent's handle and one name, which not every filesystem allows.
+**What is left.** Where ids cannot be opened, each task that waits still holds a whole path, so a tree could in principle keep one waiting at each of
+thousands of levels. A trial with 3,000 levels and six more directories at each stayed under 1 GiB, since the siblings run beside the descent. The
+catch-up still settles all directories that moved late in one task. A walker that runs out of mappings for its fibers is now replaced, and
+then runs one task at a time.
 
 **Tests.** `test_large_shapes.py`, and `test_no_mount_covers_the_repository_that_it_reads`.

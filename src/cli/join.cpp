@@ -72,23 +72,36 @@ RunReport lend(Session& session, Runner& runner, const Run& run) {
   return report;
 }
 
-Exit join(Session& session, Runner& runner, RunChoice choice, bool wait) {
+Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
   // One configuration serves every machine of a run, and other sources' runs may be open too.
   if (choice.name.empty() && choice.runner.scratch.empty()) choice.name = session.configuredSourceName();
-  Workspace& workspace = runner.workspace();
   const bool takes_turns = choice.name.empty() && choice.runner.scratch.empty() && session.configured_sources > 1;
   std::optional<Run> next;
   const auto await = [&](const std::function<void()>& look) {
     next.reset();
     return unlessStopped(session, choice.runner.stop_at, 0s, look);
   };
+  std::optional<Runner> reopened;
+  const auto current = [&]() -> Runner& { return reopened ? *reopened : first_runner; };
+  const auto awaitFirst = [&] {
+    const auto look = [&] {
+      next = takes_turns ? awaitTurn(current().workspace(), choice, {}) : awaitRun(current().workspace(), choice);
+    };
+    // The ledger may be rebuilt meanwhile. Any other failure comes again at once, and counts then.
+    while (!tolerate(Fault::kFailed, look)) {
+      reopened.emplace(session, choice.runner);
+      persist([&] { choice.all(reopened->workspace()); });
+      sleepFor(kWaitPoll);
+    }
+  };
   if (!wait) {
-    next = choice.require(workspace, "; start one with 'sheaf backup', or give --wait");
-  } else if (const auto stopped =
-                 await([&] { next = takes_turns ? awaitTurn(workspace, choice, {}) : awaitRun(workspace, choice); })) {
+    next = choice.require(first_runner.workspace(), "; start one with 'sheaf backup', or give --wait");
+  } else if (const auto stopped = await(awaitFirst)) {
     warn(*stopped + ", before a run was open");
     return Exit::kIncomplete;
   }
+  Runner& runner = current();
+  Workspace& workspace = runner.workspace();
   Exit exit = Exit::kComplete;
   Exit verdict = Exit::kComplete;  // of the runs that no other command was there to tell of
   for (size_t sources_done = 0; next;) {

@@ -122,7 +122,8 @@ void printAsText(const Status& status) {
   fmt::print("{}: the {} is {}. It began at {}.\n", run.name, status.subject,
              status.running ? "running, and still incomplete" : "stopped and incomplete", formatLocalTime(run.started));
   if (run.revision != kRunRevision) {
-    return fmt::print("  Sheaf {} began it, and only that can finish it. `sheaf abort {}` gives it up.\n", run.release,
+    return fmt::print("  Sheaf {} began it, and only that can finish it{}. `sheaf abort {}` gives it up.\n",
+                      run.release, run.kind == kBackupKind ? ", or publish its work with `sheaf abort --keep`" : "",
                       run.name);
   }
   const bool has_files = run.kind == kBackupKind || run.kind == kRestoreKind;

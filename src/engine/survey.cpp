@@ -13,7 +13,8 @@ RunSurvey surveyStage(Workspace& workspace, const Run& run) {
   RunSurvey survey{.phase = run.state == Run::kOpen && plan.shards.empty() ? "open" : plan.stage.name,
                    .lead = readRecord<LeadRecord>(workspace, leadKey(run.id)).record.job,
                    .counters = run.counters,
-                   .shards_done = shards.finished().size()};
+                   .shards_done = shards.finished().size(),
+                   .decided = run.state == Run::kDecided};
   addCounters(survey.counters, shards.counters());
   for (const auto& [id, entry] : shards.open()) survey.open.push_back(entry.state);
   return survey;

@@ -14,6 +14,7 @@ struct RunSurvey {
   Counters counters;  // all that is acknowledged
   std::vector<ShardState> open;
   size_t shards_done = 0;
+  bool decided = false;
 };
 
 RunSurvey surveyRun(Workspace& workspace, const Run& run);

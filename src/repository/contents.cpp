@@ -1,5 +1,7 @@
 #include "repository/contents.h"
 
+#include <set>
+
 #include "base/codec.h"
 #include "base/retry.h"
 #include "repository/pack_finder.h"
@@ -86,6 +88,7 @@ struct ContentReader::State {
   Sealer& sealer;
   PackFinder packs;
   LoadingCache<ContentBlock> blocks;
+  std::set<PackId> lost;  // as holds() has found
 };
 
 ContentReader::ContentReader(Store& store, Sealer& sealer, size_t cache_bytes)
@@ -111,7 +114,20 @@ void ContentReader::useOpenRun(const std::string& run, const Table& places) {
 }
 
 bool ContentReader::holds(const ContentRef& ref) {
-  return ref.size == 0 || tolerate(Fault::kDamaged, [&] { state_->packs.headerOfWhole(ref.pack).slot(ref.block); });
+  if (ref.size == 0) return true;
+  // Looking for a lost pack takes several requests, and thousands of files may ask for it.
+  constexpr size_t kMostLostPacks = 100'000;
+  std::set<PackId>& lost = state_->lost;
+  if (lost.contains(ref.pack)) return false;
+  bool has_pack = false;
+  const bool has_block = tolerate(Fault::kDamaged, [&] {
+    const auto& header = state_->packs.headerOfWhole(ref.pack);
+    has_pack = true;
+    header.slot(ref.block);
+  });
+  if (lost.size() == kMostLostPacks) lost.clear();
+  if (!has_pack) lost.insert(ref.pack);
+  return has_block;
 }
 
 }  // namespace sheaf

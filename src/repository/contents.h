@@ -41,7 +41,8 @@ class ContentReader {
   Bytes read(const ContentRef& ref);
   // Lets it find the packs of a run that is open, by the rows of its kPackPlacesTable.
   void useOpenRun(const std::string& run, const Table& places);
-  // Whether the store has a pack that is long enough, and whose header names the block. It reads no block.
+  // Whether the store has a pack that is long enough, and whose header names the block. It reads no block, and
+  // asks for a lost pack only once.
   bool holds(const ContentRef& ref);
 
  private:

@@ -184,7 +184,7 @@ RunReport Runner::State::work(const Run& run, Role role) {
       report.failure = last.failure->message;
       const Fault fault = last.failure->fault;
       if (!isResumable(fault)) report.exit = Exit::kFailed;
-      is_stuck = !isResumable(fault) && report.failure.find("sheaf abort") == std::string::npos;
+      is_stuck = fault == Fault::kDamaged || fault == Fault::kNotFound;
     }
     report.run.counters = seen.counters;
     // The store may be why the run has stopped.
@@ -196,12 +196,13 @@ RunReport Runner::State::work(const Run& run, Role role) {
           report.run.state = Run::kAborted;
         } else {
           report.run.counters = survey.counters;
+          is_stuck |= survey.decided && report.exit == Exit::kFailed;
         }
       });
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the first failure is the one to tell
     }
   }
-  if (is_stuck && report.run.live()) {
+  if (is_stuck && report.run.live() && report.failure.find("sheaf abort") == std::string::npos) {
     report.failure += fmt::format(" (if that lasts, `sheaf abort {}{}` gives the run up)", run.name,
                                   options.scratch.empty() ? "" : " --scratch " + options.scratch);
   }

@@ -39,6 +39,18 @@ TEST(Contents, ComeBackAndShareTheirReads) {
   });
 }
 
+TEST(Contents, ALostPackIsLookedForOnce) {
+  simulate(1, [] {
+    Packs packs;
+    const ContentRef ref = packs.write("lost");
+    packs.store.remove(listKeys(packs.store, "packs/"));
+    ContentReader reader(packs.store, packs.sealer);
+    EXPECT_FALSE(reader.holds(ref));
+    packs.store.before = [](auto call, auto& key) { ADD_FAILURE() << call << ' ' << key; };
+    EXPECT_FALSE(reader.holds(ref));
+  });
+}
+
 TEST(Contents, BlocksThatCompressAwayStillFitTheHeader) {
   simulate(1, [] {
     Packs packs;

@@ -97,3 +97,17 @@ def test_join_goes_on_from_last_nights_run_to_tonights(repo, tmp_path):
     last_night = helper.wait_for("left")["run"]
     repo.start("backup", tmp_path / "tree", *ONE, "--full", "--max-ops", 1)
     helper.wait_for("joined", lambda line: line["run"] != last_night)
+
+
+def test_a_waiting_join_outlasts_a_ledger_that_is_lost_and_rebuilt(sheaf, tmp_path):
+    fill(tmp_path / "tree", 50)
+    sheaf("init", "--ledger", tmp_path / "ledger")
+    trace = tmp_path / "trace"
+    trace.touch()
+    traced = ["strace", "-f", "-e", "trace=openat,openat2", "-o", trace]
+    helper = sheaf.start("join", "--wait", *ONE, prefix=traced)
+    wait_until(lambda: trace.read_text().count("/runs") > 1, "its looks at the ledger")
+    (tmp_path / "ledger").rename(tmp_path / "lost")
+    sheaf("rebuild-ledger")
+    sheaf.start("backup", tmp_path / "tree", *ONE, "--max-ops", 1)
+    helper.wait_for("joined")
