@@ -11,6 +11,9 @@ restore may not replace that. Keeping the earlier waves' table of linked files w
 The tester's fault harness then showed the same for a plain user, who can read no file of mode 000 and enter no such directory. A closed file that this restore has made now counts as whole, since it was synced before it got its name.
 A name that cannot be looked at gives the remark.
 
+A source that is known by its paths saves each name as a file of its own. A restore now calls each such file `inexact`, by its saved link count. Joining them in the backup, by number, attributes and
+bytes, was not built.
+
 **Cost.** A lookup for each other name, until one is right.
 
-**Tests.** `RestoreInto.PathsInOrderShareTheirFilesHoweverManyNamesThoseHave` and `RestoreOver.PathsInOrderStillShareAFileThatIsReplaced`; `test_a_plain_user_restores_in_order_whatever_the_permissions`.
+**Tests.** `test_inode_numbers_of_an_unknown_filesystem_are_not_believed`, `RestoreInto.PathsInOrderShareTheirFilesHoweverManyNamesThoseHave` and `RestoreOver.PathsInOrderStillShareAFileThatIsReplaced`; `test_a_plain_user_restores_in_order_whatever_the_permissions`.

@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A path below a directory that the night could not list came back stale, with no remark | Only `pending` was inherited from above, and directories on the way were passed over | Each note on the way counts, and the top answers for the directories above it |
-| A file that was saved without some xattrs, in part, or under another name got no remark | Only records were read, and those do not tell | The notes are joined in while the files are planned |
+| A file that was saved without some xattrs, in part, under another name, or while it was written into a view got no remark | Only records were read, and those do not tell | The notes are joined in while the files are planned |
 | An `old` version gave exit 0 | It was meant to, against the promise | Exit 3 |
 | Stripes on other servers gave exit 0 without `--any-servers` | They were only counted | `inexact` |
 | In a directory of over 200,000 names, or with 10,000 of others, names were not read back | They were looked up only after an interruption | Always |

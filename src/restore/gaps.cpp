@@ -20,6 +20,8 @@ void remarkIfAltered(const Note& note, const Place& place, Step& step) {
     remark(step, {RestoreRemark::kInexact, place, "attributes that the snapshot's run could not save"});
   } else if (note.reason == Note::kRenamed) {
     remark(step, {RestoreRemark::kInexact, place, "name"});
+  } else if (note.reason == Note::kWrittenInView) {
+    remark(step, {RestoreRemark::kInexact, place, "contents, perhaps: it was written while the view was made"});
   } else if (note.reason == Note::kPrefix) {
     remark(step, {RestoreRemark::kOld, place, "it kept growing, so only its start is saved"});
   }

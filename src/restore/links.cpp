@@ -129,6 +129,15 @@ FileWork pickName(Context& context, const RowGroup& group, const Bytes& encoded)
   return picked;
 }
 
+// A source whose objects are known by their paths cannot tell which names are one file.
+bool wasSavedApart(Context& context, ObjectId id, const ObjectRecord& record) {
+  const RunFacts& facts = context.manifest.facts;
+  if (record.attributes.links < 2 || facts.release.empty() || facts.trust.ids != Trust::Ids::kByPath) return false;
+  size_t names = 0;
+  std::ignore = catchTrouble({}, [&] { context.snapshot.forEachPlace(id, [&](const Place&) { return ++names < 2; }); });
+  return names == 1;
+}
+
 // Two walkers that overwrite one name each make a file, and the one that was committed may not be the last.
 std::unique_ptr<TargetObject> openMadeFile(Context& context, const RestoredFile& made, const Attributes& saved) {
   const FileWork& work = made.work;
@@ -212,6 +221,9 @@ void planFiles(Context& context, const RangeTask& task, Step& step) {
       if (records[i]) {
         const ObjectRecord record = decodeRecord(*records[i]);
         const FileWork work = pickName(context, group, *records[i]);
+        if (wasSavedApart(context, work.id, record)) {
+          remark(step, {RestoreRemark::kInexact, work.place, "link (the source's names were saved as separate files)"});
+        }
         step.put(kWork, workKey(work, record.content), encode(work));
         picked = idKey(work.id) + nameKey(work.place.parent, work.place.name);
       }

@@ -82,9 +82,11 @@ def listed(repo: Sheaf) -> set[bytes]:
     return set(repo("skipped", "latest", "-0").out.split(b"\0")[:-1])
 
 
-def assert_restores_as(repo: Sheaf, original: Path) -> None:
+def assert_restores_as(repo: Sheaf, original: Path, split_links: int = 0) -> None:
+    """`split_links` names are of files with several, and come back as files of their own."""
     copy = repo.folder / "copy"
-    repo("restore", "latest", copy, *FEW)
+    remarks = repo("restore", "latest", copy, *FEW, "--json", code=3 if split_links else 0).lines("remark")
+    assert [(line["kind"], line["cause"].split()[0]) for line in remarks] == [("inexact", "link")] * split_links
     run("diff", "-r", original, copy)
     run("rm", "-r", copy)
 

@@ -33,7 +33,7 @@ def test_inode_numbers_of_an_unknown_filesystem_are_not_believed(repo, owned, qu
         assert numbers == sorted(numbers)
         summary = repo.backup(mock.path / "top", *FEW)
         assert (summary["verdict"], summary["files"]) == ("complete", len(names))
-        assert_restores_as(repo, mock.shown / "top")
+        assert_restores_as(repo, mock.shown / "top", split_links=4)
         mock.stop()
         mock.mount()
 
