@@ -7,7 +7,9 @@ path.
 **Cause.** A place was known by its text alone, and `join` did not look at all.
 
 **Fix.** The ledger also notes the birth time of the directory at each path, under a key of its own that 0.3.0 passes
-over. Another birth is refused until `rebuild-ledger` adopts it.
+over. Another birth is refused until `rebuild-ledger` adopts it. `join`, `limit` and `abort` check the place too. A
+tester of the fixes then named the ledger inside the original, which had noted no place; the directory around such a
+ledger now counts as one.
 
 **What did not work, and what is left.** Inode and device numbers differ between machines and mounts of one store, and a
 marker proves nothing where both paths are the same. A filesystem that tells no birth times, such as NFS 3, and a clone

@@ -12,7 +12,8 @@ passes. `no space left on device` is a full store, whatever the status. Keys tha
 no longer known have expired. Parts are cut to the size of the first. A marker that cannot be removed is left to prune.
 
 **What did not work, and what is left.** A MinIO of several drives that is full may say only `SlowDownWrite`, as it does
-without a quorum. That is waited for like an outage.
+without a quorum. The two are told apart by a small write: if those succeed for 30 s while large ones are refused, it
+counts as full.
 
 **Cost.** Most bytes of a bundle are copied once more in memory on their way to S3, and each open upload may hold one
 part.

@@ -9,7 +9,9 @@ suspected the same after a `check`. `copy` exited 0, and the snapshot did not re
 snapshots use. One that is missing, short, or on the last check's list is read whole, and if need be copied again, with
 all that the origin has of it. A lost segment has the catalogs copied anew. A seal that was stopped, or has mended
 anything, is repeated, up to three times. Readers now try every copy of a pack, since each may hold what another lacks.
-A snapshot that the copy can no longer take is named, with exit 3.
+At first prune and copy still wanted one copy with everything, and a tester of the fixes showed that both failed after a
+mend from a thinner origin; they now merge the copies block by block. A snapshot that the copy can no longer take is
+named, with exit 3.
 
 **What did not work, and what is left.** Flipped bits inside an older pack are found only by `check --read-data` on the
 copy, after which the next copy mends them.

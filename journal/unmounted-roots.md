@@ -9,8 +9,9 @@ restore called sound files damaged; a ledger said that the run had ended.
 **Fix.** Each call opens the root once, proves it, and works through that descriptor. The proof is `config` or its twin
 with the repository's id, and for a ledger its key `repository`. Otherwise the call throws `kUnavailable`. Only `init`,
 a first `copy` and `rebuild-ledger` make roots; scratch directories are exempt. A mirror beneath the mount point has the
-same id, so the root must also keep its birth time, or the command stops. An origin notes where it was copied to, and
-`copy` refuses such a place while it is empty, until `init` has run there.
+same id, so the root must also keep its birth time, or the command stops. The command hands that time to its jobs and
+walkers. An overlay has none, since a tester showed that its first write makes the directory anew. An origin notes where
+it was copied to, and `copy` refuses such a place while it is empty, until `init` has run there.
 
 **What did not work, and what is left.** A look by path before the call misses an unmount and a remount within it. A
 descriptor that is held for good blocks `umount`. Device numbers change with a remount. That the root exists proves

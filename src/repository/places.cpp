@@ -2,11 +2,14 @@
 
 #include <fmt/ranges.h>
 
+#include <filesystem>
+
 #include "base/fiber.h"
 #include "base/location.h"
 #include "base/retry.h"
 #include "repository/config.h"
 #include "repository/markers.h"
+#include "repository/twins.h"
 
 namespace sheaf {
 namespace {
@@ -57,6 +60,20 @@ Sighting lookThrough(Repository& repository, const Places& known) {
   return sighting;
 }
 
+// A repository notes no place while its ledger is inside it.
+std::optional<std::string> placeAroundLedger(Repository& repository) {
+  const Location ledger = parseLocation(repository.access().ledger);
+  if (!ledger.isPath()) return std::nullopt;
+  const std::filesystem::path path = ledger.canonical();
+  if (path.filename() != "ledger") return std::nullopt;
+  try {
+    if (readConfig(*openStore(path.parent_path())).value_or(Config{}).id == repository.access().id)
+      return path.parent_path();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): then it is some other directory
+  }
+  return std::nullopt;
+}
+
 enum class IfNew : uint8_t { kRefuse, kAdopt };
 
 void noteLocation(Repository& repository, const std::string& here, IfNew if_new) {
@@ -64,6 +81,7 @@ void noteLocation(Repository& repository, const std::string& here, IfNew if_new)
     const Ledger::Value value = repository.ledger().get(kPlaces);
     auto known = openRecord<Places>(repository, kPlaces, value);
     if (known.contains(here)) return;
+    if (const std::optional<std::string> host = placeAroundLedger(repository)) known.insert(*host);
     const Sighting sighting = known.empty() ? Sighting{.same_store = true} : lookThrough(repository, known);
     if (!sighting.same_store && !sighting.original.empty()) {
       fail(Fault::kFailed,
@@ -108,8 +126,13 @@ void notePlace(Repository& repository, IfNew if_new) {
   noteBirth(repository, here, if_new);
 }
 
-std::string copyNote(Repository& origin, const std::string& location) {
-  return "copies/" + toHex(origin.sealer().digest(parseLocation(location).canonical()).substr(0, 16));
+// A link on the way may vanish with the disk, so the place is also noted as it was spelt.
+std::set<std::string> copyNotes(Repository& origin, const std::string& location) {
+  const Location parsed = parseLocation(location);
+  std::set<std::string> keys;
+  for (const std::string& spelling : {parsed.canonical(), parsed.absolute()})
+    keys.insert("copies/" + toHex(origin.sealer().digest(spelling).substr(0, 16)));
+  return keys;
 }
 
 }  // namespace
@@ -123,11 +146,14 @@ std::string describePlace(Repository& repository) {
 }
 
 bool hasCopiedTo(Repository& origin, const std::string& location) {
-  return tolerate(Fault::kNotFound, [&] { origin.store().get(copyNote(origin, location)); });
+  return std::ranges::any_of(copyNotes(origin, location),
+                             [&](const std::string& key) { return isWhole(origin.store(), key, 0); });
 }
 
 void noteCopy(Repository& origin, const std::string& location) {
-  if (!hasCopiedTo(origin, location)) origin.store().put(copyNote(origin, location), {});
+  for (const std::string& key : copyNotes(origin, location)) {
+    if (!isWhole(origin.store(), key, 0)) origin.store().put(key, {});
+  }
 }
 
 }  // namespace sheaf

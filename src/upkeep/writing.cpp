@@ -72,6 +72,7 @@ void beginWriting(Repository& repository, Use use) {
   Store& store = repository.store();
   const Config config = requireConfig(store, use);
   repository.requireOwnLedger();
+  requireRecordedLedger(repository);
   if (use == Use::kDelete) {
     withReserve(store, [&] { requireKnownPlace(repository); });
     tolerate(Fault::kNoSpace, [&] { upgrade(repository, config); });
@@ -110,7 +111,7 @@ LedgerRebuilt rebuildLedger(Repository& repository) {
     if (error.fault() != Fault::kFailed) throw;
     rebuilt.mismatch = error.what();
   }
-  recordLedger(store, repository.access());
+  recordLedger(repository);
   return rebuilt;
 }
 

@@ -114,5 +114,20 @@ TEST(OpenLedger, RefusesLocationsThatMakeNoSense) {
   }
 }
 
+TEST(DirectoryLedger, AReaderWaitsForOneThatIsLostAndSeesItRebuilt) {
+  const ScratchPath scratch;
+  runFibers([&] {
+    openLedger(scratch.path, "id")->swap("mark", Ledger::kAbsent, "first");
+    const std::unique_ptr<Ledger> reader = openLedger(scratch.path, "id", "mark");
+    EXPECT_EQ(reader->get("mark").bytes, "first");
+    std::filesystem::remove_all(scratch.path);
+    EXPECT_EQ(faultOf([&] { reader->get("mark"); }), Fault::kUnavailable);
+    // Birth times are coarse.
+    sleepFor(20ms);
+    openLedger(scratch.path, "id")->swap("mark", Ledger::kAbsent, "second");
+    EXPECT_EQ(reader->get("mark").bytes, "second");
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -108,6 +108,17 @@ TEST(DirectoryStore, ListsLinkedFilesWhereNothingCanBeSynced) {
   });
 }
 
+TEST(DirectoryStore, AMirrorThatShowsTheSameIdIsRefused) {
+  const ScratchPath scratch;
+  runFibers([&] {
+    openStore(scratch.path)->put("config", "the-id");
+    const std::string birth = openStore(scratch.path)->birth();
+    if (birth.empty()) GTEST_SKIP() << "this filesystem does not tell when a directory was made";
+    EXPECT_EQ(openStore(scratch.path, "the-id", birth)->get("config"), "the-id");
+    EXPECT_EQ(faultOf([&] { openStore(scratch.path, "the-id", "1.0")->put("a", "x"); }), Fault::kFailed);
+  });
+}
+
 TEST(DirectoryStore, ARootThatDoesNotShowTheRepositoryIsUnreachable) {
   const ScratchPath scratch;
   const std::string root = scratch.path + "/repo";

@@ -62,7 +62,10 @@ def test_check_misses_no_twin_of_a_new_snapshot(repo, tree):
     repo("check")
 
 
-def test_a_pack_is_mended_from_an_origin_that_has_pruned_a_part_of_it(owned, repo, tree, tmp_path):
+@pytest.mark.parametrize("by", ["repair", "copy"])
+def test_a_pack_is_mended_from_an_origin_that_has_pruned_a_part_of_it(owned, repo, tmp_path, by):
+    # Each file has a block to itself, so the origin keeps all of the one that is spoilt.
+    tree = fill_tree(tmp_path / "tree", 3, 2000000)
     repo.backup(tree, "--jobs", 1, "--walkers", 1)
     second = owned(Sheaf, tmp_path / "second")
     repo("copy", "--to", second.path, *SMALL)
@@ -74,13 +77,22 @@ def test_a_pack_is_mended_from_an_origin_that_has_pruned_a_part_of_it(owned, rep
     # Which block holds the file is unknown, so each is tried. The origin cannot have the others.
     pack = max(files_in(second.path / "moved"), key=lambda path: path.stat().st_size)
     sound = pack.read_bytes()
-    for offset in range(5000, len(sound), 150000):
+    for offset in range(5000, len(sound), 1000000):
         flip(pack, offset)
         if second("dump", "latest", kept.name, code=None).code != 0:
             break
         pack.write_bytes(sound)
-    second("check", "--read-data", "--repair", "--from", repo.path, code=None)
-    assert pack.read_bytes() != sound and second("dump", "latest", kept.name).out == kept.read_bytes()
+    assert pack.read_bytes() != sound
+    if by == "repair":
+        second("check", "--read-data", "--repair", "--from", repo.path)
+    else:
+        second("check", "--read-data", code=1)
+        repo("copy", "--to", second.path, *SMALL)
+    second("copy", "--to", tmp_path / "third", *SMALL)
+    second("prune")
+    assert not pack.exists()
+    second("check", "--read-data")
+    assert second("dump", "latest", kept.name).out == kept.read_bytes()
 
 
 def test_a_resumed_check_reads_what_another_has_found_damaged_meanwhile(repo, tree):

@@ -50,10 +50,12 @@ def test_a_repository_in_an_overlays_lower_layer_takes_a_backup(owned, tree):
 
 
 def test_a_later_copy_makes_no_repository_where_its_disk_should_be(owned, repo, tree, tmp_path):
-    second = tmp_path / "disk" / "second"
+    (tmp_path / "disk" / "2027").mkdir(parents=True)
+    (tmp_path / "disk" / "current").symlink_to("2027")
+    second = tmp_path / "disk" / "current" / "second"
     repo.backup(tree, *SMALL)
     repo("copy", "--to", second, *SMALL)
-    second.rename(tmp_path / "unmounted")
+    (tmp_path / "disk").rename(tmp_path / "unmounted")
     assert "is its disk mounted?" in repo("copy", "--to", second, *SMALL, code=1).stderr
     assert not second.exists()
     owned(Sheaf, second)("init")
@@ -74,6 +76,24 @@ def test_a_copy_of_the_files_at_the_same_path_keeps_off_the_ledger(sheaf, tree, 
     sheaf.path.rename(tmp_path / "old-disk")
     shutil.copytree(tmp_path / "old-disk", sheaf.path)
     sheaf("rebuild-ledger")
+    sheaf.backup(tree, *SMALL)
+
+
+def test_a_copy_of_the_files_keeps_off_the_ledger_inside_its_original(repo, tree, tmp_path):
+    shutil.copytree(repo.path, tmp_path / "mirror")
+    named = ["backup", tree, *SMALL, "--ledger", repo.path / "ledger"]
+    assert "is a copy of the repository" in repo("-r", tmp_path / "mirror", *named, code=1).stderr
+    (tmp_path / "alias").symlink_to(repo.path)
+    repo("-r", tmp_path / "alias", *named)
+
+
+def test_a_ledger_that_has_been_replaced_takes_no_backup(sheaf, tree, tmp_path):
+    sheaf("init", "--ledger", tmp_path / "old")
+    sheaf("rebuild-ledger", "--ledger", tmp_path / "new")
+    assert "has replaced the ledger" in sheaf("backup", tree, *SMALL, "--ledger", tmp_path / "old", code=1).stderr
+    (tmp_path / "alias").symlink_to(tmp_path / "new")
+    sheaf.backup(tree, *SMALL, "--ledger", tmp_path / "alias")
+    sheaf("rebuild-ledger", "--ledger", tmp_path / "old")
     sheaf.backup(tree, *SMALL)
 
 

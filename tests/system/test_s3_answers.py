@@ -77,6 +77,12 @@ def test_keys_that_the_store_no_longer_knows_leave_a_resumable_run(saved, proxy,
     assert "Renew the credentials" in saved("backup", tmp_path / "tree", *SMALL, code=4).stderr
 
 
+def test_a_store_that_takes_only_small_writes_is_full(saved, proxy, tmp_path):
+    write(tmp_path / "tree" / "large", random.Random(0).randbytes(1 << 20))
+    proxy.spoil_path = lambda method, path: (503, "SlowDownWrite") if method == "PUT" and "/packs/" in path else None
+    assert "most likely full" in saved("backup", tmp_path / "tree", *SMALL, code=4).stderr
+
+
 def test_all_parts_of_an_upload_but_the_last_have_one_size(saved, proxy, tmp_path):
     for number in range(40):
         write(tmp_path / "tree" / f"large-{number}", random.Random(number).randbytes(1500000 + 30000 * number))

@@ -6,7 +6,7 @@
 #include "repository/pack_finder.h"
 #include "upkeep/check/pairs.h"
 #include "upkeep/check/state.h"
-#include "upkeep/pack_uses.h"
+#include "upkeep/pack_merger.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
 #include "upkeep/versions.h"
@@ -28,12 +28,6 @@ std::optional<std::pair<TableId, Bytes>> rowOfBundle(const std::string& key) {
   if (!isBundleKey(key)) return std::nullopt;
   return {{kBundles, key}};
 }
-
-struct SoundBlock {
-  BlockSlot slot;
-  Bytes sealed;
-  uint64_t worth = 0;  // the bytes that it holds, or the most if those are all that is in use
-};
 
 struct OpenCopy {
   explicit OpenCopy(const RepositoryAccess& access) : repository(access) {}
@@ -187,19 +181,6 @@ class CheckWorker final : public Worker {
     });
   }
 
-  // As a restore does, since a store may serve whole objects well and ranges wrongly. It stops where the copy ends.
-  static Bytes readByRanges(Store& store, const PackCopy& copy) {
-    Bytes bytes(kPackHeaderBytes, '\0');
-    const auto append = [&](uint64_t size) {
-      return size == 0 || !damageIn([&] { bytes += store.getRange(copy.key, copy.offset + bytes.size(), size); });
-    };
-    if (append(copy.header.copySize() - bytes.size())) return bytes;
-    for (const BlockSlot& slot : copy.header.slots) {
-      if (!append(slot.stored_size)) break;
-    }
-    return bytes;
-  }
-
   struct Losses {
     std::map<uint32_t, Loss> used;  // by block
     std::vector<std::string> unused;
@@ -248,40 +229,12 @@ class CheckWorker final : public Worker {
     return all;
   }
 
-  // Notes each block in use of which a copy holds more than `best` does.
-  void gatherBlocks(Store& store, PackFinder& finder, const PackUse& use, std::map<uint32_t, SoundBlock>& best) {
-    const auto gather = [&](const PackCopy& copy) {
-      const Bytes bytes = readByRanges(store, copy);
-      for (const auto& [number, extents] : use.extents) {
-        damageIn([&] {
-          const BlockSlot& slot = copy.header.slot(number);
-          const ContentBlock block = openBlock(sealer_, use.pack, number, slot, bytes);
-          const bool whole = !damageIn([&] { requireExtents(block, extents); });
-          const uint64_t worth = whole ? UINT64_MAX : sizeOf(block.extents());
-          if (worth > best[number].worth) best[number] = {slot, Bytes(sealedBlock(slot, bytes)), worth};
-        });
-      }
-      // On to the next copy.
-      Decoder::malformed();
-    };
-    damageIn([&] { finder.reading(use.pack, gather); });
-  }
-
   // Block by block, since the other side may have pruned what is sound here. False if it has nothing to add.
   bool mendFromCopy(const PackUse& use) {
-    std::map<uint32_t, SoundBlock> best;
-    gatherBlocks(store_, finder_, use, best);
-    std::map<uint32_t, uint64_t> own;
-    for (const auto& [number, block] : best) own[number] = block.worth;
-    gatherBlocks(copy_->repository.store(), copy_->finder, use, best);
-    if (std::ranges::none_of(best, [&](const auto& block) { return block.second.worth > own[block.first]; }))
-      return false;
-    PackBuilder mended(sealer_, use.pack);
-    for (const auto& [number, block] : best) {
-      while (mended.blocks() < number) mended.addSealed({}, {});
-      mended.addSealed(block.slot, block.sealed);
-    }
-    store_.put(successorKey(finder_.latestKey(use.pack)), ByteView(mended.finish()));
+    PackMerger merger(sealer_, use);
+    merger.gather(store_, finder_);
+    if (!merger.gather(copy_->repository.store(), copy_->finder)) return false;
+    store_.put(successorKey(finder_.latestKey(use.pack)), merger.merged());
     return true;
   }
 

@@ -1,5 +1,8 @@
 #include "upkeep/prune/compact.h"
 
+#include "upkeep/pack_merger.h"
+#include "upkeep/scratch.h"
+
 namespace sheaf {
 
 uint64_t unusedBytes(const PackHeader& header, const PackUse& use) {
@@ -30,10 +33,18 @@ Bytes compactCopy(Sealer& sealer, const PackUse& use, const PackHeader& header, 
 
 Bytes readCompacted(Repository& repository, PackFinder& finder, const PackUse& use) {
   Bytes compacted;
-  finder.reading(use.pack, [&](const PackCopy& copy) {
+  const auto read = [&](const PackCopy& copy) {
     const Bytes bytes = repository.store().getRange(copy.key, copy.offset, copy.header.copySize());
     compacted = compactCopy(repository.sealer(), use, copy.header, bytes);
-  });
+  };
+  const auto damage = damageIn([&] { finder.reading(use.pack, read); });
+  if (!damage) return compacted;
+  PackMerger merger(repository.sealer(), use);
+  merger.gather(repository.store(), finder);
+  const Bytes merged = merger.merged();
+  const PackHeader header(repository.sealer(), use.pack, merged);
+  if (damageIn([&] { compacted = compactCopy(repository.sealer(), use, header, merged); }))
+    fail(Fault::kDamaged, "{}", *damage);
   return compacted;
 }
 

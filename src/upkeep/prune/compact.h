@@ -14,7 +14,7 @@ uint64_t unusedBytes(const PackHeader& header, const PackUse& use);
 // A copy that holds only what is in use. All of that is authenticated on the way: throws Error(kDamaged).
 Bytes compactCopy(Sealer& sealer, const PackUse& use, const PackHeader& header, ByteView copy);
 
-// The same, from whichever copy the repository has.
+// The same, from whichever copy the repository has, or from several.
 Bytes readCompacted(Repository& repository, PackFinder& finder, const PackUse& use);
 
 }  // namespace sheaf

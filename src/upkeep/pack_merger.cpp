@@ -1,0 +1,57 @@
+#include "upkeep/pack_merger.h"
+
+#include "upkeep/scratch.h"
+
+namespace sheaf {
+
+Bytes readByRanges(Store& store, const PackCopy& copy) {
+  Bytes bytes(kPackHeaderBytes, '\0');
+  const auto append = [&](uint64_t size) {
+    return size == 0 || !damageIn([&] { bytes += store.getRange(copy.key, copy.offset + bytes.size(), size); });
+  };
+  if (append(copy.header.copySize() - bytes.size())) return bytes;
+  // A block that cannot be read costs no later one: zeros stand for it, which fail their authentication.
+  size_t end = bytes.size();
+  for (const BlockSlot& slot : copy.header.slots) {
+    if (!append(slot.stored_size)) {
+      bytes.append(slot.stored_size, '\0');
+    } else if (slot.stored_size > 0) {
+      end = bytes.size();
+    }
+  }
+  bytes.resize(end);
+  return bytes;
+}
+
+bool PackMerger::gather(Store& store, PackFinder& finder) {
+  bool added = false;
+  const auto takeBlocks = [&](const PackCopy& copy) {
+    const Bytes bytes = readByRanges(store, copy);
+    for (const auto& [number, extents] : use_.extents) {
+      damageIn([&] {
+        const BlockSlot& slot = copy.header.slot(number);
+        const ContentBlock block = openBlock(sealer_, use_.pack, number, slot, bytes);
+        const bool whole = !damageIn([&] { requireExtents(block, extents); });
+        const uint64_t worth = whole ? UINT64_MAX : sizeOf(block.extents());
+        if (best_.contains(number) && best_.at(number).worth >= worth) return;
+        best_[number] = {slot, Bytes(sealedBlock(slot, bytes)), worth};
+        added = true;
+      });
+    }
+    // On to the next copy.
+    Decoder::malformed();
+  };
+  damageIn([&] { finder.reading(use_.pack, takeBlocks); });
+  return added;
+}
+
+Bytes PackMerger::merged() const {
+  PackBuilder pack(sealer_, use_.pack);
+  for (const auto& [number, block] : best_) {
+    while (pack.blocks() < number) pack.addSealed({}, {});
+    pack.addSealed(block.slot, block.sealed);
+  }
+  return Bytes(ByteView(pack.finish()));
+}
+
+}  // namespace sheaf
