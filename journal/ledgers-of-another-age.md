@@ -9,7 +9,8 @@ journal: a short listing gave `wrong password`.
 **Fix.** A head that is not marked as removed does not know a snapshot whose entries have gone. A head is made from the
 manifest if need be, or else from the key's name. What cannot be mended is said, with exit 3. A tester of sources then
 showed that a replaced ledger still took a backup: a rebuild now writes its note's key into the ledger, and a writer
-refuses a ledger with an older one. The listing of keys is waited for before a password is called wrong.
+refuses a ledger with an older one. The listing of keys is waited for before a password is called wrong, and `forget`
+asks for each tombstone by its key, so that a half-forgotten snapshot does not count as kept.
 
 **Cost.** On S3 a wrong password is refused only after the listing lag, 30 s by default.
 

@@ -12,9 +12,10 @@ store from the middle of the prune has the markers. The runs of `prune`, `check`
 directory's birth time.
 
 **What did not work, and what is left.** Markers under `runs/` would be deleted by a second prune, and one in the ledger
-would not go back with the store. Without room for them prune runs, but starts anew after a stop. A deletion that is
-already on its way cannot be guarded. A check or a drill writes nothing first, so it cannot notice files that were put
-back inside the same directory, or a clone of the disk's blocks.
+would not go back with the store. At first they were paid from the reserve, and a tester of the fixes showed that an
+idle prune then left none for `abort`; now the reserve only keeps their folder. Without room for them prune runs, but
+starts anew after a stop. A deletion that is already on its way cannot be guarded. A check or a drill writes nothing
+first, so it cannot notice files that were put back inside the same directory, or a clone of the disk's blocks.
 
 **Cost.** Two more reads for each deletion, and one for each copy.
 

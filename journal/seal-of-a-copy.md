@@ -14,7 +14,7 @@ mend from a thinner origin; they now merge the copies block by block. A snapshot
 named, with exit 3.
 
 **What did not work, and what is left.** Flipped bits inside an older pack are found only by `check --read-data` on the
-copy, after which the next copy mends them.
+copy, after which the next copy that brings a snapshot mends them, as `check --repair --from` does at once.
 
 **Cost.** A listing of the destination, and a small read for each pack in use, in every copy that brings something.
 

@@ -169,6 +169,8 @@ std::string removeKeyByPrefix(Store& store, const std::string& prefix, std::vect
 
   const std::optional<KeyFile> own = readKey(store, kKeys + in_use.front());
   if (!own) fail(Fault::kFailed, "key {}, which is the one in use, has just been removed", in_use.front());
+  // Without the right to delete, the spare would stay.
+  store.remove({kKeys + randomName()});
   std::string spare;
   withReserve(store, [&] { spare = storeKey(store, *own); });
   removeKey(store, id);

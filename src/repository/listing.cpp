@@ -80,8 +80,12 @@ std::vector<Listed> listOnce(Store& store, const std::string& source, const std:
 
 }  // namespace
 
+std::string Listed::tombstoneKey(const std::string& writer) const {
+  return newKey(source, sequence, id, writer).append(kForgotten);
+}
+
 bool Listed::hasTombstoneOf(const std::string& writer) const {
-  return std::ranges::count(tombstones, newKey(source, sequence, id, writer).append(kForgotten)) > 0;
+  return std::ranges::count(tombstones, tombstoneKey(writer)) > 0;
 }
 
 std::vector<Listed> readListing(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads) {
@@ -179,7 +183,7 @@ std::string holdKey(const SnapshotInfo& info, const std::string& holder) {
 
 void forgetListed(Store& store, const Listed& listed, const std::string& writer) {
   // It is empty so that it takes no block of a full disk.
-  const std::string tombstone = newKey(listed.source, listed.sequence, listed.id, writer).append(kForgotten);
+  const std::string tombstone = listed.tombstoneKey(writer);
   if (listed.tombstones.empty() || (!listed.entries.empty() && !listed.hasTombstoneOf(writer))) {
     withReserve(store, [&] { store.put(tombstone, {}); });
     // Its twin may need a folder. A repair can write it later.

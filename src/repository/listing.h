@@ -24,6 +24,7 @@ struct Listed {
   std::optional<SnapshotInfo> unlisted;  // a head, if only the ledger tells of it
 
   bool forgotten() const { return !tombstones.empty() && holds.empty(); }
+  std::string tombstoneKey(const std::string& writer) const;
   bool hasTombstoneOf(const std::string& writer) const;
   // Only a gap in the sequence shows it, and its id is made up.
   bool lost() const { return entries.empty() && tombstones.empty() && holds.empty() && !unlisted; }

@@ -16,6 +16,8 @@ constexpr size_t kPutsAtOnce = 8;
 std::vector<std::string> spareFiles() {
   std::vector<std::string> keys(kSpareFiles);
   for (size_t i = 0; i < keys.size(); ++i) keys[i] = fmt::format("reserve-files/{}", i);
+  // So that a marker needs no new folder. No sweep takes this one for old.
+  keys.emplace_back("markers/reserve-folder");
   return keys;
 }
 

@@ -114,7 +114,7 @@ TEST(OpenLedger, RefusesLocationsThatMakeNoSense) {
   }
 }
 
-TEST(DirectoryLedger, AReaderWaitsForOneThatIsLostAndSeesItRebuilt) {
+TEST(MarkedLedger, AReaderWaitsForOneThatIsLostAndSeesItRebuilt) {
   const ScratchPath scratch;
   runFibers([&] {
     openLedger(scratch.path, "id")->swap("mark", Ledger::kAbsent, "first");

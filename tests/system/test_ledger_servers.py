@@ -44,6 +44,18 @@ def test_the_history_of_a_shared_etcd_stays(etcd):
     assert "another/program" in etcdctl(etcd, "get", "--rev", 2, "another/program")
 
 
+@pytest.mark.xfail(strict=True, reason="known issue: a user who cannot see other programs' keys compacts their history")
+def test_the_history_of_a_shared_etcd_stays_under_a_narrow_user(etcd):
+    for words in ("put another/program x", "role add root", "user add root:secret", "user grant-role root root",
+                  "role add narrow", "role grant-permission --prefix narrow readwrite sheaf/", "user add narrow:secret",
+                  "user grant-role narrow narrow", "auth enable"):
+        etcdctl(etcd, *words.split())
+    for _ in range(3):
+        contract("ledger", etcd.location, {"SHEAF_ETCD_USER": "narrow", "SHEAF_ETCD_PASSWORD": "secret"},
+                 "ListsMoreThanAPage*")
+    etcdctl(etcd, "--user", "root:secret", "get", "--rev", 2, "another/program")
+
+
 @pytest.mark.parametrize("status, message", [(400, "etcdserver: rpc not supported for learner"), (499, "canceled")])
 def test_an_endpoint_that_cannot_serve_is_passed_over(owned, etcd, status, message):
     unable = owned(ScriptedServer, lambda *_: (status, f'{{"message":"{message}"}}'))

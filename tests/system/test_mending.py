@@ -202,6 +202,19 @@ def test_forget_and_prune_free_a_disk_that_has_no_inodes_left(small_disk, tmp_pa
 
 
 @needs_root
+def test_a_prune_that_frees_nothing_leaves_the_reserve(owned, tree):
+    disk = owned(Local, "ext4", size="32M")
+    repo = owned(Sheaf, disk.path / "repo")
+    repo("init")
+    repo.backup(tree, *SMALL)
+    run("dd", "if=/dev/zero", f"of={disk.path}/filler", "bs=1k", code=1)
+    run("sync", "--file-system", disk.path)
+    run("mkdir", *(disk.path / f"filler-{number}" for number in range(5000)), code=1)
+    repo("prune")
+    assert (repo.path / "reserve").exists()
+
+
+@needs_root
 def test_prune_begins_no_bundle_that_it_has_no_room_to_finish(small_disk, tmp_path):
     tree = fill_tree(tmp_path / "tree", 60, 1 << 20)
     small_disk.backup(tree, "--jobs", 1, "--walkers", 1, "--max-rate", "60M", "--checkpoint-interval", 600)

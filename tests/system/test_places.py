@@ -79,6 +79,15 @@ def test_a_copy_of_the_files_at_the_same_path_keeps_off_the_ledger(sheaf, tree, 
     sheaf.backup(tree, *SMALL)
 
 
+@needs_root
+@pytest.mark.xfail(strict=True, reason="known issue: without birth times, a copy at the same path is not noticed")
+def test_a_copy_at_the_same_path_is_noticed_without_birth_times(owned, tree, tmp_path):
+    repo = owned(Sheaf, owned(Overlay, owned(Local, "ext4").path).path / "repo")
+    repo("init", "--ledger", tmp_path / "ledger")
+    shutil.copytree(repo.path.rename(repo.path.with_name("original")), repo.path)
+    repo("backup", tree, *SMALL, code=1)
+
+
 def test_a_copy_of_the_files_keeps_off_the_ledger_inside_its_original(repo, tree, tmp_path):
     shutil.copytree(repo.path, tmp_path / "mirror")
     named = ["backup", tree, *SMALL, "--ledger", repo.path / "ledger"]

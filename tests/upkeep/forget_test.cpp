@@ -100,6 +100,25 @@ TEST(Hold, ARepairDoesNotBringOneBackThatIsBeingReleased) {
   });
 }
 
+TEST(Forget, ASnapshotWhoseTombstoneIsNotYetListedDoesNotCountAsKept) {
+  simulate(1, [] {
+    Site site;
+    const std::string oldest = night(site);
+    const std::string second = night(site);
+    const std::string newest = night(site);
+    site.store.before = [](std::string_view call, const std::string&) {
+      if (call == "remove") fail(Fault::kUsage, "killed");
+    };
+    EXPECT_FALSE(tolerate(Fault::kUsage, [&] { forget(site.repository, {.names = {second}}); }));
+    site.store.before = [](auto, auto&) {};
+    site.store.listing_lag = 30s;
+    site.store.hides = [](const std::string& key) { return key.ends_with(".forgotten"); };
+    site.keepLast(2);
+    site.store.hides = [](const std::string&) { return false; };
+    EXPECT_THAT(listed(site), ElementsAre(oldest, newest));
+  });
+}
+
 TEST(Forget, ViewsOfOneTreeAreOneFilesystem) {
   simulate(1, [] {
     Site site;

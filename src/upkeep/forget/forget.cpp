@@ -194,6 +194,7 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
   std::vector<Listed> listing = repository.listingUpTo(heads);
   std::erase_if(listing,
                 [&](const Listed& listed) { return !options.source.empty() && listed.source != options.source; });
+  repository.addUnlistedTombstones(listing);
   // No policy counts such a snapshot, but it can be forgotten properly.
   for (Listed& listed : listing) {
     if (!by_policy && repository.isForgottenWithoutProof(listed)) listed.tombstones.clear();
