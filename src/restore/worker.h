@@ -80,9 +80,9 @@ struct RowGroup {
   bool goes_on = false;    // in the next batch
 };
 // As takeBatch(), for a table whose keys start with an id. The rows of one id are visited in order, and a batch ends
-// among them only if they fill it.
+// among them only if they fill it. `visit` may cut its span short, and so leave the later groups to another task.
 void takeGroups(TableReader& table, TaskKind kind, const RangeTask& task, Step& step,
-                const std::function<void(std::span<RowGroup>)>& visit);
+                const std::function<void(std::span<RowGroup>&)>& visit);
 
 Bytes remarkKey(RestoreRemark::Kind kind, const Place& place);
 void remark(Step& step, const RestoreRemark& remark);
@@ -96,8 +96,11 @@ bool isRemarkedAsLacking(TableReader& remarks, const Place& place);
 // Runs work on one name. Damage in the repository and errors of the target cost only that name, and give a remark. A
 // full target throws Error(kNoSpace), which leaves the restore to be resumed.
 std::optional<RestoreRemark> catchTrouble(const Place& place, absl::FunctionRef<void()> work);
-// The same, and it makes the remark. True if all went well.
-bool attempt(Step& step, const Place& place, absl::FunctionRef<void()> work);
+// A quota costs only the names that it refuses. But a listed path must not be handed over without them, so there this
+// throws Error(kNoSpace). `file` is where it was met, if the remark has no place.
+void stopIfQuotaSpoilsPath(Context& context, const RestoreRemark& trouble, ObjectId file = {});
+// The same as both, and it makes the remark. True if all went well.
+bool attempt(Context& context, Step& step, const Place& place, absl::FunctionRef<void()> work);
 
 // A TargetError that is no errno.
 constexpr int kDirectoryFull = -1;
