@@ -71,10 +71,7 @@ TEST(LostSegments, MakeAResumedRunStartAgain) {
     explicit Stopping(MemorySite& site) : site(site), source(makeMemorySource(site.filesystem)) {}
     void advance(Stage& stage) override {
       if (lost == 0 && rowCount(tableOf(stage.tables, kNamesTable)) > 3000) {
-        const Bytes parameters = encode(site.parameters);
-        EXPECT_EQ(backup->mayResume(parameters, stage).answer, Resumption::kResume);
         lost = removeAll(*site.store, "segments/");
-        EXPECT_EQ(backup->mayResume(parameters, stage).answer, Resumption::kReplace);
         resumed = makeBackup(site.repository, *source, site.parameters, *services);
         backup = resumed.get();
       }

@@ -147,6 +147,22 @@ TEST_F(OpenOrResume, OpensNoIdTwiceWhenTheLedgersAnswerIsLost) {
   });
 }
 
+TEST_F(OpenOrResume, ReplacesARunThatHasLostASegment) {
+  run([&] {
+    Segment segment;
+    const auto prepare = [&](NewRun& fresh) {
+      segment.object = "segments/" + fresh.id + "/one";
+      segment.size = 4;
+      store_->put(segment.object, "rows");
+      fresh.start.tables[0] = {segment};
+    };
+    const std::string id = open("first", prepare).run.id;
+    EXPECT_TRUE(open("first").resumed);
+    store_->remove({segment.object});
+    EXPECT_EQ(open("first").replaced, id);
+  });
+}
+
 TEST_F(OpenOrResume, RefusesTheRunOfAnotherRevisionByName) {
   run([&] {
     open("first");
