@@ -10,6 +10,8 @@
 | A version held an inode number that differs between machines | Only its low half does, and chunks compare the high half |
 | A lookup finds a name in another case | A name that no listing gave must be in a listing, if the other case is found too |
 
+**A slip on the way.** The filesystem's name was first asked of whichever object a walker met after the table of mounts had changed. A symlink cannot answer, so its ids differed. It is now asked of the mount's top.
+
 **Why an image is not named by its superblock.** A plain user cannot read the device, and a reproducible build of other files can have the same one.
 
 **Costs.** Each rescan reads all of an image. Crossed mounts get new ids once: their files are read again, and matched by path. Hard links on such an overlay are saved as separate files.

@@ -14,3 +14,7 @@ A file that moves there after the cut may get a logged name in that one snapshot
 **Not a bug:** a write through an open handle that is found and not counted in `missed_changes`. A file that changed in the last two days is looked at each night, so nothing was missed. An older one is counted.
 
 No real Lustre was run. **Tests:** `tests/system/test_lustre_mock.py`.
+
+**Open: a power cut that undoes a change which the walk has seen**, before any part of the run has read its record. The snapshot keeps the undone name until the rolling rescan finds it.
+No fix was built. A cut after each walker's report would narrow it, but the copier clears past such cuts, on Lustre each costs a scan of the log, and a crash between the look and the cut still goes unseen.
+Closing it takes a count of each metadata server's crashes, which Sheaf does not have. `test_source_power_cut.py` shows it. Also open: a record that is lost at the very end of a log.

@@ -72,6 +72,21 @@ def test_a_rename_above_a_crossed_mount_changes_no_id(repo, owned, tree):
     assert_restores_as(repo, tree)
 
 
+def test_a_mount_keeps_its_ids_when_the_table_of_mounts_changes(repo, owned, tree):
+    links = owned(Local, "xfs", tree / "disk").path / "links"
+    links.mkdir()
+    for number in range(100):
+        (links / str(number)).symlink_to("target")
+    first = repo.backup(tree, "--cross-mounts", *FEW)
+    backup = repo.start("backup", tree, "--cross-mounts", "--full", "--max-ops", 100, *FEW)
+    unrelated = owned(Local, "tmpfs").path
+    while backup.running():
+        run("mount", "-o", "remount", unrelated)
+    second = backup.wait().summary
+    assert second["skipped"] == 0
+    assert repo("diff", first["snapshot"], second["snapshot"], "--json").lines("change") == []
+
+
 def test_a_new_mount_at_an_old_path_leaves_the_absent_one_its_files(repo, owned, tree):
     old = owned(Local, "ext4", tree / "current/disk")
     write(old.path / "old", b"text")

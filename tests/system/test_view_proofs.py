@@ -58,7 +58,8 @@ def test_a_read_only_mount_of_the_live_tree_is_not_frozen(repo, owned, tmp_path)
     (tmp_path / "view").mkdir()
     view = owned(Bound, tree, tmp_path / "view").path
     run("mount", "-o", "remount,bind,ro", view)
-    assert repo.backup(tree, "--make-view", f"echo {view}", *FEW)["proof"] != "frozen"
+    summary = repo.backup(tree, "--make-view", f"mkdir {tree}/late && echo {view}", *FEW)
+    assert (summary["proof"] != "frozen", summary["verdict"], summary["skipped"]) == (True, "complete", 0)
 
 
 def test_a_stopped_run_does_not_go_on_with_another_snapshot_at_the_same_path(repo, owned, tmp_path, request):

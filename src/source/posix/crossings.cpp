@@ -67,13 +67,16 @@ const Parts& Crossings::partsOf(const Node& node, const Status& status, const Id
     requireAttached();
     refuse(Outcome::kHidden);
   }
+  // Its name must not depend on which of its objects was met first: a symlink cannot be asked.
+  const Node top = checked(checked(Node(::open("/", O_PATH | O_CLOEXEC), O_PATH)).openBeneath(mount.point.substr(1), O_PATH));
+  if (top.mountId() != mount.id) refuse(Outcome::kHidden);
   const Bytes path = pathOf(mount.point);
   const auto [above, name] = splitPath(path);
   const Bytes whole = encode(std::vector{encode(id_at(Bytes(above))), Bytes(name), mount.root,
-                                         filesystemName(mount, traitsOf(mount.type), node)});
+                                         filesystemName(mount, traitsOf(mount.type), top)});
   const uint64_t hash = XXH3_64bits(whole.data(), whole.size());
   lock.lock();
-  const Parts& parts = crossed_.try_emplace({hash, mount.type, mount.device}, node, mount, hash, recall_).first->second;
+  const Parts& parts = crossed_.try_emplace({hash, mount.type, mount.device}, top, mount, hash, recall_).first->second;
   return *(mounted_[mount.id] = &parts);
 }
 

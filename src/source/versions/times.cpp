@@ -55,7 +55,8 @@ Version TimeVersions::of(const Node& /*node*/, Status& status, Moment moment, st
   if (known == version.number) return {.number = version.number};
   // Whatever could tear this copy could also change the file after it, with no new time.
   if (S_ISREG(status.stx_mode) && version.second_read) version.settled = false;
-  if (view_ages_) view_ages_->judge(status, version);
+  // A directory is settled if this run would see its next change.
+  if (view_ages_ && !S_ISDIR(status.stx_mode)) view_ages_->judge(status, version);
   // The status that is fetched after the reading may be a cached one.
   version.second_read |= !traits_.known;
   return version;

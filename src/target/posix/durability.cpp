@@ -1,13 +1,13 @@
 #include "target/posix/durability.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <sys/ioctl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 #include <atomic>
 #include <map>
 #include <mutex>
+
+#include "base/lustre_commits.h"
 
 namespace sheaf::posix {
 namespace {
@@ -106,8 +106,6 @@ class EachObject final : public Durability {
   size_t most_held_ = mostHeldDirectories();
 };
 
-// On Lustre, fsync(2) of a directory does nothing. That of a file that has just changed commits its metadata server's
-// journal, with all that came before. So it keeps a file without a name on each metadata server.
 class LustreServers final : public Durability {
  public:
   void file(const Node& node) override {
@@ -118,49 +116,26 @@ class LustreServers final : public Durability {
   void directory(const Node& node, ObjectId /*id*/) override {
     changed_ = true;
     const std::lock_guard lock(mutex_);
-    if (files_.empty()) openFiles(openForSync(node));
+    if (commits_.isOpen()) return;
+    if (const int error = commits_.open(openForSync(node).fd())) refuseErrno(error);
   }
 
   void all() override {
     const std::lock_guard turn(syncing_);
     std::unique_lock lock(mutex_);
-    if (files_.empty() || !changed_.exchange(false)) return;
+    if (!commits_.isOpen() || !changed_.exchange(false)) return;
     lock.unlock();
-    absl::Cleanup unless_done = [this] { changed_ = true; };
-    // A server takes only a new mode or owner for a change that it must commit, and not a new time.
-    mode_ ^= S_IWUSR;
-    for (const Node& file : files_) {
-      checked(::fchmod(file.fd(), mode_));
-      checked(::fsync(file.fd()));
+    if (const int error = commits_.commit()) {
+      changed_ = true;
+      refuseErrno(error);
     }
-    std::move(unless_done).Cancel();
   }
 
  private:
-  static constexpr unsigned long kCountServers = _IOR('f', 168, long);
-  static constexpr int kWithoutObjects = O_NOCTTY | FASYNC;
-  static constexpr uint32_t kMostServers = 1024;  // their numbers may have gaps
-
-  // It opens none in a directory that this user cannot write to.
-  void openFiles(const Node& directory) {
-    uint32_t count = 1;
-    checked(::ioctl(directory.fd(), kCountServers, &count));
-    std::vector<Node> files;
-    for (uint32_t server = 0; server < kMostServers && files.size() < count; ++server) {
-      const std::string name = fmt::format(".\x0c\x13\x14\x12:VOLATILE:{:04X}:{:04X}", server, ::getpid() & 0xffff);
-      Node file = directory.open(name.c_str(), O_CREAT | O_EXCL | O_WRONLY | kWithoutObjects, S_IRUSR | S_IWUSR);
-      if (!file && (errno == EACCES || errno == EROFS || errno == ENOENT)) return;
-      if (!file && errno != ENODEV && errno != EINVAL) refuseErrno();
-      if (file) files.push_back(std::move(file));
-    }
-    files_ = std::move(files);
-  }
-
   std::atomic<bool> changed_ = false;
   std::mutex syncing_;
-  mode_t mode_ = S_IRUSR | S_IWUSR;
   std::mutex mutex_;
-  std::vector<Node> files_;  // set once
+  LustreCommits commits_;  // opened once
 };
 
 }  // namespace

@@ -7,11 +7,13 @@
 //   trusted.encrypted  a directory is encrypted
 //   trusted.lov        a file's layout. Its data version then differs from process to process, as that of a mirror may.
 // With LUSTRE_DAYS_OLD, every ctime is so much older. LUSTRE_BORN is every time of birth.
+// There are two metadata servers. With LUSTRE_SYNCS, that file gets the path of each volatile file that is synced.
 
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -20,6 +22,7 @@
 #include <cstdint>
 #include <cstring>
 #include <filesystem>
+#include <fstream>
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name, readability-identifier-naming): they replace others
 #define REAL(name) reinterpret_cast<decltype(&(name))>(::dlsym(RTLD_NEXT, #name))
@@ -138,10 +141,26 @@ int ioctl(int fd, unsigned long request, ...) noexcept {
   va_end(arguments);
   const unsigned number = _IOC_TYPE(request) == 'f' && isMock(fd) ? _IOC_NR(request) : 0;
   if (number == 150) return tellPath(fd, static_cast<char*>(argument));
+  if (number == 168) return *static_cast<int*>(argument) = 2, 0;
   if (number == 175) return *static_cast<int*>(argument) = 0;
   if (number == 218) return tellDataVersion(fd, static_cast<uint64_t*>(argument));
   if (number == 241 && has(fd, "trusted.lmv")) return tellStripes(fd, static_cast<uint32_t*>(argument));
   return REAL(ioctl)(fd, request, argument);
+}
+
+int fstatfs(int fd, struct statfs* about) noexcept {
+  const int result = REAL(fstatfs)(fd, about);
+  if (result == 0 && isMock(fd)) about->f_type = 0x0BD00BD0;
+  return result;
+}
+
+int fsync(int fd) {
+  const fs::path path = pathOf(fd);
+  if (path.native().find(":VOLATILE:") != std::string::npos) {
+    std::ofstream(std::getenv("LUSTRE_SYNCS"), std::ios::app) << path.native() << '\n';
+    ::unlink(path.c_str());
+  }
+  return REAL(fsync)(fd);
 }
 
 // An offset in the log is the index of a record.

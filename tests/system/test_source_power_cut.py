@@ -1,0 +1,39 @@
+"""A loss of power at the source's servers, which undoes changes together with their records."""
+
+import os
+
+import pytest
+
+from mounts import SimfsMount, needs_root
+from odd_sources import FEW
+from programs import simfs
+from simfs_tools import LAYOUT
+from trees import write
+
+pytestmark = needs_root
+
+
+@pytest.mark.xfail(strict=False, reason="known issue: only records that a run has read are checked for their loss")
+def test_a_change_that_the_walk_has_seen_and_a_power_cut_undoes_leaves_the_snapshots(repo, owned, simfs_up):
+    """It passes if the run happens to copy the log first, as it does every 10 s."""
+    cluster = simfs_up("--preset", "empty", "--mds", 2, "--oss", 2)
+    mount = owned(SimfsMount, cluster)
+    for server, name in enumerate(("quick", "slow")):
+        (mount.path / name).mkdir()
+        os.setxattr(mount.path / name, LAYOUT, b"extent=eof:1048576:1::%d" % server)
+        write(mount.path / name / "file", b"text")
+    repo.backup(cluster, *FEW)
+    simfs("set", cluster, "--server", "oss1", "--oss-latency-us", 3_000_000)
+    durable = {journal: journal.stat().st_size for journal in cluster.folder.glob("*/journal")}
+    (mount.path / "quick/file").rename(mount.path / "quick/undone")
+    backup = repo.start("backup", cluster, *FEW, "--full", "--checkpoint-interval", 0.2)
+    backup.wait_for("checkpoint", lambda line: line["saved"] > 0)
+    backup.kill()
+    mount.stop()
+    simfs("down", cluster.folder)
+    for journal, size in durable.items():
+        os.truncate(journal, size)
+    simfs("up", cluster.folder)
+    simfs("set", cluster, "--oss-latency-us", 100)
+    repo.backup(cluster, *FEW, "--full")
+    assert repo.paths() == [b"quick", b"quick/file", b"slow", b"slow/file"]
