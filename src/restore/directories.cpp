@@ -187,12 +187,12 @@ bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<By
     const Attributes saved = record ? context.wanted(*record).attributes
                                     : Attributes{.type = FileType::kDirectory, .uid = context.parameters.own_user};
     std::optional<TargetDirectory> made;
-    attempt(step, task.place, [&] { made = makeOrEnter(context, task, saved, step); });
+    attempt(context, step, task.place, [&] { made = makeOrEnter(context, task, saved, step); });
     if (!made) return false;
     task.target = std::move(*made);
     if (!context.scope.wasPassed(task.id)) step.count("directories");
   } else if (context.moment.wave > 0 && record) {
-    attempt(step, task.place, [&] { enterRootAgain(context, task, context.wanted(*record).attributes); });
+    attempt(context, step, task.place, [&] { enterRootAgain(context, task, context.wanted(*record).attributes); });
   }
   step.put(kDirectories, idKey(task.id), encode(MadeDirectory{task, record.value_or("")}));
   return true;
@@ -204,8 +204,14 @@ void makeAndList(Context& context, std::vector<DirectoryTask> directories, size_
   std::vector<std::optional<Bytes>> records;
   records.reserve(directories.size());
   JoinCursor objects(context.snapshot.objects(), last);
-  for (const DirectoryTask& directory : directories) {
+  for (size_t bytes = 0; records.size() < directories.size() && bytes < kBatchBytes;) {
+    const DirectoryTask& directory = directories[records.size()];
     records.push_back(joinRecord(objects, directory.id, directory.place, step));
+    bytes += records.back() ? records.back()->size() : 0;
+  }
+  if (const auto rest = directories.begin() + std::ssize(records); rest != directories.end()) {
+    step.spawn(makeTask(TaskKind::kMakeDirectories, std::vector(rest, directories.end()), kBatchWeight));
+    directories.erase(rest, directories.end());
   }
   parallelFor(directories.size(), context.callsAtOnce(), [&](size_t i) {
     if (!makeDirectory(context, directories[i], records[i], step)) directories[i].id = {};
