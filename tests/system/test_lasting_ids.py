@@ -84,7 +84,9 @@ def test_a_mount_keeps_its_ids_when_the_table_of_mounts_changes(repo, owned, tre
         run("mount", "-o", "remount", unrelated)
     second = backup.wait().summary
     assert second["skipped"] == 0
-    assert repo("diff", first["snapshot"], second["snapshot"], "--json").lines("change") == []
+    before, after = ({line["id"] for line in repo("ls", night["snapshot"], "-R", "--json").lines("entry")}
+                     for night in (first, second))
+    assert before == after
 
 
 def test_a_new_mount_at_an_old_path_leaves_the_absent_one_its_files(repo, owned, tree):

@@ -138,13 +138,15 @@ class VerifyWorker final : public Worker {
     if (!source_->read(live->handle, live->version, piece.range, contents, next_data).ok()) return;
     Bytes bytes(saved.size(), '\0');
     overlay(contents, piece.range.offset, bytes);
+    // A file that was young when it was saved may have changed since, with no new time.
+    if (bytes != saved && !entry->record.settled) return;
     step.count(kPiecesCompared);
     if (bytes != saved) step.put(kFailures, path, "it differs from the source, which shows no change");
   }
 
   bool isUnchanged(const ObjectRecord& record, ObjectId id, const Capture& live) const {
     const Attributes& saved = record.attributes;
-    if (!record.settled || record.old || live.attributes.size != saved.size) return false;
+    if (record.old || live.attributes.size != saved.size) return false;
     if (parameters_.by_times) return live.attributes.ctime == saved.ctime && live.attributes.mtime == saved.mtime;
     return live.handle.id == id && live.version == record.version;
   }
