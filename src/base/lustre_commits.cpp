@@ -24,7 +24,8 @@ int LustreCommits::open(int directory) {
   std::vector<Descriptor> files;
   for (uint32_t server = 0; server < kMostServers && files.size() < count; ++server) {
     const std::string name = fmt::format(".\x0c\x13\x14\x12:VOLATILE:{:04X}:{:04X}", server, ::gettid() & 0xffff);
-    Descriptor file(::openat(directory, name.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC | kWithoutObjects, mode_));
+    Descriptor file(
+        ::openat(directory, name.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC | kWithoutObjects, mode_));
     if (!file && (errno == EACCES || errno == EROFS || errno == ENOENT)) return 0;
     if (!file && errno != ENODEV && errno != EINVAL) return errno;
     if (file) files.push_back(std::move(file));

@@ -127,15 +127,18 @@ def test_a_file_that_a_device_covers_keeps_its_last_version(repo, owned, tree):
 
 def test_a_directory_that_is_locked_during_the_run_keeps_its_last_version(repo, owned):
     disk = owned(Encrypted, 2)
-    for name in "abcdefgh":
-        fill(disk.home / name / "deep")
+    for name in "abcdefghijklmnopqrst":
+        fill(disk.home / name / "deep", 6)
         (disk.home / name / "link").symlink_to("deep/f0")
     repo.prefix = BY_PATHS
     repo.backup(disk.home.parent, *FEW)
     before = repo.paths()
-    with held_at(disk.home / "a/deep", repo, disk.home.parent, "--max-ops", 50) as backup:
-        disk.lock()
-    backup.wait()
+    backup = repo.start("backup", disk.home.parent, *FEW, "--max-ops", 20, "--checkpoint-interval", 0.2)
+    backup.wait_for("checkpoint", lambda line: line["saved"] > 0)
+    backup.process.send_signal(signal.SIGINT)
+    backup.wait(4)
+    disk.lock()
+    repo.backup(disk.home.parent, *FEW, "--max-ops", 0, code=None)
     assert repo.paths() == before
     repo("restore", "latest", repo.folder / "copy", *FEW, code=None)
     assert {os.readlink(link) for link in (repo.folder / "copy").glob("**/link")} == {"deep/f0"}

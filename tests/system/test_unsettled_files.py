@@ -90,10 +90,10 @@ def test_a_file_in_a_writable_view_has_the_age_that_it_had_at_the_making(repo, o
 def test_a_file_on_tmpfs_that_is_mapped_while_it_is_read_is_not_torn(repo, owned):
     file = write(owned(Local, "tmpfs").path / "file", b"o" * 32 * MIB)
     settle(file.parent)
-    with held_at(file, repo, file.parent, reads=2) as backup:
-        with open(file, "r+b") as opened, mmap.mmap(opened.fileno(), 0) as mapping:
+    with open(file, "r+b") as opened:
+        with held_at(file, repo, file.parent, reads=2) as backup, mmap.mmap(opened.fileno(), 0) as mapping:
             mapping[:] = mapping[:].replace(b"o", b"n")
-    backup.wait(None)
+        backup.wait(None)
     assert b"file" in listed(repo) or len(set(saved(repo, "file"))) == 1
 
 

@@ -22,7 +22,8 @@ Connection::Connection(SourceOptions options, const Traits* traits) : options_(s
     identity_ = tree_->parts().identity->source(tree_->root().node);
     if (options_.view.has_entries) lacks_all = isEmpty(tree_->root().node);
   });
-  if (lacks_all) fail(Fault::kNotFound, "the view {} is empty, and the source is not: is it mounted?", options_.location);
+  if (lacks_all)
+    fail(Fault::kNotFound, "the view {} is empty, and the source is not: is it mounted?", options_.location);
   if (meansOutage(outcome.error)) failOutage(std::generic_category().message(outcome.error));
   if (!outcome.ok()) failSystem("cannot open the source " + options_.location, outcome.error);
   is_view_ = tree_->parts().view.has_value();

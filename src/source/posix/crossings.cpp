@@ -68,7 +68,8 @@ const Parts& Crossings::partsOf(const Node& node, const Status& status, const Id
     refuse(Outcome::kHidden);
   }
   // Its name must not depend on which of its objects was met first: a symlink cannot be asked.
-  const Node top = checked(checked(Node(::open("/", O_PATH | O_CLOEXEC), O_PATH)).openBeneath(mount.point.substr(1), O_PATH));
+  const Node top =
+      checked(checked(Node(::open("/", O_PATH | O_CLOEXEC), O_PATH)).openBeneath(mount.point.substr(1), O_PATH));
   if (top.mountId() != mount.id) refuse(Outcome::kHidden);
   const Bytes path = pathOf(mount.point);
   const auto [above, name] = splitPath(path);
