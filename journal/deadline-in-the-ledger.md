@@ -14,6 +14,9 @@ waits before and between runs. A closing run whose source is not as it was is pu
 
 A tester also saw a night that only published last night's sealed run, and exited with 0. Such a run is now finished first, like a closing one.
 
+Another found that a job which took over a driverless run counted on from the stage's start, and overran the deadline. The lead's record now carries the
+run's time, and a lead with no driver believes its own clock about the idle time, if that lies inside the window.
+
 **What it costs.** Two more reads of the ledger a second from the lead, and as many from a command with a deadline. Making a view or a list may overrun
 the deadline by 15 s: without that, a short `--stop-at` would never open a run.
 

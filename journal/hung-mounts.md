@@ -11,7 +11,7 @@ healthy machine. One source's dead server left every other configured source wit
 command count as unhealthy: they lose their shards and the lead's role if another machine is well. The patience doubles, so work that is merely slow
 everywhere still ends. A limit on the lead's own steps was the first idea, but some of those rightly take minutes.
 
-A source's path is looked up on a thread that can be left behind. A run that has warned and stands still gives way to the other sources, and has a
+A source's path is looked up on a thread that can be left behind. A run that cannot reach a server and stands still gives way to the other sources, and has a
 second turn; sources with an open run go last.
 
 **What it costs.** A call that takes over 15 s, such as a recall from tape, moves work between machines a few times.

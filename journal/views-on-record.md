@@ -12,9 +12,13 @@ reads before it makes its own. The first design stopped there, and would have le
 reading its list. So making and releasing happen in a turn, which its holder renews and which lapses after 8 s. A view that 0.3.0 left behind is
 found through its run.
 
-A failed `--make-view` is not followed by a release: the name may be taken by somebody else's view. The release command is never stored, as that
+A tester found two faults in this: a command on a machine that lacks the view released it under a running run, and a slow release was killed 15 s
+after the deadline. The first is now refused, and a release may take as long again as the night was.
+
+A failed `--make-view` is followed by a release only if the last view's path showed nothing before: otherwise the name may be taken by somebody else's view. The release command is never stored, as that
 would let whoever writes the ledger run commands.
 
-**What is left.** If Sheaf is killed inside `--make-view`, a view under a new name each night leaks: its path was never told.
+**What is left.** If Sheaf is killed inside `--make-view`, a view under a new name each night leaks, and so does the very first
+view if its release needs `$SHEAF_VIEW`: the path was never told.
 
 **Tests.** `test_site_commands.py`.

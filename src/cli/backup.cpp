@@ -123,7 +123,8 @@ Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper
 void leaveView(Session& session, const Options& options, ViewKeeper& views) {
   const std::string& stop_at = options.runner.stop_at;
   if (stop_at.empty()) return views.leave();
-  if (within(timeUntil(stop_at) + kOvertime, [&] { views.leave(); })) return;
+  // A view that stays burdens production all day, so its release may take as long again as the night was.
+  if (within(timeUntil(stop_at) + std::max(2 * kOvertime, lengthOfNight(stop_at)), [&] { views.leave(); })) return;
   session.stop_requested = true;
   warn("there was no time to release the view. The next backup does");
 }

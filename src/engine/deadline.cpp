@@ -37,6 +37,16 @@ WindDown Deadline::windDown(Time time, uint64_t files) const {
   return left <= closing ? WindDown::kBegun : WindDown::kNone;
 }
 
+Duration Deadline::idleTime(Time time, Time own) const {
+  return window && own > time && own < window->end ? between(time, own) : Duration();
+}
+
+void Deadline::hasten(Duration span) {
+  if (!window) return;
+  window->begin.seconds -= span / 1s;
+  window->end.seconds -= span / 1s;
+}
+
 Deadline readDeadline(Workspace& workspace, const std::string& run) {
   return openDeadline(workspace, deadlineKey(run), workspace.ledger.get(deadlineKey(run)));
 }

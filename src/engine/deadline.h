@@ -20,6 +20,10 @@ struct Deadline {
 
   // What a run that has saved so many files should do at `time`.
   WindDown windDown(Time time, uint64_t files) const;
+  // The run's clock stands still while no job works, and the night does not. With no driver to ask, a machine's `own`
+  // time tells for how long, if it lies inside the window.
+  Duration idleTime(Time time, Time own) const;
+  void hasten(Duration span);
   bool operator==(const Deadline&) const = default;
 };
 

@@ -43,6 +43,7 @@ std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
       const Instant asked = now();
       const auto lead = readRecord<LeadRecord>(workspace_, leadKey(run_.id));
       reachability_.ledgerTime().note(now() - asked);
+      clock_.hear(lead.record.time);
       const std::optional<Run> run = findRun(workspace_, run_.name);
       if (!run || run->id != run_.id) fail(Fault::kFailed, "the run has ended, and another has taken its place");
       if (!run->live()) {
@@ -77,6 +78,7 @@ std::string Election::stand(Ledger::Version version) {
   for (const std::string& host : options_.advertised_hosts) {
     record.address += fmt::format("{}{}:{}", record.address.empty() ? "" : ",", host, listener->port());
   }
+  record.time = clock_.read();
   const auto won = prepareSwap(workspace_, leadKey(run_.id), version, record)();
   if (!won) return {};
   won_ = {record, *won};

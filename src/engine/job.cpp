@@ -144,7 +144,7 @@ class Job::State {
       clock_.hear(order.time);
       // A lead that has not read the ledger yet knows of none.
       if (order.limits && order.deadline != deadline_) {
-        deadline_ = order.deadline > clock_.read() ? order.deadline : std::nullopt;
+        deadline_ = deadline_ || order.deadline > clock_.read() ? order.deadline : std::nullopt;
       }
       for (size_t i = 0; i < kSlots; ++i) slot(i).obey(std::move(order.slots.at(i)));
       if (order.stop && !status_.stopping) stop(/*all=*/false);

@@ -71,6 +71,7 @@ class Lead {
     while (true) {
       if (!resigning_) sleepFor(kLeadRenewal);
       record.nonce = randomNumber();
+      record.time = term_.clock.read();
       record.alone = jobs_.members().size() <= 1;
       if (resigning_) record.address.clear();
       const Instant asked = now();
@@ -91,6 +92,13 @@ class Lead {
     const Limits caps = readLimits(workspace_, term_.run.name);
     reading.wait();
     caps_ = caps;
+    if (jobs_.attended()) {
+      attended_at_ = now();
+      idle_time_.reset();
+    } else if (!idle_time_ && now() - attended_at_ > kRollCall) {
+      idle_time_ = deadline.idleTime(term_.clock.read(), wallClock());
+    }
+    deadline.hasten(idle_time_.value_or(0s));
     deadline_ = deadline;
     jobs_.setDeadline(deadline.window ? std::optional(deadline.window->end) : std::nullopt);
     govern();
@@ -134,6 +142,7 @@ class Lead {
     Notice notice{.phase = progress_.phase, .counters = progress_.counters};
     for (const Member* member : jobs_.members()) {
       ++notice.jobs;
+      notice.troubled |= !member->healthy();
       notice.walkers += member->status.walkers;
       notice.busy_walkers += member->status.busy_walkers;
     }
@@ -279,6 +288,8 @@ class Lead {
   std::array<Duration, 2> put_times_{};  // of the last two stages
   std::optional<Limits> caps_;
   Deadline deadline_;
+  Instant attended_at_ = now();
+  std::optional<Duration> idle_time_;
   WindDown wind_down_ = WindDown::kNone;
   bool resigning_ = false;
   std::unique_ptr<Program> program_;

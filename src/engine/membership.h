@@ -78,6 +78,8 @@ class Membership {
   void announce(Notice notice);
   // Tells every job how the run has ended, and waits a moment for them to leave.
   void dismiss(const Run& run);
+  // Whether the job of a driving command is among them.
+  bool attended() const { return drivers_ > 0; }
   // The jobs are told with their next orders.
   void setDeadline(std::optional<Time> deadline) { deadline_ = deadline; }
 

@@ -54,6 +54,7 @@ struct LeadRecord {
   std::string address;  // empty once it has resigned
   uint64_t nonce = 0;
   bool alone = false;  // no other job has reached it
+  Time time;           // by the run's clock, for the next lead
 };
 
 std::string runKey(const std::string& name);

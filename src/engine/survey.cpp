@@ -31,6 +31,11 @@ bool isRunning(Workspace& workspace, const Run& run, Duration patience) {
   return false;
 }
 
+bool isRunningOrStarting(Workspace& workspace, const Run& run) {
+  const bool had_lead = workspace.ledger.get(leadKey(run.id)).version != Ledger::kAbsent;
+  return isRunning(workspace, run, had_lead ? 2 * kLeadLapse : kLonelyLead);
+}
+
 RunSurvey surveyRun(Workspace& workspace, const Run& run) {
   if (run.revision != kRunRevision) return {.phase = "unknown", .counters = run.counters};
   // A stage's keys are removed when it ends, so a survey counts only if the stage has outlasted it.

@@ -20,5 +20,7 @@ struct RunSurvey {
 RunSurvey surveyRun(Workspace& workspace, const Run& run);
 // Whether a lead renews its record, which takes some time to tell.
 bool isRunning(Workspace& workspace, const Run& run, Duration patience = kLeadLapse);
+// The same, with time for a run that has just been opened to get its first lead.
+bool isRunningOrStarting(Workspace& workspace, const Run& run);
 
 }  // namespace sheaf

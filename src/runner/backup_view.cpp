@@ -1,16 +1,22 @@
 #include "runner/backup_view.h"
 
+#include <filesystem>
+
 #include "base/retry.h"
 #include "base/warnings.h"
+#include "engine/survey.h"
 #include "runner/backup_run.h"
 
 namespace sheaf {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr Duration kTurnRenewal = 1s;
 constexpr Duration kTurnLapse = 8s;
 constexpr Duration kTurnPoll = 100ms;
-constexpr uint32_t kMostReleases = 3;
+// After so many failures a view is given up, but only once it has proved not to be in the way of a new one.
+constexpr uint32_t kMostReleases = 5;
 // An empty path could make a command remove anything.
 constexpr const char* kUnknownPath = "/nonexistent/sheaf-view";
 
@@ -43,6 +49,11 @@ void ViewKeeper::take(const std::function<void(const View&)>& open_run) {
     adoptUnrecorded();
     const std::optional<BackupParameters> begun = openRun();
     if (begun && hasItsView(*begun)) return open_run(begun->view);
+    const std::optional<Run> run = begun && !begun->view.path.empty() ? findRun(workspace_, name_) : std::nullopt;
+    if (run && isRunningOrStarting(workspace_, *run)) {
+      fail(Fault::kFailed, "the open run is at work on the view {}, which does not show here: is it mounted?",
+           begun->view.path);
+    }
     releaseAll();
     open_run(make());
   });
@@ -132,33 +143,37 @@ void ViewKeeper::adoptUnrecorded() {
 void ViewKeeper::releaseAll() {
   for (size_t place = 0; place < record_.views.size();) {
     const View view = record_.views[place].view;
-    bool done = true;
     try {
       releaseView(commands_, location_, view);
+      record_.views.erase(record_.views.begin() + static_cast<ptrdiff_t>(place));
     } catch (const Error& error) {
-      done = ++record_.views[place].failed_releases == kMostReleases;
-      warnUser(fmt::format("the view {} is not released: {}{}", view.path, error.what(),
-                           done ? ". If it is still there, release it by hand" : ""));
+      ++record_.views[place++].failed_releases;
+      warnUser(fmt::format("the view {} is not released: {}", view.path, error.what()));
     }
-    if (done) record_.views.erase(record_.views.begin() + static_cast<ptrdiff_t>(place));
-    place += done ? 0 : 1;
     save();
   }
 }
 
 View ViewKeeper::make() {
+  std::error_code error;
+  const bool was_free =
+      !record_.last_path.empty() && (!fs::exists(record_.last_path, error) || fs::is_empty(record_.last_path, error));
+  std::erase_if(record_.views,
+                [this](const ViewRecord::Entry& older) { return older.view == View{record_.last_path}; });
   record_.views.push_back({{record_.last_path.empty() ? kUnknownPath : record_.last_path}, kMostReleases - 1});
   save();
   View view;
   try {
     view = makeView(commands_, location_);
   } catch (const Error&) {
-    // It may have failed because the name is taken, and then that view is somebody else's.
-    record_.views.pop_back();
+    // It may have left half of a view. But if the name was taken, that view is somebody else's.
+    if (!was_free) record_.views.pop_back();
     throw;
   }
   record_.views.pop_back();
-  std::erase_if(record_.views, [&](const ViewRecord::Entry& older) { return older.view.path == view.path; });
+  std::erase_if(record_.views, [&](const ViewRecord::Entry& older) {
+    return older.view.path == view.path || older.failed_releases >= kMostReleases;
+  });
   record_.views.push_back({view});
   record_.last_path = view.path;
   save();

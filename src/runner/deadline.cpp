@@ -5,6 +5,7 @@
 #include "base/warnings.h"
 #include "engine/survey.h"
 #include "runner/backup_run.h"
+#include "runner/fieldwork.h"
 #include "upkeep/writing.h"
 
 namespace sheaf {
@@ -46,6 +47,22 @@ bool isSealing(Workspace& workspace, const Run& run) {
   return run.state == Run::kDecided || (!stage.state.empty() && decode<BackupState>(stage.state).in("seal"));
 }
 
+// A mount or a group that the run began with may be back soon, so the first command that misses it is refused. If the
+// second misses it too, the nights must go on without.
+bool hasLostItsGround(Runner& runner, const Run& run) {
+  Workspace& workspace = runner.workspace();
+  bool could_resume = true;
+  tolerate(Fault::kNotFound, [&] { could_resume = run.state != Run::kOpen || runner.couldResume(run); });
+  if (could_resume || !wasBegunByThisUser(run) || isRunningOrStarting(workspace, run)) return false;
+  const std::string key = "refused/" + run.name;
+  std::string refused;
+  tolerate(Fault::kDamaged, [&] { refused = readRecord<std::string>(workspace, key).record; });
+  if (refused == run.id) return true;
+  writeRecord(workspace, key, run.id);
+  warnUser("unless this is mended, the next backup publishes what the open run has saved, and begins anew");
+  return false;
+}
+
 }  // namespace
 
 bool isEnding(Workspace& workspace, const Run& run) {
@@ -60,6 +77,15 @@ void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted) {
   if (isClosing(workspace, *run)) {
     beginWriting(caller.repository(), Use::kWrite);
     runner.close(hasItsSource(runner, *run) ? *run : withoutSource(*run));
+    return;
+  }
+  if (hasLostItsGround(runner, *run)) {
+    warnUser("the open run began with mounts or rights that are gone, so it ends with what it has saved");
+    if (loadStage(workspace, *run).state.empty()) {
+      runner.abandon(*run);
+    } else {
+      closeWithoutSource(caller, runner, *run);
+    }
     return;
   }
   // A snapshot with a date of the user's is made once.
@@ -79,9 +105,7 @@ bool outwaitLesserRun(Workspace& workspace, const BackupParameters& wanted) {
   if (!run) return false;
   const auto begun = decode<BackupParameters>(run->parameters);
   const bool is_lesser = !begun.full && (wanted.full || (wanted.rescan && !begun.rescan));
-  // One that has just been opened has no lead yet.
-  const Duration patience = workspace.ledger.get(leadKey(run->id)).version == Ledger::kAbsent ? 5s : kLeadLapse;
-  if (!is_lesser || !isRunning(workspace, *run, patience)) return false;
+  if (!is_lesser || !isRunningOrStarting(workspace, *run)) return false;
   warnUser("a run that reads less is at work on the source; waiting for its end");
   while (isRunning(workspace, *run, kLongestLeadChange)) {
     if (const std::optional<Run> latest = findRun(workspace, run->name); !latest || !latest->live()) break;

@@ -94,8 +94,8 @@ class ComparingWorker final : public Worker {
 
 class ComparingProgram final : public Program {
  public:
-  ComparingProgram(std::unique_ptr<Program> program, std::string kind, Field joined)
-      : program_(std::move(program)), kind_(std::move(kind)), joined_(std::move(joined)) {}
+  ComparingProgram(std::unique_ptr<Program> program, std::string kind, ByteView parameters, Field joined)
+      : program_(std::move(program)), kind_(std::move(kind)), parameters_(parameters), joined_(std::move(joined)) {}
 
   Resumption mayResume(ByteView begun, const Stage& stage) override {
     Bytes parameters(begun);
@@ -124,6 +124,10 @@ class ComparingProgram final : public Program {
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
     if (!joined_.mounted()) return program_->makeWorker(stage, sink);
     compare();
+    // Two servers may export the same path, but only one has the run's staging area.
+    if (kind_ == kRestoreKind && program_->mayResume(parameters_, stage).answer == Resumption::kReplace) {
+      fail(Fault::kUnavailable, "{} lacks what this restore has made in it: is it mounted here?", joined_.directory);
+    }
     return std::make_unique<ComparingWorker>(program_->makeWorker(stage, sink), [this] { compare(); });
   }
 
@@ -162,6 +166,7 @@ class ComparingProgram final : public Program {
 
   std::unique_ptr<Program> program_;
   std::string kind_;
+  Bytes parameters_;
   Field joined_;  // empty unless this process joins
   posix::MountWatch mounts_;
   bool agrees_ = false;
@@ -178,9 +183,14 @@ RunRequest notingVantage(RunRequest request) {
   return request;
 }
 
+bool wasBegunByThisUser(const Run& run) {
+  const Field field = fieldOf(run.kind, run.parameters);
+  return !field.vantage.empty() && decode<Vantage>(field.vantage).rights.user == ::geteuid();
+}
+
 ProgramFactory comparingVantage(ProgramFactory factory, bool joins) {
   return [factory = std::move(factory), joins](const std::string& kind, ByteView parameters, Services& services) {
-    return std::make_unique<ComparingProgram>(factory(kind, parameters, services), kind,
+    return std::make_unique<ComparingProgram>(factory(kind, parameters, services), kind, parameters,
                                               joins ? fieldOf(kind, Bytes(parameters)) : Field());
   };
 }

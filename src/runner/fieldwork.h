@@ -10,6 +10,9 @@ namespace sheaf {
 // The request, which also puts that into a new run's parameters.
 RunRequest notingVantage(RunRequest request);
 
+// `run` has its parameters.
+bool wasBegunByThisUser(const Run& run);
+
 // Its programs compare it when a command would resume a run. In a process that `joins` they do so all along.
 ProgramFactory comparingVantage(ProgramFactory factory, bool joins);
 

@@ -127,10 +127,14 @@ std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string
   return planned;
 }
 
-Duration timeUntil(const std::string& text) {
+Duration lengthOfNight(const std::string& text) {
   static const time_t start = wallClock().seconds;
+  return parseStopTime(text, start);
+}
+
+Duration timeUntil(const std::string& text) {
   static const Instant started = now();
-  return std::max(Duration(), parseStopTime(text, start) - (now() - started));
+  return std::max(Duration(), lengthOfNight(text) - (now() - started));
 }
 
 }  // namespace sheaf

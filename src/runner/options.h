@@ -22,5 +22,7 @@ std::pair<std::string, unsigned> splitAddress(const std::string& address);
 std::vector<JobOptions> planJobs(const RunnerOptions& options, const std::string& ledger);
 // How long it is until the value of --stop-at. That counts from the first call, so all runs of a command share it.
 Duration timeUntil(const std::string& text);
+// How long it was then.
+Duration lengthOfNight(const std::string& text);
 
 }  // namespace sheaf

@@ -18,8 +18,8 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kDeadlineRenewal = 500ms;
-// A run that has warned and then stands still keeps other sources waiting for a quarter of the night, within these
-// bounds.
+// A run that cannot reach a server and stands still keeps other sources waiting for a quarter of the night, within
+// these bounds.
 constexpr Duration kLeastHoldUp = 5s;
 constexpr Duration kMostHoldUp = 10min;
 constexpr Duration kOutlookInterval = 10s;
@@ -75,13 +75,14 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
   }
   Estimator estimator;
   Instant moved_at = now();
-  bool warned = false;
+  bool troubled = false;
   Supervisor jobs(std::move(launches), [&, show = caller.watchRun(run)](const Notice& notice) {
     if (notice.kind == Notice::kProgress || notice.kind == Notice::kCheckpoint) {
       estimator.observe(notice.phase, notice.counters);
       if (takeCounts(seen, notice)) moved_at = now();
     }
-    warned |= notice.kind == Notice::kWarning;
+    if (notice.kind == Notice::kProgress) troubled = notice.troubled;
+    troubled |= notice.kind == Notice::kWarning;
     show(notice, estimator.outlook());
   });
   const Interruption interruption;
@@ -96,7 +97,7 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
     helpers.spawn([&] {
       const Duration left = options.stop_at.empty() ? Duration::max() : timeUntil(options.stop_at);
       const Duration patience = std::clamp(left / 4, kLeastHoldUp, kMostHoldUp);
-      while (!warned || now() - moved_at < patience) sleepFor(kHeartbeat);
+      while (!troubled || now() - moved_at < patience) sleepFor(kHeartbeat);
       stopped = "it is held up, so the other sources have their turns first";
       caller.gave_way = true;
       jobs.stop(true);

@@ -56,6 +56,17 @@ def test_a_machine_that_lacks_a_crossed_mount_takes_no_work(repo, owned, tmp_pat
 
 
 @needs_root
+def test_a_mount_that_is_gone_for_good_costs_one_night(repo, owned, tmp_path):
+    tree = tmp_path / "tree"
+    fill(tree / "a/b/c", 50)
+    gone = owned(Local, "tmpfs", tree / "gone")
+    stop_early(repo, "backup", tree, "--cross-mounts")
+    gone.stop()
+    assert "was a mount point" in repo("backup", tree, "--cross-mounts", *ONE, code=1).stderr
+    assert repo.backup(tree, "--cross-mounts", *ONE, code=None)["files"] == 50
+
+
+@needs_root
 def test_a_machine_whose_own_mount_covers_files_takes_no_work(repo, tmp_path):
     tree = tmp_path / "tree"
     fill(tree / "a/b/c/d/home", 50)

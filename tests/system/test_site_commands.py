@@ -5,8 +5,9 @@ import signal
 
 import pytest
 
+from mounts import needs_root
 from programs import wait_until
-from test_joiners import ONE, fill, stop_early
+from test_joiners import ONE, fill, machine, stop_early
 
 
 @pytest.fixture
@@ -99,6 +100,30 @@ def test_a_view_that_no_longer_shows_is_released_too(repo, tree, tmp_path):
     view.path.rename(tmp_path / "old")
     view.path.mkdir()
     assert repo.backup(tree, *ONE, *view.options)["files"] == 20
+
+
+@pytest.mark.parametrize("failing", ["release", "second half of making"])
+def test_nights_go_on_once_a_views_command_works_again(repo, tree, tmp_path, failing):
+    fault = tmp_path / "fault"
+    works = f"test ! -e {fault}"
+    view = View(tmp_path, "true" if failing == "release" else works)
+    options = (*view.options[:3], f"{works} && rm -r {view.path}", *view.options[4:])
+    repo.backup(tree, *ONE, *options)
+    fault.touch()
+    for _ in range(4):
+        repo("backup", tree, *ONE, *options, code=None)
+    fault.unlink()
+    assert repo.backup(tree, *ONE, *options)["files"] == 20
+
+
+@needs_root
+def test_a_machine_that_lacks_the_view_of_a_running_run_leaves_it_alone(repo, tree, tmp_path):
+    view = View(tmp_path)
+    options = (*view.options[:3], f"touch {tmp_path / 'released'}")
+    repo.start("backup", tree, *ONE, *options, "--max-ops", 1).wait_for("progress")
+    other = repo.start("backup", tree, *ONE, *options, prefix=machine(f"mount -t tmpfs none {view.path}"))
+    assert "does not show here" in other.wait(code=1).stderr
+    assert not (tmp_path / "released").exists()
 
 
 def test_a_second_command_leaves_the_first_its_view(repo, tree, tmp_path):
