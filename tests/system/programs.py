@@ -157,6 +157,11 @@ class Sheaf:
     def __call__(self, *arguments: object, env: Environment | None = None, **options: Any) -> Result:
         return run(*self.prefix, BIN / "sheaf", *arguments, env={**self.env, **(env or {})}, **options)
 
+    def kept_bytes(self) -> int:
+        """Of contents and catalogs. A run's `bytes_stored` also has what it noted of others' work on the same disk."""
+        paths = (path for folder in ("packs", "moved", "segments") for path in (self.path / folder).rglob("*"))
+        return sum(path.stat().st_size for path in paths if path.is_file())
+
     def json(self, *arguments: object, **options: Any) -> list[Line]:
         return self(*arguments, "--json", **options).lines()
 

@@ -32,10 +32,11 @@ def test_a_rescan_reads_and_stores_only_what_changed(repo, source, tmp_path):
     with (source / "large").open("r+b") as file:
         file.seek(9 * MIB)
         file.write(b"changed")
+    before = repo.kept_bytes()
     night = repo.backup(source)
     assert night["mode"] == "rescan"
     assert night["files_read"] <= 2  # the large file, and the one that lost a link
-    assert night["bytes_stored"] < 1.2 * MIB  # of three chunks, the last
+    assert repo.kept_bytes() - before < 1.2 * MIB  # of three chunks, the last
     assert night["files"] == full["files"] - 41
     repo("restore", "latest", tmp_path / "copy")
     assert_same(source, tmp_path / "copy")

@@ -46,7 +46,9 @@ def test_a_copy_outlives_its_origin(made_by_init, owned, repo, tree, tmp_path):
     assert copy("check", "--read-data").stderr == ""
     copy("restore", last, tmp_path / "out")
     assert_identical(tree, tmp_path / "out")
-    assert copy.backup(tree, *SMALL)["bytes_stored"] < 100000
+    before = copy.kept_bytes()
+    copy.backup(tree, *SMALL)
+    assert copy.kept_bytes() - before < 100000
 
 
 def test_a_killed_copy_to_s3_resumes(owned, repo, minio, tree, tmp_path):
