@@ -20,7 +20,7 @@
 | **An xattr on each directory** | It lasts exactly as long as it must, and goes with the saved attributes. |
 
 `mkdir` cannot set it, so an empty directory of mode 1700 also counts, if it has changed since the restore first began. That time is in a name in the staging directory, by the
-target's own clock. On a target without xattrs, and after an attempt by 0.3.0, the time alone decides. A second pass asks the first one's table.
+target's own clock. On a target without xattrs, and after an attempt by 0.3.0, the time decides; a user's directory of that mode is put on record as theirs before the restore changes it. A second pass asks the first one's table.
 
 **Cost.** Two more calls for each directory. Without xattrs and without the staging directory, unfinished directories are `kept` (exit 3) until a restore with `--overwrite`.
 A restore into a home that holds the cache exits 3, with one remark.

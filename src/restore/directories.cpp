@@ -157,7 +157,8 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
       continue;
     }
     if (auto earlier = fromEarlierPass(context, task.id, *directory); earlier && directory->mayBeOwn()) return earlier;
-    const DirectoryFacts facts = factsOf(*directory, found, task.target.origin, selected, parameters);
+    DirectoryFacts facts = factsOf(*directory, found, task.target.origin, selected, parameters);
+    if (!isOwn(task.target.origin)) settleWhoseItIs(context.staging, *directory, found, facts);
     const StandIn stand_in = facts.on_record ? StandIn::kNone : standInFor(context.snapshot, task.id);
     if (stand_in == StandIn::kEmpty) {
       step.count("directories");

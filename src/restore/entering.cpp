@@ -69,12 +69,19 @@ DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin 
   const RestoreRecord& record = parameters.record;
   DirectoryFacts facts{parameters.own_user, whole, /*on_record=*/false, record.isRecent(found)};
   if (!hasUnfinishedMode(found)) return facts;
-  // The mark comes an instant after the directory, or on some targets not at all.
+  // The mark comes an instant after the directory and before its names, so it is looked for last. Some targets take
+  // none.
   const auto awaits_mark = [&] {
     return found.uid == facts.own_user && facts.recent && (!record.marks || isEmpty(directory));
   };
-  facts.on_record = isOwn(parent) || isMarked(directory.attributes()) || awaits_mark();
+  facts.on_record = isOwn(parent) || awaits_mark() || isMarked(directory.attributes());
   return facts;
+}
+
+void settleWhoseItIs(Staging& staging, const TargetObject& directory, const Attributes& found, DirectoryFacts& facts) {
+  if (!hasUnfinishedMode(found)) return;
+  if (!facts.on_record) return staging.recordAsTheirs(directory.handle().id);
+  facts.on_record = !staging.isTheirs(directory.handle().id);
 }
 
 bool takeOver(TargetObject& directory, const Attributes& found, uint32_t own_user) {

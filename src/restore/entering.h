@@ -26,6 +26,9 @@ bool isTopUnseen(SnapshotReader& snapshot, const RestoreParameters& parameters);
 DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin parent, bool whole,
                        const RestoreParameters& parameters);
 
+// Before anything is put into the directory, which would make a user's look as recent as one of the restore's own.
+void settleWhoseItIs(Staging& staging, const TargetObject& directory, const Attributes& found, DirectoryFacts& facts);
+
 // Makes a directory this user's own and private. False if this user may not.
 bool takeOver(TargetObject& directory, const Attributes& found, uint32_t own_user);
 // Carries out a decision on a directory. Nothing if the restore must stay out of it.

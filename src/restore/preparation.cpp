@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "restore/entering.h"
 #include "restore/worker.h"
+#include "target/xattrs.h"
 
 namespace sheaf {
 namespace restoring {
@@ -31,11 +32,15 @@ SavedRoot savedRoot(Repository& repository, const RestoreParameters& parameters)
 }
 
 // Nothing if the restore must stay out of it.
-std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, const RestoreParameters& parameters) {
+std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, const RestoreParameters& parameters,
+                                Staging& staging, bool first_attempt) {
   if (parameters.wishes.only_file) return Origin::kForeign;
   const auto& [saved, stands_in, unseen] = top;
   const Attributes found = root.status();
-  const DirectoryFacts facts = factsOf(root, found, Origin::kForeign, /*whole=*/!parameters.selective, parameters);
+  DirectoryFacts facts = factsOf(root, found, Origin::kForeign, /*whole=*/!parameters.selective, parameters);
+  // Making the staging areas has just changed it.
+  if (first_attempt) facts.on_record &= parameters.record.marks ? isMarked(root.attributes()) : isEmpty(root);
+  if (hasUnfinishedMode(found) && !isEmpty(root)) settleWhoseItIs(staging, root, found, facts);
   const Entering entering = decideOnDirectory(parameters.overwrite, saved, found, facts);
   if (entering == Entering::kAsUnfinished) return isEmpty(root) ? Origin::kNew : Origin::kUnfinished;
   // A place for chosen paths stays as it is, unless it is as plain as a new filesystem's root.
@@ -85,10 +90,11 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
     Staging staging(target, parameters.staging, Staging::RootTime::kKept);
     RestoreRecord& record = parameters.record;
     record.snapshot = parameters.snapshot.id;
+    const bool first_attempt = !record.since;
     std::optional<uint32_t> owner = staging.make(passes, record);
     parameters.own_user = owner.value_or(::geteuid());
     const std::unique_ptr<TargetObject> root = openObject(target, target.root(), FileType::kDirectory);
-    const std::optional<Origin> origin = enterRoot(*root, saved, parameters);
+    const std::optional<Origin> origin = enterRoot(*root, saved, parameters, staging, first_attempt);
     if (!origin) {
       staging.clearAll();
       fail(Fault::kUsage,

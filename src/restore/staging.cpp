@@ -18,6 +18,9 @@ constexpr int kMaxDepth = 3;
 constexpr int kMaxRounds = 10'000;
 
 constexpr ByteView kRecordInfix = "-record-";
+constexpr ByteView kTheirsPrefix = "theirs-";
+
+Bytes theirName(ObjectId directory) { return fmt::format("{}{:x}-{:x}", kTheirsPrefix, directory.high, directory.low); }
 
 bool isGone(int error) { return error == ENOENT || error == ESTALE; }
 
@@ -165,8 +168,21 @@ void Staging::removeAreas(const std::function<bool(ByteView)>& doomed) {
   });
 }
 
+void Staging::recordAsTheirs(ObjectId directory) {
+  // The root may have no room for areas.
+  if (std::unique_ptr<TargetObject> top = openRoot()->lookUp(top_name_); top && !attempt_.empty()) {
+    makePrivate(*requireOwn(std::move(top)), theirName(directory));
+  }
+}
+
+bool Staging::isTheirs(ObjectId directory) {
+  const std::unique_ptr<TargetObject> top = attempt_.empty() ? nullptr : openRoot()->lookUp(top_name_);
+  return top && top->lookUp(theirName(directory));
+}
+
 void Staging::removeOtherAttempts() {
-  if (!attempt_.empty()) removeAreas([&](ByteView name) { return !name.starts_with(attempt_); });
+  if (!attempt_.empty())
+    removeAreas([&](ByteView name) { return !name.starts_with(attempt_) && !name.starts_with(kTheirsPrefix); });
 }
 
 void Staging::clear(Area area) {
@@ -174,7 +190,8 @@ void Staging::clear(Area area) {
 }
 
 void Staging::clearAll() {
-  if (!attempt_.empty()) removeAreas([&](ByteView name) { return name.starts_with(attempt_); });
+  if (!attempt_.empty())
+    removeAreas([&](ByteView name) { return name.starts_with(attempt_) || name.starts_with(kTheirsPrefix); });
 }
 
 void Staging::clearAllButRecord() {

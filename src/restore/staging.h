@@ -53,6 +53,9 @@ class Staging {
   std::optional<uint32_t> make(uint32_t passes, RestoreRecord& record);
   // Nothing if no attempt has left anything. Of one of release 0.3.0 it tells only the time.
   std::optional<RestoreRecord> earlierRecord();
+  // A directory of a user's that looks unfinished stays on record as theirs, through all attempts.
+  void recordAsTheirs(ObjectId directory);
+  bool isTheirs(ObjectId directory);
   void removeOtherAttempts();
   bool isCleared(Area area);
   void requireUncleared(Area area) { requireSuccess(isCleared(area) ? ENOENT : 0); }

@@ -93,6 +93,18 @@ def test_a_restore_in_place_needs_room_for_little_more_than_one_file(repo, owned
     assert all(path.read_bytes() == contents for path, contents in saved.items())
 
 
+@pytest.mark.xfail(strict=True, reason="known issue: a replaced file with several names frees its room only at the end")
+def test_a_restore_in_place_needs_no_room_for_all_files_with_several_names(repo, owned):
+    tree = make_files(owned(Local, "tmpfs").path, 8, 5 * MIB)
+    for path in list(tree.glob("lab/*")):
+        os.link(path, f"{path}-again")
+    repo.backup(tree)
+    for path in tree.glob("lab/*"):
+        path.chmod(0o777)
+    run("mount", "-o", "remount,size=60M", tree)
+    assert repo("restore", "latest", tree, "--overwrite", "if-changed", *JOBS, code=None).code == 0
+
+
 def test_the_room_that_replacing_frees_serves_the_files_that_were_lost(repo, owned):
     tree = make_files(owned(Local, "tmpfs").path, 6, 5 * MIB)
     repo.backup(tree)

@@ -5,8 +5,8 @@ import shutil
 
 import pytest
 
-from mounts import Local, needs_root
-from programs import run
+from mounts import Local, needs_root, unmount
+from programs import run, wait_until
 from sample_tree import assert_same
 from trees import MIB, write
 
@@ -118,3 +118,24 @@ def test_directories_are_finished_after_an_abort_and_without_the_staging_area(re
     repo("restore", "latest", out, "--overwrite", "never")
     for project in "abc":
         assert_same(source / project, out / project)
+
+
+def test_a_target_without_xattrs_tells_its_unfinished_directories_from_a_users(repo, source, tmp_path):
+    out = tmp_path / "ramfs"
+    out.mkdir()
+    run("mount", "-t", "ramfs", "ramfs", out)
+    try:
+        write(out / "a/theirs").parent.chmod(0o1700)
+        out.chmod(0o1700)
+        command = ("restore", "latest", out, "--overwrite", "never", *JOBS)
+        restore = repo.start(*command, "--max-rate", "100K")
+        wait_until((out / "b/deep").exists, "a directory")
+        restore.kill()
+        shutil.rmtree(repo.folder / "cache")
+        repo(*command)
+        for project in "bc":
+            assert_same(source / project, out / project)
+        assert [path.stat().st_mode & 0o7777 for path in (out, out / "a")] == [0o1700, 0o1700]
+        assert sorted(os.listdir(out)) == ["a", "b", "c"]
+    finally:
+        unmount(out)
