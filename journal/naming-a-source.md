@@ -24,6 +24,7 @@ every source, so a source that was merely unmounted got an empty snapshot.
 **What lost.** Keeping bare relative paths for sources that have their default name looked harmless. But `home`, typed twice in `/`, would
 still remove an unnamed `/home`. Commands that only read do keep that convenience, unless the word is a configured name.
 
-**Cost.** Scripts that say `forget --source files` for a directory must write `./files`; the message says so.
+**Cost.** Scripts that say `forget --source files` for a directory must write `./files`; the message says so. A file whose `[backup]` has a `source`
+but no `name`, for backups that are given `--name`, must now have the name too: by its place alone, that source cannot be told from a retired one.
 
 **Tests:** `tests/system/test_naming_sources.py`.

@@ -17,9 +17,12 @@ the chain is broken, by a kept version or by forgotten snapshots right after its
 **A trap.** "Owner alone" on a directory would lock users out of their own deleted files below a directory of root's. So such a directory may be
 passed through but not listed, and each file below has its own guards.
 
+A tester of the fix found two more: a file whose own chain is whole while its directory's is broken, and files below a directory that a closed
+mount now covers, whose records are kept without a mark of their own. Both are now for the owner alone.
+
 **What lost.** Keeping the last permissions of everything that is forgotten would need a table that grows for ever. Trusting a namesake across
 forgotten snapshots would open a file that was closed, deleted and then replaced by a public one.
 
 **Cost.** In thinned-out snapshots, a file that has since been deleted or saved anew is open to its owner and to root only.
 
-**Tests:** the last three of `tests/system/test_dump_and_mount.py`.
+**Tests:** the last four of `tests/system/test_dump_and_mount.py`.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "browse/posix_acl.h"
+#include "browse/skipped.h"
 #include "target/xattrs.h"
 
 namespace sheaf {
@@ -67,6 +68,31 @@ Sighting lastSighting(Sighting seen, const LaterSnapshots& later) {
     }
   }
   return seen;
+}
+
+// Whether what became of it was in snapshots that have been forgotten.
+bool wentUnseen(const Sighting& last, const LaterSnapshots& later) {
+  return last.next < later.count &&
+         later.open(last.next)->snapshot().info.sequence != last.snapshot->snapshot().info.sequence + 1;
+}
+
+// The same of a directory above, which may have been closed meanwhile.
+bool directoryWentUnseen(Sighting seen, const LaterSnapshots& later) {
+  for (std::set<ObjectId> met; seen.next < later.count && met.insert(seen.id).second;) {
+    const std::vector<Place> places = placesOf(*seen.snapshot, seen.id, 1);
+    if (places.empty()) break;
+    seen = lastSighting({seen.snapshot, seen.next, places[0].parent}, later);
+    if (wentUnseen(seen, later)) return true;
+  }
+  return false;
+}
+
+// A version that was kept has the permissions of its own day, and so has all that a mount or an error hides.
+bool isKept(const Sighting& seen, const ObjectRecord& record) {
+  if (record.old || record.data == ObjectRecord::kMissing) return true;
+  if (seen.snapshot->snapshot().tables.at(kNotesTable).empty()) return false;
+  const std::optional<Note> note = staleNoteAbove(*seen.snapshot, seen.id);
+  return note && !note->isPending();
 }
 
 // Editors save a file as a new one under the old name, and its directory may move on the same day.
@@ -158,14 +184,11 @@ Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, co
     const ObjectRecord record = seen.snapshot->requireRecord(seen.id);
     add_self(record.attributes);
     if (seen.snapshot != snapshot) addWaysIfMoved(guards, places, seen);
-    // A version that was kept has the permissions of its own day.
-    if (record.old || record.data == ObjectRecord::kMissing) add_self(forOwnerAlone(record.attributes));
-    if (seen.next == later.count) return guards;
-    const std::shared_ptr<SnapshotReader> next = later.open(seen.next);
-    // What became of it was in snapshots that have been forgotten.
-    if (next->snapshot().info.sequence != seen.snapshot->snapshot().info.sequence + 1) {
+    if (isKept(seen, record) || wentUnseen(seen, later) || directoryWentUnseen(seen, later)) {
       add_self(forOwnerAlone(record.attributes));
     }
+    if (seen.next == later.count) return guards;
+    const std::shared_ptr<SnapshotReader> next = later.open(seen.next);
     const std::optional<ObjectId> successor = successorIn(*next, seen);
     if (!successor) break;
     seen = {next, seen.next + 1, *successor};

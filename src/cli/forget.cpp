@@ -84,7 +84,12 @@ std::string chosenSource(Session& session, const Options& options) {
   const ForgetOptions& forget = options.forget;
   if (!forget.source.empty()) return session.sourceToRemoveFrom(forget.source);
   // A configuration's policy is for its own source.
-  return options.all_sources || forget.policy == RetentionPolicy{} ? "" : session.configuredSourceName();
+  if (options.all_sources || forget.policy == RetentionPolicy{}) return "";
+  std::string name = session.configuredSourceName();
+  if (name.empty() || !session.configured_name.empty() || session.sourceNames().contains(name)) return name;
+  fail(Fault::kNotFound,
+       "there is no snapshot of {} under its default name. If its backups have a --name, set `name` under [backup]",
+       session.configured_source);
 }
 
 Exit forgetChosen(Session& session, const Options& options) {

@@ -16,6 +16,7 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kDateBytes = 10;
+constexpr int64_t kNightSeconds = 12h / 1s;
 
 bool isIdOrLatest(ByteView text) { return text == "latest" || text.find_first_not_of("0123456789abcdef") == text.npos; }
 
@@ -111,8 +112,8 @@ Presence presenceIn(Session& session, const SnapshotInfo& info, ByteView typed) 
   return is_empty || is_stale ? Presence::kListed : Presence::kSaved;
 }
 
-// The newest snapshot that has the path, among one from each of the sources. Configured ones are all of the same
-// night, and there the innermost is the one that is meant for the path.
+// The newest snapshot that has the path, among one from each of the sources. Of configured ones that were
+// saved in the same night, the innermost is the one that is meant for the path.
 SnapshotInfo findAmong(Session& session, const std::string& which, const std::set<std::string>& sources,
                        ByteView typed) {
   std::vector<std::pair<Presence, SnapshotInfo>> found;
@@ -123,9 +124,11 @@ SnapshotInfo findAmong(Session& session, const std::string& which, const std::se
     });
   }
   if (found.empty()) return findIn(session, which, *sources.begin());
+  const Time newest = std::ranges::max(found, {}, [](const auto& each) { return each.second.time(); }).second.time();
   const auto rank = [&](const auto& each) {
     const auto& [presence, info] = each;
-    return std::tuple(presence, isConfigured(session, info.source) ? info.location.size() : 0, info.time());
+    const bool same_night = isConfigured(session, info.source) && newest.seconds - info.time().seconds < kNightSeconds;
+    return std::tuple(presence, same_night ? info.location.size() : 0, info.time());
   };
   SnapshotInfo best = std::ranges::max_element(found, {}, rank)->second;
   warn(fmt::format("{} lies in several sources: {}. This is {}, of {}; --source chooses another", shownPath(typed),

@@ -270,3 +270,25 @@ def test_a_directory_that_is_held_open_and_listed_keeps_no_access(repo, public, 
     (source / "team").chmod(0o700)
     repo.backup(source)
     assert "PermissionError" in user.wait(1, seconds=90).stderr
+
+
+@needs_fuse
+@needs_root
+def test_a_shared_mount_closes_what_lies_below_a_directory_that_was_closed_unseen(repo, owned, public, mount):
+    source = public / "source"
+    names = ("unchanged", "gone/file", "covered/file")
+    for name in names:
+        write(source / name, b"x", 0o644).parent.chmod(0o755)
+    first = repo.backup(source)["snapshot"]
+    (source / "gone/file").unlink()
+    repo.backup(source)
+    (source / "gone").chmod(0o700)
+    closed = repo.backup(source)["snapshot"]
+    (source / "gone").rmdir()
+    cover = owned(Local, "tmpfs", source / "covered")
+    cover.path.chmod(0o700)
+    repo.backup(source)
+    cover.stop()
+    repo("forget", closed)
+    old = mount("--allow-other") / "ids" / first
+    assert [name for name in names if reads(5001, old / name)] == ["unchanged"]

@@ -149,3 +149,9 @@ def test_what_an_outer_source_only_lists_does_not_shadow_the_inner_one(repo, own
     assert repo("dump", "latest", project / "file").out == b"new"
     repo("restore", f"latest:{project}", tmp_path / "out", *(["--overwrite", "always"] if configured else []))
     assert (tmp_path / "out/file").read_bytes() == b"new"
+
+
+def test_an_inner_source_whose_backups_have_stopped_yields_to_the_outer_one(repo, home, tmp_path):
+    configure(repo, tmp_path, table("home", home) + table("once", home / "ann"))
+    repo("restore", f"latest:{home}/ann", home / "ann", "--overwrite", "always")
+    assert (home / "ann/README").read_bytes() == b"june"
