@@ -70,7 +70,7 @@ void giveLastCopy(Walk& walk, Predecessors& predecessors, ObjectId id, Step& ste
   for (const Place& place : walk.catalog.places(id, kMostLinks)) {
     const ObjectId former = predecessors.fileAt(place);
     std::optional<ObjectRecord> copy = former ? walk.last().record(former) : std::nullopt;
-    if (!copy || copy->data == ObjectRecord::kMissing || walk.isDamaged(former)) continue;
+    if (!copy || copy->data == ObjectRecord::kMissing || (former != id && walk.isDamaged(former))) continue;
     copy->old = true;
     copy->settled = false;
     copy->version = kNoVersion;
@@ -92,15 +92,14 @@ void findLastCopies(Walk& walk, const KeyRange& range, Step& step) {
     if (note.id && explainsSkip(note.reason) && (ids.empty() || ids.back() != note.id)) ids.push_back(note.id);
   }
   Predecessors predecessors(walk);
-  parallelFor(ids.size(), kAtOnce, [&](size_t i) {
-    if (!walk.isDamaged(ids[i])) giveLastCopy(walk, predecessors, ids[i], step);
-  });
+  parallelFor(ids.size(), kAtOnce, [&](size_t i) { giveLastCopy(walk, predecessors, ids[i], step); });
 }
 
 }  // namespace
 
 bool mayLackCopies(Planner& run) {
-  return (run.state.base || run.state.former) && !tonightsNotes(run.stage.tables, run.state).empty();
+  return (run.state.base || run.state.former) && !run.state.gave_up_contents &&
+         !tonightsNotes(run.stage.tables, run.state).empty();
 }
 
 void planLastCopies(Planner& run) {

@@ -2,9 +2,11 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
+#include "backup/catchup/marks.h"
 #include "backup/closing/order.h"
 #include "backup/list/following.h"
 #include "backup/program.h"
+#include "backup/reread.h"
 #include "backup/rolling/rolling.h"
 #include "backup/walk/filter.h"
 
@@ -36,6 +38,35 @@ void startFromBase(Planner& run) {
   run.state.walk_began = run.context.services.clock();
 }
 
+void prepareNewWalk(Planner& run, const std::string& reason) {
+  BackupState& state = run.state;
+  forgetSavedFiles(run.stage);
+  state.rescan_reason = reason;
+  state.relist = {};
+  state.repairs = 0;
+  state.gave_up_contents = false;
+  ++state.restarts;
+  if (state.mode != BackupMode::kFull) state.mode = BackupMode::kRescan;
+  if (state.logged) closeLogs(run.context, state);
+  state.logged = state.logged && state.restarts < kMostRestartsWithLog;
+  if (!state.logged) return;
+  const std::optional<std::string> no_log = openLogs(run.context, state);
+  if (!state.logged) state.rescan_reason += ", and " + no_log.value_or("");
+}
+
+// Until the catch-up has touched it, a walk's catalog is as good a start for a rescan as a short night's snapshot.
+// So what the run has acknowledged stays, also if it closes before the rescan gets there.
+void rescanOwnCatalog(Planner& run, const std::string& reason) {
+  std::erase_if(run.stage.tables, [](const auto& table) {
+    const TableId id = table.first;
+    return id == kUnlistedTable || id == kUnseenTable || id == kWalkedTable || id == kCarriedPlaces ||
+           id >= kFirstCatchUpTable;
+  });
+  prepareNewWalk(run, reason);
+  beginOrder(run);
+  run.state.walk_began = run.context.services.clock();
+}
+
 }  // namespace
 
 void openBackupRun(Planner& run) {
@@ -47,16 +78,17 @@ void openBackupRun(Planner& run) {
   state.result.sequence = context.repository.nextSequence(parameters.name);
   tables[kDamagedTable] = context.repository.damagedFiles(parameters.name);
   // The id zero stands for the last snapshot's catalog.
-  const bool catalog_damaged = TableReader(run.cache, tables[kDamagedTable]).get(idKey({})).has_value();
+  const bool catalog_damaged = foundBaseDamaged(run) || TableReader(run.cache, tables[kDamagedTable]).get(idKey({}));
   state.base = head;
   BackupResume resume;
   bool same_ids = false;
   if (head) {
     resume = resumeOf(context.repository, context.source, parameters, *head).value_or(BackupResume{});
     same_ids = context.source.kinship(resume.identity) == Kinship::kSame;
-    if ((parameters.full && !resume.full_goes_on) || catalog_damaged || !same_ids) state.base.reset();
+    if (catalog_damaged || !same_ids) state.base.reset();
   }
-  state.closing = {.must_finish_walk = state.base && resume.rescan_cut_short, .source = context.source.info()};
+  const bool full = !state.base || (parameters.full && !resume.full_goes_on);
+  state.closing = {.must_finish_walk = !full && resume.rescan_cut_short, .source = context.source.info()};
   const Snapshot& base = context.base(state);
   state.base_stamp = base.stamp;
   run.stage.stamp = std::max(run.stage.stamp, base.stamp + 1);
@@ -64,24 +96,26 @@ void openBackupRun(Planner& run) {
   std::optional<std::string> reason = reasonToWalk(parameters, resume);
   if (!reason && state.base && base.facts.revision < kNamesRevision)
     reason = "the last snapshot was made by an older release, and may lack names";
-  if (!reason && state.base && parameters.changes) reason = flawOfList(run);
+  if (!reason && !full && parameters.changes) reason = flawOfList(run);
   // A lasting log would fill up on the nights that follow a list.
   const ChangeLog* log = context.source.changeLog();
-  const bool uses_log = !parameters.changes || ((reason || !state.base) && log != nullptr && !log->persistent());
+  const bool uses_log = !parameters.changes || ((reason || full) && log != nullptr && !log->persistent());
   const std::optional<std::string> no_log = uses_log ? openLogs(context, state) : std::nullopt;
   if (!reason) reason = no_log;
   const BackupMode following = parameters.changes ? BackupMode::kList : BackupMode::kLog;
-  state.mode = !state.base ? BackupMode::kFull : reason ? BackupMode::kRescan : following;
+  state.mode = full ? BackupMode::kFull : reason ? BackupMode::kRescan : following;
   // A first run has nothing to explain, unless a log that is there cannot be used.
   const bool keeps_log = log != nullptr || !context.source.info().log_needs.empty();
-  if (!state.base) reason = !state.logged && keeps_log ? no_log : std::nullopt;
+  if (full) reason = !state.logged && keeps_log ? no_log : std::nullopt;
   if (state.rescan_reason.empty()) state.rescan_reason = reason.value_or("");
   if (state.mode != BackupMode::kLog) tables[kReusableTable] = tableOf(base.tables, kObjectsTable);
   startFromBase(run);
   openRolling(run, resume.turns);
+  openRereading(run, full);
+  state.has_more_rights = context.source.info().trust.all_xattrs && !base.facts.trust.all_xattrs;
   if (state.base || resume.identity.empty() || catalog_damaged) return;
   const Snapshot former = context.repository.load(*head);
-  state.former = {former.root, same_ids};
+  state.former = {former.root};
   tables[kFormerNamesTable] = tableOf(former.tables, kNamesTable);
   tables[kReusableTable] = tableOf(former.tables, kObjectsTable);
 }
@@ -96,18 +130,7 @@ void startOver(Planner& run, const std::string& reason) {
   for (const Segment& segment : run.stage.tables[kObjectsTable]) {
     if (std::ranges::count(reusable, segment) == 0) reusable.push_back(segment);
   }
-  forgetSavedFiles(run.stage);
-  state.rescan_reason = reason;
-  state.relist = {};
-  state.repairs = 0;
-  ++state.restarts;
-  if (state.base) state.mode = BackupMode::kRescan;
-  if (state.logged) closeLogs(run.context, state);
-  state.logged = state.logged && state.restarts < kMostRestartsWithLog;
-  if (state.logged) {
-    const std::optional<std::string> no_log = openLogs(run.context, state);
-    if (!state.logged) state.rescan_reason += ", and " + no_log.value_or("");
-  }
+  prepareNewWalk(run, reason);
   startFromBase(run);
 }
 
@@ -115,10 +138,15 @@ void startOverAfterMiss(Planner& run) {
   startOver(run, "the rolling rescan found a name that had changed with no record of it");
 }
 
-void startOverAfterGap(Planner& run) { startOver(run, "the change log had a gap during the run"); }
+void startOverAfterGap(Planner& run) {
+  const CatchUpState& catch_up = run.state.catch_up;
+  const bool has_only_walked = run.state.mode != BackupMode::kLog && !catch_up.arrivals_stale && catch_up.retakes == 0;
+  (has_only_walked ? rescanOwnCatalog : startOver)(run, "the change log had a gap during the run");
+}
 
 void forgetSavedFiles(Stage& stage) {
-  for (const char* name : {"files", "directories", kDroppedTasksCounter}) stage.counters.erase(name);
+  for (const char* name : {"files", "directories", kDroppedTasksCounter, kPendingNamesCounter.data()})
+    stage.counters.erase(name);
 }
 
 }  // namespace sheaf

@@ -6,6 +6,7 @@
 #include "backup/closing/closing.h"
 #include "backup/list/following.h"
 #include "backup/open.h"
+#include "backup/reread.h"
 #include "backup/rolling/rolling.h"
 #include "backup/tidy.h"
 #include "backup/walk/filter.h"
@@ -20,7 +21,7 @@ constexpr std::string_view kSkipped = "audit_skipped";
 constexpr std::string_view kSkippedBytes = "audit_skipped_bytes";
 constexpr std::string_view kSkippedBytesHigh = "audit_skipped_bytes_high";
 constexpr std::string_view kErrors = "audit_errors";
-constexpr uint32_t kMostRepairs = 4;
+constexpr uint32_t kMostRepairs = 6;
 constexpr uint32_t kMostFailedSeals = 3;
 // Each note costs lookups at random places of the catalog.
 constexpr size_t kNotesAtOnce = 16;
@@ -78,8 +79,10 @@ void planRepair(Planner& run) {
   ++run.state.repairs;
   if (totalsOf(run).names_match) return;
   // Which names are too many can be told only once the backlinks are true.
-  run.stage.tables.erase(kOrphanTable);
+  const bool salvages = counter(run.stage.counters, kSalvagedCounter) > 0 || run.state.failed_seals > 0;
+  if (!salvages || run.state.repairs == 1) run.stage.tables.erase(kOrphanTable);
   planMending(run);
+  if (salvages && run.state.repairs > 1) planSalvagingNames(run);
 }
 
 void planCycleCheck(Planner& run) { planReach(run.cache, run.stage); }
@@ -94,8 +97,8 @@ void startOverAfterFailedSeal(Planner& run) {
   const std::string failure = std::exchange(run.state.seal_failure, {});
   if (++run.state.failed_seals == kMostFailedSeals) {
     fail(Fault::kDamaged,
-         "the run will not become a snapshot: {}, also after new walks. Give it up with `sheaf abort`, and run `sheaf "
-         "check`. Then back up with --full",
+         "the run will not become a snapshot: {}, also after new walks. Give it up with `sheaf abort`, run `sheaf "
+         "check`, and back up again",
          failure);
   }
   startOver(run, failure);
@@ -145,8 +148,15 @@ void stageSnapshot(Planner& run) {
   snapshot.facts.oldest_look = turns.oldestLook();
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
   snapshot.facts.revision = kNamesRevision;
-  describeList(run, snapshot.facts);
-  const Bytes logs = resumeLogs(state);
+  describeRereads(run, snapshot.facts);
+  // What a rescan has not seen has the attributes that the last run could see.
+  const bool saw_all = state.mode != BackupMode::kLog && state.mode != BackupMode::kList && !run.has(kUnlistedTable) &&
+                       !cutRescanShort(run);
+  if (state.base && state.has_more_rights && !saw_all) snapshot.facts.trust.all_xattrs = false;
+  // Only a rescan finds all that was lost with what has been salvaged.
+  const bool salvaged = counter(stage.counters, kSalvagedCounter) > 0;
+  if (!salvaged) describeList(run, snapshot.facts);
+  const Bytes logs = salvaged ? Bytes() : resumeLogs(state);
   BackupResume resume{parameters.identity, describeRules(parameters), logs, bytes, turns};
   describePending(run, snapshot.info, resume);
   snapshot.resume = encode(resume);
@@ -177,7 +187,7 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
       notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
       pending_(context, stage),
       left_unproved_(state.closing.blind || windDownOf(stage.counters) != WindDown::kNone),
-      packs_(context, stage, catalog) {}
+      packs_(context, stage, catalog, left_unproved_ || state.failed_seals + 1 == kMostFailedSeals) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {
   kinds.add(SealTask::kSweepNotes, *this, &Sealing::sweepNotes);
@@ -198,6 +208,13 @@ void Sealing::audit(const Task& task, Step& step) {
     if (found.surplus_names && !state_.catch_up.traits.names_victims &&
         catalog_.record(found.id)->attributes.type != FileType::kDirectory)
       return countLinksByNames(step, found.id);
+    // A new walk may do better, but it takes time, and has to start from the last snapshot.
+    if (state_.failed_seals > 0 || left_unproved_) {
+      step.count(kSalvagedCounter);
+      if (!found.surplus_names) return salvageObject(step, found.id);
+      for (const Place& place : catalog_.places(found.id, SIZE_MAX)) putLookupFailed(step, place, EIO);
+      return dropSurplusNames(step, found.id);
+    }
     step.put(kDefectsTable, idKey(found.id), found.what);
     step.put(kDamagedTable, idKey(found.id), {});
   };

@@ -12,6 +12,7 @@
 #include "backup/list/following.h"
 #include "backup/open.h"
 #include "backup/relist/passes.h"
+#include "backup/reread.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal.h"
 #include "backup/tidy.h"
@@ -34,6 +35,7 @@ bool fromList(Planner& run) { return run.state.mode == BackupMode::kList; }
 bool walks(Planner& run) { return !fromLog(run); }
 bool lacksBase(Planner& run) { return !run.state.base; }
 bool isFrozen(Planner& run) { return !run.state.logged && run.context.source.info().trust.frozen(); }
+bool isRepairing(Planner& run) { return run.state.repairs > 0; }
 bool lacksLog(Planner& run) { return !run.state.logged; }
 // Once a directory is dropped, nothing shows which backlinks into it had lost their names before.
 bool rescanLeftOrphans(Planner& run) { return walks(run) && !run.state.firstWalk() && run.has(kOrphanTable); }
@@ -78,11 +80,14 @@ const Row kPostponedWork[] = {
 
 const Row kStages[] = {
   {.id = "open",                .shown = "open", .plan = openBackupRun,
-                                .jumps = {{fromList, "list/carry"}, {nullptr, "walk/tree"}}},
+                                .jumps = {{fromList, "list/carry"}, {buildsFullOnBase, "open/verify"},
+                                          {nullptr, "walk/tree"}}},
+  {.id = "open/verify",         .shown = "open", .plan = planVerifyingBase,
+                                .jumps = {{foundBaseDamaged, "open"}, {nullptr, "walk/tree"}}},
   {.id = "open/after a miss",   .shown = "open", .plan = startOverAfterMiss, .jumps = {{nullptr, "open/merge"}}},
   {.id = "open/after a gap",    .shown = "open", .plan = startOverAfterGap, .jumps = {{nullptr, "open/merge"}}},
   {.id = "open/after the seal", .shown = "open", .plan = startOverAfterFailedSeal},
-  {.id = "open/merge",          .shown = "open", .plan = mergeReusable, .repeats = true},
+  {.id = "open/merge",          .shown = "open", .reads = {kCatalog}, .plan = mergeReusable, .repeats = true},
 
   // A full run or a rescan walks. A run from the log only reads again what was found damaged.
   {.id = "walk/tree",           .shown = "walk", .due = walks, .plan = planWalk, .chores = kRounds},
@@ -98,7 +103,7 @@ const Row kStages[] = {
                                 .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying,
-                                .jumps = {{walkWasCutShort, "open/after a gap"}, {isFrozen, "seal/unproved"},
+                                .jumps = {{walkWasCutShort, "open/after a gap"}, {isFrozen, "reread"},
                                           {lacksLog, "relist/owed files"}}},
 
   // With a log: the catch-up (docs/churn.md).
@@ -148,7 +153,7 @@ const Row kStages[] = {
                                 .reads = {kCatalog, kClaims, kLateMarks}, .drains = {kUnsettledFiles},
                                 .plan = planSettlingFiles, .repeats = true},
   {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying,
-                                .jumps = {{nullptr, "seal/unproved"}}},
+                                .jumps = {{nullptr, "reread"}}},
 
   // With a list of changes: the walk starts from each of its paths (docs/change-lists.md).
   {.id = "list/carry",          .shown = "walk", .plan = planCarriedHints},
@@ -166,7 +171,7 @@ const Row kStages[] = {
   {.id = "list/share",          .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
                                 .chores = kReadingAndTidying, .finish = endShare},
   {.id = "list/judge share",    .shown = "rolling rescan", .drains = {kDifferencesTable}, .plan = planJudgingShare,
-                                .jumps = {{missedAName, "open/after a miss"}, {nullptr, "seal/unproved"}}},
+                                .jumps = {{missedAName, "open/after a miss"}, {nullptr, "reread"}}},
 
   // With neither: passes that list again what has changed.
   {.id = "relist/owed files",   .shown = "list again", .due = has<kLossesTable>,
@@ -187,7 +192,11 @@ const Row kStages[] = {
   {.id = "relist/settle",       .shown = "settling", .due = has<kUnsettledTable>, .reads = {kCatalog},
                                 .drains = {kUnsettledTable}, .plan = planSettling},
   {.id = "relist/claims",       .shown = "settling", .due = has<kNameClaimsTable>, .reads = {kCatalog},
-                                .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying},
+                                .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying,
+                                .jumps = {{isRepairing, "seal/unproved"}}},
+
+  {.id = "reread",              .shown = "walk", .due = owesRereads, .reads = {kCatalog}, .plan = planRereads,
+                                .chores = kReadingAndTidying},
 
   {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},

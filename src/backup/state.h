@@ -78,20 +78,25 @@ struct BackupState {
   RelistState relist;
   ClosingState closing;
   RollingState rolling;
+  RereadState reread;
   uint32_t repairs = 0;
+  bool gave_up_contents = false;  // that the store has lost
   Counters before_audit;
   SnapshotInfo result;  // in the last stage
 
   // Whether the row's id starts with `part`: "walk", "catch-up", "relist" or "seal".
   bool in(std::string_view part) const { return cursor.row.starts_with(part); }
+  // Whether the catalog may have rows that this walk has not written.
+  bool walksOverRows() const { return base || restarts > 0; }
   // Whether the run is walking, with nothing to compare the tree with.
-  bool firstWalk() const { return in("walk") && !base && restarts == 0; }
+  bool firstWalk() const { return in("walk") && !walksOverRows(); }
 };
 
 // Each part numbers its kinds of task from here on. The walk and the passes start at zero, and the audit at 56.
 constexpr uint8_t kFirstTidyKind = 48;
 constexpr uint8_t kFirstCatchUpKind = 64;
 constexpr uint8_t kFirstSealKind = 128;
+constexpr uint8_t kFirstRereadKind = 192;
 constexpr uint8_t kFirstClosingKind = 200;
 
 }  // namespace sheaf

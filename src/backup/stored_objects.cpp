@@ -18,7 +18,7 @@ constexpr size_t kSampledPacks = 64;
 Partitioning checking(size_t width) { return {SealTask::kCheckPacks, 256, 0, shareOf(width, 4)}; }
 Partitioning finding(size_t width) { return {SealTask::kFindLostFiles, 16384, kIdBytes, shareOf(width, 8)}; }
 
-// Calls visit(id, content) for the rows in `range` until it returns false.
+// Calls visit(key, content, unfinished) for the rows in `range` until it returns false.
 template <typename Visit>
 void forEachContent(TableReader& objects, const KeyRange& range, Visit visit) {
   std::optional<uint64_t> attempt;
@@ -29,10 +29,11 @@ void forEachContent(TableReader& objects, const KeyRange& range, Visit visit) {
       const ObjectRecord record = decodeRecord(rows.row()->value);
       attempt = record.data == ObjectRecord::kChunked ? std::optional(record.attempt) : std::nullopt;
       content = record.content;
-    } else if (key.part == ObjectPart::kChunk && key.first == attempt) {
+    } else if (key.part == ObjectPart::kChunk) {
       content = decode<Chunk>(rows.row()->value).content;
     }
-    if (content.size != 0 && !visit(key.id, content)) return;
+    const bool unfinished = key.part == ObjectPart::kChunk && key.first != attempt;
+    if (content.size != 0 && !visit(rows.row()->key, content, unfinished)) return;
   }
 }
 
@@ -71,6 +72,7 @@ bool foundAllPacks(Planner& run) { return run.added(kLostPacksCounter) == 0; }
 void planFindingLostFiles(Planner& run) { run.partition(kObjectsTable, finding(run.width)); }
 
 void endFindingLostFiles(Planner& run) {
+  run.state.gave_up_contents = true;
   if (run.added(kToReadCounter) > 0 || run.added(kGivenUpCounter) == 0) {
     run.state.seal_failure = "the store has lost contents that the snapshot needs";
   }
@@ -97,12 +99,13 @@ std::optional<std::string> lostSegment(Store& store, const Tables& tables, const
   return lost;
 }
 
-PackChecker::PackChecker(BackupContext& context, const Stage& stage, CatalogView& catalog)
+PackChecker::PackChecker(BackupContext& context, const Stage& stage, CatalogView& catalog, bool gives_up)
     : catalog_(catalog),
       uses_(context.services.cache, tableOf(stage.tables, inputOf(kPackUsesTable))),
       damaged_(context.services.cache, tableOf(stage.tables, kDamagedTable)),
       contents_(context.repository.store(), context.repository.sealer()),
-      width_(context.source.info().width) {
+      width_(context.source.info().width),
+      gives_up_(gives_up) {
   contents_.useOpenRun(context.services.run, tableOf(stage.tables, kPackPlacesTable));
 }
 
@@ -129,30 +132,29 @@ void PackChecker::checkUses(const KeyRange& range, Step& step) {
 void PackChecker::checkSample(const KeyRange& range, Step& step) {
   std::vector<ContentRef> sample;
   uint64_t seen = 0;
-  forEachContent(catalog_.objects, range, [&](ObjectId, const ContentRef& content) {
+  forEachContent(catalog_.objects, range, [&](ByteView, const ContentRef& content, bool) {
     if (std::ranges::count(sample, content.pack, &ContentRef::pack) == 0) sample.push_back(content);
     return sample.size() < kSampledPacks && ++seen < kSampledRows;
   });
   check(sample, step);
 }
 
-// The run has had its chance to read the file again. The next one tries too.
-void PackChecker::giveUp(ObjectId id, Step& step) {
-  const ObjectRecord record{.attributes = catalog_.record(id)->attributes, .data = ObjectRecord::kMissing};
-  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
-  putNote(step, {.reason = Note::kUnreadable, .id = id, .error = EIO});
-  step.put(kRevisitTable, idKey(id), encode(FileType::kRegular));
-  step.count(kGivenUpCounter);
-}
-
 void PackChecker::findLostFiles(const KeyRange& range, Step& step) {
   if (spawnPartitions(catalog_.objects, range, finding(width_), step)) return;
   ObjectId last_lost;
-  forEachContent(catalog_.objects, range, [&](ObjectId id, const ContentRef& content) {
+  forEachContent(catalog_.objects, range, [&](ByteView key, const ContentRef& content, bool unfinished) {
+    const ObjectId id = keyId(key);
     if (id == last_lost || contents_.holds(content)) return true;
+    if (unfinished) {
+      // The night that goes on with the file reads the gap.
+      step.erase(kObjectsTable, key);
+      step.count(kGivenUpCounter);
+      return true;
+    }
     last_lost = id;
-    if (damaged_.get(idKey(id))) {
-      giveUp(id, step);
+    if (gives_up_ || damaged_.get(idKey(id))) {
+      giveUpContents(step, id, *catalog_.record(id));
+      step.count(kGivenUpCounter);
     } else {
       step.put(kDamagedTable, idKey(id), {});
       step.count(kToReadCounter);

@@ -33,14 +33,14 @@ bool wasWrittenBy(const Segment& segment, const std::string& run);
 
 class PackChecker {
  public:
-  PackChecker(BackupContext& context, const Stage& stage, CatalogView& catalog);
+  // With `gives_up`, the run will read no lost file again.
+  PackChecker(BackupContext& context, const Stage& stage, CatalogView& catalog, bool gives_up);
   void addTasks(TaskKinds& kinds);
 
  private:
   void check(const std::vector<ContentRef>& contents, Step& step);
   void checkUses(const KeyRange& range, Step& step);
   void checkSample(const KeyRange& range, Step& step);
-  void giveUp(ObjectId id, Step& step);
   void findLostFiles(const KeyRange& range, Step& step);
 
   CatalogView& catalog_;
@@ -48,6 +48,7 @@ class PackChecker {
   TableReader damaged_;
   ContentReader contents_;
   size_t width_;
+  bool gives_up_;
 };
 
 }  // namespace sheaf

@@ -10,6 +10,13 @@ void putUnlisted(Step& step, ObjectId id, int error) {
   if (error == kPostponed.error) step.count(kPendingNamesCounter);
 }
 
+void giveUpContents(Step& step, ObjectId id, const ObjectRecord& record) {
+  step.put(kObjectsTable, recordKey(id),
+           encodeRecord({.attributes = record.attributes, .data = ObjectRecord::kMissing}));
+  putNote(step, {.reason = Note::kUnreadable, .id = id, .error = EIO});
+  step.put(kRevisitTable, idKey(id), encode(record.attributes.type));
+}
+
 void putLookupFailed(Step& step, const Place& place, int error) {
   putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = error});
   if (error == kPostponed.error) step.count(kPendingNamesCounter);

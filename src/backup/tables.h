@@ -95,6 +95,8 @@ std::optional<Note> reasonToSkip(TableReader& notes, ObjectId id, uint64_t base_
 // A free name~id, for an object whose own name is taken or unknown.
 Place placeWithIdSuffix(CatalogView& catalog, const Place& wanted, ObjectId id);
 
+// Lists a file as unreadable, without contents. The next run tries it again.
+void giveUpContents(Step& step, ObjectId id, const ObjectRecord& record);
 // Marks a directory whose listing failed, whatever ranges it has.
 void putUnlisted(Step& step, ObjectId id, int error);
 

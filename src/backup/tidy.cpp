@@ -10,8 +10,10 @@ namespace sheaf {
 namespace {
 
 // What follows the id in a key of kOrphanTable.
+constexpr ByteView kBroken = "b";
 constexpr ByteView kChunks = "c";
 constexpr ByteView kDead = "d";
+constexpr ByteView kEntries = "e";
 constexpr ByteView kTooFewLinks = "l";
 constexpr ByteView kSurplusNames = "s";
 
@@ -35,6 +37,7 @@ Partitioning tidying(SegmentCache& cache, const Tables& tables, size_t width) {
   return {TidyTask::kTidy, rows, kIdBytes, shareOf(width, 2)};
 }
 
+Partitioning salvaging(size_t width) { return {TidyTask::kSalvageNames, 4096, 0, shareOf(width, 2)}; }
 Partitioning mending(size_t width) { return {TidyTask::kMendBacklinks, 4096, 0, shareOf(width, 2)}; }
 
 // The seal would have to look the object up to find this out of date.
@@ -55,6 +58,8 @@ bool tidyBySummary(ObjectId id, const std::optional<ObjectSummary>& summary, Ste
 void dropIfNameless(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id), {}); }
 Bytes deathKey(ObjectId id) { return idKey(id).append(kDead); }
 void dropUnusedChunks(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kChunks), {}); }
+void dropEntriesOfFile(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kEntries), {}); }
+void salvageObject(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kBroken), {}); }
 void countLinksByNames(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kTooFewLinks), {}); }
 void dropSurplusNames(Step& step, ObjectId id) { step.put(kOrphanTable, idKey(id).append(kSurplusNames), {}); }
 
@@ -65,8 +70,14 @@ void planMending(Planner& run) {
   planPartitions(run.cache, changed, mending(run.width), run.stage.tasks);
 }
 
+void planSalvagingNames(Planner& run) {
+  const Table changed = newerThan(run.stage.tables[kNamesTable], run.state.base_stamp);
+  planPartitions(run.cache, changed, salvaging(run.width), run.stage.tasks);
+}
+
 Tidier::Tidier(Walk& walk, const Stage& stage)
-    : state_(walk.state),
+    : walk_(walk),
+      state_(walk.state),
       catalog_(walk.catalog),
       width_(walk.source.info().width),
       judge_(walk.cache, stage.tables, catalog_, state_.base_stamp),
@@ -79,6 +90,7 @@ Tidier::Tidier(Walk& walk, const Stage& stage)
 void Tidier::addTasks(TaskKinds& kinds) {
   kinds.add(TidyTask::kTidy, *this, &Tidier::tidy);
   kinds.add(TidyTask::kDrop, [this](const Task& task, Step& step) { drop(task.state, step); });
+  kinds.add(TidyTask::kSalvageNames, *this, &Tidier::salvageNames);
   kinds.add(TidyTask::kMendBacklinks, *this, &Tidier::mendBacklinks);
 }
 
@@ -103,6 +115,10 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
     const ByteView what = ByteView(keys[i]).substr(kIdBytes);
     if (what == kSurplusNames) {
       trimNames(id, step);
+    } else if (what == kEntries) {
+      dropFormerEntries(id, step);
+    } else if (what == kBroken) {
+      salvage(id, step);
     } else if (what == kTooFewLinks) {
       ObjectRecord record = *catalog_.record(id);
       record.attributes.links = catalog_.places(id, SIZE_MAX).size();
@@ -216,6 +232,50 @@ void Tidier::dropEntries(const KeyRange& range, bool may_keep, Step& step) {
   }
 }
 
+void Tidier::dropFormerEntries(ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = catalog_.record(id);
+  if (record && record->attributes.type == FileType::kDirectory) return;
+  dropRows(id, partRange(id, ObjectPart::kListed), {}, step);
+  step.spawn(makeTask(TidyTask::kDrop, DropTask{true, prefixRange(idKey(id))}, shareOf(width_, 64)));
+}
+
+void Tidier::salvage(ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = catalog_.record(id);
+  std::vector<Place> places = catalog_.places(id, SIZE_MAX);
+  dropFormerEntries(id, step);
+  if (!record || (places.empty() && id != catalog_.root)) {
+    for (const Place& place : places) takeName(id, place, step);
+    if (places.empty()) places.push_back(placeWithIdSuffix(catalog_, {catalog_.root}, id));
+    for (const Place& place : places) putLookupFailed(step, place, EIO);
+    step.put(kOrphanTable, deathKey(id), {});
+    return dropIfNameless(step, id);
+  }
+  if (record->attributes.type != FileType::kDirectory) return giveUpContents(step, id, *record);
+  putUnlisted(step, id, EIO);
+  if (record->old) putNote(step, {.reason = Note::kUnreadable, .id = id, .error = EIO});
+}
+
+void Tidier::salvageNames(const KeyRange& range, Step& step) {
+  TableReader changed(walk_.cache, newerThan(tableOf(walk_.tables, kNamesTable), state_.base_stamp));
+  if (spawnPartitions(changed, range, salvaging(width_), step)) return;
+  for (Cursor rows = changed.scan(range, Deletions::kShow); rows.row(); rows.next()) {
+    const Place place = parseNameKey(rows.row()->key);
+    const NameRow row = catalog_.name(place).value_or(NameRow{.excluded = true});
+    const auto links = [&](ObjectId id) { return catalog_.objects.get(backlinkKey(id, place.parent, place.name)); };
+    const auto giveUp = [&](ObjectId id) {
+      takeName(id, place, step);
+      dropIfNameless(step, id);
+      putLookupFailed(step, place, EIO);
+      step.count(kSalvagedCounter);
+    };
+    const NameRow last = walk_.base().name(place).value_or(NameRow{.excluded = true});
+    if (!last.excluded && (row.excluded || row.id != last.id) && links(last.id)) giveUp(last.id);
+    if (row.excluded) continue;
+    const std::optional<ObjectRecord> record = catalog_.record(row.id);
+    if (!record || record->attributes.type != row.type || !links(row.id)) giveUp(row.id);
+  }
+}
+
 void Tidier::trimNames(ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = catalog_.record(id);
   const bool file = record && record->attributes.type != FileType::kDirectory;
@@ -252,9 +312,13 @@ void Tidier::mendBacklinks(const KeyRange& range, Step& step) {
     const bool parent_stays = row || catalog_.record(place.parent);
     // The passes have taken the loser for saved, with all that lies below it.
     if (parent_stays && !state_.logged && state_.in("seal")) return markUnsettled(id, 0, step);
-    // A name that is simply missing is no such loser, and the audit must go on refusing it.
+    // A name that is simply missing is no such loser, and the audit must refuse it at first.
     // But the winner's row may have been taken back, if the log has hidden the loser's end.
-    if (!row && parent_stays && state_.catch_up.traits.names_victims) return;
+    if (!row && parent_stays && state_.catch_up.traits.names_victims) {
+      if (state_.failed_seals == 0) return;
+      putLookupFailed(step, place, EIO);
+      step.count(kSalvagedCounter);
+    }
     if (const auto record = !row && parent_stays ? catalog_.record(id) : std::nullopt) {
       return putName(step, place, {id, record->attributes.type});
     }

@@ -14,7 +14,7 @@
 
 namespace sheaf {
 
-enum class TidyTask : uint8_t { kTidy = kFirstTidyKind, kDrop, kMendBacklinks, kStoreAgain };
+enum class TidyTask : uint8_t { kTidy = kFirstTidyKind, kDrop, kMendBacklinks, kStoreAgain, kSalvageNames };
 
 // The key of kOrphanTable that says that the object is not to keep its last place (backup/last_places.h).
 Bytes deathKey(ObjectId id);
@@ -22,6 +22,11 @@ Bytes deathKey(ObjectId id);
 constexpr std::string_view kDroppedObjectsCounter = "objects_dropped";
 // Drops the chunks of every attempt but those that the record names.
 void dropUnusedChunks(Step& step, ObjectId id);
+// For a directory whose id has gone to something else.
+void dropEntriesOfFile(Step& step, ObjectId id);
+constexpr std::string_view kSalvagedCounter = "audit_salvaged";
+// For an object that keeps failing the audit. It becomes an error of the snapshot, with as much of it as is sound.
+void salvageObject(Step& step, ObjectId id);
 // For a file that was read after it had lost names which the snapshot rightly has.
 void countLinksByNames(Step& step, ObjectId id);
 // For an object that was met in several places as it moved, or has left a place that the run could not look at.
@@ -31,6 +36,8 @@ void planTidy(Planner& run);
 // Where one stage lists a name twice and finds two objects, one row wins and both backlinks stay. These
 // tasks erase the loser's, also where the whole directory has been dropped since.
 void planMending(Planner& run);
+// If names and backlinks still disagree, each such name becomes an error.
+void planSalvagingNames(Planner& run);
 
 class Tidier {
  public:
@@ -49,8 +56,12 @@ class Tidier {
   bool isReached(ObjectId directory);
   void takeName(ObjectId id, const Place& place, Step& step);
   void dropEntries(const KeyRange& range, bool may_keep, Step& step);
+  void dropFormerEntries(ObjectId id, Step& step);
+  void salvage(ObjectId id, Step& step);
+  void salvageNames(const KeyRange& range, Step& step);
   void trimNames(ObjectId id, Step& step);
 
+  Walk& walk_;
   const BackupState& state_;
   CatalogView& catalog_;
   size_t width_;

@@ -7,6 +7,7 @@
 #include "backup/last_copies.h"
 #include "backup/list/following.h"
 #include "backup/relist/passes.h"
+#include "backup/reread.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal.h"
 #include "backup/tidy.h"
@@ -31,6 +32,7 @@ class BackupWorker final : public Worker {
     addClosingTasks(kinds_, walk_);
     addDamageTasks(kinds_, walk_);
     addLastCopyTasks(kinds_, walk_);
+    addRereadTasks(kinds_, walk_);
     tidier_.addTasks(kinds_);
     if (state_.in("catch-up")) addCatchUpTasks(kinds_, catch_up_.emplace(context, stage, walk_));
     if (state_.in("seal")) sealing_.emplace(context, stage, state_, walk_.catalog).addTasks(kinds_);

@@ -103,6 +103,8 @@ struct Schema<RunFacts> {
     visit(optional(11), &RunFacts::missed_changes);
     visit(optional(12), &RunFacts::late_token);
     visit(optional(13), &RunFacts::revision);
+    visit(optional(20), &RunFacts::reread_until);
+    visit(optional(21), &RunFacts::stores_again);
   }
 };
 

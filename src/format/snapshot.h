@@ -76,6 +76,8 @@ struct RunFacts {
   uint64_t missed_changes = 0;  // that the rolling rescan found, and the log or the list had not shown
   bool late_token = false;      // `list_token` was taken after the view was made, and no list covers the time between
   uint64_t revision = 0;        // of the rules that the names were found by; a run that has newer ones is a rescan
+  uint64_t reread_until = 0;    // the files whose records have no higher stamp have yet to be read again
+  bool stores_again = false;    // and to be stored again, for --full
 
   bool operator==(const RunFacts&) const = default;
   void encodeTo(Encoder& out) const;

@@ -18,9 +18,10 @@ struct Tree {
 
 using Tamper = std::function<void(const Tree&, TableReader& objects, std::map<TableId, RowBuffer>& rows)>;
 
-constexpr uint64_t kLateStamp = 1000;
+// Of the false rows: higher than any so far, and lower than those of repairs.
+uint64_t late_stamp = 0;
 
-Row erased(const Bytes& key) { return {key, {}, kLateStamp, true}; }
+Row erased(const Bytes& key) { return {key, {}, late_stamp, true}; }
 
 class TamperedProgram : public ForwardingProgram {
  public:
@@ -32,6 +33,8 @@ class TamperedProgram : public ForwardingProgram {
     const BackupState state = stage.state.empty() ? BackupState{} : decode<BackupState>(stage.state);
     if (state.in("seal") && state.failed_seals == tampered_ && tampered_ < times_) {
       ++tampered_;
+      late_stamp = ++stage.stamp;
+      ++stage.stamp;
       TableReader objects(services->cache, stage.tables[kObjectsTable]);
       std::map<TableId, RowBuffer> rows;
       tamper_(tree_, objects, rows);
@@ -50,29 +53,32 @@ class TamperedProgram : public ForwardingProgram {
   uint32_t tampered_ = 0;
 };
 
-// What a tampered run fails with. It must publish nothing.
+// How a run ends that is tampered with before every seal. It publishes a sound snapshot or none.
 std::string refusal(MemorySite& site, const Tree& tree, const Tamper& tamper) {
   const size_t snapshots = site.repository.snapshots().size();
   try {
-    TamperedProgram(*site.store, tree, tamper, UINT32_MAX).run(site);
+    const Oracle oracle(site.filesystem);
+    const SnapshotInfo info = TamperedProgram(*site.store, tree, tamper, UINT32_MAX).run(site);
+    EXPECT_EQ(oracle.check(site.repository, info), "");
+    EXPECT_GE(info.files, 3001);
+    return fmt::format("{}: {}", verdictName(info.verdict), site.repository.load(info).facts.rescan_reason);
   } catch (const Error& error) {
     EXPECT_EQ(error.fault(), Fault::kDamaged);
     EXPECT_EQ(site.repository.snapshots().size(), snapshots);
-    return error.what();
+    return fmt::format("refused: {}", error.what());
   }
-  return "accepted";
 }
 
-// In a full run, and in an incremental one.
-void expectRefused(const char* why, const Tamper& tamper) {
+// In a full run, and in an incremental one. A sound night follows each.
+void expectRefused(const char* why, const Tamper& tamper, const char* end = "partial") {
   onSite(1, {.page_entries = 4096, .width = 64}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     Tree tree{makeFiles(filesystem, {kRoot, "big"}, 3000), makeFiles(filesystem, {kRoot, "small"}, 1)};
     tree.file = filesystem.at({tree.small, "0"});
     tree.large = filesystem.make({kRoot, "large"}, FileType::kRegular, true);
-    EXPECT_THAT(refusal(site, tree, tamper), HasSubstr(why));
-    backUp(site);
-    EXPECT_THAT(refusal(site, tree, tamper), HasSubstr(why));
-
+    for (int night = 0; night < 2; ++night) {
+      EXPECT_THAT(refusal(site, tree, tamper), testing::AllOf(testing::StartsWith(end), HasSubstr(why)));
+      backUp(site);
+    }
     // What goes wrong only once costs a walk.
     for (const bool full : {false, true}) {
       site.parameters.full = full;
@@ -91,12 +97,14 @@ Bytes secondKeyFrom(TableReader& objects, const Bytes& from) {
 }
 
 TEST(Audit, AcceptsAnUntouchedRun) {
-  expectRefused("accepted", [](const Tree&, TableReader&, auto&) {});
+  expectRefused("", [](const Tree&, TableReader&, auto&) {}, "complete");
 }
 
 TEST(Audit, RefusesADirectoryWithARangeRemoved) {
   expectRefused("has a gap in its listing", [](const Tree& tree, TableReader& objects, auto& rows) {
-    rows[kObjectsTable].add(erased(secondKeyFrom(objects, listedKey(tree.big, 0, 0))));
+    // A rescan that finds no new name leaves just one.
+    const Bytes second = secondKeyFrom(objects, listedKey(tree.big, 0, 0));
+    rows[kObjectsTable].add(erased(keyId(second) == tree.big ? second : listedKey(tree.big, 0, UINT64_MAX)));
   });
 }
 
@@ -135,30 +143,36 @@ TEST(Audit, RefusesEntriesOfADirectoryThatIsGone) {
 }
 
 void putName(std::map<TableId, RowBuffer>& rows, ObjectId parent, ObjectId directory) {
-  rows[kNamesTable].add({nameKey(parent, "loop"), encodeName({directory, FileType::kDirectory}), kLateStamp});
-  rows[kObjectsTable].add({backlinkKey(directory, parent, "loop"), {}, kLateStamp});
+  rows[kNamesTable].add({nameKey(parent, "loop"), encodeName({directory, FileType::kDirectory}), late_stamp});
+  rows[kObjectsTable].add({backlinkKey(directory, parent, "loop"), {}, late_stamp});
 }
 
 TEST(Audit, RefusesDirectoriesThatHaveMovedIntoEachOther) {
-  expectRefused("the root does not reach", [](const Tree& tree, TableReader&, auto& rows) {
-    for (const auto& [name, id] : {std::pair("small", tree.small), std::pair("big", tree.big)}) {
-      rows[kNamesTable].add(erased(nameKey(kRoot, name)));
-      rows[kObjectsTable].add(erased(backlinkKey(id, kRoot, name)));
-    }
-    putName(rows, tree.small, tree.big);
-    putName(rows, tree.big, tree.small);
-  });
+  expectRefused(
+      "the root does not reach",
+      [](const Tree& tree, TableReader&, auto& rows) {
+        for (const auto& [name, id] : {std::pair("small", tree.small), std::pair("big", tree.big)}) {
+          rows[kNamesTable].add(erased(nameKey(kRoot, name)));
+          rows[kObjectsTable].add(erased(backlinkKey(id, kRoot, name)));
+        }
+        putName(rows, tree.small, tree.big);
+        putName(rows, tree.big, tree.small);
+      },
+      "refused");
 }
 
 TEST(Audit, RefusesACycleOfNewDirectories) {
   for (const uint64_t length : {1, 2, 50}) {
-    expectRefused("the root does not reach", [&](const Tree&, TableReader&, auto& rows) {
-      for (uint64_t i = 0; i < length; ++i) {
-        rows[kObjectsTable].add({recordKey({9, i}), encodeRecord({{.type = FileType::kDirectory}}), kLateStamp});
-        rows[kObjectsTable].add({listedKey({9, i}, 0, UINT64_MAX), {}, kLateStamp});
-        putName(rows, {9, (i + 1) % length}, {9, i});
-      }
-    });
+    expectRefused(
+        "the root does not reach",
+        [&](const Tree&, TableReader&, auto& rows) {
+          for (uint64_t i = 0; i < length; ++i) {
+            rows[kObjectsTable].add({recordKey({9, i}), encodeRecord({{.type = FileType::kDirectory}}), late_stamp});
+            rows[kObjectsTable].add({listedKey({9, i}, 0, UINT64_MAX), {}, late_stamp});
+            putName(rows, {9, (i + 1) % length}, {9, i});
+          }
+        },
+        "refused");
   }
 }
 
@@ -207,8 +221,8 @@ TEST(Audit, PeelingKeepsACycleAndMakesNone) {
 
 TEST(Audit, RefusesADoubledFile) {
   expectRefused("has too many names", [](const Tree& tree, TableReader&, auto& rows) {
-    rows[kNamesTable].add({nameKey(kRoot, "twin"), encodeName({tree.file, FileType::kRegular}), kLateStamp});
-    rows[kObjectsTable].add({backlinkKey(tree.file, kRoot, "twin"), {}, kLateStamp});
+    rows[kNamesTable].add({nameKey(kRoot, "twin"), encodeName({tree.file, FileType::kRegular}), late_stamp});
+    rows[kObjectsTable].add({backlinkKey(tree.file, kRoot, "twin"), {}, late_stamp});
   });
 }
 

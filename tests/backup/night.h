@@ -36,6 +36,8 @@ class Night final : public Program {
     return decode<BackupState>(last.state).result;
   }
 
+  void closeNow() { plan_.begin = plan_.hurry = 0; }
+
   Counters counters;
   bool opened = false;
 

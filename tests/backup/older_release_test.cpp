@@ -26,5 +26,26 @@ TEST(OlderRelease, TheFirstNightFindsTheNamesThatItsNightsHaveMissed) {
   });
 }
 
+TEST(OlderRelease, TheTimeThatIsLeftGoesToReadingItsFilesAgain) {
+  onSite(1, {.page_entries = 64}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    filesystem.make({makeFiles(filesystem, {kRoot, "d"}, 30), "large"}, FileType::kRegular, true);
+    const uint64_t bytes = counter(backUp(site).counters, "bytes_read");
+    passForOlder(site);
+    uint64_t read = 0;
+    int nights = 0;
+    for (bool owed = true; owed; ++nights) {
+      ASSERT_LT(nights, 20);
+      Night night(site, {.begin = nights == 0 ? 70U : 45U});
+      const SnapshotInfo info = night.run([] {});
+      EXPECT_EQ(info.verdict, Verdict::kComplete);
+      read += counter(night.counters, "bytes_read");
+      owed = site.repository.load(info).facts.reread_until > 0;
+    }
+    EXPECT_GT(nights, 1);
+    EXPECT_EQ(read, bytes);
+    EXPECT_EQ(counter(backUp(site).counters, "files_read"), 0);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -115,10 +115,11 @@ TEST(Rescan, AfterAGapTheRowsOfTheWalkBeforeAreCheapToLookUp) {
     site.before_stage = [&](const Stage& stage) {
       const auto state = decode<BackupState>(stage.state);
       merged |= state.in("open/merge");
+      // After an earlier gap, the run would keep its catalog.
+      if (state.in("catch-up/objects")) filesystem.dropReaders(0);
       if (!state.in("walk/tree")) return;
       EXPECT_LE(overlapDepth(tableOf(stage.tables, kReusableTable)), kSnapshotDepth);
       for (const char* name : {"0", "2"}) filesystem.write(filesystem.at({directory, name}));
-      filesystem.dropReaders(0);
     };
     backUp(site);
     EXPECT_TRUE(merged);

@@ -133,6 +133,23 @@ TEST(Unseen, ARescanThatIsCutShortPrefersTheNamesThatItHasSeen) {
   EXPECT_GT(met, 0);
 }
 
+TEST(Unseen, ASnapshotClaimsNoRightsThatWhatItKeepsWasNotReadWith) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Trust::Ids::kStable);
+    const ObjectId data = makeFiles(filesystem, {kRoot, "data"}, 1);
+    backUp(site);
+    site.make_source = [](MemoryFilesystem& mounted) {
+      std::unique_ptr<Source> source = makeMountedSource(mounted, Trust::Ids::kStable);
+      const_cast<SourceInfo&>(source->info()).trust.all_xattrs = true;
+      return source;
+    };
+    for (const bool covered : {true, false}) {
+      filesystem.covered = covered ? std::set{data} : std::set<ObjectId>{};
+      EXPECT_EQ(site.repository.load(site.backUp().info).facts.trust.all_xattrs, !covered);
+    }
+  });
+}
+
 // The names that a walk can see.
 void collectSeen(const MemoryFilesystem& filesystem, ObjectId directory, std::map<Place, ObjectId>& seen) {
   for (const auto& [name, id] : filesystem.find(directory)->children) {

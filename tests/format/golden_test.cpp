@@ -95,6 +95,7 @@ TEST(Golden, Snapshot) {
 
 TEST(Golden, WhatRelease040Adds) {
   expectBytes(SnapshotInfo{.supersedes = true}, "002e010100");
+  expectBytes(RunFacts{.reread_until = 3, .stores_again = true}, "002801032a010100");
   expectBytes(RunFacts{.late_token = true, .revision = 2}, "001801011a010200");
 }
 

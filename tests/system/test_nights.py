@@ -95,6 +95,19 @@ def test_a_file_larger_than_a_night_gains_each_night_through_prune_and_check(rep
     assert judge(repo, filesystem)["sampled_files"] == 1
 
 
+def test_a_sparse_file_goes_on_between_its_holes(repo, tmp_path):
+    (tmp_path / "source").mkdir()
+    with open(tmp_path / "source" / "image", "wb") as image:
+        for extent in range(120):
+            image.seek(extent * 17 * MIB)
+            image.write(os.urandom(MIB))
+    settle(tmp_path / "source")
+    first = until_published(repo, tmp_path / "source", rate="8M")
+    last = repo.backup(tmp_path / "source", *JOBS)
+    assert (first["verdict"], last["verdict"]) == ("incomplete", "complete") and "audit" not in last["rescan_reason"]
+    assert first["bytes_read"] + last["bytes_read"] <= 130 * MIB
+
+
 def test_a_full_run_goes_on_under_the_same_command(repo, tmp_path):
     fill(tmp_path / "source", 200, 256 * 1024)
     repo.backup(tmp_path / "source", *JOBS)

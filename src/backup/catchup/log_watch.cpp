@@ -1,5 +1,6 @@
 #include "backup/catchup/log_watch.h"
 
+#include "backup/tables.h"
 #include "backup/walk/tasks.h"
 
 namespace sheaf {
@@ -9,7 +10,7 @@ constexpr Duration kLookInterval = 10s;
 
 bool findsEntries(const Task& task) {
   const auto kind = static_cast<WalkTask>(task.kind);
-  return kind == WalkTask::kList || kind == WalkTask::kBatch || kind == WalkTask::kById || kind == WalkTask::kRound;
+  return kind == WalkTask::kList || kind == WalkTask::kBatch || kind == WalkTask::kById;
 }
 
 }  // namespace
@@ -25,8 +26,12 @@ bool LogWatch::drops(const Task& task, Step& step) {
     next_look_ = now() + kLookInterval;
     if (!logs_.cut()) lost_ = true;
   }
-  if (lost_) step.count(kDroppedTasksCounter);
-  return lost_;
+  if (!lost_) return false;
+  step.count(kDroppedTasksCounter);
+  const auto kind = static_cast<WalkTask>(task.kind);
+  if (kind == WalkTask::kList) putUnlisted(step, decode<ListTask>(task.state).directory.handle.id, kPostponed.error);
+  if (kind == WalkTask::kBatch) putUnlisted(step, decode<BatchTask>(task.state).directory.handle.id, kPostponed.error);
+  return true;
 }
 
 bool walkWasCutShort(Planner& run) { return counter(run.stage.counters, kDroppedTasksCounter) > 0; }

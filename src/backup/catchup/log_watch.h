@@ -6,7 +6,7 @@
 namespace sheaf {
 
 // A log that lasts for one run is lost whenever the run is stopped, and the walk must then start again. So a walker
-// that finds it gone lists no more directories. Files that it has begun are finished, since their contents will serve.
+// that finds it gone leaves the directories that it has yet to list pending. Files that it has begun are finished.
 class LogWatch {
  public:
   LogWatch(BackupContext& context, const BackupState& state);

@@ -3,6 +3,7 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/closing/order.h"
 #include "backup/relist/tasks.h"
+#include "backup/reread.h"
 #include "backup/rolling/rolling.h"
 
 namespace sheaf {
@@ -56,7 +57,7 @@ Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& sta
     : source_(source),
       state_(state),
       lacks_listings_(hasRows(stage.tables, kUnlistedTable)),
-      keeps_old_names_(state.base && counter(stage.counters, kCutWalkCounter) > 0) {
+      keeps_old_names_(state.walksOverRows() && counter(stage.counters, kCutWalkCounter) > 0) {
   source_.hideLog(state.closing.blind);
   source_.allow(Calls::kAll);
   windDown(source_.gone() ? WindDown::kAtOnce : windDownOf(stage.counters));
@@ -96,10 +97,12 @@ bool gapStartsOver(Planner& run) {
   return !run.state.closing.blind;
 }
 
-bool cutRescanShort(const Planner& run) { return run.state.base && counter(run.stage.counters, kCutWalkCounter) > 0; }
+bool cutRescanShort(const Planner& run) {
+  return run.state.walksOverRows() && counter(run.stage.counters, kCutWalkCounter) > 0;
+}
 
 bool leftTreeUnproved(Planner& run) {
-  return run.state.closing.blind || counter(run.stage.counters, kDroppedCounter) > 0;
+  return run.state.closing.blind || counter(run.stage.counters, kDroppedCounter) > 0 || leftFullUnfinished(run);
 }
 
 void planMarkingTree(Planner& run) { run.stage.tasks.push_back(makeTask(ClosingTask::kMarkTree, true)); }

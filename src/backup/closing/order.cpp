@@ -99,7 +99,8 @@ bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step
   const ObjectId id = listing.directory.handle.id;
   if (walk.state.closing.postponing != ClosingState::kListingsToo || id == walk.catalog.root) return false;
   if (listing.directory.urgency.any()) return false;
-  if (!known) {
+  // A walk before a gap may have set it aside already.
+  if (!known || (walk.state.restarts > 0 && walk.table(kNewDirectoriesTable).get(idKey(id)))) {
     step.put(kNewDirectoriesTable, idKey(id), encode(Owed{.listing = listing}));
     return true;
   }

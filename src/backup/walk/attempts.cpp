@@ -89,13 +89,14 @@ void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const 
     // The instant reads the last chunk in any case.
     attempt.record.attributes.size = chunkStart(size);
   }
-  const bool usable = previous && !previous->damaged && !previous->detached && !file.attempted;
-  const std::optional<Unfinished> left = usable ? previous->record.unfinished : std::nullopt;
+  const bool usable = previous && !previous->detached && !file.attempted;
+  const std::optional<Unfinished> left = usable ? previous->record.unfinished : file.unfinished;
   const bool goes_on = left && left->version == attempt.record.version && left->size == size && !file.grew;
   if (goes_on) attempt.record.attempt = left->attempt;
-  RangeTask ranges = attempt.range(RangeTask::kRead, 0, attempt.record.attributes.size);
-  if (left) ranges.unfinished = ChunkRows{previous->id, left->attempt};
-  if (previous && previous->record.data == ObjectRecord::kChunked && !previous->damaged) {
+  RangeTask ranges = attempt.range(goes_on ? RangeTask::kGoOn : RangeTask::kRead, 0, attempt.record.attributes.size);
+  if (left && !goes_on && !walk.isDamaged(file.node.handle.id))
+    ranges.unfinished = ChunkRows{file.node.handle.id, left->attempt};
+  if (previous && previous->record.data == ObjectRecord::kChunked && previous->mayShareContents()) {
     ranges.previous = ChunkRows{previous->id, previous->record.attempt, previous->detached};
     if (!file.attempted && !goes_on && size > previous->record.attributes.size &&
         (file.grew || writtenLately(attempt.record))) {
@@ -137,6 +138,9 @@ void settleFile(Walk& walk, ObjectId id, DeferredFile& open, Step& step) {
     }
     ++attempt.file.tries;
     attempt.file.attempted = true;
+    attempt.file.unfinished.reset();
+    // An error takes nothing from the chunks that have been read.
+    if (outcome.code == Outcome::kFailed) attempt.file.unfinished = unfinishedOf(walk, attempt);
     // A file whose middle changed between two whole readings would cost two more.
     const bool rewritten = attempt.phase == Attempt::kOtherChunks && outcome.code == Outcome::kBusy;
     if (rewritten || !mayRetry(attempt.file, outcome)) {

@@ -43,7 +43,8 @@ bool isWorthAStatus(const Policy& policy, const Facts& facts) {
   const std::optional<Previous>& previous = facts.previous;
   if (!policy.visit_known || facts.entry->listed.id) return false;
   if (!previous || !previous->contents_valid || !previous->attributes_valid || !previous->record.settled) return false;
-  return !previous->detached && !previous->record.old && facts.entry->held == NameRow{previous->id, facts.type};
+  return !previous->detached && !previous->record.old && !previous->reread &&
+         facts.entry->held == NameRow{previous->id, facts.type};
 }
 
 Next beforeCapture(const Policy& policy, const Trust& trust, const Facts& facts) {
@@ -114,9 +115,11 @@ Decision withLoss(Decision decision, const Policy& policy, const Facts& facts) {
   return decision;
 }
 
-ObjectAction decideRegular(const FileTask& file, const Capture& capture, const std::optional<Previous>& previous) {
+ObjectAction decideRegular(const FileTask& file, Outcome outcome, const Capture& capture,
+                           const std::optional<Previous>& previous) {
   const Attributes& attributes = capture.attributes;
-  if (hasSameContents(capture, previous)) {
+  // A file on tape keeps its copy.
+  if (hasSameContents(capture, previous) && !(previous->reread && outcome.ok())) {
     const bool stands = !previous->detached && !previous->record.old && previous->record.attributes == attributes;
     return stands ? ObjectAction::kKeep : ObjectAction::kReuse;
   }
@@ -142,7 +145,7 @@ ObjectAction decideObject(const FileTask& file, Outcome outcome, const Capture& 
   const bool usable = outcome.ok() || (outcome.code == Outcome::kOffline && hasSameContents(capture, previous));
   if (file.grew && mayRetry(file, outcome)) return ObjectAction::kReadInChunks;
   if (!usable) return mayRetry(file, outcome) ? ObjectAction::kRetry : ObjectAction::kSkip;
-  if (file.type == FileType::kRegular) return decideRegular(file, capture, previous);
+  if (file.type == FileType::kRegular) return decideRegular(file, outcome, capture, previous);
   return directory ? ObjectAction::kStoreAndList : ObjectAction::kStore;
 }
 

@@ -20,9 +20,10 @@ void spawnFile(Walk& walk, const FileTask& file, Step& step) {
 void runFile(Walk& walk, FileTask file, Step& step) {
   if (file.tries > 1) sleepFor(kRetryPause * (file.tries - 1));
   const Handle& handle = file.node.handle;
-  const std::optional<Previous> previous =
+  std::optional<Previous> previous =
       file.known ? walk.asPrevious(handle.id, std::move(*file.known)) : walk.previous(file.node);
   file.known.reset();
+  if (previous && file.reading != FileTask::kIfChanged) previous->reread = true;
   // One that has outgrown its weight comes back as a heavier task.
   const uint64_t limit = std::clamp(2 * file.size, kInlineFileBytes, kChunkBytes);
   CaptureRequest request = requestFor(previous, limit);
@@ -34,7 +35,7 @@ void runFile(Walk& walk, FileTask file, Step& step) {
   const uint64_t size = capture.attributes.size;
   const bool withheld = !capture.contents && size > 0 && size <= limit && (file.alone || capture.attributes.links <= 1);
   // A source that keeps withholding contents, as for a version that hides a new size, must not loop.
-  if (outcome.ok() && withheld && !hasSameContents(capture, previous)) {
+  if (outcome.ok() && withheld && (!hasSameContents(capture, previous) || previous->reread)) {
     capture = {};
     outcome = walk.source.capture(handle, file.type, {.read_limit = limit}, capture);
     if (outcome.gone()) return skipObject(walk, file, outcome, {}, step);

@@ -11,7 +11,7 @@ namespace {
 
 void runRoot(Walk& walk, const RootTask& task, Step& step) {
   Node root{walk.source.info().root, task.policy, walk.filter.rules().rootState()};
-  if (walk.state.former && !walk.state.former->same_ids) root.former = walk.state.former->root;
+  if (walk.state.former) root.former = walk.state.former->root;
   Capture capture;
   const Outcome outcome = walk.source.capture(root.handle, FileType::kDirectory, {}, capture);
   if (outcome.gone()) fail(Fault::kNotFound, "the source's root is gone");

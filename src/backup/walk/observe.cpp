@@ -148,7 +148,7 @@ CaptureRequest requestFor(const std::optional<Previous>& previous, uint64_t read
   CaptureRequest request{.read_limit = read_limit, .skip_linked = true};
   if (!previous) return request;
   const ObjectRecord& record = previous->record;
-  if (previous->contents_valid) request.known_version = record.version;
+  if (previous->contents_valid && !previous->reread) request.known_version = record.version;
   if (record.attributes.type != FileType::kDirectory) return request;
   request.known_id = previous->id;
   if (previous->attributes_valid && record.settled && !record.old) request.known_directory = &record.attributes;

@@ -9,8 +9,6 @@ bool rescansById(const Planner& run) {
 void mergeReusable(Planner& run) { planMerges(run.stage, {kReusableTable}, kSnapshotDepth); }
 
 void planWalk(Planner& run) {
-  run.state.has_more_rights =
-      run.context.source.info().trust.all_xattrs && !run.context.base(run.state).facts.trust.all_xattrs;
   if (run.state.logged && !run.state.base) run.state.rounds.pace = RoundsState::kLevelByLevel;
   if (rescansById(run)) return planRescanById(run);
   run.stage.tasks.push_back(makeTask(WalkTask::kRoot, RootTask{run.state.firstWalk() ? kFirstWalk : kRescan}));

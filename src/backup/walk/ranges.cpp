@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/walk/deferred.h"
+#include "base/retry.h"
 
 namespace sheaf {
 namespace {
@@ -13,6 +14,9 @@ constexpr uint64_t kFanOut = 16;
 // A part that starts in a hole wastes a read, so in a sparse file each is to hold about this many extents.
 constexpr uint64_t kExtentsPerPart = 8;
 constexpr uint64_t kChunksPerCopy = 8192;
+constexpr size_t kChunksPerLook = 1024;
+constexpr size_t kChunksPerReadBack = 16;
+constexpr size_t kLooksAtOnce = 32;
 
 // The first chunk of a task's range.
 struct Reading {
@@ -77,8 +81,6 @@ void spawnFrom(uint64_t from, Walk& walk, RangeTask task, Step& step) {
 
 void read(Walk& walk, RangeTask task, Step& step) {
   const std::optional<Chunk> left = task.unfinished ? task.unfinished->find(walk, task.from) : std::nullopt;
-  if (left && task.unfinished->attempt == task.chunks.attempt)
-    return spawnFrom(task.from + left->size, walk, task, step);
   const std::optional<Reading> reading = readFirstChunk(walk, task, step);
   if (!reading) return;
   const bool comparable = task.previous && !reading->contents.bytes.empty();
@@ -92,6 +94,47 @@ void read(Walk& walk, RangeTask task, Step& step) {
   const uint64_t parts = partsAfter(*reading, task.to);
   task.from = reading->hole_end;
   spawnParts(walk, task, parts, step);
+}
+
+// Damage is reported by the file, so it may lie in any of its chunks.
+bool isStored(Walk& walk, const ContentRef& content, bool damaged) {
+  if (!damaged || content.size == 0) return walk.storedContents().holds(content);
+  return tolerate(Fault::kDamaged, [&] { walk.storedContents().read(content); });
+}
+
+// Only the gaps between the rows are read, since a row that is a hole may have any length.
+void goOn(Walk& walk, const RangeTask& task, Step& step) {
+  if (!walk.source.allows(ClosingSource::Calls::kAll)) return spoilAttempt(task.chunks, kPostponed, step);
+  const bool damaged = walk.isDamaged(task.chunks.id);
+  std::vector<std::pair<uint64_t, Chunk>> rows;
+  Cursor stored = task.chunks.scan(walk, task.from, task.to);
+  for (; stored.row() && rows.size() < (damaged ? kChunksPerReadBack : kChunksPerLook); stored.next())
+    rows.emplace_back(parseObjectKey(stored.row()->key).second, decode<Chunk>(stored.row()->value));
+  std::vector<char> sound(rows.size());
+  parallelFor(rows.size(), damaged ? 1 : kLooksAtOnce,
+              [&](size_t i) { sound[i] = isStored(walk, rows[i].second.content, damaged); });
+  RangeTask gap = task;
+  gap.action = RangeTask::kRead;
+  const auto readUpTo = [&](uint64_t end) {
+    gap.to = end;
+    spawnRanges(walk, gap, step);
+  };
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const auto& [offset, chunk] = rows[i];
+    // Release 0.3.0 could leave holes that overlap.
+    if (!sound[i] || offset < gap.from) {
+      step.erase(kObjectsTable, task.chunks.key(offset));
+      continue;
+    }
+    readUpTo(offset);
+    gap.from = offset + chunk.size;
+  }
+  // Rows that start before the end of the last one belong to this task.
+  for (; stored.row() && parseObjectKey(stored.row()->key).second < gap.from; stored.next())
+    step.erase(kObjectsTable, stored.row()->key);
+  const uint64_t rest = stored.row() ? parseObjectKey(stored.row()->key).second : task.to;
+  readUpTo(rest);
+  spawnFrom(rest, walk, task, step);
 }
 
 void copy(Walk& walk, const RangeTask& task, Step& step) {
@@ -143,13 +186,15 @@ void confirm(Walk& walk, RangeTask task, Step& step) {
 }  // namespace
 
 void spawnRanges(Walk& walk, const RangeTask& task, Step& step) {
-  spawnParts(walk, task, task.action == RangeTask::kCopy ? 1 : kFanOut, step);
+  spawnParts(walk, task, task.action == RangeTask::kCopy || task.action == RangeTask::kGoOn ? 1 : kFanOut, step);
 }
 
 void runRange(Walk& walk, RangeTask task, Step& step) {
   switch (task.action) {
     case RangeTask::kRead:
       return read(walk, std::move(task), step);
+    case RangeTask::kGoOn:
+      return goOn(walk, task, step);
     case RangeTask::kCopy:
       return copy(walk, task, step);
     case RangeTask::kConfirm:

@@ -13,6 +13,7 @@ struct RangeTask {
     kConfirm,      // read again what the rows hold: a difference spoils the attempt
     kRefresh,      // the same, but a chunk that differs gets a new row
     kConfirmHole,  // the range lies within one row, which is a hole
+    kGoOn,         // with an unfinished attempt: read what has no row, or one whose contents are lost
   };
   Action action = kRead;
   Handle handle;
@@ -23,7 +24,7 @@ struct RangeTask {
   uint64_t from = 0;
   uint64_t to = 0;
   std::optional<ChunkRows> previous;    // whose contents may serve
-  std::optional<ChunkRows> unfinished;  // likewise. If they are this attempt's own, they need no reading.
+  std::optional<ChunkRows> unfinished;  // likewise
 };
 
 void spawnRanges(Walk& walk, const RangeTask& task, Step& step);

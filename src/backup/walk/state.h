@@ -6,11 +6,18 @@
 
 namespace sheaf {
 
-// The last snapshot, in a run that does not build on it: after --full, or when ids have come to mean something else.
-// Its names are kFormerNamesTable and its objects kReusableTable.
+// The last snapshot, in a run that does not build on it, since ids have come to mean something else. Its names are
+// kFormerNamesTable and its objects kReusableTable.
 struct FormerSnapshot {
   ObjectId root;
-  bool same_ids = false;
+};
+
+// See backup/reread.h.
+struct RereadState {
+  uint64_t until = 0;        // RunFacts::reread_until; 0 if nothing is owed
+  bool stores = false;       // RunFacts::stores_again
+  bool in_walk = false;      // the walk reads each file as it meets it
+  std::optional<Time> ends;  // in a run that has no deadline, and need not finish
 };
 
 // See backup/walk/rounds.h.

@@ -54,7 +54,11 @@ struct Previous {
   bool contents_valid = false;   // they are the file's for as long as the version is equal
   bool attributes_valid = true;  // false if it was captured with fewer rights than this run has
   bool listed = false;           // a directory that is known to be fully listed
+  bool reread = false;           // its contents are to be read though the version is equal (backup/reread.h)
+  bool superseded = false;       // they are to be stored again too
   bool kept = false;             // unseen, so it must be read wherever it turns up (backup/walk/unseen.h)
+
+  bool mayShareContents() const { return !damaged && !superseded; }
 };
 
 struct RootTask {
@@ -110,6 +114,13 @@ struct FileTask {
   bool grew = false;                  // it is busy, and longer than at the last try
   bool attempted = false;             // an attempt at its chunks has been spoiled
   std::optional<ObjectRecord> known;  // its record in this stage's catalog, which saves the lookup
+  enum Reading : uint8_t {
+    kIfChanged,
+    kAgain,
+    kSpare,  // again, with nothing else to change: unless the file fails, its record stands until that is done
+  };
+  Reading reading = kIfChanged;
+  std::optional<Unfinished> unfinished;  // of tonight's attempt that an error has spoiled
 };
 
 // Some names of one directory.

@@ -25,7 +25,7 @@ bool isMarkedElsewhere(Walk& walk, ObjectId directory) {
 }  // namespace
 
 bool leftSubtreesUnseen(Planner& run) {
-  if (!run.state.base || run.state.mode == BackupMode::kLog || !run.has(kUnlistedTable)) return false;
+  if (!run.state.walksOverRows() || run.state.mode == BackupMode::kLog || !run.has(kUnlistedTable)) return false;
   return run.state.mode == BackupMode::kList || !rescansById(run);
 }
 

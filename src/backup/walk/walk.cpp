@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/last_places.h"
+#include "repository/bundles.h"
 
 namespace sheaf {
 namespace {
@@ -31,6 +32,13 @@ Walk::Walk(BackupContext& context, const Stage& stage, const BackupState& state,
 TableReader& Walk::table(TableId id) {
   const auto found = readers_.find(id);
   return found != readers_.end() ? found->second : readers_.try_emplace(id, cache, tableOf(tables, id)).first->second;
+}
+
+Store& Walk::store() { return context_.repository.store(); }
+
+ContentReader& Walk::storedContents() {
+  if (!stored_) stored_.emplace(store(), sealer).useOpenRun(context_.services.run, tableOf(tables, kPackPlacesTable));
+  return *stored_;
 }
 
 CatalogView& Walk::base() {
@@ -69,17 +77,10 @@ ObjectId Walk::formerAt(const Node& parent, ByteView name, const std::optional<N
 }
 
 std::optional<Previous> Walk::matchByPath(const Node& node) {
-  std::optional<Previous> match = node.former && !context_.parameters.full ? reusableRecord(node.former) : std::nullopt;
+  std::optional<Previous> match = node.former ? reusableRecord(node.former) : std::nullopt;
   if (!match || match->record.attributes.type != FileType::kRegular) return std::nullopt;
   match->contents_valid = match->attributes_valid = false;
-  return match;
-}
-
-std::optional<Previous> Walk::copyOfOffline(const Node& node, const Attributes& now) {
-  if (state.former && state.former->same_ids) return reusableRecord(node.handle.id);
-  std::optional<Previous> match = node.former ? reusableRecord(node.former) : std::nullopt;
-  if (!match || match->record.attributes.size != now.size || match->record.attributes.mtime != now.mtime) return {};
-  match->contents_valid = false;
+  match->superseded = context_.parameters.full;
   return match;
 }
 
@@ -108,15 +109,28 @@ bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {
   return late || attributes.links > 1 || surelyKnown(id);
 }
 
+bool Walk::predatesRereading(ObjectId id) {
+  const Cursor rows = catalog.objects.scan(partRange(id, ObjectPart::kRecord));
+  return rows.row() != nullptr && rows.row()->stamp <= state.reread.until;
+}
+
+bool Walk::owesReading(ObjectId id, const ObjectRecord& record) {
+  return state.reread.until > 0 && (record.old || (state.reread.in_walk && predatesRereading(id)));
+}
+
 Previous Walk::asPrevious(ObjectId id, ObjectRecord record) {
   const bool damaged = isDamaged(id);
   const bool has_contents = record.data == ObjectRecord::kWhole || record.data == ObjectRecord::kChunked;
   const bool valid = has_contents && !damaged && (record.settled || source.info().trust.exactVersions());
+  const bool was_cut = record.old || record.unfinished;
+  const bool reread = valid && owesReading(id, record);
   return {.record = std::move(record),
           .id = id,
           .damaged = damaged,
           .contents_valid = valid,
-          .attributes_valid = !state.has_more_rights,
+          .attributes_valid = !state.has_more_rights && state.mode != BackupMode::kFull,
+          .reread = reread,
+          .superseded = has_contents && state.reread.stores && (was_cut || predatesRereading(id)),
           .kept = mayBeKept(id)};
 }
 

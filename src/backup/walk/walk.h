@@ -34,8 +34,6 @@ class Walk {
   ObjectId formerAt(const Node& parent, ByteView name, const std::optional<NameRow>& held, const NameRow& now);
   // The record of the regular file `node.former`. It is another file's, so only its digests are of use.
   std::optional<Previous> matchByPath(const Node& node);
-  // For a file on tape that the catalog lacks: the last snapshot's copy, even with --full.
-  std::optional<Previous> copyOfOffline(const Node& node, const Attributes& now);
   // Sets the policy of an object that the catch-up has met and the catalog lacks.
   void takeForNew(Node& node, const Attributes& attributes) const;
   // Its type, if the catalog is sure to have it though nobody has looked.
@@ -66,6 +64,10 @@ class Walk {
 
   // As it was when the stage began.
   TableReader& table(TableId id);
+  Store& store();
+  ContentReader& storedContents();
+  // Whether the catalog's record is from before the rereading began (backup/reread.h).
+  bool predatesRereading(ObjectId id);
   // The last snapshot's catalog.
   CatalogView& base();
   // The same, also in a run that does not build on it.
@@ -98,6 +100,7 @@ class Walk {
 
  private:
   std::optional<Previous> reusableRecord(ObjectId id);
+  bool owesReading(ObjectId id, const ObjectRecord& record);
 
   BackupContext& context_;
   const bool has_reusable_ = hasRows(tables, kReusableTable) && !state.former;  // by id
@@ -106,6 +109,7 @@ class Walk {
   std::map<TableId, TableReader> readers_;
   std::optional<CatalogView> base_;
   std::optional<CatalogView> former_;
+  std::optional<ContentReader> stored_;
 };
 
 // listing.cpp

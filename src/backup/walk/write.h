@@ -31,7 +31,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
                   Step& step);
 // Gives up on the object for this run. It keeps its last good version, if it has one.
 void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attributes& attributes, Step& step,
-                const std::optional<Unfinished>& unfinished = {});
+                std::optional<Unfinished> unfinished = {});
 // In the step that writes its record, or finds that it stands.
 void countSaved(const FileTask& file, Step& step);
 size_t putRecord(ObjectId id, const ObjectRecord& record, const std::optional<Previous>& previous, Step& step);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/closing/order.h"
+#include "backup/reread.h"
 #include "backup/tidy.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/sightings.h"
@@ -28,7 +29,7 @@ void enterDirectory(Walk& walk, Node node, const Capture* capture, std::optional
   const std::optional<Policy> below = unseen ? kRescan : policyBelow(node.policy, previous);
   if (!below) return;
   node.policy = *below;
-  if (node.policy == kRescan && walk.state.base) step.put(kWalkedTable, idKey(id), {});
+  if (node.policy == kRescan && walk.state.walksOverRows()) step.put(kWalkedTable, idKey(id), {});
   step.count("directories");
   if (walk.relists) noteVisit(walk, capture != nullptr ? visitOf(node, *capture) : DirectoryVisit{node}, step);
   // Its one listing may lack a name that was being saved over. A later pass that finds it still takes this back.
@@ -76,7 +77,7 @@ void storeWhole(Walk& walk, ByteView bytes, const std::optional<Previous>& previ
     record.digest.bytes.resize(kFileDigestBytes);
   }
   const bool same =
-      !record.digest.empty() && previous && !previous->damaged && previous->record.digest == record.digest;
+      !record.digest.empty() && previous && previous->mayShareContents() && previous->record.digest == record.digest;
   record.content = same ? previous->record.content : walk.contents.add(bytes);
 }
 
@@ -94,6 +95,23 @@ size_t store(Walk& walk, const FileTask& file, Capture& capture, const std::opti
   return bytes + putRecord(file.node.handle.id, record, previous, step);
 }
 
+// A filesystem that is put back in time, or another at the same mount point, can give an id to something else.
+bool hasOtherType(const Previous& previous, const FileTask& file) {
+  const FileType type = previous.record.attributes.type;
+  return type != file.type && type != FileType::kUnknown && file.type != FileType::kUnknown;
+}
+
+// The file keeps its record, and the chunks that have been read.
+void leaveRereading(ObjectId id, Outcome outcome, const std::optional<Previous>& previous,
+                    const std::optional<Unfinished>& unfinished, Step& step) {
+  if (!isPostponed(outcome)) return;
+  step.count(kRereadsLeftCounter);
+  if (!unfinished) return;
+  ObjectRecord record = previous->record;
+  record.unfinished = unfinished;
+  putRecord(id, record, previous, step);
+}
+
 size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome, Capture& capture,
                 const std::optional<Previous>& previous, Step& step) {
   const ObjectId id = file.node.handle.id;
@@ -103,6 +121,12 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       countSaved(file, step);
       return 0;
     case ObjectAction::kReuse: {
+      // A new record would pass for one that has been read again.
+      if (outcome.ok() && !previous->detached && walk.state.reread.until > 0 && walk.predatesRereading(id)) {
+        file.reading = FileTask::kAgain;
+        deferFile(file, step);
+        return 0;
+      }
       if (!capture.settled) revisitNextRun(id, file.type, step);
       ObjectRecord record = previous->record;
       record.attributes = std::move(capture.attributes);
@@ -155,8 +179,11 @@ void countSaved(const FileTask& file, Step& step) {
 size_t putRecord(ObjectId id, const ObjectRecord& record, const std::optional<Previous>& previous, Step& step) {
   if (!record.settled && record.attributes.type == FileType::kRegular) revisitNextRun(id, FileType::kRegular, step);
   if (previous && !previous->detached) {
-    if (previous->record == record) return 0;
+    // The stamp shows that it has been read again.
+    if (previous->record == record && !previous->reread) return 0;
     const ObjectRecord& last = previous->record;
+    if (last.attributes.type == FileType::kDirectory && record.attributes.type != FileType::kDirectory)
+      dropEntriesOfFile(step, id);
     const bool replaced = last.data == ObjectRecord::kChunked && last.attempt != record.attempt;
     if (replaced || (last.unfinished && last.unfinished != record.unfinished)) dropUnusedChunks(step, id);
   }
@@ -166,10 +193,16 @@ size_t putRecord(ObjectId id, const ObjectRecord& record, const std::optional<Pr
 }
 
 void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attributes& attributes, Step& step,
-                const std::optional<Unfinished>& unfinished) {
+                std::optional<Unfinished> unfinished) {
   const ObjectId id = file.node.handle.id;
   std::optional<Previous> previous = walk.previous(id);
-  if (!previous && outcome.code == Outcome::kOffline) previous = walk.copyOfOffline(file.node, attributes);
+  if (file.reading == FileTask::kSpare && (outcome.code != Outcome::kFailed || isPostponed(outcome)))
+    return leaveRereading(id, outcome, previous, unfinished, step);
+  if (previous && hasOtherType(*previous, file)) {
+    if (previous->record.attributes.type == FileType::kDirectory) dropEntriesOfFile(step, id);
+    previous.reset();
+  }
+  if (!unfinished) unfinished = file.unfinished;
   const bool directory = file.type == FileType::kDirectory;
   if (previous && previous->record.data != ObjectRecord::kMissing) {
     ObjectRecord record = previous->record;
@@ -181,8 +214,8 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   } else {
     ObjectRecord record{attributes, directory ? ObjectRecord::kNone : ObjectRecord::kMissing, directory};
     if (attributes.type == FileType::kUnknown) record.attributes = {.type = file.type, .mode = 0700, .links = 0};
-    // A file that waits for its turn keeps what is known of it.
-    if (isPostponed(outcome) && previous && !previous->detached) {
+    // A file that waits for its turn, or for an error to pass, keeps what is known of it.
+    if (outcome.code == Outcome::kFailed && previous && !previous->detached) {
       if (attributes.type == FileType::kUnknown) record.attributes = previous->record.attributes;
       record.unfinished = previous->record.unfinished;
     }
@@ -210,6 +243,14 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
                   Step& step) {
   const ObjectId id = file.node.handle.id;
   Attributes& attributes = capture.attributes;
+  if (file.reading == FileTask::kSpare && (outcome.code != Outcome::kFailed || isPostponed(outcome))) {
+    // The names are settled, so a file that has changed is left to the next night.
+    if (!outcome.ok() || !hasSameContents(capture, previous)) {
+      leaveRereading(id, outcome, previous, {}, step);
+      return 0;
+    }
+    attributes = previous->record.attributes;
+  }
   if (file.type == FileType::kUnknown && attributes.type != FileType::kUnknown) {
     // It may have been given names while it could not be read.
     for (const Place& place : walk.catalog.places(id, kMostLinks)) putName(step, place, {id, attributes.type});
@@ -224,17 +265,13 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
     file.node.policy = kAddUnknown;
     if (!previous && outcome.ok()) walk.takeForNew(file.node, attributes);
   }
-  if (previous && previous->attributes_valid && !walk.source.info().trust.all_xattrs)
+  if (previous && previous->id == id && !walk.source.info().trust.all_xattrs)
     keepHiddenXattrs(previous->record, attributes);
   if (capture.lacks != 0) {
     putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = capture.lacks});
     revisitNextRun(id, file.type, step);
   }
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
-  if (outcome.code == Outcome::kOffline && !previous && walk.state.former && walk.state.former->same_ids) {
-    const std::optional<Previous> copy = walk.copyOfOffline(file.node, attributes);
-    if (copy) return carryOut(decideObject(file, outcome, capture, copy), walk, file, outcome, capture, copy, step);
-  }
   const ObjectAction action = decideObject(file, outcome, capture, previous);
   return carryOut(action, walk, std::move(file), outcome, capture, previous, step);
 }

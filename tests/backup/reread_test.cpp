@@ -1,0 +1,109 @@
+// Nights of --full, and runs that have to walk again.
+
+#include "backup/night.h"
+#include "repository/sealed_object.h"
+
+namespace sheaf {
+namespace {
+
+std::set<PackId> packsOf(MemorySite& site, const SnapshotInfo& info) {
+  SegmentCache cache(*site.store, site.repository.sealer());
+  TableReader objects(cache, site.repository.load(info).tables[kObjectsTable]);
+  std::set<PackId> packs;
+  for (Cursor rows = objects.scan({}); rows.row(); rows.next()) {
+    const ObjectPart part = parseObjectKey(rows.row()->key).part;
+    const ContentRef content = part == ObjectPart::kRecord  ? decodeRecord(rows.row()->value).content
+                               : part == ObjectPart::kChunk ? decode<Chunk>(rows.row()->value).content
+                                                            : ContentRef{};
+    if (content.size > 0) packs.insert(content.pack);
+  }
+  return packs;
+}
+
+TEST(Full, ShortNightsKeepEveryCopyUntilAllIsStoredAgain) {
+  for (const bool logged : {true, false}) {
+    onSite(1, {.logged = logged, .page_entries = 64}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      if (!logged) mount(site, Trust::Ids::kStable);
+      for (const char* name : {"a", "b", "c"})
+        filesystem.make({makeFiles(filesystem, {kRoot, name}, 6), "large"}, FileType::kRegular, true);
+      const SnapshotInfo first = backUp(site).info;
+      const SnapshotRows before(site.repository, first);
+      filesystem.chgrp(before.at({"a", "0"}));
+      site.parameters.full = true;
+      SnapshotInfo info{.verdict = Verdict::kIncomplete};
+      int nights = 0;
+      for (; info.verdict == Verdict::kIncomplete; ++nights) {
+        ASSERT_LT(nights, 40);
+        info = Night(site, {.begin = 8U + 12 * nights}).run([] {});
+        EXPECT_EQ(SnapshotRows(site.repository, info).contents, before.contents);
+      }
+      EXPECT_GT(nights, 2);
+      for (const PackId& pack : packsOf(site, first)) EXPECT_FALSE(packsOf(site, info).contains(pack));
+    });
+  }
+}
+
+TEST(Full, WhatCannotBeReadOrSeenKeepsItsCopy) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Trust::Ids::kStable);
+    const std::set failing{makeFiles(filesystem, {kRoot, "closed"}, 1),
+                           filesystem.make({kRoot, "f"}, FileType::kRegular)};
+    const ObjectId covered = makeFiles(filesystem, {kRoot, "covered"}, 1);
+    makeFiles(filesystem, {kRoot, "open"}, 2);
+    const SnapshotRows before(site.repository, backUp(site).info);
+    filesystem.failing = [&](ObjectId id) { return failing.contains(id); };
+    filesystem.covered = {covered};
+    site.parameters.full = true;
+    const MemorySite::Night night = backUp(site, Verdict::kPartial);
+    EXPECT_EQ(night.info.mode, BackupMode::kFull);
+    EXPECT_EQ(counter(night.counters, "files_read"), 2);
+    EXPECT_EQ(SnapshotRows(site.repository, night.info).contents, before.contents);
+  });
+}
+
+TEST(Full, NeedsNothingOfADamagedCatalog) {
+  onSite(1, {.page_entries = 4096, .width = 64}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    makeFiles(filesystem, {kRoot, "d"}, 3000);
+    backUp(site);
+    const std::vector<std::string> keys = listKeys(*site.store, "segments/");
+    ASSERT_FALSE(keys.empty());
+    site.store->remove(keys);
+    site.parameters.full = true;
+    EXPECT_EQ(backUp(site).info.files, 3000);
+  });
+}
+
+TEST(Resumed, ARunThatLosesItsLogAndThenClosesKeepsWhatItHadSaved) {
+  onSite(1, {.persistent = false, .lists_ids = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    for (const char* name : {"a", "b", "c", "d"}) makeFiles(filesystem, {kRoot, name}, 5);
+    std::set<ObjectId> read;
+    Night night(site, {.begin = 1000});
+    filesystem.failing = [&](ObjectId id) {
+      const bool again = !read.insert(id).second;
+      // The gap shows at the first cut, and the second walk closes at its first call.
+      if (read.size() == 20) filesystem.dropReaders(0);
+      if (again && id == kRoot && read.size() == 25) night.closeNow();
+      return false;
+    };
+    const SnapshotInfo info = night.run([] {});
+    EXPECT_EQ(info.verdict, Verdict::kIncomplete);
+    EXPECT_EQ(info.files, 20);
+    filesystem.failing = [](ObjectId) { return false; };
+    EXPECT_EQ(counter(backUp(site).counters, "files_read"), 0);
+  });
+}
+
+TEST(ReusedId, ADirectoryThatBecomesAFileLosesItsEntries) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId id = makeFiles(filesystem, {kRoot, "d"}, 2);
+    const ObjectId file = filesystem.make({kRoot, "f"}, FileType::kRegular);
+    backUp(site);
+    for (const char* name : {"0", "1"}) filesystem.remove({id, name});
+    // As on a filesystem that has been put back in time.
+    const_cast<MemoryFilesystem::Object*>(filesystem.find(id))->attributes = filesystem.find(file)->attributes;
+    EXPECT_EQ(backUp(site).info.files, 2);
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
