@@ -95,16 +95,15 @@ def test_a_file_larger_than_a_night_gains_each_night_through_prune_and_check(rep
     assert judge(repo, filesystem)["sampled_files"] == 1
 
 
-def test_a_sparse_file_goes_on_between_its_holes(repo, tmp_path):
-    (tmp_path / "source").mkdir()
-    with open(tmp_path / "source" / "image", "wb") as image:
+def test_a_sparse_file_goes_on_between_its_holes(repo, simfs_up, tmp_path):
+    filesystem = simfs_up("--files", 1, "--sizes", "tiny")
+    with mounted(filesystem, tmp_path / "mount") as mount, open(mount / "image", "wb") as image:
         for extent in range(120):
             image.seek(extent * 17 * MIB)
             image.write(os.urandom(MIB))
-    settle(tmp_path / "source")
-    first = until_published(repo, tmp_path / "source", rate="8M")
-    last = repo.backup(tmp_path / "source", *JOBS)
-    assert (first["verdict"], last["verdict"]) == ("incomplete", "complete") and "audit" not in last["rescan_reason"]
+    first = until_published(repo, filesystem, rate="8M")
+    last = repo.backup(filesystem, *JOBS)
+    assert (first["verdict"], last["verdict"]) == ("incomplete", "complete") and last["mode"] == "log"
     assert first["bytes_read"] + last["bytes_read"] <= 130 * MIB
 
 
