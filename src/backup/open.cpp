@@ -43,6 +43,7 @@ void prepareNewWalk(Planner& run, const std::string& reason) {
   forgetSavedFiles(run.stage);
   state.rescan_reason = reason;
   state.relist = {};
+  state.rolling.due = state.rolling.looking = {};
   state.repairs = 0;
   state.gave_up_contents = false;
   ++state.restarts;

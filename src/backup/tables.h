@@ -61,6 +61,8 @@ constexpr TableId kHintedNamesTable = 43;
 constexpr TableId kHintedDirectoriesTable = 44;
 // id -> (empty): directories that a rescan has entered.
 constexpr TableId kWalkedTable = 45;
+// Rows for kDirtyPlaces: the new names of a directory that has got many (backup/closing/order.h).
+constexpr TableId kNewNamesTable = 46;
 // What a run with a deadline sets aside (backup/closing/order.h), and the last snapshot's kPendingTable.
 constexpr TableId kNewDirectoriesTable = 56;
 constexpr TableId kOwedTable = 57;

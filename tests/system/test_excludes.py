@@ -104,3 +104,13 @@ def test_a_caret_negates_whatever_the_environment_says(repo, tmp_path):
         (tmp_path / "tree" / name).touch()
     repo.backup(tmp_path / "tree", "--exclude", "[^k]*.dat", env={"POSIXLY_CORRECT": "1"})
     assert repo.paths() == [b"keep.dat"]
+
+
+@needs_root
+def test_a_tag_of_an_unmapped_owner_does_not_count(repo, tmp_path):
+    shared = tmp_path / "source" / "shared"
+    write(shared / "work", b"work", 0o644)
+    os.chown(write(shared / "CACHEDIR.TAG", b"Signature: 8a477f597d28d172789f06886806bc55", 0o644), 2002, 2002)
+    os.chown(shared, 2001, 2001)
+    repo.start("backup", tmp_path / "source", "--exclude-caches", prefix=["unshare", "--map-root-user"]).wait(code=None)
+    assert b"shared/work" in repo.paths()

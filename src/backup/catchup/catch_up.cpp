@@ -184,6 +184,12 @@ void planJoin(Planner& run, CatchUpTask kind) {
   run.stage.tasks = sliceTasks(run.context, kind, input, catalog, {});
 }
 
+void planNewNames(Planner& run) {
+  run.state.catch_up.arrivals_stale = true;
+  moveTable(run.stage.tables, inputOf(kNewNamesTable), inputOf(kDirtyPlaces));
+  planJoin(run, CatchUpTask::kJoinNames);
+}
+
 void endRefreshingObjects(Planner& run) {
   // Listing a known directory again may have added some of them.
   if (run.added("directories") > 0) run.state.catch_up.arrivals_stale = true;

@@ -30,6 +30,8 @@ void planJoin(Planner& run) {
   planJoin(run, Kind);
 }
 
+// The names that were set aside.
+void planNewNames(Planner& run);
 void endRefreshingObjects(Planner& run);
 void endFollowing(Planner& run);
 // A round that read nothing has left every row older than its cut.

@@ -2,6 +2,7 @@
 // catalog, and marks the names that the rules now judge otherwise, to be looked up again.
 
 #include "backup/catchup/worker.h"
+#include "base/retry.h"
 #include "engine/partition.h"
 
 namespace sheaf {
@@ -47,6 +48,17 @@ std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory) {
   if (writtenLate(tools, row->id, live.attributes)) return std::nullopt;
   const std::optional<ObjectRecord> record = tools.catalog.record(row->id);
   return live.handle.id == row->id && record && record->version == live.version;
+}
+
+bool hasStoredCacheTag(CatchUpTools& tools, ObjectId directory) {
+  const std::optional<NameRow> row = tools.catalog.name({directory, Bytes(kCacheTagName)});
+  const std::optional<ObjectRecord> tag = row && !row->excluded ? tools.catalog.record(row->id) : std::nullopt;
+  if (!tag || tag->old || tag->content.size == 0 || tag->attributes.size > kLargestCacheTag) return false;
+  const std::optional<ObjectRecord> own = tools.catalog.record(directory);
+  if (!own || (tag->attributes.uid != 0 && tag->attributes.uid != own->attributes.uid)) return false;
+  Bytes bytes;
+  tolerate(Fault::kDamaged, [&] { bytes = tools.walk.storedContents().read(tag->content); });
+  return isCacheTag(bytes);
 }
 
 void findMoved(CatchUpTools& tools, Rows rows, Step& step) {

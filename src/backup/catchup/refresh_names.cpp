@@ -1,9 +1,14 @@
 // Brings the names that the records up to the second cut mention up to date.
 
 #include "backup/catchup/worker.h"
+#include "backup/closing/order.h"
+#include "backup/walk/write.h"
 
 namespace sheaf {
 namespace {
+
+// More in one directory are a drop, which waits with the new directories.
+constexpr size_t kNewNamesAtOnce = 64;
 
 struct Parent {
   Outcome outcome;
@@ -48,12 +53,25 @@ bool readIfKept(CatchUpTools& tools, const Place& place, ObjectId id, Step& step
   return visitObject(tools.walk, {id, type, &*record, rules}, step).has_value();
 }
 
+// The administrator is told of what is left out by anything but the patterns.
+void listIfUsersHide(CatchUpTools& tools, const DirtyPlace& dirty, const NameRow& row, Step& step) {
+  const Filter& filter = tools.walk.filter;
+  const std::optional<size_t> rule = filter.match({}, dirty.place.name, row.type, row.id);
+  if (rule && filter.isRestoreRule(*rule)) return listRestoreStaging(tools.walk, dirty.place, step);
+  const bool was_saved = dirty.old && !dirty.old->excluded;
+  if (was_saved && !rule && tools.context.parameters.exclude_caches && tools.wasCache(dirty.place.parent, step))
+    putNote(step, {.reason = Note::kHidden, .id = dirty.place.parent});
+}
+
 // The row that a name which was just looked up should have. Nothing if its object has gone since.
 std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameRow row, Step& step) {
   const bool same = dirty.old && !dirty.old->excluded && dirty.old->id == row.id;
   if (row.type == FileType::kUnknown) row.type = tools.probeType(row.id, FileType::kUnknown);
   row.excluded = tools.excluded(dirty.place, row.id, row.type, step);
-  if (row.excluded) return row;
+  if (row.excluded) {
+    listIfUsersHide(tools, dirty, row, step);
+    return row;
+  }
   if (same) return dirty.old;
   const std::optional<Arrival> arrival = arrivalOf(tools.table(kArrivals), row.id);
   if (const std::optional<FileType> type = knownType(tools, row.id, arrival)) {
@@ -125,9 +143,16 @@ void joinNames(CatchUpTools& tools, Rows rows, Step& step) {
       for (const ObjectId id : dirty.claimants) dropClaim(dirty.place, id, step);  // a rescan has dropped the directory
     }
   });
+  const bool postpones = tools.walk.state.closing.postponing == ClosingState::kListingsToo;
   std::vector<DirtyPlace> batch;
   for (std::vector<DirtyPlace>& places : directories) {
+    size_t new_names = 0;
     for (DirtyPlace& dirty : places) {
+      if (postpones && !dirty.old && dirty.claimants.empty() && !tools.isCacheTag(dirty.place) &&
+          ++new_names > kNewNamesAtOnce && !isUrgent(tools.walk, dirty.place)) {
+        step.put(kNewNamesTable, placeKey(dirty.place), {});
+        continue;
+      }
       batch.push_back(std::move(dirty));
       if (batch.size() == kBatchRows) spawnBatch(tools, CatchUpTask::kLookUp, batch, step);
     }

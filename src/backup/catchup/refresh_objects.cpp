@@ -77,6 +77,10 @@ void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
   if (type == FileType::kDirectory && may_list && tools.rules_depend_on_path) {
     if (const std::set<Bytes> states = tools.ancestry.states(object.id); !states.empty()) visit.rules = *states.begin();
   }
+  // Whether a tag counts depends on the directory's owner.
+  const Place tag{object.id, Bytes(kCacheTagName)};
+  if (type == FileType::kDirectory && tools.isCacheTag(tag) && tools.catalog.name(tag))
+    step.put(kDirtyPlaces, placeKey(tag), {});
   if (visitObject(tools.walk, visit, step)) {
     if (object.changes.writers.open() > 0) carryWriters(step, object.id, object.changes.writers.open());
   } else if (object.changes.flags & ObjectChanges::kChanged) {

@@ -158,7 +158,7 @@ Bytes CatchUpTools::ruleState(const Place& place) {
 }
 
 bool CatchUpTools::excluded(const Place& place, ObjectId id, FileType type, Step& step) {
-  if (!excludes()) return false;
+  if (!excludes()) return walk.filter.match({}, place.name, type, id).has_value();
   // They cost a lookup for each ancestor. Without any, only the rules for all depths are left.
   std::set<Bytes> states = rules.dependsOnPath(place.name) ? ancestry.states(place.parent) : std::set<Bytes>{};
   if (states.empty()) states.emplace();
@@ -177,7 +177,7 @@ bool CatchUpTools::wasCache(ObjectId directory, Step& step) {
   if (caches_.size() >= kMostCachesRemembered) caches_.clear();
   if (cache) return caches_[directory] = *cache;
   carryPlace(step, {directory, Bytes(kCacheTagName)});
-  return false;
+  return !context.source.allows(ClosingSource::Calls::kAll) && hasStoredCacheTag(*this, directory);
 }
 
 void CatchUpTools::notePathChanged(ObjectId id, FileType type, Step& step) const {

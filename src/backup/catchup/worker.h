@@ -40,6 +40,7 @@ class CatchUpTools {
   // Has the rules applied again below the object, if it is a directory and they depend on paths.
   void notePathChanged(ObjectId id, FileType type, Step& step) const;
   bool isCacheTag(const Place& place) const { return context.parameters.exclude_caches && place.name == kCacheTagName; }
+  bool wasCache(ObjectId directory, Step& step);
   // Whether anything can be excluded at all.
   bool excludes() const { return walk.filter.hasRules(); }
   // Nothing if the object is gone. It reads no contents.
@@ -57,8 +58,6 @@ class CatchUpTools {
   const bool rules_depend_on_path = rules.dependsOnPath();
 
  private:
-  bool wasCache(ObjectId directory, Step& step);
-
   const Tables& tables_;
   std::map<ObjectId, bool> caches_;
   std::map<TableId, TableReader> readers_;
@@ -109,6 +108,8 @@ void giveUpDepartures(CatchUpTools& tools, Rows rows, Step& step);
 // excludes.cpp
 // At the instant between the cuts. Nothing if there is no telling, so that the next run must decide.
 std::optional<bool> hadCacheTag(CatchUpTools& tools, ObjectId directory);
+// By the catalog alone, for a run that may read nothing more.
+bool hasStoredCacheTag(CatchUpTools& tools, ObjectId directory);
 void findMoved(CatchUpTools& tools, Rows rows, Step& step);
 void applyRules(CatchUpTools& tools, Rows rows, Step& step);
 

@@ -24,6 +24,11 @@ Partitioning partitioning(ClosingTask kind, TableId table, size_t width) {
 
 void plan(Planner& run, ClosingTask kind, TableId table) { run.partition(table, partitioning(kind, table, run.width)); }
 
+Urgency urgencyAt(Walk& walk, const Place& place) {
+  const std::optional<Bytes> above = walk.state.closing.first.empty() ? std::nullopt : walk.catalog.path(place.parent);
+  return above ? urgencyOf(walk.state.closing.first, *above + (above->empty() ? "" : "/") + place.name) : Urgency{};
+}
+
 bool hasEntries(Walk& walk, ObjectId directory) {
   return walk.catalog.names.scan(prefixRange(idKey(directory))).row() != nullptr;
 }
@@ -46,7 +51,9 @@ void takeOwed(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
     file.node.policy = kFillIn;
   }
   const bool large = last.type == FileType::kRegular && (last.size > kChunkBytes || previous->record.unfinished);
-  if (!large || !postponeLargeFile(walk, file, last, step)) spawnFile(walk, file, step);
+  // If it has changed today, it waits already.
+  if (large && !urgency.first && walk.table(kLargeFilesTable).get(idKey(id))) return;
+  if (!large || !postponeLargeFile(walk, file, last, false, step)) spawnFile(walk, file, step);
 }
 
 void take(Walk& walk, TableId table, ObjectId id, ByteView row, const Urgency& urgency, Step& step) {
@@ -87,6 +94,8 @@ void beginOrder(Planner& run) {
   closing.postponing =
       run.state.base || !closing.first.empty() ? ClosingState::kListingsToo : ClosingState::kLargeFiles;
 }
+
+bool isUrgent(Walk& walk, const Place& place) { return urgencyAt(walk, place).any(); }
 
 Urgency urgencyBelow(const Walk& walk, const Node& parent, ByteView name) {
   const std::vector<Bytes>& first = walk.state.closing.first;
@@ -129,9 +138,7 @@ void planFirst(Planner& run) {
 void runFirst(Walk& walk, const PostponedRange& task, Step& step) {
   forEachRow(walk, ClosingTask::kFirst, task, step, [&](ObjectId id, ByteView row) {
     const std::vector<Place> places = walk.catalog.places(id, 1);
-    const std::optional<Bytes> above = places.empty() ? std::nullopt : walk.catalog.path(places[0].parent);
-    if (!above) return;
-    const Urgency urgency = urgencyOf(walk.state.closing.first, *above + (above->empty() ? "" : "/") + places[0].name);
+    const Urgency urgency = places.empty() ? Urgency{} : urgencyAt(walk, places[0]);
     if (!urgency.any()) return;
     step.erase(task.table, idKey(id));
     take(walk, task.table, id, row, urgency, step);

@@ -15,8 +15,10 @@ void beginOrder(Planner& run);
 
 // For the walk. True if the work has been set aside. `known` is whether the catalog has the directory.
 bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step);
-bool postponeLargeFile(Walk& walk, const FileTask& file, const Attributes& attributes, Step& step);
+bool postponeLargeFile(Walk& walk, const FileTask& file, const Attributes& attributes, bool outdated, Step& step);
 
+// Whether --first names that place, or something above or below it.
+bool isUrgent(Walk& walk, const Place& place);
 Urgency urgencyBelow(const Walk& walk, const Node& parent, ByteView name);
 
 // Whether the run is at a row whose chores are those below.

@@ -22,6 +22,7 @@ constexpr size_t kLookupsAtOnce = 32;
 struct LargeFile {
   FileTask file;
   Attributes attributes;
+  bool outdated = false;  // it has changed since a night left it unfinished, so its waiting has earned nothing
 };
 
 Partitioning queueing(size_t width) { return {ClosingTask::kQueue, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
@@ -35,7 +36,7 @@ uint64_t groupOf(Walk& walk, const LargeFile& large) {
 
 uint64_t weightOf(Walk& walk, const LargeFile& large) {
   const std::optional<Bytes> row = walk.table(kLastPendingTable).get(idKey(large.file.node.handle.id));
-  const int64_t waited = row ? walk.state.walk_began.seconds - decode<Pending>(*row).since : 0;
+  const int64_t waited = row && !large.outdated ? walk.state.walk_began.seconds - decode<Pending>(*row).since : 0;
   return large.attributes.size >> std::clamp<int64_t>(waited / kSecondsPerBit, 0, 63);
 }
 
@@ -45,9 +46,9 @@ uint64_t bytesOfTurn(uint32_t turn) {
 
 }  // namespace
 
-bool postponeLargeFile(Walk& walk, const FileTask& file, const Attributes& attributes, Step& step) {
+bool postponeLargeFile(Walk& walk, const FileTask& file, const Attributes& attributes, bool outdated, Step& step) {
   if (walk.state.closing.postponing == ClosingState::kNothing || file.node.urgency.first) return false;
-  LargeFile large{file, attributes};
+  LargeFile large{file, attributes, outdated};
   large.file.alone = true;
   step.put(kLargeFilesTable, idKey(file.node.handle.id), encode(large));
   return true;
@@ -100,7 +101,8 @@ void runTurn(Walk& walk, const Turn& turn, Step& step) {
     if (!walk.source.allows(ClosingSource::Calls::kAll)) {
       skipObject(walk, large.file, kPostponed, large.attributes, step);
     } else if (weight <= allowed - spent) {
-      spent += allowed == UINT64_MAX ? 0 : weight;
+      // Waiting lets a file in sooner, but its group pays for all of its bytes.
+      if (allowed != UINT64_MAX) spent += std::min(large.attributes.size, allowed - spent);
       spawnFile(walk, large.file, step);
     } else {
       step.put(kTurnsTable, key, rows.row()->value);

@@ -24,7 +24,7 @@ void runFind(Walk& walk, const KeyRange& range, Step& step) {
   if (spawnPartitions(walk.catalog.names, range, finding(walk.source.info().width), step)) return;
   for (Cursor rows = walk.catalog.names.scan(range); rows.row(); rows.next()) {
     const NameRow row = decodeName(rows.row()->value);
-    if (row.type != FileType::kDirectory || row.excluded || !walk.state.rolling.due.holds(row.id)) continue;
+    if (row.type != FileType::kDirectory || row.excluded || !walk.state.rolling.looking.holds(row.id)) continue;
     step.spawn(makeTask(RollingTask::kLook, LookTask{row.id, parseNameKey(rows.row()->key)}));
   }
 }
@@ -87,11 +87,13 @@ bool looksAtAll(BackupMode mode) { return mode == BackupMode::kFull || mode == B
 
 void openRolling(Planner& run, const std::optional<Turns>& turns) {
   BackupState& state = run.state;
-  if (looksAtAll(state.mode)) return;
+  state.rolling = {};
+  if (!state.base) return;
   // Release 0.2.0 kept no turns.
   Turns unknown = Turns::allAt(state.base->started);
   if (!looksAtAll(state.base->mode)) unknown.looks[0].time = {};
   state.rolling.turns = turns.value_or(unknown);
+  if (looksAtAll(state.mode)) return;
   state.rolling.due =
       state.rolling.turns.due(std::chrono::seconds(run.context.parameters.rescan_seconds), state.walk_began);
 }
@@ -105,9 +107,16 @@ bool isPartOfShare(const Task& task) {
 }
 
 void planShare(Planner& run) {
+  RollingState& state = run.state.rolling;
+  state.turns.advance(state.looking, run.state.walk_began);
+  // A night that may be cut short takes ever longer arcs, so that at least half of its work counts.
+  const uint64_t most =
+      run.context.parameters.has_deadline ? std::max(kShortestArc, 2 * state.looking.length) : kCircle;
+  state.looking = {state.due.start, std::min(state.due.length, most)};
+  state.due = {(state.due.start + state.looking.length) % kCircle, state.due.length - state.looking.length};
   run.partition(kNamesTable, finding(run.width));
   const ObjectId root = run.context.source.info().root.id;
-  if (!run.state.rolling.due.holds(root)) return;
+  if (!state.looking.holds(root)) return;
   // Every other directory is an entry of its parent.
   run.stage.tasks.push_back(makeTask(WalkTask::kRoot, RootTask{kAddUnknown}));
   run.stage.tasks.push_back(makeTask(RollingTask::kLook, LookTask{root}));
@@ -115,16 +124,23 @@ void planShare(Planner& run) {
 
 void endShare(Planner& run) {
   RollingState& state = run.state.rolling;
-  if (!isClosing(run)) state.turns.advance(state.due, run.state.walk_began);
-  state.due = {};
+  if (!isClosing(run)) state.turns.advance(state.looking, run.state.walk_began);
+  state.due = state.looking = {};
 }
 
 void planJudgingShare(Planner& run) { run.partition(inputOf(kDifferencesTable), judging(run.width)); }
 
-bool missedAName(Planner& run) { return run.added(kMissedNamesCounter) > 0; }
+bool missedAName(Planner& run) {
+  if (run.added(kMissedNamesCounter) == 0) return false;
+  // To start over now would publish less than the run has. As after a gap, the next run rescans.
+  run.state.closing.blind |= isClosing(run);
+  return !isClosing(run);
+}
 
-Turns turnsAfter(const BackupState& state) {
-  return looksAtAll(state.mode) ? Turns::allAt(state.walk_began) : state.rolling.turns;
+Turns turnsAfter(const Planner& run) {
+  const BackupState& state = run.state;
+  return looksAtAll(state.mode) && !(state.base && cutRescanShort(run)) ? Turns::allAt(state.walk_began)
+                                                                        : state.rolling.turns;
 }
 
 void addRollingTasks(TaskKinds& kinds, Walk& walk) {

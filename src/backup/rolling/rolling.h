@@ -21,7 +21,7 @@ void endShare(Planner& run);
 void planJudgingShare(Planner& run);
 bool missedAName(Planner& run);
 // For the new snapshot.
-Turns turnsAfter(const BackupState& state);
+Turns turnsAfter(const Planner& run);
 
 void addRollingTasks(TaskKinds& kinds, Walk& walk);
 

@@ -15,8 +15,6 @@ constexpr double kNight = 24 * 3600;
 constexpr double kLateness = 1.25;
 // A long run or a long pause must not leave the next run owing the whole tree.
 constexpr double kMostNights = 3;
-// Finding the directories costs a reading of all names, so a smaller share waits for a later run.
-constexpr uint64_t kShortestArc = kCircle / 256;
 
 double secondsBetween(Time from, Time to) {
   return static_cast<double>(to.seconds - from.seconds) +

@@ -8,6 +8,8 @@
 namespace sheaf {
 
 constexpr uint64_t kCircle = uint64_t{1} << 32;
+// Finding the directories costs a reading of all names, so a smaller share waits for a later run.
+constexpr uint64_t kShortestArc = kCircle / 256;
 
 struct Arc {
   uint64_t start = 0;
@@ -36,7 +38,8 @@ struct Turns {
 
 struct RollingState {
   Turns turns;
-  Arc due;  // empty once it has been looked at
+  Arc due;      // what is left of tonight's share
+  Arc looking;  // the part before it, which the present stage looks at
 };
 
 }  // namespace sheaf

@@ -148,6 +148,7 @@ void runBatch(Walk& walk, BatchTask batch, Step& step) {
   std::unique_ptr<Directory> directory;
   const Outcome outcome = walk.source.openDirectory(batch.directory.handle, directory);
   if (outcome.ok()) return takeEntries(walk, *directory, std::move(batch), step);
+  if (isCutLook(batch.directory.policy, outcome)) return;
   const ObjectId id = batch.directory.handle.id;
   if (outcome.code == Outcome::kHidden) {
     hideEntries(id, step);

@@ -1,5 +1,6 @@
 #include "backup/walk/chunks.h"
 
+#include "base/retry.h"
 #include "repository/content_digest.h"
 
 namespace sheaf {
@@ -52,6 +53,13 @@ bool holds(Walk& walk, const Chunk& stored, Span range, const Contents& contents
   if (spans == contents.spans) return isDigestOf(walk.sealer, stored.digest, stored.spans, contents.bytes);
   const std::optional<Bytes> bytes = within(spans, contents, range);
   return bytes && isDigestOf(walk.sealer, stored.digest, stored.spans, *bytes);
+}
+
+bool isStoredAs(Walk& walk, const ContentRef& content, ByteView bytes) {
+  bool same = false;
+  if (content.size > 0 && content.size == bytes.size())
+    tolerate(Fault::kDamaged, [&] { same = walk.storedContents().read(content) == bytes; });
+  return same;
 }
 
 Chunk storeChunk(Walk& walk, Span range, const Contents& contents, const std::optional<Chunk>& earlier) {

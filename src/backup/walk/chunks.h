@@ -24,6 +24,9 @@ inline uint64_t chunkStart(uint64_t offset) { return offset / kChunkBytes * kChu
 bool sameBytes(const Contents& one, const Contents& other, Span range);
 // The same for a stored chunk that starts where `range` does.
 bool holds(Walk& walk, const Chunk& stored, Span range, const Contents& contents);
+// By reading them back, where there is no digest to compare.
+bool isStoredAs(Walk& walk, const ContentRef& content, ByteView bytes);
+
 // The row for `range`. The bytes are stored unless `earlier` holds them.
 Chunk storeChunk(Walk& walk, Span range, const Contents& contents, const std::optional<Chunk>& earlier);
 

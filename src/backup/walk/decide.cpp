@@ -80,6 +80,7 @@ bool isOtherThanHeld(const Facts& facts) {
 Next afterCapture(const Policy& policy, const Facts& facts) {
   const Outcome outcome = *facts.captured;
   const Entry& entry = *facts.entry;
+  if (isCutLook(policy, outcome)) return Decision{};
   if (policy.only_compare) {
     // A mount comes with no record, and is no gap.
     if (outcome.code == Outcome::kMountPoint || outcome.code == Outcome::kHidden) return Decision{};
@@ -158,6 +159,8 @@ bool mayRetry(const FileTask& file, Outcome outcome) {
   return (outcome.code == Outcome::kBusy && file.tries < kBusyTries) ||
          (outcome.code == Outcome::kFailed && !isPostponed(outcome) && file.tries < kFailedTries);
 }
+
+bool isCutLook(const Policy& policy, Outcome outcome) { return policy.only_compare && isPostponed(outcome); }
 
 std::optional<Policy> policyBelow(const Policy& policy, const std::optional<Previous>& previous) {
   if (policy.enter_known || !previous || previous->detached) return policy;

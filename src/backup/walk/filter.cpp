@@ -5,8 +5,6 @@
 namespace sheaf {
 namespace {
 
-constexpr uint64_t kLargestCacheTag = 64 * kKiB;
-
 // Where an open restore keeps its unfinished files (restore/staging.h).
 bool isRestoreStaging(ByteView name) {
   constexpr ByteView kPrefix = ".sheaf-";
@@ -54,10 +52,12 @@ std::optional<bool> Filter::isCache(Source& source, const Handle& handle, Direct
   capture.handle = std::move(found);
   if (!outcome.ok() && !outcome.gone()) return std::nullopt;
   if (!capture.contents || !isCacheTag(capture.contents->bytes)) return false;
+  // An owner that cannot be seen is shown as a stand-in, which equals every other.
+  if (capture.lacks == EOVERFLOW) return false;
   if (capture.attributes.uid == 0) return true;
   Capture own;
   if (!source.capture(handle, FileType::kDirectory, {}, own).ok()) return std::nullopt;
-  return own.attributes.uid == capture.attributes.uid;
+  return own.lacks != EOVERFLOW && own.attributes.uid == capture.attributes.uid;
 }
 
 std::optional<size_t> Filter::match(const Node& parent, ByteView name, FileType type, ObjectId /*id*/) const {

@@ -5,6 +5,8 @@
 
 namespace sheaf {
 
+constexpr uint64_t kLargestCacheTag = 64 * kKiB;
+
 // Decides what a backup leaves out.
 class Filter {
  public:
@@ -24,6 +26,8 @@ class Filter {
   // The index in ruleNames() of the rule that leaves the entry out. `id` may be zero.
   std::optional<size_t> match(const Node& parent, ByteView name, FileType type, ObjectId id) const;
   bool isCacheRule(size_t rule) const { return rule == parameters_.excludes.size(); }
+  // Anybody can give a directory such a name, so each is listed.
+  bool isRestoreRule(size_t rule) const { return rule == parameters_.excludes.size() + 2; }
   std::vector<Bytes> ruleNames() const;
 
  private:

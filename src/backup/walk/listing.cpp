@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "backup/walk/decide.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/rounds.h"
 #include "backup/walk/sightings.h"
@@ -46,7 +47,7 @@ class Listing {
     if (task_.part == ListTask::kNothing) return deliver();
     Outcome outcome = walk_.source.openDirectory(task_.directory.handle, directory_);
     if (outcome.ok()) outcome = read();
-    if (left_alone_) return;
+    if (left_alone_ || isCutLook(policy(), failure_.value_or(outcome))) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
       // Other ranges will have put names in the catalog by then.
       if (policy().catalog_empty) task_.directory.policy = policy() == kFirstWalk ? kRescan : kAddUnknown;

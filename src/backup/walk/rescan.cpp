@@ -70,6 +70,8 @@ bool spawnNameRanges(Walk& walk, TableReader& table, AnyKind kind, const NamesTa
 }
 
 void runCompare(Walk& walk, const NamesTask& task, Step& step) {
+  // Its listing may have been cut short.
+  if (task.directory.policy.only_compare && !walk.source.allows(ClosingSource::Calls::kAll)) return;
   if (spawnNameRanges(walk, walk.table(inputOf(kSeenTable)), WalkTask::kCompare, task, kCompareEntries, step)) return;
   const Budget::Lease memory = walk.large_listings.take();
   std::vector<DirectoryEntry> listed;

@@ -20,6 +20,8 @@ struct NameDifference {
   ObjectId held;  // either may be zero
   ObjectId found;
 };
+// For a directory that is left out since it has the name of a restore's. It is listed night after night.
+void listRestoreStaging(const Walk& walk, const Place& place, Step& step);
 // Has a directory that a list of changes names listed in a later stage.
 void listAgainLater(Node directory, Step& step);
 // An entry of which not even the id or the type could be learnt.

@@ -111,6 +111,8 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
   writeName(walk, parent, facts, decision, step);
   if (facts.excluded == Facts::kByRule) {
     const std::optional<size_t> rule = walk.filter.match(parent, facts.entry->listed.name, facts.type, facts.id);
+    if (rule && walk.filter.isRestoreRule(*rule))
+      listRestoreStaging(walk, {parent.handle.id, facts.entry->listed.name}, step);
     if (rule && *rule < kCountedRules) step.count(ruleCounter(*rule));
   }
   if (decision.note == Note::kHidden) {
@@ -134,6 +136,11 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
       break;
   }
   return 0;
+}
+
+void listRestoreStaging(const Walk& walk, const Place& place, Step& step) {
+  putNote(step, {.reason = Note::kHidden, .place = place});
+  if (walk.state.logged) carryPlace(step, place);
 }
 
 void listAgainLater(Node directory, Step& step) {

@@ -5,6 +5,7 @@
 #include "backup/closing/order.h"
 #include "backup/reread.h"
 #include "backup/tidy.h"
+#include "backup/walk/chunks.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
@@ -76,8 +77,9 @@ void storeWhole(Walk& walk, ByteView bytes, const std::optional<Previous>& previ
     record.digest = digestOf(walk.sealer, record.spans, bytes);
     record.digest.bytes.resize(kFileDigestBytes);
   }
-  const bool same =
-      !record.digest.empty() && previous && previous->mayShareContents() && previous->record.digest == record.digest;
+  const bool comparable = previous && previous->mayShareContents() && previous->record.spans == record.spans;
+  const bool same = comparable && ((!record.digest.empty() && previous->record.digest == record.digest) ||
+                                   (previous->reread && isStoredAs(walk, previous->record.content, bytes)));
   record.content = same ? previous->record.content : walk.contents.add(bytes);
 }
 
@@ -99,6 +101,10 @@ size_t store(Walk& walk, const FileTask& file, Capture& capture, const std::opti
 bool hasOtherType(const Previous& previous, const FileTask& file) {
   const FileType type = previous.record.attributes.type;
   return type != file.type && type != FileType::kUnknown && file.type != FileType::kUnknown;
+}
+
+bool isOutdated(const std::optional<Previous>& previous, const Capture& capture) {
+  return previous && previous->record.unfinished && previous->record.unfinished->version != capture.version;
 }
 
 // The file keeps its record, and the chunks that have been read.
@@ -146,7 +152,7 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       spawnFile(walk, file, step);
       return 0;
     case ObjectAction::kReadInChunks:
-      if (postponeLargeFile(walk, file, capture.attributes, step)) return 0;
+      if (postponeLargeFile(walk, file, capture.attributes, isOutdated(previous, capture), step)) return 0;
       step.count("files_read");
       readLargeFile(walk, file, recordOf(file, capture), capture, previous, step);
       return 0;
