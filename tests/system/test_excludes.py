@@ -5,6 +5,7 @@ import random
 
 from mounts import needs_root
 from programs import run
+from trees import write
 
 CACHE_TAG = "Signature: 8a477f597d28d172789f06886806bc55\n"
 NAMES = ["a", "b", "ab", "a-", "1", "[", "*"]
@@ -110,7 +111,7 @@ def test_a_caret_negates_whatever_the_environment_says(repo, tmp_path):
 def test_a_tag_of_an_unmapped_owner_does_not_count(repo, tmp_path):
     shared = tmp_path / "source" / "shared"
     write(shared / "work", b"work", 0o644)
-    os.chown(write(shared / "CACHEDIR.TAG", b"Signature: 8a477f597d28d172789f06886806bc55", 0o644), 2002, 2002)
+    os.chown(write(shared / "CACHEDIR.TAG", CACHE_TAG.encode(), 0o644), 2002, 2002)
     os.chown(shared, 2001, 2001)
     repo.start("backup", tmp_path / "source", "--exclude-caches", prefix=["unshare", "--map-root-user"]).wait(code=None)
     assert b"shared/work" in repo.paths()
