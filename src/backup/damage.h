@@ -8,6 +8,12 @@
 namespace sheaf {
 
 void planStoreAgain(Planner& run);
+// A report names files by their ids. But a file that has replaced another shares its unchanged contents, so first
+// each file is added that refers to anything which a reported one has referred to lately.
+bool hasDamageAndBase(Planner& run);
+void planSuspectContents(Planner& run);
+void planFindingHeirs(Planner& run);
+
 void addDamageTasks(TaskKinds& kinds, Walk& walk);
 
 }  // namespace sheaf

@@ -143,7 +143,8 @@ void stageSnapshot(Planner& run) {
                     .parents = parameters.parents,
                     .configuration = parameters.configuration};
   snapshot.info.bytes_added = snapshot.facts.bytes_added;
-  const Turns turns = turnsAfter(run);
+  state.rolling.rescan_was_cut = state.base && cutRescanShort(run);
+  const Turns turns = turnsAfter(state);
   snapshot.facts.rolling_cursor = turns.cursor;
   snapshot.facts.oldest_look = turns.oldestLook();
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);

@@ -36,6 +36,7 @@ bool walks(Planner& run) { return !fromLog(run); }
 bool lacksBase(Planner& run) { return !run.state.base; }
 bool isFrozen(Planner& run) { return !run.state.logged && run.context.source.info().trust.frozen(); }
 bool isRepairing(Planner& run) { return run.state.repairs > 0; }
+bool hasDamagedBase(Planner& run) { return run.state.base && foundBaseDamaged(run); }
 bool lacksLog(Planner& run) { return !run.state.logged; }
 // Once a directory is dropped, nothing shows which backlinks into it had lost their names before.
 bool rescanLeftOrphans(Planner& run) { return walks(run) && !run.state.firstWalk() && run.has(kOrphanTable); }
@@ -81,11 +82,12 @@ const Row kPostponedWork[] = {
 };
 
 const Row kStages[] = {
-  {.id = "open",                .shown = "open", .plan = openBackupRun,
-                                .jumps = {{fromList, "list/carry"}, {buildsFullOnBase, "open/verify"},
-                                          {nullptr, "walk/tree"}}},
-  {.id = "open/verify",         .shown = "open", .plan = planVerifyingBase,
-                                .jumps = {{foundBaseDamaged, "open"}, {nullptr, "walk/tree"}}},
+  {.id = "open",                .shown = "open", .plan = openBackupRun},
+  {.id = "open/verify",         .shown = "open", .due = buildsFullOnBase, .plan = planVerifyingBase,
+                                .jumps = {{hasDamagedBase, "open"}}},
+  {.id = "open/suspects",       .shown = "open", .due = hasDamageAndBase, .plan = planSuspectContents},
+  {.id = "open/heirs",          .shown = "open", .due = has<kSuspectContentsTable>, .drains = {kSuspectContentsTable},
+                                .plan = planFindingHeirs, .jumps = {{fromList, "list/carry"}, {nullptr, "walk/tree"}}},
   {.id = "open/after a miss",   .shown = "open", .plan = startOverAfterMiss, .jumps = {{nullptr, "open/merge"}}},
   {.id = "open/after a gap",    .shown = "open", .plan = startOverAfterGap, .jumps = {{nullptr, "open/merge"}}},
   {.id = "open/after the seal", .shown = "open", .plan = startOverAfterFailedSeal},

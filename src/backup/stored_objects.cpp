@@ -18,9 +18,20 @@ constexpr size_t kSampledPacks = 64;
 Partitioning checking(size_t width) { return {SealTask::kCheckPacks, 256, 0, shareOf(width, 4)}; }
 Partitioning finding(size_t width) { return {SealTask::kFindLostFiles, 16384, kIdBytes, shareOf(width, 8)}; }
 
-// Calls visit(key, content, unfinished) for the rows in `range` until it returns false.
-template <typename Visit>
-void forEachContent(TableReader& objects, const KeyRange& range, Visit visit) {
+// By a way down the indexes, so that it costs little in any catalog.
+KeyRange drawRange(TableReader& objects) {
+  constexpr size_t kFanOut = 256;
+  for (KeyRange range;;) {
+    const std::vector<KeyRange> parts = objects.divide(range, kSampledRows, kFanOut, kIdBytes);
+    if (parts.size() <= 1) return range;
+    range = parts[randomNumber() % parts.size()];
+    if (parts.size() < kFanOut) return range;
+  }
+}
+
+}  // namespace
+
+void forEachContent(TableReader& objects, const KeyRange& range, const ContentVisitor& visit) {
   std::optional<uint64_t> attempt;
   for (Cursor rows = objects.scan(range); rows.row(); rows.next()) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
@@ -36,19 +47,6 @@ void forEachContent(TableReader& objects, const KeyRange& range, Visit visit) {
     if (content.size != 0 && !visit(rows.row()->key, content, unfinished)) return;
   }
 }
-
-// By a way down the indexes, so that it costs little in any catalog.
-KeyRange drawRange(TableReader& objects) {
-  constexpr size_t kFanOut = 256;
-  for (KeyRange range;;) {
-    const std::vector<KeyRange> parts = objects.divide(range, kSampledRows, kFanOut, kIdBytes);
-    if (parts.size() <= 1) return range;
-    range = parts[randomNumber() % parts.size()];
-    if (parts.size() < kFanOut) return range;
-  }
-}
-
-}  // namespace
 
 void PackUses::add(const ContentRef& content) {
   ContentRef& last = last_[content.pack];

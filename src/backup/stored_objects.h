@@ -9,6 +9,10 @@
 
 namespace sheaf {
 
+// Calls visit(key, content, unfinished) for the rows in `range` until it returns false.
+using ContentVisitor = std::function<bool(ByteView, const ContentRef&, bool)>;
+void forEachContent(TableReader& objects, const KeyRange& range, const ContentVisitor& visit);
+
 // Gathers the packs that one task's rows refer to, for planPackCheck().
 class PackUses {
  public:

@@ -63,6 +63,8 @@ constexpr TableId kHintedDirectoriesTable = 44;
 constexpr TableId kWalkedTable = 45;
 // Rows for kDirtyPlaces: the new names of a directory that has got many (backup/closing/order.h).
 constexpr TableId kNewNamesTable = 46;
+// encode(ContentRef) -> (empty): all that the files of kDamagedTable have referred to (backup/damage.h).
+constexpr TableId kSuspectContentsTable = 47;
 // What a run with a deadline sets aside (backup/closing/order.h), and the last snapshot's kPendingTable.
 constexpr TableId kNewDirectoriesTable = 56;
 constexpr TableId kOwedTable = 57;

@@ -14,7 +14,7 @@
 
 namespace sheaf {
 
-enum class TidyTask : uint8_t { kTidy = kFirstTidyKind, kDrop, kMendBacklinks, kStoreAgain, kSalvageNames };
+enum class TidyTask : uint8_t { kTidy = kFirstTidyKind, kDrop, kMendBacklinks, kStoreAgain, kSalvageNames, kSuspects, kFindHeirs };
 
 // The key of kOrphanTable that says that the object is not to keep its last place (backup/last_places.h).
 Bytes deathKey(ObjectId id);

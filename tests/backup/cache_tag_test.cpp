@@ -43,7 +43,7 @@ TEST(CacheTag, CountsOnNightsThatClose) {
       backUp(site);
       const ObjectId cache = makeFiles(filesystem, {kRoot, "cache"}, 3);
       const ObjectId tag = filesystem.make({cache, Bytes(kCacheTagName)}, FileType::kRegular);
-      for (int i = 0; i < 4; ++i) filesystem.make({kRoot, std::to_string(i)}, FileType::kRegular, true);
+      attributesOf(filesystem, filesystem.make({kRoot, "large"}, FileType::kRegular)).size = 20 * kChunkBytes;
       sleepFor(1h);
       const SnapshotInfo info = Night(site, {.begin = calls}).run([] {});
       const SnapshotRows rows(site.repository, info);

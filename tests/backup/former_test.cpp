@@ -2,6 +2,7 @@
 
 #include "backup/fixture.h"
 #include "support/mounted_source.h"
+#include "repository/damage.h"
 
 namespace sheaf {
 namespace {
@@ -36,6 +37,19 @@ TEST(Former, AFileUnderNewIdsIsReadAndNotStoredAgain) {
                 MemoryFilesystem::contents(changed, 1, filesystem.find(changed)->attributes.size));
     });
   }
+}
+
+TEST(Damage, AFileThatSharesTheContentsOfAReportedOneIsStoredAgain) {
+  onSite(1, kMount, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId reported = filesystem.make({kRoot, "f"}, FileType::kRegular, true);
+    const SnapshotInfo first = site.backUp().info;
+    // The same bytes get another id.
+    filesystem.migrate(reported);
+    ASSERT_EQ(firstChunk(site, site.backUp().info, {"f"}), firstChunk(site, first, {"f"}));
+    std::optional<ObjectId> left = reported;
+    reportDamage(site.repository, site.parameters.name, [&] { return std::exchange(left, std::nullopt); });
+    EXPECT_NE(firstChunk(site, site.backUp().info, {"f"}), firstChunk(site, first, {"f"}));
+  });
 }
 
 TEST(Former, AFullRunKeepsTheCopyOfAFileThatIsOnTapeNow) {

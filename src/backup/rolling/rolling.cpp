@@ -137,9 +137,8 @@ bool missedAName(Planner& run) {
   return !isClosing(run);
 }
 
-Turns turnsAfter(const Planner& run) {
-  const BackupState& state = run.state;
-  return looksAtAll(state.mode) && !(state.base && cutRescanShort(run)) ? Turns::allAt(state.walk_began)
+Turns turnsAfter(const BackupState& state) {
+  return looksAtAll(state.mode) && !state.rolling.rescan_was_cut ? Turns::allAt(state.walk_began)
                                                                         : state.rolling.turns;
 }
 

@@ -21,7 +21,7 @@ void endShare(Planner& run);
 void planJudgingShare(Planner& run);
 bool missedAName(Planner& run);
 // For the new snapshot.
-Turns turnsAfter(const Planner& run);
+Turns turnsAfter(const BackupState& state);
 
 void addRollingTasks(TaskKinds& kinds, Walk& walk);
 

@@ -40,6 +40,7 @@ struct RollingState {
   Turns turns;
   Arc due;      // what is left of tonight's share
   Arc looking;  // the part before it, which the present stage looks at
+  bool rescan_was_cut = false;
 };
 
 }  // namespace sheaf
