@@ -1,7 +1,7 @@
 #include "backup/damage.h"
 
-#include "backup/tidy.h"
 #include "backup/stored_objects.h"
+#include "backup/tidy.h"
 #include "base/retry.h"
 
 namespace sheaf {

@@ -4,6 +4,7 @@
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/marks.h"
 #include "backup/closing/order.h"
+#include "backup/kinship.h"
 #include "backup/list/following.h"
 #include "backup/program.h"
 #include "backup/reread.h"
@@ -85,7 +86,9 @@ void openBackupRun(Planner& run) {
   bool same_ids = false;
   if (head) {
     resume = resumeOf(context.repository, context.source, parameters, *head).value_or(BackupResume{});
-    same_ids = context.source.kinship(resume.identity) == Kinship::kSame;
+    same_ids = !resume.identity.empty() &&
+               kinshipWith(context.repository, context.source, context.repository.load(*head), resume.identity) ==
+                   Kinship::kSame;
     if (catalog_damaged || !same_ids) state.base.reset();
   }
   const bool full = !state.base || (parameters.full && !resume.full_goes_on);

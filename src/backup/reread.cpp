@@ -29,7 +29,7 @@ bool isOwed(const ObjectRecord& record, uint64_t stamp, const RereadState& state
 }
 
 std::optional<Handle> locate(Walk& walk, PathFinder& finder, ObjectId id, const Place& place) {
-  if (walk.source.info().trust.opensById()) return walk.source.handleAt(id, place);
+  if (walk.source.info().trust.opensById()) return walk.source.handleAt(id, place, {});
   const std::optional<Bytes> above = walk.catalog.path(place.parent);
   if (!above || !finder.goTo(*above).name.empty()) return std::nullopt;
   FileType type = FileType::kUnknown;

@@ -103,8 +103,10 @@ struct Schema<RunFacts> {
     visit(optional(11), &RunFacts::missed_changes);
     visit(optional(12), &RunFacts::late_token);
     visit(optional(13), &RunFacts::revision);
-    visit(optional(20), &RunFacts::reread_until);
-    visit(optional(21), &RunFacts::stores_again);
+    visit(optional(14), &RunFacts::birth);
+    visit(optional(15), &RunFacts::server);
+    visit(optional(16), &RunFacts::reread_until);
+    visit(optional(17), &RunFacts::stores_again);
   }
 };
 

@@ -153,7 +153,7 @@ void linkGroup(Context& context, const RowGroup& group, Step& step) {
   OpenDirectory directory(context, Area::kLinks);
   for (const Batch::Entry& name : group.rows) {
     const FileWork work = workOf(context, name);
-    attempt(step, work.place, [&] {
+    attempt(context, step, work.place, [&] {
       if (!file) file = openMadeFile(context, made, record.attributes);
       Placement(context, directory.at(work.directory), work, record, step).link(*file);
     });
@@ -161,7 +161,7 @@ void linkGroup(Context& context, const RowGroup& group, Step& step) {
   // A walker may have died while the file had the project of a directory.
   const bool had_project = std::ranges::find(made.differences, "project") == made.differences.end();
   if (!file || !had_project || !context.target.habits().has_borders || record.data == ObjectRecord::kNone) return;
-  attempt(step, made.work.place, [&] {
+  attempt(context, step, made.work.place, [&] {
     if (file->attributes().project == record.attributes.project) return;
     file->adjust({.project = record.attributes.project});
     file->close();
@@ -182,7 +182,7 @@ void substituteInGroup(Context& context, RowGroup& group, Step& step) {
     work.record = *encoded;
     work.linked = true;
     const ObjectRecord record = context.wanted(*encoded);
-    attempt(step, work.place, [&] {
+    attempt(context, step, work.place, [&] {
       group.continued = Placement(context, directory.at(work.directory), work, record, step).restoreNow();
     });
   }
@@ -191,16 +191,20 @@ void substituteInGroup(Context& context, RowGroup& group, Step& step) {
 }  // namespace
 
 void planFiles(Context& context, const RangeTask& task, Step& step) {
-  takeGroups(context.table(inputOf(kWanted)), TaskKind::kPlan, task, step, [&](std::span<RowGroup> groups) {
+  takeGroups(context.table(inputOf(kWanted)), TaskKind::kPlan, task, step, [&](std::span<RowGroup>& groups) {
     JoinCursor objects(context.snapshot.objects(), keyId(groups.back().rows.front().key));
     JoinCursor notes(context.snapshot.notes(), keyId(groups.back().rows.front().key));
     std::vector<std::optional<Bytes>> records;
+    size_t bytes = 0;
     for (const RowGroup& group : groups) {
+      if (bytes >= kBatchBytes) break;
       const ByteView key = group.rows.front().key;
       const Place place = parseNameKey(key.substr(kIdBytes));
       records.push_back(group.continued ? std::nullopt : joinRecord(objects, keyId(key), place, step));
       if (records.back()) remarkOnNotes(notes, keyId(key), place, step);
+      bytes += records.back() ? records.back()->size() : 0;
     }
+    groups = groups.first(records.size());
     parallelFor(groups.size(), context.callsAtOnce(), [&](size_t i) {
       RowGroup& group = groups[i];
       // Without a record, the first name has its remark, and the others get theirs when they are to stand in.
@@ -227,7 +231,7 @@ void separateFiles(Context& context, const RangeTask& task, Step& step) {
         const FileWork& work = file.work;
         const ObjectRecord record = context.wanted(work.record);
         if (!group.continued) {
-          attempt(step, work.place, [&] { countRestored(context, file, record, step); });
+          attempt(context, step, work.place, [&] { countRestored(context, file, record, step); });
         } else if (work.mode == FileWork::kAdopt) {
           continue;
         } else if (mayReplace(ruleIn(work.directory, context.parameters), record.attributes, record.attributes)) {

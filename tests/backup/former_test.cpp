@@ -1,8 +1,8 @@
 // What the last snapshot is good for where ids do not lead to it.
 
 #include "backup/fixture.h"
-#include "support/mounted_source.h"
 #include "repository/damage.h"
+#include "support/mounted_source.h"
 
 namespace sheaf {
 namespace {

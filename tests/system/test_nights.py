@@ -8,6 +8,7 @@ import pytest
 
 from programs import simfs, wait_until
 from simfs_tools import judge, mounted
+from trees import settle
 
 JOBS = ("--jobs", 1, "--walkers", 2)
 MIB = 1 << 20
@@ -109,6 +110,7 @@ def test_a_sparse_file_goes_on_between_its_holes(repo, simfs_up, tmp_path):
 
 def test_a_full_run_goes_on_under_the_same_command(repo, tmp_path):
     fill(tmp_path / "source", 200, 256 * 1024)
+    settle(tmp_path / "source")
     repo.backup(tmp_path / "source", *JOBS)
     first = until_published(repo, tmp_path / "source", "--full")
     assert first["verdict"] == "incomplete"

@@ -1,56 +1,22 @@
 """Sources whose ids, times, sizes or rights cannot be believed, and machines that lose them or lack a system call."""
 
-import fcntl
 import mmap
 import os
 import signal
-import struct
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
 from mounts import Local, needs_root, unmount
+from odd_sources import FEW, Encrypted, Quirky, assert_restores_as, listed, saved
 from programs import BIN, Background, run, wait_until
 from trees import MIB, assert_identical, make_plain_tree, write
 
 pytestmark = needs_root
-FEW = ("--jobs", 1, "--walkers", 2)
 OPENAT2, CACHESTAT = 437, 451  # the same on every architecture
-
-
-class Quirky:
-    """Shows `shown` at `path`: see tests/posix/mocks/quirky_fs.cpp."""
-
-    def __init__(self, folder, *quirks):
-        self.folder, self.shown, self.path, self.quirks = folder, folder / "shown", folder / "mount", quirks
-        self.shown.mkdir(parents=True)
-        self.path.mkdir()
-        self.mount()
-
-    def mount(self):
-        self.daemon = Background([BIN / "quirky_fs", self.shown, self.path, *self.quirks], self.folder / "log")
-        wait_until(self.path.is_mount, "the mock filesystem")
-
-    def stop(self):
-        self.daemon.kill()
-        unmount(self.path)
-
-
-def saved(repo, name):
-    return repo("dump", "latest", name).out
-
-
-def listed(repo):
-    return set(repo("skipped", "latest", "-0").out.split(b"\0")[:-1])
-
-
-def assert_restores_as(repo, original):
-    copy = repo.folder / "copy"
-    repo("restore", "latest", copy, *FEW)
-    run("diff", "-r", original, copy)
-    run("rm", "-r", copy)
 
 
 @pytest.mark.parametrize("quirk", ["lookup-numbers", "one-number"])
@@ -127,6 +93,8 @@ def test_a_write_in_the_same_second_of_a_slow_server_is_not_missed(repo, owned):
     backup.wait()
     repo.backup(mock.path, *FEW)
     assert saved(repo, "file") == file.read_bytes()
+    os.utime(file, (second - 86400, second - 86400))
+    repo.backup(mock.path, *FEW)
     assert repo.backup(mock.path, *FEW)["files_read"] == 0
 
 
@@ -271,7 +239,7 @@ def test_refused_xattrs_are_listed_every_night_and_cost_no_reading(repo, owned):
     write(mock.shown / "file", b"text")
     for reads in (1, 0):
         assert repo.backup(mock.path, *FEW)["files_read"] == reads
-        assert (saved(repo, "file"), listed(repo)) == (b"text", {b"file"})
+        assert (saved(repo, "file", 3), listed(repo)) == (b"text", {b"file"})
 
 
 @pytest.mark.parametrize("count, name_bytes, value_bytes", [(300, 240, 1), (300, 3, 65536)])
@@ -283,7 +251,7 @@ def test_a_file_with_too_many_xattrs_is_saved_and_listed(repo, owned, count, nam
     for name in names:
         os.setxattr(file, name, bytes(value_bytes))
     repo.backup(tree, *FEW)
-    assert (saved(repo, "file"), listed(repo)) == (b"text", {b"file"})
+    assert (saved(repo, "file", 3), listed(repo)) == (b"text", {b"file"})
     repo("restore", "latest", tree / "copy", *FEW, code=None)
     assert "user:77:r" in run("getfacl", "-n", tree / "copy/file").stdout
     run("rm", "-r", tree / "copy")
@@ -308,43 +276,6 @@ def test_an_unmapped_owner_is_listed_until_a_run_can_see_it(repo, owned):
     assert_identical(tree, tree.parent / "copy")
 
 
-class Encrypted(Local):
-    """An ext4 whose directory `home` is encrypted, by a policy of either version."""
-
-    def __init__(self, folder, version):
-        super().__init__(folder, "ext4")
-        unmount(self.path)
-        run("tune2fs", "-O", "encrypt", self.image)
-        assert self.mount() is None
-        self.version, self.name = version, b"12345678"
-        self.home = self.path / "tree/home"
-        self.home.mkdir(parents=True)
-        self.unlock()
-        if version == 1:
-            policy = bytes([0, 1, 4, 0]) + self.name
-        else:
-            policy = bytes([2, 1, 4, 0, 0, 0, 0, 0]) + self.name
-        self.control(self.home, 0x800C6613, policy)  # FS_IOC_SET_ENCRYPTION_POLICY
-
-    def control(self, path, request, argument):
-        descriptor, answer = os.open(path, os.O_RDONLY), bytearray(argument)
-        try:
-            fcntl.ioctl(descriptor, request, answer)
-        finally:
-            os.close(descriptor)
-        return bytes(answer)
-
-    def key(self):
-        return struct.pack("I4x32s", self.version, self.name)
-
-    def unlock(self):
-        answer = self.control(self.path, 0xC0506617, self.key() + struct.pack("I36x", 64) + bytes(range(64)))
-        self.name = answer[8:8 + 8 * self.version]
-
-    def lock(self):
-        self.control(self.path, 0xC0406618, self.key() + bytes(24))
-
-
 @pytest.mark.parametrize("version", [1, 2])
 def test_a_locked_directory_keeps_its_last_version(repo, owned, version):
     disk = owned(Encrypted, version)
@@ -356,7 +287,7 @@ def test_a_locked_directory_keeps_its_last_version(repo, owned, version):
     for _ in range(2):
         repo.backup(tree, *FEW)
         assert repo.paths() == [b"home", b"home/below", b"home/below/paper"]
-        assert saved(repo, "home/below/paper") == b"one" and b"home" in listed(repo)
+        assert saved(repo, "home/below/paper", 3) == b"one" and b"home" in listed(repo)
     disk.unlock()
     write(disk.home / "below/paper", b"two")
     repo.backup(tree, *FEW)
@@ -375,3 +306,47 @@ def test_a_mount_that_has_gone_is_listed(repo, owned, stray):
     repo.backup(tree, "--cross-mounts", *FEW)
     assert listed(repo) == {b"inner"}
     assert (b"inner/stray" if stray else b"inner/file") in repo.paths()
+
+
+def test_an_acl_with_an_unmapped_user_is_listed_until_a_run_can_see_it(repo, owned):
+    tree = owned(Local, "ext4").path / "tree"
+    run("setfacl", "-m", "u:4321:r", write(tree / "shared/file", b"text"), tree / "shared")
+    repo.prefix = ["unshare", "--user", "--map-root-user"]
+    repo.backup(tree, *FEW)
+    assert listed(repo) == {b"shared", b"shared/file"}
+    repo.prefix = []
+    repo.backup(tree, *FEW)
+    repo("restore", "latest", tree.parent / "copy", *FEW)
+    assert_identical(tree, tree.parent / "copy")
+
+
+def test_a_user_namespace_with_all_ids_drops_no_trusted_xattr(repo, owned, tmp_path):
+    file = write(owned(Local, "ext4").path / "tree/file", b"old")
+    os.setxattr(file, "trusted.note", b"kept")
+    repo.backup(file.parent, *FEW)
+    write(file, b"new")
+    holder = Background(["unshare", "--user", "sh", "-c", "echo up; exec sleep 1h"], tmp_path / "holder")
+    try:
+        wait_until(holder.out.read_text, "the namespace")
+        for kind in ("uid", "gid"):
+            Path(f"/proc/{holder.process.pid}/{kind}_map").write_text("0 0 4294967295")
+        repo.prefix = ["nsenter", "--user", "--target", holder.process.pid]
+        repo.backup(file.parent, *FEW)
+    finally:
+        holder.kill()
+    repo.prefix = []
+    repo("restore", "latest", file.parent.parent / "copy", *FEW)
+    assert_identical(file.parent, file.parent.parent / "copy")
+
+
+def test_a_mount_point_may_lie_deeper_than_a_path_is_long(repo, owned):
+    tree = owned(Local, "tmpfs").path
+    descend = "for n in $(seq 20); do mkdir $0 && cd -P $0; done; mkdir point"
+    run("bash", "-c", f"{descend} && mount --no-canonicalize -t tmpfs deep point", "x" * 250, cwd=tree)
+    assert repo.backup(tree, *FEW)["skipped"] == 1
+
+
+def test_a_list_may_name_what_is_too_long_to_be_a_name(repo, tmp_path):
+    tree = write(tmp_path / "tree/file").parent
+    for text in ("from 0\nend 1\n", f"from 1\nlook {'x' * 300}\nend 2\n"):
+        assert repo.backup(tree, "--changes", write(tmp_path / "list", text.encode()), *FEW)["verdict"] == "complete"

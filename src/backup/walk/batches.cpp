@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/walk/by_place.h"
 #include "backup/walk/entries.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
@@ -135,6 +136,17 @@ size_t takeSome(Walk& walk, size_t count, const std::function<size_t(size_t)>& t
 void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) {
   std::vector<Entry>& entries = batch.entries;
   if (entries.empty()) return finishBatch(batch, step);
+  // Where a handle holds its path, so does each task for what lies below. The rest is spawned first, and so runs last.
+  constexpr size_t kMostSpawnedBytes = 2 * kMiB;
+  const size_t most = kMostSpawnedBytes / (batch.directory.handle.hint.size() + 1) + 1;
+  if (entries.size() > most) {
+    const auto cut = entries.begin() + static_cast<ptrdiff_t>(most);
+    spawnBatch(walk,
+               {batch.directory, {std::move_iterator(cut), std::move_iterator(entries.end())}, batch.from, batch.to},
+               step);
+    entries.erase(cut, entries.end());
+    batch.to = batch.from;
+  }
   const bool in_waves = batch.directory.policy == kFirstWalk && walk.source.info().captures_together;
   EntryTaker taker(walk, directory, batch.directory, step);
   const size_t next = in_waves ? takeInWaves(walk, directory, batch, taker) : takeOnFibers(walk, batch, taker);
@@ -146,7 +158,7 @@ void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) 
 
 void runBatch(Walk& walk, BatchTask batch, Step& step) {
   std::unique_ptr<Directory> directory;
-  const Outcome outcome = walk.source.openDirectory(batch.directory.handle, directory);
+  const Outcome outcome = openDirectoryById(walk, batch.directory.handle, directory);
   if (outcome.ok()) return takeEntries(walk, *directory, std::move(batch), step);
   if (isCutLook(batch.directory.policy, outcome)) return;
   const ObjectId id = batch.directory.handle.id;

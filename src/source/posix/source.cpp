@@ -1,9 +1,14 @@
+#include <absl/cleanup/cleanup.h>
+
+#include <system_error>
+
 #include "base/budget.h"
 #include "posix/listing.h"
 #include "posix/rights.h"
 #include "source/posix/capture.h"
 #include "source/posix/connection.h"
 #include "source/posix/posix.h"
+#include "source/posix/spelling.h"
 
 namespace sheaf::posix {
 namespace {
@@ -44,9 +49,12 @@ class PosixSource : public Source {
 
   const SourceInfo& info() const override { return info_; }
   Kinship kinship(ByteView identity) const override;
+  void confirm() override { connection_.confirmView(); }
   ChangeLog* changeLog() override { return log_.get(); }
   uint64_t numberOf(ObjectId id) const override { return isForeign(id) ? 0 : first_->parts().identity->numberOf(id); }
-  Handle handleAt(ObjectId id, const Place& place) const override { return Tree::handleAt(id, place); }
+  Handle handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const override {
+    return first_->handleAt(id, place, above);
+  }
   Outcome parentOf(const Handle& directory, ObjectId& parent) override;
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
   Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override;
@@ -60,16 +68,38 @@ class PosixSource : public Source {
   Outcome run(const Tree& tree, Pace pace, Call&& call, Meter window = meterOfServer(0)) {
     pace == Pace::kUrgent ? throttle_.settle(meterOfServer(0), 0, 1) : throttle_.take(meterOfServer(0));
     ++operations_;
-    const auto perform = [&] { return connection_.run(tree, call); };
-    return pace == Pace::kUrgent || connection_.local() ? perform() : throttle_.window(window).run(perform);
+    uint64_t proofs = 0;
+    const auto perform = [&] { return runCounting(tree, call, proofs); };
+    const Outcome outcome =
+        pace == Pace::kUrgent || connection_.local() ? perform() : throttle_.window(window).run(perform);
+    pace == Pace::kUrgent ? throttle_.settle(kByteMeter, 0, proofs) : throttle_.take(kByteMeter, proofs);
+    return outcome;
   }
   template <typename Find>
   Outcome captureFrom(const Tree& tree, Pace pace, Find find, const CaptureRequest& request, Capture& capture);
+  // What a filesystem had cached before the run would hide changes that the run must have.
+  void outlastCache(const Traits& traits) const {
+    if (traits.stale_for > 0s && now() < opened_ + traits.stale_for) sleepFor(opened_ + traits.stale_for - now());
+  }
+  // For the outcome of a call on something that a listing has shown.
+  Outcome ofListed(Outcome outcome) const {
+    return outcome.gone() && info_.trust.frozen() ? Outcome{Outcome::kFailed, ENOENT} : outcome;
+  }
 
  private:
+  // Adds bytesOfProofs(), which are not known until they have been read.
+  template <typename Call>
+  Outcome runCounting(const Tree& tree, Call&& call, uint64_t& proofs) {
+    return connection_.run(tree, [&] {
+      bytesOfProofs() = 0;
+      const absl::Cleanup count = [&] { proofs += bytesOfProofs(); };
+      call();
+    });
+  }
   template <typename Find>
   uint64_t payForContents(const Tree& tree, Pace pace, Find& find, const CaptureRequest& request);
 
+  const Instant opened_ = now();
   Connection connection_;
   TreePointer first_;  // as it was opened; the log refers to it
   std::unique_ptr<ChangeLog> log_;
@@ -90,6 +120,7 @@ class PosixDirectory : public Directory {
   void setUrgent(bool urgent) override { pace_ = urgent ? PosixSource::Pace::kUrgent : PosixSource::Pace::kCapped; }
 
   Outcome list(uint64_t cookie, size_t most, DirectoryPage& page) override {
+    source_.outlastCache(found_.parts->traits());
     const Budget::Lease turn = listing_turn_.take();
     const Outcome outcome = source_.run(*tree_, pace_, [&] {
       listing_.list(cookie, most, page);
@@ -99,13 +130,14 @@ class PosixDirectory : public Directory {
     if (found_.parts->identity->trust() == Trust::Ids::kByPath) {
       for (DirectoryEntry& entry : page.entries) entry.number = 0;
     }
-    return unlessGone(outcome);
+    return source_.ofListed(unlessGone(outcome));
   }
 
   Outcome lookUp(ByteView name, Handle& handle, FileType& type) override {
     return unlessGone(source_.run(*tree_, pace_, [&] {
       const Outcome outcome = Dispatcher::guarded([&] {
         Found found = tree_->find(found_, Bytes(name), FileType::kUnknown);
+        spelling_.require(Bytes(name));
         handle = std::move(found.handle);
         type = typeOf(found.status.stx_mode);
       });
@@ -115,6 +147,7 @@ class PosixDirectory : public Directory {
   }
 
   Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) override {
+    source_.outlastCache(found_.parts->traits());
     if (entry.id && request.known_version && request.known_attributes &&
         hasVersion(entry.name, *request.known_version)) {
       capture = {.handle = tree_->handleAt(found_, entry.name, entry.id),
@@ -122,32 +155,43 @@ class PosixDirectory : public Directory {
                  .unchanged = true};
       return {};
     }
-    return unlessGone(source_.captureFrom(*tree_, pace_, [&] { return find(entry, request); }, request, capture));
+    const Outcome outcome =
+        unlessGone(source_.captureFrom(*tree_, pace_, [&] { return find(entry, request); }, request, capture));
+    if (outcome.code == Outcome::kMountPoint) {
+      std::ignore = source_.run(*tree_, pace_, [&] { capture.covered = tree_->coveredAt(found_, entry.name); });
+    }
+    return entry.number != 0 ? source_.ofListed(outcome) : outcome;
   }
 
  private:
   // A new file with the old one's inode number would have a later ctime.
   bool hasVersion(const Bytes& name, uint64_t version) {
     const Parts& parts = *found_.parts;
-    if (parts.versions->trust() == Trust::Versions::kExact) return false;
-    const int sync = parts.traits().fresh_lookups ? AT_STATX_DONT_SYNC : AT_STATX_FORCE_SYNC;
+    if (parts.versions->trust() == Trust::Versions::kExact || !parts.traits().known) return false;
     bool same = false;
     const Outcome outcome = source_.run(*tree_, pace_, [&] {
       Status status;
-      same = ::statx(found_.node.fd(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | sync, STATX_BASIC_STATS,
-                     &status) == 0 &&
-             parts.versions->compare(status, version) == Versions::kSame;
+      const auto ask = [&](int sync) {
+        return ::statx(found_.node.fd(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | sync,
+                       STATX_BASIC_STATS | STATX_MNT_ID, &status) == 0;
+      };
+      // The server of something that is mounted there may not answer.
+      if (!ask(AT_STATX_DONT_SYNC) || status.stx_mnt_id != found_.status.stx_mnt_id) return;
+      const bool fresh = parts.traits().local || parts.traits().fresh_lookups || ask(AT_STATX_FORCE_SYNC);
+      same = fresh && parts.versions->compare(status, version) == Versions::kSame;
     });
     return outcome.ok() && same;
   }
 
-  Found find(const DirectoryEntry& entry, const CaptureRequest& request) const {
+  Found find(const DirectoryEntry& entry, const CaptureRequest& request) {
     const Opening opening = openedAs(*tree_, entry.type, request);
     if (entry.id && tree_->opensById() && !isForeign(entry.id)) {
       return tree_->find(tree_->handleAt(found_, entry.name, entry.id), opening);
     }
     Found found = tree_->find(found_, entry.name, opening);
     if (entry.id && found.handle.id != entry.id) refuse(Outcome::kAbsent);
+    // Only a name that no listing has given comes with nothing else.
+    if (entry.type == FileType::kUnknown && entry.number == 0) spelling_.require(entry.name);
     return found;
   }
 
@@ -163,6 +207,7 @@ class PosixDirectory : public Directory {
   TreePointer tree_;
   Found found_;
   Listing listing_;
+  Spelling spelling_{found_};
   Budget listing_turn_{1};
   PosixSource::Pace pace_ = PosixSource::Pace::kCapped;
 };
@@ -175,6 +220,12 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
            .root = first_->root().handle,
            .trust = trustOf(first_->parts(), log_.get(), options),
            .width = connection_.width()};
+  if (const std::optional<ViewFacts>& view = first_->parts().view)
+    info_.made = view->making.ended.value_or(view->making.began);
+  const Outcome outcome = Dispatcher::guarded([&] { describeOrigin(first_->parts(), first_->root().node, info_); });
+  if (!outcome.ok())
+    fail(Fault::kUnavailable, "cannot reach the source {}: {}", options.location,
+         std::generic_category().message(outcome.error));
   if (!log_ && first_->parts().traits().handles == Traits::kLustre) {
     info_.log_needs = "Lustre's change log needs root, the devices /dev/changelog-*, and no --cross-mounts";
   }
@@ -195,7 +246,7 @@ Outcome PosixSource::parentOf(const Handle& directory, ObjectId& parent) {
 
 Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) {
   const TreePointer tree = connection_.tree();
-  return run(*tree, Pace::kCapped, [&] {
+  return ofListed(run(*tree, Pace::kCapped, [&] {
     Found found = tree->find(handle, FileType::kDirectory);
     if (found.parts == nullptr) refuse(Outcome::kMountPoint);
     if (!S_ISDIR(found.status.stx_mode)) refuse(Outcome::kAbsent);
@@ -203,13 +254,13 @@ Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directo
     if (found.unreadable != 0) refuseErrno(found.unreadable);
     if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
     directory = std::make_unique<PosixDirectory>(*this, tree, std::move(found));
-  });
+  }));
 }
 
 Outcome PosixSource::capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) {
   const TreePointer tree = connection_.tree();
   const auto find = [&] { return tree->find(handle, openedAs(*tree, type, request)); };
-  return outlastLease([&] { return captureFrom(*tree, Pace::kCapped, find, request, capture); });
+  return ofListed(outlastLease([&] { return captureFrom(*tree, Pace::kCapped, find, request, capture); }));
 }
 
 // Under a cap on bytes, a look of its own tells the size. The capture itself meets whatever goes wrong here.
@@ -253,6 +304,7 @@ Outcome PosixSource::captureFrom(const Tree& tree, Pace pace, Find find, const C
   }
   if (outcome.ok() && version.pause > 0s) {
     sleepFor(version.pause);
+    if (capture.contents && version.second_read) throttle_.take(kByteMeter, capture.contents->bytes.size());
     outcome = connection_.run(tree, [&] {
       finishCapture(held, version, capture);
       held = {};
@@ -279,7 +331,7 @@ Outcome PosixSource::read(const Handle& handle, std::optional<uint64_t> version,
         kByteMeter);
   });
   throttle_.settle(kByteMeter, range.size, outcome.ok() ? contents.bytes.size() : 0);
-  return outcome;
+  return ofListed(outcome);
 }
 
 }  // namespace
