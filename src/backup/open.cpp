@@ -65,6 +65,7 @@ void rescanOwnCatalog(Planner& run, const std::string& reason) {
            id >= kFirstCatchUpTable;
   });
   prepareNewWalk(run, reason);
+  run.state.gap_stamp = run.stage.stamp;
   beginOrder(run);
   run.state.walk_began = run.context.services.clock();
 }

@@ -65,6 +65,7 @@ struct BackupState {
   uint64_t base_stamp = 0;  // rows with a higher stamp are this run's
   bool logged = false;      // a change log covers the run
   uint32_t restarts = 0;    // of the walk, after a gap in the log or a failed seal
+  uint64_t gap_stamp = 0;   // the run has kept its rows up to this stamp, though the log about them is lost
   uint32_t failed_seals = 0;
   std::string seal_failure;      // why the catalog cannot become a snapshot
   std::string rescan_reason;     // why the run walks, or walks again

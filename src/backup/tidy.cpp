@@ -298,17 +298,22 @@ void Tidier::trimNames(ObjectId id, Step& step) {
 
 void Tidier::mendBacklinks(const KeyRange& range, Step& step) {
   if (spawnPartitions(changed_, range, mending(width_), step)) return;
-  std::vector<std::pair<Place, ObjectId>> backlinks;
+  std::vector<std::tuple<Place, ObjectId, uint64_t>> backlinks;
   for (Cursor rows = changed_.scan(range); rows.row(); rows.next()) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
     if (key.part != ObjectPart::kBacklink || rows.row()->stamp <= state_.base_stamp) continue;
-    backlinks.emplace_back(Place{key.parent, Bytes(key.name)}, key.id);
+    backlinks.emplace_back(Place{key.parent, Bytes(key.name)}, key.id, rows.row()->stamp);
   }
   std::ranges::sort(backlinks);
   parallelFor(backlinks.size(), kAtOnce, [&](size_t i) {
-    const auto& [place, id] = backlinks[i];
+    const auto& [place, id, stamp] = backlinks[i];
     const std::optional<NameRow> row = catalog_.name(place);
     if (row && !row->excluded && row->id == id) return;
+    // The rescan after a gap has gone by the names alone.
+    if (stamp <= state_.gap_stamp) {
+      step.erase(kObjectsTable, backlinkKey(id, place.parent, place.name));
+      return dropIfNameless(step, id);
+    }
     const bool parent_stays = row || catalog_.record(place.parent);
     // The passes have taken the loser for saved, with all that lies below it.
     if (parent_stays && !state_.logged && state_.in("seal")) return markUnsettled(id, 0, step);
