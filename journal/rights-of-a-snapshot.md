@@ -8,6 +8,7 @@
 **Cause.** A snapshot recorded its run's rights, also for what it only kept. `--full` had no record to take the attributes from.
 
 **Fix.** A snapshot claims more rights than its base only after a rescan that has seen everything. `--full` [keeps its base](full-on-short-nights.md).
+The first night after an upgrade from 0.3.0 reads all attributes, whatever that snapshot claims.
 
 **Cost.** While something stays hidden, each rescan reads all attributes, and a list is not followed.
 

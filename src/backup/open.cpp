@@ -117,7 +117,9 @@ void openBackupRun(Planner& run) {
   startFromBase(run);
   openRolling(run, resume.turns);
   openRereading(run, full);
-  state.has_more_rights = context.source.info().trust.all_xattrs && !base.facts.trust.all_xattrs;
+  // An older release may have claimed rights that only a part of its snapshot was read with.
+  const bool had_all_rights = base.facts.trust.all_xattrs && base.facts.revision >= kNamesRevision;
+  state.has_more_rights = context.source.info().trust.all_xattrs && !had_all_rights;
   if (state.base || resume.identity.empty() || catalog_damaged) return;
   const Snapshot former = context.repository.load(*head);
   state.former = {former.root};

@@ -156,7 +156,7 @@ void stageSnapshot(Planner& run) {
   // What a rescan has not seen has the attributes that the last run could see.
   const bool saw_all = state.mode != BackupMode::kLog && state.mode != BackupMode::kList && !run.has(kUnlistedTable) &&
                        !cutRescanShort(run);
-  if (state.base && state.has_more_rights && !saw_all) snapshot.facts.trust.all_xattrs = false;
+  if (state.base && !saw_all) snapshot.facts.trust.all_xattrs &= context.base(state).facts.trust.all_xattrs;
   // Only a rescan finds all that was lost with what has been salvaged.
   const bool salvaged = counter(stage.counters, kSalvagedCounter) > 0;
   if (!salvaged) describeList(run, snapshot.facts);

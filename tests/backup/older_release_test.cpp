@@ -26,6 +26,26 @@ TEST(OlderRelease, TheFirstNightFindsTheNamesThatItsNightsHaveMissed) {
   });
 }
 
+TEST(OlderRelease, TheFirstNightTakesNoAttributesOnTrust) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.make_source = [](MemoryFilesystem& mounted) {
+      std::unique_ptr<Source> source = makeMemorySource(mounted);
+      const_cast<SourceInfo&>(source->info()).trust.all_xattrs = true;
+      return source;
+    };
+    makeFiles(filesystem, {kRoot, "d"}, 1);
+    backUp(site);
+    passForOlder(site);
+    site.parameters.rescan = true;
+    for (const bool doubts : {true, false}) {
+      site.before_stage = [&](const Stage& stage) {
+        EXPECT_EQ(decode<BackupState>(stage.state).has_more_rights, doubts);
+      };
+      backUp(site);
+    }
+  });
+}
+
 TEST(OlderRelease, TheTimeThatIsLeftGoesToReadingItsFilesAgain) {
   onSite(1, {.page_entries = 64}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     filesystem.make({makeFiles(filesystem, {kRoot, "d"}, 30), "large"}, FileType::kRegular, true);
