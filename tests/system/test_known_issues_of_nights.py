@@ -1,0 +1,94 @@
+"""What nights still get wrong. The README's known issues say how to avoid each."""
+
+import os
+import random
+import shutil
+import threading
+
+import pytest
+
+from mounts import Local, needs_root
+from programs import run, wait_until
+from sample_tree import make_many
+from trees import write
+
+JOBS = ("--jobs", 1, "--walkers", 2)
+# It gives up the log, and opening by id, as a plain user must.
+AS_ANY_USER = "--cross-mounts"
+
+
+def known_issue(what, strict=True):
+    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=f"known issue: {what}")
+
+
+def short_night(repo, source, *options):
+    """The cap allows far fewer calls than the tree has files."""
+    return repo("backup", source, *JOBS, "--json", "--max-ops", 20, "--stop-at", "5s", *options, code=None).summary
+
+
+def published_short_night(repo, source, *options):
+    return wait_until(lambda: (summary := short_night(repo, source, *options))["snapshot"] and summary, "a snapshot")
+
+
+@known_issue("a rescan that is longer than the window leaves nights without a snapshot")
+def test_each_short_night_of_a_long_rescan_has_a_snapshot(repo, tmp_path):
+    make_many(tmp_path / "source", 20, 50)
+    repo.backup(tmp_path / "source", *JOBS, AS_ANY_USER)
+    published_short_night(repo, tmp_path / "source", AS_ANY_USER)
+    assert any(short_night(repo, tmp_path / "source", AS_ANY_USER)["snapshot"] for _ in range(2))
+
+
+@needs_root
+@known_issue("a short first night on a new filesystem lacks what lies in its pending directories")
+def test_a_short_night_on_a_new_filesystem_keeps_what_was_saved(repo, owned):
+    old, new = owned(Local, "tmpfs").path, owned(Local, "tmpfs").path
+    make_many(old / "tree", 20, 50)
+    saved = repo.backup(old / "tree", *JOBS, "--name", "tree")["files"]
+    shutil.copytree(old / "tree", new / "tree")
+    assert published_short_night(repo, new / "tree", "--name", "tree", "--accept-new-filesystem")["files"] == saved
+
+
+@known_issue("a plain user's night from a list lacks a file that was renamed after the list was made")
+def test_a_file_that_is_renamed_after_the_list_is_in_the_snapshot(repo, tmp_path):
+    source, changes = tmp_path / "source", write(tmp_path / "changes", b"from 1\nlook a\nend 1\n")
+    file = write(source / "a" / "result", b"result")
+    (source / "b").mkdir()
+    repo.backup(source, *JOBS, AS_ANY_USER, "--changes", changes)
+    assert repo.backup(source, *JOBS, AS_ANY_USER, "--changes", changes)["files"] == 1
+    file.rename(source / "b" / "result")
+    assert repo.backup(source, *JOBS, AS_ANY_USER, "--changes", changes)["files"] == 1
+
+
+@known_issue("without a log, directories that keep moving hide untouched files under `complete`", strict=False)
+def test_a_complete_snapshot_has_the_files_of_directories_that_keep_moving(repo, tmp_path):
+    parents = [tmp_path / "source" / f"p{i}" for i in range(40)]
+    for parent in parents:
+        parent.mkdir(parents=True)
+    moving = [write(parents[0] / f"d{i}" / "file", b"untouched").parent for i in range(8)]
+    done = threading.Event()
+
+    def move():
+        dice = random.Random(1)
+        while not done.wait(0.01):
+            which = dice.randrange(len(moving))
+            moving[which] = moving[which].rename(dice.choice(parents) / moving[which].name)
+
+    mover = threading.Thread(target=move)
+    mover.start()
+    try:
+        for attempt in range(12):
+            summary = repo.backup(tmp_path / "source", *JOBS, AS_ANY_USER, "--max-ops", 500, "--name", f"try{attempt}",
+                                  code=None)
+            assert summary["verdict"] != "complete" or summary["files"] == len(moving)
+    finally:
+        done.set()
+        mover.join()
+
+
+@needs_root
+@known_issue("a file on tape that was never saved leaves the night `complete`")
+def test_a_night_that_has_no_copy_of_a_file_is_partial(repo, owned):
+    stub = write(owned(Local, "ext4").path / "tree" / "stub")
+    run("truncate", "--size=1M", stub)
+    os.setxattr(stub, "trusted.SGI_DMI_DMFATTR", b"offline")
+    assert repo.backup(stub.parent, *JOBS, code=None)["verdict"] == "partial"
