@@ -1,6 +1,7 @@
 // What the last snapshot is good for where ids do not lead to it.
 
 #include "backup/fixture.h"
+#include "repository/damage.h"
 #include "support/mounted_source.h"
 
 namespace sheaf {
@@ -36,6 +37,19 @@ TEST(Former, AFileUnderNewIdsIsReadAndNotStoredAgain) {
                 MemoryFilesystem::contents(changed, 1, filesystem.find(changed)->attributes.size));
     });
   }
+}
+
+TEST(Damage, AFileThatSharesTheContentsOfAReportedOneIsStoredAgain) {
+  onSite(1, kMount, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId reported = filesystem.make({kRoot, "f"}, FileType::kRegular, true);
+    const SnapshotInfo first = site.backUp().info;
+    // The same bytes get another id.
+    filesystem.migrate(reported);
+    ASSERT_EQ(firstChunk(site, site.backUp().info, {"f"}), firstChunk(site, first, {"f"}));
+    std::optional<ObjectId> left = reported;
+    reportDamage(site.repository, site.parameters.name, [&] { return std::exchange(left, std::nullopt); });
+    EXPECT_NE(firstChunk(site, site.backUp().info, {"f"}), firstChunk(site, first, {"f"}));
+  });
 }
 
 TEST(Former, AFullRunKeepsTheCopyOfAFileThatIsOnTapeNow) {

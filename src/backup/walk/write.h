@@ -20,6 +20,8 @@ struct NameDifference {
   ObjectId held;  // either may be zero
   ObjectId found;
 };
+// For a directory that is left out since it has the name of a restore's. It is listed night after night.
+void listRestoreStaging(const Walk& walk, const Place& place, Step& step);
 // Has a directory that a list of changes names listed in a later stage.
 void listAgainLater(Node directory, Step& step);
 // An entry of which not even the id or the type could be learnt.
@@ -31,7 +33,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
                   Step& step);
 // Gives up on the object for this run. It keeps its last good version, if it has one.
 void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attributes& attributes, Step& step,
-                const std::optional<Unfinished>& unfinished = {});
+                std::optional<Unfinished> unfinished = {});
 // In the step that writes its record, or finds that it stands.
 void countSaved(const FileTask& file, Step& step);
 size_t putRecord(ObjectId id, const ObjectRecord& record, const std::optional<Previous>& previous, Step& step);
