@@ -9,6 +9,10 @@
 
 namespace sheaf {
 
+// Calls visit(key, content, unfinished) for the rows in `range` until it returns false.
+using ContentVisitor = std::function<bool(ByteView, const ContentRef&, bool)>;
+void forEachContent(TableReader& objects, const KeyRange& range, const ContentVisitor& visit);
+
 // Gathers the packs that one task's rows refer to, for planPackCheck().
 class PackUses {
  public:
@@ -33,14 +37,14 @@ bool wasWrittenBy(const Segment& segment, const std::string& run);
 
 class PackChecker {
  public:
-  PackChecker(BackupContext& context, const Stage& stage, CatalogView& catalog);
+  // With `gives_up`, the run will read no lost file again.
+  PackChecker(BackupContext& context, const Stage& stage, CatalogView& catalog, bool gives_up);
   void addTasks(TaskKinds& kinds);
 
  private:
   void check(const std::vector<ContentRef>& contents, Step& step);
   void checkUses(const KeyRange& range, Step& step);
   void checkSample(const KeyRange& range, Step& step);
-  void giveUp(ObjectId id, Step& step);
   void findLostFiles(const KeyRange& range, Step& step);
 
   CatalogView& catalog_;
@@ -48,6 +52,7 @@ class PackChecker {
   TableReader damaged_;
   ContentReader contents_;
   size_t width_;
+  bool gives_up_;
 };
 
 }  // namespace sheaf

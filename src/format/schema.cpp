@@ -105,6 +105,8 @@ struct Schema<RunFacts> {
     visit(optional(13), &RunFacts::revision);
     visit(optional(14), &RunFacts::birth);
     visit(optional(15), &RunFacts::server);
+    visit(optional(16), &RunFacts::reread_until);
+    visit(optional(17), &RunFacts::stores_again);
   }
 };
 

@@ -78,6 +78,8 @@ struct RunFacts {
   uint64_t revision = 0;        // of the rules that the names were found by; a run that has newer ones is a rescan
   Bytes birth;                  // these two are SourceInfo's
   Bytes server;
+  uint64_t reread_until = 0;  // the files whose records have no higher stamp have yet to be read again
+  bool stores_again = false;  // and to be stored again, for --full
 
   bool operator==(const RunFacts&) const = default;
   void encodeTo(Encoder& out) const;

@@ -43,7 +43,8 @@ bool isWorthAStatus(const Policy& policy, const Facts& facts) {
   const std::optional<Previous>& previous = facts.previous;
   if (!policy.visit_known || facts.entry->listed.id) return false;
   if (!previous || !previous->contents_valid || !previous->attributes_valid || !previous->record.settled) return false;
-  return !previous->detached && !previous->record.old && facts.entry->held == NameRow{previous->id, facts.type};
+  return !previous->detached && !previous->record.old && !previous->reread &&
+         facts.entry->held == NameRow{previous->id, facts.type};
 }
 
 Next beforeCapture(const Policy& policy, const Trust& trust, const Facts& facts) {
@@ -79,6 +80,7 @@ bool isOtherThanHeld(const Facts& facts) {
 Next afterCapture(const Policy& policy, const Facts& facts) {
   const Outcome outcome = *facts.captured;
   const Entry& entry = *facts.entry;
+  if (isCutLook(policy, outcome)) return Decision{};
   if (policy.only_compare) {
     // A mount comes with no record, and is no gap.
     if (outcome.code == Outcome::kMountPoint || outcome.code == Outcome::kHidden) return Decision{};
@@ -114,9 +116,11 @@ Decision withLoss(Decision decision, const Policy& policy, const Facts& facts) {
   return decision;
 }
 
-ObjectAction decideRegular(const FileTask& file, const Capture& capture, const std::optional<Previous>& previous) {
+ObjectAction decideRegular(const FileTask& file, Outcome outcome, const Capture& capture,
+                           const std::optional<Previous>& previous) {
   const Attributes& attributes = capture.attributes;
-  if (hasSameContents(capture, previous)) {
+  // A file on tape keeps its copy.
+  if (hasSameContents(capture, previous) && !(previous->reread && outcome.ok())) {
     const bool stands = !previous->detached && !previous->record.old && previous->record.attributes == attributes;
     return stands ? ObjectAction::kKeep : ObjectAction::kReuse;
   }
@@ -142,7 +146,7 @@ ObjectAction decideObject(const FileTask& file, Outcome outcome, const Capture& 
   const bool usable = outcome.ok() || (outcome.code == Outcome::kOffline && hasSameContents(capture, previous));
   if (file.grew && mayRetry(file, outcome)) return ObjectAction::kReadInChunks;
   if (!usable) return mayRetry(file, outcome) ? ObjectAction::kRetry : ObjectAction::kSkip;
-  if (file.type == FileType::kRegular) return decideRegular(file, capture, previous);
+  if (file.type == FileType::kRegular) return decideRegular(file, outcome, capture, previous);
   return directory ? ObjectAction::kStoreAndList : ObjectAction::kStore;
 }
 
@@ -155,6 +159,8 @@ bool mayRetry(const FileTask& file, Outcome outcome) {
   return (outcome.code == Outcome::kBusy && file.tries < kBusyTries) ||
          (outcome.code == Outcome::kFailed && !isPostponed(outcome) && file.tries < kFailedTries);
 }
+
+bool isCutLook(const Policy& policy, Outcome outcome) { return policy.only_compare && isPostponed(outcome); }
 
 std::optional<Policy> policyBelow(const Policy& policy, const std::optional<Previous>& previous) {
   if (policy.enter_known || !previous || previous->detached) return policy;
