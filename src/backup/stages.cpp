@@ -12,6 +12,7 @@
 #include "backup/list/following.h"
 #include "backup/open.h"
 #include "backup/relist/passes.h"
+#include "backup/reread.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal.h"
 #include "backup/tidy.h"
@@ -34,6 +35,8 @@ bool fromList(Planner& run) { return run.state.mode == BackupMode::kList; }
 bool walks(Planner& run) { return !fromLog(run); }
 bool lacksBase(Planner& run) { return !run.state.base; }
 bool isFrozen(Planner& run) { return !run.state.logged && run.context.source.info().trust.frozen(); }
+bool isRepairing(Planner& run) { return run.state.repairs > 0; }
+bool hasDamagedBase(Planner& run) { return run.state.base && foundBaseDamaged(run); }
 bool lacksLog(Planner& run) { return !run.state.logged; }
 // Once a directory is dropped, nothing shows which backlinks into it had lost their names before.
 bool rescanLeftOrphans(Planner& run) { return walks(run) && !run.state.firstWalk() && run.has(kOrphanTable); }
@@ -69,6 +72,8 @@ const Row kPostponedWork[] = {
   {.id = "listings are due", .plan = stopPostponingListings},
   {.id = "new directories",  .due = has<kNewDirectoriesTable>, .reads = {kCatalog}, .drains = {kNewDirectoriesTable},
                              .plan = planNewDirectories},
+  {.id = "new names",        .due = has<kNewNamesTable>, .reads = {kCatalog, kArrivals}, .drains = {kNewNamesTable},
+                             .plan = planNewNames},
   {.id = "owed",             .due = has<kOwedTable>, .reads = {kCatalog}, .drains = {kOwedTable}, .plan = planOwed},
   {.id = "files are due",    .plan = stopPostponing},
   {.id = "queue",            .due = has<kLargeFilesTable>, .reads = {kCatalog}, .drains = {kLargeFilesTable},
@@ -77,12 +82,16 @@ const Row kPostponedWork[] = {
 };
 
 const Row kStages[] = {
-  {.id = "open",                .shown = "open", .plan = openBackupRun,
-                                .jumps = {{fromList, "list/carry"}, {nullptr, "walk/tree"}}},
+  {.id = "open",                .shown = "open", .plan = openBackupRun},
+  {.id = "open/verify",         .shown = "open", .due = buildsFullOnBase, .plan = planVerifyingBase,
+                                .jumps = {{hasDamagedBase, "open"}}},
+  {.id = "open/suspects",       .shown = "open", .due = hasDamageAndBase, .plan = planSuspectContents},
+  {.id = "open/heirs",          .shown = "open", .due = has<kSuspectContentsTable>, .drains = {kSuspectContentsTable},
+                                .plan = planFindingHeirs, .jumps = {{fromList, "list/carry"}, {nullptr, "walk/tree"}}},
   {.id = "open/after a miss",   .shown = "open", .plan = startOverAfterMiss, .jumps = {{nullptr, "open/merge"}}},
   {.id = "open/after a gap",    .shown = "open", .plan = startOverAfterGap, .jumps = {{nullptr, "open/merge"}}},
   {.id = "open/after the seal", .shown = "open", .plan = startOverAfterFailedSeal},
-  {.id = "open/merge",          .shown = "open", .plan = mergeReusable, .repeats = true},
+  {.id = "open/merge",          .shown = "open", .reads = {kCatalog}, .plan = mergeReusable, .repeats = true},
 
   // A full run or a rescan walks. A run from the log only reads again what was found damaged.
   {.id = "walk/tree",           .shown = "walk", .due = walks, .plan = planWalk, .chores = kRounds},
@@ -98,7 +107,7 @@ const Row kStages[] = {
                                 .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying,
-                                .jumps = {{walkWasCutShort, "open/after a gap"}, {isFrozen, "seal/unproved"},
+                                .jumps = {{walkWasCutShort, "open/after a gap"}, {isFrozen, "reread"},
                                           {lacksLog, "relist/owed files"}}},
 
   // With a log: the catch-up (docs/churn.md).
@@ -114,7 +123,7 @@ const Row kStages[] = {
                                 .chores = kReading},
   {.id = "catch-up/later",      .shown = "refreshing", .chores = kPostponedWork},
   {.id = "catch-up/share",      .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
-                                .chores = kReading, .finish = endShare},
+                                .chores = kReading, .repeats = true, .finish = endShare},
   {.id = "catch-up/read late",  .shown = "reading logs", .plan = readLateRecords,
                                 .jumps = {{gapStartsOver, "open/after a gap"}}},
   {.id = "catch-up/judge share", .shown = "rolling rescan", .due = has<kDifferencesTable>,
@@ -148,7 +157,7 @@ const Row kStages[] = {
                                 .reads = {kCatalog, kClaims, kLateMarks}, .drains = {kUnsettledFiles},
                                 .plan = planSettlingFiles, .repeats = true},
   {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying,
-                                .jumps = {{nullptr, "seal/unproved"}}},
+                                .jumps = {{nullptr, "reread"}}},
 
   // With a list of changes: the walk starts from each of its paths (docs/change-lists.md).
   {.id = "list/carry",          .shown = "walk", .plan = planCarriedHints},
@@ -164,9 +173,9 @@ const Row kStages[] = {
   {.id = "list/mend",           .shown = "walk", .due = has<kOrphanTable>, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying},
   {.id = "list/share",          .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
-                                .chores = kReadingAndTidying, .finish = endShare},
+                                .chores = kReadingAndTidying, .repeats = true, .finish = endShare},
   {.id = "list/judge share",    .shown = "rolling rescan", .drains = {kDifferencesTable}, .plan = planJudgingShare,
-                                .jumps = {{missedAName, "open/after a miss"}, {nullptr, "seal/unproved"}}},
+                                .jumps = {{missedAName, "open/after a miss"}, {nullptr, "reread"}}},
 
   // With neither: passes that list again what has changed.
   {.id = "relist/owed files",   .shown = "list again", .due = has<kLossesTable>,
@@ -187,7 +196,11 @@ const Row kStages[] = {
   {.id = "relist/settle",       .shown = "settling", .due = has<kUnsettledTable>, .reads = {kCatalog},
                                 .drains = {kUnsettledTable}, .plan = planSettling},
   {.id = "relist/claims",       .shown = "settling", .due = has<kNameClaimsTable>, .reads = {kCatalog},
-                                .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying},
+                                .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying,
+                                .jumps = {{isRepairing, "seal/unproved"}}},
+
+  {.id = "reread",              .shown = "walk", .due = owesRereads, .reads = {kCatalog}, .plan = planRereads,
+                                .chores = kReadingAndTidying},
 
   {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},

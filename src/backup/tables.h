@@ -61,6 +61,10 @@ constexpr TableId kHintedNamesTable = 43;
 constexpr TableId kHintedDirectoriesTable = 44;
 // id -> (empty): directories that a rescan has entered.
 constexpr TableId kWalkedTable = 45;
+// Rows for kDirtyPlaces: the new names of a directory that has got many (backup/closing/order.h).
+constexpr TableId kNewNamesTable = 46;
+// encode(ContentRef) -> (empty): all that the files of kDamagedTable have referred to (backup/damage.h).
+constexpr TableId kSuspectContentsTable = 47;
 // What a run with a deadline sets aside (backup/closing/order.h), and the last snapshot's kPendingTable.
 constexpr TableId kNewDirectoriesTable = 56;
 constexpr TableId kOwedTable = 57;
@@ -95,6 +99,8 @@ std::optional<Note> reasonToSkip(TableReader& notes, ObjectId id, uint64_t base_
 // A free name~id, for an object whose own name is taken or unknown.
 Place placeWithIdSuffix(CatalogView& catalog, const Place& wanted, ObjectId id);
 
+// Lists a file as unreadable, without contents. The next run tries it again.
+void giveUpContents(Step& step, ObjectId id, const ObjectRecord& record);
 // Marks a directory whose listing failed, whatever ranges it has.
 void putUnlisted(Step& step, ObjectId id, int error);
 

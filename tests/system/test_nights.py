@@ -96,6 +96,18 @@ def test_a_file_larger_than_a_night_gains_each_night_through_prune_and_check(rep
     assert judge(repo, filesystem)["sampled_files"] == 1
 
 
+def test_a_sparse_file_goes_on_between_its_holes(repo, simfs_up, tmp_path):
+    filesystem = simfs_up("--files", 1, "--sizes", "tiny")
+    with mounted(filesystem, tmp_path / "mount") as mount, open(mount / "image", "wb") as image:
+        for extent in range(120):
+            image.seek(extent * 17 * MIB)
+            image.write(os.urandom(MIB))
+    first = until_published(repo, filesystem, rate="8M")
+    last = repo.backup(filesystem, *JOBS)
+    assert (first["verdict"], last["verdict"]) == ("incomplete", "complete") and last["mode"] == "log"
+    assert first["bytes_read"] + last["bytes_read"] <= 130 * MIB
+
+
 def test_a_full_run_goes_on_under_the_same_command(repo, tmp_path):
     fill(tmp_path / "source", 200, 256 * 1024)
     settle(tmp_path / "source")
