@@ -24,6 +24,7 @@ acknowledged.
 
 **What it costs.** A machine whose mounts differ harmlessly lends no work. A stopped run whose crossed mount or group has gone for good costs one night: a tester found that the first fix refused
 for ever, so the second command now publishes what is saved and goes on. The same holds if a local disk has moved to
-another machine. Two servers that export the same path are told apart only at the root of a source, and by a restore's staging area.
+another machine. The first fix left out the server's name, and a tester saved 1,200 files from the wrong one. Now a
+crossed mount's server must have the same name on every machine, and a restore's joiner also looks for the staging area.
 
 **Tests.** `test_joiners.py`.

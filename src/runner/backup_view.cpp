@@ -155,11 +155,11 @@ void ViewKeeper::releaseAll() {
 }
 
 View ViewKeeper::make() {
+  const std::string& last = record_.last_path;
   std::error_code error;
-  const bool was_free =
-      !record_.last_path.empty() && (!fs::exists(record_.last_path, error) || fs::is_empty(record_.last_path, error));
-  std::erase_if(record_.views,
-                [this](const ViewRecord::Entry& older) { return older.view == View{record_.last_path}; });
+  const auto is_half_made = [&](const ViewRecord::Entry& older) { return older.view == View{last}; };
+  const bool is_own_name = std::erase_if(record_.views, is_half_made) > 0 ||
+                           (!last.empty() && (!fs::exists(last, error) || fs::is_empty(last, error)));
   record_.views.push_back({{record_.last_path.empty() ? kUnknownPath : record_.last_path}, kMostReleases - 1});
   save();
   View view;
@@ -167,7 +167,7 @@ View ViewKeeper::make() {
     view = makeView(commands_, location_);
   } catch (const Error&) {
     // It may have left half of a view. But if the name was taken, that view is somebody else's.
-    if (!was_free) record_.views.pop_back();
+    if (!is_own_name) record_.views.pop_back();
     throw;
   }
   record_.views.pop_back();

@@ -62,13 +62,19 @@ bool isLocal(const Mount& mount) {
          (mount.device.starts_with("/dev/") && mount.device != "/dev/fuse" && !kOnSharedDisks.contains(mount.type));
 }
 
-// Devices and servers have other names on other machines, and after a restart.
+// Devices have other names after a restart. `inside` is the root's path from its mount point, and empty for a lower
+// mount.
 Vantage::Filesystem describe(const Mount& mount, const fs::path& inside) {
   if (mount.type == "autofs") return {mount.type};
   const bool local = isLocal(mount);
-  const std::string exported = local ? "" : mount.device.substr(mount.device.find_last_of(":=") + 1);
+  const size_t export_at = mount.device.find_last_of(":=") + 1;
+  const std::string exported = local ? "" : mount.device.substr(export_at);
   const fs::path path = fmt::format("/{}/{}/{}/", exported, mount.root, inside.native());
-  return {mount.type + " " + path.lexically_normal().native(), local ? mount.number : 0};
+  // The root of a filesystem whose ids last has its own proof, so its server may go by several names.
+  const bool is_root = !inside.empty();
+  const bool needs_server = !local && mount.type != "lustre" && !(is_root && posix::traitsOf(mount.type).known);
+  return {mount.type + " " + path.lexically_normal().native(), needs_server ? mount.device.substr(0, export_at) : "",
+          local ? mount.number : 0};
 }
 
 bool isBelow(ByteView path, ByteView directory) {
@@ -152,7 +158,8 @@ std::optional<std::string> compareMounts(const Vantage& opener, const Vantage& h
     if (begun.device != 0 && !same_boot && !same_machine) {
       return fmt::format("{} is on a disk of {}, where the run began", path, opener.machine.host);
     }
-    if ((by_name && begun.name != own.name) || (begun.device != own.device && begun.device != 0 && !at_home)) {
+    if ((by_name && begun.name != own.name) || (begun.server != own.server && (by_name || !at_home)) ||
+        (begun.device != own.device && begun.device != 0 && !at_home)) {
       return fmt::format("{} is not the filesystem that the run began on: is it mounted here?", path);
     }
     return std::nullopt;

@@ -29,6 +29,7 @@ struct Vantage {
   };
   struct Filesystem {
     std::string name;     // the same wherever it is mounted, and so also for two disks of one type
+    std::string server;   // empty where the name is a whole site's, as on Lustre
     uint64_t device = 0;  // its number, if it is on this machine alone
   };
 

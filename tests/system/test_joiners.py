@@ -77,6 +77,23 @@ def test_a_machine_whose_own_mount_covers_files_takes_no_work(repo, tmp_path):
 
 
 @needs_root
+def test_a_machine_with_another_servers_export_of_that_name_takes_no_work(repo, tmp_path):
+    tree, point = tmp_path / "tree", tmp_path / "tree/a/b/c/d"
+    point.mkdir(parents=True)
+
+    def served_by(server):
+        # No daemon answers, but the mount table names a server, and the mount is another user's, so none is asked.
+        options = "fd=7,rootmode=40000,user_id=999,group_id=999"
+        return machine(f"exec 7<>/dev/fuse; mount -i -t fuse -o {options} {server}:/export {point}")
+    first = repo.start("backup", tree, "--cross-mounts", *ONE, "--max-ops", 1, prefix=served_by("one"))
+    first.wait_for("progress", lambda line: line["phase"] == "walk")
+    first.kill()
+    repo("limit", "--max-ops", 0)
+    assert_turned_away(repo.start("join", *ONE, prefix=served_by("two")), "is not the filesystem that the run began on")
+    assert repo.start("join", *ONE, prefix=served_by("one")).wait(code=None).lines("left")[0]["finished"]
+
+
+@needs_root
 def test_a_joiner_that_loses_a_crossed_mount_reports_no_more(repo, owned, tmp_path):
     tree = tmp_path / "tree"
     projects = owned(Local, "tmpfs", tree.joinpath(*["down"] * 60)).path

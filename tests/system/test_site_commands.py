@@ -94,6 +94,20 @@ def test_the_view_of_a_command_that_is_stopped_before_its_run_is_released(repo, 
     assert not view.path.exists()
 
 
+@pytest.mark.xfail(strict=True, reason="known issue: a kill inside --make-view leaves the view's path untold")
+def test_a_view_with_a_new_name_is_released_after_a_kill_in_its_making(repo, tree, tmp_path):
+    gate, views = tmp_path / "gate", tmp_path / "views"
+    views.mkdir()
+    make = f'v=$(mktemp -d -p {views}) && cp -a "$SHEAF_SOURCE_PATH"/. $v && {held(gate)} && echo $v'
+    options = ("--make-view", make, "--release-view", 'rm -r "$SHEAF_VIEW"')
+    first = repo.start("backup", tree, *ONE, *options)
+    await_gate(gate)
+    first.kill()
+    gate.unlink()
+    repo.backup(tree, *ONE, *options)
+    assert list(views.iterdir()) == []
+
+
 def test_a_view_that_no_longer_shows_is_released_too(repo, tree, tmp_path):
     view = View(tmp_path)
     stop_early(repo, "backup", tree, *view.options)
