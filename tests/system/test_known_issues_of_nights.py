@@ -64,12 +64,12 @@ def test_a_complete_snapshot_has_the_files_of_directories_that_keep_moving(repo,
     parents = [tmp_path / "source" / f"p{i}" for i in range(40)]
     for parent in parents:
         parent.mkdir(parents=True)
-    moving = [write(parents[0] / f"d{i}" / "file", b"untouched").parent for i in range(8)]
+    moving = [write(parents[0] / f"d{i}" / "file", b"untouched").parent for i in range(40)]
     done = threading.Event()
 
     def move():
         dice = random.Random(1)
-        while not done.wait(0.01):
+        while not done.wait(0.002):
             which = dice.randrange(len(moving))
             moving[which] = moving[which].rename(dice.choice(parents) / moving[which].name)
 
