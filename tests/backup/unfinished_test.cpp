@@ -29,7 +29,8 @@ TEST(Unfinished, AnErrorCostsNoChunkThatWasRead) {
       const ObjectId huge = makeHuge(filesystem);
       uint64_t read = shortNight(site);
       filesystem.failing = [&, calls = 0](ObjectId id) mutable {
-        return id == huge && ++calls > 8 && calls <= 8 + failures;
+        calls += id == huge;
+        return id == huge && calls > 8 && calls <= 8 + failures;
       };
       read += counter(site.backUp().counters, "bytes_read");
       filesystem.failing = [](ObjectId) { return false; };
