@@ -8,5 +8,6 @@
 | `2027-01-06Z` meant the start of that day | A bare day was known by its length | It is known by what follows it: nothing, or a zone |
 | `24-12-31` was a day of the year 24 | `strptime` takes any number of digits | A year has four |
 | A run with `--time 1y` "took" a year | The date was stored as the run's start | It is the time of the contents |
+| A view that was days old counted as a fresh backup | Only a log gave the contents a time | A view's making does too |
 
 **Tests:** `tests/system/test_dates.py`.

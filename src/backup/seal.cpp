@@ -31,6 +31,42 @@ uint32_t weightIn(const BackupContext& context) { return shareOf(context.source.
 // The notes without an object all share one id, so no cut respects ids.
 Partitioning sweeping(const BackupContext& context) { return {SealTask::kSweepNotes, 256, 0, weightIn(context)}; }
 
+void countSkippedBytes(const ObjectRecord& record, Step& step) {
+  const ByteSum size = ByteSum::of(record.attributes.size);
+  step.count(kSkippedBytes, size.low);
+  step.count(kSkippedBytesHigh, size.high);
+}
+
+// Of one directory at or below `top`.
+struct HiddenNames {
+  ObjectId top;
+  KeyRange range;
+};
+
+// What is kept below a hidden directory is backed up no longer, and has no notes of its own to say so.
+void weighHidden(CatalogView& catalog, const HiddenNames& part, Step& step) {
+  constexpr size_t kNamesInTask = 1024;
+  std::vector<std::pair<Place, NameRow>> names;
+  for (Cursor rows = catalog.names.scan(part.range); rows.row(); rows.next()) {
+    const ByteView key = rows.row()->key;
+    if (names.size() == kNamesInTask) {
+      step.spawn(makeTask(SealTask::kWeighHidden, HiddenNames{part.top, {Bytes(key), part.range.to}}));
+      break;
+    }
+    names.emplace_back(Place{keyId(key), Bytes(key.substr(kIdBytes))}, decodeName(rows.row()->value));
+  }
+  parallelFor(names.size(), kNotesAtOnce, [&](size_t i) {
+    const auto& [place, row] = names[i];
+    // By its first name alone, so that a link counts once, and a cycle that the audit has yet to find ends.
+    if (row.excluded || row.id == part.top || catalog.places(row.id, 1) != std::vector{place}) return;
+    if (row.type == FileType::kDirectory) {
+      return step.spawn(makeTask(SealTask::kWeighHidden, HiddenNames{part.top, prefixRange(idKey(row.id))}));
+    }
+    const std::optional<ObjectRecord> record = catalog.record(row.id);
+    if (record && !record->old && record->data != ObjectRecord::kMissing) countSkippedBytes(*record, step);
+  });
+}
+
 Auditor makeAuditor(BackupContext& context, const Stage& stage, const BackupState& state) {
   Tables tables = stage.tables;
   moveTable(tables, inputOf(kNotesTable), kNotesTable);
@@ -134,8 +170,9 @@ void stageSnapshot(Planner& run) {
                    .skipped_bytes = ByteSum{swept(kSkippedBytes), swept(kSkippedBytesHigh)}.value(),
                    .errors = swept(kErrors)};
   if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;
-  if (state.logged && !parameters.dated) snapshot.info.contents_time = state.catch_up_began;
-  if (state.closing.source.made && !parameters.dated) snapshot.info.contents_time = state.closing.source.made;
+  if (state.logged) snapshot.info.contents_time = state.catch_up_began;
+  if (state.closing.source.made) snapshot.info.contents_time = state.closing.source.made;
+  if (parameters.date) snapshot.info.contents_time = parameters.date;
   snapshot.facts = {.trust = context.source.info().trust,
                     .release = SHEAF_VERSION,
                     .rescan_reason = state.rescan_reason,
@@ -195,6 +232,7 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
 
 void Sealing::addTasks(TaskKinds& kinds) {
   kinds.add(SealTask::kSweepNotes, *this, &Sealing::sweepNotes);
+  kinds.add(SealTask::kWeighHidden, catalog_, &weighHidden);
   packs_.addTasks(kinds);
   for (const AuditTask kind : {AuditTask::kNames, AuditTask::kObjects})
     kinds.add(kind, std::bind_front(&Sealing::audit, this));
@@ -271,9 +309,10 @@ void Sealing::sweepNotes(const KeyRange& range, Step& step) {
     if (note.isPending()) return pending_.add(note, record ? record->attributes.size : 0, step);
     step.count(note.isError() ? kErrors : kSkipped);
     if (!record || !explainsSkip(note.reason)) return;
-    const ByteSum size = ByteSum::of(record->attributes.size);
-    step.count(kSkippedBytes, size.low);
-    step.count(kSkippedBytesHigh, size.high);
+    countSkippedBytes(*record, step);
+    if (note.reason == Note::kHidden && record->attributes.type == FileType::kDirectory) {
+      step.spawn(makeTask(SealTask::kWeighHidden, HiddenNames{note.id, prefixRange(idKey(note.id))}));
+    }
   });
 }
 

@@ -17,7 +17,8 @@ enum class SealTask : uint8_t {
   kSamplePacks,
   kFindLostFiles,
   kFindLastCopies,
-  kCopyChunks
+  kCopyChunks,
+  kWeighHidden
 };
 
 void mergeForSnapshot(Planner& run);

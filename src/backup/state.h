@@ -34,7 +34,7 @@ struct BackupParameters {
   std::optional<ChangeList> changes;
   std::string reader;  // the name of the change log registration
   Time started;
-  bool dated = false;          // `started` was given by the user, and is the snapshot's time
+  std::optional<Time> date;    // the snapshot's time, if the user gave one
   bool accept_change = false;  // of identity
   bool recall = false;
   View view;

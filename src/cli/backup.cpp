@@ -156,10 +156,10 @@ Exit backUp(Session& session, Options options) {
   BackupParameters& parameters = options.parameters;
   parameters.configuration = session.options;
   parameters.typed_excludes = session.typed_options["exclude"];
-  parameters.started = options.time.empty() ? wallClock() : parsePastTime(options.time);
+  parameters.started = wallClock();
   parameters.rescan_seconds = parsePeriod(options.rescan_every);
-  parameters.dated = !options.time.empty();
-  if (parameters.started > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
+  if (!options.time.empty()) parameters.date = parsePastTime(options.time);
+  if (parameters.date > wallClock()) fail(Fault::kUsage, "--time {} is in the future", sheaf::quoted(options.time));
   std::vector<Bytes> patterns;
   for (const std::string& file : options.exclude_files)
     std::ranges::copy(session.excludeFile(file), std::back_inserter(patterns));

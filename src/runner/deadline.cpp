@@ -63,7 +63,7 @@ void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted) {
     return;
   }
   // A snapshot with a date of the user's is made once.
-  if (wanted.dated || !isSealing(workspace, *run) || isRunning(workspace, *run)) return;
+  if (wanted.date || !isSealing(workspace, *run) || isRunning(workspace, *run)) return;
   beginWriting(caller.repository(), Use::kWrite);
   const bool needs_none = run->state == Run::kDecided;
   const bool has_source = hasItsSource(runner, *run);

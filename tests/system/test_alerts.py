@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from mounts import SimfsMount, needs_root, unmount
+from mounts import Local, SimfsMount, needs_root, unmount
 from programs import run
 from trees import write
 
@@ -96,3 +96,15 @@ def test_the_files_of_an_origin_and_its_copy_share_no_series(sheaf, tmp_path):
         lines = (tmp_path / "sheaf.prom").read_text().splitlines()
         series.append({line.rpartition(" ")[0] for line in lines if line.startswith("sheaf_")})
     assert all(series) and not series[0] & series[1]
+
+
+@needs_root
+def test_a_tree_that_a_mount_has_come_to_hide_fires(repo, owned, expect, tmp_path):
+    for name in ("readme", "projects/a/data", "projects/b"):
+        write(tmp_path / "home" / name, b"x" * 100_000)
+    repo.backup(tmp_path / "home")
+    owned(Local, "tmpfs", tmp_path / "home/projects")
+    repo.backup(tmp_path / "home")
+    repo("check")
+    assert 200_000 <= repo.json("snapshots")[-1]["skipped_bytes"] < 300_000
+    expect(repo("metrics").stdout, "SheafMuchSkipped")

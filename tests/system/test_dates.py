@@ -21,7 +21,6 @@ def test_a_year_has_four_digits(repo, tmp_path, date):
     repo("backup", tree, "--time", date, code=2)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: --time counts into the duration")
 def test_a_backdated_run_takes_as_long_as_it_takes(repo, tmp_path):
     repo.backup(write(tmp_path / "tree/file").parent, "--time", "1y")
     metrics = {line["name"]: line["value"] for line in repo.json("metrics")}

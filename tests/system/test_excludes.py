@@ -74,7 +74,7 @@ def test_what_a_mount_covers_keeps_its_last_version(repo, tmp_path):
         for _ in range(2):
             repo.backup(source)
             assert reasons(repo) == {"full": "hidden", "empty": "mount_point"}
-            assert repo("dump", "latest", "full/data").out == b"saved"
+            assert repo("dump", "latest", "full/data", code=3).out == b"saved"
     finally:
         run("umount", source / "full", source / "empty")
     (source / "full" / "data").rename(source / "full" / "renamed")

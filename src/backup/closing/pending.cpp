@@ -17,7 +17,7 @@ constexpr std::string_view kPendingBytesHigh = "audit_pending_bytes_high";
 
 PendingTally::PendingTally(BackupContext& context, const Stage& stage)
     : earlier_(context.services.cache, tableOf(stage.tables, kLastPendingTable)),
-      run_began_(context.parameters.started) {}
+      run_began_(context.parameters.date.value_or(context.parameters.started)) {}
 
 void PendingTally::add(const Note& note, uint64_t bytes, Step& step) {
   const std::optional<Bytes> row = note.id ? earlier_.get(idKey(note.id)) : std::nullopt;
