@@ -30,6 +30,7 @@ std::vector<Mount> listMounts() {
                       .root = text(mnt_fs_get_root(entry)),
                       .type = text(mnt_fs_get_fstype(entry)),
                       .device = text(mnt_fs_get_source(entry)),
+                      .keeps_atimes = !hasOption(entry, "noatime") && !hasOption(entry, "ro"),
                       .maps_owners = hasOption(entry, "idmapped"),
                       .parent = static_cast<uint64_t>(mnt_fs_get_parent_id(entry)),
                       .number = mnt_fs_get_devno(entry),

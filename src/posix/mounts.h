@@ -12,6 +12,7 @@ struct Mount {
   std::string root;  // the directory of the filesystem that shows at `point`
   std::string type;
   std::string device;
+  bool keeps_atimes = true;
   bool maps_owners = false;
   uint64_t parent = 0;           // the id of the mount that `point` lies on
   uint64_t number = 0;           // of the device

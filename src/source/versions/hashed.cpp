@@ -52,7 +52,8 @@ bool isOnDisk(const Node& file) {
 
 class HashedVersions : public TimeVersions {
  public:
-  using TimeVersions::TimeVersions;
+  HashedVersions(const Volume& volume, const std::optional<Making>& making)
+      : TimeVersions(volume, making), keeps_atimes_(volume.mount().keeps_atimes) {}
 
   Comparison compare(const Status& status, uint64_t known) const override {
     return sameHigh(numberOf(status), known) ? kUnknown : kChanged;
@@ -81,8 +82,8 @@ class HashedVersions : public TimeVersions {
 
   bool holds(const Node& file, uint64_t number) const override {
     const Status before = file.status();
-    const bool hashes =
-        isHashed(file, before) && !traits_.image && before.stx_size > kSmallFile && sameHigh(numberOf(before), number);
+    const bool hashes = isHashed(file, before) && !traits_.image && before.stx_size > kSmallFile &&
+                        sameHigh(numberOf(before), number) && mayHaveBeenMapped(before);
     const std::optional<uint64_t> bytes = hashes ? hashOf(file, before.stx_size, traits_) : std::nullopt;
     return joinHalves(numberOf(file.status()), bytes.value_or(number)) == number;
   }
@@ -92,9 +93,16 @@ class HashedVersions : public TimeVersions {
   }
 
  private:
+  // Making a mapping moves the atime. That misses some, which the next run's hash finds, and spares most chunks a hash.
+  bool mayHaveBeenMapped(const Status& status) const {
+    return !keeps_atimes_ || timeOf(status.stx_atime) > timeOf(status.stx_ctime);
+  }
+
   bool isHashed(const Node& node, const Status& status) const {
     return S_ISREG(status.stx_mode) && !node.pathOnly() && (traits_.handles != Traits::kOverlay || !isOnDisk(node));
   }
+
+  bool keeps_atimes_;
 };
 
 }  // namespace
