@@ -53,6 +53,39 @@ ObjectId undoMigrations(SnapshotRows& rows) {
   return doubled;
 }
 
+bool isInherited(const ObjectRecord& record) { return record.old && record.version == UINT64_MAX; }
+
+std::vector<Bytes> pathTo(const SnapshotRows& rows, Place place) {
+  std::vector<Bytes> path{place.name};
+  while (place.parent != rows.root) {
+    place = *rows.backlinks.at(place.parent).begin();
+    path.insert(path.begin(), place.name);
+  }
+  return path;
+}
+
+// Such a copy is the one that the last snapshot had for the file, or under one of its names or paths.
+std::string checkInheritedCopies(Repository& repository, const SnapshotInfo& info, const SnapshotRows& rows) {
+  std::optional<SnapshotRows> last;
+  for (const auto& [id, record] : rows.records) {
+    if (!isInherited(record)) continue;
+    if (!last) {
+      const std::vector<SnapshotInfo> all = repository.snapshots();
+      const auto before = std::ranges::find(all, info.sequence - 1, &SnapshotInfo::sequence);
+      if (before == all.end()) return about(id, "has a copy from no snapshot");
+      last.emplace(repository, *before);
+    }
+    std::set<ObjectId> owners{id};
+    for (const Place& place : rows.backlinks.at(id)) {
+      owners.insert(last->at(pathTo(rows, place)));
+      if (last->names.contains(place)) owners.insert(last->names.at(place).id);
+    }
+    const auto had = [&](ObjectId owner) { return last->contents[owner] == rows.contents.at(id); };
+    if (std::ranges::none_of(owners, had)) return about(id, "has the copy of a file that had none of its names");
+  }
+  return {};
+}
+
 // Whether the rows are one tree, whatever the filesystem held.
 std::string checkShape(const SnapshotRows& rows, const SnapshotInfo& info) {
   std::map<ObjectId, std::set<Place>> mirror;
@@ -216,6 +249,7 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
   if (complete == std::ranges::any_of(rows.notes, [](const Note& note) { return note.isError() || note.isPending(); }))
     return "the verdict does not fit the notes";
   std::string broken = checkShape(rows, info);
+  if (broken.empty()) broken = checkInheritedCopies(repository, info, rows);
   if (const ObjectId doubled = undoMigrations(rows); doubled && broken.empty()) {
     return complete ? about(doubled, "appears under two ids") : "";
   }
@@ -290,8 +324,8 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
     const Bytes& bytes = rows.contents.at(id).bytes;
     version = std::stoull(bytes.substr(bytes.size() - 8));
     // A file that could not be read may have the copy of one that had its name.
-    const bool inherited = record.old && record.version == UINT64_MAX;
-    const ObjectId owner = inherited ? ObjectId{id.high, std::stoull(bytes.substr(bytes.size() - 16, 8))} : id;
+    const ObjectId owner =
+        isInherited(record) ? ObjectId{id.high, std::stoull(bytes.substr(bytes.size() - 16, 8))} : id;
     if (rows.contents.at(id) != MemoryFilesystem::contents(owner, version, record.attributes.size)) {
       return about(id, "is torn");
     }

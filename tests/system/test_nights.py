@@ -112,8 +112,9 @@ def test_a_full_run_goes_on_under_the_same_command(repo, tmp_path):
     fill(tmp_path / "source", 200, 256 * 1024)
     settle(tmp_path / "source")
     repo.backup(tmp_path / "source", *JOBS)
-    first = until_published(repo, tmp_path / "source", "--full")
-    assert first["verdict"] == "incomplete"
+    first = wait_until(lambda: (cut := until_published(repo, tmp_path / "source", "--full"))["files_read"] > 1 and cut,
+                       "a night that reads")
+    assert (first["verdict"], first["files"]) == ("incomplete", 200)
     assert repo.backup(tmp_path / "source", "--full", *JOBS)["files_read"] <= 200 - first["files_read"] // 2
     assert repo.backup(tmp_path / "source", "--full", *JOBS)["files_read"] == 200
 
