@@ -1,6 +1,7 @@
 #include "backup/state.h"
 #include "cli/output.h"
 #include "cli/run_choice.h"
+#include "repository/places.h"
 #include "restore/restore.h"
 
 namespace sheaf {
@@ -13,7 +14,7 @@ Exit limit(Session& session, Runner& runner, const RunChoice& choice, const Limi
     if (run.kind != kBackupKind && run.kind != kRestoreKind) {
       fail(Fault::kUsage, "only backups and restores have caps, and {} is neither", run.name);
     }
-    requirePlaceOf(session, run);
+    if (livesInRepository(run)) refuseIfCopy(session.repository());
     writeLimits(runner.workspace(), run.name, limits);
   }
   const uint64_t operations = limits.operations_per_second;

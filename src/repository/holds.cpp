@@ -45,6 +45,8 @@ std::string holderOf(std::string run) {
 
 }  // namespace
 
+bool hasOnlyTwinsOfHolds(Store& store) { return readConfig(store).value_or(Config{}).format < kRepositoryFormat; }
+
 void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason) {
   const std::string key = holdKey(snapshot, randomName());
   putSealed(repository.store(), repository.sealer(), key, newHold(snapshot, reason));
@@ -60,7 +62,12 @@ void releaseHolds(Repository& repository, const Listed& listed) { removeHolds(re
 std::vector<Hold> readHolds(Repository& repository, const Listed& listed) {
   std::vector<Hold> holds;
   for (const std::string& key : listed.holds) {
-    const auto read = [&] { holds.push_back(getSealed<Hold>(repository.store(), repository.sealer(), key)); };
+    const auto read = [&] {
+      Store& store = repository.store();
+      Sealer& sealer = repository.sealer();
+      holds.push_back(hasOnlyTwinsOfHolds(store) ? decode<Hold>(sealer.open(key, store.get(twinKey(key))))
+                                                 : getSealed<Hold>(store, sealer, key));
+    };
     if (!tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, read); })) {
       holds.push_back({.reason = key + " is damaged"});
     }
@@ -77,8 +84,7 @@ void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std:
     Hold hold = newHold(snapshot, reason);
     hold.of_a_run = true;
     const Bytes sealed = repository.sealer().seal(key, encode(hold));
-    // Release 0.2.0 would take a hold for a damaged entry, but it reads no twins.
-    if (readConfig(store).value_or(Config{}).format == kRepositoryFormat) store.put(key, sealed);
+    if (!hasOnlyTwinsOfHolds(store)) store.put(key, sealed);
     store.put(twinKey(key), sealed);
   } catch (const Error& error) {
     return warnUser(fmt::format("cannot hold snapshot {}, so see to it that nobody forgets it meanwhile: {}",

@@ -8,6 +8,9 @@
 
 namespace sheaf {
 
+// So it is in format 1. Release 0.2.0 would take a hold for a damaged entry, but it reads no twins.
+bool hasOnlyTwinsOfHolds(Store& store);
+
 // Throws Error(kNotFound) if the snapshot has been forgotten.
 void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason);
 // Releases all of a snapshot's holds.

@@ -74,7 +74,7 @@ std::optional<std::string> placeAroundLedger(Repository& repository) {
   return std::nullopt;
 }
 
-enum class IfNew : uint8_t { kRefuse, kAdopt };
+enum class IfNew : uint8_t { kRefuse, kAdopt, kPass };
 
 void noteLocation(Repository& repository, const std::string& here, IfNew if_new) {
   for (;;) {
@@ -96,6 +96,7 @@ void noteLocation(Repository& repository, const std::string& here, IfNew if_new)
            "NEW`",
            fmt::join(known, " and "), repository.access().location);
     }
+    if (if_new == IfNew::kPass) return;
     known.insert(here);
     if (repository.ledger().swap(kPlaces, value.version, repository.sealer().seal(kPlaces, encode(known)))) return;
   }
@@ -106,14 +107,14 @@ void noteBirth(Repository& repository, const std::string& here, IfNew if_new) {
   while (!birth.empty()) {
     const Ledger::Value value = repository.ledger().get(kBirths);
     auto births = openRecord<Births>(repository, kBirths, value);
-    if (isAnother(births, here, birth) && if_new == IfNew::kRefuse) {
+    if (isAnother(births, here, birth) && if_new != IfNew::kAdopt) {
       fail(Fault::kFailed,
            "{} is a copy of the directory that the ledger knows at that path. If it has taken the original's place for "
            "good, run `sheaf rebuild-ledger`. Otherwise give it a ledger of its own with `sheaf rebuild-ledger "
            "--ledger NEW`",
            repository.access().location);
     }
-    if (std::exchange(births[here], birth) == birth) return;
+    if (if_new == IfNew::kPass || std::exchange(births[here], birth) == birth) return;
     if (repository.ledger().swap(kBirths, value.version, repository.sealer().seal(kBirths, encode(births)))) return;
   }
 }
@@ -138,6 +139,8 @@ std::set<std::string> copyNotes(Repository& origin, const std::string& location)
 }  // namespace
 
 void requireKnownPlace(Repository& repository) { notePlace(repository, IfNew::kRefuse); }
+
+void refuseIfCopy(Repository& repository) { notePlace(repository, IfNew::kPass); }
 
 void adoptPlace(Repository& repository) { notePlace(repository, IfNew::kAdopt); }
 

@@ -11,6 +11,8 @@ namespace sheaf {
 
 // Throws if the repository's location is new to its ledger, and cannot be shown to be the same store.
 void requireKnownPlace(Repository& repository);
+// For a write that cannot set the ledger and the store apart. Throws only if it is shown to be a copy.
+void refuseIfCopy(Repository& repository);
 // For a repository that has moved: makes its location known. Throws if the original is still at a known one.
 void adoptPlace(Repository& repository);
 

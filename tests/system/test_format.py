@@ -48,6 +48,9 @@ def test_a_run_holds_its_snapshot_in_the_old_format_too(sheaf, expected, tmp_pat
     oldest = next(iter(expected))
     sheaf("copy", "--to", tmp_path / "second", "--jobs", 1, "--stop-at", "0s", code=4)
     assert format_of(sheaf) == 1 and not list(sheaf.path.glob("snapshots/*/*.held"))
+    sheaf("check")
+    listed = sheaf("hold")
+    assert oldest in listed.stdout and not listed.stderr
     assert "held" in sheaf("forget", oldest, code=1).stderr
 
 

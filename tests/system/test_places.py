@@ -96,6 +96,16 @@ def test_a_copy_of_the_files_keeps_off_the_ledger_inside_its_original(repo, tree
     repo("-r", tmp_path / "alias", *named)
 
 
+def test_a_cap_can_be_changed_from_a_new_place_unless_that_is_a_copy(sheaf, tree, tmp_path):
+    sheaf("init", "--ledger", tmp_path / "ledger")
+    backup = sheaf.start("backup", tree, *SMALL, "--max-ops", 1)
+    backup.wait_for("progress")
+    backup.kill()
+    shutil.copytree(sheaf.path, tmp_path / "mirror")
+    assert "is a copy" in sheaf("-r", tmp_path / "mirror", "limit", "--max-ops", 0, code=1).stderr
+    sheaf("-r", sheaf.path.rename(tmp_path / "elsewhere"), "limit", "--max-ops", 0)
+
+
 def test_a_ledger_that_has_been_replaced_takes_no_backup(sheaf, tree, tmp_path):
     sheaf("init", "--ledger", tmp_path / "old")
     sheaf("rebuild-ledger", "--ledger", tmp_path / "new")

@@ -7,6 +7,7 @@
 #include "format/pack_place.h"
 #include "repository/config.h"
 #include "repository/damage.h"
+#include "repository/holds.h"
 #include "repository/keys.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
@@ -95,7 +96,7 @@ class RecordCheck {
     };
     const std::vector<Listed> listing = readListing(store_);
     for (const Listed& listed : listing) {
-      add(listed.holds);
+      if (!listed.holds.empty() && !hasOnlyTwinsOfHolds(store_)) add(listed.holds);
       add(listed.forgotten() ? listed.tombstones : listed.entries);
     }
     std::map<std::string, std::string> twinned;  // manifests, with their snapshots

@@ -127,7 +127,8 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
 // at the whole tree has ended. The night itself stays too, or the next `forget` would not know.
 void keepWhatShortNightsLack(const std::vector<SnapshotInfo>& snapshots,
                              std::vector<std::vector<std::string>>& reasons) {
-  for (size_t i = snapshots.size(); i-- > 1 && snapshots[i].verdict == Verdict::kIncomplete;) {
+  for (size_t i = snapshots.size(); i-- > 1;) {
+    if (snapshots[i].verdict != Verdict::kIncomplete) break;
     if (snapshots[i].supersedes) continue;
     if (reasons[i - 1].empty()) reasons[i - 1] = {"has what the next may lack"};
     if (reasons[i].empty()) reasons[i] = {"may lack what the last has"};
