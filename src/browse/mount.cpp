@@ -28,6 +28,7 @@ constexpr size_t kCatalogCacheBytes = 128 * kMiB;
 constexpr size_t kWindowCacheBytes = 128 * kMiB;
 constexpr size_t kFirstPageNames = 256;
 constexpr size_t kLargestPageNames = 16384;
+constexpr size_t kMostListedNodes = 100'000;
 constexpr off_t kDotEntries = 2;
 constexpr size_t kMostPiecesCounted = 256;
 constexpr size_t kCountedAtOnce = 16;
@@ -232,7 +233,11 @@ class SnapshotTree {
       const char* name = offset == 0 ? "." : offset == 1 ? ".." : listing.names[offset - listing.first].c_str();
       if (used + fuse_add_direntry_plus(request, nullptr, 0, name, nullptr, 0) > room) break;
       fuse_entry_param entry{.attr = describe(node(number))};
-      if (offset >= kDotEntries) entry = adopt(listing.page[offset - listing.first]);
+      if (offset >= kDotEntries) {
+        const Node& listed = listing.page[offset - listing.first];
+        // Without a number the kernel keeps nothing of it, and looks it up if it needs more than its type.
+        entry = nodes_.size() < kMostListedNodes ? adopt(listed) : fuse_entry_param{.attr = describe(listed)};
+      }
       entry.entry_timeout = entrySeconds(node(number));
       used += fuse_add_direntry_plus(request, reply.data() + used, room - used, name, &entry, offset + 1);
     }

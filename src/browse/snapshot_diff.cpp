@@ -156,7 +156,8 @@ void diffSnapshots(SnapshotReader& before, SnapshotReader& after, ContentReader&
 }
 
 void scanLostEntries(const Origin& origin, SegmentCache& divider, const Snapshot& before, const Snapshot& after,
-                     const Bytes& path, const std::function<std::unique_ptr<EntryVisitor>()>& make_visitor) {
+                     const Bytes& path,
+                     const std::function<std::unique_ptr<EntryVisitor>(SegmentCache&)>& make_visitor) {
   constexpr uint64_t kLeastRangeRows = 16384;
   constexpr ThreadCaches kCaches{12 * kMiB, kChunkBytes};
   const Table unshared = unsharedObjects(before, after);
@@ -167,7 +168,7 @@ void scanLostEntries(const Origin& origin, SegmentCache& divider, const Snapshot
     SnapshotReader older(cache, before);
     SnapshotReader newer(cache, after);
     TableReader candidates(cache, unshared);
-    const std::unique_ptr<EntryVisitor> visitor = make_visitor();
+    const std::unique_ptr<EntryVisitor> visitor = make_visitor(cache);
     while (const KeyRange* range = ranges.take()) {
       forEachCandidate(older, newer, candidates, *range, [&](ObjectId id, const Side& was, const Side& is) {
         for (const Place& place : was.placesNotIn(is)) {

@@ -19,7 +19,8 @@ void diffSnapshots(SnapshotReader& before, SnapshotReader& after, ContentReader&
 // Gives the visitors the entries at or below `path` that `before` has and `after` lacks: those that were deleted,
 // replaced, or moved away. Of a moved directory, only itself. The cost follows the changes. `divider` is this thread's.
 void scanLostEntries(const Origin& origin, SegmentCache& divider, const Snapshot& before, const Snapshot& after,
-                     const Bytes& path, const std::function<std::unique_ptr<EntryVisitor>()>& make_visitor);
+                     const Bytes& path,
+                     const std::function<std::unique_ptr<EntryVisitor>(SegmentCache&)>& make_visitor);
 
 // One object, as one snapshot has it.
 struct SavedObject {

@@ -1,12 +1,14 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <atomic>
 #include <clocale>
+#include <mutex>
 #include <ranges>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "browse/id_listing.h"
+#include "browse/later_paths.h"
 #include "browse/snapshot_diff.h"
 #include "cli/browsing.h"
 #include "cli/criteria.h"
@@ -90,47 +92,48 @@ class LatestFinder final : public Finder {
   const SnapshotInfo& latest_;
 };
 
-using Matches = std::vector<std::pair<Bytes, SnapshotEntry>>;
+// What the search of one snapshot for lost paths shares among its threads.
+struct Losses {
+  // So few are held back and sorted. More come in no order.
+  static constexpr size_t kMostSorted = 20'000;
 
-class Collector final : public Finder {
+  const FindOptions& options;
+  const SnapshotInfo& last;
+  const Bytes& top;
+  LaterPaths& later;
+  std::atomic<bool> has_top = false;
+  std::mutex mutex;
+  std::vector<std::pair<Bytes, SnapshotEntry>> held;
+};
+
+class LostFinder final : public Finder {
  public:
-  Collector(const FindOptions& options, Matches& all) : Finder(options), all_(all) {}
+  LostFinder(Losses& losses, SegmentCache& cache)
+      : Finder(losses.options), losses_(losses), later_(losses.later, cache) {}
+
   // The other tests judge a path only as it was last, which takes knowing of each time that it was lost.
   bool wants(const SnapshotEntry& entry) override { return entry.isDirectory() || hasWantedName(entry); }
   void visit(ByteView directory, const SnapshotEntry& entry, bool /*first*/) override {
-    own_.emplace_back(joinPath(directory, entry.place.name), entry);
-  }
-  void finish() override { std::ranges::move(own_, std::back_inserter(all_)); }
-
- private:
-  Matches& all_;
-  Matches own_;
-};
-
-// The paths that later snapshots had, going back from the latest.
-class LaterPaths {
- public:
-  explicit LaterPaths(SnapshotReader& latest) : latest_(latest) {}
-
-  bool contain(const Bytes& path) {
-    if (files_.contains(path) || directories_.contains(path) || latest_.find(path)) return true;
-    // A directory that moved took its paths with it, and is the only one that was lost.
-    for (size_t slash = path.find('/'); slash != Bytes::npos; slash = path.find('/', slash + 1)) {
-      for (auto [each, end] = directories_.equal_range(path.substr(0, slash)); each != end; ++each) {
-        if (each->second->find(path)) return true;
-      }
-    }
-    return false;
+    take(joinPath(directory, entry.place.name), entry);
   }
 
-  void add(const Bytes& path, const SnapshotEntry& entry, const std::shared_ptr<SnapshotReader>& last) {
-    entry.isDirectory() ? void(directories_.emplace(path, last)) : void(files_.insert(path));
+  void take(const Bytes& path, const SnapshotEntry& entry) {
+    if (path == losses_.top) losses_.has_top = true;
+    losses_.later.noteLost(path);
+    if (!Finder::wants(entry) || later_.has(path)) return;
+    std::unique_lock lock(losses_.mutex);
+    if (losses_.held.size() < Losses::kMostSorted) return void(losses_.held.emplace_back(path, entry));
+    lock.unlock();
+    print(path, entry);
+  }
+
+  void print(const Bytes& path, const SnapshotEntry& entry) {
+    printSighting(out_, options_.style, losses_.last, /*deleted=*/true, path, entry);
   }
 
  private:
-  SnapshotReader& latest_;
-  std::unordered_set<Bytes> files_;
-  std::unordered_multimap<Bytes, std::shared_ptr<SnapshotReader>> directories_;
+  Losses& losses_;
+  LaterPaths::Reader later_;
 };
 
 // `snapshots` are one source's. Only the latest is read in full, and of each other what the next has lost.
@@ -141,32 +144,24 @@ void findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, 
     scanEntries(latest.origin(session), latest.reader, top,
                 [&] { return std::make_unique<LatestFinder>(options, snapshots.back()); });
   }
-  LaterPaths later(latest.reader);
-  Finder tests(options);
-  LinePrinter out;
-  auto next = std::make_shared<SnapshotReader>(latest.cache, latest.reader.snapshot());
+  LaterPaths later(latest.reader.snapshot());
   for (const SnapshotInfo& info : snapshots | std::views::reverse | std::views::drop(1)) {
-    auto reader = std::make_shared<SnapshotReader>(latest.cache, session.repository().load(info));
-    latest.copy.add(reader->snapshot());
-    Matches lost;
-    scanLostEntries(latest.origin(session), latest.cache, reader->snapshot(), next->snapshot(), top,
-                    [&] { return std::make_unique<Collector>(options, lost); });
+    SnapshotReader reader(latest.cache, session.repository().load(info));
+    latest.copy.add(reader.snapshot());
+    Losses losses{options, info, top, later};
+    scanLostEntries(latest.origin(session), latest.cache, reader.snapshot(), later.earliest(), top,
+                    [&](SegmentCache& cache) { return std::make_unique<LostFinder>(losses, cache); });
+    LostFinder own(losses, latest.cache);
     // It may have gone with a directory above it.
-    if (const std::optional<SnapshotEntry> was = top.empty() ? std::nullopt : reader->find(top)) {
-      const std::optional<SnapshotEntry> is = next->find(top);
-      if ((!is || is->id != was->id) && std::ranges::count(lost, top, &Matches::value_type::first) == 0) {
-        lost.emplace_back(top, *was);
-      }
+    if (const std::optional<SnapshotEntry> was = top.empty() || losses.has_top ? std::nullopt : reader.find(top)) {
+      const std::optional<SnapshotEntry> is = SnapshotReader(latest.cache, later.earliest()).find(top);
+      if (!is || is->id != was->id) own.take(top, *was);
     }
-    std::ranges::sort(lost, {}, &Matches::value_type::first);
-    for (const auto& [path, entry] : lost) {
-      if (tests.wants(entry) && !later.contain(path))
-        printSighting(out, options.style, info, /*deleted=*/true, path, entry);
-    }
-    for (const auto& [path, entry] : lost) later.add(path, entry, reader);
-    next = std::move(reader);
+    std::ranges::sort(losses.held, {}, &decltype(losses.held)::value_type::first);
+    for (const auto& [path, entry] : losses.held) own.print(path, entry);
+    own.finish();
+    later.add(reader.snapshot());
   }
-  out.flush();
 }
 
 Exit findInAll(Session& session, FindOptions options) {
