@@ -87,11 +87,14 @@ def test_a_file_in_a_writable_view_has_the_age_that_it_had_at_the_making(repo, o
     assert repo.backup(tree, *FEW)["files_read"] == 1
 
 
-def test_a_file_on_tmpfs_that_is_mapped_while_it_is_read_is_not_torn(repo, owned):
+@pytest.mark.parametrize("flags, reads", [(0, 2), (0, 130), pytest.param(os.O_NOATIME, 130, marks=pytest.mark.xfail(
+    strict=True, reason="known issue: a mapping that moves no atime can tear one night's copy of a large file"))])
+def test_a_file_on_tmpfs_that_is_mapped_while_it_is_read_is_not_torn(repo, owned, flags, reads):
     file = write(owned(Local, "tmpfs").path / "file", b"o" * 32 * MIB)
     settle(file.parent)
-    with open(file, "r+b") as opened:
-        with held_at(file, repo, file.parent, reads=2) as backup, mmap.mmap(opened.fileno(), 0) as mapping:
+    with open(os.open(file, os.O_RDWR | flags), "r+b") as opened:
+        # The file is hashed, in 128 reads, before its chunks are read.
+        with held_at(file, repo, file.parent, reads=reads) as backup, mmap.mmap(opened.fileno(), 0) as mapping:
             mapping[:] = mapping[:].replace(b"o", b"n")
         backup.wait(None)
     assert b"file" in listed(repo) or len(set(saved(repo, "file"))) == 1
