@@ -15,7 +15,8 @@ directory's birth time.
 would not go back with the store. At first they were paid from the reserve, and a tester of the fixes showed that an
 idle prune then left none for `abort`; now the reserve only keeps their folder. Without room for them prune runs, but
 starts anew after a stop. A deletion that is already on its way cannot be guarded. A check or a drill writes nothing
-first, so it cannot notice files that were put back inside the same directory, or a clone of the disk's blocks.
+first, so it cannot notice files that were put back inside the same directory, or a clone of the disk's blocks. Markers
+would mend that where the repository can be written; that is not done.
 
 **Cost.** Two more reads for each deletion, and one for each copy.
 

@@ -21,7 +21,7 @@ Sheaf backs up a live filesystem with many jobs, on one machine or many, into on
 encrypted repository. A run that is interrupted resumes with the same command.
 .PP
 A SOURCE or TARGET is a path or simfs://host:port/path. A SNAPSHOT is an id, a prefix of one, or
-\fBlatest\fR. Paths inside a snapshot are relative to its root.
+\fBlatest\fR. Paths inside a snapshot are relative to its root; an absolute path in a source means that place.
 .SH OPTIONS
 )";
 

@@ -20,7 +20,7 @@ void addRunnerOptions(CLI::App& app, RunnerOptions& options) {
   app.add_option("--listen", options.listen, "HOST[:PORT] at which other machines reach this one; job N uses PORT+N")
       ->each(splitAddress);
   app.add_option("--stop-at", options.stop_at,
-                 "Checkpoint and stop at HH:MM, at YYYY-MM-DDTHH:MM[:SS], or after 90s, 30m or 8h")
+                 "Stop at HH:MM, at YYYY-MM-DDTHH:MM[:SS], or after 90s, 30m or 8h; a backup publishes what it has")
       ->check([](const std::string& text) {
         timeUntil(text);
         return std::string();

@@ -117,14 +117,21 @@ def test_a_ledger_that_has_been_replaced_takes_no_backup(sheaf, tree, tmp_path):
 
 
 @pytest.mark.parametrize("command", [["verify", "latest", "--sample", 1], ["check", "--read-data"]])
-def test_a_mirror_does_not_resume_the_reading_of_its_original(repo, tree, tmp_path, command):
+@pytest.mark.parametrize("in_place", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, reason="known issue: a stopped check or drill goes on over files that were put back in place"))])
+def test_a_mirror_does_not_resume_the_reading_of_its_original(repo, tree, tmp_path, command, in_place):
     needs_births(repo.path)
     repo.backup(tree, *SMALL)
     first = repo(*command, *SMALL, "--stop-at", "0s", code=4)
     assert "resumes" in first.stderr
     stopped = repo.json("status")
-    repo.path.rename(tmp_path / "original")
-    shutil.copytree(tmp_path / "original", repo.path)
+    shutil.copytree(repo.path, tmp_path / "mirror")
+    if in_place:
+        run("find", repo.path, "-mindepth", 1, "-delete")
+        shutil.copytree(tmp_path / "mirror", repo.path, dirs_exist_ok=True)
+    else:
+        shutil.rmtree(repo.path)
+        (tmp_path / "mirror").rename(repo.path)
     repo(*command, *SMALL, "--stop-at", "0s", code=4)
     ids = [[line["run"] for line in lines if line["type"] == "status"] for lines in (stopped, repo.json("status"))]
     assert len(ids[0]) == len(ids[1]) == 1 and ids[0] != ids[1]
