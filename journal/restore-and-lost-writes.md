@@ -13,6 +13,6 @@ A file now waits between being judged and replacing another, so `if-newer` judge
 
 A mount that has died fails the sync, so the errors that it gave to single names are never committed, and the exit code is 4. A small restore on a full target exited 1, and now exits 4 too.
 
-**Cost.** One `syncfs` for each 1,024 files or 8 MiB, shared by the tasks that wait at once. Comparing reads the disk. With 100,000 tiny files on a busy machine it did not show: 3.9 and 4.1 s to simfs against 3.5 and 5.6 s before, and 7.1 and 7.9 s to ext4 in an image against 8.2 and 8.9 s. A disk with slow flushes was not tried.
+**Cost.** One `syncfs` for each 1,024 files or 8 MiB, shared by the tasks that wait at once. Comparing reads the disk. With all other fixes, a restore takes [about a tenth longer](cost-of-the-fixes.md). A disk with slow flushes was not tried.
 
 **Tests.** `RestoreOver.NoNameEverLeadsToContentsThatAreNotSynced`, and the first three of `test_restore_faults.py`.
