@@ -57,7 +57,7 @@ issue for the rest, and a test that is named is expected to fail.
 | Acknowledged work is discarded after a gap, or failed audits | partly mended | A gap rescans the run's own catalog, and a failed audit costs one object. A gap that shows late still starts again. No test. ([entry](failed-audits.md)) |
 | Assumed: honest syncs, a durable store, listings whole within the lag | no fault | No client can do without them. MinIO's second versions and Lustre's directories are allowed for now. ([entry](one-version-of-a-key.md)) |
 | A short listing hides the newest snapshot, or gives `wrong password` | partly mended | Keys are waited for. A reader without a ledger warns. ([entry](ledgers-of-another-age.md)) |
-| Small restores hold nothing; `copy` passes older snapshots over | partly mended | `copy` names them, with exit 3. A small restore beside `forget --prune` can still fail, and says so. ([entry](seal-of-a-copy.md)) |
+| Small restores hold nothing; `copy` passes older snapshots over | partly mended | `copy` names them, with exit 3. A small restore beside `forget --prune` can still fail, and says so: `test_a_small_restore_keeps_its_snapshot_from_being_forgotten` ([entry](seal-of-a-copy.md)) |
 | Recovery times are aims, and outages are waited for | partly mended | `--stop-at` bounds the waits, and hung machines lose their work. On a saturated store a successor can take 13 s. ([entry](hung-mounts.md)) |
 | `latest` can be `incomplete`, and lack a subtree that moved | partly mended | It keeps its last place. Left: `test_a_short_night_on_a_new_filesystem_keeps_what_was_saved` ([entry](last-copies.md)) |
 | Some nights have no snapshot | known issue | `test_each_short_night_of_a_long_rescan_has_a_snapshot` |

@@ -9,6 +9,7 @@ import time
 import pytest
 
 import test_s3_servers
+from programs import wait_until
 from test_s3_servers import SMALL, through
 from trees import write
 
@@ -101,3 +102,13 @@ def test_all_parts_of_an_upload_but_the_last_have_one_size(saved, proxy, tmp_pat
 def test_another_address_needs_no_right_to_delete(saved, proxy, tmp_path):
     proxy.spoil_path = lambda _, path: (403, "AccessDenied") if "?delete" in path else None
     saved.backup(tmp_path / "tree", *SMALL, "-r", through(proxy).replace("127.0.0.1", "localhost"))
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a small restore does not hold its snapshot")
+def test_a_small_restore_keeps_its_snapshot_from_being_forgotten(saved, proxy, tmp_path):
+    first = saved.json("snapshots")[0]["id"]
+    saved.backup(tmp_path / "tree", *SMALL)
+    proxy.held.append("/packs/")
+    restore = saved.start("restore", first, tmp_path / "out")
+    wait_until(lambda: proxy.ever_held or not restore.running(), "a read of contents")
+    assert "held" in saved("forget", first, code=None).stderr
