@@ -22,8 +22,9 @@ acknowledged.
 | Check the driving command's walkers too | No: they would wait for ever for a mount that was removed on purpose. What they see is the tree. |
 | Tell machines by boot id alone | No: a resume after a restart must work. The host's name, machine id and hardware id decide then. |
 
-**What it costs.** A machine whose mounts differ harmlessly lends no work. A stopped run whose crossed mount has gone for good refuses each night until
-`abort --keep`. A run on a local disk cannot be resumed after the disk has moved to
-another machine; `abort --keep` keeps what it saved. Two servers that export the same path are told apart only at the root of a source.
+**What it costs.** A machine whose mounts differ harmlessly lends no work. A stopped run whose crossed mount or group has gone for good costs one night: a tester found that the first fix refused
+for ever, so the second command now publishes what is saved and goes on. The same holds if a local disk has moved to
+another machine. The first fix left out the server's name, and a tester saved 1,200 files from the wrong one. Now a
+crossed mount's server must have the same name on every machine, and a restore's joiner also looks for the staging area.
 
 **Tests.** `test_joiners.py`.
