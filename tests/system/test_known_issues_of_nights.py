@@ -92,3 +92,35 @@ def test_a_night_that_has_no_copy_of_a_file_is_partial(repo, owned):
     run("truncate", "--size=1M", stub)
     os.setxattr(stub, "trusted.SGI_DMI_DMFATTR", b"offline")
     assert repo.backup(stub.parent, *JOBS, code=None)["verdict"] == "partial"
+
+
+@needs_root
+@known_issue("the seal looks for only 64 of the older packs, so `complete` can rest on one that is lost")
+def test_a_night_notices_any_lost_pack(repo, owned):
+    tree = owned(Local, "tmpfs").path
+    # Each night has a pack of its own, and tmpfs numbers files in the order of their making.
+    for night in range(65):
+        write(tree / f"f{night}", b"%d" % night)
+        last = repo.backup(tree, *JOBS)["snapshot"]
+    shutil.rmtree(repo.path / "packs" / last)
+    repo.backup(tree, *JOBS)
+    assert repo("dump", "latest", "f64", code=None).out == b"64"
+
+
+@needs_root
+@known_issue("a listing that ext4 cuts short without an error is taken for deletions")
+def test_a_directory_whose_ctime_stands_loses_no_file(repo, owned):
+    disk = owned(Local, "ext4")
+    run("umount", disk.path)
+    run("mkfs.ext4", "-qF", "-b", 4096, "-O", "^metadata_csum", disk.image)
+    disk.mount()
+    for number in range(2000):
+        write(disk.path / "tree" / f"f{number}")
+    repo.backup(disk.path / "tree", *JOBS)
+    run("umount", disk.path)
+    # The length of the first entry in one of the directory's blocks.
+    with open(disk.image, "r+b") as image:
+        image.seek(int(run("debugfs", "-R", "bmap /tree 2", disk.image).stdout) * 4096 + 5)
+        image.write(b"\x55")
+    disk.mount()
+    assert repo.backup(disk.path / "tree", *JOBS, code=None)["files"] == 2000
