@@ -12,6 +12,8 @@
 
 **A slip on the way.** The filesystem's name was first asked of whichever object a walker met after the table of mounts had changed. A symlink cannot answer, so its ids differed. It is now asked of the mount's top.
 
+A tester of the fixes found that the type also changed the id of an image's root, so that a source of 0.3.0 was refused. Directories now keep their ids; that was checked against 0.3.0's program, and has no test here.
+
 **Why an image is not named by its superblock.** A plain user cannot read the device, and a reproducible build of other files can have the same one.
 
 **Costs.** Each rescan reads all of an image. Crossed mounts get new ids once: their files are read again, and matched by path. Hard links on such an overlay are saved as separate files.

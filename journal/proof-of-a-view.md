@@ -14,6 +14,9 @@ is slower and as right. Subvolumes in a snapshot get volumes from their origin a
 **btrfs is no instant for a file that is being written.** Skipping such files as busy would take from a site the very files that it makes views for. So the copy is saved, and listed
 under a new reason, which 0.3.0 shows as "unknown". The reason `busy` did not do: the seal drops it from a file that has a current copy. Without `--make-view` nothing tells when the making began.
 
+**A regression, found by a tester of the fixes.** Every place of a live mount counted as left out, also where the view holds its files, as with a bind mount. Only an empty place does now.
+So a mount that covers a directory with entries is not listed, and the view's covered entries are saved.
+
 **Costs.** A snapshot of an NFS server that is reached through a mount with `ro` is now read as live. A run on a device other than LVM's begins again after a restart.
 
 **Not tried:** LVM, ZFS, NFS and Storage Scale. **Tests:** `tests/system/test_view_proofs.py`.

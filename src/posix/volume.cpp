@@ -83,7 +83,8 @@ ObjectId Volume::identify(const Node& node, const Status& status, FileHandle& ha
   ObjectId id = identifyUnmixed(node, status, handle);
   id.low ^= mixed_in_;
   // A number that comes again in the next image is taken for a rename, which cannot change a type.
-  if (traits_.image) id.low ^= status.stx_mode & S_IFMT;
+  // The root's id is part of the source's identity, so directories keep theirs.
+  if (traits_.image) id.low ^= (status.stx_mode & S_IFMT) ^ S_IFDIR;
   return id;
 }
 

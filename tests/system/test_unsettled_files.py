@@ -125,3 +125,14 @@ def test_a_second_reading_counts_against_the_cap(repo, owned):
     began = time.monotonic()
     repo.backup(tree, *FEW, "--max-rate", "4M")
     assert time.monotonic() - began > 5
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a server's clock that is over a day behind makes young files old")
+def test_a_young_file_of_a_server_that_is_days_behind_is_read_again(repo, owned):
+    mock = owned(Quirky, "lookup-numbers")
+    then = (time.time() - 3 * 86400,) * 2
+    for text in (b"old", b"new"):
+        # The second is a store into a page that is still dirty, which moves no time.
+        os.utime(write(mock.shown / "file", text), then)
+        repo.backup(mock.path, *FEW)
+    assert saved(repo, "file") == b"new"

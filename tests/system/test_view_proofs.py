@@ -109,6 +109,11 @@ def test_a_mount_that_the_view_lacks_is_listed_or_crossed(repo, owned, home):
     assert_restores_as(repo, home)
 
 
+def test_what_the_view_holds_in_the_place_of_a_mount_is_saved(repo, owned, home):
+    owned(Bound, home / "a", home / "a")
+    assert repo.backup(home, *made_by_command(home), *FEW)["files"] == 3
+
+
 def test_a_dated_snapshot_leaves_out_the_repository_in_its_subvolume(sheaf, home):
     sheaf.env["SHEAF_REPOSITORY"] = str(home / "a/repo")
     sheaf("init")

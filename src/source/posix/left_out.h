@@ -8,8 +8,8 @@
 
 namespace sheaf::posix {
 
-// The mounts below a live source that its view lacks. In their places the view shows what they cover, as a rule empty
-// directories. It does not change once made, so any thread may use it.
+// The mounts below a live source that its view lacks. In their places the view shows something empty.
+// It does not change once made, so any thread may use it.
 class LeftOut {
  public:
   LeftOut(const Node& view_root, const View& view);
