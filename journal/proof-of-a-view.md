@@ -17,6 +17,9 @@ under a new reason, which 0.3.0 shows as "unknown". The reason `busy` did not do
 **A regression, found by a tester of the fixes.** Every place of a live mount counted as left out, also where the view holds its files, as with a bind mount. Only an empty place does now.
 So a mount that covers a directory with entries is not listed, and the view's covered entries are saved.
 
+Two more from that tester. With `--cross-mounts`, a view that was mounted below the source was crossed into without end; its own mount is now never crossed. And deduplication moves a
+snapshot's transaction, which failed the run at its end. It moves no ctime, so in that case one process looks at them all.
+
 **Costs.** A snapshot of an NFS server that is reached through a mount with `ro` is now read as live. A run on a device other than LVM's begins again after a restart.
 
 **Not tried:** LVM, ZFS, NFS and Storage Scale. **Tests:** `tests/system/test_view_proofs.py`.

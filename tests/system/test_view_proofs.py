@@ -1,5 +1,6 @@
 """A snapshot is called frozen only if its view is provably one instant of the source, from its start to the seal."""
 
+import os
 import signal
 
 import pytest
@@ -7,7 +8,7 @@ import pytest
 from mounts import Bound, Local, needs_root, unmount
 from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
 from programs import run
-from trees import settle, write
+from trees import MIB, settle, write
 
 pytestmark = needs_root
 
@@ -51,6 +52,25 @@ def test_a_view_that_is_changed_during_the_run_gives_no_snapshot(repo, home):
     assert repo.json("snapshots") == []
     repo.backup(view, *FEW)
     assert_restores_as(repo, view)
+
+
+def test_a_view_that_is_deduplicated_during_the_run_is_still_frozen(repo, home):
+    twin = write(home.parent / "twin", write(home / "large", os.urandom(MIB)).read_bytes())
+    view = snapshot(home, home.parent / "view", "-r")
+    with held_at(view / "a/b/f0", repo, view) as backup:
+        run("xfs_io", "-r", "-c", f"dedupe -q {twin} 0 0 {MIB}", view / "large")
+        run("sync", "--file-system", view)
+    assert backup.wait().summary["proof"] == "frozen"
+
+
+@pytest.mark.parametrize("within_a_mount", [False, True])
+def test_a_view_that_is_mounted_below_the_source_is_not_crossed_into(repo, owned, home, within_a_mount):
+    if within_a_mount:
+        owned(Local, "tmpfs", home / "mounts")
+    place = home / "mounts/view"
+    place.mkdir(parents=True)
+    make = f"btrfs subvolume snapshot -r {home} {home}-view && mount --bind {home}-view {place} && echo {place}"
+    assert repo.start("backup", home, "--cross-mounts", "--make-view", make, *FEW).wait(0, 120).summary["files"] == 3
 
 
 def test_a_read_only_mount_of_the_live_tree_is_not_frozen(repo, owned, tmp_path):

@@ -27,6 +27,7 @@ Connection::Connection(SourceOptions options, const Traits* traits) : options_(s
   if (meansOutage(outcome.error)) failOutage(std::generic_category().message(outcome.error));
   if (!outcome.ok()) failSystem("cannot open the source " + options_.location, outcome.error);
   is_view_ = tree_->parts().view.has_value();
+  if (is_view_) uuid_ = tree_->parts().view->uuid;
   dispatcher_ = Dispatcher(tree_->parts().traits().local && !options_.cross_mounts);
 }
 
@@ -58,7 +59,11 @@ void Connection::confirmView() {
   bool same = false;
   const Outcome outcome = Dispatcher::runOnPool([&] {
     const Tree now(options_, traits_);
-    same = now.parts().identity->source(now.root().node) == identity_;
+    const Bytes identity = now.parts().identity->source(now.root().node);
+    const std::optional<ViewFacts>& view = now.parts().view;
+    // Deduplication moves a btrfs snapshot's transaction too, but no ctime.
+    same = identity == identity_ || (view && view->frozen && view->names && !uuid_.empty() && view->uuid == uuid_ &&
+                                     isUntouchedSince(now.root().node, *view->making.ended));
   });
   if (!outcome.ok() && outcome.error != ENOENT) failOutage(std::generic_category().message(outcome.error));
   if (!same) failView("changed, replaced or removed");

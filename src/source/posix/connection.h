@@ -47,6 +47,7 @@ class Connection {
   std::shared_ptr<const Tree> tree_;  // null during an outage
   Bytes identity_;
   bool is_view_ = false;
+  Bytes uuid_;  // of a btrfs snapshot
   Dispatcher dispatcher_{false};
 };
 

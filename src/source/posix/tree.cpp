@@ -16,9 +16,6 @@
 namespace sheaf::posix {
 namespace {
 
-// Where a snapshot's original had a subvolume, btrfs shows an empty directory. All have this number.
-constexpr uint64_t kBtrfsStubInode = 2;
-
 // In a tree that opens by id, a trail starts afresh beyond this, so that handles stay small at any depth.
 constexpr size_t kLongestTrail = kKiB;
 
@@ -310,6 +307,9 @@ const Parts* Tree::partsOf(Found& found) const {
     return nullptr;
   }
   if (left_out_->isStandIn(found.status)) return nullptr;
+  // A live mount may have the view's own mounted in it.
+  if (cross_mounts_ && found.status.stx_mnt_id == root_.status.stx_mnt_id && left_out_->holds(found.trail.path))
+    return nullptr;
   const Parts* parts = root_.parts;
   if (found.status.stx_mnt_id != root_.status.stx_mnt_id) {
     if (!cross_mounts_) return nullptr;

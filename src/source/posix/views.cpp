@@ -66,7 +66,7 @@ std::optional<ViewFacts> probeBtrfs(const Node& root, const View& view) {
   const std::optional<Subvolume> own = subvolumeOf(root);
   // A snapshot that can be written to may well be the live tree, as after a rollback.
   if (!own || own->origin.empty() || (!own->read_only && view.path.empty())) return std::nullopt;
-  ViewFacts facts{.frozen = own->read_only, .making = {.began = own->made, .ended = own->made}};
+  ViewFacts facts{.frozen = own->read_only, .making = {.began = own->made, .ended = own->made}, .uuid = own->uuid};
   SnapshotNames& names = facts.names.emplace(SnapshotNames{.origin = own->origin, .instance = own->uuid});
   names.volumes[own->number] = Volume::kOwn;
   // One can be made writable for a while, but that moves its transaction.
@@ -108,10 +108,29 @@ std::optional<ViewFacts> probeView(const Volume& volume, const Node& root, const
   return ViewFacts{.frozen = !view.instance.empty(), .making = {.began = view.made}};
 }
 
+bool isUntouchedSince(const Node& root, Time time) {
+  bool untouched = timeOf(root.status().stx_ctime) <= time;
+  for (std::vector<Bytes> paths{""}; untouched && !paths.empty();) {
+    const Bytes path = std::move(paths.back());
+    paths.pop_back();
+    const Node directory = checked(root.openBeneath(path, O_PATH | O_DIRECTORY));
+    listAll(directory, [&](const DirectoryEntry& entry) {
+      const Status status = checked(directory.open(entry.name.c_str(), O_PATH)).status(AT_STATX_DONT_SYNC);
+      // What stands for a subvolume that the snapshot lacks has the time of its lookup.
+      if (status.stx_mnt_id != root.mountId() || status.stx_ino == kBtrfsStubInode) return true;
+      if (S_ISDIR(status.stx_mode)) paths.push_back(joinPath(path, entry.name));
+      return untouched = timeOf(status.stx_ctime) <= time;
+    });
+  }
+  return untouched;
+}
+
 // What cannot be found out leaves the view a live tree. If it cannot be opened, the backup will say so.
 void describeView(View& view, const std::string& source) {
+  std::optional<uint64_t> own_mount;
   std::ignore = Dispatcher::runOnPool([&] {
     const Node root = openDirectory(view.path);
+    own_mount = root.mountId();
     const Instance instance = instanceOf(root, mountOf(root.status()));
     view.instance = instance.name;
     if (instance.of_boot) view.machine = hostName();
@@ -119,7 +138,9 @@ void describeView(View& view, const std::string& source) {
   std::ignore = Dispatcher::runOnPool([&] {
     const Node live = openDirectory(source);
     view.live = live.realPath();
-    view.mounts = pointsBelow(view.live, listMounts());
+    std::vector<Mount> mounts = listMounts();
+    std::erase_if(mounts, [&](const Mount& mount) { return mount.id == own_mount; });
+    view.mounts = pointsBelow(view.live, mounts);
     view.has_entries = !isEmpty(live);
   });
 }
