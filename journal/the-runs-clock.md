@@ -10,7 +10,10 @@
 stores it. A joiner counts on from the latest that it has heard, by its monotonic clock. Clamping to the run's start was the first idea, but it
 leaves a clock that is ahead free to date a snapshot into the future.
 
-**What it costs.** A `join` that finishes a stopped run alone cannot know how long the run stood still, so it dates the snapshot that much too
-early, though never before the run's start.
+That alone was a regression, which a tester found: a `join` that finished a stopped run dated it before writes that it held, as the run's clock had
+stood still. So a lead that has met no driver believes its own clock, if that is ahead of the run's by less than four days.
 
-**Test.** `test_a_joiners_clock_does_not_date_the_snapshot`.
+**What it costs.** Idle time and a clock that is ahead look alike. With no driver, a clock that is up to four days ahead dates the snapshot so, and a run that
+stood still for longer is dated that much too early. A clock that is behind never counts.
+
+**Tests.** `test_a_joiners_clock_does_not_date_the_snapshot`, and `test_a_run_that_join_finishes_later_is_not_dated_before_that`.

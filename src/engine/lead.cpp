@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kTransfersAtOnce = 32;
 constexpr size_t kLeastDealtTasks = 2;
+constexpr Duration kLongestIdleTime = 4 * 24h;
 
 class Lead {
  public:
@@ -25,7 +26,7 @@ class Lead {
         workspace_(term_.workspace),
         records_(workspace_, term_.run.id),
         cache_(workspace_.store, workspace_.sealer),
-        services_{term_.run.id, workspace_.sealer, cache_, [this] { return term_.clock.read(); }},
+        services_{term_.run.id, workspace_.sealer, cache_, [this] { return date(); }},
         obsolete_(workspace_.store, term_.run.id),
         jobs_(term_.listener, term_.link_sealer, term_.run.id, term_.clock, [this](Member* member) { hear(member); }) {}
 
@@ -47,12 +48,20 @@ class Lead {
     if (member != nullptr) governor_.hear(*member);
   }
 
+  // The run has ended all the same, and a prune makes up for what is left.
   void cleanUp() {
     try {
       records_.removeAll();
-    } catch (
-        const Error&) {  // NOLINT(bugprone-empty-catch): the run has ended all the same, and a prune makes up for it
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     }
+  }
+
+  // The run's clock stands still while no job works. With no driver to ask, this machine's tells for how long, unless
+  // it is too far ahead to be believed.
+  Time date() const {
+    const Time time = term_.clock.read();
+    const Time own = wallClock();
+    return !was_attended_ && !jobs_.attended() && own > time && own < later(time, kLongestIdleTime) ? own : time;
   }
 
   // A call that hangs cannot be cancelled, but the links close at once, and the key stands still.
@@ -93,6 +102,7 @@ class Lead {
     reading.wait();
     caps_ = caps;
     if (jobs_.attended()) {
+      was_attended_ = true;
       attended_at_ = now();
       idle_time_.reset();
     } else if (!idle_time_ && now() - attended_at_ > kRollCall) {
@@ -288,6 +298,7 @@ class Lead {
   std::array<Duration, 2> put_times_{};  // of the last two stages
   std::optional<Limits> caps_;
   Deadline deadline_;
+  bool was_attended_ = false;
   Instant attended_at_ = now();
   std::optional<Duration> idle_time_;
   WindDown wind_down_ = WindDown::kNone;

@@ -2,7 +2,7 @@
 
 import os
 import signal
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 
 import pytest
 
@@ -189,6 +189,15 @@ def test_a_joiners_clock_does_not_date_the_snapshot(repo, simfs_up, shift):
     [snapshot] = repo.json("snapshots")
     for field in ("time", "finished"):
         assert before <= datetime.fromisoformat(snapshot[field]) <= datetime.now(timezone.utc)
+
+
+def test_a_run_that_join_finishes_later_is_not_dated_before_that(repo, simfs_up):
+    require("faketime", "it is in Debian's faketime")
+    stop_early(repo, "backup", simfs_up("--mds", 2, "--oss", 1, "--files", 500, "--sizes", "tiny"))
+    tomorrow = datetime.now(timezone.utc) + timedelta(days=1)
+    only_the_date = {"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+    repo.start("join", *ONE, prefix=["faketime", "-f", "+1d"], env=only_the_date).wait()
+    assert datetime.fromisoformat(repo.json("snapshots")[0]["finished"]) >= tomorrow
 
 
 def test_a_command_that_was_paused_reports_the_snapshot_that_others_made(repo, simfs_up):
