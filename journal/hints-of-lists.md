@@ -16,7 +16,10 @@
 **What I dropped.** Taking `from` = `end` for a flaw: an honest list of a quiet day looks the same. Running the command before and after the view:
 a policy scan takes hours. Starting over as a rescan when something vanishes late: on a busy tree that is every night.
 
+My first version kept every vanished directory on such a night if ids cannot be opened, and a tester saw `rm -r old` come back because of one late entry elsewhere. It now takes
+a parent that has changed since the list, and a list that does not name the directory.
+
 **Cost.** A night on a view looks at two nights' hints. `look DIR` costs a status for each entry. On a busy live tree a removed directory stays one
-night longer. A plain user's run still misses, for one night, a single file that is renamed after the list was made.
+night longer. A plain user's run still misses, for one night, a single file, or a directory that the list names, if it is renamed after the list was made.
 
 **Tests.** `ChangeList.*` in `backup_test`, and `test_the_btrfs_example_lists_a_view_and_refuses_a_live_subvolume`.

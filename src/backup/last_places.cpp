@@ -19,6 +19,11 @@ bool LastPlaces::mayLive(ObjectId id, const ObjectRecord& record) {
   }
   for (const Place& place : walk_.base().places(id, 1)) {
     if (walk_.table(kNotesTable).get(noteKey({.reason = Note::kStillChanging, .place = place}))) return false;
+    if (by_id) continue;
+    // Nothing tells whether it exists. If the list names it, or its parent is as the list saw it, it was removed.
+    const std::optional<ObjectRecord> parent = walk_.catalog.record(place.parent);
+    if (!parent || !walk_.isNewerThanList(parent->attributes)) return false;
+    if (walk_.table(kNamedPlacesTable).get(nameKey(place.parent, place.name))) return false;
   }
   if (!by_id) return record.attributes.type == FileType::kDirectory;
   Capture capture;

@@ -65,6 +65,8 @@ constexpr TableId kWalkedTable = 45;
 constexpr TableId kNewNamesTable = 46;
 // encode(ContentRef) -> (empty): all that the files of kDamagedTable have referred to (backup/damage.h).
 constexpr TableId kSuspectContentsTable = 47;
+// nameKey() -> (empty): the places that a list of changes names itself.
+constexpr TableId kNamedPlacesTable = 48;
 // What a run with a deadline sets aside (backup/closing/order.h), and the last snapshot's kPendingTable.
 constexpr TableId kNewDirectoriesTable = 56;
 constexpr TableId kOwedTable = 57;

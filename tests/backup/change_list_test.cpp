@@ -316,6 +316,19 @@ TEST(ChangeList, WhatMovesAfterItWasMadeIsKeptForOneNight) {
   }
 }
 
+TEST(ChangeList, ALateEntryBringsNoRemovedDirectoryBack) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Ids::kStable);
+    const ObjectId quiet = makeFiles(filesystem, {kRoot, "quiet"}, 0);
+    for (const ObjectId parent : {kRoot, quiet}) makeFiles(filesystem, {parent, "old"}, 0);
+    follow(site, "");
+    for (const ObjectId parent : {kRoot, quiet}) filesystem.remove({parent, "old"});
+    site.parameters.changes = parse(site, "from x\nlook old\nlook quiet\nlook .\nend 2\n");
+    filesystem.make({kRoot, "late"}, FileType::kRegular);
+    expectExact(site, site.backUp().info);
+  });
+}
+
 TEST(ChangeList, OneThatCannotBeTrustedMeansARescan) {
   const std::pair<Bytes, const char*> cases[] = {
       {"from 0\nend 2\n", "starts from '0'"},

@@ -76,6 +76,7 @@ def test_what_is_named_first_is_saved_first(repo, tmp_path):
     for name in "abcd":
         fill(source / name / "inner", 40, 256 * 1024)
     (source / "c" / "inner" / "large").write_bytes(os.urandom(5 * MIB))
+    settle(source)
     until_published(repo, source, "--first", source / "c" / "inner", rate="8M")
     while "c/inner/large" in pending(repo) or "c/inner" in pending(repo) or "c" in pending(repo):
         assert not any(path.startswith((b"a/inner/", b"b/inner/", b"d/inner/")) for path in repo.paths())

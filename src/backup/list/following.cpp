@@ -107,6 +107,7 @@ void runResolve(Walk& walk, const KeyRange& range, Step& step) {
     const PathFinder::Stop stop = finder.goTo(above);
     if (stop.outcome.ok()) lookBehindRules(walk, finder, path, !stop.name.empty(), step);
     const Node& directory = finder.directoryWithTag();
+    if (stop.name.empty()) step.put(kNamedPlacesTable, nameKey(directory.handle.id, name), {});
     // An error on the way may have passed when the name is looked up again.
     const bool below = stop.name.empty() ? hint == Hint::kBelow : !stop.outcome.ok();
     const HintedName hinted{below, directory};

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "backup/last_places.h"
 #include "repository/bundles.h"
 
 namespace sheaf {
@@ -152,11 +151,9 @@ bool Walk::mayBeInNextList(Time time) const {
   return live_list && time.seconds >= state.base->started.seconds - kMostSkewSeconds;
 }
 
-void Walk::compareWithList(const Attributes& directory, Step& step) const {
-  if (state.mode == BackupMode::kList && directory.mtime > context_.parameters.changes->made &&
-      !source.info().trust.frozen()) {
-    step.count(kNewerThanListCounter);
-  }
+bool Walk::isNewerThanList(const Attributes& directory) const {
+  return state.mode == BackupMode::kList && directory.mtime > context_.parameters.changes->made &&
+         !source.info().trust.frozen();
 }
 
 void Walk::noteEntryCost(size_t bytes) {

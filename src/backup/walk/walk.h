@@ -50,8 +50,8 @@ class Walk {
   bool mayBeKept(ObjectId id);
   // Whether a change at this time may have come after tonight's list of changes was made.
   bool mayBeInNextList(Time time) const;
-  // The same for a directory that a list has led to. It counts those that have surely changed since.
-  void compareWithList(const Attributes& directory, Step& step) const;
+  // Whether a directory has surely changed since.
+  bool isNewerThanList(const Attributes& directory) const;
 
   // Updates `entry_bytes`.
   void noteEntryCost(size_t bytes);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/closing/order.h"
+#include "backup/last_places.h"
 #include "backup/reread.h"
 #include "backup/tidy.h"
 #include "backup/walk/chunks.h"
@@ -157,7 +158,7 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       readLargeFile(walk, file, recordOf(file, capture), capture, previous, step);
       return 0;
     case ObjectAction::kStoreAndList:
-      walk.compareWithList(capture.attributes, step);
+      if (walk.isNewerThanList(capture.attributes)) step.count(kNewerThanListCounter);
       enterDirectory(walk, std::move(file.node), &capture, previous, step);
       return putRecord(id, {.attributes = std::move(capture.attributes), .settled = capture.settled}, previous, step);
     case ObjectAction::kStoreEmpty:
