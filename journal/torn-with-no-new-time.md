@@ -7,7 +7,7 @@ stalled for 1 s, and a reconnect of sshfs that gave a descriptor another file's 
 
 **Fix.** An unknown filesystem is always read twice, through two opens. A small file on tmpfs is too. A large one there is hashed before its reading and, once its atime shows an access, after each chunk: a second reading
 must fit into one night, so it would have kept such a file from being saved over several. The pause now lies between the readings (`RangeTask::pause_ms`).
-Second readings and hashes count against `--max-rate`, but for the hashes of large files in memory.
+Second readings and hashes count against `--max-rate`, but for hashes in memory: a tester found that paying for those used up each short night on what was saved already.
 
 **Costs.** Twice the reading on sshfs, SMB and most of FUSE. A file of 256 MiB on tmpfs that has been accessed is hashed 65 times. Doing that for every file kept a sparse one from being saved in short nights.
 

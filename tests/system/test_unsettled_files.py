@@ -136,3 +136,12 @@ def test_a_young_file_of_a_server_that_is_days_behind_is_read_again(repo, owned)
         os.utime(write(mock.shown / "file", text), then)
         repo.backup(mock.path, *FEW)
     assert saved(repo, "file") == b"new"
+
+
+def test_hashing_what_is_saved_of_a_tmpfs_takes_nothing_of_the_cap(repo, owned):
+    tree = owned(Local, "tmpfs").path
+    for number in range(64):
+        write(tree / str(number), os.urandom(MIB))
+    repo.backup(tree, *FEW)
+    # At this rate it would take 17 minutes.
+    assert repo.start("backup", tree, *FEW, "--max-rate", "64K").wait(0, 200).summary["files_read"] == 0

@@ -28,8 +28,8 @@ std::optional<uint64_t> hashOf(const Node& file, uint64_t size, const Traits& tr
   uint64_t data = 0;
   for (const Span& span : spans) data += span.size;
   if (data > kLargestHashed) return std::nullopt;
-  // Under a cap, hashing a large file in memory would leave no time to save it.
-  if (traits.image || size <= kSmallFile) bytesOfProofs() += data;
+  // Under a cap, hashing what is saved would use up a short night. In memory it costs no server anything.
+  if (traits.image) bytesOfProofs() += data;
   XXH3_state_t state;
   XXH3_INITSTATE(&state);
   XXH3_64bits_reset(&state);
