@@ -1,5 +1,7 @@
 """What nights still get wrong. The README's known issues say how to avoid each."""
 
+import collections
+import itertools
 import os
 import random
 import shutil
@@ -124,3 +126,36 @@ def test_a_directory_whose_ctime_stands_loses_no_file(repo, owned):
         image.write(b"\x55")
     disk.mount()
     assert repo.backup(disk.path / "tree", *JOBS, code=None)["files"] == 2000
+
+
+@known_issue("without a log, a moved name of a file that has had two links can be stored twice", strict=False)
+def test_a_name_that_moves_is_stored_once(repo, tmp_path):
+    source, dice, done = tmp_path / "source", random.Random(1), threading.Event()
+    make_many(source, 30, 5)
+    numbers = itertools.count()
+    files = [[write(source / f"d{dice.randrange(30)}" / f"r{i}.{next(numbers)}", b"x")] for i in range(200)]
+
+    def change():
+        while not done.wait(0.003):
+            names, directory = dice.choice(files), source / f"d{dice.randrange(30)}"
+            which = dice.randrange(len(names))
+            if dice.random() < 0.5:
+                names[which] = names[which].rename(directory / names[which].name)
+            elif len(names) == 1:
+                names.append(directory / f"{names[0].stem}.{next(numbers)}")
+                os.link(names[0], names[1])
+            else:
+                names.pop(which).unlink()
+
+    changer = threading.Thread(target=change)
+    changer.start()
+    try:
+        for _ in range(15):
+            repo.backup(source, *JOBS, AS_ANY_USER, "--max-ops", 2000, code=None)
+            listed = repo("skipped", "latest").stdout
+            stored = collections.Counter(os.path.basename(path).decode() for path in repo.paths() if b"/r" in path)
+            twice = [name.split(".")[0] for name, count in stored.items() if count > 1]
+            assert [file for file in twice if f"/{file}." not in listed] == []
+    finally:
+        done.set()
+        changer.join()
