@@ -23,6 +23,8 @@ wherever that now was.
 `parentOf` before reading by id: a file has no parent to ask for. A rescan on every night that has such a directory: one locked home
 would end a site's nights from the log.
 
+At first a skipped file's old count of links was believed, and a tester saw a cut rescan take a new hard link for a move. Only tonight's count decides now; without one, both names stay.
+
 **Cost.** What lies behind a mount or an error no longer follows the log; it stays as it was. A rescan writes one scratch row for each directory.
 A rescan of `simfs://` goes by id, and still reads what lies below a directory that fails to list; there are no mounts there.
 

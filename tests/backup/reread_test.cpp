@@ -43,6 +43,19 @@ TEST(Full, ShortNightsKeepEveryCopyUntilAllIsStoredAgain) {
   }
 }
 
+TEST(Full, ANewGroupDoesNotEndTheReadingOfALargeFile) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId file = filesystem.make({kRoot, "large"}, FileType::kRegular, true);
+    const_cast<MemoryFilesystem::Object*>(filesystem.find(file))->attributes.size = 40 * kChunkBytes;
+    const SnapshotInfo first = backUp(site).info;
+    site.parameters.full = true;
+    ASSERT_TRUE(SnapshotRows(site.repository, Night(site, {.begin = 25}).run([] {})).records.at(file).unfinished);
+    filesystem.chgrp(file);
+    const SnapshotInfo last = backUp(site).info;
+    for (const PackId& pack : packsOf(site, first)) EXPECT_FALSE(packsOf(site, last).contains(pack));
+  });
+}
+
 TEST(Full, WhatCannotBeReadOrSeenKeepsItsCopy) {
   onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     mount(site, Trust::Ids::kStable);

@@ -127,7 +127,10 @@ TEST(Unseen, ARescanThatIsCutShortPrefersTheNamesThatItHasSeen) {
       // Its capture, and a page for each name.
       if (calls_on_home < 3) return;
       met += std::ranges::count(rows.notes, big, &Note::id) > 0;
-      for (const ObjectId id : {project, file}) EXPECT_EQ(rows.backlinks.at(id), filesystem.find(id)->places);
+      EXPECT_EQ(rows.backlinks.at(project), filesystem.find(project)->places);
+      EXPECT_EQ(rows.at({"home", "ann", "file"}), file);
+      // Until its links have been counted, the new name may be a second one.
+      if (rows.records.at(file).attributes.links > 0) EXPECT_EQ(rows.backlinks.at(file).size(), 1);
     });
   }
   EXPECT_GT(met, 0);
@@ -148,6 +151,22 @@ TEST(Unseen, ASnapshotClaimsNoRightsThatWhatItKeepsWasNotReadWith) {
       EXPECT_EQ(site.repository.load(site.backUp().info).facts.trust.all_xattrs, !covered);
     }
   });
+}
+
+TEST(Unseen, ARescanThatIsCutShortTakesNoNewLinkForAMove) {
+  for (uint64_t calls = 0; calls < 60; ++calls) {
+    onSite(calls, {.lists_ids = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId big = makeFiles(filesystem, {kRoot, "big"}, 30);
+      const ObjectId file =
+          filesystem.make({makeFiles(filesystem, {big, "deep"}, 0), "file"}, FileType::kRegular, true);
+      backUp(site);
+      filesystem.link(file, {kRoot, "link"});
+      filesystem.write(file);
+      filesystem.dropReaders(0);
+      const SnapshotRows rows(site.repository, Night(site, {.begin = calls}).run([] {}));
+      EXPECT_EQ(rows.at({"big", "deep", "file"}), file);
+    });
+  }
 }
 
 // The names that a walk can see.

@@ -129,7 +129,8 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       return 0;
     case ObjectAction::kReuse: {
       // A new record would pass for one that has been read again.
-      if (outcome.ok() && !previous->detached && walk.state.reread.until > 0 && walk.predatesRereading(id)) {
+      if (outcome.ok() && !previous->detached && walk.state.reread.until > 0 &&
+          (walk.predatesRereading(id) || previous->record.unfinished)) {
         file.reading = FileTask::kAgain;
         deferFile(file, step);
         return 0;
@@ -216,7 +217,10 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
     record.old = true;
     if (unfinished) record.unfinished = unfinished;
     // With no log, only this count keeps a file that moves from being given all the names that it has had.
-    if (!walk.state.logged && file.links > 0) record.attributes.links = file.links;
+    const bool rescans = walk.state.logged && walk.state.in("walk") && !directory;
+    if ((!walk.state.logged || rescans) && file.links > 0) record.attributes.links = file.links;
+    // The last count proves nothing, since a new name may be a new link. Zero says so.
+    if (rescans && file.links == 0 && record.attributes.links == 1) record.attributes.links = 0;
     keepContents(walk, file, std::move(record), previous, step);
   } else {
     ObjectRecord record{attributes, directory ? ObjectRecord::kNone : ObjectRecord::kMissing, directory};
