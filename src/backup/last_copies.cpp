@@ -8,7 +8,7 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kAtOnce = 16;
-constexpr size_t kMostLinks = 16;
+constexpr size_t kMostLinks = 1024;
 constexpr size_t kChunksPerTask = 8192;
 // The copy is another file's, so it must never pass for this one's present contents.
 constexpr uint64_t kNoVersion = UINT64_MAX;
@@ -67,20 +67,23 @@ void copyChunks(Walk& walk, ChunkCopy task, Step& step) {
 void giveLastCopy(Walk& walk, Predecessors& predecessors, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> unread = walk.catalog.record(id);
   if (!unread || unread->data != ObjectRecord::kMissing || unread->attributes.type != FileType::kRegular) return;
-  for (const Place& place : walk.catalog.places(id, kMostLinks)) {
-    const ObjectId former = predecessors.fileAt(place);
-    std::optional<ObjectRecord> copy = former ? walk.last().record(former) : std::nullopt;
-    if (!copy || copy->data == ObjectRecord::kMissing || (former != id && walk.isDamaged(former))) continue;
-    copy->old = true;
-    copy->settled = false;
-    copy->version = kNoVersion;
-    copy->attributes.links = unread->attributes.links;
-    copy->unfinished = unread->unfinished;
-    step.put(kObjectsTable, recordKey(id), encodeRecord(*copy));
-    if (copy->data != ObjectRecord::kChunked) return;
-    return copyChunks(walk, {id, {chunkKey(former, copy->attempt, 0), chunkKey(former, copy->attempt, UINT64_MAX)}},
-                      step);
-  }
+  const std::vector<Place> places = walk.catalog.places(id, kMostLinks + 1);
+  std::set<ObjectId> formers;
+  for (const Place& place : places) formers.insert(predecessors.fileAt(place));
+  formers.erase(ObjectId{});
+  // All its names show one copy, and none may get that of another path.
+  if (formers.size() != 1 || places.size() > kMostLinks) return;
+  const ObjectId former = *formers.begin();
+  std::optional<ObjectRecord> copy = walk.last().record(former);
+  if (!copy || copy->data == ObjectRecord::kMissing || (former != id && walk.isDamaged(former))) return;
+  copy->old = true;
+  copy->settled = false;
+  copy->version = kNoVersion;
+  copy->attributes.links = unread->attributes.links;
+  copy->unfinished = unread->unfinished;
+  step.put(kObjectsTable, recordKey(id), encodeRecord(*copy));
+  if (copy->data != ObjectRecord::kChunked) return;
+  copyChunks(walk, {id, {chunkKey(former, copy->attempt, 0), chunkKey(former, copy->attempt, UINT64_MAX)}}, step);
 }
 
 void findLastCopies(Walk& walk, const KeyRange& range, Step& step) {

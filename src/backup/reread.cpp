@@ -37,13 +37,8 @@ std::optional<Handle> locate(Walk& walk, PathFinder& finder, ObjectId id, const 
   return found && found->id == id ? found : std::nullopt;
 }
 
-bool isOutOfTime(const Walk& walk) {
-  const std::optional<Time>& ends = walk.state.reread.ends;
-  return !walk.source.allows(ClosingSource::Calls::kAll) || (ends && wallClock() > *ends);
-}
-
 void findOwed(Walk& walk, const KeyRange& range, Step& step) {
-  if (isOutOfTime(walk)) return step.count(kRereadsLeftCounter);
+  if (hasNoTimeToReread(walk)) return step.count(kRereadsLeftCounter);
   if (spawnPartitions(walk.catalog.objects, range, finding(walk.source.info().width), step)) return;
   PathFinder finder(walk);
   for (Cursor rows = walk.catalog.objects.scan(range); rows.row(); rows.next()) {
@@ -53,7 +48,7 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
     if (!isOwed(record, rows.row()->stamp, walk.state.reread) || walk.isKept(key.id)) continue;
     const std::vector<Place> places = walk.catalog.places(key.id, 1);
     std::optional<Handle> handle = places.empty() ? std::nullopt : locate(walk, finder, key.id, places[0]);
-    if (!handle && isOutOfTime(walk)) return step.count(kRereadsLeftCounter);
+    if (!handle && hasNoTimeToReread(walk)) return step.count(kRereadsLeftCounter);
     // One that has moved since the walk is left to a later night.
     if (!handle) {
       if (!walk.state.reread.stores) step.count(kRereadsLeftCounter);
@@ -67,6 +62,11 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 }  // namespace
+
+bool hasNoTimeToReread(const Walk& walk) {
+  const std::optional<Time>& ends = walk.state.reread.ends;
+  return !walk.source.allows(ClosingSource::Calls::kAll) || (ends && wallClock() > *ends);
+}
 
 void openRereading(Planner& run, bool begins_full) {
   RereadState& state = run.state.reread = {};

@@ -26,6 +26,7 @@ bool foundBaseDamaged(Planner& run);
 bool owesRereads(Planner& run);
 void planRereads(Planner& run);
 
+bool hasNoTimeToReread(const Walk& walk);
 bool leftFullUnfinished(const Planner& run);
 void describeRereads(const Planner& run, RunFacts& facts);
 

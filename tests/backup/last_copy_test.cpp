@@ -35,6 +35,18 @@ TEST(LastCopy, AnUnreadableFileHasThatOfItsPathUntilItIsRead) {
   }
 }
 
+TEST(LastCopy, NoNameGetsThatOfAnother) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 2);
+    backUp(site);
+    const ObjectId fresh = filesystem.make({kTop, "0"}, FileType::kRegular);
+    filesystem.link(fresh, {kTop, "1"});
+    for (const char* name : {"0", "1"}) filesystem.rename({kTop, name}, {directory, name});
+    filesystem.failing = [&](ObjectId id) { return id == fresh; };
+    EXPECT_FALSE(SnapshotRows(site.repository, backUp(site, Verdict::kPartial).info).contents.contains(fresh));
+  });
+}
+
 TEST(LastCopy, SoHasOneThatAShortNightLeaves) {
   for (const bool logged : {true, false}) {
     int pending = 0;

@@ -46,6 +46,18 @@ TEST(OlderRelease, TheFirstNightTakesNoAttributesOnTrust) {
   });
 }
 
+TEST(OlderRelease, ANightWithoutADeadlineLeavesTheRestOfALongReading) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    makeFiles(filesystem, {kRoot, "d"}, 200);
+    backUp(site);
+    passForOlder(site);
+    beforeRow(site, "reread", [&] { filesystem.before_call = [](std::string_view) { sleepFor(1min); }; });
+    const MemorySite::Night night = backUp(site);
+    EXPECT_THAT(counter(night.counters, "files_read"), testing::AllOf(testing::Gt(0), testing::Lt(100)));
+    EXPECT_GT(site.repository.load(night.info).facts.reread_until, 0);
+  });
+}
+
 TEST(OlderRelease, TheTimeThatIsLeftGoesToReadingItsFilesAgain) {
   onSite(1, {.page_entries = 64}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     filesystem.make({makeFiles(filesystem, {kRoot, "d"}, 30), "large"}, FileType::kRegular, true);
