@@ -74,6 +74,8 @@ void giveLastCopy(Walk& walk, Predecessors& predecessors, ObjectId id, Step& ste
   // All its names show one copy, and none may get that of another path.
   if (formers.size() != 1 || places.size() > kMostLinks) return;
   const ObjectId former = *formers.begin();
+  // One that lives on under another name has lost no copy, and must not be stored twice.
+  if (former != id && !walk.catalog.places(former, 1).empty()) return;
   std::optional<ObjectRecord> copy = walk.last().record(former);
   if (!copy || copy->data == ObjectRecord::kMissing || (former != id && walk.isDamaged(former))) return;
   copy->old = true;
