@@ -21,6 +21,8 @@ constexpr std::string_view kSkipped = "audit_skipped";
 constexpr std::string_view kSkippedBytes = "audit_skipped_bytes";
 constexpr std::string_view kSkippedBytesHigh = "audit_skipped_bytes_high";
 constexpr std::string_view kErrors = "audit_errors";
+constexpr std::string_view kUnproved = "audit_unproved";
+constexpr std::string_view kUnprovedRoot = "audit_unproved_root";  // several notes can become the root's one
 constexpr uint32_t kMostRepairs = 6;
 constexpr uint32_t kMostFailedSeals = 3;
 // Each note costs lookups at random places of the catalog.
@@ -153,6 +155,7 @@ void stageSnapshot(Planner& run) {
   const std::optional<ByteSum> summed =
       state.base ? decode<BackupResume>(context.base(state).resume).bytes : std::nullopt;
   const ByteSum bytes = summed.value_or(ByteSum::of(base.bytes)) + totals.bytes;
+  const uint64_t unproved = swept(kUnproved) + std::min<uint64_t>(swept(kUnprovedRoot), 1);
   Snapshot snapshot{.root = context.source.info().root.id, .stamp = stage.stamp};
   snapshot.info = {.id = context.services.run,
                    .source = parameters.name,
@@ -160,7 +163,7 @@ void stageSnapshot(Planner& run) {
                    .location = parameters.location,
                    .started = parameters.started,
                    .finished = context.services.clock(),
-                   .verdict = swept(kErrors) == 0 ? Verdict::kComplete : Verdict::kPartial,
+                   .verdict = swept(kErrors) + unproved == 0 ? Verdict::kComplete : Verdict::kPartial,
                    .mode = state.mode,
                    .proof = state.logged ? Proof::kLog : Proof::kRelisting,
                    .files = base.files + totals.files,
@@ -168,7 +171,8 @@ void stageSnapshot(Planner& run) {
                    .bytes = bytes.value(),
                    .skipped = swept(kSkipped),
                    .skipped_bytes = ByteSum{swept(kSkippedBytes), swept(kSkippedBytesHigh)}.value(),
-                   .errors = swept(kErrors)};
+                   .errors = swept(kErrors),
+                   .unproved = unproved};
   if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;
   if (state.logged) snapshot.info.contents_time = state.catch_up_began;
   if (state.closing.source.made) snapshot.info.contents_time = state.closing.source.made;
@@ -283,6 +287,7 @@ bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<Object
   }
   if (note.reason == Note::kUnlisted) return record && !catalog_.fullyListed(note.id);
   if (stamp <= state_.base_stamp) return false;
+  if (note.reason == Note::kUnproved) return record || note.error != ENOENT;
   if (record || !note.path.empty()) return true;
   if (!note.place.parent || !catalog_.record(note.place.parent)) return false;
   // With no log, another file may have taken the name of one that lives on unsaved.
@@ -300,6 +305,12 @@ void Sealing::sweepNotes(const KeyRange& range, Step& step) {
     auto& [note, stamp] = stamped[i];
     const std::optional<ObjectRecord> record = note.id ? catalog_.record(note.id) : std::nullopt;
     if (!holds(note, stamp, record)) return;
+    if (note.reason == Note::kUnproved) {
+      // The doubt is the whole tree's, so it outlives the directory.
+      if (!record) note = {.reason = Note::kUnproved, .id = catalog_.root};
+      putNote(step, note);
+      return step.count(note.id == catalog_.root ? kUnprovedRoot : kUnproved);
+    }
     // An earlier run left it, and this one had the time. So it lies behind an error or a mount, and waits for no night.
     if (note.isPending() && !left_unproved_ && record) {
       note.error = EAGAIN;

@@ -19,7 +19,7 @@ struct ReasonText {
   const char* meaning;
 };
 
-constexpr std::array<ReasonText, 15> kReasons{{
+constexpr std::array<ReasonText, 16> kReasons{{
     {"busy", "kept changing while it was read"},
     {"vanished", "was deleted or renamed before it was read"},
     {"offline", "is on tape"},
@@ -35,6 +35,7 @@ constexpr std::array<ReasonText, 15> kReasons{{
     {"lacks_attributes", "is saved without some of its attributes"},
     {"pending", "was not read before the run stopped"},
     {"written_in_view", "was written while the view was made, so its copy may be of no one instant"},
+    {"unproved", "did not hold still, so what moved during the run may be missing"},
 }};
 
 std::string_view keptName(const std::optional<ObjectRecord>& record) {
@@ -56,6 +57,10 @@ std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
   if (note.reason == Note::kHidden && record && hasNothingSaved(snapshot, note.id, *record)) {
     text.meaning = "is hidden behind a lock or a mount";
     kept = keptName(std::nullopt);
+  }
+  if (note.reason == Note::kUnproved && note.error == ENOENT) {
+    text.meaning = "was not found, and is kept as it was, since it may only have moved";
+    kept = "old";
   }
   const bool never_got =
       !note.id ? leavesNameOpen(note) && !snapshot.lookUp(note.place.parent, note.place.name)

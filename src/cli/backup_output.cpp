@@ -41,8 +41,17 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report) {
   if (info.mode == BackupMode::kList && info.proof != Proof::kFrozen) {
     fmt::print(
         "the source is live, so what a rename carried since the list was made can be missing until the next run\n");
-  } else if (info.proof == Proof::kRelisting)
+  } else if (info.proof == Proof::kRelisting && info.unproved == 0) {
     fmt::print("with no change log, completeness was checked by listing again\n");
+  }
+  if (info.unproved > 0) {
+    fmt::print(
+        "the tree is unproved: {} directories did not hold still, so what moved during the run may be missing. See "
+        "`sheaf skipped {}`\nfor a complete snapshot, give the run a change log (as root, on a local filesystem or "
+        "Lustre), read a snapshot of the filesystem (--make-view), exclude those directories, or run at a quieter "
+        "time\n",
+        info.unproved, info.id);
+  }
   if (info.pending > 0) {
     fmt::print("{} pending, with {} in the files among them: the next run goes on. See `sheaf skipped {}`\n",
                info.pending, formatBytes(info.pending_bytes), info.id);
@@ -101,6 +110,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
               {"bytes", info.bytes},
               {"skipped", info.skipped},
               {"errors", info.errors},
+              {"unproved", info.unproved},
               {"pending", info.pending},
               {"pending_bytes", info.pending_bytes}};
     for (const char* name : {"files_read", "bytes_read", "bytes_stored", "source_operations"}) {

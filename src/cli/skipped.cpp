@@ -13,7 +13,7 @@ struct SkippedOptions {
 };
 
 std::string causeOf(const Note& note) {
-  if (note.error == 0) return {};
+  if (note.error == 0 || note.reason == Note::kUnproved) return {};
   const bool owner = note.reason == Note::kLacksAttributes && note.error == EOVERFLOW;
   return owner ? " (its owner is not mapped in this user namespace)"
                : " (" + std::generic_category().message(note.error) + ")";

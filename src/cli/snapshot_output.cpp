@@ -40,6 +40,7 @@ Json snapshotJson(const SnapshotInfo& info) {
                {"skipped", info.skipped},
                {"skipped_bytes", info.skipped_bytes},
                {"errors", info.errors},
+               {"unproved", info.unproved},
                {"seconds", secondsTaken(info)},
                {"bytes_added", info.bytes_added ? Json(*info.bytes_added) : Json()}};
   setBytes(line, "location", info.location);

@@ -92,6 +92,9 @@ struct Note {
     kLacksAttributes,  // saved, but for some attributes that could not be read or kept
     kPending,          // the run stopped before it got there
     kWrittenInView,    // saved as the view has it, which may be no state that the file had
+    // A directory that would not hold still, so that the snapshot may lack or double what moved, anywhere in the tree.
+    // With ENOENT, one that is kept since nothing proves its removal. Stored as kStillChanging, with `is_error`.
+    kUnproved,
   };
   static constexpr Reason kLastReason = kWrittenInView;
 
@@ -109,7 +112,8 @@ struct Note {
   bool isPending() const { return reason == kPending || error == kPostponedErrno; }
   // Whether it makes a snapshot partial.
   bool isError() const {
-    return !isPending() && is_error.value_or(reason == kUnreadable || reason == kUnlisted || reason == kLookupFailed);
+    return !isPending() && is_error.value_or(reason == kUnreadable || reason == kUnlisted || reason == kLookupFailed ||
+                                             reason == kUnproved);
   }
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);

@@ -136,6 +136,7 @@ struct Schema<SnapshotInfo> {
     visit(required(21), &SnapshotInfo::removed);
     visit(optional(22), &SnapshotInfo::bytes_added);
     visit(optional(23), &SnapshotInfo::supersedes);
+    visit(optional(24), &SnapshotInfo::unproved);
   }
 };
 
@@ -293,9 +294,14 @@ void Chunk::decodeFrom(Decoder& in) { getEitherFormat<v1::Chunk>(in, *this); }
 void Note::encodeTo(Encoder& out) const {
   Note stored = *this;
   stored.is_error = isError();
+  // Release 0.3.0 would refuse the whole snapshot for a reason that it does not know.
+  if (reason == kUnproved) stored.reason = kStillChanging;
   tagged::put(out, stored);
 }
-void Note::decodeFrom(Decoder& in) { getEitherFormat<v1::Note>(in, *this); }
+void Note::decodeFrom(Decoder& in) {
+  getEitherFormat<v1::Note>(in, *this);
+  if (reason == kStillChanging && isError()) reason = kUnproved;
+}
 
 void PackPlace::encodeTo(Encoder& out) const { tagged::put(out, *this); }
 void PackPlace::decodeFrom(Decoder& in) { tagged::get(in, *this); }

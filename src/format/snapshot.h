@@ -53,6 +53,7 @@ struct SnapshotInfo {
   std::optional<uint64_t> bytes_added;  // as in RunFacts, so that a list need not read manifests
   // Of an incomplete one: nothing that its predecessor had can have moved to where the run did not look.
   bool supersedes = false;
+  uint64_t unproved = 0;  // notes of Note::kUnproved. They are not among `errors`
 
   // The time of its contents, which ages and policies go by.
   Time time() const { return contents_time.value_or(started); }

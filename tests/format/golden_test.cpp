@@ -95,6 +95,7 @@ TEST(Golden, Snapshot) {
 
 TEST(Golden, WhatRelease040Adds) {
   expectBytes(SnapshotInfo{.supersedes = true}, "002e010100");
+  expectBytes(SnapshotInfo{.unproved = 2}, "0030010200");
   expectBytes(RunFacts{.reread_until = 3, .stores_again = true}, "0020010322010100");
   expectBytes(RunFacts{.late_token = true, .revision = 2}, "001801011a010200");
 }
@@ -113,6 +114,13 @@ TEST(Golden, Note) {
   EXPECT_TRUE(decode<Note>(encode(Note{.reason = Note::kSlipped, .is_error = true})).isError());
   EXPECT_FALSE(decode<Note>(encode(Note{.reason = Note::kUnreadable, .is_error = false})).isError());
   EXPECT_EQ(Note::kPending, 13);
+}
+
+TEST(Golden, AnUnprovedDirectoryIsAnErrorOfAReasonThatRelease030Knows) {
+  const Note note{.reason = Note::kUnproved, .id = {1, 2}};
+  EXPECT_EQ(toHex(encode(note)), "0003010505030201020d010100");
+  EXPECT_EQ(decode<Note>(encode(note)).reason, Note::kUnproved);
+  EXPECT_EQ(decode<Note>(encode(Note{.reason = Note::kStillChanging})).reason, Note::kStillChanging);
 }
 
 TEST(Golden, RecordsOfUpkeep) {
