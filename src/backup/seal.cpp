@@ -214,6 +214,7 @@ void stageSnapshot(Planner& run) {
   }
   storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
                  tableOf(stage.tables, kPackPlacesTable));
+  if (run.has(kKeptTable)) snapshot.tables[kKeptTable] = stage.tables[kKeptTable];
   if (run.has(kPendingTable)) snapshot.tables[kPendingTable] = stage.tables[kPendingTable];
   state.result = context.repository.stageManifest(snapshot);
   // What is left are the reports that the run has dealt with.

@@ -11,7 +11,9 @@
 #include "backup/last_copies.h"
 #include "backup/list/following.h"
 #include "backup/open.h"
+#include "backup/relist/kept.h"
 #include "backup/relist/passes.h"
+#include "backup/relist/proof.h"
 #include "backup/reread.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal.h"
@@ -181,9 +183,20 @@ const Row kStages[] = {
   {.id = "relist/owed files",   .shown = "list again", .due = has<kLossesTable>,
                                 .reads = {kCatalog, kVisitsTable, kLossesTable}, .plan = planOwedFiles,
                                 .chores = kReadingAndTidying, .finish = endOwedFiles},
+  {.id = "relist/pin",          .shown = "list again", .due = seeksInstant,
+                                .reads = {kCatalog, kVisitsTable, kRestlessTable, kRestedTable}, .plan = planPinning,
+                                .finish = endPinning},
+  {.id = "relist/sweep",        .shown = "list again", .due = hasInstant,
+                                .reads = {kCatalog, kVisitsTable, kLossesTable}, .plan = planSweep,
+                                .chores = kReadingAndTidying, .finish = endSweep},
+  {.id = "relist/check",        .shown = "list again", .due = hasInstant,
+                                .reads = {kCatalog, kVisitsTable, kLossesTable, kSweptTable}, .plan = planCheck,
+                                .finish = endCheck},
   {.id = "relist/judge",        .shown = "list again", .due = mayRaiseAlarm, .reads = {kCatalog, kLossesTable},
                                 .plan = planJudging, .finish = endJudging, .jumps = {{passesAreOver, "relist/strays"}}},
-  {.id = "relist/pass",         .shown = "list again", .reads = {kCatalog, kVisitsTable, kLossesTable},
+  {.id = "relist/rest",         .shown = "list again", .due = has<kRestlessTable>,
+                                .reads = {kVisitsTable, kRestlessTable}, .plan = planRest},
+  {.id = "relist/pass",         .shown = "list again", .reads = {kCatalog, kVisitsTable, kLossesTable, kRestedTable},
                                 .plan = planPass, .chores = kReadingAndTidying,
                                 .jumps = {{nullptr, "relist/owed files"}}},
   {.id = "relist/strays",       .shown = "list again", .due = mayHaveStrays, .reads = {kCatalog},
@@ -193,11 +206,15 @@ const Row kStages[] = {
                                 .jumps = {{tookStrays, "relist/take strays"}}},
   {.id = "relist/report",       .shown = "settling", .due = has<kLossesTable>, .reads = {kCatalog, kLossesTable},
                                 .plan = planReport},
-  {.id = "relist/settle",       .shown = "settling", .due = has<kUnsettledTable>, .reads = {kCatalog},
+  {.id = "relist/settle",       .shown = "settling", .due = has<kUnsettledTable>, .reads = {kCatalog, kVisitsTable},
                                 .drains = {kUnsettledTable}, .plan = planSettling},
   {.id = "relist/claims",       .shown = "settling", .due = has<kNameClaimsTable>, .reads = {kCatalog},
                                 .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying,
                                 .jumps = {{isRepairing, "seal/unproved"}}},
+  {.id = "relist/keep",         .shown = "settling", .due = mayKeepSubtrees, .reads = {kCatalog}, .plan = planKeeping},
+  {.id = "relist/unproved",     .shown = "settling", .due = endsUnproved, .reads = {kCatalog, kRestlessTable},
+                                .plan = planListingRestless, .finish = endListingRestless},
+  {.id = "relist/unproved root", .shown = "settling", .due = namedNoRestless, .plan = planListingRoot},
 
   {.id = "reread",              .shown = "walk", .due = owesRereads, .reads = {kCatalog}, .plan = planRereads,
                                 .chores = kReadingAndTidying},

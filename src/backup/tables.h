@@ -18,7 +18,9 @@ constexpr TableId kUnseenTable = 4;
 constexpr TableId kLateHintsTable = 5;
 // id -> encode(Pending): objects that a run closed before it had read or listed them.
 constexpr TableId kPendingTable = 7;
-constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 15
+constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 13
+// id -> encode(uint32_t): directories that are kept though no listing showed them, and for how many nights so far.
+constexpr TableId kKeptTable = 14;
 
 // Work that a stage puts off, by id (backup/walk/deferred.h).
 constexpr TableId kDeferredTable = kFirstScratchTable;
@@ -67,6 +69,11 @@ constexpr TableId kNewNamesTable = 46;
 constexpr TableId kSuspectContentsTable = 47;
 // nameKey() -> (empty): the places that a list of changes names itself.
 constexpr TableId kNamedPlacesTable = 48;
+// The search for one instant at which every directory's entries are known (backup/relist/proof.h).
+constexpr TableId kRestlessTable = 52;
+constexpr TableId kRestedTable = 53;
+constexpr TableId kInstantTable = 54;
+constexpr TableId kSweptTable = 55;
 // What a run with a deadline sets aside (backup/closing/order.h), and the last snapshot's kPendingTable.
 constexpr TableId kNewDirectoriesTable = 56;
 constexpr TableId kOwedTable = 57;

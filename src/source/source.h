@@ -63,6 +63,8 @@ struct Capture {
   Duration pause{};
   // It was written while the view was made, so the view may show no state that it ever had.
   bool restless = false;
+  // Its id stands for its path. That can be so on one of the mounts that are crossed, whatever the source's Trust says.
+  bool by_path = false;
 };
 
 struct EntryCapture {

@@ -2,6 +2,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/closing/order.h"
+#include "backup/relist/proof.h"
 #include "backup/relist/tasks.h"
 #include "backup/reread.h"
 #include "backup/rolling/rolling.h"
@@ -28,6 +29,7 @@ bool scansCatalog(const Task& task, const BackupState& state) {
 }
 
 bool isPartOfAPass(const Task& task) {
+  if (isPartOfProof(task)) return true;
   return isOneOf(task,
                  {WalkTask::kRevisit, RelistTask::kRoot, RelistTask::kById, RelistTask::kDescend, RelistTask::kOldNames,
                   RelistTask::kOwedFiles, RelistTask::kFindStrays, RelistTask::kTakeStrays});

@@ -44,7 +44,8 @@ void readOwedFile(Walk& walk, ObjectId id, Step& step) {
   const Bytes owed = lossKey(id, LossRow::kOwedFile);
   if (!record || (!record->old && record->data != ObjectRecord::kMissing)) return step.erase(kLossesTable, owed);
   for (const Place& place : walk.catalog.places(id, kMostLinks)) {
-    auto [handle, directory_lost] = findAt(walk, id, place);
+    auto [handle, directory_lost, failed] = findAt(walk, id, place);
+    if (failed) step.count(kChangesCounter);
     // A directory that this pass has not come to was lost before, and not again.
     if (directory_lost && ancestorsOf(walk, place.parent).reach_root) noteLoss(walk, place.parent, step);
     if (!handle) continue;
@@ -58,20 +59,16 @@ void readOwedFile(Walk& walk, ObjectId id, Step& step) {
 
 LossRow kindOf(const OwnedRow& row) { return static_cast<LossRow>(row.key[kIdBytes]); }
 
-// The note for a row that shows something to be alive and not saved.
-std::optional<Note> alarmOf(Walk& walk, const OwnedRow& row) {
+// The directory that holds what the row shows to be alive and not saved.
+ObjectId alarmOf(Walk& walk, const OwnedRow& row) {
   const ObjectId id = keyId(row.key);
-  if (kindOf(row) == LossRow::kUncaught) {
-    return Note{.reason = Note::kUnlisted, .id = decode<Uncaught>(row.value).parent, .error = EAGAIN};
-  }
-  if (kindOf(row) == LossRow::kOwedListing && lives(walk, id)) {
-    return Note{.reason = Note::kUnlisted, .id = id, .error = EAGAIN};
-  }
-  if (kindOf(row) != LossRow::kOwedFile) return std::nullopt;
+  if (kindOf(row) == LossRow::kUncaught) return decode<Uncaught>(row.value).parent;
+  if (kindOf(row) == LossRow::kOwedListing && lives(walk, id)) return id;
+  if (kindOf(row) != LossRow::kOwedFile) return {};
   for (const Place& place : walk.catalog.places(id, kMostLinks)) {
-    if (lives(walk, place.parent)) return Note{.reason = Note::kLookupFailed, .place = place, .error = EAGAIN};
+    if (lives(walk, place.parent)) return place.parent;
   }
-  return std::nullopt;
+  return {};
 }
 
 void forEachLoss(Walk& walk, RelistTask kind, const KeyRange& range, Step& step,
@@ -97,9 +94,8 @@ void runJudge(Walk& walk, const KeyRange& range, Step& step) {
 
 void runReport(Walk& walk, const KeyRange& range, Step& step) {
   forEachLoss(walk, RelistTask::kReport, range, step, [&](const OwnedRow& row) {
-    const std::optional<Note> alarm = walk.state.relist.alarm ? alarmOf(walk, row) : std::nullopt;
-    if (alarm && alarm->reason == Note::kLookupFailed) return putNote(step, *alarm);
-    if (alarm && walk.catalog.record(alarm->id)) return putUnlisted(step, alarm->id, alarm->error);
+    const ObjectId alarm = walk.state.relist.alarm ? alarmOf(walk, row) : ObjectId{};
+    if (alarm) putNote(step, {.reason = Note::kUnproved, .id = alarm});
     if (kindOf(row) != LossRow::kOwedListing) return;
     for (const Place& place : walk.catalog.places(keyId(row.key), 1)) {
       putNote(step, {.reason = Note::kSlipped, .place = place});

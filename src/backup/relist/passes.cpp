@@ -1,5 +1,8 @@
 #include <algorithm>
 
+#include "backup/closing/closing.h"
+#include "backup/relist/kept.h"
+#include "backup/relist/proof.h"
 #include "backup/relist/tasks.h"
 
 namespace sheaf {
@@ -12,17 +15,25 @@ void plan(Planner& run, RelistTask kind, TableId table) { run.partition(table, p
 
 bool opensById(const Planner& run) { return run.context.source.info().trust.opensById(); }
 
+// It does not grow during a pass that has met every directory, and found each as it was listed.
+uint64_t unrestOf(const Counters& counters) {
+  return counter(counters, kChangesCounter) + counter(counters, kSoughtCounter) - counter(counters, kFoundStillCounter);
+}
+
+Partitioning overChangedObjects(AnyKind kind, size_t width) { return {kind, 8192, kIdBytes, shareOf(width, 8)}; }
+
 }  // namespace
 
 void planOwedFiles(Planner& run) { plan(run, RelistTask::kOwedFiles, kLossesTable); }
 
 void endOwedFiles(Planner& run) {
   RelistState& state = run.state.relist;
-  state.quiet = state.pass > 1 && counter(run.stage.counters, kChangesCounter) == state.changes_before;
+  state.quiet = state.pass > 1 && unrestOf(run.stage.counters) == state.changes_before;
+  state.proved = state.quiet && !leftTreeUnproved(run);
 }
 
 bool mayRaiseAlarm(Planner& run) {
-  return run.state.relist.pass >= kPasses && !run.state.relist.quiet && run.has(kLossesTable);
+  return run.state.relist.pass >= kPasses && !run.state.relist.proved && run.has(kLossesTable);
 }
 
 void planJudging(Planner& run) { plan(run, RelistTask::kJudge, kLossesTable); }
@@ -31,22 +42,21 @@ void endJudging(Planner& run) { run.state.relist.alarm = run.added(kAlarmsCounte
 
 bool passesAreOver(Planner& run) {
   const RelistState& state = run.state.relist;
-  return state.quiet || state.pass >= (state.alarm ? kMostPasses : kPasses);
+  if (state.proved || (state.pass > 1 && leftTreeUnproved(run))) return true;
+  return state.pass >= (state.alarm || state.hopeful ? kMostPasses : kPasses);
 }
 
 void planPass(Planner& run) {
   ++run.state.relist.pass;
-  run.state.relist.changes_before = counter(run.stage.counters, kChangesCounter);
+  run.state.relist.changes_before = unrestOf(run.stage.counters);
+  if (std::exchange(run.state.relist.crowded, false)) run.stage.tables.erase(kRestlessTable);
   if (opensById(run)) return plan(run, RelistTask::kById, kVisitsTable);
   run.stage.tasks.push_back(makeTask(RelistTask::kRoot, RootTask{kPass}));
 }
 
-bool mayHaveStrays(Planner& run) { return opensById(run) && run.state.base && !run.state.relist.quiet; }
+bool mayHaveStrays(Planner& run) { return opensById(run) && run.state.base && !run.state.relist.proved; }
 
-void planFindingStrays(Planner& run) {
-  planPartitions(run.cache, newerThan(run.stage.tables[kObjectsTable], run.state.base_stamp),
-                 partitioningOf(RelistTask::kFindStrays, run.width), run.stage.tasks);
-}
+void planFindingStrays(Planner& run) { planOverChangedObjects(run, RelistTask::kFindStrays); }
 
 void planTakingStrays(Planner& run) { plan(run, RelistTask::kTakeStrays, inputOf(kStraysTable)); }
 
@@ -71,13 +81,13 @@ void addRelistTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(RelistTask::kTakeStrays, walk, runTakeStrays);
   kinds.add(RelistTask::kSettle, walk, runSettle);
   kinds.add(RelistTask::kClaims, walk, runClaims);
+  addProofTasks(kinds, walk);
+  addKeepingTasks(kinds, walk);
 }
 
-Partitioning partitioningOf(RelistTask kind, size_t width) {
-  return {kind, kind == RelistTask::kFindStrays ? 8192U : 512U, kIdBytes, shareOf(width, 8)};
-}
+Partitioning partitioningOf(AnyKind kind, size_t width) { return {kind, 512, kIdBytes, shareOf(width, 8)}; }
 
-void forEachId(Walk& walk, TableReader& table, RelistTask kind, const KeyRange& range, Step& step,
+void forEachId(Walk& walk, TableReader& table, AnyKind kind, const KeyRange& range, Step& step,
                const std::function<void(ObjectId, std::span<const OwnedRow>)>& body) {
   const Partitioning how = partitioningOf(kind, walk.source.info().width);
   if (spawnPartitions(table, range, how, step)) return;
@@ -100,18 +110,56 @@ std::vector<DirectoryVisit> visitsOf(Walk& walk, ObjectId directory) {
   return visits;
 }
 
+Outcome meet(Walk& walk, const Node& directory, DirectoryVisit& met) {
+  Capture capture;
+  const Outcome outcome = walk.source.capture(directory.handle, FileType::kDirectory, {.status_only = true}, capture);
+  met = visitOf(directory, capture);
+  return outcome;
+}
+
+bool provesListing(std::span<const DirectoryVisit> visits, const DirectoryVisit& met) {
+  const auto proves = [&](const DirectoryVisit& visit) { return visit.settled && visit.stamp == met.stamp; };
+  return !visits.empty() && std::ranges::all_of(visits, proves);
+}
+
+bool goesByPath(const Walk& walk, const DirectoryVisit& visit) {
+  return visit.by_path || walk.source.info().trust.ids == Trust::Ids::kByPath;
+}
+
+void planOverChangedObjects(Planner& run, AnyKind kind) {
+  planPartitions(run.cache, newerThan(run.stage.tables[kObjectsTable], run.state.base_stamp),
+                 overChangedObjects(kind, run.width), run.stage.tasks);
+}
+
+std::vector<ObjectId> droppedDirectories(Walk& walk, const KeyRange& range, AnyKind kind, Step& step) {
+  TableReader changed(walk.cache, newerThan(tableOf(walk.tables, kObjectsTable), walk.state.base_stamp));
+  if (spawnPartitions(changed, range, overChangedObjects(kind, walk.source.info().width), step)) return {};
+  std::vector<ObjectId> dropped;
+  Cursor before = walk.base().objects.scan(range);
+  for (Cursor rows = changed.scan(range, Deletions::kShow); rows.row(); rows.next()) {
+    const Row& row = *rows.row();
+    if (!row.deleted || parseObjectKey(row.key).part != ObjectPart::kRecord) continue;
+    before.seek(row.key);
+    if (!before.row() || before.row()->key != row.key) continue;
+    if (decodeRecord(before.row()->value).attributes.type == FileType::kDirectory) dropped.push_back(keyId(row.key));
+  }
+  return dropped;
+}
+
 Found findAt(Walk& walk, ObjectId id, const Place& place) {
   const std::vector<DirectoryVisit> visits = visitsOf(walk, place.parent);
-  bool lost = !visits.empty();
+  Found found{.directory_lost = !visits.empty()};
   for (const DirectoryVisit& visit : visits) {
     std::unique_ptr<Directory> directory;
-    const Outcome opened = walk.source.openDirectory(visit.node.handle, directory);
-    lost &= opened.code == Outcome::kAbsent;
+    Outcome outcome = walk.source.openDirectory(visit.node.handle, directory);
+    found.directory_lost &= outcome.code == Outcome::kAbsent;
     Handle handle;
     FileType type = FileType::kUnknown;
-    if (opened.ok() && directory->lookUp(place.name, handle, type).ok() && handle.id == id) return {std::move(handle)};
+    if (outcome.ok()) outcome = directory->lookUp(place.name, handle, type);
+    if (outcome.ok() && handle.id == id) return {std::move(handle)};
+    found.failed |= outcome.code == Outcome::kFailed;
   }
-  return {.directory_lost = lost};
+  return found;
 }
 
 }  // namespace sheaf

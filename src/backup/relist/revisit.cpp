@@ -10,7 +10,8 @@ namespace {
 
 constexpr uint64_t kNamesPerTask = 32768;
 
-// For a directory that the run has kept from the last snapshot unseen, and that has now come into view.
+// For a directory that the run has kept from the last snapshot unseen, and that has now come into view. Also for one
+// that has changed where there are no ids: other files, or another tree with equal stamps, may have its paths by now.
 constexpr Policy kPassVisitingAll{
     .visit_known = true, .enter_known = true, .remove_missing = true, .replace_names = false};
 
@@ -23,9 +24,8 @@ void listAgain(Walk& walk, Node node, const DirectoryVisit& met, Step& step) {
   const Bytes owed = lossKey(id, LossRow::kOwedListing);
   node.listed_before = !walk.has_losses || !walk.table(kLossesTable).get(owed);
   if (!node.listed_before) step.erase(kLossesTable, owed);
-  // With no ids, another tree may have this path by now, with equal stamps below.
-  node.distrusted = walk.source.info().trust.ids == Trust::Ids::kByPath && id != walk.catalog.root;
-  noteVisit(walk, {node, met.stamp, met.settled}, step);
+  if (goesByPath(walk, met)) node.policy = kPassVisitingAll;
+  noteVisit(walk, {node, met.stamp, met.settled, met.by_path}, step);
   if (walk.state.base) spawnNames(walk, RelistTask::kOldNames, node, step);
   spawnListing(walk, {std::move(node)}, step);
 }
@@ -35,31 +35,27 @@ void revisit(Walk& walk, const DirectoryVisit& met, const std::vector<DirectoryV
   // It stays where it was first met, so the exclude rules of that place go on applying.
   Node node{met.node.handle, kPass, visits.back().node.rules};
   const Note still_changing{.reason = Note::kStillChanging, .id = id};
-  const auto proves = [&](const DirectoryVisit& visit) { return visit.settled && visit.stamp == met.stamp; };
-  if (met.node.distrusted || !std::ranges::all_of(visits, proves)) {
+  if (!provesListing(visits, met)) {
     // One that lost its name within the walk has been dropped, and is new if it is met again.
     if (!walk.catalog.record(id)) return;
     const auto differs = [&](const DirectoryVisit& visit) { return visit.stamp && visit.stamp != met.stamp; };
-    if (std::ranges::any_of(visits, differs)) putNote(step, still_changing);
+    if (std::ranges::any_of(visits, differs)) {
+      putNote(step, still_changing);
+      noteUnrest(node, Unrest::kChanged, step);
+    }
     for (const DirectoryVisit& visit : visits) step.erase(kVisitsTable, visitKey(visit));
     return listAgain(walk, std::move(node), met, step);
   }
   noteCaught(walk, id, step);
+  step.count(kFoundStillCounter);
   if (!visits.back().node.policy.replace_names) step.erase(kNotesTable, noteKey(still_changing));
   if (walk.source.info().trust.opensById()) return;
   node.listed_before = true;
   if (visits.back().node.handle.hint != node.handle.hint) {
-    const DirectoryVisit moved{.node = node, .stamp = met.stamp, .settled = true};
+    const DirectoryVisit moved{node, met.stamp, true, met.by_path};
     step.put(kVisitsTable, visitKey(moved), encode(moved));
   }
   spawnNames(walk, RelistTask::kDescend, node, step);
-}
-
-std::optional<DirectoryVisit> meet(Walk& walk, const Handle& handle) {
-  Capture capture;
-  const Outcome outcome = walk.source.capture(handle, FileType::kDirectory, {.status_only = true}, capture);
-  if (!outcome.ok()) return std::nullopt;
-  return visitOf({handle}, capture);
 }
 
 // Looks up those names of `table` for which `select` gives an entry.
@@ -83,14 +79,18 @@ void lookUpNames(Walk& walk, TableReader& table, RelistTask kind, const NamesTas
 }  // namespace
 
 void runPassRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
-  if (const auto met = meet(walk, walk.source.info().root)) runRevisit(walk, *met, step);
+  step.count(kSoughtCounter);
+  DirectoryVisit met;
+  if (meet(walk, {walk.source.info().root}, met).ok()) runRevisit(walk, met, step);
 }
 
 void runPassById(Walk& walk, const KeyRange& range, Step& step) {
   forEachId(walk, walk.table(kVisitsTable), RelistTask::kById, range, step, [&](ObjectId, auto rows) {
     std::vector<DirectoryVisit> visits;
     for (const OwnedRow& row : rows) visits.push_back(decode<DirectoryVisit>(row.value));
-    if (const auto met = meet(walk, visits.back().node.handle)) revisit(walk, *met, visits, step);
+    step.count(kSoughtCounter);
+    DirectoryVisit met;
+    if (meet(walk, visits.back().node, met).ok()) revisit(walk, met, visits, step);
   });
 }
 
@@ -101,9 +101,11 @@ void runRevisit(Walk& walk, const DirectoryVisit& task, Step& step) {
 }
 
 void runDescend(Walk& walk, const NamesTask& task, Step& step) {
-  lookUpNames(walk, walk.catalog.names, RelistTask::kDescend, task, step, [](const Row& row) -> std::optional<Entry> {
+  lookUpNames(walk, walk.catalog.names, RelistTask::kDescend, task, step, [&](const Row& row) -> std::optional<Entry> {
     const NameRow held = decodeName(row.value);
     if (held.type != FileType::kDirectory || held.excluded) return std::nullopt;
+    // One that was never entered, as a mount point, is listed.
+    if (!visitsOf(walk, held.id).empty()) step.count(kSoughtCounter);
     return Entry{.listed = {parseNameKey(row.key).name, held.type}, .held = held, .shown = false};
   });
 }

@@ -135,6 +135,18 @@ void settleFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord record, 
   }
 }
 
+// Where an id stands for a path, what has moved is there anew. Once the last listings are proved, they are the tree.
+bool dropIfLeftItsPath(Walk& walk, ObjectId id, Step& step) {
+  if (!walk.state.relist.proved) return false;
+  const std::vector<Place> places = walk.catalog.places(id, 2);
+  if (places.size() != 1 || hasName(walk, places[0], id)) return false;
+  const auto by_path = [&](const DirectoryVisit& visit) { return goesByPath(walk, visit); };
+  if (std::ranges::none_of(visitsOf(walk, places[0].parent), by_path)) return false;
+  giveUp(id, {places[0]}, step);
+  dropIfNameless(step, id);
+  return true;
+}
+
 // Any other file without contents must keep its name, or its error would go with it.
 bool vanishedUnread(Walk& walk, ObjectId id) {
   const std::optional<ObjectRecord> record = walk.catalog.record(id);
@@ -177,7 +189,7 @@ void runSettle(Walk& walk, const KeyRange& range, Step& step) {
   NameJudge judge(walk.cache, walk.tables, walk.catalog, walk.state.base_stamp);
   forEachId(walk, walk.table(inputOf(kUnsettledTable)), RelistTask::kSettle, range, step, [&](ObjectId id, auto marks) {
     std::optional<ObjectRecord> record = walk.catalog.record(id);
-    if (!record) return;
+    if (!record || dropIfLeftItsPath(walk, id, step)) return;
     if (record->attributes.type == FileType::kDirectory) return settleDirectory(walk, judge, id, marks, step);
     settleFile(walk, judge, id, std::move(*record), marks, step);
   });

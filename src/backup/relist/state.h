@@ -8,9 +8,14 @@ namespace sheaf {
 
 struct RelistState {
   uint32_t pass = 1;            // the walk is the first
-  uint64_t changes_before = 0;  // kChangesCounter when the pass began
+  uint64_t changes_before = 0;  // the signs of change when the pass began
   bool quiet = false;           // the pass found no change, so all listings were true at one instant
   bool alarm = false;           // something lives, and has not been saved
+  bool proved = false;          // all that was in the tree at one instant has been listed
+  bool has_instant = false;     // one at which that may be so, for all that is known yet
+  bool hopeful = false;         // the restless directories have paused, so another try may succeed
+  bool crowded = false;         // there were too many of them
+  bool named_restless = false;  // some are listed
 };
 
 }  // namespace sheaf

@@ -67,18 +67,7 @@ void takeStray(Walk& walk, const Node& parent, ObjectId id, Step& step) {
 }  // namespace
 
 void runFindStrays(Walk& walk, const KeyRange& range, Step& step) {
-  const Partitioning how = partitioningOf(RelistTask::kFindStrays, walk.source.info().width);
-  TableReader changed(walk.cache, newerThan(tableOf(walk.tables, kObjectsTable), walk.state.base_stamp));
-  if (spawnPartitions(changed, range, how, step)) return;
-  std::vector<ObjectId> dropped;
-  Cursor before = walk.base().objects.scan(range);
-  for (Cursor rows = changed.scan(range, Deletions::kShow); rows.row(); rows.next()) {
-    const Row& row = *rows.row();
-    if (!row.deleted || parseObjectKey(row.key).part != ObjectPart::kRecord) continue;
-    before.seek(row.key);
-    if (!before.row() || before.row()->key != row.key) continue;
-    if (decodeRecord(before.row()->value).attributes.type == FileType::kDirectory) dropped.push_back(keyId(row.key));
-  }
+  const std::vector<ObjectId> dropped = droppedDirectories(walk, range, RelistTask::kFindStrays, step);
   parallelFor(dropped.size(), kRelistConcurrency, [&](size_t i) { noteIfInside(walk, dropped[i], step); });
 }
 

@@ -20,26 +20,42 @@ enum class RelistTask : uint8_t {
   kClaims,
 };
 
+constexpr uint8_t kFirstProofKind = 224;
+constexpr uint8_t kFirstKeepingKind = 236;
+
 constexpr std::string_view kAlarmsCounter = "relist_alarms";
 constexpr std::string_view kStraysCounter = "relist_strays";
+// The directories that passes have set out to meet, and those of them that were as their listings have them.
+constexpr std::string_view kSoughtCounter = "relist_sought";
+constexpr std::string_view kFoundStillCounter = "relist_found_still";
 // The lookups or calls that one task has in flight.
 constexpr size_t kRelistConcurrency = 8;
 
 // How a kind of task divides the table that it reads.
-Partitioning partitioningOf(RelistTask kind, size_t width);
+Partitioning partitioningOf(AnyKind kind, size_t width);
 
 struct OwnedRow {
   Bytes key;
   Bytes value;
 };
 // Calls `body` for each run of rows that share an id, several at a time, unless the range must be divided first.
-void forEachId(Walk& walk, TableReader& table, RelistTask kind, const KeyRange& range, Step& step,
+void forEachId(Walk& walk, TableReader& table, AnyKind kind, const KeyRange& range, Step& step,
                const std::function<void(ObjectId, std::span<const OwnedRow>)>& body);
 // The latest comes last.
 std::vector<DirectoryVisit> visitsOf(Walk& walk, ObjectId directory);
+// Takes the directory's stamp.
+Outcome meet(Walk& walk, const Node& directory, DirectoryVisit& met);
+// Whether the directory's names in the catalog have been true from its listing until it was met.
+bool provesListing(std::span<const DirectoryVisit> visits, const DirectoryVisit& met);
+bool goesByPath(const Walk& walk, const DirectoryVisit& visit);
+// The directories of the last snapshot that the run has dropped, unless the range must be divided first.
+std::vector<ObjectId> droppedDirectories(Walk& walk, const KeyRange& range, AnyKind kind, Step& step);
+void planOverChangedObjects(Planner& run, AnyKind kind);
+
 struct Found {
   std::optional<Handle> handle;  // unless the name no longer leads to the object
   bool directory_lost = false;   // the name's directory has left its path
+  bool failed = false;           // an error hides what the name leads to
 };
 Found findAt(Walk& walk, ObjectId id, const Place& place);
 

@@ -9,6 +9,14 @@ void putLoss(ObjectId directory, uint32_t pass, Step& step) {
 
 Bytes unsettledKey(ObjectId id, UnsettledRow row) { return idKey(id) + static_cast<char>(row); }
 
+// For a directory that is listed anew with all that lies below it.
+void forgetVisits(Walk& walk, ObjectId id, Step& step) {
+  for (Cursor rows = walk.table(kVisitsTable).scan(prefixRange(idKey(id))); rows.row(); rows.next()) {
+    step.erase(kVisitsTable, rows.row()->key);
+  }
+  if (walk.has_losses) step.erase(kLossesTable, lossKey(id, LossRow::kOwedListing));
+}
+
 }  // namespace
 
 Bytes lossKey(ObjectId id, LossRow row) { return idKey(id) + static_cast<char>(row); }
@@ -18,13 +26,33 @@ Bytes visitKey(const DirectoryVisit& visit) {
 }
 
 DirectoryVisit visitOf(Node node, const Capture& capture) {
-  return {std::move(node), DirectoryStamp{capture.attributes.ctime, capture.attributes.mtime}, capture.settled};
+  const DirectoryStamp stamp{capture.attributes.ctime, capture.attributes.mtime};
+  return {std::move(node), stamp, capture.settled, capture.by_path};
 }
 
-void noteVisit(Walk& walk, const DirectoryVisit& visit, Step& step) {
+bool isSettled(Walk& walk, const DirectoryVisit& visit) {
+  if (visit.settled || !visit.stamp) return visit.settled;
+  return walk.table(kRestedTable).get(idKey(visit.node.handle.id)) == encode(*visit.stamp);
+}
+
+void noteVisit(Walk& walk, DirectoryVisit visit, Step& step) {
+  const ObjectId id = visit.node.handle.id;
+  const bool in_pass = !visit.node.policy.replace_names;
+  if (in_pass && visit.node.policy.visit_known) forgetVisits(walk, id, step);
+  visit.settled = isSettled(walk, visit);
   step.put(kVisitsTable, visitKey(visit), encode(visit));
-  noteCaught(walk, visit.node.handle.id, step);
+  if (visit.stamp && (in_pass || !visit.settled)) noteUnrest(visit.node, Unrest::kYoung, step);
+  noteCaught(walk, id, step);
   step.count(kChangesCounter);
+}
+
+void noteUnrest(const Node& directory, Unrest kind, Step& step) {
+  step.put(kRestlessTable, idKey(directory.handle.id) + static_cast<char>(kind), encode(directory));
+}
+
+void voidListing(const Node& directory, Step& step) {
+  const DirectoryVisit unproved{directory};
+  step.put(kVisitsTable, visitKey(unproved), encode(unproved));
 }
 
 void spawnRevisit(Walk& walk, const DirectoryVisit& met, Step& step) {
@@ -33,8 +61,7 @@ void spawnRevisit(Walk& walk, const DirectoryVisit& met, Step& step) {
 
 void loseListing(Walk& walk, const Node& directory, Outcome outcome, Step& step) {
   if (!walk.relists || outcome.code == Outcome::kDeleted) return;
-  const DirectoryVisit unproved{directory};
-  step.put(kVisitsTable, visitKey(unproved), encode(unproved));
+  voidListing(directory, step);
   noteLoss(walk, directory.handle.id, step);
   if (!directory.listed_before) step.put(kLossesTable, lossKey(directory.handle.id, LossRow::kOwedListing), {});
 }

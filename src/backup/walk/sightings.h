@@ -22,6 +22,14 @@ struct DirectoryVisit {
   Node node;
   std::optional<DirectoryStamp> stamp;  // unset if it could not be read, or if the listing was cut short
   bool settled = false;                 // the stamp was older than the server's clock, so it would show a change
+  bool by_path = false;                 // its id stands for its path
+};
+
+// What follows the id in a key of kRestlessTable. The value is the directory's Node.
+enum class Unrest : char {
+  kYoung,    // its stamp was not settled, or a pass was the first to list it
+  kChanged,  // since it was listed
+  kDoubted,  // a subdirectory is not where its listing has it, whatever its stamp says
 };
 
 // What follows the id in a key of kLossesTable.
@@ -49,7 +57,13 @@ Bytes lossKey(ObjectId id, LossRow row);
 Bytes visitKey(const DirectoryVisit& visit);
 DirectoryVisit visitOf(Node node, const Capture& capture);
 
-void noteVisit(Walk& walk, const DirectoryVisit& visit, Step& step);
+// Whether the visit's stamp would show a change, by the source's word or since the run has waited for that.
+bool isSettled(Walk& walk, const DirectoryVisit& visit);
+
+void noteVisit(Walk& walk, DirectoryVisit visit, Step& step);
+void noteUnrest(const Node& directory, Unrest kind, Step& step);
+// The next pass lists it again, whatever its stamp.
+void voidListing(const Node& directory, Step& step);
 void spawnRevisit(Walk& walk, const DirectoryVisit& met, Step& step);
 // The directory is not where its handle says, so some of its entries have not been taken.
 void loseListing(Walk& walk, const Node& directory, Outcome outcome, Step& step);

@@ -39,7 +39,6 @@ struct Node {
   Bytes rules;                 // its state in the exclude rules
   bool cache = false;          // once it is being listed: it holds a cache tag
   bool listed_before = false;  // in a pass: an earlier listing was taken in whole
-  bool distrusted = false;     // in a pass with no ids: the directory above it has changed
   bool filled = false;         // under kAddNew: it has gained entries lately
   ObjectId former;             // also of a file: what had its path in the last snapshot, if that has another id
   Urgency urgency;             // of files too

@@ -86,7 +86,6 @@ Node childOf(const Walk& walk, const Node& parent, const Facts& facts) {
   child.urgency = urgencyBelow(walk, parent, facts.entry->listed.name);
   if (facts.type != FileType::kDirectory) return child;
   child.rules = walk.filter.rules().descend(parent.rules, facts.entry->listed.name);
-  child.distrusted = parent.distrusted;
   return child;
 }
 

@@ -127,6 +127,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   copyStatus(found.status, attributes);
   if (found.parts == nullptr) refuse(Outcome::kMountPoint);
   const Parts& parts = *found.parts;
+  capture.by_path = parts.identity->trust() == Trust::Ids::kByPath;
   if (hidesOwner(found.status, parts.volume.mount())) capture.lacks = EOVERFLOW;
   if (attributes.type == FileType::kDirectory) {
     // It is not waited for: one that is not settled is only listed again.

@@ -1,0 +1,115 @@
+#include "backup/relist/kept.h"
+
+#include "backup/relist/proof.h"
+
+namespace sheaf {
+namespace {
+
+enum class KeepingTask : uint8_t { kFind = kFirstKeepingKind, kEntries, kChunks };
+
+constexpr size_t kChunksPerTask = 16384;
+
+uint32_t nightsKept(Walk& walk, ObjectId directory) {
+  const std::optional<Bytes> row = walk.table(inputOf(kKeptTable)).get(idKey(directory));
+  return row ? decode<uint32_t>(*row) : 0;
+}
+
+void runChunks(Walk& walk, const KeyRange& range, Step& step) {
+  size_t count = 0;
+  for (Cursor rows = walk.base().objects.scan(range); rows.row(); rows.next()) {
+    const Row& row = *rows.row();
+    if (++count > kChunksPerTask) return step.spawn(makeTask(KeepingTask::kChunks, KeyRange{Bytes(row.key), range.to}));
+    step.put(kObjectsTable, row.key, row.value);
+  }
+}
+
+void keepFile(Walk& walk, ObjectId id, ObjectRecord record, const Place& place, Step& step) {
+  if (record.data == ObjectRecord::kMissing || walk.isDamaged(id)) return;
+  // A new row would pass for one that has been read again.
+  if (walk.state.reread.until > 0 && record.attributes.type == FileType::kRegular) record.old = true;
+  if (record.old) putNote(step, {.reason = Note::kVanished, .id = id});
+  if (record.data == ObjectRecord::kChunked || record.unfinished) {
+    step.spawn(makeTask(KeepingTask::kChunks, partRange(id, ObjectPart::kChunk)));
+  }
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  putName(step, place, {id, record.attributes.type});
+}
+
+// `is_top` unless it is kept along with the directory above it.
+void keepDirectory(Walk& walk, ObjectId id, const Place& place, ByteView rules, bool is_top, Step& step) {
+  const uint32_t nights = nightsKept(walk, id);
+  if (nights >= kMostKeptNights) return;
+  if (is_top || nights > 0) step.put(kKeptTable, idKey(id), encode(nights + 1));
+  if (is_top) putNote(step, {.reason = Note::kUnproved, .id = id, .error = ENOENT});
+  step.put(kObjectsTable, recordKey(id), encodeRecord({.attributes = walk.base().record(id)->attributes, .settled = false}));
+  step.put(kObjectsTable, listedKey(id, 0, kLastCookie), {});
+  putName(step, place, {id, FileType::kDirectory});
+  const NamesTask entries{{{id}, {}, walk.filter.rules().descend(rules, place.name)}, prefixRange(idKey(id))};
+  step.spawn(makeTask(KeepingTask::kEntries, entries, walk.weighRequests(kRelistConcurrency)));
+}
+
+void runEntries(Walk& walk, const NamesTask& task, Step& step) {
+  std::vector<std::pair<Place, NameRow>> names;
+  for (Cursor rows = walk.base().names.scan(task.range); rows.row(); rows.next()) {
+    if (names.size() == kBatchEntries) {
+      const NamesTask rest{task.directory, {Bytes(rows.row()->key), task.range.to}};
+      if (!spawnNameRanges(walk, walk.base().names, KeepingTask::kEntries, rest, kBatchEntries, step)) {
+        step.spawn(makeTask(KeepingTask::kEntries, rest, walk.weighRequests(kRelistConcurrency)));
+      }
+      break;
+    }
+    names.emplace_back(parseNameKey(rows.row()->key), decodeName(rows.row()->value));
+  }
+  parallelFor(names.size(), kRelistConcurrency, [&](size_t i) {
+    const auto& [place, row] = names[i];
+    if (row.excluded || walk.filter.match(task.directory, place.name, row.type, row.id)) return;
+    if (walk.catalog.record(row.id)) return;
+    if (row.type == FileType::kDirectory) return keepDirectory(walk, row.id, place, task.directory.rules, false, step);
+    keepFile(walk, row.id, *walk.base().record(row.id), place, step);
+  });
+}
+
+// Where ids can be opened, one that lives in the tree has been found by now (strays.cpp).
+bool mayBeHiding(Walk& walk, ObjectId directory) {
+  if (!walk.source.info().trust.opensById()) return true;
+  DirectoryVisit met;
+  const Outcome outcome = meet(walk, {{directory}}, met);
+  return !outcome.ok() && outcome.code != Outcome::kDeleted;
+}
+
+void keepIfTop(Walk& walk, ObjectId id, Step& step) {
+  const std::vector<Place> before = walk.base().places(id, 1);
+  if (before.empty()) return;
+  Place place = before[0];
+  const std::optional<ObjectRecord> above = walk.catalog.record(place.parent);
+  const std::optional<Bytes> path = above ? walk.catalog.path(place.parent) : std::nullopt;
+  if (!path || above->attributes.type != FileType::kDirectory) return;
+  const Node parent{{place.parent}, {}, walk.filter.stateAt(*path)};
+  const std::optional<NameRow> holder = walk.catalog.name(place);
+  if ((holder && holder->excluded) || walk.filter.match(parent, place.name, FileType::kDirectory, id)) return;
+  if (!mayBeHiding(walk, id)) return;
+  if (holder) place = placeWithIdSuffix(walk.catalog, place, id);
+  keepDirectory(walk, id, place, parent.rules, true, step);
+}
+
+void runFind(Walk& walk, const KeyRange& range, Step& step) {
+  const std::vector<ObjectId> dropped = droppedDirectories(walk, range, KeepingTask::kFind, step);
+  parallelFor(dropped.size(), kRelistConcurrency, [&](size_t i) { keepIfTop(walk, dropped[i], step); });
+}
+
+}  // namespace
+
+bool mayKeepSubtrees(Planner& run) { return run.state.base && endsUnproved(run); }
+
+void planKeeping(Planner& run) {
+  run.stage.tables[inputOf(kKeptTable)] = tableOf(run.context.base(run.state).tables, kKeptTable);
+  planOverChangedObjects(run, KeepingTask::kFind);
+}
+
+void addKeepingTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(KeepingTask::kFind, walk, runFind);
+  kinds.add(KeepingTask::kEntries, walk, runEntries);
+  kinds.add(KeepingTask::kChunks, walk, runChunks);
+}
+
+}  // namespace sheaf

@@ -1,0 +1,19 @@
+#pragma once
+
+// On a night that is not proved, a directory of the last snapshot that no listing showed may only have been hiding. It
+// is put back as it was, less what has been seen elsewhere, and listed. After a few such nights it counts as removed,
+// or a site that is never proved would never lose a tree.
+
+#include "backup/walk/plan.h"
+
+namespace sheaf {
+
+constexpr uint32_t kMostKeptNights = 3;
+
+// A row in the table of stages.
+bool mayKeepSubtrees(Planner& run);
+void planKeeping(Planner& run);
+
+void addKeepingTasks(TaskKinds& kinds, Walk& walk);
+
+}  // namespace sheaf

@@ -1,0 +1,76 @@
+#pragma once
+
+// The tasks of the proof, and the rows that they hand on.
+
+#include "backup/relist/proof.h"
+
+namespace sheaf {
+
+enum class ProofTask : uint8_t {
+  kRest = kFirstProofKind,
+  kPin,
+  kSweepRoot,
+  kSweep,
+  kTakeIn,
+  kCheckPinned,
+  kCheckLosses,
+  kListRestless,
+  kListRoot,
+};
+
+constexpr std::string_view kPinnedCounter = "relist_pinned";
+constexpr std::string_view kNoPauseCounter = "relist_no_pause";
+constexpr std::string_view kCrowdedCounter = "relist_crowded";
+// Grows with everything that speaks against the instant.
+constexpr std::string_view kSpoiledCounter = "relist_spoiled";
+
+// In kInstantTable, by the id of a restless directory.
+struct PinnedDirectory {
+  Node node;
+  bool listed = false;  // its entries follow; if not, they were the catalog's
+};
+
+// In kInstantTable, by nameKey(): each subdirectory, and each other entry that the catalog lacked.
+struct PinnedEntry {
+  FileType type = FileType::kUnknown;
+  ObjectId id;          // zero for a file whose listing tells none
+  uint64_t number = 0;  // as in DirectoryEntry
+  bool is_new = false;  // to the catalog, under this name
+};
+
+// Whether the catalog has this entry, as far as a listing can tell.
+bool isHeld(Walk& walk, const Place& place, const PinnedEntry& entry);
+
+// Follows one directory's stamp until it would show a change. A source can tell that only if the clocks agree, but a
+// stamp that has stood for long enough is settled by any clock.
+class Settling {
+ public:
+  // For each look, with the time before it. True if the stamp is another than at the last.
+  bool observe(const DirectoryVisit& met, Instant asked);
+  bool settled() const { return settled_; }
+
+ private:
+  std::optional<DirectoryStamp> stamp_;
+  Instant since_;
+  bool settled_ = false;
+};
+
+// The pause between two looks at what is not settled, after waiting so long.
+Duration pauseAfter(Duration waited);
+
+// rest.cpp
+void runRest(Walk& walk, const KeyRange& range, Step& step);
+// pin.cpp
+void runPin(Walk& walk, const KeyRange& range, Step& step);
+// sweep.cpp
+void runSweepRoot(Walk& walk, const RootTask& task, Step& step);
+struct SweepTask {
+  NamesTask names;
+  std::vector<ObjectId> pinned_above;
+};
+void runSweep(Walk& walk, const SweepTask& task, Step& step);
+void runTakeIn(Walk& walk, const KeyRange& range, Step& step);
+void runCheckPinned(Walk& walk, const KeyRange& range, Step& step);
+void runCheckLosses(Walk& walk, const KeyRange& range, Step& step);
+
+}  // namespace sheaf

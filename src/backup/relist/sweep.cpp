@@ -1,0 +1,216 @@
+// Holding the tree of the instant against the catalog. The sweep sees the catalog as it was before the instant, since a
+// stage does not see its own rows.
+
+#include <algorithm>
+
+#include "backup/relist/proof_tasks.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kNamesPerTask = 32768;
+constexpr size_t kMostLinks = 65536;
+
+std::optional<PinnedDirectory> pinnedAs(Walk& walk, ObjectId id) {
+  const std::optional<Bytes> row = walk.table(kInstantTable).get(idKey(id));
+  return row ? std::optional(decode<PinnedDirectory>(*row)) : std::nullopt;
+}
+
+void spoil(const Node& directory, Unrest kind, Step& step) {
+  noteUnrest(directory, kind, step);
+  step.count(kSpoiledCounter);
+}
+
+void enter(Walk& walk, const Node& directory, std::vector<ObjectId> pinned_above, Step& step) {
+  const Bytes key = idKey(directory.handle.id);
+  step.put(kSweptTable, key, {});
+  // No name is empty.
+  const SweepTask task{{directory, {key + '\0', prefixRange(key).to}}, std::move(pinned_above)};
+  step.spawn(makeTask(ProofTask::kSweep, task, walk.weighRequests(2)));
+}
+
+// False if it is not pinned. A directory can be mounted below itself.
+bool enterIfPinned(Walk& walk, ObjectId id, std::vector<ObjectId> pinned_above, Step& step) {
+  const std::optional<PinnedDirectory> pinned = pinnedAs(walk, id);
+  if (!pinned || std::ranges::count(pinned_above, id) > 0) return pinned.has_value();
+  pinned_above.push_back(id);
+  enter(walk, pinned->node, std::move(pinned_above), step);
+  return true;
+}
+
+// What a mount or a lock hides is no part of the tree, and what has failed tonight is listed as an error.
+bool isExcused(Walk& walk, ObjectId id, Outcome outcome) {
+  if (outcome.code == Outcome::kHidden || outcome.code == Outcome::kMountPoint) return true;
+  const std::optional<ObjectRecord> record = outcome.code == Outcome::kFailed ? walk.catalog.record(id) : std::nullopt;
+  return record && (record->old || !walk.catalog.fullyListed(id));
+}
+
+class Sweep {
+ public:
+  Sweep(Walk& walk, const SweepTask& task, Step& step)
+      : walk_(walk), task_(task), parent_(task.names.directory), step_(step) {}
+
+  void run() {
+    const std::vector<DirectoryEntry> entries = subdirectories();
+    std::vector<std::pair<const DirectoryEntry*, std::vector<DirectoryVisit>>> cold;
+    for (const DirectoryEntry& entry : entries) {
+      if (enterIfPinned(walk_, entry.id, task_.pinned_above, step_)) continue;
+      std::vector<DirectoryVisit> visits = visitsOf(walk_, entry.id);
+      if (!walk_.catalog.record(entry.id) || (visits.empty() && listed_)) {
+        spoil(parent_, Unrest::kDoubted, step_);
+      } else if (!visits.empty()) {  // one that was never entered, as a mount point, is listed
+        cold.emplace_back(&entry, std::move(visits));
+      }
+    }
+    if (cold.empty()) return;
+    if (!walk_.source.info().trust.opensById()) {
+      const Outcome outcome = walk_.source.openDirectory(parent_.handle, directory_);
+      if (!outcome.ok() && !isExcused(walk_, parent_.handle.id, outcome)) spoil(parent_, Unrest::kChanged, step_);
+      if (!outcome.ok()) return;
+    }
+    parallelFor(cold.size(), kRelistConcurrency, [&](size_t i) { ask(*cold[i].first, cold[i].second); });
+  }
+
+ private:
+  // Leaves the rest to other tasks, if there are many.
+  std::vector<DirectoryEntry> subdirectories() {
+    listed_ = pinnedAs(walk_, parent_.handle.id).value_or(PinnedDirectory{}).listed;
+    TableReader& table = listed_ ? walk_.table(kInstantTable) : walk_.catalog.names;
+    const auto state = [&](const KeyRange& part) { return encode(SweepTask{{parent_, part}, task_.pinned_above}); };
+    const Partitioning how{
+        .kind = ProofTask::kSweep, .rows = kNamesPerTask, .weight = walk_.weighRequests(kRelistConcurrency), .state = state};
+    std::vector<DirectoryEntry> entries;
+    uint64_t read = 0;
+    for (Cursor rows = table.scan(task_.names.range); rows.row(); rows.next()) {
+      const Row& row = *rows.row();
+      if (++read > kNamesPerTask || entries.size() == kBatchEntries) {
+        const KeyRange rest{Bytes(row.key), task_.names.range.to};
+        if (!spawnPartitions(table, rest, how, step_)) {
+          step_.spawn(makeTask(ProofTask::kSweep, SweepTask{{parent_, rest}, task_.pinned_above}, how.weight));
+        }
+        break;
+      }
+      const NameRow name = listed_ ? nameOf(decode<PinnedEntry>(row.value)) : decodeName(row.value);
+      if (name.type != FileType::kDirectory || name.excluded) continue;
+      entries.push_back({parseNameKey(row.key).name, name.type, name.id});
+    }
+    return entries;
+  }
+
+  static NameRow nameOf(const PinnedEntry& entry) { return {entry.id, entry.type}; }
+
+  void ask(const DirectoryEntry& entry, const std::vector<DirectoryVisit>& visits) {
+    Node node = visits.back().node;
+    Capture capture;
+    const CaptureRequest status{.status_only = true};
+    const Outcome outcome = directory_ ? directory_->capture({entry.name, entry.type}, status, capture)
+                                       : walk_.source.capture(node.handle, entry.type, status, capture);
+    if (isExcused(walk_, entry.id, outcome)) return;
+    if (!outcome.ok() || capture.handle.id != entry.id) return spoil(parent_, Unrest::kDoubted, step_);
+    if (directory_) node.handle = capture.handle;
+    if (!provesListing(visits, visitOf(node, capture))) spoil(node, Unrest::kChanged, step_);
+    // The next try is to know all that are restless.
+    enter(walk_, node, task_.pinned_above, step_);
+  }
+
+  Walk& walk_;
+  const SweepTask& task_;
+  const Node& parent_;
+  Step& step_;
+  bool listed_ = false;  // its entries are in kInstantTable
+  std::unique_ptr<Directory> directory_;
+};
+
+using NewEntries = std::vector<std::pair<Place, PinnedEntry>>;
+
+// Calls `body` for each directory that the pin has listed, with those of its entries that the catalog lacked.
+void forEachListed(Walk& walk, ProofTask kind, const KeyRange& range, Step& step,
+                   const std::function<void(const Node&, const NewEntries&)>& body) {
+  forEachId(walk, walk.table(kInstantTable), kind, range, step, [&](ObjectId, auto rows) {
+    const auto pinned = decode<PinnedDirectory>(rows[0].value);
+    NewEntries entries;
+    for (const OwnedRow& row : rows.subspan(1)) {
+      const auto entry = decode<PinnedEntry>(row.value);
+      if (entry.is_new) entries.emplace_back(parseNameKey(row.key), entry);
+    }
+    if (pinned.listed) body(pinned.node, entries);
+  });
+}
+
+bool wasSwept(Walk& walk, ObjectId directory) { return walk.table(kSweptTable).get(idKey(directory)).has_value(); }
+
+bool isEntered(Walk& walk, ObjectId directory) {
+  return walk.catalog.record(directory) && !visitsOf(walk, directory).empty();
+}
+
+void spoilListed(Walk& walk, ObjectId directory, Step& step) {
+  const std::vector<DirectoryVisit> visits = visitsOf(walk, directory);
+  visits.empty() ? step.count(kSpoiledCounter) : spoil(visits.back().node, Unrest::kChanged, step);
+}
+
+// A file that has lost its name was touched, and is listed. Any other may be untouched.
+void checkOwedFile(Walk& walk, ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = walk.catalog.record(id);
+  if (!record || (!record->old && record->data != ObjectRecord::kMissing)) return;
+  for (const Place& place : walk.catalog.places(id, kMostLinks)) {
+    if (!wasSwept(walk, place.parent)) continue;
+    const Found found = findAt(walk, id, place);
+    if (found.handle || found.directory_lost || found.failed) spoilListed(walk, place.parent, step);
+  }
+}
+
+}  // namespace
+
+void runSweepRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
+  if (enterIfPinned(walk, walk.catalog.root, {}, step)) return;
+  const Node root{walk.source.info().root, kPass};
+  const std::vector<DirectoryVisit> visits = visitsOf(walk, root.handle.id);
+  DirectoryVisit met;
+  const Outcome outcome = meet(walk, root, met);
+  if (isExcused(walk, root.handle.id, outcome)) return;
+  if (!outcome.ok() || !provesListing(visits, met)) spoil(root, Unrest::kChanged, step);
+  enter(walk, root, {}, step);
+}
+
+void runSweep(Walk& walk, const SweepTask& task, Step& step) { Sweep(walk, task, step).run(); }
+
+// A directory that is new is walked from the entry that leads to it.
+void runTakeIn(Walk& walk, const KeyRange& range, Step& step) {
+  forEachListed(walk, ProofTask::kTakeIn, range, step, [&](Node directory, const NewEntries& pinned) {
+    if (pinned.empty() || !isEntered(walk, directory.handle.id)) return;
+    directory.policy = kPass;
+    directory.listed_before = true;
+    std::vector<Entry> entries;
+    for (const auto& [place, entry] : pinned) {
+      // With no number it is looked up, though it may have that of the object whose name it has taken.
+      entries.push_back({.listed = {place.name, entry.type}, .held = walk.catalog.name(place), .shown = false});
+    }
+    // These names are of another time than the rest.
+    voidListing(directory, step);
+    spawnBatches(walk, directory, std::move(entries), nullptr, step);
+  });
+}
+
+void runCheckPinned(Walk& walk, const KeyRange& range, Step& step) {
+  forEachListed(walk, ProofTask::kCheckPinned, range, step, [&](const Node& directory, const NewEntries& pinned) {
+    if (!wasSwept(walk, directory.handle.id)) return;
+    if (!isEntered(walk, directory.handle.id)) return step.count(kSpoiledCounter);
+    // A file that keeps moving can have dodged every lookup, but not the instant.
+    for (const auto& [place, entry] : pinned) {
+      if (entry.type == FileType::kDirectory || isHeld(walk, place, entry)) continue;
+      putNote(step, {.reason = Note::kSlipped, .place = place});
+    }
+  });
+}
+
+void runCheckLosses(Walk& walk, const KeyRange& range, Step& step) {
+  forEachId(walk, walk.table(kLossesTable), ProofTask::kCheckLosses, range, step, [&](ObjectId id, auto rows) {
+    for (const OwnedRow& row : rows) {
+      const auto kind = static_cast<LossRow>(row.key[kIdBytes]);
+      if (kind == LossRow::kOwedListing && wasSwept(walk, id)) spoilListed(walk, id, step);
+      if (kind == LossRow::kOwedFile) checkOwedFile(walk, id, step);
+    }
+  });
+}
+
+}  // namespace sheaf
