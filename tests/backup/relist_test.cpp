@@ -41,6 +41,7 @@ class Watch {
   Watch(MemorySite& site, Ids ids) : site_(site), ids_(ids), before_(site.filesystem.objects()) {
     site.make_source = [ids](MemoryFilesystem& filesystem) { return makeMountedSource(filesystem, ids); };
     whole_run_ = stayed_[1] = linksOf(site.filesystem);
+    for (const Link& link : whole_run_) always_inside_.insert(link.id);
     for (const Link& link : whole_run_) always_named_.insert({link.path, link.directories});
     site.before_stage = [this](const Stage& stage) {
       pass_ = decode<BackupState>(stage.state).relist.pass;
@@ -52,6 +53,10 @@ class Watch {
   // After every change.
   void changed() {
     const std::set<Link> now = linksOf(site_.filesystem);
+    std::set<ObjectId> inside;
+    for (const Link& link : now) inside.insert(link.id);
+    std::erase_if(always_inside_, [&](ObjectId id) { return !inside.contains(id); });
+    if (ids_ == Ids::kByPath && (states_.empty() || states_.back() != now)) states_.push_back(now);
     for (auto* links : {&whole_run_, &stayed_[pass_]})
       std::erase_if(*links, [&](auto& link) { return !now.contains(link); });
     std::erase_if(always_named_, [&](const Link& name) {
@@ -72,7 +77,21 @@ class Watch {
       for (const Link& link : ids_ == Ids::kByPath ? whole_run_ : links) expectStoredIfUntouched(rows, link);
     }
     for (const Link& name : always_named_) expectStoredOrListed(rows, name);
+    const bool complete = night.info.verdict == Verdict::kComplete;
+    EXPECT_EQ(night.info.errors, 0);
+    EXPECT_EQ(complete, night.info.unproved == 0);
+    if (complete && ids_ == Ids::kByPath) {
+      EXPECT_TRUE(std::ranges::any_of(states_, [&](auto& state) { return isExactly(rows, night.info, state); }));
+    } else if (complete) {
+      for (const Link& link : linksOf(site_.filesystem)) {
+        if (always_inside_.contains(link.id)) expectStoredIfUntouched(rows, link);
+      }
+    }
     for (const auto& [id, places] : rows.backlinks) {
+      if (!complete && !most_links_.contains(id) && ids_ != Ids::kByPath) {
+        EXPECT_TRUE(liesInKeptSubtree(rows, id)) << "object " << id.low << " was not there";
+        continue;
+      }
       EXPECT_LE(places.size(), ids_ == Ids::kByPath ? 1 : most_links_.at(id)) << "object " << id.low << " is doubled";
     }
     if (night.changes == 0) {
@@ -89,9 +108,34 @@ class Watch {
   uint32_t passes() const { return pass_; }
 
  private:
+  bool isUntouched(ObjectId id) const {
+    const MemoryFilesystem::Object* now = site_.filesystem.find(id);
+    return now != nullptr && before_.contains(id) && now->attributes == before_.at(id).attributes;
+  }
+
+  bool isExactly(const SnapshotRows& rows, const SnapshotInfo& info, const std::set<Link>& state) const {
+    const auto is_file = [](const auto& name) { return name.second.type != FileType::kDirectory; };
+    if (std::cmp_not_equal(std::ranges::count_if(rows.names, is_file), state.size())) return false;
+    return info.files <= state.size() && std::ranges::all_of(state, [&](const Link& link) {
+      const ObjectId stored = rows.at(link.path);
+      if (!stored || !isUntouched(link.id)) return static_cast<bool>(stored);
+      const MemoryFilesystem::Object& file = before_.at(link.id);
+      return rows.contents.contains(stored) && rows.records.at(stored).version >> 32 == link.id.low &&
+             rows.contents.at(stored) == MemoryFilesystem::contents(link.id, file.version, file.attributes.size);
+    });
+  }
+
+  static bool liesInKeptSubtree(const SnapshotRows& rows, ObjectId id) {
+    for (; id != rows.root; id = rows.backlinks.at(id).begin()->parent) {
+      const auto keeps = [&](const Note& note) { return note.id == id && note.error == ENOENT; };
+      if (std::ranges::any_of(rows.notes, keeps)) return true;
+    }
+    return false;
+  }
+
   void expectStoredIfUntouched(const SnapshotRows& rows, const Link& link) const {
+    if (!isUntouched(link.id)) return;
     const MemoryFilesystem::Object* now = site_.filesystem.find(link.id);
-    if (now == nullptr || !before_.contains(link.id) || now->attributes != before_.at(link.id).attributes) return;
     const ObjectId stored = ids_ == Ids::kByPath ? rows.at(link.path) : link.id;
     ASSERT_TRUE(rows.contents.contains(stored)) << "file " << link.id.low << " is lost";
     EXPECT_EQ(rows.contents.at(stored), MemoryFilesystem::contents(link.id, now->version, now->attributes.size));
@@ -113,15 +157,19 @@ class Watch {
   uint32_t pass_ = 1;
   std::map<uint32_t, std::set<Link>> stayed_;  // where they were during all of a pass
   std::set<Link> whole_run_;
+  std::set<ObjectId> always_inside_;
+  std::vector<std::set<Link>> states_;  // without ids: every state of the tree
   std::set<Link> always_named_;  // without an id: some file had the name at every instant
   std::map<ObjectId, size_t> most_links_;
 };
 
-// A run during which `step` is called `pace` times for each call, on average.
-MemorySite::Night backUpWhile(MemorySite& site, Ids ids, double pace, const std::function<void()>& step) {
+// A run during which `step` is called `pace` times for each of the first `calls`, on average.
+MemorySite::Night backUpWhile(MemorySite& site, Ids ids, double pace, const std::function<void()>& step,
+                              int calls = INT_MAX) {
   Watch watch(site, ids);
   site.filesystem.before_call = [&](std::string_view) {
     yield();
+    if (--calls < 0) return;
     while (std::bernoulli_distribution(pace / (1 + pace))(site.filesystem.random)) {
       step();
       watch.changed();
@@ -191,7 +239,7 @@ TEST_P(Mounts, KeepTheRulesUnderHarshChurn) {
   }
 }
 
-TEST_P(Mounts, OrdinaryWorkEndsComplete) {
+TEST_P(Mounts, OrdinaryWorkIsNoErrorAndEndsCompleteOnceItPauses) {
   for (const uint64_t seed : seeds(40)) {
     onSite(seed, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       const std::vector<ObjectId> directories = growTree(filesystem, kRoot, 20, 40);
@@ -215,7 +263,9 @@ TEST_P(Mounts, OrdinaryWorkEndsComplete) {
         }
       };
       for (const double pace : {0.02, 0.2, 1.5}) {
-        EXPECT_EQ(backUpWhile(site, GetParam(), pace, work).info.verdict, Verdict::kComplete);
+        // Watch allows no errors.
+        backUpWhile(site, GetParam(), pace, work, 600);
+        EXPECT_EQ(backUpWhile(site, GetParam(), pace, work, 100).info.verdict, Verdict::kComplete);
       }
     });
   }
@@ -305,13 +355,194 @@ TEST_P(Mounts, OnlyADirectoryThatNoPassFoundStillIsListed) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     site.make_source = [&](MemoryFilesystem& mounted) { return makeMountedSource(mounted, GetParam()); };
     site.before_stage = [&](const Stage& stage) {
-      const Place place{kRoot, std::to_string(decode<BackupState>(stage.state).relist.pass)};
+      const auto state = decode<BackupState>(stage.state);
+      const Place place{kRoot, std::to_string(state.relist.pass)};
       if (!filesystem.at(place)) makeFiles(filesystem, place, 1);
+      // The restless directories never pause.
+      filesystem.before_call = [&, pins = state.in("relist/pin")](std::string_view) {
+        if (pins) filesystem.chgrp(kRoot);
+      };
     };
     const SnapshotRows rows(site.repository, site.backUp().info);
-    std::set<ObjectId> listed;
-    for (const Note& note : rows.notes) listed.insert(note.id);
-    EXPECT_EQ(listed, (std::set{kRoot, rows.at({"3"})}));
+    std::map<ObjectId, Note::Reason> listed;
+    for (const Note& note : rows.notes) listed.emplace(note.id, note.reason);
+    std::map<ObjectId, Note::Reason> expected{{kRoot, Note::kUnproved}, {rows.at({"3"}), Note::kStillChanging}};
+    // With no ids, all below a changed directory is listed anew.
+    if (GetParam() == Ids::kByPath) {
+      for (const char* name : {"1", "2"}) expected.emplace(rows.at({name}), Note::kStillChanging);
+    }
+    EXPECT_EQ(listed, expected);
+  });
+}
+
+TEST_P(Mounts, DirectoriesThatKeepMovingHideNothingUnderComplete) {
+  std::map<Verdict, int> verdicts;
+  for (const uint64_t seed : seeds(60)) {
+    onSite(seed, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const std::vector<ObjectId> parents = growTree(filesystem, kRoot, 1 + static_cast<int>(seed % 5), 0);
+      std::vector<Place> moving;
+      for (const char* name : {"x", "y", "z"}) makeFiles(filesystem, moving.emplace_back(kRoot, name), 2);
+      const auto night = backUpWhile(site, GetParam(), std::array{0.02, 0.1, 0.5}[seed % 3], [&] {
+        Place& place = moving[filesystem.random() % moving.size()];
+        const Place next{parents[filesystem.random() % parents.size()], place.name};
+        if (next != place) filesystem.rename(std::exchange(place, next), next);
+      });
+      ++verdicts[night.info.verdict];
+      if (night.info.verdict == Verdict::kComplete) EXPECT_EQ(night.info.files, 6);
+    });
+  }
+  EXPECT_GT(verdicts[Verdict::kComplete], 0);
+  EXPECT_GT(verdicts[Verdict::kPartial], 0);
+}
+
+// The second move takes the directory to one that the pass has come to, and leaves no changed directory behind.
+TEST_P(MountsWithIds, ADirectoryThatLeavesOneThatIsThenRemovedIsFound) {
+  for (int run = 0; run < 400 && !HasFailure(); ++run) {
+    onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      std::array<ObjectId, 3> parents;
+      for (int i = 0; i < 3; ++i) parents.at(i) = makeFiles(filesystem, {kRoot, std::to_string(i)}, 0);
+      std::ranges::rotate(parents, parents.begin() + run % 3);
+      const Place doomed{parents[0], "doomed"};
+      Place place{parents[1], "hidden"};
+      const Place refuge{makeFiles(filesystem, doomed, 0), "hidden"};
+      makeFiles(filesystem, place, 1);
+      Watch watch(site, GetParam());
+      int calls = 0;
+      filesystem.before_call = [&](std::string_view) {
+        if (++calls == run / 20) filesystem.rename(std::exchange(place, refuge), refuge);
+        if (calls == 20 + run % 20 && place == refuge) {
+          filesystem.rename(refuge, {parents[2], "hidden"});
+          filesystem.remove(doomed);
+        }
+        watch.changed();
+      };
+      EXPECT_EQ(watch.backUp().info.files, 1);
+    });
+  }
+}
+
+TEST_P(Mounts, OneRenameNeitherHidesNorDoubles) {
+  for (int call = 0; call < 80; ++call) {
+    onSite(call, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const std::array tops{makeFiles(filesystem, {kRoot, "a"}, 1), makeFiles(filesystem, {kRoot, "b"}, 1)};
+      const Place one{tops[0], "tree"};
+      const Place other{tops[1], "tree"};
+      makeFiles(filesystem, {makeFiles(filesystem, one, 1), "below"}, 2);
+      if (call % 2 == 0) makeFiles(filesystem, {makeFiles(filesystem, other, 1), "below"}, 2);
+      const auto night = backUpWith(site, GetParam(), call / 2, [&] {
+        call % 2 == 0 ? filesystem.exchange(one, other) : filesystem.rename(one, other);
+      });
+      EXPECT_EQ(night.info.verdict, Verdict::kComplete);
+      EXPECT_EQ(night.info.files, call % 2 == 0 ? 8 : 5);
+    });
+  }
+}
+
+// No pass is ever quiet here.
+TEST_P(MountsWithIds, ADirectoryThatPausesNowAndThenIsProved) {
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId busy = growTree(filesystem, kRoot, 40, 40).back();
+    Watch watch(site, GetParam());
+    int calls = 0;
+    filesystem.before_call = [&](std::string_view) {
+      if (++calls % 30 != 0) return;
+      filesystem.make({busy, std::to_string(calls)}, FileType::kRegular);
+      saveByRename(filesystem, {kRoot, "document"});
+      watch.changed();
+    };
+    EXPECT_EQ(watch.backUp().info.verdict, Verdict::kComplete);
+  });
+}
+
+// More directories than one task may watch, and clocks that are right, ahead and far ahead.
+TEST_P(Mounts, AStillTreeIsProvedHoweverYoungItLooks) {
+  for (const auto [directories, ahead] : {std::pair(3, 0), {3, 50}, {3, 86400}, {4200, 0}, {4200, 86400}}) {
+    onSite(1, {.logged = false, .page_entries = 64, .clock_lag = -ahead, .young_seconds = 30},
+           [&](MemorySite& site, MemoryFilesystem& filesystem) {
+             growTree(filesystem, kRoot, directories, 3);
+             mount(site, GetParam());
+             const SnapshotInfo info = site.backUp().info;
+             EXPECT_EQ(info.verdict, Verdict::kComplete);
+             EXPECT_EQ(info.skipped, 0);
+             EXPECT_EQ(info.files, 3);
+           });
+  }
+}
+
+class KeptSubtrees : public testing::TestWithParam<Ids> {
+ protected:
+  SnapshotRows backUpUnproved(MemorySite& site) {
+    site.filesystem.before_call = [&](std::string_view) { site.filesystem.chgrp(kRoot); };
+    const SnapshotInfo info = site.backUp().info;
+    site.filesystem.before_call = [](std::string_view) {};
+    EXPECT_EQ(info.verdict, Verdict::kPartial);
+    EXPECT_EQ(info.errors, 0);
+    return {site.repository, info};
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Ids, KeptSubtrees, testing::Values(Ids::kByPath, Ids::kStable));
+
+TEST_P(KeptSubtrees, StayForThreeUnprovedNights) {
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId below = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "tree"}, 1), "below"}, 1);
+    filesystem.make({below, "large"}, FileType::kRegular, true);
+    mount(site, GetParam());
+    const SnapshotRows first(site.repository, site.backUp().info);
+    filesystem.rename({kRoot, "tree"}, {MemoryFilesystem::kTop, "tree"});
+    for (int night = 0; night < 3; ++night) {
+      const SnapshotRows rows = backUpUnproved(site);
+      EXPECT_EQ(rows.names, first.names);
+      EXPECT_EQ(rows.contents, first.contents);
+      const auto keeps = [&](const Note& note) { return note.id == rows.at({"tree"}) && note.error == ENOENT; };
+      EXPECT_EQ(std::ranges::count_if(rows.notes, keeps), 1);
+    }
+    EXPECT_THAT(backUpUnproved(site).names, testing::IsEmpty());
+  });
+}
+
+TEST_P(KeptSubtrees, IncludeTheFilesOfADirectoryThatLeftBeforeItWasListed) {
+  for (int call = 0; call < 12; ++call) {
+    onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      makeFiles(filesystem, {kRoot, "tree"}, 2);
+      mount(site, GetParam());
+      const SnapshotRows first(site.repository, site.backUp().info);
+      int calls = 0;
+      filesystem.before_call = [&](std::string_view) {
+        filesystem.chgrp(kRoot);
+        if (calls++ == call) filesystem.rename({kRoot, "tree"}, {MemoryFilesystem::kTop, "tree"});
+      };
+      EXPECT_EQ(SnapshotRows(site.repository, site.backUp().info).contents, first.contents) << call;
+    });
+  }
+}
+
+TEST_P(KeptSubtrees, GoOnTheFirstProvedNight) {
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    makeFiles(filesystem, {kRoot, "tree"}, 1);
+    mount(site, GetParam());
+    site.backUp();
+    filesystem.rename({kRoot, "tree"}, {MemoryFilesystem::kTop, "tree"});
+    EXPECT_TRUE(backUpUnproved(site).at({"tree", "0"}));
+    const SnapshotRows rows(site.repository, site.backUp().info);
+    EXPECT_THAT(rows.names, testing::IsEmpty());
+    EXPECT_THAT(rows.notes, testing::IsEmpty());
+  });
+}
+
+TEST_P(KeptSubtrees, LackWhatIsExcludedOrSeenElsewhere) {
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId tree = makeFiles(filesystem, {kRoot, "tree"}, 3);
+    makeFiles(filesystem, {kRoot, "private"}, 1);
+    mount(site, GetParam());
+    site.backUp();
+    site.parameters.excludes = {"private", "1"};
+    filesystem.rename({tree, "2"}, {kRoot, "moved"});
+    for (const char* name : {"tree", "private"}) filesystem.rename({kRoot, name}, {MemoryFilesystem::kTop, name});
+    const SnapshotRows rows = backUpUnproved(site);
+    EXPECT_TRUE(rows.at({"tree", "0"}));
+    EXPECT_FALSE(rows.at({"tree", "1"}));
+    EXPECT_EQ(static_cast<bool>(rows.at({"tree", "2"})), GetParam() == Ids::kByPath);
+    EXPECT_FALSE(rows.at({"private"}));
   });
 }
 

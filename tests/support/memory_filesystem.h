@@ -54,6 +54,7 @@ class MemoryFilesystem {
     bool hides_victims = false;  // half of the files that renames replace, from its log
     std::string_view identity = "memory";
     bool all_recent = false;  // as simfs has it for two days: versions are exact, but no file counts as settled
+    int64_t young_seconds = 0;  // if set, a directory counts as settled only once its ctime is that old
   };
 
   struct Object {

@@ -96,6 +96,9 @@ class MemorySource : public Source {
     capture = {handle, object->attributes, object->version};
     const Attributes& attributes = capture.attributes;
     capture.settled = !filesystem.options.all_recent || attributes.type != FileType::kRegular;
+    if (const int64_t young = filesystem.options.young_seconds; young > 0 && attributes.type == FileType::kDirectory) {
+      capture.settled = wallClock().seconds - attributes.ctime.seconds > young;
+    }
     if (filesystem.on_tape.contains(handle.id) && request.known_version != object->version) return {Outcome::kOffline};
     if (outcome.ok() && attributes.type == FileType::kRegular && attributes.size <= request.read_limit &&
         request.known_version != object->version && !(request.skip_linked && attributes.links > 1)) {

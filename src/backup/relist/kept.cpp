@@ -5,7 +5,7 @@
 namespace sheaf {
 namespace {
 
-enum class KeepingTask : uint8_t { kFind = kFirstKeepingKind, kEntries, kChunks };
+enum class KeepingTask : uint8_t { kFind = kFirstKeepingKind, kFindLost, kEntries, kChunks };
 
 constexpr size_t kChunksPerTask = 16384;
 
@@ -35,17 +35,23 @@ void keepFile(Walk& walk, ObjectId id, ObjectRecord record, const Place& place, 
   putName(step, place, {id, record.attributes.type});
 }
 
-// `is_top` unless it is kept along with the directory above it.
-void keepDirectory(Walk& walk, ObjectId id, const Place& place, ByteView rules, bool is_top, Step& step) {
+// False once its nights are used up. `is_top` unless it is kept along with the directory above it.
+bool keepEntries(Walk& walk, ObjectId id, Bytes rules, bool is_top, Step& step) {
   const uint32_t nights = nightsKept(walk, id);
-  if (nights >= kMostKeptNights) return;
+  if (nights >= kMostKeptNights) return false;
   if (is_top || nights > 0) step.put(kKeptTable, idKey(id), encode(nights + 1));
   if (is_top) putNote(step, {.reason = Note::kUnproved, .id = id, .error = ENOENT});
-  step.put(kObjectsTable, recordKey(id), encodeRecord({.attributes = walk.base().record(id)->attributes, .settled = false}));
+  const NamesTask entries{{{id}, {}, std::move(rules)}, prefixRange(idKey(id))};
+  step.spawn(makeTask(KeepingTask::kEntries, entries, walk.weighRequests(kRelistConcurrency)));
+  return true;
+}
+
+void keepDirectory(Walk& walk, ObjectId id, const Place& place, Bytes rules, bool is_top, Step& step) {
+  if (!keepEntries(walk, id, std::move(rules), is_top, step)) return;
+  const ObjectRecord record{.attributes = walk.base().record(id)->attributes, .settled = false};
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
   step.put(kObjectsTable, listedKey(id, 0, kLastCookie), {});
   putName(step, place, {id, FileType::kDirectory});
-  const NamesTask entries{{{id}, {}, walk.filter.rules().descend(rules, place.name)}, prefixRange(idKey(id))};
-  step.spawn(makeTask(KeepingTask::kEntries, entries, walk.weighRequests(kRelistConcurrency)));
 }
 
 void runEntries(Walk& walk, const NamesTask& task, Step& step) {
@@ -60,12 +66,15 @@ void runEntries(Walk& walk, const NamesTask& task, Step& step) {
     }
     names.emplace_back(parseNameKey(rows.row()->key), decodeName(rows.row()->value));
   }
+  const bool stays = walk.catalog.record(task.directory.handle.id).has_value();
   parallelFor(names.size(), kRelistConcurrency, [&](size_t i) {
     const auto& [place, row] = names[i];
     if (row.excluded || walk.filter.match(task.directory, place.name, row.type, row.id)) return;
     if (walk.catalog.record(row.id)) return;
-    if (row.type == FileType::kDirectory) return keepDirectory(walk, row.id, place, task.directory.rules, false, step);
-    keepFile(walk, row.id, *walk.base().record(row.id), place, step);
+    // What a directory that is still there has lost is kept only if its name is free, and a subdirectory by itself.
+    if (stays && (row.type == FileType::kDirectory || walk.catalog.name(place))) return;
+    if (row.type != FileType::kDirectory) return keepFile(walk, row.id, *walk.base().record(row.id), place, step);
+    keepDirectory(walk, row.id, place, walk.filter.rules().descend(task.directory.rules, place.name), false, step);
   });
 }
 
@@ -80,7 +89,7 @@ bool mayBeHiding(Walk& walk, ObjectId directory) {
 void keepIfTop(Walk& walk, ObjectId id, Step& step) {
   const std::vector<Place> before = walk.base().places(id, 1);
   if (before.empty()) return;
-  Place place = before[0];
+  const Place& place = before[0];
   const std::optional<ObjectRecord> above = walk.catalog.record(place.parent);
   const std::optional<Bytes> path = above ? walk.catalog.path(place.parent) : std::nullopt;
   if (!path || above->attributes.type != FileType::kDirectory) return;
@@ -88,13 +97,23 @@ void keepIfTop(Walk& walk, ObjectId id, Step& step) {
   const std::optional<NameRow> holder = walk.catalog.name(place);
   if ((holder && holder->excluded) || walk.filter.match(parent, place.name, FileType::kDirectory, id)) return;
   if (!mayBeHiding(walk, id)) return;
-  if (holder) place = placeWithIdSuffix(walk.catalog, place, id);
-  keepDirectory(walk, id, place, parent.rules, true, step);
+  keepDirectory(walk, id, holder ? placeWithIdSuffix(walk.catalog, place, id) : place,
+                walk.filter.rules().descend(parent.rules, place.name), true, step);
 }
 
 void runFind(Walk& walk, const KeyRange& range, Step& step) {
   const std::vector<ObjectId> dropped = droppedDirectories(walk, range, KeepingTask::kFind, step);
   parallelFor(dropped.size(), kRelistConcurrency, [&](size_t i) { keepIfTop(walk, dropped[i], step); });
+}
+
+// Directories that were met, and left their paths before they were listed.
+void runFindLost(Walk& walk, const KeyRange& range, Step& step) {
+  forEachId(walk, walk.table(kLossesTable), KeepingTask::kFindLost, range, step, [&](ObjectId id, auto rows) {
+    if (rows[0].key != lossKey(id, LossRow::kOwedListing) || !walk.catalog.record(id)) return;
+    const std::optional<Bytes> path = walk.catalog.path(id);
+    const bool had_entries = walk.base().names.scan(prefixRange(idKey(id))).row() != nullptr;
+    if (path && had_entries) keepEntries(walk, id, walk.filter.stateAt(*path), true, step);
+  });
 }
 
 }  // namespace
@@ -104,10 +123,12 @@ bool mayKeepSubtrees(Planner& run) { return run.state.base && endsUnproved(run);
 void planKeeping(Planner& run) {
   run.stage.tables[inputOf(kKeptTable)] = tableOf(run.context.base(run.state).tables, kKeptTable);
   planOverChangedObjects(run, KeepingTask::kFind);
+  run.partition(kLossesTable, partitioningOf(KeepingTask::kFindLost, run.width));
 }
 
 void addKeepingTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(KeepingTask::kFind, walk, runFind);
+  kinds.add(KeepingTask::kFindLost, walk, runFindLost);
   kinds.add(KeepingTask::kEntries, walk, runEntries);
   kinds.add(KeepingTask::kChunks, walk, runChunks);
 }

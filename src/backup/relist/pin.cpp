@@ -133,10 +133,9 @@ class Pin {
 
   bool list(Watched& each) {
     std::unique_ptr<Directory> directory;
-    Node node = each.node;
-    if (!succeeded(walk_.source.openDirectory(node.handle, directory))) return false;
-    node.cache = walk_.filter.isCache(walk_.source, node.handle, *directory).value_or(false);
-    each.node.cache = node.cache;
+    const Handle handle = each.node.handle;
+    if (!succeeded(walk_.source.openDirectory(handle, directory))) return false;
+    each.node.cache = walk_.filter.isCache(walk_.source, handle, *directory).value_or(false);
     Entries entries;
     size_t listed = 0;
     bool whole = true;
@@ -145,7 +144,7 @@ class Pin {
       whole = succeeded(directory->list(*cookie, kPage, page));
       cookie = page.resume;
       parallelFor(page.entries.size(), kRelistConcurrency,
-                  [&](size_t i) { whole = whole && take(node, *directory, page.entries[i], entries) && whole; });
+                  [&](size_t i) { whole = whole && take(each, *directory, page.entries[i], entries) && whole; });
       listed += page.entries.size();
       lacks_listing_ |= listed > kMostListedEntries || kept_entries_ > kMostKeptEntries;
     }
@@ -155,11 +154,15 @@ class Pin {
   }
 
   // False if the directory has changed.
-  bool take(const Node& parent, Directory& directory, const DirectoryEntry& listed, Entries& entries) {
+  bool take(const Watched& watched, Directory& directory, const DirectoryEntry& listed, Entries& entries) {
+    const Node& parent = watched.node;
     const auto is_excluded = [&](FileType type) { return walk_.filter.match(parent, listed.name, type, listed.id); };
     PinnedEntry entry{listed.type, listed.id, listed.number};
     if (entry.type != FileType::kUnknown && is_excluded(entry.type)) return true;
-    if (entry.type == FileType::kDirectory || entry.type == FileType::kUnknown) {
+    const ObjectId held = watched.doubted ? ObjectId{} : heldDirectory(parent, listed);
+    if (held) {
+      entry.id = held;
+    } else if (entry.type == FileType::kDirectory || entry.type == FileType::kUnknown) {
       Capture capture;
       const Outcome outcome = directory.capture(listed, {.status_only = true}, capture);
       if (outcome.code == Outcome::kMountPoint || outcome.code == Outcome::kHidden) return true;
@@ -176,6 +179,18 @@ class Pin {
                    (is_directory && visitsOf(walk_, entry.id).empty());
     if (entry.is_new || is_directory) kept_entries_ += entries.emplace(listed.name, entry).second;
     return true;
+  }
+
+  // The catalog's subdirectory, if the entry seems to be that. This saves a call, and the sweep checks it.
+  ObjectId heldDirectory(const Node& parent, const DirectoryEntry& listed) {
+    const std::optional<NameRow> held =
+        listed.type == FileType::kDirectory ? walk_.catalog.name({parent.handle.id, listed.name}) : std::nullopt;
+    if (!held || held->excluded || held->type != listed.type || visitsOf(walk_, held->id).empty()) return {};
+    const auto watched = watched_.find(held->id);
+    if (watched != watched_.end() && watched->second.lost) return {};
+    const bool same = listed.id ? listed.id == held->id
+                                : listed.number != 0 && listed.number == walk_.source.numberOf(held->id);
+    return same ? held->id : ObjectId{};
   }
 
   // A subdirectory that the sweep would not find as the catalog has it is watched too.

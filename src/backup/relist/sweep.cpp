@@ -21,6 +21,8 @@ void spoil(const Node& directory, Unrest kind, Step& step) {
   step.count(kSpoiledCounter);
 }
 
+void noteStill(ObjectId id, Step& step) { step.erase(kNotesTable, noteKey({.reason = Note::kStillChanging, .id = id})); }
+
 void enter(Walk& walk, const Node& directory, std::vector<ObjectId> pinned_above, Step& step) {
   const Bytes key = idKey(directory.handle.id);
   step.put(kSweptTable, key, {});
@@ -33,6 +35,7 @@ void enter(Walk& walk, const Node& directory, std::vector<ObjectId> pinned_above
 bool enterIfPinned(Walk& walk, ObjectId id, std::vector<ObjectId> pinned_above, Step& step) {
   const std::optional<PinnedDirectory> pinned = pinnedAs(walk, id);
   if (!pinned || std::ranges::count(pinned_above, id) > 0) return pinned.has_value();
+  if (!pinned->listed) noteStill(id, step);
   pinned_above.push_back(id);
   enter(walk, pinned->node, std::move(pinned_above), step);
   return true;
@@ -108,7 +111,11 @@ class Sweep {
     if (isExcused(walk_, entry.id, outcome)) return;
     if (!outcome.ok() || capture.handle.id != entry.id) return spoil(parent_, Unrest::kDoubted, step_);
     if (directory_) node.handle = capture.handle;
-    if (!provesListing(visits, visitOf(node, capture))) spoil(node, Unrest::kChanged, step_);
+    if (!provesListing(visits, visitOf(node, capture))) {
+      spoil(node, Unrest::kChanged, step_);
+    } else if (!node.policy.replace_names) {
+      noteStill(entry.id, step_);
+    }
     // The next try is to know all that are restless.
     enter(walk_, node, task_.pinned_above, step_);
   }
