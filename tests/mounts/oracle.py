@@ -14,9 +14,13 @@ split      the links of an untouched file are separate files
 unsaved    a file that was only appended to is skipped
 verdict    the verdict does not fit the list, or is `partial` for no reason
 
-Only this may be missing under `complete`. With a log: nothing. With none: what moved, or was carried along, at three
-moments or more, since each of three passes can then have met a move; but not what is in a known directory, if ids can
-be opened. With no ids: whatever moved at all, which may also be doubled.
+Under `complete` no move is an excuse. Only a night that is unproved, or has no log and is cut short, may lack what
+moved, or was carried along, at three moments or more, since each of three passes can then have met a move; but not what
+is in a known directory, if ids can be opened, and not an untouched file that the last snapshot had. With no ids it may
+lack whatever moved at all, or have that twice.
+
+A line of `sheaf skipped` excuses its own object, or what lies below it, and only what its reason says. What is kept
+from before must be the last snapshot's copy.
 """
 
 import collections
@@ -28,6 +32,9 @@ from stored import Entry, Snapshot
 from truth import FIRST_GROUP, Night, Node, Place, held
 
 PASSES = 3
+KEPT_NIGHTS = 3
+# The reasons that say that the run could not look at something.
+FAILURES = {"unreadable", "unlisted", "lookup_failed", "pending"}
 
 
 class Ids(enum.Enum):
@@ -67,6 +74,12 @@ class Judgement:
         self.logged = snapshot.summary["proof"] in ("log", "frozen")
         self.complete = snapshot.summary["verdict"] == "complete"
         self.cut_short = snapshot.summary["verdict"] == "incomplete"
+        self.unproved = not self.logged and (self.cut_short or any(
+            line["reason"] == "unproved" for line in snapshot.skipped))
+        self.last_entries: dict[str, Entry] = last.snapshot.entries if last else {}
+        self.last_kept: dict[Node, int] = last.kept if last else {}
+        self.kept: dict[Node, int] = {}  # directories whose removal is unproved, and for how many nights
+        self.old: set[Node] = set()  # listed as having an earlier version
         self.tally: collections.Counter[str] = collections.Counter()
         self.last_rows: dict[Place, list[Node]] = last.rows if last else {}
         self.last_paths: dict[Node, list[str]] = last.paths if last else {}
@@ -139,13 +152,19 @@ class Judgement:
         return count
 
     def read_list(self) -> None:
-        """A line counts for whatever had its name, and for that name in any directory if its own is not stored."""
+        """A line counts for whatever had its name, and if its directory is not stored, for that name in any such."""
         homeless: dict[str, set[str]] = collections.defaultdict(set)
         for line in self.snapshot.skipped:
             path = "" if line["path"] in (".", "/") else line["path"]
             above, name = split(path)
             nodes = list(self.owners.get(path, ()))
-            if self.owners.get(above):
+            if line["reason"] == "unproved" and line.get("kept") == "old":
+                self.kept |= {node: self.last_kept.get(node, 0) + 1 for node in nodes}
+            elif line.get("kept") == "old":
+                self.old.update(nodes)
+            if line["reason"] in ("unproved", "still_changing") and self.owners.get(path):
+                pass  # it is about what is stored there, and not about the name
+            elif self.owners.get(above):
                 places = [Place(directory, plain(name)) for directory in self.owners[above]]
                 self.listed_places.update(places)
                 nodes += self.holders(self.owners[above], name)
@@ -154,7 +173,9 @@ class Judgement:
                 homeless[plain(name)].add(line["reason"])
             for node in nodes:
                 self.reasons[node].add(line["reason"])
-        for place in (place for place in self.night.holders if place.name in homeless) if homeless else ():
+        for place in self.night.holders if homeless else ():
+            if place.name not in homeless or place.directory in self.paths or place.directory is self.night.root:
+                continue
             self.listed_places.add(place)
             for node in self.night.holders[place]:
                 self.reasons[node] |= homeless[place.name]
@@ -171,7 +192,7 @@ class Judgement:
             return False
         todo, seen = [node], {node}
         while todo:
-            if self.reasons.get(at := todo.pop(), set()) - {"still_changing", "renamed", "busy"}:
+            if self.reasons.get(at := todo.pop(), set()) & FAILURES:
                 return True
             above = {place.directory for place in self.night.places.get(at, ())} - seen
             seen |= above
@@ -181,15 +202,22 @@ class Judgement:
     def may_be_missing(self, node: Node) -> bool:
         return (self.conditions.errors or self.cut_short) and self.behind_error(node)
 
-    def may_be_old(self, path: str) -> bool:
-        """Whether the entry may be what an earlier snapshot had."""
-        if any(self.is_listed(node) for node in self.owners[path]):
-            return True
-        while path and not self.complete:
-            path = split(path)[0]
-            if any(self.behind_error(node) for node in self.owners[path]):
+    def lies_unseen(self, path: str) -> bool:
+        """Whether the verdict owns up to having kept this name, or one above it, without a look."""
+        while not self.complete:
+            if any(self.behind_error(node) or node in self.kept for node in self.owners[path]):
                 return True
+            if not path:
+                break
+            path = split(path)[0]
         return False
+
+    def may_be_old(self, path: str) -> bool:
+        """Whether the entry may be what the last snapshot had."""
+        return any(node in self.old for node in self.owners[path]) or self.lies_unseen(path)
+
+    def is_last_copy(self, entry: Entry, node: Node) -> bool:
+        return any(self.last_entries[path].data == entry.data for path in self.last_paths.get(node, ()))
 
     def is_inherited(self, path: str, node: Node) -> bool:
         """Whether the entry is another file, which was not read, with the copy that its path had."""
@@ -198,7 +226,7 @@ class Judgement:
         return kept and path in self.last_paths.get(node, ()) and set(self.holders(self.owners[above], name)) != {node}
 
     def can_hide(self, moments: set[int]) -> bool:
-        return not self.logged and len(moments) >= (1 if self.conditions.ids is Ids.NONE else PASSES)
+        return self.unproved and len(moments) >= (1 if self.conditions.ids is Ids.NONE else PASSES)
 
     def must_be_listed_in_full(self, directory: Node) -> bool:
         if directory not in self.night.always_inside:
@@ -222,9 +250,13 @@ class Judgement:
         errors = [line for line in self.snapshot.skipped if line["error"]]
         if verdict != "incomplete" and self.complete == bool(errors):
             yield Fault("verdict", f"{verdict}, with {len(errors)} errors listed")
-        elusive = self.night.removed_directories or any(node.kind == "directory" for node in self.night.moves)
-        if verdict == "partial" and not self.conditions.errors and (self.logged or not elusive):
-            yield Fault("verdict", f"partial, though nothing failed and nothing can have hidden: {errors[:2]}")
+        unproved = [line for line in errors if line["reason"] == "unproved"]
+        if verdict == "partial" and not self.conditions.errors and errors != unproved:
+            yield Fault("verdict", f"partial, with errors though nothing failed: {errors[:2]}")
+        if unproved and (self.logged or not (self.night.changes or self.conditions.errors)):
+            yield Fault("verdict", f"unproved, though nothing can have hidden: {unproved[:2]}")
+        if overdue := [node for node, nights in self.kept.items() if nights > KEPT_NIGHTS]:
+            yield Fault("misplaced", f"kept for more than {KEPT_NIGHTS} nights: {overdue}")
         if self.complete and self.snapshot.skipped and not self.night.changes and not self.conditions.errors:
             yield Fault("verdict", f"nothing changed, yet this is listed: {self.snapshot.skipped[:2]}")
 
@@ -238,9 +270,10 @@ class Judgement:
                 continue
             there = self.holders(self.owners[above], name)
             if self.owners[above] and not any(node in there for node in owners) and not self.may_be_old(path):
-                if not (self.conditions.ids is Ids.NONE and self.moments(owners[0])):
+                if not (self.conditions.ids is Ids.NONE and self.can_hide(self.moments(owners[0]))):
                     yield Fault("misplaced", f"{path} is {self.describe(owners[0])}")
-            if "~" in name and not self.may_be_old(path):
+            renamed = any("renamed" in self.reasons.get(node, ()) for node in owners)
+            if "~" in name and not renamed and not self.lies_unseen(path):
                 yield Fault("misplaced", f"{path} is a made-up name, and is not listed")
             found = [self.check_version(path, entry, node) for node in owners]
             if all(found):
@@ -255,6 +288,8 @@ class Judgement:
                 return Fault("torn", f"{path} has {len(entry.data)} bytes that {self.describe(node)} never had")
             if not self.may_be_old(path):
                 return Fault("stale", f"{path} has bytes that {self.describe(node)} had before the run")
+            if not self.is_last_copy(entry, node):
+                return Fault("stale", f"{path} has old bytes of {self.describe(node)}, and not the last snapshot's")
         if entry.mode not in (node.mode, *self.night.old_modes.get(node, ())) and not self.may_be_old(path):
             return Fault("stale", f"{path} has the mode {entry.mode:o}, and {self.describe(node)} had {node.mode:o}")
         return None
@@ -269,9 +304,12 @@ class Judgement:
             if node in self.rows.get(place, ()) or stored and not untouched:
                 continue
             if not self.must_be_listed_in_full(place.directory):
-                self.tally["names hidden by moves"] += place.directory in self.night.always_inside
+                inside = place.directory in self.night.always_inside
+                self.tally["names hidden by moves"] += inside
+                if inside and untouched and node in self.last_paths and node not in self.paths:
+                    yield Fault("deleted", f"it may only be hiding, and the last snapshot had {self.describe(node)}")
             elif self.may_be_missing(node):
-                if node in self.last_rows.get(place, ()) and untouched and self.stood_still(node):
+                if node in self.last_rows.get(place, ()) and len(nodes) == 1 and self.stood_still(node):
                     yield Fault("deleted", f"the last snapshot had {self.describe(node)}")
             elif untouched:
                 yield Fault("lost", f"untouched {self.describe(node)} is not stored as {place.name}")
@@ -279,8 +317,8 @@ class Judgement:
                 self.tally["names only listed"] += 1
                 if len(nodes) == 1 and node in self.last_rows.get(place, ()) and not self.moments(node):
                     yield Fault("deleted", f"the last snapshot had {self.describe(node)}")
-            elif not (self.conditions.listings_miss_saves and len(nodes) > 1 and place not in self.last_rows
-                      and self.is_listed(place.directory)):
+            elif not (self.unproved and self.conditions.listings_miss_saves and len(nodes) > 1
+                      and place not in self.last_rows and self.is_listed(place.directory)):
                 yield Fault("dropped", f"{place.name} in {place.directory} always held a file: {nodes[:6]}")
 
     def stood_still(self, node: Node) -> bool:
@@ -295,8 +333,8 @@ class Judgement:
         for node, places in night.places.items():
             paths = self.paths.get(node, [])
             certain = [path for path in paths if len(self.owners[path]) == 1 and not self.is_inherited(path, node)]
-            if len(certain) > night.most_links.get(node, len(node.places)) and (has_ids or not self.moments(node)):
-                if self.complete or not any(map(self.may_be_old, certain)):
+            if len(certain) > night.most_links.get(node, len(node.places)):
+                if (has_ids or not self.can_hide(self.moments(node))) and not any(map(self.lies_unseen, certain)):
                     yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")
             if has_ids and node not in night.touched and node.kind != "directory":
                 if len({self.snapshot.entries[path] for path in certain}) > 1 and self.complete:

@@ -11,6 +11,8 @@ from stored import Entry, Snapshot, read_archive, read_directory
 from truth import Place, Tree, held, record
 from users import HARSH, Users
 
+UNPROVED = {"verdict": "partial", "listed": {"a": "unproved"}}
+
 
 class Scene:
     """source/{a/{still,twin,changed,inner/deep},b/twin2}, at the start of a night."""
@@ -29,8 +31,9 @@ class Scene:
     def look(self):
         return read_directory(self.tree.source)
 
-    def judge(self, entries, proof="relisting", verdict="complete", listed=None, **conditions):
-        skipped = [{"path": path, "reason": reason, "error": reason in ("unreadable", "unlisted")}
+    def judge(self, entries, proof="relisting", verdict="complete", listed=None, old=(), **conditions):
+        skipped = [{"path": path, "reason": reason, "error": reason in ("unreadable", "unlisted", "unproved"),
+                    "kept": "old" if path in old else "current"}
                    for path, reason in (listed or {}).items()]
         snapshot = Snapshot(entries, {"proof": proof, "verdict": verdict}, skipped)
         return Judgement(self.tree.night, snapshot, Conditions(**conditions), self.last)
@@ -90,16 +93,44 @@ def test_lost(scene, gone):
 
 
 @pytest.mark.parametrize("moves, options, kinds", [
-    (2, {}, {"lost"}), (3, {}, set()), (9, {"proof": "log"}, {"lost"}), (1, {"ids": Ids.NONE}, set())])
+    (2, {}, {"lost"}), (3, {}, set()), (9, {"proof": "log"}, {"lost", "verdict"}), (1, {"ids": Ids.NONE}, set())])
 def test_what_moves_may_hide(scene, moves, options, kinds):
     scene.move_inner(moves)
-    assert scene.kinds(without(scene.look(), "a/inner"), **options) == kinds
+    assert scene.kinds(without(scene.look(), "a/inner"), **options, **UNPROVED) == kinds
+    assert scene.kinds(without(scene.look(), "a/inner"), **options) == {"lost"}
+
+
+def test_an_unproved_night_keeps_the_last_copy_of_what_may_hide(scene):
+    before = scene.look()
+    scene.next_night()
+    scene.move_inner(9)
+    assert scene.kinds(without(scene.look(), "a/inner"), **UNPROVED) == {"deleted"}
+    assert scene.kinds(before, **UNPROVED) == set()
+
+
+def test_a_removed_tree_is_kept_only_if_listed_and_not_for_ever(scene):
+    before = scene.look()
+    kept = {"verdict": "partial", "listed": {"a/inner": "unproved"}, "old": ["a/inner"]}
+    scene.last = scene.judge(before)
+    scene.tree.rename(Place(scene.a, "inner"), Place(scene.tree.outside, "inner"))
+    for kinds in (set(), set(), set(), {"misplaced"}):
+        scene.tree.begin_night()
+        scene.tree.write(scene.changed, 0, 32)
+        entries = before | scene.look()
+        entries["b/twin2"] = entries["a/twin"]
+        assert scene.kinds(entries, **UNPROVED) == {"misplaced"}
+        assert scene.kinds(entries, **kept) == kinds
+        scene.last = scene.judge(entries, **kept)
+
+
+def test_a_still_tree_is_never_unproved(scene):
+    assert scene.kinds(scene.look(), **UNPROVED) == {"verdict"}
 
 
 def test_a_known_directory_cannot_hide_where_ids_can_be_opened(scene):
     scene.next_night()
     scene.move_inner(9)
-    assert scene.kinds(without(scene.look(), "a/inner"), ids=Ids.OPENED) == {"lost"}
+    assert scene.kinds(without(scene.look(), "a/inner"), ids=Ids.OPENED, **UNPROVED) == {"lost"}
 
 
 def test_dropped(scene):
@@ -115,7 +146,8 @@ def test_a_name_that_was_saved_over_is_dropped(scene):
     scene.tree.rename(Place(scene.a, "new"), Place(scene.a, "changed"))
     entries = without(scene.look(), "a/changed")
     assert scene.kinds(entries, listed={"a": "still_changing"}) == {"dropped"}
-    assert scene.kinds(entries, listed={"a": "still_changing"}, listings_miss_saves=True) == set()
+    assert scene.kinds(entries, listed={"a": "still_changing"}, listings_miss_saves=True) == {"dropped"}
+    assert scene.kinds(entries, listings_miss_saves=True, **UNPROVED) == set()
 
 
 def test_doubled(scene):
@@ -129,7 +161,8 @@ def test_a_directory_is_doubled(scene):
     before = scene.look()
     scene.move_inner(1)
     assert scene.kinds(before | scene.look()) == {"doubled", "split"}
-    assert scene.kinds(before | scene.look(), ids=Ids.NONE) == set()
+    assert scene.kinds(before | scene.look(), ids=Ids.NONE) == {"doubled"}
+    assert scene.kinds(before | scene.look(), ids=Ids.NONE, **UNPROVED) == set()
 
 
 def test_torn_and_stale(scene):
@@ -141,6 +174,26 @@ def test_torn_and_stale(scene):
     assert scene.kinds(old | {"a/changed": torn}, listed={"a/changed": "busy"}) == {"torn"}
     scene.next_night()
     assert scene.kinds(old) == {"stale"}
+
+
+def test_old_bytes_must_be_listed_as_such_and_be_the_last_copy(scene):
+    older = scene.look()
+    scene.tree.write(scene.changed, 0, 32)
+    last = scene.look()
+    scene.next_night()
+    scene.tree.write(scene.changed, 0, 32)
+    scene.tree.begin_night()
+    scene.tree.write(scene.changed, 0, 32)
+    busy = {"listed": {"a/changed": "busy"}, "old": ["a/changed"]}
+    assert scene.kinds(last, **busy) == set()
+    assert scene.kinds(last, listed={"a/changed": "slipped"}) == {"stale"}
+    assert scene.kinds(last, **UNPROVED) == {"stale"}
+    assert scene.kinds(older, **busy) == {"stale"}
+
+
+def test_a_line_in_a_directory_that_is_not_stored_excuses_no_other(scene):
+    scene.tree.rename(Place(scene.a, "changed"), Place(scene.b, "moved"))
+    assert scene.kinds(without(scene.look(), "b/moved"), listed={"gone/moved": "slipped"}) == {"dropped"}
 
 
 def test_a_mode_is_stale(scene):

@@ -20,6 +20,7 @@ void Trial::weigh(const Skip& skip) {
   if (!wasTrue(skip))
     return object(subject, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
   if (skip.reason == "prefix") prefixes_.insert(skip.id);
+  if (skip.reason == "unproved" && skip.error_number == 0) return;
   if (skip.error || skip.reason == "pending") failed_.insert(subject);
   if (skip.id == 0 || skip.reason == "still_changing" || skip.reason == "slipped" || skip.reason == "prefix") return;
   (skip.reason == "renamed" ? renamed_ : skipped_).insert(skip.id);
