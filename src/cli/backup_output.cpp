@@ -38,10 +38,7 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report) {
   fmt::print("read {} files, {}, and stored {}, in {:.1f} s\n", counter(report.counters, "files_read"),
              formatBytes(counter(report.counters, "bytes_read")), formatBytes(counter(report.counters, "bytes_stored")),
              report.seconds);
-  if (info.mode == BackupMode::kList && info.proof != Proof::kFrozen) {
-    fmt::print(
-        "the source is live, so what a rename carried since the list was made can be missing until the next run\n");
-  } else if (info.proof == Proof::kRelisting && info.unproved == 0) {
+  if (info.proof == Proof::kRelisting && info.unproved == 0) {
     fmt::print("with no change log, completeness was checked by listing again\n");
   }
   if (info.unproved > 0) {

@@ -151,7 +151,8 @@ TEST(ChangeList, OnlyWhatItNamesIsLookedAtUntilTheRollingRescanComes) {
     sleepFor(1h);
     const auto night = site.backUp();
     EXPECT_EQ(counter(night.counters, "files_read"), 1);
-    EXPECT_LT(night.operations, 10);
+    // The survey and the pass each ask both directories for their stamps.
+    EXPECT_LT(night.operations, 10 + 4);
 
     site.parameters.rescan_seconds = 60;
     site.parameters.changes = parse(site, "from 2\nend 3\n");
@@ -294,26 +295,57 @@ TEST(ChangeList, WhatItNamesAfterTheViewWasMadeIsLookedAtInTheNextView) {
   });
 }
 
-TEST(ChangeList, WhatMovesAfterItWasMadeIsKeptForOneNight) {
-  for (const Ids ids : {Ids::kStable, Ids::kOpenable}) {
+TEST(ChangeList, WhatMovesAfterItWasMadeIsFoundAtOnce) {
+  for (const Ids ids : {Ids::kByPath, Ids::kStable, Ids::kOpenable}) {
     for (const ObjectId goal : {kRoot, MemoryFilesystem::kTop}) {
-      onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-        mount(site, ids);
-        const ObjectId from = makeFiles(filesystem, {kRoot, "a"}, 0);
-        const ObjectId to = makeFiles(filesystem, {goal, "b"}, 0);
-        const ObjectId file = filesystem.at({makeFiles(filesystem, {from, "project"}, 1), "0"});
-        follow(site, "");
-        site.parameters.changes = parse(site, "from x\nlook a\nend 2\n");
-        filesystem.rename({from, "project"}, {to, "project"});
-        const MemorySite::Night night = site.backUp();
-        EXPECT_TRUE(SnapshotRows(site.repository, night.info).contents.contains(file));
-        EXPECT_THAT(reasons(site, night), testing::ElementsAre(Note::kStillChanging));
-        site.parameters.changes = parse(site, "from 2\nlook a\nlook b\nend 3\n");
-        filesystem.make({from, "busy"}, FileType::kRegular);
-        expectExact(site, site.backUp().info);
-      });
+      for (const char* moved : {"project", "0"}) {
+        onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+          mount(site, ids);
+          const ObjectId from = makeFiles(filesystem, {kRoot, "a"}, 1);
+          const ObjectId to = makeFiles(filesystem, {makeFiles(filesystem, {goal, "b"}, 0), "c"}, 0);
+          makeFiles(filesystem, {from, "project"}, 1);
+          follow(site, "");
+          site.parameters.changes = parse(site, "from x\nlook a\nend 2\n");
+          filesystem.rename({from, moved}, {to, moved});
+          const MemorySite::Night night = site.backUp();
+          expectExact(site, night.info);
+          EXPECT_THAT(reasons(site, night), testing::IsEmpty());
+          site.parameters.changes = parse(site, "from 2\nlook a\nlook b/c\nend 3\n");
+          filesystem.make({from, "busy"}, FileType::kRegular);
+          expectExact(site, site.backUp().info);
+        });
+      }
     }
   }
+}
+
+TEST(ChangeList, WhatKeepsMovingDuringTheNightIsNotLostUnderComplete) {
+  std::map<Verdict, int> verdicts;
+  for (const uint64_t seed : seeds(180)) {
+    onSite(seed, {.logged = false, .page_entries = 64}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, static_cast<Ids>(seed % 3));
+      std::vector<ObjectId> parents{kRoot};
+      for (const char* name : {"a", "b", "c", "d"}) {
+        parents.push_back(makeFiles(filesystem, {parents[filesystem.random() % parents.size()], name}, 0));
+      }
+      std::vector<Place> moving;
+      for (const char* name : {"x", "y", "z"}) makeFiles(filesystem, moving.emplace_back(kRoot, name), 2);
+      follow(site, "");
+      filesystem.before_call = [&](std::string_view) {
+        if (filesystem.random() % std::array{2, 10, 40}[seed / 3 % 3] != 0) return;
+        Place& place = moving[filesystem.random() % moving.size()];
+        const Place next{parents[filesystem.random() % parents.size()], place.name};
+        if (next != place) filesystem.rename(std::exchange(place, next), next);
+      };
+      const SnapshotInfo info = follow(site, "");
+      ++verdicts[info.verdict];
+      EXPECT_EQ(std::pair(info.mode, info.errors), std::pair(BackupMode::kList, uint64_t{0}));
+      EXPECT_GE(info.files, 6);
+      if (info.verdict == Verdict::kComplete) EXPECT_EQ(info.files, 6);
+    });
+  }
+  EXPECT_GT(verdicts[Verdict::kComplete], 0);
+  EXPECT_GT(verdicts[Verdict::kPartial], 0);
 }
 
 TEST(ChangeList, ALateEntryBringsNoRemovedDirectoryBack) {

@@ -1,5 +1,6 @@
 #include "backup/list/following.h"
 
+#include "backup/relist/tasks.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/observe.h"
 #include "backup/walk/paths.h"
@@ -28,6 +29,7 @@ bool readsView(const Planner& run) {
 
 // The hints below such a directory have been used up.
 bool hidesHints(const Note& note) {
+  if (note.reason == Note::kUnproved) return note.error == ENOENT;
   return note.reason == Note::kUnlisted || note.reason == Note::kLookupFailed || note.reason == Note::kHidden;
 }
 
@@ -107,7 +109,6 @@ void runResolve(Walk& walk, const KeyRange& range, Step& step) {
     const PathFinder::Stop stop = finder.goTo(above);
     if (stop.outcome.ok()) lookBehindRules(walk, finder, path, !stop.name.empty(), step);
     const Node& directory = finder.directoryWithTag();
-    if (stop.name.empty()) step.put(kNamedPlacesTable, nameKey(directory.handle.id, name), {});
     // An error on the way may have passed when the name is looked up again.
     const bool below = stop.name.empty() ? hint == Hint::kBelow : !stop.outcome.ok();
     const HintedName hinted{below, directory};
@@ -151,9 +152,15 @@ void runNames(Walk& walk, const KeyRange& range, Step& step) {
 void runDirectories(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& directories = walk.table(inputOf(kHintedDirectoriesTable));
   if (spawnPartitions(directories, range, partitioning(HintTask::kDirectories), step)) return;
-  for (Cursor rows = directories.scan(range); rows.row(); rows.next()) {
-    spawnListing(walk, {decode<Node>(rows.row()->value)}, step);
-  }
+  std::vector<Node> nodes;
+  for (Cursor rows = directories.scan(range); rows.row(); rows.next()) nodes.push_back(decode<Node>(rows.row()->value));
+  parallelFor(nodes.size(), kDirectoriesAtOnce, [&](size_t i) {
+    if (walk.relists) {
+      DirectoryVisit met;
+      noteVisit(walk, meet(walk, nodes[i], met).ok() ? met : DirectoryVisit{nodes[i]}, step);
+    }
+    spawnListing(walk, {nodes[i]}, step);
+  });
 }
 
 }  // namespace

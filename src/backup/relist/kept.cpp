@@ -56,16 +56,10 @@ void keepDirectory(Walk& walk, ObjectId id, const Place& place, Bytes rules, boo
 
 void runEntries(Walk& walk, const NamesTask& task, Step& step) {
   std::vector<std::pair<Place, NameRow>> names;
-  for (Cursor rows = walk.base().names.scan(task.range); rows.row(); rows.next()) {
-    if (names.size() == kBatchEntries) {
-      const NamesTask rest{task.directory, {Bytes(rows.row()->key), task.range.to}};
-      if (!spawnNameRanges(walk, walk.base().names, KeepingTask::kEntries, rest, kBatchEntries, step)) {
-        step.spawn(makeTask(KeepingTask::kEntries, rest, walk.weighRequests(kRelistConcurrency)));
-      }
-      break;
-    }
-    names.emplace_back(parseNameKey(rows.row()->key), decodeName(rows.row()->value));
-  }
+  takeSomeNames(walk, walk.base().names, task, KeepingTask::kEntries, step, [&](const Row& row) {
+    names.emplace_back(parseNameKey(row.key), decodeName(row.value));
+    return true;
+  });
   const bool stays = walk.catalog.record(task.directory.handle.id).has_value();
   parallelFor(names.size(), kRelistConcurrency, [&](size_t i) {
     const auto& [place, row] = names[i];

@@ -100,6 +100,35 @@ void forEachId(Walk& walk, TableReader& table, AnyKind kind, const KeyRange& ran
               [&](size_t i) { body(keyId(groups[i][0].key), groups[i]); });
 }
 
+void takeSomeNames(Walk& walk, TableReader& table, const KeyRange& range, AnyKind kind,
+                   const std::function<Bytes(const KeyRange&)>& state, Step& step,
+                   const std::function<bool(const Row&)>& take) {
+  constexpr uint64_t kNamesPerTask = 32768;
+  uint64_t read = 0;
+  size_t taken = 0;
+  for (Cursor rows = table.scan(range); rows.row(); rows.next()) {
+    if (++read <= kNamesPerTask && taken < kBatchEntries) {
+      taken += take(*rows.row());
+      continue;
+    }
+    const KeyRange rest{Bytes(rows.row()->key), range.to};
+    const Partitioning how{
+        .kind = kind, .rows = kNamesPerTask, .weight = walk.weighRequests(kBatchConcurrency), .state = state};
+    if (!spawnPartitions(table, rest, how, step)) step.spawn({.kind = kind.value, .weight = how.weight, .state = state(rest)});
+    return;
+  }
+}
+
+void takeSomeNames(Walk& walk, TableReader& table, const NamesTask& task, AnyKind kind, Step& step,
+                   const std::function<bool(const Row&)>& take) {
+  const auto state = [&](const KeyRange& part) { return encode(NamesTask{task.directory, part}); };
+  takeSomeNames(walk, table, task.range, kind, state, step, take);
+}
+
+void dropSuperseded(std::vector<DirectoryVisit>& visits) {
+  if (visits.size() > 1) std::erase_if(visits, [](const DirectoryVisit& visit) { return visit.inherited; });
+}
+
 std::vector<DirectoryVisit> visitsOf(Walk& walk, ObjectId directory) {
   std::multimap<uint64_t, DirectoryVisit> by_stamp;
   for (Cursor rows = walk.table(kVisitsTable).scan(prefixRange(idKey(directory))); rows.row(); rows.next()) {
@@ -107,6 +136,7 @@ std::vector<DirectoryVisit> visitsOf(Walk& walk, ObjectId directory) {
   }
   std::vector<DirectoryVisit> visits;
   for (auto& [stamp, visit] : by_stamp) visits.push_back(std::move(visit));
+  dropSuperseded(visits);
   return visits;
 }
 

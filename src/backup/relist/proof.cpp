@@ -24,6 +24,13 @@ void runListRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
 
 }  // namespace
 
+bool owesSurvey(Planner& run) { return !run.state.relist.surveyed && !run.context.source.info().trust.frozen(); }
+
+void planSurvey(Planner& run) {
+  run.state.relist.surveyed = true;
+  run.stage.tasks.push_back(makeTask(ProofTask::kSurveyRoot, RootTask{}));
+}
+
 bool seeksInstant(Planner& run) {
   return run.state.relist.pass > 1 && !run.state.relist.proved && !leftTreeUnproved(run);
 }
@@ -81,6 +88,8 @@ void addProofTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(ProofTask::kTakeIn, walk, runTakeIn);
   kinds.add(ProofTask::kCheckPinned, walk, runCheckPinned);
   kinds.add(ProofTask::kCheckLosses, walk, runCheckLosses);
+  kinds.add(ProofTask::kSurveyRoot, walk, runSurveyRoot);
+  kinds.add(ProofTask::kSurvey, walk, runSurvey);
   kinds.add(ProofTask::kListRestless, walk, runListRestless);
   kinds.add(ProofTask::kListRoot, walk, runListRoot);
 }

@@ -13,12 +13,15 @@
 //
 // Where ids stand for paths, a move can only be told from the listings, so the catalog itself must be that instant's.
 // Before each pass the run waits for young stamps to settle, so that a still tree is always proved (rest.cpp).
+// A night that follows a list on a live tree starts from the last snapshot's stamps (survey.cpp).
 
 #include "backup/relist/tasks.h"
 
 namespace sheaf {
 
 // The rows in the table of stages, in their order.
+bool owesSurvey(Planner& run);
+void planSurvey(Planner& run);
 bool seeksInstant(Planner& run);
 void planPinning(Planner& run);
 void endPinning(Planner& run);

@@ -14,6 +14,8 @@ enum class ProofTask : uint8_t {
   kTakeIn,
   kCheckPinned,
   kCheckLosses,
+  kSurveyRoot,
+  kSurvey,
   kListRestless,
   kListRoot,
 };
@@ -72,5 +74,12 @@ void runSweep(Walk& walk, const SweepTask& task, Step& step);
 void runTakeIn(Walk& walk, const KeyRange& range, Step& step);
 void runCheckPinned(Walk& walk, const KeyRange& range, Step& step);
 void runCheckLosses(Walk& walk, const KeyRange& range, Step& step);
+// survey.cpp
+void runSurveyRoot(Walk& walk, const RootTask& task, Step& step);
+struct SurveyTask {
+  NamesTask names;
+  Bytes path;
+};
+void runSurvey(Walk& walk, const SurveyTask& task, Step& step);
 
 }  // namespace sheaf

@@ -8,8 +8,6 @@
 namespace sheaf {
 namespace {
 
-constexpr uint64_t kNamesPerTask = 32768;
-
 // For a directory that the run has kept from the last snapshot unseen, and that has now come into view. Also for one
 // that has changed where there are no ids: other files, or another tree with equal stamps, may have its paths by now.
 constexpr Policy kPassVisitingAll{
@@ -62,17 +60,11 @@ void revisit(Walk& walk, const DirectoryVisit& met, const std::vector<DirectoryV
 void lookUpNames(Walk& walk, TableReader& table, RelistTask kind, const NamesTask& task, Step& step,
                  const std::function<std::optional<Entry>(const Row&)>& select) {
   std::vector<Entry> entries;
-  uint64_t read = 0;
-  for (Cursor rows = table.scan(task.range); rows.row(); rows.next()) {
-    if (++read > kNamesPerTask || entries.size() == kBatchEntries) {
-      const NamesTask rest{task.directory, {Bytes(rows.row()->key), task.range.to}};
-      if (!spawnNameRanges(walk, table, kind, rest, kNamesPerTask, step)) {
-        step.spawn(makeTask(kind, rest, walk.weighRequests(kBatchConcurrency)));
-      }
-      break;
-    }
-    if (std::optional<Entry> entry = select(*rows.row())) entries.push_back(std::move(*entry));
-  }
+  takeSomeNames(walk, table, task, kind, step, [&](const Row& row) {
+    std::optional<Entry> entry = select(row);
+    if (entry) entries.push_back(std::move(*entry));
+    return entry.has_value();
+  });
   if (!entries.empty()) runBatch(walk, {task.directory, std::move(entries)}, step);
 }
 
@@ -88,6 +80,7 @@ void runPassById(Walk& walk, const KeyRange& range, Step& step) {
   forEachId(walk, walk.table(kVisitsTable), RelistTask::kById, range, step, [&](ObjectId, auto rows) {
     std::vector<DirectoryVisit> visits;
     for (const OwnedRow& row : rows) visits.push_back(decode<DirectoryVisit>(row.value));
+    dropSuperseded(visits);
     step.count(kSoughtCounter);
     DirectoryVisit met;
     if (meet(walk, visits.back().node, met).ok()) revisit(walk, met, visits, step);

@@ -16,6 +16,7 @@ struct RelistState {
   bool hopeful = false;         // the restless directories have paused, so another try may succeed
   bool crowded = false;         // there were too many of them
   bool named_restless = false;  // some are listed
+  bool surveyed = false;        // a night from a list has asked every directory for its stamp
 };
 
 }  // namespace sheaf

@@ -8,7 +8,6 @@
 namespace sheaf {
 namespace {
 
-constexpr uint64_t kNamesPerTask = 32768;
 constexpr size_t kMostLinks = 65536;
 
 std::optional<PinnedDirectory> pinnedAs(Walk& walk, ObjectId id) {
@@ -80,23 +79,13 @@ class Sweep {
     listed_ = pinnedAs(walk_, parent_.handle.id).value_or(PinnedDirectory{}).listed;
     TableReader& table = listed_ ? walk_.table(kInstantTable) : walk_.catalog.names;
     const auto state = [&](const KeyRange& part) { return encode(SweepTask{{parent_, part}, task_.pinned_above}); };
-    const Partitioning how{
-        .kind = ProofTask::kSweep, .rows = kNamesPerTask, .weight = walk_.weighRequests(kRelistConcurrency), .state = state};
     std::vector<DirectoryEntry> entries;
-    uint64_t read = 0;
-    for (Cursor rows = table.scan(task_.names.range); rows.row(); rows.next()) {
-      const Row& row = *rows.row();
-      if (++read > kNamesPerTask || entries.size() == kBatchEntries) {
-        const KeyRange rest{Bytes(row.key), task_.names.range.to};
-        if (!spawnPartitions(table, rest, how, step_)) {
-          step_.spawn(makeTask(ProofTask::kSweep, SweepTask{{parent_, rest}, task_.pinned_above}, how.weight));
-        }
-        break;
-      }
+    takeSomeNames(walk_, table, task_.names.range, ProofTask::kSweep, state, step_, [&](const Row& row) {
       const NameRow name = listed_ ? nameOf(decode<PinnedEntry>(row.value)) : decodeName(row.value);
-      if (name.type != FileType::kDirectory || name.excluded) continue;
+      if (name.type != FileType::kDirectory || name.excluded) return false;
       entries.push_back({parseNameKey(row.key).name, name.type, name.id});
-    }
+      return true;
+    });
     return entries;
   }
 

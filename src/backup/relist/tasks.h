@@ -41,8 +41,18 @@ struct OwnedRow {
 // Calls `body` for each run of rows that share an id, several at a time, unless the range must be divided first.
 void forEachId(Walk& walk, TableReader& table, AnyKind kind, const KeyRange& range, Step& step,
                const std::function<void(ObjectId, std::span<const OwnedRow>)>& body);
+// Calls `take` for the first rows of the range, until it has taken as many as one task should, and spawns the rest.
+// `state` gives that of a task for a part of the range.
+void takeSomeNames(Walk& walk, TableReader& table, const KeyRange& range, AnyKind kind,
+                   const std::function<Bytes(const KeyRange&)>& state, Step& step,
+                   const std::function<bool(const Row&)>& take);
+// The same where that state is a NamesTask.
+void takeSomeNames(Walk& walk, TableReader& table, const NamesTask& task, AnyKind kind, Step& step,
+                   const std::function<bool(const Row&)>& take);
 // The latest comes last.
 std::vector<DirectoryVisit> visitsOf(Walk& walk, ObjectId directory);
+// The same, of visits that have been read.
+void dropSuperseded(std::vector<DirectoryVisit>& visits);
 // Takes the directory's stamp.
 Outcome meet(Walk& walk, const Node& directory, DirectoryVisit& met);
 // Whether the directory's names in the catalog have been true from its listing until it was met.

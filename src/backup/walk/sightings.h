@@ -23,6 +23,7 @@ struct DirectoryVisit {
   std::optional<DirectoryStamp> stamp;  // unset if it could not be read, or if the listing was cut short
   bool settled = false;                 // the stamp was older than the server's clock, so it would show a change
   bool by_path = false;                 // its id stands for its path
+  bool inherited = false;               // an earlier night's listing, which counts only if tonight has made none
 };
 
 // What follows the id in a key of kRestlessTable. The value is the directory's Node.

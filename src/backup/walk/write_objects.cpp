@@ -159,7 +159,6 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       readLargeFile(walk, file, recordOf(file, capture), capture, previous, step);
       return 0;
     case ObjectAction::kStoreAndList:
-      if (walk.isNewerThanList(capture.attributes)) step.count(kNewerThanListCounter);
       enterDirectory(walk, std::move(file.node), &capture, previous, step);
       return putRecord(id, {.attributes = std::move(capture.attributes), .settled = capture.settled}, previous, step);
     case ObjectAction::kStoreEmpty:
