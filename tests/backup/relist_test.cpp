@@ -584,6 +584,25 @@ TEST(Mounts, LinksThatComeAndGoCostAFileNoNameThatStays) {
   }
 }
 
+TEST_P(MountsWithIds, AMovedNameOfAFileThatHadTwoLinksIsStoredOnce) {
+  for (int call = 0; call < 60; ++call) {
+    onSite(call, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      std::array<Place, 3> places;
+      for (int i = 0; i < 3; ++i) places.at(i) = {makeFiles(filesystem, {kRoot, std::to_string(i)}, 0), "moved"};
+      std::ranges::shuffle(places, filesystem.random);
+      places[2].name = "removed";
+      const ObjectId file = filesystem.make(places[0], FileType::kRegular);
+      filesystem.link(file, places[2]);
+      const auto night = backUpWith(site, GetParam(), call / 3, [&] {
+        filesystem.remove(places[2]);
+        filesystem.rename(places[0], places[1]);
+      });
+      const std::set<Place> stored = SnapshotRows(site.repository, night.info).backlinks.at(file);
+      EXPECT_EQ(std::ranges::count(stored, "moved", &Place::name), 1);
+    });
+  }
+}
+
 TEST(Mounts, AChangedFileThatOnlyAPassMeetsIsRead) {
   onSite(5, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 1);

@@ -44,15 +44,15 @@ void readOwedFile(Walk& walk, ObjectId id, Step& step) {
   const Bytes owed = lossKey(id, LossRow::kOwedFile);
   if (!record || (!record->old && record->data != ObjectRecord::kMissing)) return step.erase(kLossesTable, owed);
   for (const Place& place : walk.catalog.places(id, kMostLinks)) {
-    auto [handle, directory_lost, failed] = findAt(walk, id, place);
-    if (failed) step.count(kChangesCounter);
+    Found found = findAt(walk, id, place);
+    if (found.failed) step.count(kChangesCounter);
     // A directory that this pass has not come to was lost before, and not again.
-    if (directory_lost && ancestorsOf(walk, place.parent).reach_root) noteLoss(walk, place.parent, step);
-    if (!handle) continue;
+    if (found.directory_lost && ancestorsOf(walk, place.parent).reach_root) noteLoss(walk, place.parent, step);
+    if (!found.handle) continue;
     step.erase(kLossesTable, owed);
     const Attributes& attributes = record->attributes;
     return spawnFile(
-        walk, {.node = {std::move(*handle), kPass}, .type = attributes.type, .size = attributes.size, .alone = true},
+        walk, {.node = {std::move(*found.handle), kPass}, .type = attributes.type, .size = attributes.size, .alone = true},
         step);
   }
 }

@@ -182,12 +182,14 @@ Found findAt(Walk& walk, ObjectId id, const Place& place) {
   for (const DirectoryVisit& visit : visits) {
     std::unique_ptr<Directory> directory;
     Outcome outcome = walk.source.openDirectory(visit.node.handle, directory);
-    found.directory_lost &= outcome.code == Outcome::kAbsent;
+    const bool lost = outcome.code == Outcome::kAbsent;
+    found.directory_lost &= lost;
     Handle handle;
     FileType type = FileType::kUnknown;
     if (outcome.ok()) outcome = directory->lookUp(place.name, handle, type);
     if (outcome.ok() && handle.id == id) return {std::move(handle)};
     found.failed |= outcome.code == Outcome::kFailed;
+    found.gone |= !lost && (outcome.ok() || outcome.gone());
   }
   return found;
 }

@@ -104,11 +104,37 @@ uint32_t confirm(Walk& walk, ObjectId id, uint32_t links, std::vector<Sighting>&
   return linked ? std::max(links, confirmed) : links;
 }
 
+// Nothing tells a link that has been removed from one that has moved, and may have been seen again. So of the names that
+// a file has lost, it keeps the latest only if none is known to be left.
+void giveUpLostNames(Walk& walk, ObjectId id, std::vector<Sighting>& sightings, Step& step) {
+  std::vector<Sighting> lost;
+  bool has_name = false;
+  bool in_doubt = false;
+  std::erase_if(sightings, [&](const Sighting& each) {
+    const Found found = each.current ? findAt(walk, id, each.place) : Found{.gone = true};
+    has_name |= found.handle.has_value();
+    in_doubt |= found.directory_lost;
+    if (found.gone) lost.push_back(each);
+    return found.gone;
+  });
+  std::ranges::sort(lost, {}, [](const Sighting& each) { return std::pair(each.current, each.stamp); });
+  if (!has_name && !lost.empty()) {
+    sightings.push_back(lost.back());
+    lost.pop_back();
+  }
+  for (const Sighting& each : lost) {
+    giveUp(id, each, step);
+    putNote(step, {.reason = Note::kSlipped, .place = each.place});
+  }
+  if (in_doubt && sightings.size() > 1) putNote(step, {.reason = Note::kStillChanging, .id = id});
+}
+
 void settleFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord record, std::span<const OwnedRow> marks,
                 Step& step) {
   uint32_t links = std::max(record.attributes.links, 1U);
   for (const OwnedRow& mark : marks) links = std::max(links, decode<uint32_t>(ByteView(mark.key).substr(kIdBytes + 1)));
   std::vector<Sighting> sightings = sightingsOf(walk, id);
+  if (links > 1 && sightings.size() > 1) giveUpLostNames(walk, id, sightings, step);
   // No listing tells which of its names has moved, and the others must not suffer for it.
   if (std::ranges::count(sightings, true, &Sighting::current) > links) links = confirm(walk, id, links, sightings);
   const std::set<Place> unseen = sightings.size() > links ? judge.unseen(id) : std::set<Place>{};

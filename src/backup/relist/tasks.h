@@ -66,6 +66,7 @@ struct Found {
   std::optional<Handle> handle;  // unless the name no longer leads to the object
   bool directory_lost = false;   // the name's directory has left its path
   bool failed = false;           // an error hides what the name leads to
+  bool gone = false;             // the name is known to lead elsewhere, or nowhere
 };
 Found findAt(Walk& walk, ObjectId id, const Place& place);
 
