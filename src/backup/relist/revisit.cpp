@@ -22,7 +22,6 @@ void listAgain(Walk& walk, Node node, const DirectoryVisit& met, Step& step) {
   const Bytes owed = lossKey(id, LossRow::kOwedListing);
   node.listed_before = !walk.has_losses || !walk.table(kLossesTable).get(owed);
   if (!node.listed_before) step.erase(kLossesTable, owed);
-  if (goesByPath(walk, met)) node.policy = kPassVisitingAll;
   noteVisit(walk, {node, met.stamp, met.settled, met.by_path}, step);
   if (walk.state.base) spawnNames(walk, RelistTask::kOldNames, node, step);
   spawnListing(walk, {std::move(node)}, step);
@@ -41,6 +40,8 @@ void revisit(Walk& walk, const DirectoryVisit& met, const std::vector<DirectoryV
       putNote(step, still_changing);
       noteUnrest(node, Unrest::kChanged, step);
     }
+    const auto was_young = [&](const DirectoryVisit& visit) { return visit.stamp == met.stamp; };
+    if (goesByPath(walk, met) && !std::ranges::all_of(visits, was_young)) node.policy = kPassVisitingAll;
     for (const DirectoryVisit& visit : visits) step.erase(kVisitsTable, visitKey(visit));
     return listAgain(walk, std::move(node), met, step);
   }

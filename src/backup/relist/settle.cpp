@@ -169,6 +169,7 @@ bool dropIfLeftItsPath(Walk& walk, ObjectId id, Step& step) {
   const auto by_path = [&](const DirectoryVisit& visit) { return goesByPath(walk, visit); };
   if (std::ranges::none_of(visitsOf(walk, places[0].parent), by_path)) return false;
   giveUp(id, {places[0]}, step);
+  putNote(step, {.reason = Note::kSlipped, .place = places[0]});
   dropIfNameless(step, id);
   return true;
 }
