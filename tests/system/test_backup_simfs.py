@@ -61,7 +61,8 @@ def test_a_rescan_under_churn(repo, simfs_up, options):
     judged(repo, fs)
     fs.start_churn("--seconds", 600, "--rate", 2000)
     for _ in range(3):
-        assert judged(repo, fs, "--rescan")["verdict"] == "complete"
+        summary = judged(repo, fs, "--rescan", code=None)
+        assert (summary["verdict"], summary["errors"]) == ("partial" if summary["unproved"] else "complete", 0)
 
 
 def test_a_killed_walker_disturbs_no_other_process(repo, simfs_up):

@@ -159,12 +159,13 @@ class Pin {
     const auto is_excluded = [&](FileType type) { return walk_.filter.match(parent, listed.name, type, listed.id); };
     PinnedEntry entry{listed.type, listed.id, listed.number};
     if (entry.type != FileType::kUnknown && is_excluded(entry.type)) return true;
-    const ObjectId held = watched.doubted ? ObjectId{} : heldDirectory(parent, listed);
-    if (held) {
-      entry.id = held;
+    const std::optional<NameRow> row = walk_.catalog.name({parent.handle.id, listed.name});
+    if (!watched.doubted && row && seemsToBe(listed, *row)) {
+      entry.id = row->id;
     } else if (entry.type == FileType::kDirectory || entry.type == FileType::kUnknown) {
       Capture capture;
-      const Outcome outcome = directory.capture(listed, {.status_only = true}, capture);
+      const ObjectId known = row && row->type == FileType::kDirectory ? row->id : ObjectId{};
+      const Outcome outcome = directory.capture(listed, {.status_only = true, .known_id = known}, capture);
       if (outcome.code == Outcome::kMountPoint || outcome.code == Outcome::kHidden) return true;
       entry.type = capture.attributes.type;
       // Whatever else ails a file is for its reading to meet.
@@ -175,22 +176,18 @@ class Pin {
       if (!is_file) adopt({capture.handle, kPass, walk_.filter.rules().descend(parent.rules, listed.name)}, capture);
     }
     const bool is_directory = entry.type == FileType::kDirectory;
-    entry.is_new = !isHeld(walk_, {parent.handle.id, listed.name}, entry) ||
+    entry.is_new = !isHeld(walk_, row, entry) ||
                    (is_directory && visitsOf(walk_, entry.id).empty());
     if (entry.is_new || is_directory) kept_entries_ += entries.emplace(listed.name, entry).second;
     return true;
   }
 
-  // The catalog's subdirectory, if the entry seems to be that. This saves a call, and the sweep checks it.
-  ObjectId heldDirectory(const Node& parent, const DirectoryEntry& listed) {
-    const std::optional<NameRow> held =
-        listed.type == FileType::kDirectory ? walk_.catalog.name({parent.handle.id, listed.name}) : std::nullopt;
-    if (!held || held->excluded || held->type != listed.type || visitsOf(walk_, held->id).empty()) return {};
-    const auto watched = watched_.find(held->id);
-    if (watched != watched_.end() && watched->second.lost) return {};
-    const bool same = listed.id ? listed.id == held->id
-                                : listed.number != 0 && listed.number == walk_.source.numberOf(held->id);
-    return same ? held->id : ObjectId{};
+  // Whether the entry is the catalog's subdirectory. That saves a call, and the sweep checks it.
+  bool seemsToBe(const DirectoryEntry& listed, const NameRow& held) {
+    if (listed.type != FileType::kDirectory || held != NameRow{held.id, listed.type}) return false;
+    const auto watched = watched_.find(held.id);
+    if ((watched != watched_.end() && watched->second.lost) || visitsOf(walk_, held.id).empty()) return false;
+    return listed.id ? listed.id == held.id : listed.number != 0 && listed.number == walk_.source.numberOf(held.id);
   }
 
   // A subdirectory that the sweep would not find as the catalog has it is watched too.
@@ -216,8 +213,7 @@ class Pin {
 
 }  // namespace
 
-bool isHeld(Walk& walk, const Place& place, const PinnedEntry& entry) {
-  const std::optional<NameRow> held = walk.catalog.name(place);
+bool isHeld(Walk& walk, const std::optional<NameRow>& held, const PinnedEntry& entry) {
   if (!held || held->excluded || held->type != entry.type) return false;
   if (entry.id) return entry.id == held->id;
   const uint64_t number = walk.source.numberOf(held->id);

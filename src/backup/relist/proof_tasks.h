@@ -40,8 +40,8 @@ struct PinnedEntry {
   bool is_new = false;  // to the catalog, under this name
 };
 
-// Whether the catalog has this entry, as far as a listing can tell.
-bool isHeld(Walk& walk, const Place& place, const PinnedEntry& entry);
+// Whether the row is of this entry, as far as a listing can tell.
+bool isHeld(Walk& walk, const std::optional<NameRow>& held, const PinnedEntry& entry);
 
 // Follows one directory's stamp until it would show a change. A source can tell that only if the clocks agree, but a
 // stamp that has stood for long enough is settled by any clock.

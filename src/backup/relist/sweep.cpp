@@ -94,7 +94,7 @@ class Sweep {
   void ask(const DirectoryEntry& entry, const std::vector<DirectoryVisit>& visits) {
     Node node = visits.back().node;
     Capture capture;
-    const CaptureRequest status{.status_only = true};
+    const CaptureRequest status{.status_only = true, .known_id = entry.id};
     const Outcome outcome = directory_ ? directory_->capture({entry.name, entry.type}, status, capture)
                                        : walk_.source.capture(node.handle, entry.type, status, capture);
     if (isExcused(walk_, entry.id, outcome)) return;
@@ -193,7 +193,7 @@ void runCheckPinned(Walk& walk, const KeyRange& range, Step& step) {
     if (!isEntered(walk, directory.handle.id)) return step.count(kSpoiledCounter);
     // A file that keeps moving can have dodged every lookup, but not the instant.
     for (const auto& [place, entry] : pinned) {
-      if (entry.type == FileType::kDirectory || isHeld(walk, place, entry)) continue;
+      if (entry.type == FileType::kDirectory || isHeld(walk, walk.catalog.name(place), entry)) continue;
       putNote(step, {.reason = Note::kSlipped, .place = place});
     }
   });
