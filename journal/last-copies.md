@@ -30,4 +30,8 @@ An unread file whose links have replaced *different* files gets no copy, since a
 Seed 37 of the trial of mounts then failed in about one run of four, with `doubled` or `split` under `complete`. A file had left a name and lived on
 elsewhere; the file that took the name vanished unread, and was given the first one's copy, which was then in the snapshot twice. Now a name gets the
 copy of its former file only if that file has no name left. With that, 0 of 60 repeats failed. The first guess, that the successor's other
-links spread the copy, was wrong: with that closed, 15 of 60 still failed. Only that seed shows it; there is no directed test yet.
+links spread the copy, was wrong: with that closed, 15 of 60 still failed.
+
+That rule was too wide, as a tester of sources showed: a name of a file with two links, saved by a rename, lost its copy because the other link lived on.
+Only a file that has *moved* leaves no copy now: one that has a name which it did not have, or whose directory has gone along.
+`LastCopy.OnlyAFileThatHasMovedLeavesNoneBehind` has both sides.

@@ -1,91 +1,43 @@
 #include "backup/last_copies.h"
 
-#include <ranges>
-
-#include "backup/seal.h"
+#include "backup/last_entries.h"
+#include "backup/predecessors.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kAtOnce = 16;
 constexpr size_t kMostLinks = 1024;
-constexpr size_t kChunksPerTask = 8192;
-// The copy is another file's, so it must never pass for this one's present contents.
-constexpr uint64_t kNoVersion = UINT64_MAX;
 
-struct ChunkCopy {
-  ObjectId to;
-  KeyRange range;  // in the last snapshot
-};
+Partitioning finding(size_t width) { return {LastCopyTask::kFindFiles, 512, kIdBytes, shareOf(width, 3)}; }
 
-Partitioning finding(size_t width) { return {SealTask::kFindLastCopies, 512, kIdBytes, shareOf(width, 3)}; }
-
-Table tonightsNotes(const Tables& tables, const BackupState& state) {
-  return newerThan(tableOf(tables, kNotesTable), state.base_stamp);
-}
-
-// Finds what the last snapshot had at a place of this one.
-class Predecessors {
- public:
-  explicit Predecessors(Walk& walk) : walk_(walk), last_(walk.last()) {}
-
-  ObjectId fileAt(const Place& place) { return entryOf(directoryFor(place.parent), place.name, FileType::kRegular); }
-
- private:
-  ObjectId entryOf(ObjectId directory, ByteView name, FileType type) {
-    const std::optional<NameRow> row = directory ? last_.name({directory, Bytes(name)}) : std::nullopt;
-    return row && !row->excluded && row->type == type ? row->id : ObjectId{};
-  }
-
-  ObjectId directoryFor(ObjectId id) {
-    if (const auto found = directories_.find(id); found != directories_.end()) return found->second;
-    if (walk_.state.base && last_.record(id)) return directories_[id] = id;
-    const std::optional<Bytes> path = walk_.catalog.path(id);
-    ObjectId directory = path ? last_.root : ObjectId{};
-    for (const auto name : std::views::split(path ? ByteView(*path) : ByteView(), '/')) {
-      directory = entryOf(directory, ByteView(name.begin(), name.end()), FileType::kDirectory);
-    }
-    return directories_[id] = directory;
-  }
-
-  Walk& walk_;
-  CatalogView& last_;
-  std::map<ObjectId, ObjectId> directories_;
-};
-
-void copyChunks(Walk& walk, ChunkCopy task, Step& step) {
-  size_t count = 0;
-  for (Cursor rows = walk.last().objects.scan(task.range); rows.row(); rows.next()) {
-    if (++count > kChunksPerTask) {
-      task.range.from = rows.row()->key;
-      return step.spawn(makeTask(SealTask::kCopyChunks, task));
-    }
-    step.put(kObjectsTable, idKey(task.to).append(rows.row()->key.substr(kIdBytes)), rows.row()->value);
-  }
+bool hasVanished(Walk& walk, ObjectId id) {
+  const std::optional<Note> skip = reasonToSkip(walk.table(kNotesTable), id, walk.state.base_stamp);
+  return skip && (skip->reason == Note::kVanished || skip->reason == Note::kSlipped);
 }
 
 void giveLastCopy(Walk& walk, Predecessors& predecessors, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> unread = walk.catalog.record(id);
   if (!unread || unread->data != ObjectRecord::kMissing || unread->attributes.type != FileType::kRegular) return;
   const std::vector<Place> places = walk.catalog.places(id, kMostLinks + 1);
-  std::set<ObjectId> formers;
-  for (const Place& place : places) formers.insert(predecessors.fileAt(place));
+  std::map<ObjectId, Place> formers;
+  for (const Place& place : places) {
+    const Place before{predecessors.directoryFor(place.parent), place.name};
+    formers.emplace(predecessors.fileIn(before.parent, before.name), before);
+  }
   formers.erase(ObjectId{});
   // All its names show one copy, and none may get that of another path.
   if (formers.size() != 1 || places.size() > kMostLinks) return;
-  const ObjectId former = *formers.begin();
-  // One that lives on under another name has lost no copy, and must not be stored twice.
-  if (former != id && !walk.catalog.places(former, 1).empty()) return;
-  std::optional<ObjectRecord> copy = walk.last().record(former);
-  if (!copy || copy->data == ObjectRecord::kMissing || (former != id && walk.isDamaged(former))) return;
+  const auto& [former, before] = *formers.begin();
+  if (former != id && predecessors.hasMoved(former, before)) return;
+  // A name that is gone itself needs no second copy of a file that its other links keep.
+  if (former != id && walk.state.base && walk.catalog.record(former) && hasVanished(walk, id)) return;
+  std::optional<ObjectRecord> copy = predecessors.copyOf(former);
+  if (!copy || (former != id && walk.isDamaged(former))) return;
   copy->old = true;
-  copy->settled = false;
-  copy->version = kNoVersion;
   copy->attributes.links = unread->attributes.links;
   copy->unfinished = unread->unfinished;
-  step.put(kObjectsTable, recordKey(id), encodeRecord(*copy));
-  if (copy->data != ObjectRecord::kChunked) return;
-  copyChunks(walk, {id, {chunkKey(former, copy->attempt, 0), chunkKey(former, copy->attempt, UINT64_MAX)}}, step);
+  predecessors.put(id, former, std::move(*copy), step);
 }
 
 void findLastCopies(Walk& walk, const KeyRange& range, Step& step) {
@@ -109,11 +61,14 @@ bool mayLackCopies(Planner& run) {
 
 void planLastCopies(Planner& run) {
   planPartitions(run.cache, tonightsNotes(run.stage.tables, run.state), finding(run.width), run.stage.tasks);
+  // What a repair has taken out must stay out.
+  if (run.state.repairs == 0 && run.state.failed_seals == 0) planLastEntries(run);
 }
 
 void addLastCopyTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(SealTask::kFindLastCopies, walk, findLastCopies);
-  kinds.add(SealTask::kCopyChunks, walk, copyChunks);
+  kinds.add(LastCopyTask::kFindFiles, walk, findLastCopies);
+  addChunkCopyTasks(kinds, walk);
+  addLastEntryTasks(kinds, walk);
 }
 
 }  // namespace sheaf

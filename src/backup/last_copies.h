@@ -2,6 +2,7 @@
 
 // Editors and rsync save a file by renaming a new one over it. If the new one cannot be read, for whatever reason, it
 // gets the copy that its path had in the last snapshot, marked as old. So a name keeps its last good version.
+// backup/last_entries.h does the same for directories.
 
 #include "backup/planner.h"
 #include "backup/walk/walk.h"

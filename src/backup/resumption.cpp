@@ -1,5 +1,6 @@
 #include "backup/resumption.h"
 
+#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -24,6 +25,13 @@ std::string patternsNotIn(const std::vector<Bytes>& patterns, const std::vector<
                      named < extra.size() ? fmt::format(" and {} more patterns", extra.size() - named) : "");
 }
 
+// The same date, or the same age.
+bool isSameTimeOption(const BackupParameters& begun, const BackupParameters& wanted) {
+  constexpr int64_t kSlackSeconds = 60;
+  const auto age = [](const BackupParameters& run) { return run.started.seconds - run.date->seconds; };
+  return begun.date == wanted.date || std::abs(age(begun) - age(wanted)) <= kSlackSeconds;
+}
+
 // Each completes "the run began".
 std::vector<std::string> differences(const BackupParameters& begun, const BackupParameters& wanted) {
   std::vector<std::string> found;
@@ -43,6 +51,9 @@ std::vector<std::string> differences(const BackupParameters& begun, const Backup
   compareFlag("--cross-mounts", begun.cross_mounts, wanted.cross_mounts);
   compareFlag("--recall", begun.recall, wanted.recall);
   compareFlag("--make-view", !begun.view.path.empty(), !wanted.view.path.empty());
+  compareFlag("--time", begun.date.has_value(), wanted.date.has_value());
+  if (begun.date && wanted.date && !isSameTimeOption(begun, wanted))
+    found.push_back(fmt::format("with --time {:%FT%TZ}", fmt::gmtime(static_cast<std::time_t>(begun.date->seconds))));
   // A run that reads more than is asked for will do.
   if (wanted.full) compareFlag("--full", begun.full, wanted.full);
   if (wanted.rescan) compareFlag("--rescan", begun.rescan || begun.full, wanted.rescan);

@@ -47,6 +47,52 @@ TEST(LastCopy, NoNameGetsThatOfAnother) {
   });
 }
 
+TEST(LastCopy, OnlyAFileThatHasMovedLeavesNoneBehind) {
+  for (int variant = 0; variant < 4; ++variant) {
+    const bool moves = variant & 1;
+    onSite(variant, {.logged = variant < 2}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId saved = filesystem.make({kRoot, "f"}, FileType::kRegular, true);
+      if (!moves) filesystem.link(saved, {kRoot, "g"});
+      const SnapshotRows before(site.repository, backUp(site).info);
+      if (moves) filesystem.rename({kRoot, "f"}, {kRoot, "g"});
+      const ObjectId fresh = filesystem.make({kTop, "new"}, FileType::kRegular, true);
+      filesystem.rename({kTop, "new"}, {kRoot, "f"});
+      filesystem.failing = [&](ObjectId id) { return id == fresh; };
+      SnapshotRows rows(site.repository, backUp(site, Verdict::kPartial).info);
+      EXPECT_EQ(rows.contents[rows.at({"g"})], before.contents.at(saved));
+      EXPECT_EQ(rows.contents.contains(fresh), !moves);
+    });
+  }
+}
+
+TEST(LastCopy, ANewDirectoryThatCannotBeListedHasTheEntriesOfItsPath) {
+  for (int variant = 0; variant < 8; ++variant) {
+    const bool rescans = variant & 1;
+    onSite(variant, {.logged = variant < 4}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 2);
+      const ObjectId below = makeFiles(filesystem, {directory, "below"}, 0);
+      const ObjectId large = filesystem.make({below, "large"}, FileType::kRegular, true);
+      const ObjectId linked = filesystem.make({directory, "linked"}, FileType::kRegular, variant & 2);
+      filesystem.link(linked, {kRoot, "link"});
+      const SnapshotRows before(site.repository, backUp(site).info);
+      filesystem.rename({directory, "1"}, {kRoot, "moved"});
+      filesystem.rename({kRoot, "d"}, {kTop, "old"});
+      const ObjectId fresh = makeFiles(filesystem, {kRoot, "d"}, 1);
+      filesystem.failing = [&](ObjectId id) { return id == fresh; };
+      for (int night = 0; night < 3; ++night) {
+        site.parameters.rescan = rescans && night > 0;
+        SnapshotRows rows(site.repository, backUp(site, Verdict::kPartial).info);
+        EXPECT_EQ(rows.contents[rows.at({"d", "0"})], before.contents.at(before.at({"d", "0"})));
+        EXPECT_EQ(rows.contents[rows.at({"d", "below", "large"})], before.contents.at(large));
+        EXPECT_EQ(rows.contents[rows.at({"d", "linked"})], before.contents.at(linked));
+        EXPECT_EQ(rows.contents.size(), before.contents.size() + 1) << "what has moved is there once";
+      }
+      filesystem.failing = [](ObjectId) { return false; };
+      EXPECT_FALSE(SnapshotRows(site.repository, backUp(site).info).records.contains(large));
+    });
+  }
+}
+
 TEST(LastCopy, SoHasOneThatAShortNightLeaves) {
   for (const bool logged : {true, false}) {
     int pending = 0;

@@ -1,0 +1,41 @@
+#pragma once
+
+// What the last snapshot had at the paths of this one, and the copying of its rows.
+
+#include "backup/walk/walk.h"
+#include "engine/task_kinds.h"
+
+namespace sheaf {
+
+enum class LastCopyTask : uint8_t { kFindFiles = kFirstSealKind + 24, kCopyChunks, kFindDirectories, kInherit };
+
+Table tonightsNotes(const Tables& tables, const BackupState& state);
+
+class Predecessors {
+ public:
+  explicit Predecessors(Walk& walk) : walk_(walk), last_(walk.last()) {}
+
+  // Zero if there was none.
+  ObjectId directoryFor(ObjectId id);
+  ObjectId fileIn(ObjectId former_directory, ByteView name) {
+    return entryOf(former_directory, name, FileType::kRegular);
+  }
+  // Whether the object, which had the place `former`, is in this snapshot under any name but its other old links.
+  // It has then lost no copy, and must not be stored twice.
+  bool hasMoved(ObjectId id, const Place& former);
+  // Its record, unless it was never read.
+  std::optional<ObjectRecord> copyOf(ObjectId former);
+  // Gives `id` the record, with the chunks of `former`. The copy never passes for the present contents of `id`.
+  void put(ObjectId id, ObjectId former, ObjectRecord copy, Step& step);
+
+ private:
+  ObjectId entryOf(ObjectId directory, ByteView name, FileType type);
+
+  Walk& walk_;
+  CatalogView& last_;
+  std::map<ObjectId, ObjectId> directories_;
+};
+
+void addChunkCopyTasks(TaskKinds& kinds, Walk& walk);
+
+}  // namespace sheaf

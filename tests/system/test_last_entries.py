@@ -1,0 +1,101 @@
+"""A directory that has a new id, and cannot be looked into, keeps what its path had."""
+
+import shutil
+
+import pytest
+
+from mounts import Local, needs_root, unmount
+from odd_sources import FEW, assert_restores_as, fill, held_at, listed, saved
+from programs import run
+from trees import write
+
+pytestmark = needs_root
+
+# The owner's rights alone.
+PLAIN = ("setpriv", "--bounding-set=-all", "--inh-caps=-all")
+
+
+@pytest.mark.parametrize("mode", [0o000, 0o400])
+def test_a_directory_that_a_copy_replaces_and_that_is_closed(repo, owned, mode):
+    tree = owned(Local, "ext4").path / "tree"
+    fill(tree / "d/below")
+    write(tree / "d/file", b"first")
+    repo.prefix = PLAIN
+    repo.backup(tree, *FEW)
+    before = repo.paths()
+    shutil.copytree(tree / "d", tree / "new")
+    shutil.rmtree(tree / "d")
+    (tree / "new").rename(tree / "d")
+    write(tree / "d/file", b"second")
+    (tree / "d").chmod(mode)
+    for _ in range(2):
+        repo.backup(tree, *FEW, code=3)
+        assert repo.paths() == before
+        assert saved(repo, "d/file", code=3) == b"first"
+    repo("check", "--read-data")
+    (tree / "d").chmod(0o755)
+    repo.backup(tree, *FEW)
+    assert_restores_as(repo, tree)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="known issue: an unreadable file whose links replace several saved files has no copy")
+def test_an_unreadable_file_whose_links_replace_two_files(repo, owned):
+    tree = owned(Local, "ext4").path / "tree"
+    repo.prefix = PLAIN
+    for name in "ab":
+        write(tree / name, name.encode())
+    repo.backup(tree, *FEW)
+    for name in "ab":
+        (tree / name).unlink()
+    write(tree / "a", b"new").chmod(0)
+    (tree / "b").hardlink_to(tree / "a")
+    repo.backup(tree, *FEW, code=3)
+    assert [saved(repo, name, code=3) for name in "ab"] == [b"a", b"b"]
+
+
+def by_view(home):
+    view = home.parent / "view"
+    return ("--make-view", f"btrfs -q subvolume snapshot -r {home} {view} && echo {view}",
+            "--release-view", f"btrfs subvolume delete {view}")
+
+
+def test_a_subvolume_that_the_first_view_leaves_out(repo, owned):
+    home = owned(Local, "btrfs").path / "home"
+    for subvolume in (home, home / "nested"):
+        run("btrfs", "subvolume", "create", subvolume)
+    fill(home / "nested/below")
+    repo.backup(home, "--cross-mounts", *FEW)
+    before = repo.paths()
+    for _ in range(3):
+        repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
+        assert (repo.paths(), listed(repo)) == (before, {b"nested"})
+    repo("check", "--read-data")
+    repo.backup(home, "--cross-mounts", *FEW)
+    assert_restores_as(repo, home)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="known issue: a mount that is away on the first night from a view loses its kept copy")
+def test_a_mount_that_is_away_on_the_first_night_from_a_view(repo, owned):
+    home = owned(Local, "btrfs").path / "home"
+    run("btrfs", "subvolume", "create", home)
+    (home / "disk").mkdir()
+    run("mount", "-t", "tmpfs", "none", home / "disk")
+    try:
+        fill(home / "disk")
+        repo.backup(home, "--cross-mounts", *FEW)
+    finally:
+        unmount(home / "disk")
+    before = repo.paths()
+    repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
+    assert repo.paths() == before
+
+
+def test_a_run_that_was_given_a_time_goes_on_only_with_that(repo, owned):
+    tree = fill(owned(Local, "ext4").path / "tree")
+    with held_at(write(tree / "held", b"x"), repo, tree, "--time", "2020-01-01T12:00Z") as backup:
+        backup.kill()
+    assert "with --time" in repo("backup", tree, code=2).stderr
+    assert "with --time 2020-01-01T12:00:00Z" in repo("backup", tree, "--time", "2020-01-02", code=2).stderr
+    repo.backup(tree, "--time", "2020-01-01T12:00Z")
