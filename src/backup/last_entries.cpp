@@ -41,7 +41,8 @@ void inheritEntry(Walk& walk, const Inheritance& task, const Place& before, cons
   step.put(kUnseenTable, idKey(place.parent), {});
   // Other links show the file as it is tonight.
   copy->old |= task.error != 0 || (walk.state.base && id != row.id);
-  if (copy->old) putNote(step, {.reason = task.error != 0 ? Note::kUnreadable : Note::kHidden, .id = id, .error = task.error});
+  if (copy->old)
+    putNote(step, {.reason = task.error != 0 ? Note::kUnreadable : Note::kHidden, .id = id, .error = task.error});
   if (task.error != 0) step.erase(kNotesTable, noteKey({.reason = Note::kLookupFailed, .place = place}));
   predecessors.put(id, row.id, std::move(*copy), step);
   if (row.type != FileType::kDirectory) return;

@@ -71,7 +71,7 @@ def test_a_subvolume_that_the_first_view_leaves_out(repo, owned):
         repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
         assert (repo.paths(), listed(repo)) == (before, {b"nested"})
     repo("check", "--read-data")
-    repo.backup(home, "--cross-mounts", *FEW)
+    repo.backup(home, "--cross-mounts", "--accept-new-filesystem", *FEW)
     assert_restores_as(repo, home)
 
 
