@@ -148,7 +148,9 @@ def check_runs_under_churn(repo, churn, source, copy, runs):
     churn.start()
     for number in range(runs):
         before = churn.changes.value
-        assert repo.backup(source, *FEW, *(["--full"] if number % 3 == 0 else []))["verdict"] == "complete"
+        summary = repo.backup(source, *FEW, *(["--full"] if number % 3 == 0 else []), code=None)
+        unproved = summary["proof"] == "relisting" and summary["unproved"]
+        assert (summary["verdict"], summary["errors"]) == ("partial" if unproved else "complete", 0)
         assert churn.changes.value > before
         shutil.rmtree(copy, ignore_errors=True)
         # A local directory takes no layouts, which makes the restore partial.
