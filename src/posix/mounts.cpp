@@ -4,6 +4,8 @@
 #include <libmount.h>
 #include <poll.h>
 
+#include <fstream>
+
 namespace sheaf::posix {
 namespace {
 
@@ -30,7 +32,6 @@ std::vector<Mount> listMounts() {
                       .root = text(mnt_fs_get_root(entry)),
                       .type = text(mnt_fs_get_fstype(entry)),
                       .device = text(mnt_fs_get_source(entry)),
-                      .keeps_atimes = !hasOption(entry, "noatime") && !hasOption(entry, "ro"),
                       .maps_owners = hasOption(entry, "idmapped"),
                       .parent = static_cast<uint64_t>(mnt_fs_get_parent_id(entry)),
                       .number = mnt_fs_get_devno(entry),
@@ -45,6 +46,12 @@ Mount mountOf(const Status& status) {
     if (mount.id == status.stx_mnt_id) return std::move(mount);
   }
   return {.id = status.stx_mnt_id};
+}
+
+std::string firstLine(const std::string& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  return line;
 }
 
 MountWatch::MountWatch() : table_(::open(kTable, O_RDONLY | O_CLOEXEC), O_RDONLY) {}

@@ -12,7 +12,6 @@ struct Mount {
   std::string root;  // the directory of the filesystem that shows at `point`
   std::string type;
   std::string device;
-  bool keeps_atimes = true;
   bool maps_owners = false;
   uint64_t parent = 0;           // the id of the mount that `point` lies on
   uint64_t number = 0;           // of the device
@@ -21,6 +20,9 @@ struct Mount {
 
 std::vector<Mount> listMounts();
 Mount mountOf(const Status& status);
+
+// Of a file in /proc or /sys. Empty if there is none.
+std::string firstLine(const std::string& path);
 
 // Tells when something has been mounted or unmounted.
 class MountWatch {

@@ -63,6 +63,8 @@ struct Capture {
   Duration pause{};
   // It was written while the view was made, so the view may show no state that it ever had.
   bool restless = false;
+  // Of a directory: no name comes or goes there without a new ctime.
+  bool dates_names = false;
 };
 
 struct EntryCapture {
@@ -98,6 +100,8 @@ struct SourceInfo {
   Trust trust;
   // True if every listed entry has its id and type, and none is a mount point.
   bool lists_ids = false;
+  // True if damage can make a listing leave names out with no error.
+  bool listings_may_be_short = false;
   // True if Directory::captureAll() has its entries in flight together, at less cost than a fiber for each.
   bool captures_together = false;
   // How many captures one process should have in flight.

@@ -84,6 +84,45 @@ TEST(Lustre, AHoleThatStaysIsAGapAndIsPassedOnlyOnceItIsOld) {
   });
 }
 
+TEST(Lustre, ARecordThatIsLostAtTheVeryEndIsAGap) {
+  playOnLustre([](Scene& scene, MemoryFilesystem&, MemoryLustre& lustre) {
+    scene.night(BackupMode::kFull);
+    lustre.loss_share = 1;
+    scene.create(kRoot, "unlogged");
+    EXPECT_EQ(scene.night(BackupMode::kRescan).info.files, 1);
+  });
+}
+
+// The change goes with its record, which no cut has reached.
+TEST(Lustre, ACrashThatUndoesWhatTheWalkHasSeenIsAGap) {
+  playOnLustre([](Scene& scene, MemoryFilesystem& fs, MemoryLustre& lustre) {
+    const ObjectId file = scene.create(kRoot, "file");
+    bool renamed = false;
+    bool crashed = false;
+    fs.before_call = [&](std::string_view call) {
+      if (call == "list" && !std::exchange(renamed, true))
+        lustre.unlogged([&] { fs.rename({kRoot, "file"}, {kRoot, "undone"}); });
+      if (call != "end" || !renamed || std::exchange(crashed, true)) return;
+      lustre.unlogged([&] { fs.rename({kRoot, "undone"}, {kRoot, "file"}); });
+      lustre.restart(1);
+    };
+    EXPECT_EQ(scene.rows(BackupMode::kFull).backlinks[file], named({"file"}));
+    EXPECT_TRUE(crashed);
+  });
+}
+
+TEST(Lustre, ACrashThatUndoesRecordsAfterTheLastNightsFirstCutIsAGap) {
+  playOnLustre([](Scene& scene, MemoryFilesystem& fs, MemoryLustre& lustre) {
+    const ObjectId file = scene.create(kRoot, "file");
+    scene.night(BackupMode::kFull);
+    fs.chgrp(file);
+    scene.during("refreshing", [&] { lustre.mark(); });
+    scene.night(BackupMode::kLog);
+    lustre.rollBack(0, 1);
+    EXPECT_THAT(reasonFor(scene, BackupMode::kRescan, Proof::kLog), HasSubstr("gap"));
+  });
+}
+
 TEST(Lustre, AMigratedTreeIsNotReadAgain) {
   playOnLustre([](Scene& scene, MemoryFilesystem& fs, MemoryLustre&) {
     const ObjectId top = scene.mkdir(kRoot, "top");

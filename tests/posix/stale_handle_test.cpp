@@ -56,6 +56,28 @@ POSIX_TEST(StaleHandles, ProveADeletionOnlyOnceTheNameHasGone) {
   EXPECT_GE(stale_answers, 5);
 }
 
+POSIX_TEST(StaleHandles, ProveNoDeletionFarFromTheRoot) {
+  const std::string name(250, 'd');
+  std::filesystem::path deep;
+  for (int level = 0; level < 8; ++level) deep /= name;
+  std::filesystem::create_directories(root_ / deep);
+  open();
+  if (!source_->info().trust.opensById()) GTEST_SKIP() << "needs root";
+  Handle handle = source_->info().root;
+  std::unique_ptr<Directory> directory;
+  for (int level = 0; level < 8; ++level) {
+    FileType type{};
+    ASSERT_TRUE(source_->openDirectory(handle, directory).ok());
+    ASSERT_TRUE(directory->lookUp(name, handle, type).ok());
+  }
+  all_stale = true;
+  EXPECT_FALSE(source_->openDirectory(handle, directory).gone());
+  EXPECT_EQ(captureBy(handle), Outcome::kFailed);
+  all_stale = false;
+  std::filesystem::remove(root_ / deep);
+  EXPECT_TRUE(source_->openDirectory(handle, directory).gone());
+}
+
 POSIX_TEST(StaleHandles, DirectoryIsOpenedByItsNameFirstAndByItsIdAfterARename) {
   std::filesystem::create_directories(root_ / "outer/inner");
   open();

@@ -110,6 +110,8 @@ class MemoryLustre::Devices : public posix::LustreDevices {
     return true;
   }
 
+  uint64_t instance(const Bytes& target) override { return logOf(target).instance; }
+
  private:
   Log& logOf(const Bytes& target) { return lustre_.logs_.at(target.back() - '0'); }
 
@@ -134,6 +136,12 @@ void MemoryLustre::deregister(size_t log) {
 void MemoryLustre::rollBack(size_t log, size_t records) {
   logs_[log].records.resize(logs_[log].records.size() - records);
   logs_[log].cleared = std::min<uint64_t>(logs_[log].cleared, logs_[log].records.size());
+}
+
+void MemoryLustre::unlogged(const std::function<void()>& change) {
+  const auto logging = std::exchange(filesystem_.log_elsewhere, [](const std::vector<Change>&) {});
+  change();
+  filesystem_.log_elsewhere = logging;
 }
 
 size_t MemoryLustre::heldRecords() const {

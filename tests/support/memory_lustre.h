@@ -23,6 +23,10 @@ class MemoryLustre {
   void deregister(size_t log);
   // As after a crash: their indexes are used again.
   void rollBack(size_t log, size_t records);
+  // The server's next start.
+  void restart(size_t log) { ++logs_[log].instance; }
+  // Makes a change of which nothing stays in the logs.
+  void unlogged(const std::function<void()>& change);
   size_t heldRecords() const;
 
   // For each record: that another is numbered before it, and is written later; that it is never written.
@@ -40,6 +44,7 @@ class MemoryLustre {
     std::vector<Bytes> records;  // empty in a hole
     uint64_t cleared = 0;
     bool registered = true;
+    uint64_t instance = 1;
   };
   struct Hole {
     size_t log = 0;

@@ -37,6 +37,16 @@ def test_lies_in_the_listing(repo, simfs_up):
         assert findings(caught) - {"count", "verdict"} == {kind}, lie
 
 
+def test_a_chain_that_is_longer_than_a_path_is_judged(repo, simfs_up, tmp_path):
+    filesystem = simfs_up("--sizes", "tiny", "--files", 1000, "--big-directory", 0, "--directory-files", 1,
+                          "--fanout", 1)
+    repo.backup(filesystem, "--jobs", 1, "--walkers", 2)
+    (tmp_path / "scratch").mkdir()
+    repo.env["TMPDIR"] = str(tmp_path / "scratch")
+    assert judge(repo, filesystem)["sampled_files"] > 100
+    assert os.listdir(tmp_path / "scratch") == []
+
+
 def test_a_snapshot_without_its_packs_fails(repo, simfs_up):
     filesystem = simfs_up("--files", 100, "--sizes", "small")
     repo.backup(filesystem, "--jobs", 1, "--walkers", 2)

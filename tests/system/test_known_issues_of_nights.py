@@ -109,25 +109,6 @@ def test_a_night_notices_any_lost_pack(repo, owned):
     assert repo("dump", "latest", "f64", code=None).out == b"64"
 
 
-@needs_root
-@known_issue("a listing that ext4 cuts short without an error is taken for deletions")
-def test_a_directory_whose_ctime_stands_loses_no_file(repo, owned):
-    disk = owned(Local, "ext4")
-    run("umount", disk.path)
-    run("mkfs.ext4", "-qF", "-b", 4096, "-O", "^metadata_csum", disk.image)
-    disk.mount()
-    for number in range(2000):
-        write(disk.path / "tree" / f"f{number}")
-    repo.backup(disk.path / "tree", *JOBS)
-    run("umount", disk.path)
-    # The length of the first entry in one of the directory's blocks.
-    with open(disk.image, "r+b") as image:
-        image.seek(int(run("debugfs", "-R", "bmap /tree 2", disk.image).stdout) * 4096 + 5)
-        image.write(b"\x55")
-    disk.mount()
-    assert repo.backup(disk.path / "tree", *JOBS, code=None)["files"] == 2000
-
-
 @known_issue("without a log, a moved name of a file that has had two links can be stored twice", strict=False)
 def test_a_name_that_moves_is_stored_once(repo, tmp_path):
     source, dice, done = tmp_path / "source", random.Random(1), threading.Event()

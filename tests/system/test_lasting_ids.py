@@ -16,11 +16,11 @@ pytestmark = needs_root
 class Image:
     """A squashfs whose files all have one time, and their names for contents."""
 
-    def __init__(self, folder, path, *names):
+    def __init__(self, folder, path, *names, size=0):
         require("mksquashfs", "it is in Debian's squashfs-tools")
         self.path = path
         for name in names:
-            write(folder / "files" / name, name.encode())
+            write(folder / "files" / name, name.encode().ljust(size))
         run("mksquashfs", folder / "files", folder / "image", "-all-time", 0, "-quiet")
         path.mkdir(parents=True, exist_ok=True)
         run("mount", folder / "image", path)
@@ -34,14 +34,35 @@ def tree(owned):
     return fill(owned(Local, "ext4").path / "tree", 1)
 
 
-@pytest.mark.parametrize("crossed", [False, True])
-def test_an_image_that_is_built_again_gets_its_own_bytes(repo, owned, tree, crossed):
+@pytest.mark.parametrize("crossed, size", [(False, 0), (True, 0), (False, 4096)])
+def test_an_image_that_is_built_again_gets_its_own_bytes(repo, owned, tree, crossed, size):
     source = (tree, "--cross-mounts") if crossed else (tree / "image",)
     for names in (["b", "c", "d", "e/f"], ["a", "b", "c", "e/f"], ["a", "b/f", "c", "e"]):
-        image = owned(Image, tree / "image", *names)
+        image = owned(Image, tree / "image", *names, size=size)
         repo.backup(*source, *FEW)
         assert_restores_as(repo, source[0])
         image.stop()
+
+
+def test_an_image_that_stays_mounted_is_not_read_again(repo, owned, tmp_path):
+    image = owned(Image, tmp_path / "image", *map(str, range(64)), size=MIB).path
+    repo.backup(image, *FEW)
+    # At this rate it would take 17 minutes.
+    assert repo.start("backup", image, *FEW, "--max-rate", "64K").wait(0, 60).summary["files_read"] == 0
+
+
+def test_a_file_of_an_image_that_is_too_large_to_hash_keeps_its_version(repo, owned, tmp_path):
+    image = owned(Image, tmp_path / "image", "file", size=257 * MIB).path
+    assert [repo.backup(image, *FEW)["files_read"] for _ in range(2)] == [1, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: without lasting ids, links are not told")
+def test_hard_links_without_lasting_ids_come_back_linked(repo, owned, tmp_path):
+    mock = owned(Quirky, "lookup-numbers")
+    os.link(write(mock.shown / "one", b"text"), mock.shown / "two")
+    repo.backup(mock.path, *FEW)
+    repo("restore", "latest", tmp_path / "copy", *FEW, code=None)
+    assert (tmp_path / "copy/one").samefile(tmp_path / "copy/two")
 
 
 def test_an_overlay_of_several_filesystems_keeps_their_files_apart(repo, owned, tmp_path, request):

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from mounts import needs_root, unmount
-from odd_sources import FEW, saved
+from odd_sources import FEW, held_at, saved
 from programs import BIN, run
 from trees import MIB, write
 
@@ -97,6 +97,30 @@ def test_a_logged_open_for_writing_is_a_change(repo, lustre):
     assert saved(repo, "results") == b"today"
 
 
+def test_a_file_is_watched_from_its_logged_open_to_its_close(repo, lustre):
+    file = write(lustre.path / "results", b"last week")
+    lustre.night(days_old=5)
+    lustre.record(OPEN, fid(file), flags=FOR_WRITING)
+    for _ in range(2):
+        lustre.night(days_old=5)
+    write(file, b"after an idle week")
+    assert lustre.night(days_old=5)["mode"] == "log"
+    assert saved(repo, "results") == file.read_bytes()
+
+
+def test_a_server_that_starts_again_during_the_run_has_the_tree_walked_again(repo, lustre):
+    imports = lustre.devices / "imports"
+    state = "import:\n    connect_data:\n       flags: 0x1\n       instance: %d\n"
+    own = write(imports / "lustre/mdc/mock-MDT0000-mdc-ffff0001/import", (state % 7).encode())
+    repo.prefix[4] = f"mount --bind {imports} /proc/fs && {repo.prefix[4]}"
+    undone = write(lustre.path / "undone", b"text")
+    with held_at(undone, repo, lustre.path, "--changelog-user", "cl1", reads=0) as backup:
+        undone.rename(lustre.path / "file")
+        own.write_text(state % 8)
+    assert backup.wait().summary["proof"] == "log"
+    assert repo.paths() == [b"file", b"one", b"two"]
+
+
 @pytest.mark.parametrize("days_old, missed", [(0, 0), (5, 1)])
 def test_a_write_that_is_not_logged_counts_as_missed_unless_the_file_was_watched(repo, lustre, days_old, missed):
     file = write(lustre.path / "results", b"old")
@@ -115,6 +139,27 @@ def test_an_old_file_that_is_written_and_stays_open_is_saved(repo, lustre):
     write(file, b"today")
     lustre.night()
     assert saved(repo, "results") == b"today"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: Lustre logs no change of an access ACL")
+def test_an_access_acl_that_changes_with_no_record_is_saved(repo, lustre, tmp_path):
+    file = write(lustre.path / "results", b"text")
+    lustre.night(days_old=5)
+    run("setfacl", "-m", "user:1234:r", file)
+    lustre.night()
+    repo("restore", "latest", tmp_path / "copy", *FEW, code=None)
+    assert "user:1234:r" in run("getfacl", "-n", tmp_path / "copy/results").stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a client cannot see who else uses a user")
+def test_records_that_another_reader_of_the_same_user_has_yet_to_read_stay(lustre):
+    lustre.night()
+    for name in ("three", "four"):
+        (lustre.path / name).mkdir()
+        lustre.record(MKDIR, fid(lustre.path / name), fid(lustre.path), name)
+    lustre.night()
+    # The other reader has read the first two.
+    assert max(int(line.split(":")[2]) for line in (lustre.devices / "cleared").read_text().split()) <= 2
 
 
 def mirrored_layout():

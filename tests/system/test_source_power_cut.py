@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from mounts import SimfsMount, needs_root
 from odd_sources import FEW
 from programs import simfs
@@ -13,9 +11,7 @@ from trees import write
 pytestmark = needs_root
 
 
-@pytest.mark.xfail(strict=False, reason="known issue: only records that a run has read are checked for their loss")
 def test_a_change_that_the_walk_has_seen_and_a_power_cut_undoes_leaves_the_snapshots(repo, owned, simfs_up):
-    """It passes if the run happens to copy the log first, as it does every 10 s."""
     cluster = simfs_up("--preset", "empty", "--mds", 2, "--oss", 2)
     mount = owned(SimfsMount, cluster)
     for server, name in enumerate(("quick", "slow")):

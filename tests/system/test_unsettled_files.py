@@ -87,8 +87,7 @@ def test_a_file_in_a_writable_view_has_the_age_that_it_had_at_the_making(repo, o
     assert repo.backup(tree, *FEW)["files_read"] == 1
 
 
-@pytest.mark.parametrize("flags, reads", [(0, 2), (0, 130), pytest.param(os.O_NOATIME, 130, marks=pytest.mark.xfail(
-    strict=True, reason="known issue: a mapping that moves no atime can tear one night's copy of a large file"))])
+@pytest.mark.parametrize("flags, reads", [(0, 2), (0, 130), (os.O_NOATIME, 130), (os.O_NOATIME, 300)])
 def test_a_file_on_tmpfs_that_is_mapped_while_it_is_read_is_not_torn(repo, owned, flags, reads):
     file = write(owned(Local, "tmpfs").path / "file", b"o" * 32 * MIB)
     settle(file.parent)
@@ -136,6 +135,16 @@ def test_a_young_file_of_a_server_that_is_days_behind_is_read_again(repo, owned)
         os.utime(write(mock.shown / "file", text), then)
         repo.backup(mock.path, *FEW)
     assert saved(repo, "file") == b"new"
+
+
+def test_a_file_that_has_changed_is_young_however_far_its_server_is_behind(repo, owned):
+    mock = owned(Quirky, "lookup-numbers")
+    now = time.time()
+    for text, days in ((b"one", 9), (b"two", 3), (b"new", 3)):
+        os.utime(write(mock.shown / "file", text), (now - days * 86400,) * 2)
+        repo.backup(mock.path, *FEW)
+    assert saved(repo, "file") == b"new"
+    assert repo.backup(mock.path, *FEW)["files_read"] == 0
 
 
 def test_hashing_what_is_saved_of_a_tmpfs_takes_nothing_of_the_cap(repo, owned):

@@ -134,6 +134,15 @@ def test_what_the_view_holds_in_the_place_of_a_mount_is_saved(repo, owned, home)
     assert repo.backup(home, *made_by_command(home), *FEW)["files"] == 3
 
 
+def test_a_stray_file_beneath_a_mount_does_not_stand_for_it(repo, owned, home):
+    write(home / "project/README", b"not mounted")
+    write(owned(Local, "tmpfs", home / "project").path / "data", b"text")
+    repo.backup(home, *made_by_command(home), *FEW)
+    assert listed(repo) == {b"project"}
+    repo.backup(home, *made_by_command(home), *FEW, "--cross-mounts")
+    assert_restores_as(repo, home)
+
+
 def test_a_dated_snapshot_leaves_out_the_repository_in_its_subvolume(sheaf, home):
     sheaf.env["SHEAF_REPOSITORY"] = str(home / "a/repo")
     sheaf("init")

@@ -34,6 +34,12 @@ void carryIn(Planner& run, const Snapshot& last) {
   if (run.context.obeys(ChurnRule::kCarryOver)) carry(kCarriedPlaces, kDirtyPlaces);
 }
 
+// A crash after the last night may have undone its latest changes, and left its first cut standing.
+bool goOnFrom(Logs& logs, const LogsResume& last) {
+  return logs.continues(last.position) &&
+         (last.seen.empty() || last.seen == last.position || logs.continues(last.seen));
+}
+
 // Plans a stage that reads the logs.
 class Reading {
  public:
@@ -87,6 +93,7 @@ std::optional<std::string> openLogs(BackupContext& context, BackupState& state) 
   // The process that holds the lost registration may be asleep, so the lead makes one of its own.
   if (!own.persistent && state.restarts > 0) own.reader += "-" + own.epoch;
   Logs logs(context, own);
+  own.lives = logs.lives();
 
   const Snapshot* before = state.restarts == 0 ? predecessor(context, state) : nullptr;
   const Bytes left = before != nullptr ? decode<BackupResume>(before->resume).logs : Bytes();
@@ -95,7 +102,7 @@ std::optional<std::string> openLogs(BackupContext& context, BackupState& state) 
   if (left.empty()) {
     broken = own.persistent ? "the last snapshot has no place in the change log"
                             : "the source keeps no change log between runs";
-  } else if (auto last = decode<LogsResume>(left); last.logs == own.logs && logs.continues(last.position)) {
+  } else if (auto last = decode<LogsResume>(left); last.logs == own.logs && goOnFrom(logs, last)) {
     opened = std::move(last.position);
   } else {
     broken = "the change log has a gap since the last snapshot";
@@ -169,9 +176,11 @@ void readMovesSinceRanking(Planner& run) {
 }
 
 bool foundGap(Planner& run) {
-  const CatchUpState& state = run.state.catch_up;
+  CatchUpState& state = run.state.catch_up;
   Logs logs(run.context, state);
-  if (run.added(kGapsCounter) > 0) return true;
+  // The run sees changes long before it reads their records.
+  state.undone = state.undone || !logs.haveLivedSince(state.lives);
+  if (state.undone || run.added(kGapsCounter) > 0) return true;
   if (!std::ranges::all_of(state.to_check, [&](const Cut& cut) { return logs.continues(cut); })) return true;
   if (run.added(kRecordsCounter) == state.records_due) return false;
   fail(Fault::kFailed, "{} change log records were handled where {} were due", run.added(kRecordsCounter),
@@ -250,7 +259,8 @@ void endCatchUp(Planner& run) {
 
 Bytes resumeLogs(const BackupState& state) {
   const CatchUpState& own = state.catch_up;
-  return state.logged && own.persistent ? encode(LogsResume{own.logs, own.first, own.reader}) : Bytes();
+  if (!state.logged || !own.persistent || own.undone) return {};
+  return encode(LogsResume{own.logs, own.first, own.reader, own.to_check.empty() ? Cut() : own.to_check.back()});
 }
 
 void closeLogs(BackupContext& context, const BackupState& state) {

@@ -1,5 +1,7 @@
 #include "backup/catchup/logs.h"
 
+#include <algorithm>
+
 #include "base/retry.h"
 #include "repository/sealed_object.h"
 
@@ -51,6 +53,17 @@ bool Logs::continues(const Cut& cut) {
     if (!log_->continues(reader_, log, cut[log])) whole = false;
   });
   return whole;
+}
+
+std::vector<uint64_t> Logs::lives() {
+  std::vector<uint64_t> lives(names_.size());
+  for (size_t log = 0; log_ != nullptr && log < lives.size(); ++log) lives[log] = log_->life(log);
+  return lives;
+}
+
+bool Logs::haveLivedSince(const std::vector<uint64_t>& lives) {
+  return std::ranges::equal(lives, this->lives(),
+                            [](uint64_t then, uint64_t now) { return then == now || then == 0 || now == 0; });
 }
 
 bool Logs::read(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take) {

@@ -27,6 +27,9 @@ class Logs {
   std::optional<Cut> cut(const Cut& known = {});
   // Whether no log has lost or rewritten what came before its position.
   bool continues(const Cut& cut);
+  std::vector<uint64_t> lives();
+  // Whether no server is known to have had another life then.
+  bool haveLivedSince(const std::vector<uint64_t>& lives);
   // Hands over the changes in order, some at a time.
   bool read(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
   void clear(const Cut& cut);

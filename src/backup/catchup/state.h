@@ -30,6 +30,8 @@ struct CatchUpState {
   uint64_t unsettled = UINT64_MAX;  // directories, before the last round of giving first places
   uint32_t retakes = 0;             // of the cuts, since objects migrated after them
   bool arrivals_stale = false;      // the catalog may have gained some since kArrivals was written
+  std::vector<uint64_t> lives;      // ChangeLog::life() of each log, before the run looked at anything
+  bool undone = false;              // a server may have undone changes that the run has seen
 };
 
 // BackupResume::logs. Snapshots store it.
@@ -37,6 +39,7 @@ struct LogsResume {
   std::vector<Bytes> logs;
   Cut position;
   std::string reader;
+  Cut seen;  // the snapshot may have changes up to here. Empty in those of 0.3.0
 };
 
 }  // namespace sheaf

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/walk/absences.h"
 #include "backup/walk/write.h"
 #include "engine/partition.h"
 
@@ -28,12 +29,12 @@ std::vector<Entry> joinNames(Walk& walk, const NamesTask& task, std::vector<Dire
   const ObjectId id = task.directory.handle.id;
   const bool removes = task.complete && task.directory.policy.remove_missing;
   Cursor rows = walk.catalog.names.scan(task.range);
-  size_t removals = 0;
+  std::vector<Entry> lacking;
   // Moves the cursor up to `key`; an empty one is the end.
   const auto advance = [&](const Bytes& key) {
     const auto before = [&] { return rows.row() && (key.empty() || rows.row()->key < key); };
-    for (; removes && removals < kMostRemovals && before(); rows.next(), ++removals) {
-      removeName(task.directory.policy, parseNameKey(rows.row()->key), decodeName(rows.row()->value), step);
+    for (; removes && lacking.size() < kMostRemovals && before(); rows.next()) {
+      lacking.push_back({{parseNameKey(rows.row()->key).name}, decodeName(rows.row()->value), /*shown=*/false});
     }
     if (!before()) return;
     if (removes) {
@@ -50,6 +51,9 @@ std::vector<Entry> joinNames(Walk& walk, const NamesTask& task, std::vector<Dire
     rows.next();
   }
   advance({});
+  for (const Entry& gone : confirmAbsences(walk, task.directory, std::move(lacking), entries, step)) {
+    removeName(task.directory.policy, {id, gone.listed.name}, *gone.held, step);
+  }
   if (task.directory.policy != kRescanById) return entries;
   std::erase_if(entries, [&](const Entry& entry) {
     const DirectoryEntry& now = entry.listed;
@@ -60,7 +64,7 @@ std::vector<Entry> joinNames(Walk& walk, const NamesTask& task, std::vector<Dire
 
 void runRemoveNames(Walk& walk, NamesTask task, Step& step) {
   task.complete = true;
-  joinNames(walk, task, {}, step);
+  spawnBatches(walk, task.directory, joinNames(walk, task, {}, step), nullptr, step);
 }
 
 bool spawnNameRanges(Walk& walk, TableReader& table, AnyKind kind, const NamesTask& task, uint64_t rows, Step& step) {

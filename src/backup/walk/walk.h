@@ -72,6 +72,7 @@ class Walk {
   CatalogView& base();
   // The same, also in a run that does not build on it.
   CatalogView& last();
+  uint64_t baseRevision() { return context_.base(state).facts.revision; }
   bool isDamaged(ObjectId id) { return has_damage_ && table(kDamagedTable).get(idKey(id)); }
 
   ClosingSource& source;

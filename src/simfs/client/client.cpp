@@ -204,6 +204,10 @@ Errno Client::deregisterReader(uint32_t server, ByteView reader) {
   return logServer(server).call(LogRequest{LogRequest::kDeregister, reader});
 }
 
+Errno Client::logLife(uint32_t server, uint64_t& life) {
+  return logServer(server).call(LogRequest{LogRequest::kLife}, life);
+}
+
 Errno Client::logPoint(uint32_t server, ByteView reader, std::optional<uint64_t> index, LogPoint& point) {
   return logServer(server).call(LogRequest{LogRequest::kPoint, reader, index}, point);
 }

@@ -106,6 +106,8 @@ class Client {
   // ERANGE: that part has been cleared, or lies beyond the end.
   Errno registerReader(uint32_t server, ByteView reader);  // one that exists stays as it is
   Errno deregisterReader(uint32_t server, ByteView reader);
+  // A number that changes when the server has lost power, and with it perhaps its latest changes.
+  Errno logLife(uint32_t server, uint64_t& life);
   // The point at `index`, or at the end.
   Errno logPoint(uint32_t server, ByteView reader, std::optional<uint64_t> index, LogPoint& point);
   // Appends the first records of [from, to): at least one, and some thousands at most.

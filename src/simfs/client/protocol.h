@@ -139,7 +139,7 @@ struct ListHead {
 
 struct LogRequest {
   static constexpr Op kOp = Op::kLog;
-  enum Verb : uint8_t { kRegister, kDeregister, kPoint, kRead, kClear, kLoseTail, kDropReaders, kLogOpenFiles };
+  enum Verb : uint8_t { kRegister, kDeregister, kPoint, kRead, kClear, kLoseTail, kDropReaders, kLogOpenFiles, kLife };
   Verb verb = kPoint;
   ByteView reader;
   std::optional<uint64_t> index;

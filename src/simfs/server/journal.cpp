@@ -4,6 +4,9 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <fstream>
+
+#include "base/fiber.h"
 
 namespace sheaf::simfs {
 namespace {
@@ -21,18 +24,36 @@ uint64_t checksumOf(ByteView entries) { return XXH3_64bits(entries.data(), entri
 }  // namespace
 
 Journal::Journal(const std::filesystem::path& path)
-    : path_(path), file_(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644)) {
-  if (!file_) failSystem("cannot open " + path_);
+    : path_(path),
+      file_(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644)),
+      mark_file_(open((path_ + ".life").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644)) {
+  if (!file_ || !mark_file_) failSystem("cannot open " + path_);
   flushed_ = std::filesystem::file_size(path);
 }
 
 void Journal::replay(const BlockVisitor& visit) {
   uint64_t offset = 0;
   for (uint64_t next = 0; (next = readBlocks(offset, visit)) != offset;) offset = next;
-  if (offset == flushed_) return;
-  fmt::print(stderr, "simfs: dropping {} torn bytes from the end of {}\n", flushed_ - offset, path_);
-  if (ftruncate(file_.get(), static_cast<off_t>(offset)) != 0) failSystem("cannot truncate " + path_);
-  flushed_ = offset;
+  if (offset != flushed_) {
+    fmt::print(stderr, "simfs: dropping {} torn bytes from the end of {}\n", flushed_ - offset, path_);
+    if (ftruncate(file_.get(), static_cast<off_t>(offset)) != 0) failSystem("cannot truncate " + path_);
+    flushed_ = offset;
+  }
+  goOnWithLife();
+}
+
+void Journal::goOnWithLife() {
+  std::string boot_id;
+  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot_id);
+  const uint64_t boot = checksumOf(boot_id);
+  const bool marked = pread(mark_file_.get(), &mark_, sizeof mark_, 0) == sizeof mark_;
+  if (!marked || mark_.boot != boot || mark_.flushed > flushed_) mark_ = {boot, randomNumber() | 1};
+  writeMark();
+}
+
+void Journal::writeMark() {
+  mark_.flushed = flushed_;
+  if (pwrite(mark_file_.get(), &mark_, sizeof mark_, 0) != sizeof mark_) failSystem("cannot write beside " + path_);
 }
 
 uint64_t Journal::readBlocks(uint64_t offset, const BlockVisitor& visit) const {
@@ -81,6 +102,7 @@ void Journal::flush() {
   }
   flushed_ += block_.size();
   block_.clear();
+  writeMark();
 }
 
 void Journal::sync() const {

@@ -73,15 +73,28 @@ class Journal {
   // Makes what was flushed before the call safe against a loss of power. Any thread may call it.
   void sync() const;
 
+  // Another one after each start at which something that had been flushed may have been missing. Never zero.
+  uint64_t life() const { return mark_.life; }
   uint64_t flushed() const { return flushed_; }
   // The offset after the last entry.
   uint64_t end() const { return flushed_ + block_.size(); }
 
  private:
+  // Kept beside the journal and never synced, so that it holds only until the machine starts again.
+  struct Mark {
+    uint64_t boot = 0;
+    uint64_t life = 0;
+    uint64_t flushed = 0;
+  };
+
   void append(Note note);
+  void goOnWithLife();
+  void writeMark();
 
   std::string path_;
   Descriptor file_;
+  Descriptor mark_file_;
+  Mark mark_;
   uint64_t flushed_ = 0;
   Bytes block_;
   Bytes entry_;

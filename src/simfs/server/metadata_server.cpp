@@ -114,6 +114,10 @@ Errno MetadataServer::list(const List& request, Bytes& out) const {
 }
 
 Errno MetadataServer::serveLog(const LogRequest& request, Bytes& out) {
+  if (request.verb == LogRequest::kLife) {
+    Encoder(out).put(journal_.life());
+    return 0;
+  }
   const Errno error = log_.serve(request, out);
   const bool reads = request.verb == LogRequest::kPoint || request.verb == LogRequest::kRead;
   if (error == 0 && !reads) journal_.add(Note::kLogRequest, request);

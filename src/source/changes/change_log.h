@@ -73,6 +73,9 @@ class ChangeLog {
                                        std::vector<Change>& changes) = 0;
   // Whether the log still continues from `position`, which has not been cleared past.
   virtual bool continues(const std::string& reader, size_t log, LogPosition position) = 0;
+  // Changes whenever the log's server may have lost its latest changes together with their records, as by a loss of
+  // power. Zero if that cannot be told.
+  virtual uint64_t life(size_t /*log*/) { return 0; }
   // Lets the log drop the records before `index`.
   virtual void clear(const std::string& reader, size_t log, uint64_t index) = 0;
 };

@@ -19,6 +19,9 @@ constexpr int64_t kLastingHoleSeconds = 3600;
 // Rule 3 needs a record before the one that rule 1 keeps.
 constexpr uint64_t kLeastPosition = 2;
 constexpr size_t kRecordsPerRead = 4096;
+// Users are numbered from 1.
+constexpr const char* kNoUser = "cl0";
+constexpr uint64_t kFarAhead = uint64_t{1} << 40;
 
 // The records of one log, one at a time.
 class Records {
@@ -78,8 +81,8 @@ class LustreLog : public ChangeLog {
             "-i {} DIR && rmdir DIR`",
             target, std::stoul(target.substr(target.rfind('T') + 1), nullptr, 16));
       }
-      if (!fillHoles(target, scan))
-        return fmt::format("the change log of {} has lately lost record {}", target, *scan.hole);
+      if (const std::optional<uint64_t> lost = awaitHoles(target, scan))
+        return fmt::format("the change log of {} has lately lost record {}", target, *lost);
     }
     return std::nullopt;
   }
@@ -114,6 +117,8 @@ class LustreLog : public ChangeLog {
   bool continues(const std::string& /*reader*/, size_t log, LogPosition position) override {
     return isAt(Records(*devices_, logs().at(log), position.index).next(), position);
   }
+
+  uint64_t life(size_t log) override { return devices_->instance(logs().at(log)); }
 
   void clear(const std::string& reader, size_t log, uint64_t index) override {
     const std::optional<std::string> user = userOf(reader, log);
@@ -179,22 +184,35 @@ class LustreLog : public ChangeLog {
     return scanOn(records, {}, wallClock().seconds - kLastingHoleSeconds);
   }
 
-  // Waits for every hole below the scan's end, without raising that: a busy log always has a newer one.
-  bool fillHoles(const Bytes& target, const Scan& scan) {
-    if (!scan.hole) return true;
-    uint64_t next = *scan.hole;
-    for (Duration pause = kFirstPause, waited{}; waited < kHolePatience; waited += pause, pause *= 2) {
+  // At least the highest index that had been given out when this was called. A server checks the index of a clear
+  // before its user, so one for no user tells that, and lets go of nothing.
+  uint64_t lastNumbered(const Bytes& target, uint64_t known) {
+    const auto numbered = [&](uint64_t index) { return !devices_->clear(target, kNoUser, index); };
+    if (!numbered(known + 1) || numbered(known + kFarAhead)) return known;
+    uint64_t step = 1;
+    for (++known; numbered(known + step); step *= 2) known += step;
+    while ((step /= 2) > 0) known += numbered(known + step) ? step : 0;
+    return known;
+  }
+
+  // Waits for every record that has its number by now, and for no later one: a busy log always has a newer hole.
+  // Returns the first that does not come.
+  std::optional<uint64_t> awaitHoles(const Bytes& target, const Scan& scan) {
+    const uint64_t last = lastNumbered(target, scan.end.index);
+    uint64_t next = scan.hole.value_or(scan.end.index + 1);
+    for (Duration pause = kFirstPause, waited{}; next <= last; waited += pause, pause *= 2) {
+      if (waited >= kHolePatience) return next;
       sleepFor(pause);
       Records records(*devices_, target, next);
-      for (auto record = records.next(); record && record->index == next; record = records.next()) {
-        if (++next > scan.end.index) return true;
-      }
+      for (std::optional<LustreRecord> record; next <= last && (record = records.next()) && record->index == next;)
+        ++next;
     }
-    return false;
+    return std::nullopt;
   }
 
   std::optional<LogPosition> endOf(const std::string& reader, size_t log, const Scan& scan) {
-    const bool whole = scan.end.index >= kLeastPosition && fillHoles(logs().at(log), scan) && isRegistered(reader, log);
+    const bool whole =
+        scan.end.index >= kLeastPosition && !awaitHoles(logs().at(log), scan) && isRegistered(reader, log);
     return whole ? std::optional(scan.end) : std::nullopt;
   }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 
 #include "base/fiber.h"
 #include "posix/node.h"
@@ -75,12 +76,27 @@ class Devices : public LustreDevices {
     bool registered = true;
     offload([&] {
       const Descriptor device = openDevice(target, O_WRONLY);
-      // EINVAL says that the user has cleared more than that.
+      // EINVAL says that the user has cleared more than that, or that the log has not got so far.
       if (::write(device.get(), command.data(), command.size()) >= 0 || errno == EINVAL) return;
       if (errno != ENOENT) failOn(target);
       registered = false;
     });
     return registered;
+  }
+
+  // Each mount has an import of its own. They lie in /proc up to 2.16.
+  uint64_t instance(const Bytes& target) override {
+    uint64_t highest = 0;
+    for (const char* folder : {"/proc/fs/lustre/mdc", "/sys/kernel/debug/lustre/mdc"}) {
+      std::error_code error;
+      for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
+        if (!entry.path().filename().native().starts_with(target + "-mdc-")) continue;
+        std::ifstream import(entry.path() / "import");
+        for (std::string word; import >> word && word != "instance:";) continue;
+        if (uint64_t number = 0; import >> number) highest = std::max(highest, number);
+      }
+    }
+    return highest;
   }
 
  private:

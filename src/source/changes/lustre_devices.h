@@ -26,8 +26,11 @@ class LustreDevices {
   virtual std::vector<Bytes> targets() = 0;
   // From the record `index`, or the first after it that can be read. That may cost a scan of many before it.
   virtual std::unique_ptr<Stream> open(const Bytes& target, uint64_t index) = 0;
-  // Lets go of the records up to `index`, inclusive, unless the user has done so. False if there is no such user.
+  // Lets go of the records up to `index`, inclusive, unless the user has done so. False if there is no such user,
+  // unless the server has yet to give that index out.
   virtual bool clear(const Bytes& target, const std::string& user, uint64_t index) = 0;
+  // A number that rises each time that the target is mounted, as of this client's last request to it. Zero if unknown.
+  virtual uint64_t instance(const Bytes& target) = 0;
 };
 
 // Null if this process may not use the devices of the mount's filesystem.

@@ -107,11 +107,11 @@ std::vector<Change> changesOf(const Fields& record, uint16_t flags) {
       }
       return {from == to ? Change{.id = source} : Change{.id = source, .from = from, .to = to}};
     }
-    // A write makes no record.
+    // A write makes no record. Where the mask has opens, each that is logged gets one close.
     case kOpen:
     case kClose:
       if ((flags & kWasWritable) == 0) return {};
-      return {{.id = target}};
+      return {{.kind = type == kOpen ? Change::kOpenedForWriting : Change::kClosedAfterWriting, .id = target}};
     // Another reader may have asked for these, which the backup's own reading causes too.
     case kMark:
     case kAccessTime:

@@ -6,6 +6,9 @@
 
 namespace sheaf::posix {
 
+// Of each subvolume.
+constexpr uint64_t kBtrfsRootInode = 256;
+
 // It holds no device number.
 // `node` is any object on it.
 Bytes filesystemName(const Mount& mount, const Traits& traits, const Node& node);

@@ -10,7 +10,6 @@
 namespace sheaf::posix {
 namespace {
 
-constexpr uint64_t kBtrfsRootInode = 256;
 constexpr int kProbeTries = 4;
 
 // The filesystem's name, then the root's id.

@@ -88,6 +88,9 @@ void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureR
     readAttributes(tree, found, capture);
   }
   capture.version = version.number;
+  const Traits& traits = found.parts->traits();
+  const bool on_disk = traits.known && !traits.image && found.status.stx_dev_major != 0;
+  capture.dates_names = traits.local ? traits.handles != Traits::kOverlay : on_disk;
   // Nor must the next run take the xattrs from this one.
   capture.settled =
       version.settled && (capture.lacks == 0 || (capture.lacks == EOVERFLOW && capture.attributes.xattrs.empty()));
@@ -155,7 +158,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
 void finishCapture(const Found& file, const Version& version, Capture& capture) {
   const Versions& versions = *file.parts->versions;
   if (capture.contents && version.second_read) requireSameContents(file, capture.attributes.size, *capture.contents);
-  if (!versions.holds(file.node, version.number)) refuse(Outcome::kBusy);
+  if (!versions.holds(file.node, version.number, {0, capture.attributes.size})) refuse(Outcome::kBusy);
   if (capture.contents && version.by_contents)
     capture.version = versions.numberWith(*capture.contents, capture.version);
 }
@@ -175,7 +178,7 @@ Contents readVersion(Found& file, std::optional<uint64_t> version, Span range, u
   const uint64_t size = parts.traits().known || end <= file.status.stx_size ? file.status.stx_size : readableSize(file);
   if (!version && size < end) refuse(Outcome::kBusy);
   Contents contents = readRange(file, size, range, next_data);
-  if (version && !parts.versions->holds(file.node, *version)) refuse(Outcome::kBusy);
+  if (version && !parts.versions->holds(file.node, *version, range)) refuse(Outcome::kBusy);
   return contents;
 }
 

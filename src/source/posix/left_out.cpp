@@ -1,8 +1,5 @@
 #include "source/posix/left_out.h"
 
-#include "posix/dispatcher.h"
-#include "posix/listing.h"
-
 namespace sheaf::posix {
 
 LeftOut::LeftOut(const Node& view_root, const View& view) {
@@ -11,10 +8,6 @@ LeftOut::LeftOut(const Node& view_root, const View& view) {
     const Node stand_in = view_root.openBeneath(path, O_PATH);
     if (!stand_in || stand_in.mountId() != view_root.mountId()) continue;
     const Status status = stand_in.status(AT_STATX_DONT_SYNC);
-    // Or it may hold what that mount shows, as with a bind mount or a snapshot that was put there.
-    bool empty = status.stx_size == 0;
-    if (S_ISDIR(status.stx_mode) && !Dispatcher::guarded([&] { empty = isEmpty(stand_in); }).ok()) continue;
-    if (!empty) continue;
     paths_.insert(path);
     stand_ins_.insert({status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
   }

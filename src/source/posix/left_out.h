@@ -8,7 +8,7 @@
 
 namespace sheaf::posix {
 
-// The mounts below a live source that its view lacks. In their places the view shows something empty.
+// The mounts below a live source that its view lacks. In their places the view shows what they cover.
 // It does not change once made, so any thread may use it.
 class LeftOut {
  public:

@@ -219,6 +219,7 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
   info_ = {.identity = connection_.identity(),
            .root = first_->root().handle,
            .trust = trustOf(first_->parts(), log_.get(), options),
+           .listings_may_be_short = true,
            .width = connection_.width()};
   if (const std::optional<ViewFacts>& view = first_->parts().view)
     info_.made = view->making.ended.value_or(view->making.began);

@@ -101,8 +101,9 @@ Tree::Tree(const SourceOptions& options, const Traits* traits) : cross_mounts_(o
 Trail Tree::trailTo(const Found& directory, ByteView name) const {
   const Trail& above = directory.trail;
   if (!opens_by_id_) return {{}, joinPath(above.path, name), above.volume, above.mount_end};
-  if (!above.start || above.path.size() > kLongestTrail) return {directory.handle.id, Bytes(name), above.volume};
-  return {above.start, joinPath(above.path, name), above.volume};
+  if (!above.start) return {directory.handle.id, Bytes(name), above.volume};
+  if (above.path.size() > kLongestTrail) return {directory.handle.id, Bytes(name), above.volume, 0, /*far=*/true};
+  return {above.start, joinPath(above.path, name), above.volume, 0, above.far};
 }
 
 Found Tree::find(const Found& directory, const Bytes& name, Opening opening) const {
@@ -174,7 +175,11 @@ Outcome Tree::findAt(const Hint& hint, ObjectId id, Opening opening, Found& foun
     if (!mayBeGone(outcome) || hint.trail.start == hint.parent) return outcome;
   }
   const Node& start = directory(hint.trail.start);
-  if (!start) return errno == ESTALE || errno == ENOENT ? Outcome{Outcome::kAbsent} : Outcome{Outcome::kFailed, errno};
+  if (!start) {
+    // No name is left to ask. What a walk from the root has met is not given up on a stale handle's word.
+    const Outcome failure{Outcome::kFailed, errno};
+    return mayBeGone(failure) && !hint.trail.far ? Outcome{Outcome::kAbsent} : failure;
+  }
   return Dispatcher::guarded([&] { found = follow(start, hint.trail, id, opening); });
 }
 

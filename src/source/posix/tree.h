@@ -18,6 +18,7 @@ struct Trail {
   Bytes path;
   uint32_t volume = 0;     // Volume::number() of its mount; 0 at a mount point that is not crossed
   uint64_t mount_end = 0;  // so many bytes of `path` lead to that mount
+  bool far = false;        // the way from the root to `start` was too long to keep
 };
 
 // An open object. A regular file is open for reading unless `unreadable` tells why not.

@@ -4,13 +4,13 @@
 #include <sys/statvfs.h>
 #include <xxhash.h>
 
-#include <fstream>
 #include <set>
 
 #include "base/codec.h"
 #include "base/process.h"
 #include "posix/dispatcher.h"
 #include "posix/listing.h"
+#include "source/identity/filesystem.h"
 #include "source/posix/crossings.h"
 #include "source/posix/subvolumes.h"
 #include "source/versions/server_clock.h"
@@ -26,12 +26,6 @@ struct Instance {
   Bytes name;            // empty if nothing proves that it cannot
   bool of_boot = false;  // it means nothing to another machine, or after a restart
 };
-
-std::string firstLine(const std::string& path) {
-  std::string line;
-  std::getline(std::ifstream(path), line);
-  return line;
-}
 
 // A read-only mount proves nothing, since another mount or a server's other clients may write.
 Instance instanceOf(const Node& root, const Mount& mount) {
@@ -93,6 +87,26 @@ Node openDirectory(const std::string& path) {
   return checked(Node(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), O_RDONLY));
 }
 
+// Whether the mount shows the very thing that it covers.
+bool isBoundToItself(const Mount& mount, const std::vector<Mount>& mounts) {
+  const auto parent = std::ranges::find(mounts, mount.parent, &Mount::id);
+  if (parent == mounts.end() || parent->number != mount.number) return false;
+  const std::optional<ByteView> path = pathBelow(parent->root, mount.root);
+  return path && path == pathBelow(parent->point, mount.point);
+}
+
+// Whether the view has what the mount shows, and not only what it covers, such as a stray file.
+bool holdsMount(const Node& view, ByteView path, const Mount& mount, const std::vector<Mount>& mounts) {
+  const Node stand_in = view.openBeneath(path, O_PATH);
+  if (!stand_in || stand_in.mountId() != view.mountId()) return false;
+  const Status status = stand_in.status(AT_STATX_DONT_SYNC);
+  // A snapshot of it may have been put there.
+  const bool subvolume = status.stx_ino == kBtrfsRootInode && mountOf(status).type == "btrfs";
+  if (!subvolume && !isBoundToItself(mount, mounts)) return false;
+  bool empty = status.stx_size == 0;
+  return (S_ISDIR(status.stx_mode) && !Dispatcher::guarded([&] { empty = isEmpty(stand_in); }).ok()) || !empty;
+}
+
 }  // namespace
 
 std::optional<ViewFacts> probeView(const Volume& volume, const Node& root, const View& view) {
@@ -127,10 +141,9 @@ bool isUntouchedSince(const Node& root, Time time) {
 
 // What cannot be found out leaves the view a live tree. If it cannot be opened, the backup will say so.
 void describeView(View& view, const std::string& source) {
-  std::optional<uint64_t> own_mount;
+  Node root;
   std::ignore = Dispatcher::runOnPool([&] {
-    const Node root = openDirectory(view.path);
-    own_mount = root.mountId();
+    root = openDirectory(view.path);
     const Instance instance = instanceOf(root, mountOf(root.status()));
     view.instance = instance.name;
     if (instance.of_boot) view.machine = hostName();
@@ -138,8 +151,12 @@ void describeView(View& view, const std::string& source) {
   std::ignore = Dispatcher::runOnPool([&] {
     const Node live = openDirectory(source);
     view.live = live.realPath();
-    std::vector<Mount> mounts = listMounts();
-    std::erase_if(mounts, [&](const Mount& mount) { return mount.id == own_mount; });
+    const std::vector<Mount> all = listMounts();
+    std::vector<Mount> mounts = all;
+    std::erase_if(mounts, [&](const Mount& mount) {
+      const std::optional<ByteView> path = pathBelow(view.live, mount.point);
+      return root && path && (mount.id == root.mountId() || (!path->empty() && holdsMount(root, *path, mount, all)));
+    });
     view.mounts = pointsBelow(view.live, mounts);
     view.has_entries = !isEmpty(live);
   });

@@ -80,6 +80,12 @@ class SimfsChangeLog final : public ChangeLog {
     return position(reader, log, from.index) == from;
   }
 
+  uint64_t life(size_t log) override {
+    uint64_t life = 0;
+    intact(connection_.logLife(log, life), log);
+    return life;
+  }
+
   void clear(const std::string& reader, size_t log, uint64_t index) override {
     intact(connection_.clearLog(log, reader, index), log);
   }

@@ -59,7 +59,7 @@ class DataVersions : public TimeVersions {
     }
   }
 
-  bool holds(const Node& file, uint64_t number) const override {
+  bool holds(const Node& file, uint64_t number, Span /*range*/) const override {
     const std::optional<uint64_t> data = dataVersion(file);
     const bool has_own = data && !generationIfMirrored(file);
     return joinHalves(number, has_own ? *data : standIn(file, file.status(AT_STATX_FORCE_SYNC))) == number;

@@ -50,7 +50,7 @@ Version TimeVersions::of(const Node& /*node*/, Status& status, Moment moment, st
     version.settled = age > traits_.tick + (ctime.nanoseconds == 0 ? 1s : 0s);
     version.second_read = age < kLongestLocalWrite;
   } else {
-    judgeRemote(status, moment, version);
+    judgeRemote(status, moment, known && known != version.number, version);
   }
   if (known == version.number) return {.number = version.number};
   // Whatever could tear this copy could also change the file after it, with no new time.
@@ -62,7 +62,7 @@ Version TimeVersions::of(const Node& /*node*/, Status& status, Moment moment, st
   return version;
 }
 
-void TimeVersions::judgeRemote(const Status& status, Moment moment, Version& version) const {
+void TimeVersions::judgeRemote(const Status& status, Moment moment, bool changed, Version& version) const {
   const Time ctime = timeOf(status.stx_ctime);
   const Duration age = ageOf(ctime, moment.wall);
   const Duration least_age = server_clock_.leastAge(ctime, moment);
@@ -70,11 +70,12 @@ void TimeVersions::judgeRemote(const Status& status, Moment moment, Version& ver
   version.settled = age > traits_.tick && least_age > tickOf(ctime);
   if (age > traits_.tick && !version.settled) version.wait = tickOf(ctime) - std::max(least_age, Duration()) + 1ms;
   // Where the ctime may be the mtime, which anybody can set, one file's tells nothing of the server's clock.
-  const bool unbounded = !traits_.known && age < kWorstClockError;
+  const bool unbounded = !traits_.known && (age < kWorstClockError || changed);
   if (!version.settled || unbounded) version.stand_still = kStandStill;
-  // The newest files of a quiet server always seem that young to its own clock.
-  version.second_read =
-      age < kLongestRemoteWrite || (least_age < kLongestRemoteWrite && age < kWorstClockError) || unbounded;
+  // The newest files of a quiet server always seem that young to its own clock. So that counts only within the worst
+  // error that is expected, or for a file that has changed since the last run.
+  const bool may_be_young = least_age < kLongestRemoteWrite && (age < kWorstClockError || changed);
+  version.second_read = age < kLongestRemoteWrite || may_be_young || unbounded;
 }
 
 void TimeVersions::beforeReading(const Node& file, const Status& status, Moment /*moment*/, Version& version) const {

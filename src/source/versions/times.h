@@ -17,7 +17,7 @@ class TimeVersions : public Versions {
   Comparison compare(const Status& status, uint64_t known) const override;
   Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const override;
   void beforeReading(const Node& file, const Status& status, Moment moment, Version& version) const override;
-  bool holds(const Node& file, uint64_t number) const override {
+  bool holds(const Node& file, uint64_t number, Span /*range*/) const override {
     return compare(file.status(AT_STATX_FORCE_SYNC), number) != kChanged;
   }
 
@@ -40,7 +40,7 @@ class TimeVersions : public Versions {
   mutable std::optional<ViewAges> view_ages_;
 
  private:
-  void judgeRemote(const Status& status, Moment moment, Version& version) const;
+  void judgeRemote(const Status& status, Moment moment, bool changed, Version& version) const;
 
   mutable ServerClock server_clock_;
 };

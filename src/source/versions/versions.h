@@ -52,8 +52,8 @@ class Versions {
   }
   // Adds what it takes to trust a copy of a regular file.
   virtual void beforeReading(const Node& file, const Status& status, Moment moment, Version& version) const = 0;
-  // After reading: whether the file still has that version.
-  virtual bool holds(const Node& file, uint64_t number) const = 0;
+  // After reading `range`: whether that is of this version.
+  virtual bool holds(const Node& file, uint64_t number, Span range) const = 0;
   virtual uint64_t numberWith(const Contents& /*whole*/, uint64_t number) const { return number; }
 };
 

@@ -9,6 +9,7 @@
 //   old-pages       times never move, and the kernel keeps a file's pages between opens
 //   caseless        a name is found in any case
 //   old-names       the kernel keeps names for an hour, and does not ask whether they are still there
+//   needs-search    a directory without the mode 0100 lists nothing, and its names cannot be looked up
 //   sshfs           it has that type, and keeps each listing for 20 s
 //   from=SERVER:    it is mounted from there
 
@@ -55,6 +56,12 @@ std::string below(const char* path) {
   return found;
 }
 
+bool isShut(const std::string& directory) {
+  struct stat status{};
+  return quirks.contains("needs-search") && ::fstatat(folder, directory.c_str(), &status, 0) == 0 &&
+         (status.st_mode & S_IXUSR) == 0;
+}
+
 void* start(fuse_conn_info* connection, fuse_config* config) {
   config->use_ino = quirks.contains("lookup-numbers") ? 0 : 1;
   config->entry_timeout = config->attr_timeout = 0;
@@ -64,6 +71,7 @@ void* start(fuse_conn_info* connection, fuse_config* config) {
 }
 
 int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
+  if (isShut(below(std::filesystem::path(path).parent_path().c_str()))) return -EACCES;
   if (::fstatat(folder, below(path).c_str(), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
   if (quirks.contains("lookup-numbers")) status->st_ctim = status->st_mtim;
   if (quirks.contains("whole-seconds")) status->st_ctim.tv_nsec = status->st_mtim.tv_nsec = 0;
@@ -78,6 +86,7 @@ int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
 
 int list(const char* path, void* out, fuse_fill_dir_t add, off_t /*offset*/, fuse_file_info* /*file*/,
          fuse_readdir_flags /*flags*/) {
+  if (isShut(below(path))) return 0;
   using Clock = std::chrono::steady_clock;
   static std::mutex mutex;
   static std::map<std::string, std::pair<Clock::time_point, std::vector<std::string>>> listings;

@@ -169,11 +169,16 @@ off_t lseek(int fd, off_t offset, int whence) noexcept {
   return REAL(lseek)(fd, in_log ? (offset - 1) * kRecordBytes : offset, whence);
 }
 
-// The log keeps what is cleared.
+// The log keeps what is cleared, and /dev/cleared gets each such command of its one user.
 ssize_t write(int fd, const void* bytes, size_t size) {
   static const auto real = REAL(write);
-  const bool clears = std::string_view(static_cast<const char*>(bytes), size).starts_with("clear:") && isLog(fd);
-  return clears ? static_cast<ssize_t>(size) : real(fd, bytes, size);
+  const std::string_view command(static_cast<const char*>(bytes), size);
+  if (!command.starts_with("clear:") || !isLog(fd)) return real(fd, bytes, size);
+  const uint64_t numbered = fs::file_size(pathOf(fd)) / kRecordBytes;
+  if (std::stoull(std::string(command.substr(command.rfind(':') + 1))) > numbered) return errno = EINVAL, -1;
+  if (!command.starts_with("clear:cl1:")) return errno = ENOENT, -1;
+  std::ofstream(pathOf(fd).replace_filename("cleared"), std::ios::app) << command << '\n';
+  return static_cast<ssize_t>(size);
 }
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name, readability-identifier-naming)

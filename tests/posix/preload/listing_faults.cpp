@@ -1,6 +1,7 @@
 // Makes the listing of the directory LISTING_FAULT_AT misbehave, as LISTING_FAULT says:
 //   fail     every page but the first is an I/O error
 //   hiccup   the same, but only once in each process
+//   short    it ends after the first page, with no error
 //   restart  the second page starts over, once in each process
 //   vanish   the file "doomed" is deleted as soon as it has been listed
 
@@ -33,6 +34,7 @@ extern "C" ssize_t getdents64(int fd, void* buffer, size_t length) noexcept {
       errno = EIO;
       return -1;
     }
+    if (fault == "short") return 0;
     if (fault == "restart" && !happened.exchange(true)) ::lseek(fd, 0, SEEK_SET);
   }
   const ssize_t size = ::syscall(SYS_getdents64, fd, buffer, length);

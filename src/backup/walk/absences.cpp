@@ -1,0 +1,88 @@
+#include "backup/walk/absences.h"
+
+#include <algorithm>
+
+#include "backup/open.h"
+#include "backup/walk/by_place.h"
+
+namespace sheaf {
+namespace {
+
+constexpr size_t kLookUpsAtOnce = 16;
+// In the note on a directory that has lost names though its ctime stands.
+constexpr int kLostNames = EUCLEAN;
+
+bool hadLostNames(Walk& walk, ObjectId id) {
+  for (Cursor rows = walk.table(kNotesTable).scan(prefixRange(idKey(id))); rows.row(); rows.next()) {
+    const Note note = decode<Note>(rows.row()->value);
+    if (note.reason == Note::kUnlisted && note.error == kLostNames) return true;
+  }
+  return false;
+}
+
+// Whether the directory must still have every name that the last snapshot has in it.
+bool keepsItsNames(Walk& walk, const Capture& now) {
+  if (!walk.state.base || !now.dates_names) return false;
+  const ObjectId id = now.handle.id;
+  const std::optional<ObjectRecord> record = walk.base().record(id);
+  if (!record || record->old || !record->settled || record->attributes.ctime != now.attributes.ctime) return false;
+  if (hadLostNames(walk, id)) return true;
+  // Other snapshots may have names that no listing of that night has shown.
+  const SnapshotInfo& last = *walk.state.base;
+  const bool listed_all = (last.mode == BackupMode::kFull || last.mode == BackupMode::kRescan) && last.pending == 0 &&
+                          last.unproved == 0 && walk.baseRevision() >= kNamesRevision;
+  return listed_all && now.attributes.ctime < last.started && walk.base().fullyListed(id);
+}
+
+bool isError(Outcome outcome) { return outcome.code == Outcome::kFailed && !isPostponed(outcome); }
+
+}  // namespace
+
+std::vector<Entry> confirmAbsences(Walk& walk, const Node& directory, std::vector<Entry> lacking,
+                                   std::vector<Entry>& present, Step& step) {
+  const auto is_saved = [](const Entry& entry) { return !entry.held->excluded; };
+  if (!walk.source.info().listings_may_be_short || directory.policy.only_compare ||
+      std::ranges::none_of(lacking, is_saved)) {
+    return lacking;
+  }
+  const ObjectId id = directory.handle.id;
+  std::unique_ptr<Directory> opened;
+  const Outcome opening = openDirectoryById(walk, directory.handle, opened);
+  int error = isError(opening) ? opening.error : 0;
+  parallelFor(opening.ok() ? lacking.size() : 0, kLookUpsAtOnce, [&](size_t i) {
+    Entry& entry = lacking[i];
+    if (error != 0 || !is_saved(entry)) return;
+    Handle handle;
+    FileType type = FileType::kUnknown;
+    const Outcome outcome = opened->lookUp(entry.listed.name, handle, type);
+    if (isError(outcome)) error = outcome.error;
+    if (outcome.ok() && handle.id == entry.held->id) entry.listed.type = type;
+  });
+  if (error == kLostNames) error = EIO;
+
+  const auto is_there = [](const Entry& entry) { return entry.listed.type != FileType::kUnknown; };
+  const auto was_saved = [&](const Entry& entry) {
+    return is_saved(entry) && walk.base().name({id, entry.listed.name}) == entry.held;
+  };
+  Capture now;
+  if (opening.ok() && captureById(walk, directory.handle, FileType::kDirectory, {.status_only = true}, now).ok()) {
+    // A disk lists truly to one who may not search. sshfs leaves out each name whose status it cannot get.
+    if (error == EACCES && now.dates_names) error = 0;
+    if (keepsItsNames(walk, now) && std::ranges::any_of(lacking, was_saved)) error = kLostNames;
+    // Else the name may have left for a moment.
+    const bool still = now.settled && now.attributes.ctime < walk.state.walk_began;
+    if (error == 0 && still && now.dates_names && std::ranges::any_of(lacking, is_there)) error = EIO;
+  }
+  std::vector<Entry> gone;
+  for (Entry& entry : lacking) {
+    if (is_there(entry)) {
+      present.push_back(std::move(entry));
+    } else if (error == 0) {
+      gone.push_back(std::move(entry));
+    }
+  }
+  if (error != 0) putUnlisted(step, id, error);
+  return gone;
+}
+
+}  // namespace sheaf

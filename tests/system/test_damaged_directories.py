@@ -1,0 +1,70 @@
+"""A listing that ends early with no error shows no deletion."""
+
+import os
+import time
+
+import pytest
+
+from mounts import Local, needs_root
+from odd_sources import BY_PATHS, FEW, Quirky, fill, listed
+from programs import BIN, run, wait_until
+from trees import write
+
+pytestmark = needs_root
+FILES = 2000
+
+
+def make_wide(directory):
+    for number in range(FILES):
+        write(directory / f"f{number}")
+    wait_until(lambda: time.time() > directory.stat().st_ctime + 0.1, "a tick of the clock")
+
+
+@pytest.mark.parametrize("prefix", [[], BY_PATHS])
+def test_a_directory_whose_ctime_stands_loses_no_file(repo, owned, prefix):
+    """The names of a bad block are not listed, and a lookup of most of them says that there is no such file."""
+    disk = owned(Local, "ext4")
+    tree, repo.prefix = disk.path / "tree", prefix
+    run("umount", disk.path)
+    run("mkfs.ext4", "-qF", "-b", 4096, "-O", "^metadata_csum", disk.image)
+    disk.mount()
+    make_wide(tree / "wide")
+    repo.backup(tree, *FEW)
+    run("umount", disk.path)
+    # The length of the first entry in one of the directory's blocks.
+    with open(disk.image, "r+b") as image:
+        image.seek(int(run("debugfs", "-R", "bmap /tree/wide 2", disk.image).stdout) * 4096 + 5)
+        image.write(b"\x55")
+    disk.mount()
+    assert len(os.listdir(tree / "wide")) < FILES
+    for _ in range(2):
+        assert repo.backup(tree, *FEW, code=3)["files"] == FILES
+        assert listed(repo) == {b"wide"}
+
+    run("umount", disk.path)
+    run("e2fsck", "-fy", disk.image, code=1)
+    disk.mount()
+    os.utime(tree / "wide")
+    assert repo.backup(tree, *FEW)["files"] == len(os.listdir(tree / "wide"))
+
+
+def test_a_name_that_a_lookup_finds_stays(repo, owned):
+    tree = owned(Local, "tmpfs").path
+    make_wide(tree / "wide")
+    repo.backup(tree, *FEW)
+    (tree / "wide/f0").unlink()
+    wait_until(lambda: time.time() > (tree / "wide").stat().st_ctime + 0.1, "a tick of the clock")
+    fault = {"LD_PRELOAD": str(BIN / "listing_faults.so"), "LISTING_FAULT": "short",
+             "LISTING_FAULT_AT": str(tree / "wide"), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    assert repo.backup(tree, *FEW, env=fault, code=3)["files"] == FILES
+    assert listed(repo) == {b"wide"}
+    assert repo.backup(tree, *FEW)["files"] == FILES - 1
+
+
+def test_a_directory_that_lists_nothing_since_it_cannot_be_searched_keeps_its_files(repo, owned):
+    mock = owned(Quirky, "needs-search")
+    fill(mock.shown / "shut")
+    repo.backup(mock.path, *FEW)
+    (mock.shown / "shut").chmod(0o644)
+    assert repo.backup(mock.path, *FEW, code=3)["files"] == 3
+    assert listed(repo) == {b"shut"}
