@@ -70,6 +70,16 @@ std::vector<std::string> differingFields(const Attributes& saved, const Attribut
   return names;
 }
 
+bool isPlacedAnew(const Layout& saved, const Layout& copy) {
+  const auto as_saved = [](const LayoutExtent& was, const LayoutExtent& now) {
+    return was.servers.empty() || was.servers == now.servers;
+  };
+  const ByteView was = placementOf(saved.native);
+  const ByteView now = placementOf(copy.native);
+  return (!saved.extents.empty() && !std::ranges::equal(saved.extents, copy.extents, as_saved)) ||
+         (!was.empty() && !now.empty() && was != now);
+}
+
 std::optional<Difference> compareAttributes(const Attributes& before, const Attributes& after, bool same_contents) {
   Difference difference{same_contents ? Difference::kAttributes : Difference::kModified, after.type};
   difference.detail = differingFields(before, after);

@@ -35,6 +35,8 @@ Likeness compareUnread(const ObjectRecord& before, const Attributes& after, uint
 // the link count, the servers that hold the stripes), and what a filesystem adds of its own accord: a security label,
 // an ACL that only restates the mode, and the layout of a file that had none.
 std::vector<std::string> differingFields(const Attributes& saved, const Attributes& copy);
+// Whether a copy of the same shape lies on other servers.
+bool isPlacedAnew(const Layout& saved, const Layout& copy);
 
 // Of kind kModified or kAttributes, with its type and detail. The times of directories are left out.
 std::optional<Difference> compareAttributes(const Attributes& before, const Attributes& after, bool same_contents);

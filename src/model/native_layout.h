@@ -1,7 +1,7 @@
 #pragma once
 
 // A directory's Layout::native may start with "@...;", which tells which metadata servers held it. Like the servers of
-// a file's stripes, that is asked for again by a restore, and is no loss if it cannot be had.
+// a file's stripes, that is asked for again by a restore, and is no difference of layout if it cannot be had.
 
 #include "base/bytes.h"
 

@@ -14,6 +14,16 @@ namespace {
 
 constexpr size_t kHeightBytes = 4;
 
+std::vector<std::string> differencesOf(const Context& context, const DirectoryTask& task, const Attributes& saved,
+                                       const Attributes& found) {
+  std::vector<std::string> differences = differingFields(saved, found);
+  // Where the top lies is the user's choice.
+  const bool placed = task.depth > 0 && isOwn(task.target.origin) && !context.parameters.target.any_servers;
+  if (placed && std::ranges::count(differences, "layout") == 0 && isPlacedAnew(saved.layout, found.layout))
+    differences.emplace_back("servers");
+  return differences;
+}
+
 void finish(Context& context, const MadeDirectory& made, Step& step) {
   const DirectoryTask& task = made.directory;
   const std::unique_ptr<TargetObject> directory = openObject(context.target, task.target.handle, FileType::kDirectory);
@@ -27,12 +37,12 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
   const Attributes saved = context.wanted(made.record).attributes;
   const auto give_attributes = [&] {
     const ReadBack read_back = directory->setAttributes(saved);
-    remarkIfInexact(step, task.place, differingFields(saved, read_back.attributes), read_back.error);
+    remarkIfInexact(step, task.place, differencesOf(context, task, saved, read_back.attributes), read_back.error);
   };
   if (isOwn(task.target.origin) && context.parameters.record.marks && (directory->status().mode & S_ISVTX) == 0) {
     // Another run of this task has handed it over, and its users may have changed it since.
     const Attributes found = directory->attributes();
-    if (!isMarked(found)) return remarkIfInexact(step, task.place, differingFields(saved, found), 0);
+    if (!isMarked(found)) return remarkIfInexact(step, task.place, differencesOf(context, task, saved, found), 0);
   }
   const bool selected = task.whole || !context.parameters.selective;
   if (isOwn(task.target.origin) || (selected && ruleIn(task.target, context.parameters) != Overwrite::kNever)) {

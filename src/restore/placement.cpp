@@ -13,13 +13,6 @@ namespace {
 
 using IfTaken = TargetObject::IfTaken;
 
-bool isPlacedAnew(const Attributes& saved, const Attributes& found) {
-  const auto as_saved = [](const LayoutExtent& was, const LayoutExtent& now) {
-    return was.servers.empty() || was.servers == now.servers;
-  };
-  return !saved.layout.extents.empty() && !std::ranges::equal(saved.layout.extents, found.layout.extents, as_saved);
-}
-
 // The target has no hard links, no more for this file, or none across this border.
 bool cannotLink(int error) {
   return error == EPERM || error == EMLINK || error == ENOTSUP || error == ENOSYS || error == EXDEV;
@@ -423,7 +416,7 @@ RestoredFile Placement::describe(const TargetObject& file, const ReadBack& read_
   RestoredFile restored{work_, file.handle().id, differingFields(saved_, read_back.attributes), read_back.error};
   const auto& differences = restored.differences;
   restored.placed_anew =
-      std::ranges::find(differences, "layout") == differences.end() && isPlacedAnew(saved_, read_back.attributes);
+      std::ranges::find(differences, "layout") == differences.end() && isPlacedAnew(saved_.layout, read_back.attributes.layout);
   restored.differences.insert(differences.end(), known_differences_.begin(), known_differences_.end());
   return restored;
 }

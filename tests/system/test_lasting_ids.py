@@ -5,7 +5,7 @@ import os
 import pytest
 
 from conftest import require
-from mounts import Local, needs_root, unmount
+from mounts import Local, Overlay, needs_root, unmount
 from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
 from programs import run
 from trees import MIB, write
@@ -178,6 +178,17 @@ def assert_refused_until_accepted(repo, source, *options):
     assert "--accept-new-filesystem" in repo("backup", source, *options, code=1).stderr
     assert repo.backup(source, *options, "--accept-new-filesystem", *FEW)["mode"] == "full"
     repo.backup(source, *options, *FEW)
+
+
+def test_an_overlay_whose_lower_layer_is_missing_is_refused(repo, owned):
+    layers = owned(Local, "ext4").path
+    fill(layers / "lower/data")
+    overlay = owned(Overlay, layers)
+    repo.backup(overlay.path, *FEW)
+    overlay.stop()
+    run("rm", "-r", layers / "lower/data")
+    Overlay(overlay.path, layers)
+    assert_refused_until_accepted(repo, overlay.path)
 
 
 def test_another_servers_export_needs_most_of_the_names(repo, owned):

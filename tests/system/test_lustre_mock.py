@@ -162,6 +162,25 @@ def test_records_that_another_reader_of_the_same_user_has_yet_to_read_stay(lustr
     assert max(int(line.split(":")[2]) for line in (lustre.devices / "cleared").read_text().split()) <= 2
 
 
+@pytest.mark.parametrize("options, remarks", [([], [("inexact", "servers")]), (["--any-servers"], [])])
+def test_a_directory_that_comes_back_on_another_metadata_server_is_remarked(repo, lustre, options, remarks):
+    (lustre.path / "on-second/directory").mkdir(parents=True)
+    repo.backup(lustre.path / "on-second", *FEW)
+    restored = repo("restore", "latest", lustre.path / "copy", *FEW, *options, "--json", code=3 if remarks else 0,
+                    env={"LUSTRE_SYNCS": "/dev/null"})
+    assert [(line["kind"], line["cause"]) for line in restored.lines("remark")] == remarks
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a special file's project is not saved")
+def test_the_project_of_a_symlink_comes_back_or_is_remarked(repo, lustre):
+    (lustre.path / "one/link").symlink_to("target")
+    os.setxattr(lustre.path / "one/link", "trusted.projid", b"7", follow_symlinks=False)
+    repo.backup(lustre.path / "one", *FEW)
+    restored = repo("restore", "latest", lustre.path / "copy", *FEW, "--json", code=None,
+                    env={"LUSTRE_SYNCS": "/dev/null"})
+    assert restored.lines("remark") or os.listxattr(lustre.path / "copy/link", follow_symlinks=False)
+
+
 def mirrored_layout():
     component = struct.pack("II16xIHH24x", 0x0BD10BD0, 1, MIB, 1, 0)
     heads = b"".join(struct.pack("IIQQII16x", mirror << 16 | mirror, 0x10, 0, 2**64 - 1, 72 + 56 * mirror, 56)

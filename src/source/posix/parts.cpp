@@ -102,7 +102,11 @@ void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
   const bool one_root = traits.handles == Traits::kLustre || traits.handles == Traits::kSimfs;
   const Bytes name = filesystemName(parts.volume, root);
   const bool nameless = name == parts.volume.mount().type + ":";
-  info.identity_is_weak = one_root || nameless || traits.image || parts.identity->trust() == Trust::Ids::kByPath;
+  // An overlay's top is known by the upper layer alone, and is there also when the lower one's disk is not.
+  const bool overlay =
+      traits.handles == Traits::kOverlay && (root.status().stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  info.identity_is_weak =
+      one_root || nameless || overlay || traits.image || parts.identity->trust() == Trust::Ids::kByPath;
   if (one_root) info.birth = birthOf(parts.volume, root);
   const std::string& device = parts.volume.mount().device;
   if (const size_t colon = device.rfind(':'); colon != std::string::npos) info.server = device.substr(0, colon);

@@ -7,7 +7,8 @@
 //   trusted.encrypted  a directory is encrypted
 //   trusted.lov        a file's layout. Its data version then differs from process to process, as that of a mirror may.
 // With LUSTRE_DAYS_OLD, every ctime is so much older. LUSTRE_BORN is every time of birth.
-// There are two metadata servers. With LUSTRE_SYNCS, that file gets the path of each volatile file that is synced.
+// There are two metadata servers, and only a path that ends in "on-second/directory" lies on the second.
+// With LUSTRE_SYNCS, that file gets the path of each volatile file that is synced.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -142,7 +143,7 @@ int ioctl(int fd, unsigned long request, ...) noexcept {
   const unsigned number = _IOC_TYPE(request) == 'f' && isMock(fd) ? _IOC_NR(request) : 0;
   if (number == 150) return tellPath(fd, static_cast<char*>(argument));
   if (number == 168) return *static_cast<int*>(argument) = 2, 0;
-  if (number == 175) return *static_cast<int*>(argument) = 0;
+  if (number == 175) return *static_cast<int*>(argument) = pathOf(fd).native().ends_with("/on-second/directory") ? 1 : 0, 0;
   if (number == 218) return tellDataVersion(fd, static_cast<uint64_t*>(argument));
   if (number == 241 && has(fd, "trusted.lmv")) return tellStripes(fd, static_cast<uint32_t*>(argument));
   return REAL(ioctl)(fd, request, argument);
