@@ -20,7 +20,8 @@ snapshot after a disk failed for 3 s, a mount came or went during the run, a dir
 **What I tried in thought and dropped.** Refreshing the cached ancestry for ELOOP: it lasts while any task holds the directory open. Calling every absent directory
 unlisted where there is a log: each removal after the cut would make the night `partial`.
 
-**Costs.** A path in each handle, of at most 1 KiB: beyond that a trail starts from an ancestor, and if that one's handle is stale too, the object is absent unproved.
+**Costs.** A path in each handle, of at most 1 KiB: beyond that a trail starts from an ancestor, and if that one's handle is stale too, that is an error (`StaleHandles.ProveNoDeletionFarFromTheRoot`).
+At first it was taken for absence. Removing such a deep tree during a run can now make that night `partial`.
 A `poll` for each directory. 21 s a night on sshfs.
 
 **Tests:** `tests/system/test_gone_or_hidden.py`.

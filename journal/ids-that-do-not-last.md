@@ -16,6 +16,15 @@ A tester of the fixes found that the type also changed the id of an image's root
 
 **Why an image is not named by its superblock.** A plain user cannot read the device, and a reproducible build of other files can have the same one.
 
-**Costs.** Each rescan reads all of an image. Crossed mounts get new ids once: their files are read again, and matched by path. Hard links on such an overlay are saved as separate files.
+**An image that was too large to hash in a night** was never done: each night hashed what was saved already, and a file of over 256 MiB got a new version at each look, so its chunks never added up. But an image cannot change
+while it is mounted. So for files of 2 KiB and more the mounting now stands for the bytes: the count of a loop device that goes with its mount, or else the mount's unique id, and the machine's boot. After a new mount they are read,
+which costs what the hash did, and equal ones are not stored again. Smaller files would be, so they are still hashed. An image that is mounted anew each night must still fit into one.
+
+**Hard links without lasting ids cannot be joined.** Take two names with equal bytes and times and two links each. They are one file, or two files whose other names lie outside the source, and without inode numbers
+that agree every call answers alike. sshfs does not even show the count. Joining on a guess would let a later write to one name change the other, so they stay separate, with a remark.
+
+**An overlay** is known by its upper layer alone, so one that was mounted without its lower disk gave an empty `complete` snapshot. Its top must now keep one of its names.
+
+**Costs.** A rescan after a new mount reads all of an image. Crossed mounts get new ids once: their files are read again, and matched by path. Hard links on such an overlay are saved as separate files.
 
 **Tests:** `tests/system/test_lasting_ids.py`.

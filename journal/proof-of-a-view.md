@@ -14,11 +14,9 @@ is slower and as right. Subvolumes in a snapshot get volumes from their origin a
 **btrfs is no instant for a file that is being written.** Skipping such files as busy would take from a site the very files that it makes views for. So the copy is saved, and listed
 under a new reason, which 0.3.0 shows as "unknown". The reason `busy` did not do: the seal drops it from a file that has a current copy. Without `--make-view` nothing tells when the making began.
 
-**A regression, found by a tester of the fixes.** Every place of a live mount counted as left out, also where the view holds its files, as with a bind mount. Only an empty place does now.
-So a mount that covers a directory with entries is not listed, and the view's covered entries are saved.
-
-Two more from that tester. With `--cross-mounts`, a view that was mounted below the source was crossed into without end; its own mount is now never crossed. And deduplication moves a
-snapshot's transaction, which failed the run at its end. It moves no ctime, so in that case one process looks at them all.
+**A regression, found by a tester of the fixes.** Every place of a live mount counted as left out, also where the view holds its files, as with a bind mount. Only an empty place did then.
+Another tester found that one stray file beneath a mount point therefore hid the whole mount, unlisted, also from `--cross-mounts`. Now the view holds a mount only if that is bound to its own place, or a subvolume was put there
+(`test_a_stray_file_beneath_a_mount_does_not_stand_for_it`). A view that is a plain copy is read as the live tree would be: a mount's place is listed, or crossed.
 
 **Costs.** A snapshot of an NFS server that is reached through a mount with `ro` is now read as live. A run on a device other than LVM's begins again after a restart.
 

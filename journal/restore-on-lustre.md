@@ -22,6 +22,12 @@ only an `fdatasync`.
 A directory's servers are stored at the start of `Layout::native`, so the catalog's rows did not change. Finding its server costs the backup no request: the client knows
 each FID's server. Each process stages a file in a directory that is laid out like its destination, so that the rename stays on one server.
 
+A directory that came back on other metadata servers, or with a default on other data servers, had no remark. It is now `inexact` with the cause `servers`, as a file is
+(`test_a_directory_that_comes_back_on_another_metadata_server_is_remarked`, on a mock). That covers one that was being migrated.
+
+The project of a symlink or a special file is still not saved. Root could read it, but only an ioctl on the parent sets it, and what a rename out of the staging directory then does to it could not be tried without a
+real Lustre. A remark alone might be false for every symlink in a project. It has a test that is expected to fail.
+
 ## Mirrors
 
 A write marks the other mirrors stale. Writing each mirror directly would spread over many tasks, but it needs every component to exist first and a lease that one descriptor

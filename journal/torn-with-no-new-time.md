@@ -5,12 +5,18 @@ stalled for 1 s, and a reconnect of sshfs that gave a descriptor another file's 
 
 **Cause.** Whether to read twice was decided by the file's age alone. For a file in chunks, the pause came before both readings.
 
-**Fix.** An unknown filesystem is always read twice, through two opens. A small file on tmpfs is too. A large one there is hashed before its reading and, once its atime shows an access, after each chunk: a second reading
+**Fix.** An unknown filesystem is always read twice, through two opens. A small file on tmpfs is too. A large one there is hashed before its reading, and each chunk must match its part of that: a second reading
 must fit into one night, so it would have kept such a file from being saved over several. The pause now lies between the readings (`RangeTask::pause_ms`).
 Second readings and hashes count against `--max-rate`, but for hashes in memory: a tester found that paying for those used up each short night on what was saved already.
 
-**Costs.** Twice the reading on sshfs, SMB and most of FUSE. A file of 256 MiB on tmpfs that has been accessed is hashed 65 times. Doing that for every file kept a sparse one from being saved in short nights.
+**Costs.** Twice the reading on sshfs, SMB and most of FUSE. Each walker that reads a large file on tmpfs hashes it once more.
 
-**Left.** A mapping that moves no atime, and is first touched while a large file on tmpfs is read, can tear that night's copy; the next night mends it. Files that are a day old get no pause on an unknown filesystem. The `torn` tiny files that earlier branches met under churn on simfs were not looked for.
+**Two earlier tries.** Hashing the whole file after each chunk took the square of its size, and kept a sparse one from being saved in short nights. Doing so only once its atime had moved missed a mapping with `O_NOATIME`.
+A walker now keeps the hashes of the file's pieces, once their whole matches the version, and checks a chunk against its own pieces.
 
-**Tests:** `test_a_file_on_tmpfs_that_is_mapped_while_it_is_read_is_not_torn`, `test_a_file_whose_status_is_cached_is_read_twice` and `test_a_second_reading_counts_against_the_cap`.
+**A server's clock that is over a day behind.** No call tells a reader that clock. A file that has changed since the last run now counts as young by the server's own ctimes alone, whatever ours says. A *new* file cannot be told
+from one on a server that has been idle for so long. Taking both for young would read the newest files of an idle server every night, and all of a tree that was copied in at once. So that stays a known issue.
+
+**Left.** Files that are a day old and unchanged get no pause on an unknown filesystem. A writer that stalls: see [torn copies](torn-copies.md#a-writer-that-stalls-for-longer).
+
+**Tests:** `test_a_file_on_tmpfs_that_is_mapped_while_it_is_read_is_not_torn`, `test_a_file_whose_status_is_cached_is_read_twice`, `test_a_file_that_has_changed_is_young_however_far_its_server_is_behind` and `test_a_second_reading_counts_against_the_cap`.

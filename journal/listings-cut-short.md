@@ -1,0 +1,29 @@
+# A listing that was cut short was taken for deletions
+
+**Found by** testers of failing disks and of sources. ext4 passes over a bad block of a directory and ends the listing with no error: 267 of 2,000 untouched files left a `complete`
+snapshot. sshfs lists nothing in a directory that has lost its search permission.
+
+**Cause.** A saved name that a whole listing lacked was removed on that listing's word.
+
+**Fix.** `backup/walk/absences.cpp` asks twice more before a saved name goes, on every mounted source.
+
+| Evidence | Result |
+|---|---|
+| A lookup of the name fails | No name of the directory goes, and it is listed as `unlisted` |
+| A lookup finds the same object | The name stays. If the directory has not changed since the run began, it is `unlisted` too, as new names may be missing |
+| On a disk: the directory has the ctime that it had when the last run listed it | No name goes, and it is `unlisted` until its ctime moves |
+
+**A wrong guess.** A lookup alone was expected to do. On Linux 7.3, 266 of those 267 lookups say ENOENT. Only the one for the damaged entry itself fails, so the error now counts for
+the whole directory, and the ctime is asked as well.
+
+**Why the ctime counts only there.** A Lustre directory's comes from its clients' clocks, and an image's comes again in the next build. And it proves something only if the last snapshot's names
+came from a listing: a night from a log or a list, or one that was cut short, can hold a name that had gone.
+
+**Dropped.** ext4's `errors_count` in sysfs: the kernel raises it from a work queue, so the first damaged listing, which is the one that matters, can end before it moves.
+
+**Left, and why.** If the directory has also changed, and every lookup says ENOENT, each call answers as it would after a true deletion. Names that were never saved leave nothing to compare with.
+
+**Costs.** One lookup for each saved name that has gone, and an open and a status for its directory. What lies below a removed directory costs nothing. After an `fsck` that has moved
+files to `lost+found`, nights are `partial` until the directory is changed or touched.
+
+**Tests:** `tests/system/test_damaged_directories.py`.
