@@ -23,5 +23,6 @@ under two days old, and on simfs the rolling rescan does. No real Lustre was run
 ## Two scripts that passed before anything was mended
 
 - The tester's script for this bug depends on the kill coming before the lead's next copy of the log, which it makes every 10 s. If the copy comes first, the record has been read, and its loss was always noticed.
+  That is the likely reason for its pass: run again on the same code, it failed.
 - The script for a write that `fdatasync` saved before a power cut makes its file a moment before the first night. Since young files are read again, the next night reads this one, and finds the write by luck.
-  With a file that is older than 10 s it would not: see [changes with no trace](changes-with-no-trace.md).
+  With a wait of 11 s before the first night it fails: see [changes with no trace](changes-with-no-trace.md).

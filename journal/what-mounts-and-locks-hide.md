@@ -11,4 +11,7 @@
 | `skipped` called a directory kept that was never saved | One text for `hidden` | Another where nothing is saved |
 | One hung mount stopped the whole backup | A call on it cannot be given up | A thread of its own asks first (`pulse.cpp`); after 30 s the mount is unreadable. A status by name no longer asks what is mounted there. |
 
+**Nights from a log**, as a tester of sources found, never looked at a mount point again, since an unmount makes no record. What it had covered stayed out until the rolling rescan. Each such name is now looked up every night.
+And where a record named a saved directory that a mount covered, the mount's stand-in replaced it. It now stays, and is listed.
+
 **Tests:** `tests/system/test_gone_or_hidden.py`.

@@ -137,6 +137,8 @@ class Source {
 
   // The DirectoryEntry::number of the object, or 0 if that cannot be told.
   virtual uint64_t numberOf(ObjectId /*id*/) const { return 0; }
+  // Whether the id stands for a mount that is not crossed. The source must open by id.
+  virtual bool isMountPoint(ObjectId /*id*/) const { return false; }
   // The best handle for an object that was last seen at `place`, in the directory with the path `above`. The source
   // must open by id.
   virtual Handle handleAt(ObjectId id, const Place& /*place*/, const std::optional<Bytes>& /*above*/) const {

@@ -62,7 +62,7 @@ class Trial {
       }
       // Timestamps decide what is worth a lookup.
       if (chance(0.5)) sleepFor(1h);
-      passDay();
+      passDay(/*before_quiet_night=*/night == kNights - 2);
     }
     return {};
   }
@@ -87,13 +87,14 @@ class Trial {
     migrate_ = oneOf({0., 0., 1., 6.});
   }
 
-  // Some records of the day are lost, which shows once others follow.
-  void passDay() {
+  // Some records of the day are lost. If none follows them, the next night has no log, so only a quiet one meets that.
+  void passDay(bool before_quiet_night) {
     mix_.migrate = migrate_;
     if (lustre_) lustre_->loss_share = chance(0.1) ? 0.2 : 0;
     for (uint64_t left = random_() % 15; left > 0; --left) site_.filesystem.change(mix_);
     if (!lustre_) return;
     lustre_->loss_share = 0;
+    if (before_quiet_night) return;
     lustre_->mark();
     if (lustre_->losses > 0) sleepFor(2h);
   }

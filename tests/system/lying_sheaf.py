@@ -84,7 +84,7 @@ def ask(*arguments: str) -> str:
 def main() -> None:
     lie, command = os.environ["LIE"], sys.argv[1]
     printed = ask(*sys.argv[1:])
-    if command == "ls" and lie in LIES:
+    if command == "ls" and lie in LIES and os.environ.get("LIE_ABOUT", "") in " ".join(sys.argv):
         rows = [line.split("\t") for line in printed.splitlines()[:-1]]
         LIES[lie](rows)
         rows.append(["end", *(str(sum(row[0] == tag for row in rows)) for tag in "on")])

@@ -47,6 +47,30 @@ def test_a_directory_that_is_moved_below_its_former_child_stays(repo, owned, sim
     assert files(repo) == [f"next/project/{place}f{number}" for place in ("", "old/data/") for number in range(3)]
 
 
+@pytest.mark.parametrize("nights_before", [0, 1])
+def test_a_night_from_the_log_saves_what_a_mount_no_longer_covers(repo, owned, simfs_up, nights_before):
+    root = owned(SimfsMount, simfs_up("--preset", "empty", "--mds", 2, "--oss", 1)).path
+    for _ in range(nights_before):
+        repo.backup(root, *FEW)
+    cover = owned(Local, "tmpfs", fill(root / "data", 2))
+    for _ in range(2):
+        repo.backup(root, *FEW, "--rescan-every", 0)
+        assert listed(repo) == {b"data"}
+    cover.stop()
+    assert repo.backup(root, *FEW, "--rescan-every", 0)["mode"] == "log"
+    assert (files(repo), listed(repo)) == (["data/f0", "data/f1"], set())
+
+
+def test_a_night_from_the_log_keeps_what_a_mount_covers(repo, owned, simfs_up):
+    root = owned(SimfsMount, simfs_up("--preset", "empty", "--mds", 2, "--oss", 1)).path
+    fill(root / "data", 2)
+    repo.backup(root, *FEW)
+    owned(Local, "tmpfs", (root / "data").rename(root / "away").rename(root / "data"))
+    for _ in range(2):
+        assert repo.backup(root, *FEW, "--rescan-every", 0)["mode"] == "log"
+        assert files(repo) == ["data/f0", "data/f1"] and listed(repo)
+
+
 @pytest.mark.parametrize("options", [[], ["--cross-mounts"]])
 def test_a_mount_that_arrives_during_the_run_hides_what_it_covers(repo, owned, tree, options):
     fill(tree / "data/project")

@@ -72,6 +72,20 @@ def test_a_partial_snapshot_may_keep_what_it_could_not_see(repo, simfs_up, tmp_p
     assert "excuse" in findings(judge(repo, filesystem, "--from", mark(filesystem), "--to", mark(filesystem), code=1))
 
 
+@pytest.mark.parametrize("lie", ["lose_file", "hide"])
+def test_an_error_does_not_excuse_the_loss_of_a_last_copy(repo, simfs_up, tmp_path, lie):
+    filesystem = simfs_up("--preset", "empty")
+    with mounted(filesystem, tmp_path / "mount") as root:
+        (root / "closed").mkdir()
+        (root / "closed" / "file").write_text("first")
+    repo.backup(filesystem, "--jobs", 1, "--walkers", 1)
+    simfs("set", filesystem, "--fail-directory", "closed")
+    partial = repo.backup(filesystem, "--jobs", 1, "--walkers", 1, "--rescan", code=3)["snapshot"]
+    simfs("set", filesystem, "--heal")
+    caught = simfs("judge", filesystem, "--sheaf", LIAR, env={**repo.env, "LIE": lie, "LIE_ABOUT": partial}, code=1)
+    assert "lost" in findings(caught.summary)
+
+
 def test_the_parts_together_miss_each_lost_object_once(repo, simfs_up):
     filesystem = simfs_up("--files", 3000, "--sizes", "tiny")
     simfs("churn", filesystem, "--files", 500)

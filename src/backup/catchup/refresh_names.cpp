@@ -89,11 +89,20 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
   return type ? std::optional(NameRow{row.id, *type}) : std::nullopt;
 }
 
+bool coversSaved(CatchUpTools& tools, const std::optional<NameRow>& old) {
+  if (!old || old->excluded || tools.walk.source.isMountPoint(old->id)) return false;
+  return old->type != FileType::kDirectory || tools.catalog.names.scan(prefixRange(idKey(old->id))).row() != nullptr;
+}
+
 void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& parent, Step& step) {
   Handle handle;
   FileType type = FileType::kUnknown;
-  const Outcome outcome =
-      parent.outcome.ok() ? parent.directory->lookUp(dirty.place.name, handle, type) : parent.outcome;
+  Outcome outcome = parent.outcome.ok() ? parent.directory->lookUp(dirty.place.name, handle, type) : parent.outcome;
+  if (outcome.ok() && tools.walk.source.isMountPoint(handle.id)) {
+    // No record tells when it goes.
+    carryPlace(step, dirty.place);
+    if (coversSaved(tools, dirty.old)) outcome = {Outcome::kHidden};
+  }
   std::optional<NameRow> row;
   if (parent.kept) {
     // It only gives up a name whose object has another.

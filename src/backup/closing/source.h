@@ -32,6 +32,7 @@ class ClosingSource final : public Source {
     if (!gone()) real_->confirm();
   }
   ChangeLog* changeLog() override { return gone() || log_hidden_ ? nullptr : real_->changeLog(); }
+  bool isMountPoint(ObjectId id) const override { return !gone() && real_->isMountPoint(id); }
   uint64_t numberOf(ObjectId id) const override { return gone() ? 0 : real_->numberOf(id); }
   Handle handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const override;
   Outcome parentOf(const Handle& directory, ObjectId& parent) override;

@@ -20,6 +20,16 @@ bool hadLostNames(Walk& walk, ObjectId id) {
   return false;
 }
 
+// Whether it was listed, and so was every directory above it.
+bool wasReached(CatalogView& catalog, ObjectId id) {
+  while (catalog.fullyListed(id)) {
+    const std::vector<Place> places = catalog.places(id, 1);
+    if (places.empty()) return true;
+    id = places.front().parent;
+  }
+  return false;
+}
+
 // Whether the directory must still have every name that the last snapshot has in it.
 bool keepsItsNames(Walk& walk, const Capture& now) {
   if (!walk.state.base || !now.dates_names) return false;
@@ -31,7 +41,8 @@ bool keepsItsNames(Walk& walk, const Capture& now) {
   const SnapshotInfo& last = *walk.state.base;
   const bool listed_all = (last.mode == BackupMode::kFull || last.mode == BackupMode::kRescan) && last.pending == 0 &&
                           last.unproved == 0 && walk.baseRevision() >= kNamesRevision;
-  return listed_all && now.attributes.ctime < last.started && walk.base().fullyListed(id);
+  const Time began = std::min(last.started, last.contents_time.value_or(last.started));
+  return listed_all && now.attributes.ctime < began && wasReached(walk.base(), id);
 }
 
 bool isError(Outcome outcome) { return outcome.code == Outcome::kFailed && !isPostponed(outcome); }

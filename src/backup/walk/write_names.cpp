@@ -91,6 +91,9 @@ Node childOf(const Walk& walk, const Node& parent, const Facts& facts) {
 }
 
 size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decision, Step& step) {
+  // No record tells when a mount goes.
+  if (walk.state.logged && facts.captured->code == Outcome::kMountPoint)
+    carryPlace(step, {parent.handle.id, facts.entry->listed.name});
   FileTask file{.node = childOf(walk, parent, facts), .type = facts.type, .counts = !parent.policy.only_compare};
   if (facts.recalled != facts.id) facts.previous.reset();
   if (parent.policy.only_compare) compareWithRecord(walk, facts, step);

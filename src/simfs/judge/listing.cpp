@@ -10,8 +10,8 @@ namespace {
 
 class ListingCheck {
  public:
-  explicit ListingCheck(const Trial& trial)
-      : trial_(trial), history_(trial.history), listed_(history_), parents_(history_) {}
+  ListingCheck(const Trial& trial, const LastCopies& last_copies)
+      : trial_(trial), history_(trial.history), last_copies_(last_copies), listed_(history_), parents_(history_) {}
 
   void check(const Listed& object, Counts& counts) {
     const Id id = object.id.low;
@@ -19,6 +19,7 @@ class ListingCheck {
     if (!number) return trial_.object(id, {"stray", "this filesystem never had such an object"});
     if (!listed_.add(*number)) return trial_.object(id, {"doubled", "it is listed twice"});
     if (id != trial_.root) checkNames(object);
+    if (object.state == Listed::kMissing || object.state == Listed::kNoRecord) last_copies_.checkMissing(id, *number);
     if (object.state != Listed::kOk && !trial_.skipped(id)) {
       return trial_.object(
           id, {object.state == Listed::kOld ? "stale" : "lost", "it was not read, and is not listed as skipped"});
@@ -40,6 +41,7 @@ class ListingCheck {
     };
     const Id end = range.to ? first_from(*range.to) : UINT64_MAX;
     trial_.forAbsent(listed_, first_from(range.from), std::max<Id>(end, 1) - 1, [&](Id id, uint64_t number) {
+      last_copies_.checkMissing(id, number);
       if (trial_.owed(id) && !trial_.skipped(id)) {
         trial_.object(id, {"lost", "it existed for the whole run, and is not in the snapshot"});
       } else if (parents_.has(number)) {
@@ -125,6 +127,7 @@ class ListingCheck {
 
   const Trial& trial_;
   const History& history_;
+  const LastCopies& last_copies_;
   Census listed_;
   Census parents_;
   std::mutex mutex_;
@@ -144,9 +147,11 @@ ListedRange join(std::vector<ListedRange> ranges, bool first, bool last) {
 
 }  // namespace
 
-Counts judgeListing(const Trial& trial, const Testimony& testimony, const std::string& snapshot, uint64_t first,
+Counts judgeListing(const Trial& trial, const Testimony& testimony, const SnapshotFacts& facts, uint64_t first,
                     uint64_t end, uint64_t parts, Sample& sample) {
-  ListingCheck listing(trial);
+  const std::string& snapshot = facts.id;
+  const LastCopies last_copies(trial, testimony, facts);
+  ListingCheck listing(trial, last_copies);
   std::vector<ListedRange> ranges(end - first);
   std::atomic<uint64_t> next = first;
   std::atomic<uint64_t> files = 0;

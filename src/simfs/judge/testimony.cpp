@@ -196,17 +196,20 @@ void Testimony::restore(const std::string& snapshot, const std::string& paths_fi
 
 SnapshotFacts Testimony::facts(const std::string& snapshot) const {
   std::vector<SnapshotFacts> found;
+  std::map<std::string, SnapshotFacts> last;  // of each source
   ask({"snapshots", "--json"}, [&](ByteView text) {
     const json line = json::parse(text);
     if (line.at("type") != "snapshot") return;
-    const std::string id = line.at("id");
-    if (snapshot != "latest" && !id.starts_with(snapshot)) return;
-    found.push_back({id,
-                     line.at("verdict"),
-                     line.at("files"),
-                     line.at("directories"),
-                     {parseRfc3339(line.at("started")), parseRfc3339(line.at("finished"))},
-                     line.at("proof") == "log"});
+    SnapshotFacts& facts = last[line.at("source")];
+    facts = {line.at("id"),
+             line.at("verdict"),
+             line.at("files"),
+             line.at("directories"),
+             {parseRfc3339(line.at("started")), parseRfc3339(line.at("finished"))},
+             line.at("proof") == "log",
+             facts.id,
+             facts.window.from};
+    if (snapshot == "latest" || facts.id.starts_with(snapshot)) found.push_back(facts);
   });
   if (found.empty() || (snapshot != "latest" && found.size() > 1)) {
     fail(Fault::kNotFound, "{} snapshots match '{}'", found.size(), snapshot);

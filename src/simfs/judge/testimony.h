@@ -17,6 +17,8 @@ struct SnapshotFacts {
   uint64_t directories = 0;
   Window window;
   bool proved_by_log = true;
+  std::string predecessor;  // the id of the source's last snapshot before it, if there is one
+  Stamp predecessor_began = 0;
 };
 
 // A line of `sheaf skipped`.

@@ -60,6 +60,7 @@ class Trial : public Circumstances {
   // Whether it is or was at or below something that the run lists as unreadable, so that the snapshot may hold it as it
   // once was, or lack it.
   bool unseen(Id id) const;
+  bool sawAll() const { return failed_.empty(); }
 
   // Records a finding. Below a directory that the run lists as unreadable, nothing is lost or stale.
   void object(Id id, const Objection& objection, ByteView where = "") const;
@@ -93,9 +94,23 @@ struct SampledFile {
 // The files whose bytes are to be checked, and what the listing says of them.
 using Sample = absl::flat_hash_map<Id, SampledFile>;
 
+// What the snapshot before had a copy of, and has not moved since. No error and no pending work excuses its loss.
+class LastCopies {
+ public:
+  // Lists that snapshot only if the run lists something that it could not read.
+  LastCopies(const Trial& trial, const Testimony& testimony, const SnapshotFacts& facts);
+  // For an object of which the snapshot has no copy.
+  void checkMissing(Id id, uint64_t number) const;
+
+ private:
+  const Trial& trial_;
+  Window since_;
+  Census saved_;
+};
+
 // Checks parts [first, end) of the `parts` of a snapshot's listing. Whether every entry leads to the root is
 // checked only if those are all.
-Counts judgeListing(const Trial& trial, const Testimony& testimony, const std::string& snapshot, uint64_t first,
+Counts judgeListing(const Trial& trial, const Testimony& testimony, const SnapshotFacts& facts, uint64_t first,
                     uint64_t end, uint64_t parts, Sample& sample);
 
 // Has Sheaf restore the listed files of the sample to a temporary directory, and checks their bytes. Returns how many.

@@ -52,6 +52,7 @@ class PosixSource : public Source {
   void confirm() override { connection_.confirmView(); }
   ChangeLog* changeLog() override { return log_.get(); }
   uint64_t numberOf(ObjectId id) const override { return isForeign(id) ? 0 : first_->parts().identity->numberOf(id); }
+  bool isMountPoint(ObjectId id) const override { return isForeign(id) && id == makeId(volumeOf(id), 0, 0); }
   Handle handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const override {
     return first_->handleAt(id, place, above);
   }
