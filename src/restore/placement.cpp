@@ -415,8 +415,8 @@ int Placement::acrossProjects(TargetObject& file, TargetObject& directory, absl:
 RestoredFile Placement::describe(const TargetObject& file, const ReadBack& read_back) const {
   RestoredFile restored{work_, file.handle().id, differingFields(saved_, read_back.attributes), read_back.error};
   const auto& differences = restored.differences;
-  restored.placed_anew =
-      std::ranges::find(differences, "layout") == differences.end() && isPlacedAnew(saved_.layout, read_back.attributes.layout);
+  restored.placed_anew = std::ranges::find(differences, "layout") == differences.end() &&
+                         isPlacedAnew(saved_.layout, read_back.attributes.layout);
   restored.differences.insert(differences.end(), known_differences_.begin(), known_differences_.end());
   return restored;
 }

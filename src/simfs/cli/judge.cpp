@@ -89,8 +89,7 @@ int judge(Options options) {
     Sample sample;
     const SampleOptions wanted{options.sampled_files, options.sampled_files, facts.window.from};
     drawSample(history, trial.root, trial.window, wanted, [&](Id id, const Bytes& path) { sample[id].path = path; });
-    const Counts listed =
-        judgeListing(trial, testimony, facts, index * each, (index + 1) * each, count * each, sample);
+    const Counts listed = judgeListing(trial, testimony, facts, index * each, (index + 1) * each, count * each, sample);
     if (count == 1) compareCounts(findings, "listing", listed, facts);
     summary.update({{"files", listed.files},
                     {"directories", listed.directories},

@@ -143,7 +143,8 @@ int ioctl(int fd, unsigned long request, ...) noexcept {
   const unsigned number = _IOC_TYPE(request) == 'f' && isMock(fd) ? _IOC_NR(request) : 0;
   if (number == 150) return tellPath(fd, static_cast<char*>(argument));
   if (number == 168) return *static_cast<int*>(argument) = 2, 0;
-  if (number == 175) return *static_cast<int*>(argument) = pathOf(fd).native().ends_with("/on-second/directory") ? 1 : 0, 0;
+  if (number == 175)
+    return *static_cast<int*>(argument) = pathOf(fd).native().ends_with("/on-second/directory") ? 1 : 0, 0;
   if (number == 218) return tellDataVersion(fd, static_cast<uint64_t*>(argument));
   if (number == 241 && has(fd, "trusted.lmv")) return tellStripes(fd, static_cast<uint32_t*>(argument));
   return REAL(ioctl)(fd, request, argument);
