@@ -117,12 +117,12 @@ class Watch {
     const auto is_file = [](const auto& name) { return name.second.type != FileType::kDirectory; };
     if (std::cmp_not_equal(std::ranges::count_if(rows.names, is_file), state.size())) return false;
     return info.files <= state.size() && std::ranges::all_of(state, [&](const Link& link) {
-      const ObjectId stored = rows.at(link.path);
-      if (!stored || !isUntouched(link.id)) return static_cast<bool>(stored);
-      const MemoryFilesystem::Object& file = before_.at(link.id);
-      return rows.contents.contains(stored) && rows.records.at(stored).version >> 32 == link.id.low &&
-             rows.contents.at(stored) == MemoryFilesystem::contents(link.id, file.version, file.attributes.size);
-    });
+             const ObjectId stored = rows.at(link.path);
+             if (!stored || !isUntouched(link.id)) return static_cast<bool>(stored);
+             const MemoryFilesystem::Object& file = before_.at(link.id);
+             return rows.contents.contains(stored) && rows.records.at(stored).version >> 32 == link.id.low &&
+                    rows.contents.at(stored) == MemoryFilesystem::contents(link.id, file.version, file.attributes.size);
+           });
   }
 
   static bool liesInKeptSubtree(const SnapshotRows& rows, ObjectId id) {
@@ -159,7 +159,7 @@ class Watch {
   std::set<Link> whole_run_;
   std::set<ObjectId> always_inside_;
   std::vector<std::set<Link>> states_;  // without ids: every state of the tree
-  std::set<Link> always_named_;  // without an id: some file had the name at every instant
+  std::set<Link> always_named_;         // without an id: some file had the name at every instant
   std::map<ObjectId, size_t> most_links_;
 };
 

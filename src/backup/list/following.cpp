@@ -158,6 +158,8 @@ void runDirectories(Walk& walk, const KeyRange& range, Step& step) {
     if (walk.relists) {
       DirectoryVisit met;
       noteVisit(walk, meet(walk, nodes[i], met).ok() ? met : DirectoryVisit{nodes[i]}, step);
+      // The survey is after what has moved. A file that was born since the list is in the next one.
+      nodes[i].policy.by_numbers = walk.state.relist.surveyed && !goesByPath(walk, met);
     }
     spawnListing(walk, {nodes[i]}, step);
   });

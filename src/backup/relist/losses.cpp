@@ -52,7 +52,8 @@ void readOwedFile(Walk& walk, ObjectId id, Step& step) {
     step.erase(kLossesTable, owed);
     const Attributes& attributes = record->attributes;
     return spawnFile(
-        walk, {.node = {std::move(*found.handle), kPass}, .type = attributes.type, .size = attributes.size, .alone = true},
+        walk,
+        {.node = {std::move(*found.handle), kPass}, .type = attributes.type, .size = attributes.size, .alone = true},
         step);
   }
 }

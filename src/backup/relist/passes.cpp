@@ -114,7 +114,8 @@ void takeSomeNames(Walk& walk, TableReader& table, const KeyRange& range, AnyKin
     const KeyRange rest{Bytes(rows.row()->key), range.to};
     const Partitioning how{
         .kind = kind, .rows = kNamesPerTask, .weight = walk.weighRequests(kBatchConcurrency), .state = state};
-    if (!spawnPartitions(table, rest, how, step)) step.spawn({.kind = kind.value, .weight = how.weight, .state = state(rest)});
+    if (!spawnPartitions(table, rest, how, step))
+      step.spawn({.kind = kind.value, .weight = how.weight, .state = state(rest)});
     return;
   }
 }

@@ -176,8 +176,7 @@ class Pin {
       if (!is_file) adopt({capture.handle, kPass, walk_.filter.rules().descend(parent.rules, listed.name)}, capture);
     }
     const bool is_directory = entry.type == FileType::kDirectory;
-    entry.is_new = !isHeld(walk_, row, entry) ||
-                   (is_directory && visitsOf(walk_, entry.id).empty());
+    entry.is_new = !isHeld(walk_, row, entry) || (is_directory && visitsOf(walk_, entry.id).empty());
     if (entry.is_new || is_directory) kept_entries_ += entries.emplace(listed.name, entry).second;
     return true;
   }

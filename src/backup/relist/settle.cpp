@@ -104,8 +104,8 @@ uint32_t confirm(Walk& walk, ObjectId id, uint32_t links, std::vector<Sighting>&
   return linked ? std::max(links, confirmed) : links;
 }
 
-// Nothing tells a link that has been removed from one that has moved, and may have been seen again. So of the names that
-// a file has lost, it keeps the latest only if none is known to be left.
+// Nothing tells a link that has been removed from one that has moved, and may have been seen again. So of the names
+// that a file has lost, it keeps the latest only if none is known to be left.
 void giveUpLostNames(Walk& walk, ObjectId id, std::vector<Sighting>& sightings, Step& step) {
   std::vector<Sighting> lost;
   bool has_name = false;

@@ -33,7 +33,8 @@ void survey(Walk& walk, Node node, const Bytes& path, Step& step, const std::fun
                              .by_path = capture.by_path,
                              .inherited = true};
   step.put(kVisitsTable, visitKey(visit), encode(visit));
-  if (!met || !provesListing({&visit, 1}, visitOf(node, capture))) step.put(kHintsTable, hintKey(path, Hint::kLook), {});
+  if (!met || !provesListing({&visit, 1}, visitOf(node, capture)))
+    step.put(kHintsTable, hintKey(path, Hint::kLook), {});
   // Where paths lead to directories, a pass lists in full what it comes to and has no visit of.
   if (met || walk.source.info().trust.opensById()) spawnSurvey(walk, node, path, step);
 }

@@ -20,7 +20,9 @@ void spoil(const Node& directory, Unrest kind, Step& step) {
   step.count(kSpoiledCounter);
 }
 
-void noteStill(ObjectId id, Step& step) { step.erase(kNotesTable, noteKey({.reason = Note::kStillChanging, .id = id})); }
+void noteStill(ObjectId id, Step& step) {
+  step.erase(kNotesTable, noteKey({.reason = Note::kStillChanging, .id = id}));
+}
 
 void enter(Walk& walk, const Node& directory, std::vector<ObjectId> pinned_above, Step& step) {
   const Bytes key = idKey(directory.handle.id);

@@ -15,6 +15,7 @@ struct Policy {
   bool skip_held = false;     // an entry that the listing shows to be what the catalog has under its name costs no call
   bool rescan_moved = false;  // a directory that is new, or has a new name, is rescanned with all below it
   bool only_compare = false;  // names that differ are reported and not mended, and so are objects that had changed
+  bool by_numbers = false;    // with `skip_held`, an inode number is enough to show that, as in a pass
 
   bool operator==(const Policy&) const = default;
 };

@@ -52,6 +52,7 @@ class PosixSource : public Source {
   void confirm() override { connection_.confirmView(); }
   ChangeLog* changeLog() override { return log_.get(); }
   uint64_t numberOf(ObjectId id) const override { return isForeign(id) ? 0 : first_->parts().identity->numberOf(id); }
+  bool isMountPoint(ObjectId id) const override { return isForeign(id) && id == makeId(volumeOf(id), 0, 0); }
   Handle handleAt(ObjectId id, const Place& place, const std::optional<Bytes>& above) const override {
     return first_->handleAt(id, place, above);
   }
@@ -219,6 +220,7 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
   info_ = {.identity = connection_.identity(),
            .root = first_->root().handle,
            .trust = trustOf(first_->parts(), log_.get(), options),
+           .listings_may_be_short = true,
            .width = connection_.width()};
   if (const std::optional<ViewFacts>& view = first_->parts().view)
     info_.made = view->making.ended.value_or(view->making.began);

@@ -7,7 +7,8 @@
 //   trusted.encrypted  a directory is encrypted
 //   trusted.lov        a file's layout. Its data version then differs from process to process, as that of a mirror may.
 // With LUSTRE_DAYS_OLD, every ctime is so much older. LUSTRE_BORN is every time of birth.
-// There are two metadata servers. With LUSTRE_SYNCS, that file gets the path of each volatile file that is synced.
+// There are two metadata servers, and only a path that ends in "on-second/directory" lies on the second.
+// With LUSTRE_SYNCS, that file gets the path of each volatile file that is synced.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -142,7 +143,8 @@ int ioctl(int fd, unsigned long request, ...) noexcept {
   const unsigned number = _IOC_TYPE(request) == 'f' && isMock(fd) ? _IOC_NR(request) : 0;
   if (number == 150) return tellPath(fd, static_cast<char*>(argument));
   if (number == 168) return *static_cast<int*>(argument) = 2, 0;
-  if (number == 175) return *static_cast<int*>(argument) = 0;
+  if (number == 175)
+    return *static_cast<int*>(argument) = pathOf(fd).native().ends_with("/on-second/directory") ? 1 : 0, 0;
   if (number == 218) return tellDataVersion(fd, static_cast<uint64_t*>(argument));
   if (number == 241 && has(fd, "trusted.lmv")) return tellStripes(fd, static_cast<uint32_t*>(argument));
   return REAL(ioctl)(fd, request, argument);
@@ -169,11 +171,16 @@ off_t lseek(int fd, off_t offset, int whence) noexcept {
   return REAL(lseek)(fd, in_log ? (offset - 1) * kRecordBytes : offset, whence);
 }
 
-// The log keeps what is cleared.
+// The log keeps what is cleared, and /dev/cleared gets each such command of its one user.
 ssize_t write(int fd, const void* bytes, size_t size) {
   static const auto real = REAL(write);
-  const bool clears = std::string_view(static_cast<const char*>(bytes), size).starts_with("clear:") && isLog(fd);
-  return clears ? static_cast<ssize_t>(size) : real(fd, bytes, size);
+  const std::string_view command(static_cast<const char*>(bytes), size);
+  if (!command.starts_with("clear:") || !isLog(fd)) return real(fd, bytes, size);
+  const uint64_t numbered = fs::file_size(pathOf(fd)) / kRecordBytes;
+  if (std::stoull(std::string(command.substr(command.rfind(':') + 1))) > numbered) return errno = EINVAL, -1;
+  if (!command.starts_with("clear:cl1:")) return errno = ENOENT, -1;
+  std::ofstream(pathOf(fd).replace_filename("cleared"), std::ios::app) << command << '\n';
+  return static_cast<ssize_t>(size);
 }
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name, readability-identifier-naming)
