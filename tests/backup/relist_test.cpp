@@ -16,6 +16,7 @@ struct Link {
   Path path;
   std::vector<ObjectId> directories;
   ObjectId id;
+  Place place() const { return {directories.back(), path.back()}; }
   auto operator<=>(const Link&) const = default;
 };
 
@@ -41,7 +42,7 @@ class Watch {
   Watch(MemorySite& site, Ids ids) : site_(site), ids_(ids), before_(site.filesystem.objects()) {
     site.make_source = [ids](MemoryFilesystem& filesystem) { return makeMountedSource(filesystem, ids); };
     whole_run_ = stayed_[1] = linksOf(site.filesystem);
-    for (const Link& link : whole_run_) always_inside_.insert(link.id);
+    for (const Link& link : whole_run_) always_inside_.insert(link.place());
     for (const Link& link : whole_run_) always_named_.insert({link.path, link.directories});
     site.before_stage = [this](const Stage& stage) {
       pass_ = decode<BackupState>(stage.state).relist.pass;
@@ -53,9 +54,9 @@ class Watch {
   // After every change.
   void changed() {
     const std::set<Link> now = linksOf(site_.filesystem);
-    std::set<ObjectId> inside;
-    for (const Link& link : now) inside.insert(link.id);
-    std::erase_if(always_inside_, [&](ObjectId id) { return !inside.contains(id); });
+    std::set<Place> inside;
+    for (const Link& link : now) inside.insert(link.place());
+    std::erase_if(always_inside_, [&](const Place& place) { return !inside.contains(place); });
     if (ids_ == Ids::kByPath && (states_.empty() || states_.back() != now)) states_.push_back(now);
     for (auto* links : {&whole_run_, &stayed_[pass_]})
       std::erase_if(*links, [&](auto& link) { return !now.contains(link); });
@@ -84,14 +85,12 @@ class Watch {
       EXPECT_TRUE(std::ranges::any_of(states_, [&](auto& state) { return isExactly(rows, night.info, state); }));
     } else if (complete) {
       for (const Link& link : linksOf(site_.filesystem)) {
-        if (always_inside_.contains(link.id)) expectStoredIfUntouched(rows, link);
+        if (always_inside_.contains(link.place())) expectStoredIfUntouched(rows, link);
       }
     }
     for (const auto& [id, places] : rows.backlinks) {
-      if (!complete && !most_links_.contains(id) && ids_ != Ids::kByPath) {
-        EXPECT_TRUE(liesInKeptSubtree(rows, id)) << "object " << id.low << " was not there";
-        continue;
-      }
+      const auto is_kept = [&](const Place& place) { return liesInKeptSubtree(rows, place.parent); };
+      if (!complete && (std::ranges::all_of(places, is_kept) || isKept(rows, id))) continue;
       EXPECT_LE(places.size(), ids_ == Ids::kByPath ? 1 : most_links_.at(id)) << "object " << id.low << " is doubled";
     }
     if (night.changes == 0) {
@@ -125,12 +124,13 @@ class Watch {
            });
   }
 
+  static bool isKept(const SnapshotRows& rows, ObjectId id) {
+    return std::ranges::any_of(rows.notes, [&](const Note& note) { return note.id == id && note.error == ENOENT; });
+  }
+
   static bool liesInKeptSubtree(const SnapshotRows& rows, ObjectId id) {
-    for (; id != rows.root; id = rows.backlinks.at(id).begin()->parent) {
-      const auto keeps = [&](const Note& note) { return note.id == id && note.error == ENOENT; };
-      if (std::ranges::any_of(rows.notes, keeps)) return true;
-    }
-    return false;
+    while (id != rows.root && !isKept(rows, id)) id = rows.backlinks.at(id).begin()->parent;
+    return isKept(rows, id);
   }
 
   void expectStoredIfUntouched(const SnapshotRows& rows, const Link& link) const {
@@ -157,7 +157,7 @@ class Watch {
   uint32_t pass_ = 1;
   std::map<uint32_t, std::set<Link>> stayed_;  // where they were during all of a pass
   std::set<Link> whole_run_;
-  std::set<ObjectId> always_inside_;
+  std::set<Place> always_inside_;
   std::vector<std::set<Link>> states_;  // without ids: every state of the tree
   std::set<Link> always_named_;         // without an id: some file had the name at every instant
   std::map<ObjectId, size_t> most_links_;
