@@ -1,6 +1,7 @@
 #include "backup/relist/kept.h"
 
-#include "backup/relist/proof.h"
+#include "backup/closing/closing.h"
+#include "backup/relist/tasks.h"
 
 namespace sheaf {
 namespace {
@@ -112,7 +113,8 @@ void runFindLost(Walk& walk, const KeyRange& range, Step& step) {
 
 }  // namespace
 
-bool mayKeepSubtrees(Planner& run) { return run.state.base && endsUnproved(run); }
+// A walk that was cut short has dropped nothing that may live (backup/last_places.h).
+bool mayKeepSubtrees(Planner& run) { return run.state.base && !run.state.relist.proved && !cutRescanShort(run); }
 
 void planKeeping(Planner& run) {
   run.stage.tables[inputOf(kKeptTable)] = tableOf(run.context.base(run.state).tables, kKeptTable);
