@@ -247,6 +247,19 @@ TEST(ChangeList, AnExcludedLinkStandsForTheFile) {
   }
 }
 
+TEST(ChangeList, AnyLinkStandsForACacheTag) {
+  onSite(1, {.logged = false, .tag_share = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Ids::kStable);
+    const ObjectId tag = filesystem.make({makeFiles(filesystem, {kRoot, "d"}, 1), "CACHEDIR.TAG"}, FileType::kRegular);
+    filesystem.link(tag, {kRoot, "other"});
+    EXPECT_EQ(follow(site, "").files, 2);
+    for (const uint64_t files : {3, 2}) {
+      filesystem.write(tag, /*resize=*/true);
+      EXPECT_EQ(follow(site, "look other\n").files, files);
+    }
+  });
+}
+
 TEST(ChangeList, AFileThatIsOwedALookGetsItUnderAnyOfItsNames) {
   for (const char* removed : {"a", "b"}) {
     onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {

@@ -1,5 +1,7 @@
 #include "backup/list/following.h"
 
+#include <set>
+
 #include "backup/relist/tasks.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/observe.h"
@@ -85,6 +87,24 @@ void lookBehindRules(Walk& walk, PathFinder& finder, ByteView path, bool stopped
     deferFile({{std::move(*found), kAddUnknown}, type}, step);
 }
 
+// The file may be a cache tag under another name. These hints get a later round.
+void hintTagsLinkedTo(Walk& walk, PathFinder& finder, ByteView path, Step& step) {
+  const auto [above, name] = splitOffName(path);
+  const PathFinder::Stop stop = finder.goTo(above);
+  if (name.empty() || !stop.outcome.ok()) return;
+  FileType type = FileType::kUnknown;
+  std::set<ObjectId> files{finder.findBeyond(path, type).value_or(Handle{}).id};
+  if (type != FileType::kRegular) files.clear();
+  const std::optional<NameRow> held = walk.catalog.name({finder.directory().handle.id, Bytes(name)});
+  if (stop.name.empty() && held && held->type == FileType::kRegular) files.insert(held->id);
+  for (const ObjectId id : files) {
+    for (const Place& place : walk.catalog.places(id, SIZE_MAX)) {
+      const std::optional<Bytes> cache = place.name == kCacheTagName ? walk.catalog.path(place.parent) : std::nullopt;
+      if (cache && (*cache != above || name != kCacheTagName)) step.put(kHintsTable, hintKey(*cache, Hint::kBelow), {});
+    }
+  }
+}
+
 void runResolve(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& hints = walk.table(inputOf(kHintsTable));
   if (spawnPartitions(hints, range, partitioning(HintTask::kResolve), step)) return;
@@ -93,6 +113,7 @@ void runResolve(Walk& walk, const KeyRange& range, Step& step) {
   for (Cursor rows = hints.scan(range); rows.row(); rows.next()) {
     ByteView path = rows.row()->key.substr(0, rows.row()->key.size() - 2);
     auto hint = static_cast<Hint>(rows.row()->key.back());
+    if (walk.filter.excludesCaches() && hint == Hint::kLook) hintTagsLinkedTo(walk, finder, path, step);
     // A tag decides about everything beside it.
     if (walk.filter.excludesCaches() && splitOffName(path).second == kCacheTagName) {
       path = splitOffName(path).first;
