@@ -306,7 +306,7 @@ class Judgement:
             if not self.must_be_listed_in_full(place.directory):
                 inside = place.directory in self.night.always_inside
                 self.tally["names hidden by moves"] += inside
-                if inside and untouched and node in self.last_paths and node not in self.paths:
+                if inside and untouched and node in self.last_rows.get(place, ()) and node not in self.paths:
                     yield Fault("deleted", f"it may only be hiding, and the last snapshot had {self.describe(node)}")
             elif self.may_be_missing(node):
                 if node in self.last_rows.get(place, ()) and len(nodes) == 1 and self.stood_still(node):
