@@ -24,6 +24,7 @@ A directory that could not be met counted as no change, so one could leave a par
 - It looked up every subdirectory of a restless directory, so one that gained subdirectories never fitted into a pause. It now goes by inode numbers, and the sweep checks them.
 - Without ids, a directory that was merely young had all below it looked at again, and a still tree's young files were read twice.
 - A mount that came or went during the run left the night unproved: the walk hides it by the last id, and the pin did not pass that id.
+- sshfs answers for a directory's status from a cache, so a pass right after the walk saw no change. Each pass there now waits 21 s.
 - The note of a restless directory overwrote the note that said it was kept. Seed 41 of `KeepTheRulesUnderHarshChurn` found it.
 
 **What is left.** Without ids, two directories with equal times can change places unnoticed, within the tick of their parent's last change or between two calls of the last pass. A filesystem
@@ -32,7 +33,12 @@ that moves no time when a name changes defeats any proof by stamps.
 **Cost.** A still tree: none, but for the wait while its stamps are young, and one more call for each directory then. A busy one: up to six passes and five sweeps,
 each one call for each directory. Without ids, each pass that finds a directory changed asks for the status of all below it, the root included.
 
-RATES
+A plain user's runs on ext4, 300 directories, under ordinary work spread over all of them, on a loaded machine
+(`./dev mounts --churn ordinary --filesystem ext4 --account user --seeds 10 --rate N`):
+
+| Changes a second | 2 | 10 | 50 | 200 |
+|---|---|---|---|---|
+| `complete`, of 20 | 20 | 20 | 1 | 0 |
 
 **Tests.** In `backup_test`: `DirectoriesThatKeepMovingHideNothingUnderComplete`, `ADirectoryThatLeavesOneThatIsThenRemovedIsFound`, `OneRenameNeitherHidesNorDoubles`,
 `ADirectoryThatPausesNowAndThenIsProved`, `AStillTreeIsProvedHoweverYoungItLooks` and `KeptSubtrees.*`. Also `test_without_a_log.py`. Neither the seeded checker there nor

@@ -65,6 +65,8 @@ struct Capture {
   bool restless = false;
   // Its id stands for its path. That can be so on one of the mounts that are crossed, whatever the source's Trust says.
   bool by_path = false;
+  // Statuses and listings there come from a cache that may be this old, and that no call gets past.
+  Duration stale_for{};
   // Of a directory: no name comes or goes there without a new ctime.
   bool dates_names = false;
 };

@@ -269,10 +269,13 @@ class Judgement:
                     yield Fault("torn" if entry.data else "misplaced", f"{path} is nothing that was there")
                 continue
             there = self.holders(self.owners[above], name)
+            renamed = any("renamed" in self.reasons.get(node, ()) for node in owners)
+            if renamed and "~" in name:  # what is found by its id has no name of tonight
+                there += [node for node in owners for place in self.night.places.get(node, ())
+                          if place.directory in self.owners[above]]
             if self.owners[above] and not any(node in there for node in owners) and not self.may_be_old(path):
                 if not (self.conditions.ids is Ids.NONE and self.can_hide(self.moments(owners[0]))):
                     yield Fault("misplaced", f"{path} is {self.describe(owners[0])}")
-            renamed = any("renamed" in self.reasons.get(node, ()) for node in owners)
             if "~" in name and not renamed and not self.lies_unseen(path):
                 yield Fault("misplaced", f"{path} is a made-up name, and is not listed")
             found = [self.check_version(path, entry, node) for node in owners]

@@ -6,6 +6,8 @@ import os
 import random
 import threading
 
+from mounts import needs_root
+from odd_sources import Quirky, held_at
 from sample_tree import make_many
 from trees import write
 
@@ -79,3 +81,13 @@ def test_a_name_that_moves_is_stored_once(repo, tmp_path):
     finally:
         done.set()
         changer.join()
+
+
+@needs_root
+def test_a_rename_that_the_cache_of_sshfs_hides_is_found(repo, owned):
+    mock = owned(Quirky, "sshfs")
+    moved = write(mock.shown / "above" / "below" / "moved" / "file", b"untouched").parent
+    with held_at(moved.parent, repo, mock.path) as backup:
+        moved.rename(mock.shown / "above" / "moved")
+    assert backup.wait().summary["verdict"] == "complete"
+    assert repo.paths() == [b"above", b"above/below", b"above/moved", b"above/moved/file"]

@@ -8,6 +8,8 @@ constexpr std::string_view kListedRestlessCounter = "relist_restless";
 
 void plan(Planner& run, ProofTask kind, TableId table) { run.partition(table, partitioningOf(kind, run.width)); }
 
+bool readsThroughCache(const Planner& run) { return counter(run.stage.counters, kCachedCounter) > 0; }
+
 void runListRestless(Walk& walk, const KeyRange& range, Step& step) {
   forEachId(walk, walk.table(kRestlessTable), ProofTask::kListRestless, range, step, [&](ObjectId id, auto rows) {
     if (static_cast<Unrest>(rows.back().key[kIdBytes]) == Unrest::kYoung || !walk.catalog.record(id)) return;
@@ -32,7 +34,7 @@ void planSurvey(Planner& run) {
 }
 
 bool seeksInstant(Planner& run) {
-  return run.state.relist.pass > 1 && !run.state.relist.proved && !leftTreeUnproved(run);
+  return run.state.relist.pass > 1 && !run.state.relist.proved && !leftTreeUnproved(run) && !readsThroughCache(run);
 }
 
 void planPinning(Planner& run) {
@@ -45,7 +47,7 @@ void endPinning(Planner& run) {
   RelistState& state = run.state.relist;
   state.has_instant = run.added(kPinnedCounter) > 0;
   state.crowded = run.added(kCrowdedCounter) > 0;
-  state.hopeful = seeksInstant(run) && !state.crowded && run.added(kNoPauseCounter) == 0;
+  state.hopeful = !state.crowded && run.added(kNoPauseCounter) == 0;
 }
 
 bool hasInstant(Planner& run) { return run.state.relist.has_instant; }
@@ -68,7 +70,12 @@ void endCheck(Planner& run) {
   if (std::exchange(state.has_instant, false)) state.proved = run.added(kSpoiledCounter) == 0 && !leftTreeUnproved(run);
 }
 
-void planRest(Planner& run) { plan(run, ProofTask::kRest, kRestlessTable); }
+bool owesRest(Planner& run) { return run.has(kRestlessTable) || readsThroughCache(run); }
+
+void planRest(Planner& run) {
+  plan(run, ProofTask::kRest, kRestlessTable);
+  if (readsThroughCache(run)) run.stage.tasks.push_back(makeTask(ProofTask::kOutlastCache, RootTask{}));
+}
 
 bool endsUnproved(Planner& run) { return !run.state.relist.proved && !leftTreeUnproved(run); }
 
@@ -82,6 +89,7 @@ void planListingRoot(Planner& run) { run.stage.tasks.push_back(makeTask(ProofTas
 
 void addProofTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(ProofTask::kRest, walk, runRest);
+  kinds.add(ProofTask::kOutlastCache, walk, runOutlastCache);
   kinds.add(ProofTask::kPin, walk, runPin);
   kinds.add(ProofTask::kSweepRoot, walk, runSweepRoot);
   kinds.add(ProofTask::kSweep, walk, runSweep);

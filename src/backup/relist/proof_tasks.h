@@ -8,6 +8,7 @@ namespace sheaf {
 
 enum class ProofTask : uint8_t {
   kRest = kFirstProofKind,
+  kOutlastCache,
   kPin,
   kSweepRoot,
   kSweep,
@@ -62,6 +63,7 @@ Duration pauseAfter(Duration waited);
 
 // rest.cpp
 void runRest(Walk& walk, const KeyRange& range, Step& step);
+void runOutlastCache(Walk& walk, const RootTask& task, Step& step);
 // pin.cpp
 void runPin(Walk& walk, const KeyRange& range, Step& step);
 // sweep.cpp

@@ -32,6 +32,13 @@ bool Settling::observe(const DirectoryVisit& met, Instant asked) {
 
 Duration pauseAfter(Duration waited) { return std::clamp<Duration>(waited / 4, 4ms, 500ms); }
 
+// A stamp from the cache would say nothing of the time since the last listing.
+void runOutlastCache(Walk& walk, const RootTask& /*task*/, Step& /*step*/) {
+  const std::optional<Bytes> seconds = walk.table(kRestedTable).get(idKey({}));
+  const Instant end = now() + (seconds ? decode<uint8_t>(*seconds) : 0) * 1s;
+  while (now() < end && walk.source.allows(ClosingSource::Calls::kListings)) sleepFor(100ms);
+}
+
 // It ends at the first change, since the wait is of use only on a still tree.
 void runRest(Walk& walk, const KeyRange& range, Step& step) {
   std::vector<Young> young;

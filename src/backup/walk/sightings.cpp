@@ -27,7 +27,8 @@ Bytes visitKey(const DirectoryVisit& visit) {
 
 DirectoryVisit visitOf(Node node, const Capture& capture) {
   const DirectoryStamp stamp{capture.attributes.ctime, capture.attributes.mtime};
-  return {std::move(node), stamp, capture.settled, capture.by_path};
+  const auto stale_seconds = static_cast<uint8_t>(std::min<int64_t>(capture.stale_for / 1s, UINT8_MAX));
+  return {std::move(node), stamp, capture.settled, capture.by_path, false, stale_seconds};
 }
 
 bool isSettled(Walk& walk, const DirectoryVisit& visit) {
@@ -42,8 +43,15 @@ void noteVisit(Walk& walk, DirectoryVisit visit, Step& step) {
   visit.settled = isSettled(walk, visit);
   step.put(kVisitsTable, visitKey(visit), encode(visit));
   if (visit.stamp && (in_pass || !visit.settled)) noteUnrest(visit.node, Unrest::kYoung, step);
+  noteCache(visit, step);
   noteCaught(walk, id, step);
   step.count(kChangesCounter);
+}
+
+void noteCache(const DirectoryVisit& visit, Step& step) {
+  if (visit.stale_seconds == 0) return;
+  step.put(kRestedTable, idKey({}), encode(visit.stale_seconds));
+  step.count(kCachedCounter);
 }
 
 void noteUnrest(const Node& directory, Unrest kind, Step& step) {

@@ -8,6 +8,8 @@ namespace sheaf {
 
 // Grows with every sign that the source has changed since it was listed.
 constexpr std::string_view kChangesCounter = "relist_changes";
+// The directories that were listed through a cache. kRestedTable has its age under the id zero.
+constexpr std::string_view kCachedCounter = "relist_cached";
 
 // The times that any later change of a directory's entries would move.
 struct DirectoryStamp {
@@ -24,6 +26,7 @@ struct DirectoryVisit {
   bool settled = false;                 // the stamp was older than the server's clock, so it would show a change
   bool by_path = false;                 // its id stands for its path
   bool inherited = false;               // an earlier night's listing, which counts only if tonight has made none
+  uint8_t stale_seconds = 0;            // Capture::stale_for
 };
 
 // What follows the id in a key of kRestlessTable. The value is the directory's Node.
@@ -62,6 +65,7 @@ DirectoryVisit visitOf(Node node, const Capture& capture);
 bool isSettled(Walk& walk, const DirectoryVisit& visit);
 
 void noteVisit(Walk& walk, DirectoryVisit visit, Step& step);
+void noteCache(const DirectoryVisit& visit, Step& step);
 void noteUnrest(const Node& directory, Unrest kind, Step& step);
 // The next pass lists it again, whatever its stamp.
 void voidListing(const Node& directory, Step& step);

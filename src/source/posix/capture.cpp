@@ -131,6 +131,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   if (found.parts == nullptr) refuse(Outcome::kMountPoint);
   const Parts& parts = *found.parts;
   capture.by_path = parts.identity->trust() == Trust::Ids::kByPath;
+  capture.stale_for = parts.traits().stale_for;
   if (hidesOwner(found.status, parts.volume.mount())) capture.lacks = EOVERFLOW;
   if (attributes.type == FileType::kDirectory) {
     // It is not waited for: one that is not settled is only listed again.

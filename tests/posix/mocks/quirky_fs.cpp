@@ -10,7 +10,7 @@
 //   caseless        a name is found in any case
 //   old-names       the kernel keeps names for an hour, and does not ask whether they are still there
 //   needs-search    a directory without the mode 0100 lists nothing, and its names cannot be looked up
-//   sshfs           it has that type, and keeps each listing for 20 s
+//   sshfs           it has that type, and keeps each listing, and each directory's status, for 20 s
 //   from=SERVER:    it is mounted from there
 
 #define FUSE_USE_VERSION 31
@@ -31,6 +31,9 @@
 #include <vector>
 
 namespace {
+
+using Clock = std::chrono::steady_clock;
+constexpr std::chrono::seconds kSshfsCache{20};
 
 int folder = -1;
 std::set<std::string> quirks;
@@ -70,6 +73,18 @@ void* start(fuse_conn_info* connection, fuse_config* config) {
   return nullptr;
 }
 
+void putCachedStatus(const char* path, struct stat& status) {
+  static std::mutex mutex;
+  static std::map<std::string, std::pair<Clock::time_point, struct stat>> statuses;
+  const std::lock_guard lock(mutex);
+  auto& [until, kept] = statuses[path];
+  if (Clock::now() >= until) {
+    kept = status;
+    until = Clock::now() + kSshfsCache;
+  }
+  status = kept;
+}
+
 int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (isShut(below(std::filesystem::path(path).parent_path().c_str()))) return -EACCES;
   if (::fstatat(folder, below(path).c_str(), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
@@ -77,6 +92,7 @@ int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (quirks.contains("whole-seconds")) status->st_ctim.tv_nsec = status->st_mtim.tv_nsec = 0;
   if (quirks.contains("slow-clock")) status->st_ctim = status->st_mtim = {status->st_mtim.tv_sec - 3600, 0};
   if (quirks.contains("old-pages")) status->st_ctim = status->st_mtim = {1, 1};
+  if (quirks.contains("sshfs") && S_ISDIR(status->st_mode)) putCachedStatus(path, *status);
   if (!S_ISREG(status->st_mode)) return 0;
   if (quirks.contains("one-number")) status->st_ino = 7;
   if (quirks.contains("empty")) status->st_size = 0;
@@ -87,14 +103,13 @@ int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
 int list(const char* path, void* out, fuse_fill_dir_t add, off_t /*offset*/, fuse_file_info* /*file*/,
          fuse_readdir_flags /*flags*/) {
   if (isShut(below(path))) return 0;
-  using Clock = std::chrono::steady_clock;
   static std::mutex mutex;
   static std::map<std::string, std::pair<Clock::time_point, std::vector<std::string>>> listings;
   const std::lock_guard lock(mutex);
   auto& [until, names] = listings[path];
   if (Clock::now() >= until) {
     names = namesIn(below(path));
-    until = Clock::now() + std::chrono::seconds(quirks.contains("sshfs") ? 20 : 0);
+    until = Clock::now() + (quirks.contains("sshfs") ? kSshfsCache : std::chrono::seconds());
   }
   for (const std::string& name : names) add(out, name.c_str(), nullptr, 0, {});
   return names.empty() ? -errno : 0;
