@@ -31,6 +31,7 @@ constexpr size_t kPageKeys = 2000;
 constexpr uint64_t kCompactEvery = 1024;
 constexpr uint64_t kRevisionsKept = 4096;
 constexpr Duration kCompactionWait = 1s;
+constexpr std::string_view kKeysMetric = "etcd_debugging_mvcc_keys_total";
 
 // The gateway writes 64-bit numbers as strings, and leaves out whatever is zero or empty.
 uint64_t number(const Json& object, const char* field) {
@@ -307,15 +308,25 @@ class EtcdLedger final : public Ledger {
                      [](const Json& answer) { return answer.at("token").get<std::string>(); });
   }
 
+  // Nothing if this user may not read them all.
+  std::optional<uint64_t> countKeys(ByteView from, ByteView to) {
+    const Json range = {{"key", toBase64(from)}, {"range_end", toBase64(to)}, {"count_only", true}};
+    const HttpResponse response = post("kv/range", range, token_);
+    if (response.status != 200) return std::nullopt;
+    return interpret(response, [](const Json& answer) { return number(answer, "count"); });
+  }
+
   // Compaction covers the whole cluster, and another program may need its history.
-  bool seesOthersKeys() {
-    const auto hasAny = [&](ByteView from, ByteView to) {
-      const Json range = {{"key", toBase64(from)}, {"range_end", toBase64(to)}, {"limit", 1}, {"keys_only", true}};
-      const HttpResponse response = post("kv/range", range, token_);
-      return response.status == 200 && interpret(response, [](const Json& answer) { return answer.contains("kvs"); });
-    };
+  bool hasOnlySheafsKeys() {
     const Bytes unbounded(1, '\0');
-    return hasAny(unbounded, "sheaf/") || hasAny("sheaf0", unbounded);
+    const std::optional<uint64_t> before = countKeys(unbounded, "sheaf/");
+    const std::optional<uint64_t> after = countKeys("sheaf0", unbounded);
+    if (before && after) return *before + *after == 0;
+    // Anybody may ask for the number of all keys.
+    const std::optional<uint64_t> own = countKeys("sheaf/", "sheaf0");
+    const std::string all = fmt::format("\n{} {}\n", kKeysMetric, own.value_or(0));
+    return own && service_.send({"GET", "/metrics"}).body.find(all) != std::string::npos &&
+           countKeys("sheaf/", "sheaf0") == own;
   }
 
   void compactAt(uint64_t revision) {
@@ -323,7 +334,8 @@ class EtcdLedger final : public Ledger {
     // Whatever the outcome, the caller's write stands, and the next round revision tries again.
     try {
       within(kCompactionWait, [&] {
-        if (!seesOthersKeys()) post("kv/compaction", {{"revision", std::to_string(revision - kRevisionsKept)}}, token_);
+        if (hasOnlySheafsKeys())
+          post("kv/compaction", {{"revision", std::to_string(revision - kRevisionsKept)}}, token_);
       });
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     }

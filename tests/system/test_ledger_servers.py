@@ -1,7 +1,12 @@
 """etcd as sites really run it, and a directory repository that two accounts use."""
 
+import base64
+import functools
+import http.client
+import json
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -44,16 +49,31 @@ def test_the_history_of_a_shared_etcd_stays(etcd):
     assert "another/program" in etcdctl(etcd, "get", "--rev", 2, "another/program")
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a user who cannot see other programs' keys compacts their history")
-def test_the_history_of_a_shared_etcd_stays_under_a_narrow_user(etcd):
-    for words in ("put another/program x", "role add root", "user add root:secret", "user grant-role root root",
+def ask(etcd, method, token="", **arguments):
+    connection = http.client.HTTPConnection(etcd.addresses[0])
+    connection.request("POST", f"/v3/{method}", json.dumps(arguments), {"Authorization": token} if token else {})
+    return json.load(connection.getresponse())
+
+
+@pytest.mark.parametrize("key", ["another/program", "sheaf/own"])
+def test_a_narrow_user_compacts_only_an_etcd_that_is_not_shared(etcd, key):
+    for words in (f"put {key} x", "role add root", "user add root:secret", "user grant-role root root",
                   "role add narrow", "role grant-permission --prefix narrow readwrite sheaf/", "user add narrow:secret",
                   "user grant-role narrow narrow", "auth enable"):
         etcdctl(etcd, *words.split())
-    for _ in range(3):
+    token = ask(etcd, "auth/authenticate", name="root", password="secret")["token"]
+    put = functools.partial(ask, etcd, "kv/put", token, key=base64.b64encode(key.encode()).decode())
+
+    def is_compacted_at(revision):
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(lambda _: put(), range(int(put()["header"]["revision"]), revision - 3)))
         contract("ledger", etcd.location, {"SHEAF_ETCD_USER": "narrow", "SHEAF_ETCD_PASSWORD": "secret"},
-                 "ListsMoreThanAPage*")
-    etcdctl(etcd, "--user", "root:secret", "get", "--rev", 2, "another/program")
+                 "KeepsAnyBytes*")
+        oldest = run("etcdctl", "--endpoints", etcd.urls[0], "--user", "root:secret", "get", "--rev", 2, key, code=None)
+        return "has been compacted" in oldest.stderr
+    # It gives a compaction only a second, and otherwise tries again at the next round revision.
+    rounds = range(5, 25 if key.startswith("sheaf/") else 7)
+    assert any(is_compacted_at(1024 * number) for number in rounds) == key.startswith("sheaf/")
 
 
 @pytest.mark.parametrize("status, message", [(400, "etcdserver: rpc not supported for learner"), (499, "canceled")])
