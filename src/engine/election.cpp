@@ -10,6 +10,7 @@ namespace {
 
 constexpr unsigned kSparePorts = 64;
 constexpr Duration kWarnOfLeadAfter = 10s;
+constexpr size_t kMostOwnDials = 40;
 
 // The lead of another run on this machine may have the port, since one configuration serves all commands.
 std::unique_ptr<Listener> listenFrom(Network& network, const std::string& address) {
@@ -50,9 +51,10 @@ std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
         ended = run;
         return nullptr;
       }
-      const std::string address = vacant(lead, searching_since) ? stand(lead.version) : lead.record.address;
-      if (auto link = address.empty() ? nullptr : dial(address)) {
-        may_oust_ = !listener_;
+      const Claim claim = claimTo(lead, searching_since);
+      const LeadRecord chosen = claim == Claim::kNone ? lead.record : stand(lead.version, claim);
+      if (auto link = chosen.address.empty() ? nullptr : dial(chosen)) {
+        may_oust_ = chosen.machine != options_.machine || (may_oust_ && !chosen.ousted);
         return link;
       }
     } catch (const Error& error) {
@@ -63,42 +65,57 @@ std::unique_ptr<Link> Election::connect(std::optional<Run>& ended) {
   }
 }
 
-bool Election::vacant(const Versioned<LeadRecord>& lead, Instant searching_since) {
+Election::Claim Election::claimTo(const Versioned<LeadRecord>& lead, Instant searching_since) {
   if (seen_version_ != lead.version) seen_at_ = now();
   seen_version_ = lead.version;
-  if (listener_ || now() < abstain_until_) return false;
-  if (lead.record.address.empty() || lead.record.job == options_.name || now() - seen_at_ > kLeadLapse) return true;
-  // A former lead does not strike back, or two jobs that cannot reach each other would take turns.
-  return lead.record.alone && may_oust_ && now() - searching_since > kLonelyLead;
+  if (listener_ || now() < abstain_until_) return Claim::kNone;
+  if (lead.record.address.empty() || lead.record.job == options_.name || now() - seen_at_ > kLeadLapse)
+    return Claim::kVacant;
+  // A machine strikes only once, or two that cannot reach each other would take turns. So the first gets the role back.
+  const bool is_cut_off = lead.record.alone && lead.record.machine != options_.machine;
+  return is_cut_off && may_oust_ && now() - searching_since > kLonelyLead ? Claim::kOusting : Claim::kNone;
 }
 
-std::string Election::stand(Ledger::Version version) {
+LeadRecord Election::stand(Ledger::Version version, Claim claim) {
   std::unique_ptr<Listener> listener = listenFrom(host_.network(), options_.listen);
   LeadRecord record{options_.name, "", randomNumber()};
   for (const std::string& host : options_.advertised_hosts) {
     record.address += fmt::format("{}{}:{}", record.address.empty() ? "" : ",", host, listener->port());
   }
   record.time = clock_.read();
+  record.machine = options_.machine;
+  record.ousted = claim == Claim::kOusting;
   const auto won = prepareSwap(workspace_, leadKey(run_.id), version, record)();
   if (!won) return {};
   won_ = {record, *won};
   listener_ = std::move(listener);
   elected_.notifyAll();
-  return record.address;
+  return record;
 }
 
-std::unique_ptr<Link> Election::dial(const std::string& addresses) {
-  const std::vector<std::string> choices = absl::StrSplit(addresses, ',');
+std::unique_ptr<Link> Election::dial(const LeadRecord& lead) {
+  const std::string& addresses = lead.address;
+  std::vector<std::string> choices = absl::StrSplit(addresses, ',');
+  // A firewall may close a machine's own address to it.
+  if (lead.machine == options_.machine && options_.listen.starts_with("0.0.0.0:")) {
+    choices.push_back("127.0.0.1" + addresses.substr(addresses.rfind(':')));
+  }
   const std::string& address = choices[dials_failed_ % choices.size()];
   std::unique_ptr<Link> link;
   tolerate(Fault::kUnavailable, [&] {
     within(kConnectTimeout,
            [&] { link = std::make_unique<Link>(host_.network().connect(address), link_sealer_, run_.id, false); });
   });
-  if (link || addresses != unanswered_) unanswered_since_ = now();
+  if (link || addresses != unanswered_) {
+    unanswered_since_ = now();
+    unanswered_dials_ = 0;
+  }
   unanswered_ = link ? "" : addresses;
   if (link) return link;
   ++dials_failed_;
+  if (++unanswered_dials_ > kMostOwnDials && listener_ && now() - unanswered_since_ > kWarnOfLeadAfter) {
+    fail(Fault::kFailed, "this machine cannot reach its own port {}: --listen chooses another address", addresses);
+  }
   if (now() - unanswered_since_ > kWarnOfLeadAfter) {
     warnUser(
         fmt::format("cannot reach the run's lead at {}; still trying. Its --listen chooses the address", addresses));

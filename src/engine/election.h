@@ -21,11 +21,12 @@ class Election {
   void serve();
 
  private:
-  bool vacant(const Versioned<LeadRecord>& lead, Instant searching_since);
-  // Returns this job's address if it has won.
-  std::string stand(Ledger::Version version);
+  enum class Claim : uint8_t { kNone, kVacant, kOusting };
+  Claim claimTo(const Versioned<LeadRecord>& lead, Instant searching_since);
+  // Returns this job's record if it has won, and otherwise one without an address.
+  LeadRecord stand(Ledger::Version version, Claim claim);
   // Tries one of a LeadRecord's addresses, which commas part, and the next after a failure.
-  std::unique_ptr<Link> dial(const std::string& addresses);
+  std::unique_ptr<Link> dial(const LeadRecord& lead);
 
   Workspace& workspace_;
   const Run& run_;
@@ -43,6 +44,7 @@ class Election {
   size_t dials_failed_ = 0;
   std::string unanswered_;  // the addresses of the last dial, if it failed
   Instant unanswered_since_;
+  size_t unanswered_dials_ = 0;
 
   // Set while this job is the lead.
   std::unique_ptr<Listener> listener_;

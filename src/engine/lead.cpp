@@ -81,7 +81,8 @@ class Lead {
       if (!resigning_) sleepFor(kLeadRenewal);
       record.nonce = randomNumber();
       record.time = term_.clock.read();
-      record.alone = jobs_.members().size() <= 1;
+      record.alone = std::ranges::all_of(jobs_.members(),
+                                         [&](const Member* job) { return job->status.machine == record.machine; });
       if (resigning_) record.address.clear();
       const Instant asked = now();
       const auto renewed = prepareSwap(workspace_, leadKey(term_.run.id), version, record)();

@@ -53,8 +53,10 @@ struct LeadRecord {
   std::string job;
   std::string address;  // empty once it has resigned
   uint64_t nonce = 0;
-  bool alone = false;  // no other job has reached it
+  bool alone = false;  // no job of another machine has reached it
   Time time;           // by the run's clock, for the next lead
+  uint64_t machine = 0;
+  bool ousted = false;  // it has taken the role from a lead that was alive
 };
 
 std::string runKey(const std::string& name);

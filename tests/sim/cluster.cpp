@@ -132,7 +132,7 @@ Run Cluster::drive(Group& jobs, const std::string& kind, const Bytes& parameters
   });
   world.trace("the {} run {} is open", kind, run.id);
   for (Node machine = 0; machine < machines; ++machine) {
-    jobs.spawn([this, machine, drive] { keepJob(machine, *drive); });
+    for (uint32_t job = 0; job < jobs_each; ++job) jobs.spawn([this, machine, drive] { keepJob(machine, *drive); });
   }
   drive->ended.await([&] { return !run.live(); });
   world.trace("the {} run {} has ended", kind, run.id);
@@ -174,7 +174,8 @@ std::optional<Run> Cluster::runJob(Workspace& workspace, Repository& repository,
                            .listen = ":0",
                            .advertised_hosts = {std::to_string(process.machine)},
                            .watches = process.machine < 2,
-                           .checkpoint_interval_ms = checkpoint_interval_ms};
+                           .checkpoint_interval_ms = checkpoint_interval_ms,
+                           .machine = static_cast<uint64_t>(process.machine)};
   const ProgramFactory factory = factoryOf(drive.make, repository);
   const Run run = drive.run;
   JobHost host(*this, drive);

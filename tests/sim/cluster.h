@@ -38,6 +38,7 @@ class Cluster {
   // For runs whose times are compared: all jobs start at once, with so many walkers.
   std::optional<uint32_t> walkers_each;
   uint64_t checkpoint_interval_ms;
+  uint32_t jobs_each = 1;
 
  private:
   class JobHost;

@@ -25,11 +25,10 @@ struct Options {
   bool trace = false;
 };
 
-const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
-                                                    {"straggler", stragglerWorkload},
-                                                    {"lost-source", lostSourceWorkload},
-                                                    {"stuck", stuckUnderCapWorkload},
-                                                    {"nights", nightsWorkload}};
+const std::map<std::string, Workload> kWorkloads = {
+    {"tally", tallyWorkload},         {"straggler", stragglerWorkload}, {"lost-source", lostSourceWorkload},
+    {"stuck", stuckUnderCapWorkload}, {"firewall", firewallWorkload},   {"takeover", takeoverWorkload},
+    {"nights", nightsWorkload}};
 
 // Shared by the worker processes.
 struct Progress {

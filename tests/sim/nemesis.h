@@ -15,6 +15,8 @@ class Nemesis {
   // Runs `work` under faults for a while. Then all heals, and `work` must end.
   void harass(const std::function<void()>& work);
 
+  void cutPower(Node machine, Duration duration);
+
   // Called when all machines lose power at once.
   std::function<void()> blackout = [] {};
 
@@ -32,7 +34,6 @@ class Nemesis {
   void pauseWalker(Node machine, Duration duration);
   void killMachine(Node machine, Duration duration);
   void pauseMachine(Node machine, Duration duration);
-  void cutPower(Node machine, Duration duration);
   void cutAllPower(Node machine, Duration duration);
   void cutWire(Node machine, Duration duration);
   void isolate(Node machine, Duration duration);

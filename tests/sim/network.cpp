@@ -130,7 +130,9 @@ std::unique_ptr<Stream> SimNetwork::connect(const std::string& address) {
   const Node here = SimProcess::current()->machine;
   const Node there = std::stoi(address);
   sleepFor(world_.latency(here, there));
-  while (!world_.reaches(here, there) || !world_.reaches(there, here)) sleepFor(kRetransmit);
+  while (!world_.reaches(here, there) || !world_.reaches(there, here) ||
+         (here != there && world_.firewalled.contains(there)))
+    sleepFor(kRetransmit);
   const auto port = ports_.find(address);
   if (port == ports_.end()) fail(Fault::kUnavailable, "connection refused");
   auto [near, far] = makeStreams(world_, here, there);

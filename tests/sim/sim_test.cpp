@@ -38,6 +38,14 @@ TEST(Simulator, AStuckTaskIsRunAgainUnderACap) {
   EXPECT_TRUE(sweep(stuckUnderCapWorkload, "stuck", 30).contains("stuck task"));
 }
 
+TEST(Simulator, ALeadBehindAFirewallKeepsNoMachineIdle) {
+  EXPECT_TRUE(sweep(firewallWorkload, "firewall", 30).contains("lead behind a firewall"));
+}
+
+TEST(Simulator, ALostJobHasASuccessorInTimeOnASaturatedStore) {
+  EXPECT_TRUE(sweep(takeoverWorkload, "takeover", 30).contains("successor"));
+}
+
 TEST(Simulator, NightsKeepThePromises) {
   const auto seen = sweep(nightsWorkload, "nights", 60);
   for (const char* event : {"steal", "takeover", "snapshot", "aborted run", "restore", "forgotten", "objects pruned",

@@ -26,6 +26,10 @@ void stragglerWorkload(Simulation& simulation);
 void lostSourceWorkload(Simulation& simulation);
 // One task hangs while the run has a cap.
 void stuckUnderCapWorkload(Simulation& simulation);
+// Machines of several jobs, of which some or all take no connections. Those that can work together must.
+void firewallWorkload(Simulation& simulation);
+// A machine is lost while every request to the store waits for up to a second. Its shards must go on within 10 s.
+void takeoverWorkload(Simulation& simulation);
 // Some nights of real backups, of a filesystem that changes meanwhile.
 void nightsWorkload(Simulation& simulation);
 

@@ -1,6 +1,8 @@
 // A program that shows what the engine did with each task. Every entry stores some bytes that tell
 // which attempt wrote them. A second stage reads them all back, and copies them to another table.
 
+#include <absl/cleanup/cleanup.h>
+
 #include "engine/merge.h"
 #include "repository/contents.h"
 #include "sim/simulation.h"
@@ -241,6 +243,70 @@ void lostSourceWorkload(Simulation& simulation) {
       world.cut(static_cast<Node>(world.below(cluster.machines)), kSource, 24h);
     });
     if (!within(120s, work)) fail(Fault::kFailed, "the work stayed with a machine that has lost the source");
+  });
+}
+
+void firewallWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  Cluster& cluster = simulation.cluster;
+  cluster.jobs_each = world.between(1, 3);
+  cluster.walkers_each = 1;
+  const bool all_closed = world.chance(0.3);
+  const auto closed = static_cast<Node>(world.below(cluster.machines));
+  for (Node machine = 0; machine < cluster.machines; ++machine) {
+    if (all_closed || machine == closed) world.firewalled.insert(machine);
+  }
+  std::set<Node> workers;
+  std::vector<Node> leads;
+  cluster.ledger.watchers.emplace_back([&](const std::string& key, Node sender) {
+    if (key.starts_with("shards/")) workers.insert(sender);
+    if (key.starts_with("leads/") && (leads.empty() || leads.back() != sender)) leads.push_back(sender);
+  });
+  const absl::Cleanup unwatch = [&] { cluster.ledger.watchers.pop_back(); };
+  const Shape shape{.entries = 150U * cluster.jobs_each, .fan_out = 10, .width = 1, .task_ns = 1'000'000'000};
+  tally(simulation, shape, [](const auto& work) { work(); });
+  if (leads.front() == closed && cluster.machines > 1) ++world.seen["lead behind a firewall"];
+  if (std::ssize(leads) > cluster.machines + 1) fail(Fault::kFailed, "the lead has moved {} times", leads.size() - 1);
+  if (!all_closed && std::ssize(workers) < cluster.machines) {
+    fail(Fault::kFailed, "only {} of {} machines have worked", workers.size(), cluster.machines);
+  }
+}
+
+void takeoverWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  Cluster& cluster = simulation.cluster;
+  if (cluster.machines == 1) return;
+  cluster.walkers_each = world.between(1, 3);
+  cluster.checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
+  const auto victim = static_cast<Node>(world.below(cluster.machines));
+  std::set<std::string> held;  // its shards, until they have a successor
+  std::optional<Instant> lost_at;
+  cluster.ledger.watchers.emplace_back([&](const std::string& key, Node sender) {
+    if (!key.starts_with("shards/")) return;
+    const ShardRecord record = readRecord<ShardRecord>(cluster.records, key).record;
+    if (sender == victim && record.tasks > 0) held.insert(key);
+    if (record.fenced || (sender == victim && record.tasks > 0) || held.erase(key) == 0 || !lost_at) return;
+    ++world.seen["successor"];
+  });
+  const absl::Cleanup unwatch = [&] { cluster.ledger.watchers.pop_back(); };
+  const uint64_t entries = uint64_t{150} * cluster.machines * *cluster.walkers_each;
+  const Shape shape{.entries = entries, .fan_out = 10, .width = 4, .row_padding = 600, .task_ns = 500'000'000};
+  const auto strike = [&] {
+    const Duration queue = world.spread(250ms, 1s);
+    for (Node machine = 0; machine < cluster.machines; ++machine) world.lag[{machine, kStore}] = queue;
+    sleepFor(world.spread(5s, 15s));
+    world.trace("FAULT machine {} is lost, with the store {:.2f} s behind", victim, toSeconds(queue));
+    simulation.nemesis.cutPower(victim, 24h);
+    lost_at = now();
+    sleepFor(10s);
+    if (!held.empty()) fail(Fault::kFailed, "a shard has had no successor within 10 s");
+    world.lag.clear();
+  };
+  tally(simulation, shape, [&](const auto& work) {
+    Group both;
+    both.spawn(strike);
+    both.spawn(work);
+    both.wait();
   });
 }
 

@@ -101,6 +101,7 @@ class World {
   std::map<Node, Instant> slow_until;
   std::map<std::pair<Node, Node>, Duration> lag;  // added to each message, by sender and receiver
   std::map<std::pair<Node, Node>, Duration> gap;  // between two messages on a narrow wire
+  std::set<Node> firewalled;                      // these take no connections from other machines
   Duration usual_latency = 1ms;
   // The share of requests to the store and the ledger that time out, and may still take effect.
   double timeout_share = 0;
