@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "base/codec.h"
 #include "base/retry.h"
@@ -26,6 +27,7 @@ constexpr double kSharedCacheSeconds = 5;
 constexpr double kIndexCacheSeconds = 1;
 constexpr size_t kCatalogCacheBytes = 128 * kMiB;
 constexpr size_t kWindowCacheBytes = 128 * kMiB;
+constexpr size_t kNodeCacheBytes = 32 * kMiB;
 constexpr size_t kFirstPageNames = 256;
 constexpr size_t kLargestPageNames = 16384;
 constexpr size_t kMostListedNodes = 100'000;
@@ -33,17 +35,32 @@ constexpr off_t kDotEntries = 2;
 constexpr size_t kMostPiecesCounted = 256;
 constexpr size_t kCountedAtOnce = 16;
 
-// What the kernel knows by one number, for as long as it does.
 struct Node {
+  size_t memoryBytes() const {
+    size_t bytes = sizeof(Node) + key.size() + record.attributes.link_target.size();
+    for (const Xattr& xattr : record.attributes.xattrs) bytes += sizeof xattr + xattr.name.size() + xattr.value.size();
+    return bytes;
+  }
+
   Bytes key;
   std::shared_ptr<SnapshotReader> snapshot;  // null in the index
   ObjectId id;
   Bytes index_path;
   ObjectRecord record;
-  uint64_t lookups = 0;
   std::optional<uint64_t> data_bytes;  // of a large file, once they are counted
-  std::shared_ptr<const Guards> guards;
-  std::pair<std::string, size_t> guarded_by;  // the last of the later snapshots, and their number, at that time
+  mutable std::shared_ptr<const Guards> guards;
+  mutable std::pair<std::string, size_t> guarded_by;  // the last of the later snapshots, and their number, at that time
+};
+using NodePointer = std::shared_ptr<const Node>;
+
+// What the kernel knows by one number, for as long as it does. It may know most of a snapshot, so this is all that is
+// kept of a file, and its Node is read again when needed.
+struct Known {
+  std::shared_ptr<SnapshotReader> snapshot;  // null in the index
+  ObjectId id;                               // there, the hash of its key
+  mutable uint64_t lookups = 0;
+
+  bool operator<(const Known& other) const { return std::tie(snapshot, id) < std::tie(other.snapshot, other.id); }
 };
 
 // An open directory. The offset of an entry is its number in the listing.
@@ -60,8 +77,10 @@ struct Window {
   Bytes bytes;
 };
 
+Bytes keyOf(const SnapshotReader& snapshot, ObjectId id) { return snapshot.snapshot().info.id + idKey(id); }
+
 Node objectNode(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, ObjectRecord record) {
-  return {snapshot->snapshot().info.id + idKey(id), snapshot, id, {}, std::move(record)};
+  return {keyOf(*snapshot, id), snapshot, id, {}, std::move(record)};
 }
 
 struct stat describe(const Node& node) {
@@ -134,18 +153,18 @@ class SnapshotTree {
         index_(repository, options.format_time, options.source),
         catalog_(repository.store(), repository.sealer(), kCatalogCacheBytes),
         contents_(repository.store(), repository.sealer()),
-        root_(indexNode({}, {})) {}
+        root_(std::make_shared<Node>(indexNode({}, {}))) {}
 
   void lookUp(fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Node& directory = node(parent);
-    requireAccess(request, directory, X_OK);
+    const NodePointer directory = node(parent);
+    requireAccess(request, *directory, X_OK);
     fuse_entry_param entry{};
-    if (std::optional<Node> found = findChild(directory, name)) {
+    if (std::optional<Node> found = findChild(*directory, name)) {
       countData(*found);
       countNames(*found);
       entry = adopt(*found);
     }
-    entry.entry_timeout = entrySeconds(directory);
+    entry.entry_timeout = entrySeconds(*directory);
     if (fuse_reply_entry(request, &entry) != 0 && entry.ino != 0) release(entry.ino, 1);
   }
 
@@ -155,17 +174,19 @@ class SnapshotTree {
   }
 
   void getAttributes(fuse_req_t request, fuse_ino_t number, fuse_file_info* /*file*/) {
-    const struct stat status = describe(node(number));
-    fuse_reply_attr(request, &status, cacheSeconds(node(number)));
+    const NodePointer object = node(number);
+    const struct stat status = describe(*object);
+    fuse_reply_attr(request, &status, cacheSeconds(*object));
   }
 
   void readLink(fuse_req_t request, fuse_ino_t number) {
-    fuse_reply_readlink(request, node(number).record.attributes.link_target.c_str());
+    fuse_reply_readlink(request, node(number)->record.attributes.link_target.c_str());
   }
 
   void getXattr(fuse_req_t request, fuse_ino_t number, const char* name, size_t room) {
-    const std::vector<Xattr>& xattrs = node(number).record.attributes.xattrs;
-    if (ByteView(name).starts_with("user.")) requireAccess(request, node(number), R_OK);
+    const NodePointer object = node(number);
+    const std::vector<Xattr>& xattrs = object->record.attributes.xattrs;
+    if (ByteView(name).starts_with("user.")) requireAccess(request, *object, R_OK);
     const auto found = std::ranges::find(xattrs, name, &Xattr::name);
     if (found == xattrs.end()) throw FuseRefusal(ENODATA);
     replyBytes(request, found->value, room);
@@ -173,7 +194,8 @@ class SnapshotTree {
 
   void listXattrs(fuse_req_t request, fuse_ino_t number, size_t room) {
     Bytes names;
-    for (const Xattr& xattr : node(number).record.attributes.xattrs) {
+    const NodePointer object = node(number);
+    for (const Xattr& xattr : object->record.attributes.xattrs) {
       if (fuse_req_ctx(request)->uid == 0 || !xattr.name.starts_with("trusted.")) names += xattr.name + '\0';
     }
     replyBytes(request, names, room);
@@ -181,7 +203,7 @@ class SnapshotTree {
 
   void open(fuse_req_t request, fuse_ino_t number, fuse_file_info* file) {
     if ((file->flags & O_ACCMODE) != O_RDONLY) throw FuseRefusal(EROFS);
-    requireAccess(request, node(number), R_OK);
+    requireAccess(request, *node(number), R_OK);
     file->keep_cache = 1;
     file->noflush = 1;
     fuse_reply_open(request, file);
@@ -189,7 +211,7 @@ class SnapshotTree {
 
   // The kernel asks for far less than a stored piece holds, so whole pieces are kept for a while.
   void read(fuse_req_t request, fuse_ino_t number, size_t size, off_t offset, fuse_file_info* /*file*/) {
-    const Node file = node(number);
+    const Node file = *node(number);
     const uint64_t end = std::min(offset + size, file.record.attributes.size);
     Bytes bytes;
     for (uint64_t at = offset; at < end; at = offset + bytes.size()) {
@@ -203,7 +225,7 @@ class SnapshotTree {
   }
 
   void findDataOrHole(fuse_req_t request, fuse_ino_t number, off_t offset, int whence, fuse_file_info* /*file*/) {
-    const Node& file = node(number);
+    const Node file = *node(number);
     const uint64_t size = file.record.attributes.size;
     const uint64_t found = whence == SEEK_DATA ? nextData(*file.snapshot, file.id, file.record, offset)
                                                : nextHole(*file.snapshot, file.id, file.record, offset);
@@ -212,7 +234,7 @@ class SnapshotTree {
   }
 
   void openDirectory(fuse_req_t request, fuse_ino_t number, fuse_file_info* file) {
-    requireAccess(request, node(number), R_OK);
+    requireAccess(request, *node(number), R_OK);
     file->fh = ++last_listing_;
     fuse_reply_open(request, file);
   }
@@ -224,28 +246,42 @@ class SnapshotTree {
 
   void list(fuse_req_t request, fuse_ino_t number, size_t room, off_t offset, fuse_file_info* file) {
     // The kernel keeps the names that it is given, for every user.
-    requireAccess(request, node(number), R_OK);
+    const NodePointer directory = node(number);
+    requireAccess(request, *directory, R_OK);
     Listing& listing = listings_[file->fh];
-    seek(node(number), listing, std::max(offset, kDotEntries));
+    seek(*directory, listing, std::max(offset, kDotEntries));
     Bytes reply(room, '\0');
     size_t used = 0;
     for (; offset < listing.first + std::ssize(listing.page); ++offset) {
       const char* name = offset == 0 ? "." : offset == 1 ? ".." : listing.names[offset - listing.first].c_str();
       if (used + fuse_add_direntry_plus(request, nullptr, 0, name, nullptr, 0) > room) break;
-      fuse_entry_param entry{.attr = describe(node(number))};
+      fuse_entry_param entry{.attr = describe(*directory)};
       if (offset >= kDotEntries) {
         const Node& listed = listing.page[offset - listing.first];
         // Without a number the kernel keeps nothing of it, and looks it up if it needs more than its type.
-        entry = nodes_.size() < kMostListedNodes ? adopt(listed) : fuse_entry_param{.attr = describe(listed)};
+        entry = known_.size() < kMostListedNodes ? adopt(listed) : fuse_entry_param{.attr = describe(listed)};
       }
-      entry.entry_timeout = entrySeconds(node(number));
+      entry.entry_timeout = entrySeconds(*directory);
       used += fuse_add_direntry_plus(request, reply.data() + used, room - used, name, &entry, offset + 1);
     }
     fuse_reply_buf(request, reply.data(), used);
   }
 
  private:
-  Node& node(fuse_ino_t number) { return number == FUSE_ROOT_ID ? root_ : *reinterpret_cast<Node*>(number); }
+  static const Known& known(fuse_ino_t number) { return *reinterpret_cast<const Known*>(number); }
+
+  NodePointer node(fuse_ino_t number) {
+    if (number == FUSE_ROOT_ID) return root_;
+    const Known object = known(number);
+    if (!object.snapshot) return index_nodes_.at(object.id);
+    return nodes_.get(keyOf(*object.snapshot, object.id), [&] {
+      auto read =
+          std::make_shared<Node>(objectNode(object.snapshot, object.id, object.snapshot->requireRecord(object.id)));
+      countData(*read);
+      countNames(*read);
+      return read;
+    });
+  }
 
   static double cacheSeconds(const Node& node) { return node.snapshot ? kSnapshotCacheSeconds : kIndexCacheSeconds; }
 
@@ -255,7 +291,7 @@ class SnapshotTree {
     return directory.guards && directory.guards->empty() ? kSharedCacheSeconds : 0;
   }
 
-  void requireAccess(fuse_req_t request, Node& object, uint32_t rights) {
+  void requireAccess(fuse_req_t request, const Node& object, uint32_t rights) {
     if (!shared_ || !object.snapshot) return;
     const std::vector<SnapshotInfo> later = index_.after(object.snapshot->snapshot().info);
     const std::pair newest(later.empty() ? "" : later.back().id, later.size());
@@ -280,15 +316,21 @@ class SnapshotTree {
   }
 
   fuse_entry_param adopt(const Node& found) {
-    Node& known = nodes_.try_emplace(found.key, found).first->second;
-    ++known.lookups;
-    return {.ino = reinterpret_cast<fuse_ino_t>(&known), .attr = describe(known), .attr_timeout = cacheSeconds(known)};
+    const XXH128_hash_t hash = XXH3_128bits(found.key.data(), found.key.size());
+    const Known& object =
+        *known_.insert({found.snapshot, found.snapshot ? found.id : ObjectId{hash.high64, hash.low64}}).first;
+    ++object.lookups;
+    if (!found.snapshot) index_nodes_.try_emplace(object.id, std::make_shared<Node>(found));
+    return {.ino = reinterpret_cast<fuse_ino_t>(&object), .attr = describe(found), .attr_timeout = cacheSeconds(found)};
   }
 
   void release(fuse_ino_t number, uint64_t lookups) {
     if (number == FUSE_ROOT_ID) return;
-    node(number).lookups -= lookups;
-    if (node(number).lookups == 0) nodes_.erase(Bytes(node(number).key));
+    known(number).lookups -= lookups;
+    const Known object = known(number);
+    if (object.lookups > 0) return;
+    object.snapshot ? nodes_.erase(keyOf(*object.snapshot, object.id)) : void(index_nodes_.erase(object.id));
+    known_.erase(object);
   }
 
   Node indexNode(const Bytes& path, const SnapshotIndex::Entry& entry) {
@@ -367,8 +409,10 @@ class SnapshotTree {
   LoadingCache<Window> windows_{kWindowCacheBytes};
   std::map<std::string, std::weak_ptr<SnapshotReader>> snapshots_;
   std::deque<std::shared_ptr<SnapshotReader>> kept_open_;
-  Node root_;
-  std::unordered_map<Bytes, Node> nodes_;
+  NodePointer root_;
+  std::set<Known> known_;
+  std::map<ObjectId, NodePointer> index_nodes_;
+  LoadingCache<Node> nodes_{kNodeCacheBytes};
   std::unordered_map<uint64_t, Listing> listings_;
   uint64_t last_listing_ = 0;
 };

@@ -30,11 +30,7 @@ def test_a_search_for_deleted_files_does_not_hold_them(repo, simfs_up):
 
 
 @needs_root
-@pytest.mark.parametrize("test", [
-    ("-name", "lost"),
-    pytest.param(("-size", "+1G"), marks=pytest.mark.xfail(
-        strict=False, reason="known issue: a mount holds each file that was looked up, until the kernel forgets it")),
-], ids=["listed", "looked up"])
+@pytest.mark.parametrize("test", [("-name", "lost"), ("-size", "+1G")], ids=["listed", "looked up"])
 def test_a_mount_does_not_hold_every_file(repo, simfs_up, tmp_path, test):
     source = simfs_up("--files", 50_000, *QUICK)
     snapshots = [repo.backup(source, *JOBS)["snapshot"] for _ in range(5)]
