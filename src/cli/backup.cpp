@@ -138,7 +138,7 @@ Exit backUpSource(Session& session, Options& options) {
     return reportNoRun(session, parameters, kOutOfTime);
   }
   Runner runner(session, options.runner);
-  ViewKeeper views(runner.workspace(), options.view, parameters);
+  ViewKeeper views(session, runner.workspace(), options.view, parameters);
   finishEndingRun(session, runner, parameters);
   if (session.gave_way) return Exit::kIncomplete;
   Exit exit = Exit::kFailed;

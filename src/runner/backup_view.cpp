@@ -1,5 +1,7 @@
 #include "runner/backup_view.h"
 
+#include <unistd.h>
+
 #include <filesystem>
 
 #include "base/retry.h"
@@ -31,8 +33,9 @@ bool hasItsView(const BackupParameters& begun) {
 
 }  // namespace
 
-ViewKeeper::ViewKeeper(Workspace& workspace, ViewCommands commands, const BackupParameters& parameters)
-    : workspace_(workspace),
+ViewKeeper::ViewKeeper(Caller& caller, Workspace& workspace, ViewCommands commands, const BackupParameters& parameters)
+    : caller_(caller),
+      workspace_(workspace),
       commands_(std::move(commands)),
       name_(backupRunName(parameters.name)),
       location_(parameters.location),
@@ -140,11 +143,36 @@ void ViewKeeper::adoptUnrecorded() {
   record_.last_path = begun.view.path;
 }
 
+// Empty if the cache has no room for it.
+std::string ViewKeeper::transcriptOf(uint64_t making) {
+  std::string folder;
+  if (!tolerate(Fault::kUsage, [&] { folder = defaultScratch(caller_) + "-views"; })) return "";
+  std::error_code error;
+  fs::create_directories(folder, error);
+  const bool usable = ::access(folder.c_str(), W_OK) == 0 && fs::space(folder, error).available >= kMiB;
+  return usable ? fmt::format("{}/{:016x}", folder, making) : "";
+}
+
+// The command that makes a view goes on when Sheaf is killed.
+void ViewKeeper::learnPaths() {
+  for (ViewRecord::Entry& entry : record_.views) {
+    const std::string transcript = entry.making != 0 ? transcriptOf(entry.making) : "";
+    const std::string path = pathInTranscript(transcript);
+    if (path.empty()) continue;
+    entry = {{path}};
+    record_.last_path = path;
+    save();
+    ::unlink(transcript.c_str());
+  }
+}
+
 void ViewKeeper::releaseAll() {
+  learnPaths();
   for (size_t place = 0; place < record_.views.size();) {
     const View view = record_.views[place].view;
     try {
       releaseView(commands_, location_, view);
+      if (const uint64_t making = record_.views[place].making) ::unlink(transcriptOf(making).c_str());
       record_.views.erase(record_.views.begin() + static_cast<ptrdiff_t>(place));
     } catch (const Error& error) {
       ++record_.views[place++].failed_releases;
@@ -160,14 +188,20 @@ View ViewKeeper::make() {
   const auto is_half_made = [&](const ViewRecord::Entry& older) { return older.view == View{last}; };
   const bool is_own_name = std::erase_if(record_.views, is_half_made) > 0 ||
                            (!last.empty() && (!fs::exists(last, error) || fs::is_empty(last, error)));
-  record_.views.push_back({{record_.last_path.empty() ? kUnknownPath : record_.last_path}, kMostReleases - 1});
+  const bool was_cut_off = std::ranges::any_of(record_.views, [](const auto& older) { return older.making != 0; });
+  const uint64_t making = randomNumber() | 1;
+  const std::string transcript = transcriptOf(making);
+  record_.views.push_back({{last.empty() ? kUnknownPath : last}, kMostReleases - 1, making});
   save();
   View view;
   try {
-    view = makeView(commands_, location_);
+    view = makeView(commands_, location_, transcript);
   } catch (const Error&) {
+    if (was_cut_off) warnUser("an earlier --make-view was killed before it told its view's path: remove that view");
+    learnPaths();
+    ::unlink(transcript.c_str());
     // It may have left half of a view. But if the name was taken, that view is somebody else's.
-    if (!is_own_name) record_.views.pop_back();
+    if (!is_own_name && record_.views.back().making != 0) record_.views.pop_back();
     throw;
   }
   record_.views.pop_back();
@@ -177,6 +211,7 @@ View ViewKeeper::make() {
   record_.views.push_back({view});
   record_.last_path = view.path;
   save();
+  ::unlink(transcript.c_str());
   return view;
 }
 

@@ -6,6 +6,7 @@
 #include "backup/state.h"
 #include "base/budget.h"
 #include "engine/records.h"
+#include "runner/caller.h"
 
 namespace sheaf {
 
@@ -14,6 +15,7 @@ struct ViewRecord {
   struct Entry {
     View view;
     uint32_t failed_releases = 0;
+    uint64_t making = 0;  // names the transcript of its command, for as long as its path is a guess
   };
   std::vector<Entry> views;  // that are not released yet
   std::string last_path;     // stands for that of a view which is being made
@@ -25,7 +27,7 @@ struct ViewRecord {
 class ViewKeeper {
  public:
   // Without a command to make views it does nothing.
-  ViewKeeper(Workspace& workspace, ViewCommands commands, const BackupParameters& parameters);
+  ViewKeeper(Caller& caller, Workspace& workspace, ViewCommands commands, const BackupParameters& parameters);
 
   // Calls `open_run` with the open run's view, if that is still there. Otherwise it releases all and makes a new one.
   void take(const std::function<void(const View&)>& open_run);
@@ -39,9 +41,12 @@ class ViewKeeper {
   void save();
   std::optional<BackupParameters> openRun();
   void adoptUnrecorded();
+  std::string transcriptOf(uint64_t making);
+  void learnPaths();
   void releaseAll();
   View make();
 
+  Caller& caller_;
   Workspace& workspace_;
   ViewCommands commands_;
   std::string name_;

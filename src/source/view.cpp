@@ -6,13 +6,24 @@
 #include "source/posix/views.h"
 
 namespace sheaf {
+namespace {
 
-View makeView(const ViewCommands& commands, const std::string& source) {
-  const Time began = wallClock();
-  Bytes output = runSiteCommand({"the command of --make-view", commands.make, {"SHEAF_SOURCE_PATH=" + source}});
+std::string pathIn(Bytes output) {
   output.erase(output.find_last_not_of("\r\n") + 1);
-  std::string path = output.substr(output.rfind('\n') + 1);
-  if (!path.starts_with('/')) {
+  const std::string path = output.substr(output.rfind('\n') + 1);
+  return path.starts_with('/') ? path : "";
+}
+
+}  // namespace
+
+std::string pathInTranscript(const std::string& transcript) { return pathIn(readTranscript(transcript).value_or("")); }
+
+View makeView(const ViewCommands& commands, const std::string& source, const std::string& transcript) {
+  const Time began = wallClock();
+  SiteCommand command{"the command of --make-view", commands.make, {"SHEAF_SOURCE_PATH=" + source}};
+  command.transcript = transcript;
+  std::string path = pathIn(runSiteCommand(command));
+  if (path.empty()) {
     fail(Fault::kFailed, "the command of --make-view must print the view's absolute path as its last line");
   }
   View view{std::move(path), began};

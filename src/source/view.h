@@ -31,8 +31,10 @@ struct ViewCommands {
 };
 
 // These throw if the command fails.
-View makeView(const ViewCommands& commands, const std::string& source);
+View makeView(const ViewCommands& commands, const std::string& source, const std::string& transcript);
 void releaseView(const ViewCommands& commands, const std::string& source, const View& view);
+// From the file that makeView() was given, if any. Empty unless its command has succeeded.
+std::string pathInTranscript(const std::string& transcript);
 
 // In the SourceInfo::identity of a snapshot, what follows this tells it from the other snapshots of its tree.
 constexpr ByteView kInstanceMark("\0instance\0", 10);

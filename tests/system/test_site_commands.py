@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 
@@ -94,18 +95,42 @@ def test_the_view_of_a_command_that_is_stopped_before_its_run_is_released(repo, 
     assert not view.path.exists()
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a kill inside --make-view leaves the view's path untold")
-def test_a_view_with_a_new_name_is_released_after_a_kill_in_its_making(repo, tree, tmp_path):
+@pytest.mark.parametrize("killed", ["sheaf", pytest.param("all", marks=pytest.mark.xfail(
+    strict=True, reason="known issue: a --make-view that is killed before it prints the path cannot be released"))])
+def test_a_view_with_a_new_name_is_released_after_a_kill_in_its_making(repo, tree, tmp_path, killed):
     gate, views = tmp_path / "gate", tmp_path / "views"
     views.mkdir()
     make = f'v=$(mktemp -d -p {views}) && cp -a "$SHEAF_SOURCE_PATH"/. $v && {held(gate)} && echo $v'
     options = ("--make-view", make, "--release-view", 'rm -r "$SHEAF_VIEW"')
     first = repo.start("backup", tree, *ONE, *options)
     await_gate(gate)
-    first.kill()
+    first.kill() if killed == "all" else first.process.kill()
+    first.process.wait()
     gate.unlink()
+    wait_until(lambda: not first.pids(), "the end of its command")
     repo.backup(tree, *ONE, *options)
     assert list(views.iterdir()) == []
+    assert list(repo.folder.glob("cache/sheaf/*-views/*")) == []
+
+
+def test_what_a_killed_command_printed_last_is_not_taken_for_its_view(repo, tree, tmp_path):
+    gate, released = tmp_path / "gate", tmp_path / "released"
+    make = f'echo "$SHEAF_SOURCE_PATH"; {held(gate)}; false'
+    options = ("--make-view", make, "--release-view", f'echo "$SHEAF_VIEW" >> {released}; false')
+    first = repo.start("backup", tree, *ONE, *options)
+    await_gate(gate)
+    first.kill()
+    gate.unlink()
+    assert "remove that view" in repo("backup", tree, *ONE, *options, code=1).stderr
+    assert set(released.read_text().split()) == {"/nonexistent/sheaf-view"}
+
+
+def test_a_slow_release_is_not_cut_off_soon_after_the_deadline(repo, tree, tmp_path):
+    """The run is over long before the deadline, and the release lasts until 17 s after that."""
+    view = View(tmp_path)
+    release = f"until [ $(date +%s) -ge {int(time.time()) + 12 + 18} ]; do sleep 0.1; done; rm -r {view.path}"
+    summary = repo.backup(tree, *ONE, *view.options[:3], release, "--stop-at", "12s", code=None)
+    assert view.path.exists() == (summary["snapshot"] is None)
 
 
 def test_a_view_that_no_longer_shows_is_released_too(repo, tree, tmp_path):
