@@ -33,6 +33,13 @@ class Error : public std::runtime_error {
   Fault fault_;
 };
 
+// A directory is not the store or the ledger that it should be. A run that has seen the right one waits for it. To a
+// command that is only starting, it may as well be lost or mistaken.
+class WrongRoot : public Error {
+ public:
+  explicit WrongRoot(const std::string& message) : Error(Fault::kUnavailable, message) {}
+};
+
 template <typename... Args>
 [[noreturn]] void fail(Fault fault, fmt::format_string<Args...> format, Args&&... args) {
   throw Error(fault, fmt::format(format, std::forward<Args>(args)...));

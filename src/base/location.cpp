@@ -1,12 +1,15 @@
 #include "base/location.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
 #include <cctype>
 #include <filesystem>
-#include <optional>
+#include <future>
+#include <thread>
 #include <vector>
 
 #include "base/error.h"
@@ -83,6 +86,21 @@ Location parseLocation(std::string_view text, std::string_view role, std::initia
     fail(Fault::kUsage, "{} cannot be '{}': give {}", role, text, choices);
   }
   return *location;
+}
+
+std::optional<Lookup> lookUp(const Location& location) {
+  std::packaged_task task([location] {
+    // Not access(2), which ignores a plain user's capabilities.
+    struct statx status;
+    const int error =
+        ::statx(AT_FDCWD, location.text.c_str(), AT_STATX_FORCE_SYNC, STATX_MODE, &status) == 0 ? 0 : errno;
+    return Lookup{location.canonical(), error};
+  });
+  std::future<Lookup> answer = task.get_future();
+  std::thread thread(std::move(task));
+  const bool answered = answer.wait_for(kLongestLookup) == std::future_status::ready;
+  answered ? thread.join() : thread.detach();
+  return answered ? std::optional(answer.get()) : std::nullopt;
 }
 
 }  // namespace sheaf

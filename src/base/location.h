@@ -2,8 +2,11 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <string_view>
+
+#include "base/time.h"
 
 namespace sheaf {
 
@@ -29,5 +32,13 @@ struct Location {
 Location parseLocation(std::string_view text);
 // Also refuses the kinds that `role` ("a ledger", "a source") cannot be, and says what it can be.
 Location parseLocation(std::string_view text, std::string_view role, std::initializer_list<Location::Kind> kinds);
+
+struct Lookup {
+  std::string path;  // canonical
+  int error = 0;
+};
+constexpr Duration kLongestLookup = 20s;
+// Of a path. Nothing if a mount on the way hangs. The thread that asked is then left behind.
+std::optional<Lookup> lookUp(const Location& location);
 
 }  // namespace sheaf

@@ -11,6 +11,7 @@
 #include "cli/help.h"
 #include "cli/output.h"
 #include "runner/backup_run.h"
+#include "runner/stopping.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -38,6 +39,14 @@ Exit report(const Session& session, const char* message, Exit exit) {
   return exit;
 }
 
+// A command that cannot even open its run is as resumable as one that meets the same fault later.
+bool isIncomplete(const CLI::App& app, Fault fault) {
+  if (app.got_subcommand("backup")) return isResumable(fault);
+  constexpr std::array kWithRuns{"restore", "check", "verify", "prune", "copy", "join"};
+  return fault == Fault::kUnavailable &&
+         std::ranges::any_of(kWithRuns, [&](const char* command) { return app.got_subcommand(command); });
+}
+
 // Runs `body`, and turns what it throws into a message and an exit code.
 Exit guarded(const Session& session, const CLI::App& app, const std::function<Exit()>& body) {
   try {
@@ -53,11 +62,11 @@ Exit guarded(const Session& session, const CLI::App& app, const std::function<Ex
     const std::string command = app.get_subcommands().empty() ? "" : " " + app.get_subcommands().front()->get_name();
     if (!cause.ends_with('?')) cause += fmt::format("; see 'sheaf{} --help'", command);
     return report(session, cause.c_str(), Exit::kUsage);
+  } catch (const WrongRoot& error) {
+    return report(session, error.what(), Exit::kFailed);
   } catch (const Error& error) {
-    // A backup that cannot even open its run for want of room or of keys is as resumable as one that meets that later.
-    const bool waits = (error.fault() == Fault::kNoSpace || error.fault() == Fault::kExpired) &&
-                       app.got_subcommand("backup") && std::ferror(stdout) == 0;
-    if (waits) return report(session, error.what(), Exit::kIncomplete);
+    if (isIncomplete(app, error.fault()) && std::ferror(stdout) == 0)
+      return report(session, error.what(), Exit::kIncomplete);
     return report(session, error.what(), error.fault() == Fault::kUsage ? Exit::kUsage : Exit::kFailed);
   } catch (const std::system_error& error) {
     // The standard library says no more than EAGAIN of a thread that it cannot start.
@@ -140,6 +149,7 @@ Exit runCommand(const std::vector<std::string>& arguments) {
     const Configuration configuration = configured ? loadConfiguration(session.config_file) : Configuration();
     Exit exit = Exit::kFailed;
     runFibers([&] {
+      const HangGuard guard;
       std::vector<const ConfiguredSource*> sources = command_line.turns(configuration);
       if (sources.size() > 1 && app.got_subcommand("backup")) {
         command_line.configure(configuration, sources.front());

@@ -3,6 +3,7 @@
 #include <CLI/Validators.hpp>
 
 #include "cli/criteria.h"
+#include "runner/stopping.h"
 
 namespace sheaf {
 namespace {
@@ -22,7 +23,7 @@ void addRunnerOptions(CLI::App& app, RunnerOptions& options) {
   app.add_option("--stop-at", options.stop_at,
                  "Stop at HH:MM, at YYYY-MM-DDTHH:MM[:SS], or after 90s, 30m or 8h; a backup publishes what it has")
       ->check([](const std::string& text) {
-        timeUntil(text);
+        HangGuard::stopAt(text);
         return std::string();
       });
   app.add_option("--checkpoint-interval", options.checkpoint_seconds, "Seconds between checkpoints")

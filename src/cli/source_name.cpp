@@ -1,13 +1,9 @@
 #include "cli/source_name.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <filesystem>
-#include <future>
-#include <thread>
 
 #include "base/error.h"
 #include "base/location.h"
@@ -21,29 +17,6 @@ constexpr size_t kLongestName = 64;
 
 bool fitsName(char c) { return (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || c == '.' || c == '_' || c == '-'; }
 
-constexpr Duration kLongestLookup = 20s;
-
-struct Lookup {
-  std::string path;
-  int error = 0;
-};
-
-// Nothing if a mount on the way hangs. The thread that asked is then left behind.
-std::optional<Lookup> lookUp(const Location& location) {
-  std::packaged_task task([location] {
-    // Not access(2), which ignores a plain user's capabilities.
-    struct statx status;
-    const int error =
-        ::statx(AT_FDCWD, location.text.c_str(), AT_STATX_FORCE_SYNC, STATX_MODE, &status) == 0 ? 0 : errno;
-    return Lookup{location.canonical(), error};
-  });
-  std::future<Lookup> answer = task.get_future();
-  std::thread thread(std::move(task));
-  const bool answered = answer.wait_for(kLongestLookup) == std::future_status::ready;
-  answered ? thread.join() : thread.detach();
-  return answered ? std::optional(answer.get()) : std::nullopt;
-}
-
 }  // namespace
 
 std::string normalLocation(const std::string& typed) {
@@ -51,7 +24,7 @@ std::string normalLocation(const std::string& typed) {
   if (!location.isPath()) return location.canonical();
   const std::optional<Lookup> found = lookUp(location);
   if (!found) {
-    fail(Fault::kUnavailable, "cannot back up {}: its filesystem has not answered for {} s", sheaf::quoted(typed),
+    fail(Fault::kFailed, "cannot back up {}: its filesystem has not answered for {} s", sheaf::quoted(typed),
          kLongestLookup / 1s);
   }
   if (found->error != 0) failSystem(fmt::format("cannot back up {}", sheaf::quoted(typed)), found->error);

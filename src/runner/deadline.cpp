@@ -1,6 +1,7 @@
 #include "runner/deadline.h"
 
 #include "backup/closing/closing.h"
+#include "base/location.h"
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "engine/survey.h"
@@ -35,6 +36,15 @@ std::optional<Run> openRunOf(Workspace& workspace, const std::string& source) {
   std::optional<Run> run = findRun(workspace, backupRunName(source));
   if (!run || !run->live() || run->revision != kRunRevision) return std::nullopt;
   return tolerate(Fault::kNotFound, [&] { run = withParameters(workspace, *run); }) ? run : std::nullopt;
+}
+
+// Any other call to it could not be left behind.
+void requireViewAnswers(const Run& run) {
+  const std::string view = decode<BackupParameters>(run.parameters).view.path;
+  if (view.empty() || lookUp(parseLocation(view))) return;
+  fail(Fault::kFailed,
+       "the open run's view {} has not answered for {} s. If that lasts, `sheaf abort --keep` publishes what is saved",
+       view, kLongestLookup / 1s);
 }
 
 bool isClosing(Workspace& workspace, const Run& run) {
@@ -74,6 +84,7 @@ void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted) {
   Workspace& workspace = runner.workspace();
   const std::optional<Run> run = openRunOf(workspace, wanted.name);
   if (!run) return;
+  requireViewAnswers(*run);
   if (isClosing(workspace, *run)) {
     beginWriting(caller.repository(), Use::kWrite);
     runner.close(hasItsSource(runner, *run) ? *run : withoutSource(*run));

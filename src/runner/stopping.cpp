@@ -2,8 +2,12 @@
 
 #include <sys/eventfd.h>
 
+#include <atomic>
 #include <csignal>
+#include <mutex>
+#include <thread>
 
+#include "base/blocking.h"
 #include "runner/options.h"
 
 namespace sheaf {
@@ -12,7 +16,35 @@ namespace {
 constexpr std::array kSignals{SIGINT, SIGTERM};
 const Descriptor kEvent{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
 
+constexpr int kMostStillSeconds = 15;
+std::atomic<Instant> latest_end = Instant::max();
+// A thread counts it up, and a fiber sets it back.
+std::atomic<int> still_seconds;
+
+// It counts its own ticks, so a pause of the whole process is no hang.
+void watchForHang() {
+  do {
+    std::this_thread::sleep_for(1s);
+  } while (++still_seconds <= kMostStillSeconds || std::chrono::steady_clock::now() < latest_end.load());
+  constexpr std::string_view kMessage =
+      "sheaf: a mounted filesystem does not answer, and the time of --stop-at has passed\n";
+  std::ignore = ::write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  ::_exit(static_cast<int>(Exit::kIncomplete));
+}
+
 }  // namespace
+
+HangGuard::HangGuard() {
+  beating_.spawn([] {
+    for (;; sleepFor(1s)) still_seconds = static_cast<int>(longestBlockingCall() / 1s);
+  });
+}
+
+void HangGuard::stopAt(const std::string& stop_at) {
+  latest_end = std::chrono::steady_clock::now() + timeUntil(stop_at) + kOvertime;
+  static std::once_flag started;
+  std::call_once(started, [] { std::thread(watchForHang).detach(); });
+}
 
 Interruption::Interruption() : on_closed_pipe_(std::signal(SIGPIPE, SIG_IGN)) {
   struct sigaction action{};

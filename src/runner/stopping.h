@@ -2,6 +2,7 @@
 
 // What ends a command before its work is done: SIGINT, SIGTERM, and the time of --stop-at.
 
+#include "base/fiber.h"
 #include "runner/caller.h"
 
 namespace sheaf {
@@ -23,6 +24,18 @@ class Interruption {
 
  private:
   void (*on_closed_pipe_)(int);
+};
+
+// A call to a mount that hangs cannot be cancelled. So a command has one of these, which ends it with exit code 4 if
+// such a call holds it up well past its --stop-at. That is no worse than a kill.
+class HangGuard {
+ public:
+  HangGuard();
+
+  static void stopAt(const std::string& stop_at);
+
+ private:
+  Group beating_;
 };
 
 // For the waits of a command while no job of its own runs. Cancels `body` at an interrupt, or `overtime` after

@@ -7,7 +7,7 @@ import pytest
 
 from mounts import needs_root
 from programs import simfs, wait_until
-from test_joiners import ONE, fill, machine
+from test_joiners import ONE, fill, machine, stop_early
 from test_odd_sources import Quirky
 
 pytestmark = needs_root
@@ -53,6 +53,25 @@ def test_a_source_that_hangs_holds_up_no_other(repo, hanging, tmp_path):
     hanging.hang()
     assert "has not answered" in repo("backup", *ONE, *configured, code=1, timeout=120).stderr
     assert [snapshot["source"] for snapshot in repo.json("snapshots")] == ["home"]
+
+
+def test_the_hung_view_of_an_open_run_holds_up_no_command(repo, hanging, tmp_path):
+    for directory in (hanging.shown, tmp_path / "tree"):
+        fill(directory / "a", 20)
+    backup = ("backup", tmp_path / "tree", "--make-view", f"echo {hanging.path}")
+    stop_early(repo, *backup)
+    hanging.hang()
+    assert "has not answered" in repo.start(*backup, *ONE).wait(code=1, seconds=90).stderr
+
+
+def test_a_store_or_a_target_that_hangs_holds_no_command_past_its_time(repo, hanging, tmp_path):
+    fill(tmp_path / "tree", 1)
+    repo.backup(tmp_path / "tree", *ONE)
+    hanging.hang()
+    commands = [repo.start("restore", "latest", hanging.path / "out", "--stop-at", "1s"),
+                repo.start("backup", tmp_path / "tree", "-r", hanging.path / "repo", "--stop-at", "1s")]
+    for command in commands:
+        assert "does not answer" in command.wait(code=4, seconds=90).stderr
 
 
 def test_a_source_with_a_dead_server_gives_way_to_the_others(repo, simfs_up, tmp_path):
