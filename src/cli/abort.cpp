@@ -29,14 +29,18 @@ void releaseUnusedLog(Repository& repository, const BackupParameters& parameters
 }
 
 void releaseHolds(Session& session, Workspace& workspace, const Run& run) {
-  if (run.kind == kRestoreKind) releaseForRun(session.repository(), run.name);
-  if (run.kind != kCopyKind) return;
+  if (run.kind != kRestoreKind && run.kind != kCopyKind) return;
   try {
+    if (run.kind == kRestoreKind) {
+      const bool has_holder = run.revision == kRunRevision;
+      return releaseForRun(session.repository(),
+                           has_holder ? decode<RestoreParameters>(loadParameters(workspace, run)).holder : run.name);
+    }
     const auto from = decode<CopyParameters>(loadParameters(workspace, run));
     Repository origin(RepositoryAccess{from.location, from.ledger, from.id, session.access().key});
     releaseForRun(origin, copyHolder(session.repository()));
   } catch (const Error& error) {
-    warn(fmt::format("the origin's snapshots may stay held until the next copy: {}", error.what()));
+    warn(fmt::format("the run's snapshots may stay held until the same command has ended: {}", error.what()));
   }
 }
 

@@ -1,5 +1,6 @@
 #include "restore/restore.h"
 
+#include "base/process.h"
 #include "base/retry.h"
 #include "browse/tree_walk.h"
 #include "cli/criteria.h"
@@ -330,6 +331,10 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   const std::string name = parameters.staging.restore;
   const std::unique_ptr<Target> target = openTarget(parameters.target, attributesOfNewRoot(repository, parameters));
   parameters.root.handle = target->root();
+  parameters.filesystem = filesystemOf(*target, parameters);
+  // The same command may be at work on other machines, each with a disk of its own at that path.
+  const Bytes place = hostName() + encode(target->root().id) + parameters.filesystem;
+  parameters.holder = name + '.' + toHex(repository.sealer().digest(place).substr(0, 8));
   const bool was_begun = recordInTarget(*target, parameters).has_value();
   const Counters handed_over = takeUp(session, options, *target, request);
   ScratchRun scratch(session, options.runner, request.small);
@@ -344,20 +349,31 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
     warnIfTooSmall(*target, parameters);
     run.parameters = encode(parameters);
   };
+  const auto works_in = [&](ByteView mount) {
+    if (!hasAnythingFor(repository, parameters, mount)) return false;
+    bool chosen = request.paths.everything();
+    request.paths.forEach([&](ByteView path) { chosen |= pathWithin(path, mount) || pathWithin(mount, path); });
+    return chosen;
+  };
   const bool may_keep = parameters.may_keep;
   try {
-    parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare}));
+    parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare, works_in}));
   } catch (const AllHandedOver&) {
     warn("this restore has handed everything over, and is not repeated. Without --in-order it would be");
-    releaseForRun(repository, name);
+    releaseForRun(repository, parameters.holder);
     return conclude(session, *target, parameters, {.counters = handed_over});
   }
   parameters.may_keep = may_keep;
   scratch.limit(options.limits);
   if (!request.small)
-    holdForRun(repository, parameters.snapshot, name, "being restored to " + parameters.target.location);
+    holdForRun(repository, parameters.snapshot, parameters.holder, "being restored to " + parameters.target.location);
+  if (const auto& earlier = request.earlier.parameters; earlier && earlier->holder != parameters.holder) {
+    releaseForRun(repository, earlier->holder);
+  }
   removeEarlierStaging(*target, parameters);
-  const RunReport report = drive(scratch, *target);
+  RunReport report;
+  const auto work = [&] { report = drive(scratch, *target); };
+  request.small ? holdBriefly(repository, parameters.snapshot, "a small restore", work) : work();
   const Counters& counters = report.run.counters;
   if (scratch.isInMemory() && counter(counters, kSuperseded) > 0 && !isComplete(parameters, counters)) {
     // Starting anew would do the same to that one.
@@ -366,7 +382,7 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
     return std::nullopt;
   }
   if (report.exit == Exit::kComplete) {
-    if (!request.small || was_begun) releaseForRun(repository, name);
+    if (!request.small || was_begun) releaseForRun(repository, parameters.holder);
     printRemarks(session, parameters, scratch.cache(), report.run.result);
   } else {
     warn(report.failure + "; the same command resumes the restore");

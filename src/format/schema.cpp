@@ -160,6 +160,7 @@ struct Schema<Hold> {
     visit(optional(3), &Hold::since);
     visit(optional(4), &Hold::host);
     visit(optional(5), &Hold::of_a_run);
+    visit(optional(6), &Hold::lapses);
   }
 };
 

@@ -14,6 +14,7 @@ struct Hold {
   Time since;
   std::string host;
   bool of_a_run = false;  // a restore or a copy, which releases it
+  Time lapses;            // unless zero: from then on, forget removes it
 
   bool operator==(const Hold&) const = default;
   void encodeTo(Encoder& out) const;

@@ -35,7 +35,8 @@ std::vector<Mount> listMounts() {
                       .maps_owners = hasOption(entry, "idmapped"),
                       .parent = static_cast<uint64_t>(mnt_fs_get_parent_id(entry)),
                       .number = mnt_fs_get_devno(entry),
-                      .takes_no_writes = text(mnt_fs_get_fs_options(entry)).starts_with("ro")});
+                      .takes_no_writes = text(mnt_fs_get_fs_options(entry)).starts_with("ro"),
+                      .read_only = hasOption(entry, "ro") || text(mnt_fs_get_fs_options(entry)).starts_with("ro")});
   }
   return mounts;
 }

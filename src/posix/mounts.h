@@ -16,6 +16,7 @@ struct Mount {
   uint64_t parent = 0;           // the id of the mount that `point` lies on
   uint64_t number = 0;           // of the device
   bool takes_no_writes = false;  // the filesystem, and not only this mount of it
+  bool read_only = false;        // either
 };
 
 std::vector<Mount> listMounts();

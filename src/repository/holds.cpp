@@ -13,6 +13,10 @@
 namespace sheaf {
 namespace {
 
+constexpr Duration kBriefHold = 24h;
+// A store that serves reads and blocks writes must not hold up a restore.
+constexpr Duration kBriefHoldPatience = 10s;
+
 Hold newHold(const SnapshotInfo& snapshot, const std::string& reason) {
   return {snapshot, reason, wallClock(), hostName()};
 }
@@ -41,6 +45,28 @@ Lateness withdrawIfLate(Store& store, const std::string& key, const SnapshotInfo
 std::string holderOf(std::string run) {
   std::ranges::replace(run, '-', '.');
   return run;
+}
+
+void writeRunsHold(Repository& repository, const std::string& key, Hold hold) {
+  Store& store = repository.store();
+  hold.of_a_run = true;
+  const Bytes sealed = repository.sealer().seal(key, encode(hold));
+  if (!hasOnlyTwinsOfHolds(store)) store.put(key, sealed);
+  store.put(twinKey(key), sealed);
+}
+
+void requireInTime(Store& store, const std::string& key, const SnapshotInfo& snapshot) {
+  if (withdrawIfLate(store, key, snapshot) == Lateness::kForgotten)
+    fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
+}
+
+bool succeeds(const std::function<void()>& call) {
+  try {
+    call();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 }  // namespace
@@ -81,17 +107,41 @@ void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std:
   const std::string key = holdKey(snapshot, holderOf(run));
   try {
     if (isWhole(store, key, 1) || isWhole(store, twinKey(key), 1)) return;
-    Hold hold = newHold(snapshot, reason);
-    hold.of_a_run = true;
-    const Bytes sealed = repository.sealer().seal(key, encode(hold));
-    if (!hasOnlyTwinsOfHolds(store)) store.put(key, sealed);
-    store.put(twinKey(key), sealed);
+    writeRunsHold(repository, key, newHold(snapshot, reason));
   } catch (const Error& error) {
     return warnUser(fmt::format("cannot hold snapshot {}, so see to it that nobody forgets it meanwhile: {}",
                                 snapshot.id, error.what()));
   }
-  if (withdrawIfLate(store, key, snapshot) == Lateness::kForgotten)
-    fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
+  requireInTime(store, key, snapshot);
+}
+
+void holdBriefly(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason,
+                 const std::function<void()>& body) {
+  const std::string key = holdKey(snapshot, randomName());
+  Hold hold = newHold(snapshot, reason);
+  hold.lapses = {hold.since.seconds + kBriefHold / 1s};
+  bool held = false;
+  within(kBriefHoldPatience, [&] { held = succeeds([&] { writeRunsHold(repository, key, hold); }); });
+  std::exception_ptr failure;
+  try {
+    if (held) requireInTime(repository.store(), key, snapshot);
+    body();
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+  if (held) within(kBriefHoldPatience, [&] { succeeds([&] { removeHolds(repository.store(), {key}); }); });
+  if (failure) std::rethrow_exception(failure);
+}
+
+std::vector<std::string> takeLapsedHolds(Repository& repository, Listed& listed) {
+  std::vector<std::string> lapsed;
+  std::erase_if(listed.holds, [&](const std::string& key) {
+    const std::vector<Hold> read = readHolds(repository, {.holds = {key}});
+    if (read.empty() || read.front().lapses == Time{} || read.front().lapses > wallClock()) return false;
+    lapsed.push_back(key);
+    return true;
+  });
+  return lapsed;
 }
 
 void releaseForRun(Repository& repository, const std::string& run) {

@@ -24,4 +24,11 @@ void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std:
 // Only warns if it cannot.
 void releaseForRun(Repository& repository, const std::string& run);
 
+// Holds a snapshot during `body`, if the store can be written. That is for work which leaves no run to abort, so the
+// hold lapses after a day. Throws Error(kNotFound) if the snapshot has been forgotten.
+void holdBriefly(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason,
+                 const std::function<void()>& body);
+// Takes such holds off `listed`, and returns their keys.
+std::vector<std::string> takeLapsedHolds(Repository& repository, Listed& listed);
+
 }  // namespace sheaf

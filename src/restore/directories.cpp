@@ -138,6 +138,7 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
   // The further looks are for another process that replaces the same file.
   for (int look = 0; look < 3; ++look) {
     std::unique_ptr<TargetObject> directory;
+    context.staging.requireLatelyUncleared(context.moment.area(Area::kFiles));
     requireSuccess(parent.addName(name, [&] {
       try {
         directory = parent.object().create(name, unfinishedDirectory(saved.layout), {});

@@ -12,13 +12,6 @@ namespace {
 // Each costs lookups in the catalog and in the target, within one task.
 constexpr size_t kMostOtherNames = 16 * kBatchRows;
 
-FileWork workOf(const Context& context, const Batch::Entry& row, Bytes record = {}) {
-  FileWork work{keyId(row.key), parseNameKey(ByteView(row.key).substr(kIdBytes)), decode<TargetDirectory>(row.value),
-                std::move(record)};
-  work.other_name = context.scope.otherName(work.place);
-  return work;
-}
-
 // A name that is likely to hold the file already.
 struct Candidate {
   FileWork work;
@@ -164,7 +157,12 @@ void linkGroup(Context& context, const RowGroup& group, Step& step) {
     const FileWork work = workOf(context, name);
     attempt(context, step, work.place, [&] {
       if (!file) file = openMadeFile(context, made, record.attributes);
-      Placement(context, directory.at(work.directory), work, record, step).link(*file);
+      directory.at(work.directory);
+      // Likewise it could link this name to a copy.
+      if (work.directory.stages_locally && context.parameters.overwrite != Overwrite::kNever) {
+        context.staging.removeLocal(Area::kFiles, directory.object());
+      }
+      Placement(context, directory, work, record, step).link(*file);
     });
   }
   // A walker may have died while the file had the project of a directory.

@@ -51,6 +51,13 @@ Bytes workKey(const FileWork& work, const ContentRef& content) {
   return key;
 }
 
+FileWork workOf(const Context& context, const Batch::Entry& row, Bytes record) {
+  FileWork work{keyId(row.key), parseNameKey(ByteView(row.key).substr(kIdBytes)), decode<TargetDirectory>(row.value),
+                std::move(record)};
+  work.other_name = context.scope.otherName(work.place);
+  return work;
+}
+
 void replaceLater(FileWork work, const ObjectRecord& record, Step& step) {
   work.mode = FileWork::kReplace;
   step.put(kWork, workKey(work, record.content), encode(work));
@@ -97,7 +104,7 @@ void Placement::goBesideLater() {
 
 // NOLINTNEXTLINE(misc-no-recursion): once
 void Placement::link(TargetObject& file) {
-  linkName(file);
+  if (linkName(file)) step_.count("files_written");
   if (beside_) Placement(context_, directory_, *beside_, record_, step_).link(file);
 }
 
@@ -179,11 +186,33 @@ void Placement::publishToName(const LargeFile& large, std::optional<Match> compa
   if (!differingFields(saved_, read_back.attributes).empty()) read_back = holder->setAttributes(saved_);
   holder->close();
   count(describe(*holder, read_back));
+  freeOtherNames(*holder);
 }
 
-void Placement::linkName(TargetObject& file) {
+// What a file replaces keeps its room until its last name has gone, so those that are taken are linked at once. A late
+// walker may yet replace the file by a copy. So the stage of the links does it all again, and has the last word.
+// NOLINTNEXTLINE(misc-no-recursion): not for a copy in a link's place
+void Placement::freeOtherNames(TargetObject& file) {
+  if (!work_.linked || saved_.size == 0 || context_.parameters.overwrite == Overwrite::kNever) return;
+  Step unheard(step_.stamp());
+  OpenDirectory directory(context_, Area::kFiles);
+  for (const Batch::Entry& row : readBatch(context_.table(kLinks), prefixRange(idKey(work_.id))).rows) {
+    const FileWork other = workOf(context_, row);
+    if (other.directory.origin == Origin::kNew) continue;
+    std::ignore = catchTrouble({}, [&] {
+      const std::unique_ptr<TargetObject> holder = directory.at(other.directory).object().lookUp(other.name());
+      if (!holder || holder->handle().id == file.handle().id) return;
+      if (Placement(context_, directory, other, record_, unheard).linkName(file)) step_.count("files_written");
+    });
+  }
+}
+
+bool Placement::linkName(TargetObject& file) {
   const auto is_file = [&](const auto& object) { return object && object->handle().id == file.handle().id; };
-  const auto linked = [&] { countName(context_, work_, record_, step_); };
+  const auto linked = [&](bool written = false) {
+    countName(context_, work_, record_, step_);
+    return written;
+  };
   if (work_.directory.origin != Origin::kNew && is_file(directory_.object().lookUp(name()))) return linked();
   // By way of the staging area, so that a late walker cannot bring back a name that a user has removed.
   const Staging::Slot slot = directory_.stage(name());
@@ -191,7 +220,7 @@ void Placement::linkName(TargetObject& file) {
   if (cannotLink(error)) {
     if (is_file(directory_.object().lookUp(name()))) return linked();
     restoreNow({"link"});
-    return;
+    return false;
   }
   requireSuccess(error);
   error = moveIn(file, slot.directory(), slot.name(), IfTaken::kFail);
@@ -208,13 +237,13 @@ void Placement::linkName(TargetObject& file) {
         examine(std::move(holder), foreign ? std::optional(Match::kDifferent) : std::nullopt);
     if (occupant && occupant->decision == Decision::kKeep) {
       slot.discard();
-      return keep(occupant->evidence.looks_restored ? "link" : listOf(occupant->differences));
+      keep(occupant->evidence.looks_restored ? "link" : listOf(occupant->differences));
+      return false;
     }
     error = moveIn(file, slot.directory(), slot.name(), IfTaken::kReplace);
   }
   requireSuccess(error);
-  step_.count("files_written");
-  linked();
+  return linked(/*written=*/true);
 }
 
 std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObject> object,
@@ -386,13 +415,11 @@ void Placement::complete(TargetObject& file, TargetObject& staging, const Staged
   }
   step_.count("files_written");
   count(describe(file, read_back));
+  freeOtherNames(file);
 }
 
 int Placement::moveIn(TargetObject& file, TargetObject& staging, const Bytes& temporary, IfTaken if_taken) {
   if (if_taken == IfTaken::kReplace) directory_.requireInTime();
-  // Only another run of this task can have taken the name, with the same file.
-  const bool is_private = work_.directory.origin == Origin::kNew && !work_.directory.stages_locally;
-  if (if_taken == IfTaken::kFail && is_private) if_taken = IfTaken::kEither;
   TargetObject& directory = directory_.object();
   const auto move = [&] { return staging.move(temporary, directory, name(), if_taken); };
   return directory_.addName(name(), [&] { return acrossProjects(file, directory, move); });

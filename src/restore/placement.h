@@ -67,7 +67,9 @@ class Placement {
   std::optional<StagedFile> beginWithName();
   void awaitTurn(uint64_t freed);
   void publishToName(const LargeFile& large, std::optional<Match> compared);
-  void linkName(TargetObject& file);
+  // Whether it has written the name.
+  bool linkName(TargetObject& file);
+  void freeOtherNames(TargetObject& file);
 
   std::unique_ptr<TargetObject> create(const Staging::Slot& slot);
   void spawnParts(TaskKind kind, const Handle& file);
@@ -94,6 +96,8 @@ class Placement {
 
 // For a name whose holder stays. Remarks on it, or returns the same work under the name with the suffix.
 std::optional<FileWork> keepOrGoBeside(Context& context, const FileWork& work, std::string cause, Step& step);
+// From a row of kWanted or kLinks.
+FileWork workOf(const Context& context, const Batch::Entry& row, Bytes record = {});
 // The key of kWork. Files of one block are neighbours, so that it is read once, and within it those of one directory.
 Bytes workKey(const FileWork& work, const ContentRef& content);
 // Has the next files stage replace what holds the name.

@@ -73,6 +73,23 @@ std::optional<restoring::RestoreRecord> recordInTarget(Target& target, const Res
   return record;
 }
 
+bool hasAnythingFor(Repository& repository, const RestoreParameters& parameters, ByteView path) {
+  bool has = true;
+  tolerate(Fault::kDamaged, [&] {
+    SegmentCache cache(repository.store(), repository.sealer());
+    SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
+    const std::optional<SnapshotEntry> entry = snapshot.find(joinPath(parameters.wishes.top, path));
+    has = entry && restoring::standInFor(snapshot, entry->id) != restoring::StandIn::kEmpty;
+  });
+  return has;
+}
+
+Bytes filesystemOf(Target& target, const RestoreParameters& parameters) {
+  Bytes name;
+  restoring::insist(parameters, "examine", [&] { name = target.filesystem(); });
+  return name;
+}
+
 std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& parameters) {
   std::optional<uint64_t> room;
   restoring::insist(parameters, "examine",

@@ -1,6 +1,7 @@
 #include "restore/receipts.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/warnings.h"
 #include "format/tagged.h"
@@ -22,6 +23,7 @@ struct tagged::Schema<Receipt> {
     visit(optional(7), &Receipt::complete);
     visit(optional(8), &Receipt::counters);
     visit(optional(9), &Receipt::series);
+    visit(optional(10), &Receipt::filesystem);
   }
 };
 
@@ -38,7 +40,8 @@ std::string folderOf(const RestoreParameters& parameters) {
   return fmt::format("{}{}-{}/", kFolder, parameters.staging.restore, formatId(parameters.root.handle.id));
 }
 
-std::vector<Receipt> readAll(Repository& repository, const std::string& folder) {
+// The roots of all ext4 have one id, and so one folder. A `filesystem` that is not empty picks its own.
+std::vector<Receipt> readAll(Repository& repository, const std::string& folder, const Bytes& filesystem) {
   const std::vector<std::string> keys = listKeys(repository.store(), folder);
   std::vector<Receipt> stored(keys.size());
   parallelFor(keys.size(), kReadAtOnce,
@@ -46,7 +49,10 @@ std::vector<Receipt> readAll(Repository& repository, const std::string& folder) 
   // Whoever stores a receipt may have to do so again, and each time it gets a key of its own.
   std::map<std::string, std::map<uint64_t, std::map<uint64_t, Receipt>>> by_restore;
   for (size_t i = 0; i < keys.size(); ++i) {
-    by_restore[keys[i].substr(0, keys[i].rfind('/'))][stored[i].series][stored[i].position] = stored[i];
+    const Bytes& its = stored[i].filesystem;
+    if (!filesystem.empty() && !its.empty() && its != filesystem) continue;
+    by_restore[keys[i].substr(0, keys[i].rfind('/')) + (folder == kFolder ? its : "")][stored[i].series]
+              [stored[i].position] = stored[i];
   }
   std::vector<Receipt> receipts;
   for (const auto& [restore, by_series] : by_restore) {
@@ -56,18 +62,22 @@ std::vector<Receipt> readAll(Repository& repository, const std::string& folder) 
 }
 
 // Whether it is a file, or has one below it. A tree that is too large to tell counts as having one.
-bool hasFiles(Target& target, const TargetObject& top) {
+// `passed` are paths from it that do not count.
+bool hasFiles(Target& target, const TargetObject& top, const std::set<Bytes>& passed = {}) {
   if (top.type() != FileType::kDirectory) return true;
   size_t searched = 0;
-  for (std::vector<Handle> left{top.handle()}; !left.empty();) {
-    const auto directory = restoring::openObject(target, left.back(), FileType::kDirectory);
+  for (std::vector<std::pair<Handle, Bytes>> left{{top.handle(), ""}}; !left.empty();) {
+    const auto directory = restoring::openObject(target, left.back().first, FileType::kDirectory);
+    const Bytes path = left.back().second;
     left.pop_back();
     bool found = false;
     directory->list([&](ByteView name) {
       const std::unique_ptr<TargetObject> child =
-          name.starts_with(restoring::kStagingPrefix) ? nullptr : directory->lookUp(name);
+          name.starts_with(restoring::kStagingPrefix) || passed.contains(joinPath(path, name))
+              ? nullptr
+              : directory->lookUp(name);
       found = ++searched > kMostNamesSearched || (child && child->type() != FileType::kDirectory);
-      if (child) left.push_back(child->handle());
+      if (child) left.emplace_back(child->handle(), joinPath(path, name));
       return !found;
     });
     if (found) return true;
@@ -76,7 +86,7 @@ bool hasFiles(Target& target, const TargetObject& top) {
 }
 
 // Whether the path is there, finished, and not emptied of the files that it had.
-bool holds(Target& target, ByteView path, bool had_files) try {
+bool holds(Target& target, ByteView path, bool had_files, const std::set<Bytes>& passed = {}) try {
   std::unique_ptr<TargetObject> object = target.open(target.root(), FileType::kDirectory);
   for (const ByteView name : splitPath(path)) {
     object = object && object->type() == FileType::kDirectory ? object->lookUp(name) : nullptr;
@@ -84,7 +94,7 @@ bool holds(Target& target, ByteView path, bool had_files) try {
   if (!object) return false;
   const bool unfinished = object->type() == FileType::kDirectory && restoring::hasUnfinishedMode(object->status()) &&
                           isMarked(object->attributes());
-  return !unfinished && (!had_files || hasFiles(target, *object));
+  return !unfinished && (!had_files || hasFiles(target, *object, passed));
 } catch (const TargetError& failure) {
   // It is its users' now, who may have closed it, or be at work in it.
   if (failure.error != EACCES && failure.error != ENOENT) throw;
@@ -110,7 +120,7 @@ void storeReceipt(Repository& repository, const RestoreParameters& parameters, c
 }
 
 std::vector<Receipt> receiptsOf(Repository& repository, const RestoreParameters& parameters) {
-  return readAll(repository, folderOf(parameters));
+  return readAll(repository, folderOf(parameters), parameters.filesystem);
 }
 
 Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters) {
@@ -162,10 +172,15 @@ std::vector<RestoreRemark> pathsGoneSince(Repository& repository, Target& target
                       {{}, order[i]},
                       "it was handed over, and has been removed or emptied since. --path restores it again"});
     }
+    const bool rest_had_files = counter(receipts[order.size()].counters, "files") > 0;
+    if (!rest_had_files || holds(target, "", rest_had_files, {order.begin(), order.end()})) return;
+    gone.push_back({RestoreRemark::kFailed,
+                    {{}, "."},
+                    "all but the listed paths has been removed since it was handed over. Leave out --in-order"});
   });
   return gone;
 }
 
-std::vector<Receipt> allReceipts(Repository& repository) { return readAll(repository, kFolder); }
+std::vector<Receipt> allReceipts(Repository& repository) { return readAll(repository, kFolder, {}); }
 
 }  // namespace sheaf

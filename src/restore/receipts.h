@@ -18,6 +18,7 @@ struct Receipt {
   bool complete = false;
   Counters counters;    // of this path alone
   uint64_t series = 0;  // a restore that begins again at its first path begins a higher one, which voids the others
+  Bytes filesystem;     // see Target::filesystem()
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);

@@ -38,6 +38,8 @@ struct RestoreParameters {
   uint32_t own_user = 0;
   restoring::RestoreRecord record;  // the caller gives the series, and what it knows of earlier attempts
   Bytes vantage;                    // what the opening command saw (runner/vantage.h)
+  Bytes filesystem;                 // the target's
+  std::string holder;               // names its hold on the snapshot (repository/holds.h)
 };
 
 inline Overwrite ruleIn(const TargetDirectory& directory, const RestoreParameters& parameters) {
@@ -48,6 +50,9 @@ inline Overwrite ruleIn(const TargetDirectory& directory, const RestoreParameter
 Attributes attributesOfNewRoot(Repository& repository, const RestoreParameters& parameters);
 // What an unfinished attempt at the same restore has left in the target.
 std::optional<restoring::RestoreRecord> recordInTarget(Target& target, const RestoreParameters& parameters);
+// Whether the snapshot has anything to put at or below that path from the target.
+bool hasAnythingFor(Repository& repository, const RestoreParameters& parameters, ByteView path);
+Bytes filesystemOf(Target& target, const RestoreParameters& parameters);
 std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& parameters);
 // Once, before a run opens: decides on the root and makes the staging areas. Throws if the root is another user's.
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters);

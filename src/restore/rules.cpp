@@ -24,7 +24,7 @@ bool mayReplace(Overwrite rule, const Attributes& saved, const Attributes& found
 
 Decision decideOnFile(Overwrite rule, const Attributes& saved, const Attributes& found, const Evidence& evidence) {
   const bool torn = mayBeTorn(saved, found, evidence.directory);
-  if (evidence.looks_restored && saved.size == 0) return Decision::kAccept;
+  if (evidence.looks_restored && saved.size == 0 && evidence.contents != Match::kDifferent) return Decision::kAccept;
   if (!evidence.contents) {
     if (evidence.dear_to_read && rule == Overwrite::kAlways && mayReplace(rule, saved, found))
       return Decision::kReplace;

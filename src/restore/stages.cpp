@@ -109,6 +109,7 @@ void handOver(Planner& run) {
   if (!run.isLastWave()) receipt.path = run.order()[run.progress.wave];
   receipt.position = run.progress.wave;
   receipt.series = parameters.record.series;
+  receipt.filesystem = parameters.filesystem;
   receipt.paths = run.order().size() + 1;
   receipt.handed_over = wallClock();
   for (const std::string& name : resultCounters()) {
@@ -147,11 +148,12 @@ const std::vector<StageRow<Planner>> kStages{
     // Makes small files, and fills or compares large ones.
     {.id = "files",
      .shown = "files",
-     .reads = {kEarlierRemarks},
+     .reads = {kEarlierRemarks, kLinks},
      .drains = {kWork},
      .plan = cover<inputOf(kWork), TaskKind::kMakeFiles>},
     {.id = "publish",
      .shown = "publishing",
+     .reads = {kLinks},
      .drains = {kLarge, kSpoiled, kMismatched},
      .plan = cover<inputOf(kLarge), TaskKind::kPublish>},
     // Finds files that are one in the target and several in the snapshot. Like comparing, it may leave some to replace.
@@ -275,7 +277,7 @@ class RestoreProgram final : public Program {
         {repository_, snapshot(), target(), parameters_, services_.cache, stage.tables, moment});
   }
 
-  void conclude(const Stage& /*last*/) override { releaseForRun(repository_, parameters_.staging.restore); }
+  void conclude(const Stage& /*last*/) override { releaseForRun(repository_, parameters_.holder); }
 
  private:
   const Snapshot& snapshot() {

@@ -16,6 +16,8 @@ constexpr size_t kRemovedAtOnce = 1024;
 constexpr int kMaxDepth = 3;
 // A late process can only put things in as fast as they are taken out.
 constexpr int kMaxRounds = 10'000;
+// Far less than it takes to lose one's work to another.
+constexpr Duration kLookLasts = 100ms;
 
 constexpr ByteView kRecordInfix = "-record-";
 constexpr ByteView kTheirsPrefix = "theirs-";
@@ -204,6 +206,13 @@ void Staging::clearAllButRecord() {
 bool Staging::isCleared(Area area) {
   // A lookup may be answered from a network filesystem's cache, and a listing is not.
   return !attempt_.empty() && !unlessGone([&] { requireOwn(find(area))->list([](ByteView) { return false; }); });
+}
+
+void Staging::requireLatelyUncleared(Area area) {
+  const Instant asked = now();
+  if (asked < believed_until_[area]) return;
+  requireUncleared(area);
+  believed_until_[area] = asked + kLookLasts;
 }
 
 Staging::Slot Staging::take(Area area, const Destination& destination, Tenure tenure) {

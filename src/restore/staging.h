@@ -59,6 +59,8 @@ class Staging {
   void removeOtherAttempts();
   bool isCleared(Area area);
   void requireUncleared(Area area) { requireSuccess(isCleared(area) ? ENOENT : 0); }
+  // The same, but a look that has only just been made is not repeated.
+  void requireLatelyUncleared(Area area);
   void clear(Area area);
   // Leaves nothing of this attempt in the root.
   void clearAll();
@@ -117,6 +119,7 @@ class Staging {
   uint64_t next_name_ = 0;
   std::map<Area, OpenArea> open_;
   Budget opening_{1};
+  std::map<Area, Instant> believed_until_;
 };
 
 }  // namespace sheaf::restoring

@@ -20,6 +20,10 @@ struct Field {
   Bytes vantage;
 
   bool mounted() const { return directory.starts_with('/'); }
+  bool hasLowerWork() const {
+    const auto is_used = [](const auto& mount) { return !mount.second.idle; };
+    return !vantage.empty() && std::ranges::any_of(decode<Vantage>(vantage).mounts, is_used);
+  }
 };
 
 Field fieldOf(const SourceOptions& source) {
@@ -94,8 +98,12 @@ class ComparingWorker final : public Worker {
 
 class ComparingProgram final : public Program {
  public:
-  ComparingProgram(std::unique_ptr<Program> program, std::string kind, ByteView parameters, Field joined)
-      : program_(std::move(program)), kind_(std::move(kind)), parameters_(parameters), joined_(std::move(joined)) {}
+  ComparingProgram(std::unique_ptr<Program> program, std::string kind, ByteView parameters, bool joins)
+      : program_(std::move(program)), kind_(std::move(kind)), parameters_(parameters), joins_(joins) {
+    // A backup's source has its own guard against a mount that goes.
+    if (joins || kind_ == kRestoreKind) watched_ = fieldOf(kind_, parameters_);
+    if (!joins && !watched_.hasLowerWork()) watched_ = {};
+  }
 
   Resumption mayResume(ByteView begun, const Stage& stage) override {
     Bytes parameters(begun);
@@ -105,8 +113,9 @@ class ComparingProgram final : public Program {
     if (!goes_on || stage.last || field.vantage.empty()) return resumption;
     const auto opener = decode<Vantage>(field.vantage);
     const Vantage here = look(field);
-    std::optional<std::string> difference = compareRights(opener, here);
-    if (!difference) difference = compareMounts(opener, here, field.directory, comparison(field, /*resumes=*/true));
+    const Comparison how = comparison(field, /*resumes=*/true);
+    std::optional<std::string> difference = compareRights(opener, here, how);
+    if (!difference) difference = compareMounts(opener, here, field.directory, how);
     if (!difference) return resumption;
     if (kind_ == kVerifyKind) return {Resumption::kReplace};
     return {Resumption::kRefuse,
@@ -122,11 +131,11 @@ class ComparingProgram final : public Program {
   }
 
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
-    if (!joined_.mounted()) return program_->makeWorker(stage, sink);
+    if (!watched_.mounted()) return program_->makeWorker(stage, sink);
     compare();
     // Two servers may export the same path, but only one has the run's staging area.
-    if (kind_ == kRestoreKind && program_->mayResume(parameters_, stage).answer == Resumption::kReplace) {
-      fail(Fault::kUnavailable, "{} lacks what this restore has made in it: is it mounted here?", joined_.directory);
+    if (joins_ && kind_ == kRestoreKind && program_->mayResume(parameters_, stage).answer == Resumption::kReplace) {
+      fail(Fault::kUnavailable, "{} lacks what this restore has made in it: is it mounted here?", watched_.directory);
     }
     return std::make_unique<ComparingWorker>(program_->makeWorker(stage, sink), [this] { compare(); });
   }
@@ -140,25 +149,29 @@ class ComparingProgram final : public Program {
 
  private:
   Comparison comparison(const Field& field, bool resumes) const {
-    return {.resumes = resumes, .crosses = field.crosses, .names_root = kind_ != kBackupKind};
+    return {.resumes = resumes,
+            .crosses = field.crosses,
+            .names_root = kind_ != kBackupKind,
+            .writes = kind_ == kRestoreKind};
   }
 
   // A mount may yet come, and other machines do the work meanwhile. Rights do not change.
   void compare() {
-    if (!joined_.mounted() || joined_.vantage.empty()) return;
+    if (!watched_.mounted() || watched_.vantage.empty()) return;
     if (mounts_.changed()) agrees_ = false;
     if (agrees_) return;
-    const auto opener = decode<Vantage>(joined_.vantage);
+    const auto opener = decode<Vantage>(watched_.vantage);
     Vantage here;
     try {
-      here = look(joined_);
+      here = look(watched_);
     } catch (const Error& error) {
       fail(Fault::kUnavailable, "{}: is it mounted here?", error.what());
     }
-    if (const auto difference = compareMounts(opener, here, joined_.directory, comparison(joined_, false))) {
+    const Comparison how = comparison(watched_, /*resumes=*/!joins_);
+    if (const auto difference = compareMounts(opener, here, watched_.directory, how)) {
       throw Error(Fault::kUnavailable, *difference);
     }
-    if (const auto difference = compareRights(opener, here)) {
+    if (const auto difference = joins_ ? compareRights(opener, here, how) : std::nullopt) {
       fail(Fault::kFailed, "{}: go on as the user who began it", *difference);
     }
     agrees_ = true;
@@ -167,7 +180,8 @@ class ComparingProgram final : public Program {
   std::unique_ptr<Program> program_;
   std::string kind_;
   Bytes parameters_;
-  Field joined_;  // empty unless this process joins
+  bool joins_;
+  Field watched_;  // empty unless this process compares all along
   posix::MountWatch mounts_;
   bool agrees_ = false;
 };
@@ -175,10 +189,13 @@ class ComparingProgram final : public Program {
 }  // namespace
 
 RunRequest notingVantage(RunRequest request) {
-  request.prepare = [kind = request.kind, prepare = request.prepare](NewRun& run) {
+  request.prepare = [kind = request.kind, prepare = request.prepare, works_in = request.works_in](NewRun& run) {
     if (prepare) prepare(run);
     const Field field = fieldOf(kind, run.parameters);
-    if (field.mounted()) exchangeVantage(kind, run.parameters, encode(look(field)));
+    if (!field.mounted()) return;
+    Vantage vantage = look(field);
+    for (auto& [place, mount] : vantage.mounts) mount.idle = works_in && !works_in(place);
+    exchangeVantage(kind, run.parameters, encode(vantage));
   };
   return request;
 }
@@ -190,8 +207,7 @@ bool wasBegunByThisUser(const Run& run) {
 
 ProgramFactory comparingVantage(ProgramFactory factory, bool joins) {
   return [factory = std::move(factory), joins](const std::string& kind, ByteView parameters, Services& services) {
-    return std::make_unique<ComparingProgram>(factory(kind, parameters, services), kind, parameters,
-                                              joins ? fieldOf(kind, Bytes(parameters)) : Field());
+    return std::make_unique<ComparingProgram>(factory(kind, parameters, services), kind, parameters, joins);
   };
 }
 

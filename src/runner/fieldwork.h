@@ -13,7 +13,8 @@ RunRequest notingVantage(RunRequest request);
 // `run` has its parameters.
 bool wasBegunByThisUser(const Run& run);
 
-// Its programs compare it when a command would resume a run. In a process that `joins` they do so all along.
+// Its programs compare it when a command would resume a run. In a process that `joins` they do so all along, and so
+// does every process of a restore that works in mounts below its target.
 ProgramFactory comparingVantage(ProgramFactory factory, bool joins);
 
 }  // namespace sheaf

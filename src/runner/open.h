@@ -25,6 +25,8 @@ struct RunRequest {
   // Called before a run is opened or given up: does what only a new run needs. An id is offered to the ledger only
   // once, so it is called again for each further attempt.
   std::function<void(NewRun&)> prepare;
+  // Whether the run has work in the mount at this path below its directory. If unset, it may have.
+  std::function<bool(ByteView)> works_in;
 };
 
 struct OpenedRun {

@@ -2,6 +2,7 @@
 
 #include "base/location.h"
 #include "engine/local.h"
+#include "runner/fieldwork.h"
 #include "runner/programs.h"
 #include "runner/stopping.h"
 
@@ -23,7 +24,7 @@ const Bytes& ScratchRun::open(RunRequest request) {
     opened_ = runner_->open(request_);
   } else {
     NewRun fresh{.parameters = request_.parameters};
-    if (request_.prepare) request_.prepare(fresh);
+    notingVantage(request_).prepare(fresh);
     opened_ = {{.name = request_.name, .id = fresh.id, .kind = request_.kind, .parameters = fresh.parameters}};
     start_ = fresh.start;
   }
@@ -50,10 +51,18 @@ RunReport ScratchRun::driveInMemory() {
   const Instant started = now();
   const Run& run = opened_.run;
   Services services{run.id, workspace().sealer, *cache_};
-  const std::unique_ptr<Program> program = programFactory(caller_.repository())(run.kind, run.parameters, services);
+  const ProgramFactory factory = comparingVantage(programFactory(caller_.repository()), /*joins=*/false);
+  const std::unique_ptr<Program> program = factory(run.kind, run.parameters, services);
   Stage last;
   const auto work = [&] { last = runLocally(*program, start_, services, workspace().store); };
-  if (const auto stopped = unlessStopped(caller_, stop_at_, kOvertime, work)) {
+  std::optional<std::string> stopped;
+  try {
+    stopped = unlessStopped(caller_, stop_at_, kOvertime, work);
+  } catch (const Error& error) {
+    if (!isResumable(error.fault())) throw;
+    stopped = error.what();
+  }
+  if (stopped) {
     return {.run = run, .seconds = toSeconds(now() - started), .failure = *stopped, .exit = Exit::kIncomplete};
   }
   return {.run = {.parameters = run.parameters, .state = Run::kClosed, .result = last.state, .counters = last.counters},

@@ -1,7 +1,9 @@
 #include "runner/vantage.h"
 
 #include <linux/capability.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -53,6 +55,13 @@ Vantage::Rights rightsIn(const posix::Node& root, bool local) {
     const bool allowed = ::faccessat(root.fd(), ".", W_OK, AT_EACCESS) == 0;
     if (allowed || errno == EACCES) rights.may_write = allowed;
   }
+  for (const char* name : {"user.sheaf", "system.posix_acl_access", "system.nfs4_acl"}) {
+    if (::getxattr(root.procPath().c_str(), name, nullptr, 0) < 0 && errno == ENOTSUP)
+      rights.unknown_xattrs.insert(name);
+  }
+  rlimit file_size{};
+  ::getrlimit(RLIMIT_FSIZE, &file_size);
+  rights.largest_file = file_size.rlim_cur;
   return rights;
 }
 
@@ -74,7 +83,7 @@ Vantage::Filesystem describe(const Mount& mount, const fs::path& inside) {
   const bool is_root = !inside.empty();
   const bool needs_server = !local && mount.type != "lustre" && !(is_root && posix::traitsOf(mount.type).known);
   return {mount.type + " " + path.lexically_normal().native(), needs_server ? mount.device.substr(0, export_at) : "",
-          local ? mount.number : 0};
+          local ? mount.number : 0, mount.read_only};
 }
 
 bool isBelow(ByteView path, ByteView directory) {
@@ -130,7 +139,7 @@ Vantage vantageOn(const std::string& directory) {
   return vantage;
 }
 
-std::optional<std::string> compareRights(const Vantage& opener, const Vantage& here) {
+std::optional<std::string> compareRights(const Vantage& opener, const Vantage& here, Comparison how) {
   const Vantage::Rights& begun = opener.rights;
   const Vantage::Rights& own = here.rights;
   if (begun.user != own.user) return fmt::format("the run began as user {}, and this is user {}", begun.user, own.user);
@@ -143,6 +152,10 @@ std::optional<std::string> compareRights(const Vantage& opener, const Vantage& h
   if (begun.may_write == true && own.may_write == false) {
     return "the server denies root here the rights that it had where the run began";
   }
+  if (!std::ranges::includes(begun.unknown_xattrs, own.unknown_xattrs)) {
+    return "the run began on a mount that shows more xattrs or ACLs than this one";
+  }
+  if (how.writes && own.largest_file < begun.largest_file) return "the run began with a higher `ulimit -f`";
   return std::nullopt;
 }
 
@@ -162,11 +175,13 @@ std::optional<std::string> compareMounts(const Vantage& opener, const Vantage& h
         (begun.device != own.device && begun.device != 0 && !at_home)) {
       return fmt::format("{} is not the filesystem that the run began on: is it mounted here?", path);
     }
+    if (how.writes && own.read_only && !begun.read_only) return fmt::format("{} is mounted read-only here", path);
     return std::nullopt;
   };
   if (auto difference = compare(directory, opener.root, here.root, how.names_root)) return difference;
   if (at_home && !how.crosses) return std::nullopt;
   for (const auto& [place, begun] : opener.mounts) {
+    if (begun.idle) continue;
     const std::string path = fs::path(directory) / place;
     const auto own = here.mounts.find(place);
     if (own == here.mounts.end())

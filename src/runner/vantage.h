@@ -26,11 +26,15 @@ struct Vantage {
     bool sees_trusted_xattrs = false;
     // Of root on a server's filesystem, which may take it for nobody. A read-only mount does not tell.
     std::optional<bool> may_write;
+    std::set<std::string> unknown_xattrs;  // the kinds that the root's mount does not pass on
+    uint64_t largest_file = 0;             // that this process may write
   };
   struct Filesystem {
     std::string name;     // the same wherever it is mounted, and so also for two disks of one type
     std::string server;   // empty where the name is a whole site's, as on Lustre
     uint64_t device = 0;  // its number, if it is on this machine alone
+    bool read_only = false;
+    bool idle = false;  // the run has no work there, so it may go
   };
 
   Machine machine;
@@ -46,10 +50,11 @@ struct Comparison {
   bool resumes = false;     // this is a command that takes the run up, and not one that joins
   bool crosses = false;     // the run works in the mounts below the root too
   bool names_root = false;  // the run has no proof of its own that the root is on the right filesystem
+  bool writes = false;
 };
 
 // Why a process that sees `here` must not do the work of one that saw `opener`, if it must not.
-std::optional<std::string> compareRights(const Vantage& opener, const Vantage& here);
+std::optional<std::string> compareRights(const Vantage& opener, const Vantage& here, Comparison how);
 std::optional<std::string> compareMounts(const Vantage& opener, const Vantage& here, const std::string& directory,
                                          Comparison how);
 

@@ -95,8 +95,7 @@ class TargetObject {
   // The layout of a directory in which a file is made on the same server as one of the same name is in this one.
   virtual Layout layoutOfTwin() { return {}; }
   // These three return 0 or an errno. A name that is taken, and not to be replaced, gives EEXIST.
-  // With kEither, the target does what is cheaper.
-  enum class IfTaken : uint8_t { kFail, kEither, kReplace };
+  enum class IfTaken : uint8_t { kFail, kReplace };
   virtual int link(TargetObject& file, ByteView name) = 0;
   virtual int move(ByteView name, TargetObject& directory, ByteView new_name, IfTaken if_taken) = 0;
   // A file, or an empty directory.
@@ -118,6 +117,8 @@ class Target {
   virtual ~Target() = default;
   virtual Habits habits() const = 0;
   virtual Handle root() const = 0;
+  // Tells the root from one with the same id on another filesystem, at all times and on all machines. May be empty.
+  virtual Bytes filesystem() { return {}; }
   // Null if the object is not there any more.
   virtual std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) = 0;
   // Makes durable whatever this process has done so far. Once that has failed, or the mount has died, it always throws.

@@ -239,6 +239,32 @@ TEST(RestoreInto, ADirectoryThatHasBeenHandedOverIsNotFinishedAgain) {
                     });
 }
 
+TEST(RestoreInto, ATaskThatWakesAfterTheEndMakesNoDirectory) {
+  withRestoredFiles([](Scene& scene) { EXPECT_THAT(scene.namesIn(), IsEmpty()); },
+                    [](Scene& scene) {
+                      scene.before_stage = [&](Repeating& program, const std::string& name) {
+                        if (name != "end") return;
+                        scene.target->erase(MemoryTarget::kRoot, "d");
+                        sleepFor(1s);
+                        program.repeatLate("directories");
+                      };
+                    });
+}
+
+TEST(RestoreOver, AFileThatALateTaskReplacesGetsItsLinksAgain) {
+  withRestoredFiles([](Scene& scene) {
+    scene.at({"d", "a"}).attributes.mode ^= 1;
+    scene.overwrite = Overwrite::kAlways;
+    scene.before_stage = [&](Repeating& program, const std::string& name) {
+      if (name == "substituting") EXPECT_EQ(scene.idOf({"d", "a"}), scene.idOf({"d", "b"}));
+      if (name == "substituting" || name == "links") program.repeatLate("files");
+    };
+    scene.restore();
+    EXPECT_THAT(scene.remarks, IsEmpty());
+    scene.expectEqual();
+  });
+}
+
 TEST(RestoreOver, NoNameEverLeadsToContentsThatAreNotSynced) {
   withRestoredFiles([](Scene& scene) {
     MemoryTarget& target = *scene.target;

@@ -8,6 +8,7 @@ import pytest
 
 from conftest import require
 from mounts import Local, needs_root
+from odd_sources import Quirky
 from programs import run, wait_until
 
 ONE = ("--jobs", 1, "--walkers", 1, "--listen", "127.0.0.1")
@@ -157,6 +158,17 @@ def test_a_process_with_fewer_rights_takes_no_work(repo, owned, command, lacks):
     other = repo.start(*(backup if command == "backup" else ["join"]), *ONE, prefix=weaker)
     assert "other capabilities" in other.wait(code=1).stderr
     assert repo(*backup, *ONE, "--json").summary["verdict"] == "complete"
+
+
+@needs_root
+def test_a_machine_whose_mount_shows_no_xattrs_takes_no_work(repo, owned):
+    rich, poor = owned(Quirky, "xattrs"), owned(Quirky)
+    poor.stop()
+    poor.shown = rich.shown
+    poor.mount()
+    fill(rich.shown / "a/b/c", 20)
+    stop_early(repo, "backup", rich.path)
+    assert_turned_away(repo.start("join", *ONE, prefix=machine(f"mount --bind {poor.path} {rich.path}")), "more xattrs")
 
 
 @needs_root

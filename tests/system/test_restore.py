@@ -26,11 +26,12 @@ def remarks(result):
 
 
 def contents_of(folder):
-    return {path: path.stat().st_mtime_ns for path in folder.rglob("*")}
+    """Of its files: a hold that has come and gone leaves its traces in directories."""
+    return {path: path.stat().st_mtime_ns for path in folder.rglob("*") if not path.is_dir()}
 
 
 @IN_PROCESS_AND_WITH_JOBS
-def test_a_restore_equals_the_source_and_only_reads_the_store(repo, source, tmp_path, jobs):
+def test_a_restore_equals_the_source_and_leaves_the_store_as_it_was(repo, source, tmp_path, jobs):
     shutil.rmtree(repo.path / "ledger")
     before = contents_of(repo.path)
     for _ in range(2):

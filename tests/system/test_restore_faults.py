@@ -93,9 +93,9 @@ def test_a_restore_in_place_needs_room_for_little_more_than_one_file(repo, owned
     assert all(path.read_bytes() == contents for path, contents in saved.items())
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a replaced file with several names frees its room only at the end")
-def test_a_restore_in_place_needs_no_room_for_all_files_with_several_names(repo, owned):
-    tree = make_files(owned(Local, "tmpfs").path, 8, 5 * MIB)
+@pytest.mark.parametrize("count, size", [(8, 5 * MIB), (40, MIB)], ids=["large", "small"])
+def test_a_restore_in_place_needs_no_room_for_all_files_with_several_names(repo, owned, count, size):
+    tree = make_files(owned(Local, "tmpfs").path, count, size)
     for path in list(tree.glob("lab/*")):
         os.link(path, f"{path}-again")
     repo.backup(tree)
@@ -103,6 +103,8 @@ def test_a_restore_in_place_needs_no_room_for_all_files_with_several_names(repo,
         path.chmod(0o777)
     run("mount", "-o", "remount,size=60M", tree)
     assert repo("restore", "latest", tree, "--overwrite", "if-changed", *JOBS, code=None).code == 0
+    assert all(path.samefile(str(path).removesuffix("-again")) for path in tree.glob("lab/*"))
+    assert {path.stat().st_mode & 0o111 for path in tree.glob("lab/*")} == {0}
 
 
 def test_the_room_that_replacing_frees_serves_the_files_that_were_lost(repo, owned):

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from mounts import needs_root
+from mounts import Local, needs_root
 from programs import run
 from sample_tree import assert_same
 from trees import MIB, write
@@ -110,3 +110,27 @@ def test_a_mistyped_path_starts_nothing(repo, source, tmp_path):
     order = write(tmp_path / "order", b"projects/a\nprojects/typo\n")
     assert "typo" in repo("restore", "latest", tmp_path / "out", "--in-order", order, code=1).stderr
     assert not (tmp_path / "out").exists()
+
+
+@needs_root
+def test_the_receipts_of_another_disk_do_not_count(repo, source, owned, tmp_path):
+    point = tmp_path / "new"
+    point.mkdir()
+    for disk in range(2):
+        run("mount", "--bind", owned(Local, "ext4").path, point)
+        try:
+            (point / "lost+found").rmdir()
+            if disk == 1:
+                repo("restore", "latest", point, "--path", "readme")
+            repo(*command(tmp_path, point), "--overwrite", "if-changed")
+            assert_same(source, point)
+        finally:
+            run("umount", "--lazy", point)
+
+
+def test_a_rest_that_is_gone_is_not_called_complete(repo, source, tmp_path):
+    arguments = command(tmp_path, tmp_path / "out")
+    repo(*arguments)
+    repo(*arguments)
+    shutil.rmtree(tmp_path / "out/projects/b")
+    assert [line["kind"] for line in repo(*arguments, "--json", code=3).lines("remark")] == ["failed"]

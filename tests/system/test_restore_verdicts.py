@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 
 import pytest
@@ -82,3 +83,25 @@ def test_a_walker_that_wakes_after_the_end_makes_no_directory(repo, tmp_path):
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: os.listdir(out / "lab"), "a late directory", 5)
     assert os.listdir(out / "lab") == []
+
+
+def test_an_empty_file_that_is_no_link_any_more_is_kept(repo, tmp_path):
+    tree = write(tmp_path / "tree/a", b"").parent
+    os.link(tree / "a", tree / "b")
+    repo.backup(tree)
+    (tree / "b").unlink()
+    shutil.copy2(tree / "a", tree / "b")
+    assert [line["kind"] for line in repo("restore", "latest", tree, "--json", code=3).lines("remark")] == ["kept"]
+    assert not (tree / "a").samefile(tree / "b")
+
+
+@needs_root
+def test_a_default_acl_that_shuts_the_owner_out_costs_no_xattr(repo, tmp_path):
+    file = write(tmp_path / "tree/archive/file", b"x")
+    os.setxattr(file, "user.sum", b"abc")
+    run("setfacl", "--default", "--modify", "u::rx", file.parent)
+    repo.prefix = ["setpriv", "--bounding-set", "-dac_override", "--inh-caps", "-dac_override"]
+    repo.backup(tmp_path / "tree")
+    file.unlink()
+    repo("restore", "latest", tmp_path / "tree")
+    assert os.getxattr(file, "user.sum") == b"abc"

@@ -104,7 +104,6 @@ def test_another_address_needs_no_right_to_delete(saved, proxy, tmp_path):
     saved.backup(tmp_path / "tree", *SMALL, "-r", through(proxy).replace("127.0.0.1", "localhost"))
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a small restore does not hold its snapshot")
 def test_a_small_restore_keeps_its_snapshot_from_being_forgotten(saved, proxy, tmp_path):
     first = saved.json("snapshots")[0]["id"]
     saved.backup(tmp_path / "tree", *SMALL)
@@ -112,3 +111,6 @@ def test_a_small_restore_keeps_its_snapshot_from_being_forgotten(saved, proxy, t
     restore = saved.start("restore", first, tmp_path / "out")
     wait_until(lambda: proxy.ever_held or not restore.running(), "a read of contents")
     assert "held" in saved("forget", first, code=None).stderr
+    proxy.held.clear()
+    restore.wait()
+    saved("forget", first)

@@ -259,10 +259,7 @@ class PosixObject final : public TargetObject {
     const Bytes to = plainName(new_name);
     auto& other = static_cast<PosixObject&>(directory);
     return other.changeNames([&] {
-      // On Lustre a link and an unlink take twice the requests.
-      const bool replaces =
-          if_taken == IfTaken::kReplace || (if_taken == IfTaken::kEither && volume_.traits().type == "lustre");
-      if (!replaces) return moveIfFree(node_, from.c_str(), other.node_, to.c_str());
+      if (if_taken == IfTaken::kFail) return moveIfFree(node_, from.c_str(), other.node_, to.c_str());
       return errorOf(::renameat(node_.fd(), from.c_str(), other.node_.fd(), to.c_str()));
     });
   }
@@ -383,6 +380,8 @@ class PosixObject final : public TargetObject {
     }
     if (!node && errno == EEXIST) return nullptr;
     std::unique_ptr<PosixObject> made = child(checked(std::move(node)), name);
+    // The umask or a default ACL may have shut its owner out.
+    if (is_regular && (~made->status_.stx_mode & (S_IRUSR | S_IWUSR)) != 0) made->node_.setMode(mode);
     made->writable_ = made->changed_ = is_regular;
     made->layout_error_ = layout_error;
     made->bare_ = inherits && passesOnNothing();

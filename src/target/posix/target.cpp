@@ -3,6 +3,7 @@
 
 #include <sys/statvfs.h>
 
+#include "source/identity/filesystem.h"
 #include "target/posix/object.h"
 #include "target/posix/path.h"
 #include "target/posix/posix.h"
@@ -44,6 +45,20 @@ class PosixTarget final : public Target {
   Habits habits() const override { return {.width = mounts_.width()}; }
   Handle root() const override { return handle_; }
   Throttle& throttle() override { return mounts_.throttle; }
+
+  Bytes filesystem() override {
+    Bytes name;
+    mounts_.run(1, [&] {
+      const Volume& volume = mounts_.of(root_, root_.status()).volume;
+      // It may not be readable.
+      std::ignore = Dispatcher::guarded([&] {
+        if (volume.traits().local) name = filesystemName(volume, checked(root_.reopen(O_RDONLY)));
+        if (volume.traits().handles == Traits::kLustre) name = birthOf(volume, root_);
+      });
+      if (name == volume.mount().type + ':') name.clear();
+    });
+    return name;
+  }
 
   std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) override {
     std::unique_ptr<TargetObject> object;

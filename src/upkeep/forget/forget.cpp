@@ -195,6 +195,10 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
   std::erase_if(listing,
                 [&](const Listed& listed) { return !options.source.empty() && listed.source != options.source; });
   repository.addUnlistedTombstones(listing);
+  for (Listed& listed : listing) {
+    const std::vector<std::string> lapsed = takeLapsedHolds(repository, listed);
+    if (!options.dry_run && !lapsed.empty()) releaseHolds(repository, {.holds = lapsed});
+  }
   // No policy counts such a snapshot, but it can be forgotten properly.
   for (Listed& listed : listing) {
     if (!by_policy && repository.isForgottenWithoutProof(listed)) listed.tombstones.clear();

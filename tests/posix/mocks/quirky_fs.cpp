@@ -4,6 +4,7 @@
 //   one-number      every file has the same inode number
 //   empty, page     every file shows the size 0, or 4096
 //   no-xattrs       listing a file's xattrs is refused
+//   xattrs          it could have xattrs, and has none
 //   whole-seconds   times have no fraction
 //   slow-clock      times are whole seconds, of a clock that is an hour behind
 //   old-pages       times never move, and the kernel keeps a file's pages between opens
@@ -129,6 +130,7 @@ int main(int count, char** words) {
   operations.listxattr = [](const char* path, char*, size_t) {
     return quirks.contains("no-xattrs") && path[1] != '\0' ? -EACCES : 0;
   };
+  if (quirks.contains("xattrs")) operations.getxattr = [](const char*, const char*, char*, size_t) { return -ENODATA; };
   std::string foreground = "-f";
   std::string options = quirks.contains("sshfs") ? "-osubtype=sshfs" : "-osubtype=quirky_fs";
   for (const std::string& quirk : quirks) options += quirk.starts_with("from=") ? ",fsname=" + quirk.substr(5) : "";

@@ -1,0 +1,99 @@
+"""Restores whose machines lose a mount, differ in what they may write, or write to Lustre."""
+
+import os
+import signal
+
+import pytest
+
+from mounts import Local, needs_root
+from programs import run, wait_until
+from test_joiners import ONE, assert_turned_away, fill, machine, stop_early
+from test_lustre_mock import Mock
+
+pytestmark = needs_root
+FILES = 200
+
+
+@pytest.fixture
+def snapshot(repo, tmp_path):
+    fill(tmp_path / "tree/a/projects", FILES)
+    fill(tmp_path / "tree/b", FILES)
+    return repo.backup(tmp_path / "tree", *ONE)["snapshot"]
+
+
+def start_slowly(repo, *words, **options):
+    restore = repo.start("restore", *words, *ONE, "--max-ops", 50, **options)
+    restore.wait_for("progress", lambda line: line["phase"] == "files")
+    return restore
+
+
+def bind(owned, point):
+    kept = owned(Local, "tmpfs").path
+    kept.chmod(0o755)
+    point.mkdir(parents=True)
+    run("mount", "--bind", kept, point)
+    return kept
+
+
+def test_a_restore_waits_for_a_lower_mount_that_its_own_machine_has_lost(repo, snapshot, owned, tmp_path):
+    point, place = tmp_path / "out/a/projects", ("--scratch", tmp_path / "scratch")
+    kept = bind(owned, point)
+    restore = start_slowly(repo, snapshot, tmp_path / "out", *place, "--overwrite", "always")
+    run("umount", "--lazy", point)
+    repo("limit", *place, "--max-ops", 0)
+    wait_until(lambda: not restore.running() or "was a mount point" in restore.out.read_text(), "its warning")
+    assert os.listdir(point) == []
+    run("mount", "--bind", kept, point)
+    try:
+        restore.wait()
+    finally:
+        run("umount", "--lazy", point)
+    assert len(os.listdir(kept)) == FILES and os.listdir(point) == []
+
+
+@pytest.mark.parametrize("name", ["a/projects", "not saved"])
+def test_a_mount_that_gets_nothing_may_go(repo, snapshot, owned, tmp_path, name):
+    point, place = tmp_path / "out" / name, ("--scratch", tmp_path / "scratch")
+    bind(owned, point)
+    restore = start_slowly(repo, snapshot, tmp_path / "out", *place, "--path", "b")
+    run("umount", "--lazy", point)
+    repo("limit", *place, "--max-ops", 0)
+    assert restore.wait().summary["files"] == FILES
+
+
+@pytest.mark.parametrize("script, reason", [("mount -o remount,bind,ro {}", "read-only here"),
+                                            ("ulimit -f 100000", "ulimit -f")])
+def test_a_machine_that_may_write_less_restores_nothing(repo, snapshot, owned, tmp_path, script, reason):
+    disk = owned(Local, "tmpfs").path
+    restore, place = ("restore", snapshot, disk / "out"), ("--scratch", tmp_path / "scratch")
+    stop_early(repo, *restore, place=place)
+    assert_turned_away(repo.start("join", *place, *ONE, prefix=machine(script.format(disk))), reason)
+    repo(*restore, *place, *ONE)
+
+
+def test_the_same_restore_on_another_disk_leaves_this_one_its_hold(repo, snapshot, tmp_path):
+    repo.backup(tmp_path / "tree", *ONE)
+    (tmp_path / "local").mkdir()
+    words = (snapshot, tmp_path / "local/out", "--scratch", tmp_path / "local/scratch")
+    own_disk = machine(f"mount -t tmpfs -o mode=755 none {tmp_path / 'local'}")
+    start_slowly(repo, *words, prefix=own_disk).signal_all(signal.SIGSTOP)
+    repo.start("restore", *words, *ONE, prefix=own_disk).wait()
+    assert "held" in repo("forget", snapshot, code=1).stderr
+
+
+def test_a_restore_that_begins_anew_in_a_new_target_leaves_no_hold(repo, snapshot, tmp_path):
+    stop_early(repo, "restore", snapshot, tmp_path / "out", place=("--scratch", tmp_path / "scratch"))
+    (tmp_path / "out").rename(tmp_path / "old")
+    repo("restore", snapshot, tmp_path / "out", "--scratch", tmp_path / "scratch", *ONE)
+    assert list(repo.path.rglob("*.held")) == []
+
+
+def test_a_resumed_restore_to_lustre_keeps_what_was_written_meanwhile(repo, owned, tmp_path):
+    fill(tmp_path / "tree", 20)
+    repo.backup(tmp_path / "tree", *ONE)
+    out, place = owned(Mock, repo).path / "out", ("--scratch", tmp_path / "scratch")
+    stop_early(repo, "restore", "latest", out, "--no-layouts", place=place)
+    for number in range(20):
+        (out / str(number)).write_text("a day of new work")
+    assert repo("restore", "latest", out, "--no-layouts", *place, *ONE, "--json", code=3).summary["kept"] == 20
+    assert {(out / str(number)).read_text() for number in range(20)} == {"a day of new work"}
