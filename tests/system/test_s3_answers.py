@@ -52,6 +52,21 @@ def test_no_key_is_written_twice_when_answers_are_lost(saved, proxy, tmp_path):
     saved("check", "--read-data")
 
 
+def test_a_command_writes_again_what_the_store_has_refused_and_dropped(saved, proxy):
+    refused = []
+
+    def spoil(method, path):
+        if path in refused:
+            return 404, "NoSuchUpload"
+        if refused or method != "POST" or "/findings/" not in path or "uploadId=" not in path:
+            return None
+        refused.append(path)
+        return 403, "AccessDenied"
+    proxy.spoil_path = spoil
+    assert "cannot note" not in saved("check").stderr
+    assert refused
+
+
 def test_a_command_waits_for_a_store_that_holds_its_write(saved, proxy):
     holding = threading.Event()
 

@@ -119,17 +119,20 @@ class S3Upload final : public Upload {
 std::unique_ptr<Upload> makeS3Upload(S3Object object) { return std::make_unique<S3Upload>(std::move(object)); }
 
 void putByUpload(const S3Object& object, ByteView bytes) {
-  std::optional<Multipart> upload;
-  // Until a completion is sent the key is untouched, and another upload may take this one's place.
-  for (int drops = 0; !tolerate(Fault::kNotFound, [&] { upload.emplace(object).addPart(bytes); });) {
-    if (++drops == kMostDroppedUploads) fail(Fault::kUnavailable, "the S3 store keeps dropping {}", object.key);
+  for (int drops = 0; drops < kMostDroppedUploads; ++drops) {
+    Multipart upload(object);
+    // Until a completion is sent the key is untouched, and another upload may take this one's place.
+    if (!tolerate(Fault::kNotFound, [&] { upload.addPart(bytes); })) continue;
+    try {
+      return upload.complete();
+    } catch (const Error& error) {
+      // So it is after a refusal, with which MinIO also drops the upload.
+      if (error.fault() == Fault::kNotFound && object.may_begin_again()) continue;
+      if (error.fault() != Fault::kUnavailable && error.fault() != Fault::kNotFound) throw;
+      throw WriteBlocked(error.what());
+    }
   }
-  try {
-    upload->complete();
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kUnavailable && error.fault() != Fault::kNotFound) throw;
-    throw WriteBlocked(error.what());
-  }
+  fail(Fault::kUnavailable, "the S3 store keeps dropping {}", object.key);
 }
 
 }  // namespace sheaf

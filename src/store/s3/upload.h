@@ -20,6 +20,8 @@ struct S3Object {
   // The header that guards a part.
   std::function<std::string(ByteView part)> checksum;
   std::function<bool(uint64_t size)> exists;
+  // Whether the store has refused the last request outright, and the writer has no other key to turn to.
+  std::function<bool()> may_begin_again;
 };
 
 std::unique_ptr<Upload> makeS3Upload(S3Object object);
