@@ -52,6 +52,21 @@ def test_no_key_is_written_twice_when_answers_are_lost(saved, proxy, tmp_path):
     saved("check", "--read-data")
 
 
+def test_a_command_writes_again_what_the_store_has_refused_and_dropped(saved, proxy):
+    refused = []
+
+    def spoil(method, path):
+        if path in refused:
+            return 404, "NoSuchUpload"
+        if refused or method != "POST" or "/findings/" not in path or "uploadId=" not in path:
+            return None
+        refused.append(path)
+        return 403, "AccessDenied"
+    proxy.spoil_path = spoil
+    assert "cannot note" not in saved("check").stderr
+    assert refused
+
+
 def test_a_command_waits_for_a_store_that_holds_its_write(saved, proxy):
     holding = threading.Event()
 
@@ -104,7 +119,6 @@ def test_another_address_needs_no_right_to_delete(saved, proxy, tmp_path):
     saved.backup(tmp_path / "tree", *SMALL, "-r", through(proxy).replace("127.0.0.1", "localhost"))
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a small restore does not hold its snapshot")
 def test_a_small_restore_keeps_its_snapshot_from_being_forgotten(saved, proxy, tmp_path):
     first = saved.json("snapshots")[0]["id"]
     saved.backup(tmp_path / "tree", *SMALL)
@@ -112,3 +126,6 @@ def test_a_small_restore_keeps_its_snapshot_from_being_forgotten(saved, proxy, t
     restore = saved.start("restore", first, tmp_path / "out")
     wait_until(lambda: proxy.ever_held or not restore.running(), "a read of contents")
     assert "held" in saved("forget", first, code=None).stderr
+    proxy.held.clear()
+    restore.wait()
+    saved("forget", first)
