@@ -24,6 +24,8 @@ A directory that could not be met counted as no change, so one could leave a par
 - It looked up every subdirectory of a restless directory, so one that gained subdirectories never fitted into a pause. It now goes by inode numbers, and the sweep checks them.
 - Without ids, a directory that was merely young had all below it looked at again, and a still tree's young files were read twice.
 - A mount that came or went during the run left the night unproved: the walk hides it by the last id, and the pin did not pass that id.
+- I summed the changes and the directories not met into one figure. Still subdirectories that a new listing met counted against it, so a busy pass could be quiet. A tester
+  of this fix lost three files with two renames. `APassThatMetAChangeIsNeverQuiet` guards it.
 - sshfs answers for a directory's status from a cache, so a pass right after the walk saw no change. Each pass there now waits 21 s.
 - The note of a restless directory overwrote the note that said it was kept. Seed 41 of `KeepTheRulesUnderHarshChurn` found it.
 

@@ -421,6 +421,23 @@ TEST_P(MountsWithIds, ADirectoryThatLeavesOneThatIsThenRemovedIsFound) {
   }
 }
 
+// Subdirectories that a new listing finds still must not make up for the change that led to it.
+TEST_P(Mounts, APassThatMetAChangeIsNeverQuiet) {
+  for (int still = 0; still < 8; ++still) {
+    onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      for (int i = 0; i < still; ++i) makeFiles(filesystem, {kRoot, std::to_string(i)}, 0);
+      mount(site, GetParam());
+      site.before_stage = [&](const Stage& stage) {
+        const auto state = decode<BackupState>(stage.state);
+        if (state.in("relist/pass") && !filesystem.at({kRoot, "new"}))
+          filesystem.make({kRoot, "new"}, FileType::kRegular);
+        EXPECT_FALSE(state.relist.pass == 2 && state.relist.quiet) << still;
+      };
+      EXPECT_EQ(site.backUp().info.verdict, Verdict::kComplete);
+    });
+  }
+}
+
 TEST_P(Mounts, OneRenameNeitherHidesNorDoubles) {
   for (int call = 0; call < 80; ++call) {
     onSite(call, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {

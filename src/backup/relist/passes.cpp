@@ -15,9 +15,9 @@ void plan(Planner& run, RelistTask kind, TableId table) { run.partition(table, p
 
 bool opensById(const Planner& run) { return run.context.source.info().trust.opensById(); }
 
-// It does not grow during a pass that has met every directory, and found each as it was listed.
-uint64_t unrestOf(const Counters& counters) {
-  return counter(counters, kChangesCounter) + counter(counters, kSoughtCounter) - counter(counters, kFoundStillCounter);
+// It says something only of a pass that has listed nothing, since a listing meets directories that were not sought.
+uint64_t unmetOf(const Counters& counters) {
+  return counter(counters, kSoughtCounter) - counter(counters, kFoundStillCounter);
 }
 
 Partitioning overChangedObjects(AnyKind kind, size_t width) { return {kind, 8192, kIdBytes, shareOf(width, 8)}; }
@@ -28,7 +28,8 @@ void planOwedFiles(Planner& run) { plan(run, RelistTask::kOwedFiles, kLossesTabl
 
 void endOwedFiles(Planner& run) {
   RelistState& state = run.state.relist;
-  state.quiet = state.pass > 1 && unrestOf(run.stage.counters) == state.changes_before;
+  state.quiet = state.pass > 1 && counter(run.stage.counters, kChangesCounter) == state.changes_before &&
+                unmetOf(run.stage.counters) == state.unmet_before;
   state.proved = state.quiet && !leftTreeUnproved(run);
 }
 
@@ -48,7 +49,8 @@ bool passesAreOver(Planner& run) {
 
 void planPass(Planner& run) {
   ++run.state.relist.pass;
-  run.state.relist.changes_before = unrestOf(run.stage.counters);
+  run.state.relist.changes_before = counter(run.stage.counters, kChangesCounter);
+  run.state.relist.unmet_before = unmetOf(run.stage.counters);
   if (std::exchange(run.state.relist.crowded, false)) run.stage.tables.erase(kRestlessTable);
   if (opensById(run)) return plan(run, RelistTask::kById, kVisitsTable);
   run.stage.tasks.push_back(makeTask(RelistTask::kRoot, RootTask{kPass}));

@@ -8,7 +8,8 @@ namespace sheaf {
 
 struct RelistState {
   uint32_t pass = 1;            // the walk is the first
-  uint64_t changes_before = 0;  // the signs of change when the pass began
+  uint64_t changes_before = 0;  // kChangesCounter when the pass began
+  uint64_t unmet_before = 0;    // and the directories that earlier passes had not found still
   bool quiet = false;           // the pass found no change, so all listings were true at one instant
   bool alarm = false;           // something lives, and has not been saved
   bool proved = false;          // all that was in the tree at one instant has been listed
