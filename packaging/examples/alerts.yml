@@ -2,12 +2,13 @@
 groups:
   - name: sheaf
     rules:
+      # A night counts here if it is only unproved, or has files out of reach. Those have alerts of their own.
       - alert: SheafNoCompleteSnapshot
         expr: >
-          time() - sheaf_last_complete_snapshot_timestamp_seconds > 36 * 3600
-          or (sheaf_snapshots unless sheaf_last_complete_snapshot_timestamp_seconds)
+          time() - sheaf_last_error_free_snapshot_timestamp_seconds > 36 * 3600
+          or (sheaf_snapshots unless sheaf_last_error_free_snapshot_timestamp_seconds)
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.source }} has had no complete snapshot for 36 hours"}
+        annotations: {summary: "{{ $labels.source }} has had no finished snapshot without errors for 36 hours"}
       - alert: SheafCannotRead
         expr: sheaf_up == 0 or absent(sheaf_up)
         for: 30m
@@ -17,6 +18,14 @@ groups:
         expr: sheaf_last_snapshot_errors > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} entries of {{ $labels.source }} could not be read: see sheaf skipped"}
+      - alert: SheafUnprovedTree
+        expr: sheaf_last_snapshot_unproved > 0
+        labels: {severity: info}
+        annotations: {summary: "{{ $labels.source }} did not hold still, so what moved may be missing: use a log or a view"}
+      - alert: SheafOutOfReach
+        expr: sheaf_last_snapshot_out_of_reach > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} entries of {{ $labels.source }} are on tape, locked or leased, and not saved"}
       - alert: SheafMuchSkipped
         expr: sheaf_last_snapshot_skipped_bytes > 0.01 * sheaf_last_snapshot_bytes
         labels: {severity: warning}

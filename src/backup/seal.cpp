@@ -21,6 +21,7 @@ constexpr std::string_view kSkipped = "audit_skipped";
 constexpr std::string_view kSkippedBytes = "audit_skipped_bytes";
 constexpr std::string_view kSkippedBytesHigh = "audit_skipped_bytes_high";
 constexpr std::string_view kErrors = "audit_errors";
+constexpr std::string_view kOutOfReach = "audit_out_of_reach";
 constexpr std::string_view kUnproved = "audit_unproved";
 constexpr std::string_view kUnprovedRoot = "audit_unproved_root";  // several notes can become the root's one
 constexpr uint32_t kMostRepairs = 6;
@@ -82,6 +83,7 @@ AuditTotals totalsOf(const Planner& run) { return auditTotals(run.stage.counters
 
 void mergeForSnapshot(Planner& run) {
   run.stage.tables.erase(kSummaryTable);
+  carryNeededObjects(run);
   run.mergeCatalog(kSnapshotDepth);
   for (TableId id = kNotesTable; id < kFirstScratchTable; ++id) planMerges(run.stage, {id}, kWorkingDepth);
   planMerges(run.stage, {kPackPlacesTable}, kWorkingDepth);
@@ -157,22 +159,24 @@ void stageSnapshot(Planner& run) {
   const ByteSum bytes = summed.value_or(ByteSum::of(base.bytes)) + totals.bytes;
   const uint64_t unproved = swept(kUnproved) + std::min<uint64_t>(swept(kUnprovedRoot), 1);
   Snapshot snapshot{.root = context.source.info().root.id, .stamp = stage.stamp};
-  snapshot.info = {.id = context.services.run,
-                   .source = parameters.name,
-                   .sequence = state.result.sequence,
-                   .location = parameters.location,
-                   .started = parameters.started,
-                   .finished = context.services.clock(),
-                   .verdict = swept(kErrors) + unproved == 0 ? Verdict::kComplete : Verdict::kPartial,
-                   .mode = state.mode,
-                   .proof = state.logged ? Proof::kLog : Proof::kRelisting,
-                   .files = base.files + totals.files,
-                   .directories = base.directories + totals.directories,
-                   .bytes = bytes.value(),
-                   .skipped = swept(kSkipped),
-                   .skipped_bytes = ByteSum{swept(kSkippedBytes), swept(kSkippedBytesHigh)}.value(),
-                   .errors = swept(kErrors),
-                   .unproved = unproved};
+  snapshot.info = {
+      .id = context.services.run,
+      .source = parameters.name,
+      .sequence = state.result.sequence,
+      .location = parameters.location,
+      .started = parameters.started,
+      .finished = context.services.clock(),
+      .verdict = swept(kErrors) + unproved + swept(kOutOfReach) == 0 ? Verdict::kComplete : Verdict::kPartial,
+      .mode = state.mode,
+      .proof = state.logged ? Proof::kLog : Proof::kRelisting,
+      .files = base.files + totals.files,
+      .directories = base.directories + totals.directories,
+      .bytes = bytes.value(),
+      .skipped = swept(kSkipped),
+      .skipped_bytes = ByteSum{swept(kSkippedBytes), swept(kSkippedBytesHigh)}.value(),
+      .errors = swept(kErrors),
+      .unproved = unproved,
+      .out_of_reach = swept(kOutOfReach)};
   if (context.source.info().trust.frozen()) snapshot.info.proof = Proof::kFrozen;
   if (state.logged) snapshot.info.contents_time = state.catch_up_began;
   if (state.closing.source.made) snapshot.info.contents_time = state.closing.source.made;
@@ -193,6 +197,7 @@ void stageSnapshot(Planner& run) {
   snapshot.facts.oldest_look = turns.oldestLook();
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
   snapshot.facts.revision = kNamesRevision;
+  snapshot.facts.lists_objects = true;
   describeRereads(run, snapshot.facts);
   // What a rescan has not seen has the attributes that the last run could see.
   const bool saw_all = state.mode != BackupMode::kLog && state.mode != BackupMode::kList && !run.has(kUnlistedTable) &&
@@ -215,6 +220,7 @@ void stageSnapshot(Planner& run) {
   storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
                  tableOf(stage.tables, kPackPlacesTable));
   if (run.has(kPendingTable)) snapshot.tables[kPendingTable] = stage.tables[kPendingTable];
+  if (run.has(kNeededTable)) snapshot.tables[kNeededTable] = stage.tables[kNeededTable];
   state.result = context.repository.stageManifest(snapshot);
   // What is left are the reports that the run has dealt with.
   std::erase_if(stage.tables[kDamagedTable],
@@ -232,7 +238,7 @@ Sealing::Sealing(BackupContext& context, const Stage& stage, const BackupState& 
       notes_(context.services.cache, tableOf(stage.tables, inputOf(kNotesTable))),
       pending_(context, stage),
       left_unproved_(state.closing.blind || windDownOf(stage.counters) != WindDown::kNone),
-      packs_(context, stage, catalog, left_unproved_ || state.failed_seals + 1 == kMostFailedSeals) {}
+      packs_(context, stage, state, catalog, left_unproved_ || state.failed_seals + 1 == kMostFailedSeals) {}
 
 void Sealing::addTasks(TaskKinds& kinds) {
   kinds.add(SealTask::kSweepNotes, *this, &Sealing::sweepNotes);
@@ -287,7 +293,7 @@ bool Sealing::holds(const Note& note, uint64_t stamp, const std::optional<Object
   }
   if (note.reason == Note::kUnlisted) return record && !catalog_.fullyListed(note.id);
   if (stamp <= state_.base_stamp) return false;
-  if (note.reason == Note::kUnproved) return record || note.error != ENOENT;
+  if (note.reason == Note::kUnproved) return record || !note.keepsUnseenTree();
   if (record || !note.path.empty()) return true;
   if (!note.place.parent || !catalog_.record(note.place.parent)) return false;
   // With no log, another file may have taken the name of one that lives on unsaved.
@@ -316,9 +322,11 @@ void Sealing::sweepNotes(const KeyRange& range, Step& step) {
       note.error = EAGAIN;
       step.put(kRevisitTable, idKey(note.id), encode(record->attributes.type));
     }
+    // An older release stored it as no error.
+    if (note.isOutOfReach()) note.is_error.reset();
     putNote(step, note);
     if (note.isPending()) return pending_.add(note, record ? record->attributes.size : 0, step);
-    step.count(note.isError() ? kErrors : kSkipped);
+    step.count(note.isOutOfReach() ? kOutOfReach : note.isError() ? kErrors : kSkipped);
     if (!record || !explainsSkip(note.reason)) return;
     countSkippedBytes(*record, step);
     if (note.reason == Note::kHidden && record->attributes.type == FileType::kDirectory) {

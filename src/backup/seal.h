@@ -14,11 +14,13 @@ namespace sheaf {
 enum class SealTask : uint8_t {
   kSweepNotes = kFirstSealKind,
   kCheckPacks,
-  kSamplePacks,
+  kCheckObjects,
   kFindLostFiles,
   kFindLastCopies,
   kCopyChunks,
-  kWeighHidden
+  kWeighHidden,
+  kListOlderPacks,
+  kCheckOlderPacks
 };
 
 void mergeForSnapshot(Planner& run);

@@ -2,7 +2,7 @@
 
 #include "backup/seal.h"
 #include "base/fiber.h"
-#include "base/retry.h"
+#include "repository/twins.h"
 
 namespace sheaf {
 namespace {
@@ -11,23 +11,12 @@ constexpr std::string_view kLostPacksCounter = "packs_lost";
 constexpr std::string_view kToReadCounter = "lost_files_to_read";
 constexpr std::string_view kGivenUpCounter = "lost_files_given_up";
 constexpr size_t kRequestsAtOnce = 16;
-// All of a large snapshot's packs are a matter for `sheaf check`. A sample shows a store that has lost many.
-constexpr uint64_t kSampledRows = 4096;
-constexpr size_t kSampledPacks = 64;
 
 Partitioning checking(size_t width) { return {SealTask::kCheckPacks, 256, 0, shareOf(width, 4)}; }
 Partitioning finding(size_t width) { return {SealTask::kFindLostFiles, 16384, kIdBytes, shareOf(width, 8)}; }
-
-// By a way down the indexes, so that it costs little in any catalog.
-KeyRange drawRange(TableReader& objects) {
-  constexpr size_t kFanOut = 256;
-  for (KeyRange range;;) {
-    const std::vector<KeyRange> parts = objects.divide(range, kSampledRows, kFanOut, kIdBytes);
-    if (parts.size() <= 1) return range;
-    range = parts[randomNumber() % parts.size()];
-    if (parts.size() < kFanOut) return range;
-  }
-}
+Partitioning checkingObjects(size_t width) { return {SealTask::kCheckObjects, 4096, 0, shareOf(width, 4)}; }
+Partitioning listingOlder(size_t width) { return {SealTask::kListOlderPacks, 65536, kIdBytes, shareOf(width, 8)}; }
+Partitioning checkingOlder(size_t width) { return {SealTask::kCheckOlderPacks, 4096, 0, shareOf(width, 4)}; }
 
 }  // namespace
 
@@ -60,12 +49,20 @@ void PackUses::write(Step& step) const {
 
 void planPackCheck(Planner& run) {
   run.partition(inputOf(kPackUsesTable), checking(run.width));
-  if (!run.state.base) return;
-  TableReader objects(run.cache, run.stage.tables[kObjectsTable]);
-  run.stage.tasks.push_back(makeTask(SealTask::kSamplePacks, drawRange(objects), checking(run.width).weight));
+  run.partition(kNeededTable, checkingObjects(run.width));
 }
 
-bool foundAllPacks(Planner& run) { return run.added(kLostPacksCounter) == 0; }
+bool mustFindOlderPacks(Planner& run) { return run.has(kGoneTable) || baseListsNoObjects(run.context, run.state); }
+
+void planListingOlderPacks(Planner& run) { run.partition(kObjectsTable, listingOlder(run.width)); }
+
+void planOlderPackCheck(Planner& run) { run.partition(inputOf(kPackUsesTable), checkingOlder(run.width)); }
+
+void endOlderPackCheck(Planner& run) { run.stage.tables.erase(kGoneTable); }
+
+bool foundAllPacks(Planner& run) {
+  return counter(run.stage.counters, kLostPacksCounter) == counter(run.state.before_audit, kLostPacksCounter);
+}
 
 void planFindingLostFiles(Planner& run) { run.partition(kObjectsTable, finding(run.width)); }
 
@@ -89,19 +86,18 @@ std::optional<std::string> lostSegment(Store& store, const Tables& tables, const
   }
   std::optional<std::string> lost;
   parallelFor(own.size(), kRequestsAtOnce, [&](size_t i) {
-    bool found = false;
-    const auto readEnd = [&] { store.getRange(own[i]->object, own[i]->size - 1, 1); };
-    tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, readEnd); });
-    if (!found) lost = own[i]->object;
+    if (!isWhole(store, own[i]->object, own[i]->size)) lost = own[i]->object;
   });
   return lost;
 }
 
-PackChecker::PackChecker(BackupContext& context, const Stage& stage, CatalogView& catalog, bool gives_up)
+PackChecker::PackChecker(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog,
+                         bool gives_up)
     : catalog_(catalog),
       uses_(context.services.cache, tableOf(stage.tables, inputOf(kPackUsesTable))),
       damaged_(context.services.cache, tableOf(stage.tables, kDamagedTable)),
       contents_(context.repository.store(), context.repository.sealer()),
+      objects_(context, stage, state),
       width_(context.source.info().width),
       gives_up_(gives_up) {
   contents_.useOpenRun(context.services.run, tableOf(stage.tables, kPackPlacesTable));
@@ -109,32 +105,54 @@ PackChecker::PackChecker(BackupContext& context, const Stage& stage, CatalogView
 
 void PackChecker::addTasks(TaskKinds& kinds) {
   kinds.add(SealTask::kCheckPacks, *this, &PackChecker::checkUses);
-  kinds.add(SealTask::kSamplePacks, *this, &PackChecker::checkSample);
+  kinds.add(SealTask::kCheckObjects, *this, &PackChecker::checkObjects);
+  kinds.add(SealTask::kListOlderPacks, *this, &PackChecker::listOlderPacks);
+  kinds.add(SealTask::kCheckOlderPacks, *this, &PackChecker::checkOlderPacks);
   kinds.add(SealTask::kFindLostFiles, *this, &PackChecker::findLostFiles);
 }
 
-void PackChecker::check(const std::vector<ContentRef>& contents, Step& step) {
-  parallelFor(contents.size(), kRequestsAtOnce, [&](size_t i) {
-    if (!contents_.holds(contents[i])) step.count(kLostPacksCounter);
-  });
+std::vector<ContentRef> PackChecker::usesIn(const KeyRange& range) {
+  std::vector<ContentRef> contents;
+  for (Cursor rows = uses_.scan(range); rows.row(); rows.next())
+    contents.push_back(decode<ContentRef>(rows.row()->value));
+  return contents;
+}
+
+void PackChecker::check(const ContentRef& content, Step& step) {
+  if (const std::optional<PackHolder> holder = contents_.holderOf(content))
+    return noteNeeded(step, content.pack, *holder);
+  step.count(kLostPacksCounter);
 }
 
 void PackChecker::checkUses(const KeyRange& range, Step& step) {
   if (spawnPartitions(uses_, range, checking(width_), step)) return;
-  std::vector<ContentRef> contents;
-  for (Cursor rows = uses_.scan(range); rows.row(); rows.next())
-    contents.push_back(decode<ContentRef>(rows.row()->value));
-  check(contents, step);
+  const std::vector<ContentRef> contents = usesIn(range);
+  parallelFor(contents.size(), kRequestsAtOnce, [&](size_t i) { check(contents[i], step); });
 }
 
-void PackChecker::checkSample(const KeyRange& range, Step& step) {
-  std::vector<ContentRef> sample;
-  uint64_t seen = 0;
+void PackChecker::checkObjects(const KeyRange& range, Step& step) {
+  if (!spawnPartitions(objects_.table(), range, checkingObjects(width_), step)) objects_.check(range, step);
+}
+
+void PackChecker::listOlderPacks(const KeyRange& range, Step& step) {
+  if (spawnPartitions(catalog_.objects, range, listingOlder(width_), step)) return;
+  std::map<uint64_t, bool> suspect_runs;
+  PackUses uses;
   forEachContent(catalog_.objects, range, [&](ByteView, const ContentRef& content, bool) {
-    if (std::ranges::count(sample, content.pack, &ContentRef::pack) == 0) sample.push_back(content);
-    return sample.size() < kSampledPacks && ++seen < kSampledRows;
+    const auto [suspect, is_new] = suspect_runs.try_emplace(content.pack.run);
+    if (is_new) suspect->second = objects_.runMayHaveMoved(content.pack);
+    if (suspect->second) uses.add(content);
+    return true;
   });
-  check(sample, step);
+  uses.write(step);
+}
+
+void PackChecker::checkOlderPacks(const KeyRange& range, Step& step) {
+  if (spawnPartitions(uses_, range, checkingOlder(width_), step)) return;
+  const std::vector<ContentRef> contents = usesIn(range);
+  parallelFor(contents.size(), kRequestsAtOnce, [&](size_t i) {
+    if (objects_.mayHaveMoved(contents[i].pack)) check(contents[i], step);
+  });
 }
 
 void PackChecker::findLostFiles(const KeyRange& range, Step& step) {

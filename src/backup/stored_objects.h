@@ -3,6 +3,7 @@
 // Whether the store still has what a run refers to. A run can take weeks, and its store may have lost objects, or been
 // put back from an older disk, since they were acknowledged.
 
+#include "backup/needed_objects.h"
 #include "backup/planner.h"
 #include "engine/task_kinds.h"
 #include "repository/contents.h"
@@ -23,8 +24,13 @@ class PackUses {
   std::map<PackId, ContentRef> last_;
 };
 
-// Looks for each pack that a row of this run refers to, once, and for some of the last snapshot's.
+// Looks for each pack that a row of this run refers to, once, and for the objects that the last snapshot needed.
 void planPackCheck(Planner& run);
+// If one of those has gone: finds the catalog's packs that may have lain in it, and then looks for each.
+bool mustFindOlderPacks(Planner& run);
+void planListingOlderPacks(Planner& run);
+void planOlderPackCheck(Planner& run);
+void endOlderPackCheck(Planner& run);
 bool foundAllPacks(Planner& run);
 // Adds every file with contents that are missing to kDamagedTable, which fails the seal. One that is there already
 // could not be read again, and is listed as an error, without contents.
@@ -38,19 +44,24 @@ bool wasWrittenBy(const Segment& segment, const std::string& run);
 class PackChecker {
  public:
   // With `gives_up`, the run will read no lost file again.
-  PackChecker(BackupContext& context, const Stage& stage, CatalogView& catalog, bool gives_up);
+  PackChecker(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog,
+              bool gives_up);
   void addTasks(TaskKinds& kinds);
 
  private:
-  void check(const std::vector<ContentRef>& contents, Step& step);
+  std::vector<ContentRef> usesIn(const KeyRange& range);
+  void check(const ContentRef& content, Step& step);
   void checkUses(const KeyRange& range, Step& step);
-  void checkSample(const KeyRange& range, Step& step);
+  void checkObjects(const KeyRange& range, Step& step);
+  void listOlderPacks(const KeyRange& range, Step& step);
+  void checkOlderPacks(const KeyRange& range, Step& step);
   void findLostFiles(const KeyRange& range, Step& step);
 
   CatalogView& catalog_;
   TableReader uses_;
   TableReader damaged_;
   ContentReader contents_;
+  NeededObjects objects_;
   size_t width_;
   bool gives_up_;
 };

@@ -45,8 +45,8 @@ Place placeWithIdSuffix(CatalogView& catalog, const Place& wanted, ObjectId id) 
   }
 }
 
-void hideEntries(ObjectId directory, Step& step) {
-  putNote(step, {.reason = Note::kHidden, .id = directory});
+void hideEntries(ObjectId directory, Outcome outcome, Step& step) {
+  putNote(step, {.reason = Note::kHidden, .id = directory, .error = outcome.error});
   keepUnseenEntries(directory, step);
 }
 

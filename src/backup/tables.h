@@ -18,7 +18,9 @@ constexpr TableId kUnseenTable = 4;
 constexpr TableId kLateHintsTable = 5;
 // id -> encode(Pending): objects that a run closed before it had read or listed them.
 constexpr TableId kPendingTable = 7;
-constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 15
+constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 14
+// An object's key -> encode(its size): where the snapshot's packs were found (backup/needed_objects.h).
+constexpr TableId kNeededTable = 15;
 
 // Work that a stage puts off, by id (backup/walk/deferred.h).
 constexpr TableId kDeferredTable = kFirstScratchTable;
@@ -73,6 +75,8 @@ constexpr TableId kOwedTable = 57;
 constexpr TableId kLargeFilesTable = 58;
 constexpr TableId kTurnsTable = 59;
 constexpr TableId kLastPendingTable = 60;
+// A run, an object's key -> (empty): those of kNeededTable that the store no longer has.
+constexpr TableId kGoneTable = 62;
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
 // id -> (empty): directories below which the exclude rules must be applied again, or whose cache tag has changed.
 constexpr TableId kMovedDirectories = kFirstCatchUpTable;
@@ -109,7 +113,7 @@ void putUnlisted(Step& step, ObjectId id, int error);
 // The directory keeps the last snapshot's entries, which the walk has not seen.
 inline void keepUnseenEntries(ObjectId id, Step& step) { step.put(kUnlistedTable, idKey(id), {}); }
 // The same, and lists it: a mount or a lock hides them.
-void hideEntries(ObjectId directory, Step& step);
+void hideEntries(ObjectId directory, Outcome outcome, Step& step);
 
 // After this stage, if the object has no backlink, drops it with all that only it leads to.
 void dropIfNameless(Step& step, ObjectId id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <set>
+#include <system_error>
 
 #include "base/codec.h"
 #include "base/fiber.h"
@@ -55,10 +56,12 @@ std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
   const std::optional<ObjectRecord> record = note.id ? snapshot.record(note.id) : std::nullopt;
   std::string_view kept = keptName(record);
   if (note.reason == Note::kHidden && record && hasNothingSaved(snapshot, note.id, *record)) {
-    text.meaning = "is hidden behind a lock or a mount";
+    text.meaning = "is hidden behind a mount";
     kept = keptName(std::nullopt);
   }
-  if (note.reason == Note::kUnproved && note.error == ENOENT) {
+  if (note.isOutOfReach() && note.reason != Note::kOffline)
+    text.meaning = note.reason == Note::kHidden ? "is locked" : "is held by another program's lease";
+  if (note.keepsUnseenTree()) {
     text.meaning = "was not found, and is kept as it was, since it may only have moved";
     kept = "old";
   }
@@ -109,6 +112,13 @@ std::optional<Note> nearestNoteAbove(SnapshotReader& snapshot, ObjectId director
 
 }  // namespace
 
+std::string causeOf(const Note& note) {
+  if (note.error == 0 || note.reason == Note::kUnproved || note.isOutOfReach()) return {};
+  if (note.reason == Note::kLacksAttributes && note.error == EOVERFLOW)
+    return "its owner is not mapped in this user namespace";
+  return std::generic_category().message(note.error);
+}
+
 bool isPending(SnapshotReader& snapshot, ObjectId id, const Place& place) {
   return findNote(snapshot, id, place, [](const Note& note) { return note.isPending(); }).has_value();
 }
@@ -119,7 +129,7 @@ bool isInPendingTree(SnapshotReader& snapshot, ObjectId directory) {
 
 bool leavesTreeStale(const Note& note) {
   return leavesDirectoryOpen(note) || note.isPending() || note.reason == Note::kLookupFailed ||
-         note.reason == Note::kHidden;
+         note.reason == Note::kHidden || note.keepsUnseenTree();
 }
 
 std::optional<Note> staleNoteAbove(SnapshotReader& snapshot, ObjectId directory) {

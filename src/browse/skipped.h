@@ -17,6 +17,8 @@ struct SkippedName {
 
 // Whether a directory with this note may hold more than the snapshot shows.
 bool leavesDirectoryOpen(const Note& note);
+// What its errno adds to its meaning, if anything.
+std::string causeOf(const Note& note);
 // For a note without an id: whether the source has something under that name.
 bool leavesNameOpen(const Note& note);
 

@@ -28,6 +28,7 @@ struct Options {
   BackupParameters parameters;
   std::vector<std::string> exclude_files;
   bool dry_run = false;
+  bool detailed_exit = false;
   std::string time;
   std::string rescan_every = "7d";
   ListOrigin changes;
@@ -155,6 +156,7 @@ Exit backUpSource(Session& session, Options& options) {
 
 Exit backUp(Session& session, Options options) {
   BackupParameters& parameters = options.parameters;
+  session.detailed_exit = options.detailed_exit;
   parameters.configuration = session.options;
   parameters.typed_excludes = session.typed_options["exclude"];
   parameters.started = wallClock();
@@ -264,6 +266,8 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
                                                                                    : "give ids such as cl1 or cl1,cl4";
       });
   app.add_flag("-n,--dry-run", options->dry_run, "Store nothing, and show what each rule would leave out");
+  app.add_flag("--detailed-exit-code", options->detailed_exit,
+               "Exit with 5, and not 3, if the snapshot is partial though nothing failed");
   app.add_option("--time", options->time, "Date the snapshot so, and not now")
       ->type_name("'YYYY-MM-DD[ HH:MM:SS]'")
       ->each(parsePastTime);

@@ -52,6 +52,13 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report) {
         "time\n",
         info.unproved, info.id);
   }
+  if (info.out_of_reach > 0) {
+    fmt::print(
+        "{} out of reach: on tape, locked or leased, so that their present contents are not stored. See `sheaf skipped "
+        "{}`\n"
+        "for a complete snapshot, give --recall, unlock them, or exclude them\n",
+        info.out_of_reach, info.id);
+  }
   if (info.pending > 0) {
     fmt::print("{} pending, with {} in the files among them: the next run goes on. See `sheaf skipped {}`\n",
                info.pending, formatBytes(info.pending_bytes), info.id);
@@ -111,6 +118,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
               {"skipped", info.skipped},
               {"errors", info.errors},
               {"unproved", info.unproved},
+              {"out_of_reach", info.out_of_reach},
               {"pending", info.pending},
               {"pending_bytes", info.pending_bytes}};
     for (const char* name : {"files_read", "bytes_read", "bytes_stored", "source_operations"}) {
@@ -135,7 +143,8 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
   }
   if (!finished) return report.exit;
   if (info.verdict == Verdict::kIncomplete) return Exit::kIncomplete;
-  return info.verdict == Verdict::kComplete ? Exit::kComplete : Exit::kPartial;
+  if (info.verdict == Verdict::kComplete) return Exit::kComplete;
+  return session.detailed_exit && info.isErrorFree() ? Exit::kPartialWithoutErrors : Exit::kPartial;
 }
 
 }  // namespace sheaf

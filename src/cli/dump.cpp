@@ -126,7 +126,9 @@ Exit warnOfGaps(SnapshotReader& snapshot, const SnapshotEntry& top, const Bytes&
     return true;
   });
   if (gaps > kShown) warn(fmt::format("{} more: `sheaf skipped` lists them", gaps - kShown));
-  return gaps == 0 && !pending ? Exit::kComplete : Exit::kPartial;
+  const bool unproved = snapshot.snapshot().info.unproved > 0;
+  if (unproved) warn("the snapshot is unproved: what moved during its run may be missing from the archive");
+  return gaps == 0 && !pending && !unproved ? Exit::kComplete : Exit::kPartial;
 }
 
 Exit dump(Session& session, DumpOptions options) {

@@ -58,8 +58,10 @@ Way follow(SnapshotReader& snapshot, const ExcludeRules& rules, ByteView path) {
 }
 
 Explanation skippedAs(std::string_view state, const std::string& lead, const SkippedName& skipped) {
-  const std::string error = skipped.note.error == 0 ? "" : ": " + std::generic_category().message(skipped.note.error);
-  return {state, fmt::format("{} {}{}", lead, skipped.meaning, error), {{"reason", skipped.reason}}};
+  const std::string cause = causeOf(skipped.note);
+  return {state,
+          fmt::format("{} {}{}{}", lead, skipped.meaning, cause.empty() ? "" : ": ", cause),
+          {{"reason", skipped.reason}}};
 }
 
 // What says that the run did not look at all that lies below the directory.
@@ -170,6 +172,11 @@ Explanation explainIn(Session& session, const ChosenPath& chosen, const ExplainO
   }
   std::optional<Explanation> found = explainAbsent(session.repository(), open.reader, way, rules,
                                                    seen ? std::optional(seen->is_directory) : std::nullopt);
+  if (!found && latest.unproved > 0) {
+    found = {"skipped",
+             "is NOT backed up, if it exists: the tree did not hold still, so what moved may be missing",
+             {{"reason", "unproved"}}};
+  }
   if (const SnapshotInfo* last = seen ? &seen->info : nullptr) {
     if (!found) found = {"deleted", "has been deleted or moved"};
     found->text += fmt::format(". The last snapshot that has it is {}, of {}", last->id, formatTime(last->time()));

@@ -125,7 +125,8 @@ const Command kCommand("forget", "Take snapshots off the list, by name or by a p
   app.add_flag("--all-sources", options->all_sources, "Apply the policy to every source, not just the configuration's")
       ->excludes(source, all);
   app.add_flag("-n,--dry-run", options->forget.dry_run, "Only show what would be forgotten");
-  app.add_flag("--force", options->forget.force, "Accept a sharp fall in the number of files");
+  app.add_flag("--force", options->forget.force,
+               "Accept a sharp fall in the number of files, or the loss of the newest complete snapshot");
   app.add_flag("--prune", options->prune, "Then prune");
   addPruneOptions(app, options->pruning);
   return [options](Session& session) { return run(session, *options); };

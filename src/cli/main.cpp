@@ -69,7 +69,8 @@ Exit guarded(const Session& session, const CLI::App& app, const std::function<Ex
 }
 
 Exit worseOf(Exit one, Exit other) {
-  constexpr std::array kOrder{Exit::kComplete, Exit::kPartial, Exit::kIncomplete, Exit::kUsage, Exit::kFailed};
+  constexpr std::array kOrder{
+      Exit::kComplete, Exit::kPartialWithoutErrors, Exit::kPartial, Exit::kIncomplete, Exit::kUsage, Exit::kFailed};
   return *std::max(std::ranges::find(kOrder, one), std::ranges::find(kOrder, other));
 }
 

@@ -54,10 +54,11 @@ std::string row(const char* cell, std::initializer_list<std::string> texts) {
 std::string overview(const SnapshotInfo& info) {
   std::string html = fmt::format(
       "<title>Sheaf snapshot {0}</title>\n<h1>Snapshot {0}: <span class=\"{1}\">{1}</span></h1>\n"
-      "<p>{2}, {3} run, started {4}, proved by {5}</p>\n<dl>",
+      "<p>{2}, {3} run, started {4}, {6} by {5}</p>\n<dl>",
       escapeMarkup(info.id), verdictName(info.verdict), escapeMarkup(sheaf::quoted(info.location)), modeName(info.mode),
       formatTime(info.started),
-      std::array{"listing again", "the change log", "a frozen view"}.at(static_cast<size_t>(info.proof)));
+      std::array{"listing again", "the change log", "a frozen view"}.at(static_cast<size_t>(info.proof)),
+      info.unproved > 0 ? "not proved" : "proved");
   const int64_t seconds = std::max<int64_t>(info.finished.seconds - info.started.seconds, 0);
   for (const auto& [name, value] : std::initializer_list<std::pair<const char*, std::string>>{
            {"Files", grouped(info.files)},
@@ -65,7 +66,9 @@ std::string overview(const SnapshotInfo& info) {
            {"Size", formatBytes(info.bytes)},
            {"Time", fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)},
            {"Skipped", grouped(info.skipped)},
-           {"Errors", grouped(info.errors)}}) {
+           {"Errors", grouped(info.errors)},
+           {"Unproved", grouped(info.unproved)},
+           {"Out of reach", grouped(info.out_of_reach)}}) {
     html += fmt::format("<div><dt>{}</dt><dd>{}</dd></div>", name, value);
   }
   return html + "</dl>\n";

@@ -16,6 +16,7 @@ class Session : public Caller {
   std::string config_file;
   bool json = false;
   bool quiet = false;
+  bool detailed_exit = false;  // of `backup`
   // The values of the command's own options, from wherever they came. They hold no secret.
   std::map<std::string, std::vector<Bytes>> options;
   std::map<std::string, std::vector<Bytes>> typed_options;  // those from the command line

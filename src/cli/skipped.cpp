@@ -1,7 +1,5 @@
 #include "browse/skipped.h"
 
-#include <system_error>
-
 #include "cli/browsing.h"
 
 namespace sheaf {
@@ -11,13 +9,6 @@ struct SkippedOptions {
   SnapshotChoice snapshot;
   bool zero = false;
 };
-
-std::string causeOf(const Note& note) {
-  if (note.error == 0 || note.reason == Note::kUnproved) return {};
-  const bool owner = note.reason == Note::kLacksAttributes && note.error == EOVERFLOW;
-  return owner ? " (its owner is not mapped in this user namespace)"
-               : " (" + std::generic_category().message(note.error) + ")";
-}
 
 void printSkipped(LinePrinter& out, const EntryStyle& style, const SkippedName& skipped) {
   const auto& [note, place, path, reason, meaning, kept, leaves_gap] = skipped;
@@ -31,7 +22,8 @@ void printSkipped(LinePrinter& out, const EntryStyle& style, const SkippedName& 
   } else if (style.zero) {
     out.print(path, '\0');
   } else {
-    out.print(fmt::format("{}: {}{}{}", shownPath(path), meaning, causeOf(note),
+    const std::string cause = causeOf(note);
+    out.print(fmt::format("{}: {}{}{}", shownPath(path), meaning, cause.empty() ? "" : " (" + cause + ")",
                           kept == "old" ? "; an earlier version is kept" : ""));
   }
 }

@@ -41,6 +41,7 @@ Json snapshotJson(const SnapshotInfo& info) {
                {"skipped_bytes", info.skipped_bytes},
                {"errors", info.errors},
                {"unproved", info.unproved},
+               {"out_of_reach", info.out_of_reach},
                {"seconds", secondsTaken(info)},
                {"bytes_added", info.bytes_added ? Json(*info.bytes_added) : Json()}};
   setBytes(line, "location", info.location);

@@ -110,10 +110,15 @@ struct Note {
 
   // Whether it makes a snapshot incomplete.
   bool isPending() const { return reason == kPending || error == kPostponedErrno; }
+  // Nothing is broken, but the present contents are not stored: they are on tape, locked, or under another's lease.
+  bool isOutOfReach() const {
+    return reason == kOffline || (reason == kHidden && error == ENOKEY) || (reason == kBusy && error == EWOULDBLOCK);
+  }
+  bool keepsUnseenTree() const { return reason == kUnproved && error == ENOENT; }
   // Whether it makes a snapshot partial.
   bool isError() const {
     return !isPending() && is_error.value_or(reason == kUnreadable || reason == kUnlisted || reason == kLookupFailed ||
-                                             reason == kUnproved);
+                                             reason == kUnproved || isOutOfReach());
   }
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);

@@ -107,6 +107,7 @@ struct Schema<RunFacts> {
     visit(optional(15), &RunFacts::server);
     visit(optional(16), &RunFacts::reread_until);
     visit(optional(17), &RunFacts::stores_again);
+    visit(optional(18), &RunFacts::lists_objects);
   }
 };
 
@@ -137,6 +138,7 @@ struct Schema<SnapshotInfo> {
     visit(optional(22), &SnapshotInfo::bytes_added);
     visit(optional(23), &SnapshotInfo::supersedes);
     visit(optional(24), &SnapshotInfo::unproved);
+    visit(optional(25), &SnapshotInfo::out_of_reach);
   }
 };
 

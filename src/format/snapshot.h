@@ -53,10 +53,17 @@ struct SnapshotInfo {
   std::optional<uint64_t> bytes_added;  // as in RunFacts, so that a list need not read manifests
   // Of an incomplete one: nothing that its predecessor had can have moved to where the run did not look.
   bool supersedes = false;
-  uint64_t unproved = 0;  // notes of Note::kUnproved. They are not among `errors`
+  // The notes that make it partial without being among `errors`.
+  uint64_t unproved = 0;
+  uint64_t out_of_reach = 0;
 
   // The time of its contents, which ages and policies go by.
   Time time() const { return contents_time.value_or(started); }
+  // Its run ended, and nothing failed. A site that is busy or has files on tape may never do better.
+  bool isErrorFree() const {
+    return verdict == Verdict::kComplete ||
+           (verdict == Verdict::kPartial && errors == 0 && unproved + out_of_reach > 0);
+  }
   bool operator==(const SnapshotInfo&) const = default;
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);
@@ -79,8 +86,9 @@ struct RunFacts {
   uint64_t revision = 0;        // of the rules that the names were found by; a run that has newer ones is a rescan
   Bytes birth;                  // these two are SourceInfo's
   Bytes server;
-  uint64_t reread_until = 0;  // the files whose records have no higher stamp have yet to be read again
-  bool stores_again = false;  // and to be stored again, for --full
+  uint64_t reread_until = 0;   // the files whose records have no higher stamp have yet to be read again
+  bool stores_again = false;   // and to be stored again, for --full
+  bool lists_objects = false;  // it has the table of the objects that its packs lie in
 
   bool operator==(const RunFacts&) const = default;
   void encodeTo(Encoder& out) const;

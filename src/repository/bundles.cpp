@@ -63,6 +63,21 @@ void storePackTable(Store& store, Sealer& sealer, const std::string& run, const 
   putSealed(store, sealer, rootsFolder(run) + randomName(), root);
 }
 
+bool hasWholePackTable(Store& store, Sealer& sealer, const std::string& run) {
+  const auto isThere = [&](const Segment& segment) {
+    return segment.object.empty() || isWhole(store, segment.object, segment.size) ||
+           isWhole(store, twinKey(segment.object), segment.size);
+  };
+  const auto isSound = [&](const std::string& key) {
+    std::optional<TableRoot> root;
+    tolerate(Fault::kDamaged,
+             [&] { tolerate(Fault::kNotFound, [&] { root = getSealed<TableRoot>(store, sealer, key); }); });
+    return root && std::ranges::all_of(root->segments, isThere);
+  };
+  const auto roots = listKeys(store, rootsFolder(run));
+  return !roots.empty() && std::ranges::all_of(roots, isSound);
+}
+
 PackTables::PackTables(Store& store, Sealer& sealer)
     : store_(store), sealer_(sealer), segments_(store, sealer, kSegmentCacheBytes), runs_(kRootCacheBytes) {}
 

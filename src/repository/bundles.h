@@ -35,6 +35,9 @@ std::pair<Bytes, Bytes> packPlaceRow(Sealer& sealer, const std::string& bundle, 
 // Writes a run's pack table from the rows that its stages have collected.
 void storePackTable(Store& store, Sealer& sealer, const std::string& run, const Table& rows);
 
+// Whether the run has a pack table, and the store has each of its objects or their twins.
+bool hasWholePackTable(Store& store, Sealer& sealer, const std::string& run);
+
 // Looks packs up in the tables of their runs, for all fibers of a thread.
 class PackTables {
  public:

@@ -113,21 +113,22 @@ void ContentReader::useOpenRun(const std::string& run, const Table& places) {
   state_->packs.tables().useOpenRun(run, places);
 }
 
-bool ContentReader::holds(const ContentRef& ref) {
-  if (ref.size == 0) return true;
+std::optional<PackHolder> ContentReader::holderOf(const ContentRef& ref) {
   // Looking for a lost pack takes several requests, and thousands of files may ask for it.
   constexpr size_t kMostLostPacks = 100'000;
   std::set<PackId>& lost = state_->lost;
-  if (lost.contains(ref.pack)) return false;
+  if (lost.contains(ref.pack)) return std::nullopt;
   bool has_pack = false;
-  const bool has_block = tolerate(Fault::kDamaged, [&] {
-    const auto& header = state_->packs.headerOfWhole(ref.pack);
+  std::optional<PackHolder> holder;
+  tolerate(Fault::kDamaged, [&] {
+    const PackCopy copy = state_->packs.wholeCopy(ref.pack);
     has_pack = true;
-    header.slot(ref.block);
+    copy.header.slot(ref.block);
+    holder = {copy.key, copy.objectSize()};
   });
   if (lost.size() == kMostLostPacks) lost.clear();
   if (!has_pack) lost.insert(ref.pack);
-  return has_block;
+  return holder;
 }
 
 }  // namespace sheaf

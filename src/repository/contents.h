@@ -32,6 +32,12 @@ class ContentWriter {
   std::unique_ptr<State> state_;
 };
 
+// The object that a pack lies in, and the size that it should have.
+struct PackHolder {
+  std::string key;
+  uint64_t size = 0;
+};
+
 // Reads and authenticates contents, following prune's forwarding tables, for all fibers of a thread.
 class ContentReader {
  public:
@@ -43,7 +49,8 @@ class ContentReader {
   void useOpenRun(const std::string& run, const Table& places);
   // Whether the store has a pack that is long enough, and whose header names the block. It reads no block, and
   // asks for a lost pack only once.
-  bool holds(const ContentRef& ref);
+  bool holds(const ContentRef& ref) { return ref.size == 0 || holderOf(ref); }
+  std::optional<PackHolder> holderOf(const ContentRef& ref);
 
  private:
   struct State;

@@ -92,21 +92,21 @@ void PackFinder::reading(const PackId& pack, const std::function<void(const Pack
   fail(Fault::kDamaged, "{} is missing", tried);
 }
 
-PackHeader PackFinder::headerOfWhole(const PackId& pack, const std::function<void(const PackHeader&)>& judge) {
-  std::optional<PackHeader> header;
+PackCopy PackFinder::wholeCopy(const PackId& pack, const std::function<void(const PackHeader&)>& judge) {
+  std::optional<PackCopy> found;
   reading(pack, [&](const PackCopy& copy) {
     const auto probe = [&](uint64_t size) { store_.getRange(copy.key, size - 1, 1); };
     const auto probeAll = [&] {
-      probe(std::max(copy.bundle_size, copy.header.copySize()));
+      probe(copy.objectSize());
       return std::make_shared<const PackCopy>(copy);
     };
     // A bundle that is cut short may still hold this pack.
     if (!tolerate(Fault::kDamaged, [&] { whole_.get(copy.key, probeAll); }))
       probe(copy.offset + copy.header.copySize());
     if (judge) judge(copy.header);
-    header = copy.header;
+    found = copy;
   });
-  return std::move(header).value();
+  return std::move(found).value();
 }
 
 }  // namespace sheaf

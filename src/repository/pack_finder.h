@@ -9,6 +9,7 @@ namespace sheaf {
 
 struct PackCopy {
   size_t memoryBytes() const { return header.slots.size() * sizeof(BlockSlot); }
+  uint64_t objectSize() const { return std::max<uint64_t>(bundle_size, header.copySize()); }
 
   std::string key;
   PackHeader header;
@@ -25,8 +26,8 @@ class PackFinder {
   // Calls `read` with a copy, and again with another if that one vanishes or is damaged. Whatever is missing in the
   // end, or unsound, is thrown as an Error(kDamaged) that names the pack.
   void reading(const PackId& pack, const std::function<void(const PackCopy&)>& read);
-  // The header of a copy that is as long as it should be, and in which `judge` finds no damage. Throws likewise.
-  PackHeader headerOfWhole(const PackId& pack, const std::function<void(const PackHeader&)>& judge = {});
+  // A copy that is as long as it should be, and in which `judge` finds no damage. Throws likewise.
+  PackCopy wholeCopy(const PackId& pack, const std::function<void(const PackHeader&)>& judge = {});
 
   // The key of the pack's latest copy outside a bundle, or else packKey().
   std::string latestKey(const PackId& pack);

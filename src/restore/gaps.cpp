@@ -31,6 +31,7 @@ void remarkIfAltered(const Note& note, const Place& place, Step& step) {
 RestoreRemark staleTree(const Note& note, const Place& place, const std::string& what) {
   if (note.isPending()) return {RestoreRemark::kPending, place};
   if (note.reason == Note::kHidden) return {RestoreRemark::kOld, place, "a mount or a lock hid " + what};
+  if (note.keepsUnseenTree()) return {RestoreRemark::kOld, place, "the snapshot's run did not find " + what};
   return {RestoreRemark::kMissing, place, "some of " + what};
 }
 
@@ -42,8 +43,7 @@ void remarkOnDirectory(Context& context, const DirectoryTask& directory, JoinCur
     // One that was deleted under the run has made-up attributes.
     if (directory.whole && note.reason == Note::kVanished && !stale) stale = {RestoreRemark::kOld, directory.place};
     if (note.reason == Note::kHidden && standInFor(context.snapshot, directory.id) != StandIn::kEarlier) return;
-    const bool restless = note.reason == Note::kStillChanging && note.isError();
-    if (!(leavesTreeStale(note) || restless) || (stale && stale->kind == RestoreRemark::kPending)) return;
+    if (!leavesTreeStale(note) || (stale && stale->kind == RestoreRemark::kPending)) return;
     stale = staleTree(note, directory.place, "what is in this directory");
   });
   std::ignore = catchTrouble({}, [&] {
@@ -54,6 +54,13 @@ void remarkOnDirectory(Context& context, const DirectoryTask& directory, JoinCur
     if (context.parameters.snapshot.pending > 0 && isPending(context.snapshot, directory.id, directory.place)) {
       stale = {RestoreRemark::kPending, directory.place};
     }
+    // What the run has missed may belong anywhere, so each tree that was asked for gets the remark.
+    const auto wasAskedFor = [&] {
+      return directory.id == context.parameters.places.top ||
+             context.table(kChosen).get(nameKey(directory.place.parent, directory.place.name));
+    };
+    if (!stale && context.parameters.snapshot.unproved > 0 && directory.whole && wasAskedFor())
+      stale = {RestoreRemark::kMissing, directory.place, "perhaps what moved during the run, whose tree is unproved"};
   });
   if (stale) remark(step, *stale);
 }

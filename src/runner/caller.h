@@ -7,7 +7,14 @@
 namespace sheaf {
 
 // How a command ends; also its exit code.
-enum class Exit : uint8_t { kComplete = 0, kFailed = 1, kUsage = 2, kPartial = 3, kIncomplete = 4 };
+enum class Exit : uint8_t {
+  kComplete = 0,
+  kFailed = 1,
+  kUsage = 2,
+  kPartial = 3,
+  kIncomplete = 4,
+  kPartialWithoutErrors = 5
+};
 
 using ShowNotice = std::function<void(const Notice&, const Outlook&)>;
 

@@ -1,6 +1,9 @@
 // The store loses what it had acknowledged.
 
 #include "backup/fixture.h"
+#include "backup/stored_objects.h"
+#include "repository/pack_finder.h"
+#include "repository/sealed_object.h"
 
 namespace sheaf {
 namespace {
@@ -61,6 +64,76 @@ TEST_P(LostPacks, OfFilesThatCannotBeReadMakeOneSnapshotPartial) {
     EXPECT_GT(filesystem.failures, 0);
     filesystem.failing = [](ObjectId) { return false; };
     EXPECT_EQ(backUp(site).info.files, 3);
+  });
+}
+
+// One pack for each night.
+std::vector<std::string> makeNights(MemorySite& site, int count) {
+  std::vector<std::string> runs;
+  for (int night = 0; night < count; ++night) {
+    makeFiles(site.filesystem, {kRoot, std::to_string(night)}, 4);
+    runs.push_back(backUp(site).info.id);
+  }
+  return runs;
+}
+
+// As prune does: the run's packs get copies of their own, and its bundles and its pack table go.
+void movePacks(MemorySite& site, const SnapshotInfo& info, const std::string& run) {
+  SegmentCache cache(*site.store, site.repository.sealer());
+  TableReader objects(cache, site.repository.load(info).tables.at(kObjectsTable));
+  std::set<PackId> packs;
+  forEachContent(objects, {}, [&](ByteView, const ContentRef& content, bool) {
+    if (runOfPack(content.pack) == run) packs.insert(content.pack);
+    return true;
+  });
+  for (const PackId& pack : packs) {
+    const PackCopy copy = PackFinder(*site.store, site.repository.sealer()).wholeCopy(pack);
+    site.store->put(successorKey(packKey(pack)), site.store->getRange(copy.key, copy.offset, copy.header.copySize()));
+  }
+  for (const char* kind : {"packs/", "pack-tables/", "twin/pack-tables/"}) removeAll(*site.store, kind + run + "/");
+}
+
+bool readsCatalogForPacks(MemorySite& site) {
+  bool reads = false;
+  beforeRow(site, "seal/older uses", [&] { reads = true; });
+  backUp(site);
+  site.before_stage = [](const Stage&) {};
+  return reads;
+}
+
+TEST_P(LostPacks, OfAnyEarlierNightAreFound) {
+  onSite(4, {.logged = GetParam()}, [](MemorySite& site, MemoryFilesystem&) {
+    const std::vector<std::string> runs = makeNights(site, 80);
+    EXPECT_FALSE(readsCatalogForPacks(site));
+    site.may_fail_seal = true;
+    for (const size_t night : {79, 70, 0}) {
+      ASSERT_GT(removeAll(*site.store, "packs/" + runs[night] + "/"), 0);
+      EXPECT_THAT(reasonOf(site, backUp(site).info), HasSubstr("lost"));
+    }
+    EXPECT_FALSE(readsCatalogForPacks(site));
+  });
+}
+
+TEST_P(LostPacks, AreToldFromMovedOnesWhichAreThenWatched) {
+  onSite(5, {.logged = GetParam()}, [](MemorySite& site, MemoryFilesystem&) {
+    const std::vector<std::string> runs = makeNights(site, 3);
+    movePacks(site, *site.repository.head(site.parameters.name), runs[1]);
+    EXPECT_TRUE(readsCatalogForPacks(site));
+    EXPECT_FALSE(readsCatalogForPacks(site));
+    ASSERT_GT(removeAll(*site.store, "moved/"), 0);
+    site.may_fail_seal = true;
+    EXPECT_THAT(reasonOf(site, backUp(site).info), HasSubstr("lost"));
+  });
+}
+
+TEST_P(LostPacks, ThatAreCutShortAreFound) {
+  onSite(6, {.logged = GetParam()}, [](MemorySite& site, MemoryFilesystem&) {
+    const std::string key = listKeys(*site.store, "packs/" + makeNights(site, 3)[0] + "/").at(0);
+    const Bytes bytes = site.store->get(key);
+    site.store->remove({key});
+    site.store->put(key, bytes.substr(0, bytes.size() - 1));
+    site.may_fail_seal = true;
+    EXPECT_THAT(reasonOf(site, backUp(site).info), HasSubstr("lost"));
   });
 }
 

@@ -10,7 +10,7 @@ import pytest
 
 from mounts import Local, SimfsMount, needs_root, unmount
 from programs import run
-from trees import write
+from trees import make_stub, write
 
 RULES = Path(__file__).resolve().parents[2] / "packaging/examples/alerts.yml"
 STEP_SECONDS, STEPS = 240, 9 * 360
@@ -85,6 +85,18 @@ def test_an_unmounted_source_is_down_and_its_log_has_no_gap(repo, owned, simfs_u
     expect(repo("metrics").stdout)
     unmount(mount.path)
     expect(repo("metrics").stdout, "SheafCannotRead")
+
+
+@needs_root
+def test_a_site_with_files_on_tape_is_not_taken_for_one_that_has_stopped(repo, owned, expect):
+    tree = owned(Local, "ext4").path / "tree"
+    write(tree / "on-disk", b"x" * 1_000_000)
+    make_stub(tree / "on-tape")
+    repo("check")
+    repo.backup(tree, "--time", "2d", code=3)
+    expect(repo("metrics").stdout, "SheafNoCompleteSnapshot", "SheafOutOfReach")
+    repo.backup(tree, code=3)
+    expect(repo("metrics").stdout, "SheafOutOfReach")
 
 
 def test_the_files_of_an_origin_and_its_copy_share_no_series(sheaf, tmp_path):

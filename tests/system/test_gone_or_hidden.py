@@ -150,7 +150,7 @@ def test_a_locked_directory_that_was_never_saved_is_not_called_kept(repo, owned)
     disk.lock()
     repo("backup", disk.home.parent, *FEW, code=None)
     said = repo("skipped", "latest").stdout
-    assert "home: is hidden behind a lock" in said and "kept" not in said
+    assert "home: is locked" in said and "kept" not in said
 
 
 def test_a_name_that_the_kernel_remembers_and_the_server_has_lost_is_gone(repo, owned, tmp_path):

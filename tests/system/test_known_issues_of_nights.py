@@ -88,28 +88,6 @@ def test_a_complete_snapshot_has_the_files_of_directories_that_keep_moving(repo,
 
 
 @needs_root
-@known_issue("a file on tape that was never saved leaves the night `complete`")
-def test_a_night_that_has_no_copy_of_a_file_is_partial(repo, owned):
-    stub = write(owned(Local, "ext4").path / "tree" / "stub")
-    run("truncate", "--size=1M", stub)
-    os.setxattr(stub, "trusted.SGI_DMI_DMFATTR", b"offline")
-    assert repo.backup(stub.parent, *JOBS, code=None)["verdict"] == "partial"
-
-
-@needs_root
-@known_issue("the seal looks for only 64 of the older packs, so `complete` can rest on one that is lost")
-def test_a_night_notices_any_lost_pack(repo, owned):
-    tree = owned(Local, "tmpfs").path
-    # Each night has a pack of its own, and tmpfs numbers files in the order of their making.
-    for night in range(65):
-        write(tree / f"f{night}", b"%d" % night)
-        last = repo.backup(tree, *JOBS)["snapshot"]
-    shutil.rmtree(repo.path / "packs" / last)
-    repo.backup(tree, *JOBS)
-    assert repo("dump", "latest", "f64", code=None).out == b"64"
-
-
-@needs_root
 @known_issue("a listing that ext4 cuts short without an error is taken for deletions")
 def test_a_directory_whose_ctime_stands_loses_no_file(repo, owned):
     disk = owned(Local, "ext4")

@@ -285,7 +285,7 @@ def test_a_locked_directory_keeps_its_last_version(repo, owned, version):
     disk.lock()
     assert not (disk.home / "below").exists()
     for _ in range(2):
-        repo.backup(tree, *FEW)
+        assert repo.backup(tree, *FEW, code=3)["out_of_reach"] == 1
         assert repo.paths() == [b"home", b"home/below", b"home/below/paper"]
         assert saved(repo, "home/below/paper", 3) == b"one" and b"home" in listed(repo)
     disk.unlock()

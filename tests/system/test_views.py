@@ -161,9 +161,9 @@ def test_a_stub_is_not_recalled(repo, owned):
 
     migrate(unsaved)
     os.truncate(write(tree / "sparse"), MIB)
-    repo.backup(tree, *FEW)
+    assert repo.backup(tree, *FEW, code=3)["out_of_reach"] == 1
     migrate(saved)
-    assert repo.backup(tree, *FEW)["bytes_read"] == 0
+    assert repo.backup(tree, *FEW, code=3)["bytes_read"] == 0
     assert repo("dump", "latest", "saved", code=3).out == contents
     assert repo("skipped", "latest", "-0").out.split(b"\0")[:-1] in ([b"saved", b"unsaved"], [b"unsaved", b"saved"])
     assert repo("dump", "latest", "sparse").out == bytes(MIB)

@@ -116,3 +116,10 @@ def flip(path: Path, offset: int | None = None) -> None:
     data[len(data) // 2 if offset is None else offset] ^= 1
     path.unlink()
     path.write_bytes(data)
+
+
+def make_stub(path: Path) -> Path:
+    """A file as a tiered system leaves it once its contents are on tape. It takes root."""
+    os.truncate(write(path), 8192)
+    os.setxattr(path, "trusted.SGI_DMI_DMFATTR", b"offline")
+    return path

@@ -7,8 +7,8 @@ constexpr int64_t kDay = 86400;
 // Noon on Monday, 1 January 2024, in UTC.
 constexpr int64_t kStart = 1704110400;
 
-// One snapshot for each letter, `step` apart: c is complete, p partial, i incomplete, and s one that supersedes the
-// last. Those that go come back as dots.
+// One snapshot for each letter, `step` apart: c is complete, p partial, u unproved, i incomplete, and s one that
+// supersedes the last. Those that go come back as dots.
 std::string kept(const RetentionPolicy& policy, std::string verdicts, int64_t step = kDay,
                  int64_t now = kStart + 9999 * kDay) {
   setenv("TZ", "UTC", 1);
@@ -18,10 +18,11 @@ std::string kept(const RetentionPolicy& policy, std::string verdicts, int64_t st
   for (size_t i = 0; i < verdicts.size(); ++i) {
     snapshots.push_back({.id = std::to_string(i),
                          .started = {kStart + static_cast<int64_t>(i) * step},
-                         .verdict = verdicts[i] == 'c'   ? Verdict::kComplete
-                                    : verdicts[i] == 'p' ? Verdict::kPartial
-                                                         : Verdict::kIncomplete,
-                         .supersedes = verdicts[i] == 's'});
+                         .verdict = verdicts[i] == 'c'                         ? Verdict::kComplete
+                                    : verdicts[i] == 'p' || verdicts[i] == 'u' ? Verdict::kPartial
+                                                                               : Verdict::kIncomplete,
+                         .supersedes = verdicts[i] == 's',
+                         .unproved = verdicts[i] == 'u' ? 1U : 0U});
   }
   const auto reasons = applyPolicy(policy, snapshots, {now});
   for (size_t i = 0; i < verdicts.size(); ++i) {
@@ -47,6 +48,14 @@ TEST(Retention, KeepsWhatAShortNightMayLack) {
   EXPECT_EQ(kept(count(Period::kEach, 1), "sis"), "sis");
   EXPECT_EQ(kept(count(Period::kEach, 1), "sisc"), "...c");
   EXPECT_EQ(kept(count(Period::kEach, 1), "sips"), "...s");
+}
+
+TEST(Retention, CountsNightsThatAreOnlyUnproved) {
+  EXPECT_EQ(kept(count(Period::kEach, 3), "cccuuuuuuu"), "..c....uuu");
+  EXPECT_EQ(kept(count(Period::kDay, 2), "cccuuupp"), "..c.uupp");
+  EXPECT_EQ(kept(within(Period::kEach, "2d"), "ccuuuu"), ".c..uu");
+  EXPECT_EQ(kept(count(Period::kWeek, 2), "ccuuuuuuuc"), ".c....u..c");
+  EXPECT_EQ(kept(count(Period::kEach, 2), "uuuuc"), "...uc");
 }
 
 TEST(Retention, KeepsTheNewestOfEachPeriod) {

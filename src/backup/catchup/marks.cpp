@@ -26,7 +26,7 @@ void carryPlace(Step& step, const Place& place) { step.put(kCarriedPlaces, place
 
 void failLookup(Step& step, const Place& place, const std::optional<NameRow>& old, Outcome outcome) {
   if (outcome.code == Outcome::kHidden) {
-    hideEntries(place.parent, step);
+    hideEntries(place.parent, outcome, step);
   } else {
     putLookupFailed(step, place, outcome.error);
   }

@@ -21,7 +21,8 @@ void giveName(CatchUpTools& tools, Step& step, const Place& place, const NameRow
   putName(step, place, row);
   markNamed(step, row.id);
   // It has turned up too late to be read.
-  if (tools.walk.hasUnseenEntries(row.id) && !tools.walk.hasUnseenEntries(place.parent)) hideEntries(row.id, step);
+  if (tools.walk.hasUnseenEntries(row.id) && !tools.walk.hasUnseenEntries(place.parent))
+    hideEntries(row.id, {Outcome::kHidden}, step);
 }
 
 // Stores the object as name~id, and lists it.

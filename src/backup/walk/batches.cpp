@@ -163,7 +163,7 @@ void runBatch(Walk& walk, BatchTask batch, Step& step) {
   if (isCutLook(batch.directory.policy, outcome)) return;
   const ObjectId id = batch.directory.handle.id;
   if (outcome.code == Outcome::kHidden) {
-    hideEntries(id, step);
+    hideEntries(id, outcome, step);
     return finishBatch(batch, step);
   }
   if (!outcome.gone()) return putUnlisted(step, id, outcome.error);

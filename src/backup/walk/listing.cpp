@@ -60,7 +60,7 @@ class Listing {
       // A pass has the names from a listing that was better than this one.
       shows_all_ = policy().replace_names && !policy().only_compare;
     } else if (outcome.code == Outcome::kHidden) {
-      hideEntries(id_, step_);
+      hideEntries(id_, outcome, step_);
       shows_all_ = false;
     } else if (!outcome.ok()) {
       failure_ = outcome;

@@ -132,8 +132,8 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
       spawnRevisit(walk, visitOf(childOf(walk, parent, facts), facts.capture), step);
       break;
     case Object::kHideHeld:
-      skipObject(walk, {{{facts.entry->held->id}, parent.policy}, facts.entry->held->type}, {Outcome::kHidden}, {},
-                 step);
+      skipObject(walk, {{{facts.entry->held->id}, parent.policy}, facts.entry->held->type},
+                 {Outcome::kHidden, facts.captured->error}, {}, step);
       break;
   }
   return 0;
@@ -173,7 +173,7 @@ void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outco
   if (walk.state.logged && (unheld || held->id != entry.listed.id)) {
     failLookup(step, place, held, outcome);
   } else if (unheld && hidden) {
-    hideEntries(place.parent, step);
+    hideEntries(place.parent, outcome, step);
   } else if (unheld) {
     putLookupFailed(step, place, outcome.error);
   }

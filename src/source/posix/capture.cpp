@@ -64,19 +64,19 @@ bool readAttributes(const Tree& tree, Found& found, Capture& capture) {
   }
   const bool laid_out = found.parts->volume.readExtras(found.node, capture.attributes, &capture.lacks);
   if (dropUnmappedEntries(capture.attributes.xattrs)) capture.lacks = EOVERFLOW;
-  if (isLockedSymlink(found.status, capture.attributes.link_target)) refuse(Outcome::kHidden);
+  if (isLockedSymlink(found.status, capture.attributes.link_target)) refuse(Outcome::kHidden, ENOKEY);
   return type != FileType::kRegular || mayRead(found, laid_out);
 }
 
 void requireReadable(const Found& file) {
   // Another program holds a lease, which our attempt has asked it to give up.
   if (file.unreadable == EWOULDBLOCK) refuse(Outcome::kBusy, EWOULDBLOCK);
-  if (file.unreadable == ENOKEY) refuse(Outcome::kHidden);
+  if (file.unreadable == ENOKEY) refuse(Outcome::kHidden, ENOKEY);
   if (file.unreadable != 0) refuseErrno(file.unreadable);
 }
 
 void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, Capture& capture) {
-  if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
+  if (isLocked(found.node, found.status)) refuse(Outcome::kHidden, ENOKEY);
   capture.lost_mount = hasOtherMount(tree, found, request.known_id);
   if (capture.lost_mount && showsNothing(found)) refuse(Outcome::kHidden);
   const bool known = isKnownDirectory(found, capture.handle.id, request);

@@ -125,7 +125,7 @@ class PosixDirectory : public Directory {
     const Outcome outcome = source_.run(*tree_, pace_, [&] {
       listing_.list(cookie, most, page);
       // The key may have been taken away since the directory was opened.
-      if (isLocked(found_.node, found_.status)) refuse(Outcome::kHidden);
+      if (isLocked(found_.node, found_.status)) refuse(Outcome::kHidden, ENOKEY);
     });
     if (found_.parts->identity->trust() == Trust::Ids::kByPath) {
       for (DirectoryEntry& entry : page.entries) entry.number = 0;
@@ -252,7 +252,7 @@ Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directo
     if (!S_ISDIR(found.status.stx_mode)) refuse(Outcome::kAbsent);
     Tree::makeReadable(found);
     if (found.unreadable != 0) refuseErrno(found.unreadable);
-    if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
+    if (isLocked(found.node, found.status)) refuse(Outcome::kHidden, ENOKEY);
     directory = std::make_unique<PosixDirectory>(*this, tree, std::move(found));
   }));
 }

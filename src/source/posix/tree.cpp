@@ -118,7 +118,8 @@ Found Tree::findIn(const Node& directory, const Bytes& name, Trail trail, Openin
     return directory.open(name.c_str(), flags, 0, (flags & O_PATH) != 0 ? 0 : RESOLVE_NO_XDEV);
   });
   if (!node && errno == ENOENT) {
-    refuse(isLocked(directory, directory.status(AT_STATX_DONT_SYNC)) ? Outcome::kHidden : Outcome::kAbsent);
+    if (isLocked(directory, directory.status(AT_STATX_DONT_SYNC))) refuse(Outcome::kHidden, ENOKEY);
+    refuse(Outcome::kAbsent);
   }
   if (!node && errno == ENAMETOOLONG && name.size() > NAME_MAX) refuse(Outcome::kAbsent);
   if (!node && errno == ELOOP) node = ancestorNamed(directory, name);

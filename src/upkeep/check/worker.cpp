@@ -168,7 +168,7 @@ class CheckWorker final : public Worker {
   PackHeader headerOf(const PackId& pack) {
     const std::optional<PackPlace> place = finder_.tables().find(pack);
     if (place && bundles_.get(place->bundle) == encode(place->bundle_size)) return PackHeader(*place);
-    return finder_.headerOfWhole(pack);
+    return finder_.wholeCopy(pack).header;
   }
 
   // Only reading it tells which blocks of a suspect pack are lost.

@@ -121,7 +121,7 @@ void decideByPolicy(Repository& repository, const std::vector<Listed>& listing,
 
 // It goes by the keys, so that a snapshot whose entry is damaged can be forgotten.
 Decision decideByName(const std::vector<Listed>& listing, const std::vector<SnapshotInfo>& snapshots,
-                      const Listed& listed) {
+                      const Listed& listed, bool force) {
   const auto follows = [&](const auto& other) {
     return other.source == listed.source && other.sequence > listed.sequence;
   };
@@ -134,10 +134,13 @@ Decision decideByName(const std::vector<Listed>& listing, const std::vector<Snap
   const auto info = std::ranges::find(snapshots, listed.id, &SnapshotInfo::id);
   if (info == snapshots.end()) return {{listed.id, listed.source, listed.sequence}};
   const auto replaces = [&](const SnapshotInfo& other) {
-    return follows(other) && other.verdict == Verdict::kComplete;
+    return follows(other) && (other.verdict == Verdict::kComplete || (force && other.isErrorFree()));
   };
   if (info->verdict == Verdict::kComplete && std::ranges::none_of(snapshots, replaces)) {
-    fail(Fault::kFailed, "snapshot {} is the newest complete one of {}, so it stays", listed.id, listed.source);
+    fail(Fault::kFailed,
+         "snapshot {} is the newest complete one of {}, so it stays. With --force a later one without errors takes its "
+         "place",
+         listed.id, listed.source);
   }
   return {*info};
 }
@@ -210,7 +213,7 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
     requireNotHeld(repository, listed);
     const auto same = [&](const Decision& other) { return other.info.id == listed.id; };
     if (std::ranges::none_of(report.decisions, same))
-      report.decisions.push_back(decideByName(listing, snapshots, listed));
+      report.decisions.push_back(decideByName(listing, snapshots, listed, options.force));
   }
   if (options.dry_run) return report;
 

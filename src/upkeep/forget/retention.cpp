@@ -63,8 +63,9 @@ class Keeper {
     return places;
   }
 
-  // Only those that pass `wanted` are kept; the others still use up their periods.
-  void apply(Period period, const std::vector<size_t>& series, const std::function<bool(size_t)>& wanted) {
+  // Only those that pass `wanted` are kept; the others still use up their periods. Returns those that it keeps.
+  std::set<size_t> apply(Period period, const std::vector<size_t>& series, const std::function<bool(size_t)>& wanted) {
+    std::set<size_t> kept;
     const Age& age = policy_.within.at(static_cast<size_t>(period));
     const Time oldest_within = before(newestPast(series), age);
     uint64_t left = policy_.counts.at(static_cast<size_t>(period));
@@ -76,11 +77,24 @@ class Keeper {
       if (oldest && place != series.back()) continue;
       last = std::move(current);
       const std::string name = fmt::format("{}{}", oldest ? "oldest " : "", periodName(period));
-      if (left > 0 && wanted(place)) keep(place, name);
-      if (left > 0) --left;
-      if (age != Age{} && snapshots_[place].time() > oldest_within && wanted(place)) {
-        keep(place, period == Period::kEach ? "within" : name + " within");
-      }
+      const bool has_room = left > 0;
+      const bool young = age != Age{} && snapshots_[place].time() > oldest_within;
+      if (has_room) --left;
+      if (!(has_room || young) || !wanted(place)) continue;
+      kept.insert(place);
+      if (has_room) keep(place, name);
+      if (young) keep(place, period == Period::kEach ? "within" : name + " within");
+    }
+    return kept;
+  }
+
+  // A partial snapshot may lack what a complete one has, so it never takes its period away from one.
+  void keepCompleteOf(Period period, const std::set<size_t>& kept, const std::vector<size_t>& complete) {
+    std::set<std::string> periods;
+    for (const size_t place : kept) periods.insert(periodOf(period, snapshots_[place]));
+    for (const size_t place : complete) {
+      if (periods.erase(periodOf(period, snapshots_[place])) > 0 && !kept.contains(place))
+        keep(place, fmt::format("complete {}", periodName(period)));
     }
   }
 
@@ -106,20 +120,23 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
   Keeper keeper(policy, snapshots, now);
   const auto any = [](size_t) { return true; };
   const std::vector<size_t> complete = keeper.series([&](size_t place) { return isComplete(snapshots[place]); });
-  const size_t after_complete = complete.empty() ? 0 : std::ranges::max(complete) + 1;
+  const std::vector<size_t> counted = keeper.series([&](size_t place) { return snapshots[place].isErrorFree(); });
+  const size_t after_counted = counted.empty() ? 0 : std::ranges::max(counted) + 1;
   for (size_t i = 0; i < kPeriods; ++i) {
     const auto period = static_cast<Period>(i);
-    keeper.apply(period, complete, any);
+    keeper.keepCompleteOf(period, keeper.apply(period, counted, any), complete);
     std::set<std::string> served;
-    for (const size_t place : complete) served.insert(periodOf(period, snapshots[place]));
+    for (const size_t place : counted) served.insert(periodOf(period, snapshots[place]));
     keeper.apply(period, keeper.series(any), [&](size_t place) {
-      if (place >= after_complete) return true;
+      if (place >= after_counted) return true;
       if (served.contains(periodOf(period, snapshots[place]))) return false;
       return period != Period::kEach || policy.within[i] != Age{};
     });
   }
-  if (after_complete > 0) keeper.keep(after_complete - 1, "newest complete");
-  if (after_complete < snapshots.size()) keeper.keep(snapshots.size() - 1, "newest");
+  if (!complete.empty()) keeper.keep(std::ranges::max(complete), "newest complete");
+  if (after_counted < snapshots.size() && !counted.empty() && !isComplete(snapshots[after_counted - 1]))
+    keeper.keep(after_counted - 1, "newest without errors");
+  if (!isComplete(snapshots.back())) keeper.keep(snapshots.size() - 1, "newest");
   return std::move(keeper).reasons();
 }
 
@@ -166,7 +183,7 @@ std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
   if (fell == snapshots.begin()) return reasons;
   uint64_t left = policy.counts.at(static_cast<size_t>(Period::kEach));
   for (size_t i = snapshots.size(); i-- > 0 && left > 0;) {
-    if (!isComplete(snapshots[i])) continue;
+    if (!snapshots[i].isErrorFree()) continue;
     if (reasons[i].empty()) reasons[i] = {"last made"};
     --left;
   }

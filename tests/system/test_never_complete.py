@@ -1,0 +1,94 @@
+"""A site whose nights are all `partial` though nothing fails, and a `complete` that must rest on all of its packs."""
+
+import configparser
+import os
+import shlex
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from mounts import Local, needs_root
+from programs import wait_until
+from sample_tree import make_many
+from trees import make_stub, write
+
+JOBS = ("--jobs", 1, "--walkers", 2)
+UNITS = Path(__file__).resolve().parents[2] / "packaging/systemd"
+
+
+@pytest.fixture
+def tree(owned):
+    return write(owned(Local, "ext4").path / "tree" / "file", b"on disk").parent
+
+
+@needs_root
+def test_a_file_on_tape_makes_the_night_partial_unless_it_is_excluded(repo, tree):
+    make_stub(tree / "stub")
+    summary = repo.backup(tree, *JOBS, code=3)
+    assert (summary["verdict"], summary["out_of_reach"], summary["errors"]) == ("partial", 1, 0)
+    assert "--recall" in repo("backup", tree, *JOBS, code=3).stdout
+    assert [(line["reason"], line["error"]) for line in repo.json("skipped", "latest")] == [("offline", True)]
+    assert repo.backup(tree, *JOBS, "--exclude", "/stub")["verdict"] == "complete"
+
+
+@needs_root
+def test_retention_counts_such_nights_and_lets_the_last_complete_one_go_only_by_force(repo, tree):
+    complete = [repo.backup(tree, *JOBS)["snapshot"] for _ in range(2)]
+    make_stub(tree / "stub")
+    partial = [repo.backup(tree, *JOBS, code=3)["snapshot"] for _ in range(3)]
+    repo("forget", "--keep-last", 2)
+    assert [line["id"] for line in repo.json("snapshots")] == complete[1:] + partial[1:]
+    assert "--force" in repo("forget", complete[1], code=1).stderr
+    repo("forget", complete[1], "--force")
+
+
+@needs_root
+@pytest.mark.parametrize("unit", ["sheaf-backup@.service", "sheaf-rescan@.service"])
+def test_the_units_fail_for_errors_alone(repo, tree, tmp_path, unit):
+    text = configparser.ConfigParser(interpolation=None)
+    text.read(UNITS / unit)
+    config = write(tmp_path / "site.toml", f"[[source]]\nname = 'home'\npath = '{tree}'\n".encode())
+    command = [*shlex.split(text["Service"]["ExecStart"])[1:], "-c", config, *JOBS]
+    make_stub(tree / "stub")
+    repo(*command, code=int(text["Service"]["SuccessExitStatus"]))
+    os.chown(write(tree / "closed", b"x", 0o600), 5001, 5001)
+    repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    repo(*command, code=3)
+
+
+@pytest.mark.parametrize("lost", [["packs"], ["pack-tables", "twin/pack-tables"]])
+def test_a_night_stores_again_what_lay_in_a_lost_bundle(repo, tmp_path, lost):
+    nights = [repo.backup(write(tmp_path / "tree" / name, name.encode()).parent, *JOBS)["snapshot"] for name in "abc"]
+    for folder in lost:
+        shutil.rmtree(repo.path / folder / nights[0])
+    repo.backup(tmp_path / "tree", *JOBS)
+    assert repo("dump", "latest", "a").out == b"a"
+
+
+def test_on_s3_a_night_tells_a_pruned_bundle_from_a_lost_one(s3_repo, tmp_path):
+    tree = write(tmp_path / "tree/kept", b"kept").parent
+    write(tree / "dropped", os.urandom(100_000))
+    s3_repo.backup(tree, *JOBS)
+    (tree / "dropped").unlink()
+    s3_repo.backup(tree, *JOBS)
+    s3_repo("forget", "--keep-last", 1, "--force", "--prune")
+    assert s3_repo.backup(tree, *JOBS).get("rescan_reason", "").count("lost") == 0
+    shutil.rmtree(next(tmp_path.glob("minio-*/data/sheaf/repo/moved")))
+    assert "lost" in s3_repo.backup(tree, *JOBS)["rescan_reason"]
+    assert s3_repo("dump", "latest", "kept").out == b"kept"
+
+
+def test_a_bucket_that_was_emptied_under_the_run_gets_no_snapshot(s3_repo, tmp_path):
+    make_many(tmp_path / "tree", 2, 20)
+    backup = s3_repo.start("backup", tmp_path / "tree", *JOBS, "--max-ops", 1)
+    backup.wait_for("progress")
+    bucket = next(tmp_path.glob("minio-*/data/sheaf/repo"))
+    backup.signal_all(signal.SIGSTOP)
+    s3_repo("limit", "--max-ops", 0)
+    for name in ("config", "keys", "twin/config", "twin/keys"):
+        shutil.rmtree(bucket / name)
+    backup.signal_all(signal.SIGCONT)
+    wait_until(lambda: not backup.running() or "no longer holds" in backup.err.read_text(), "the seal")
+    assert not (bucket / "snapshots").exists()
