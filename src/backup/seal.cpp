@@ -219,6 +219,7 @@ void stageSnapshot(Planner& run) {
   }
   storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
                  tableOf(stage.tables, kPackPlacesTable));
+  if (run.has(kKeptTable)) snapshot.tables[kKeptTable] = stage.tables[kKeptTable];
   if (run.has(kPendingTable)) snapshot.tables[kPendingTable] = stage.tables[kPendingTable];
   if (run.has(kNeededTable)) snapshot.tables[kNeededTable] = stage.tables[kNeededTable];
   state.result = context.repository.stageManifest(snapshot);

@@ -11,7 +11,9 @@
 #include "backup/last_copies.h"
 #include "backup/list/following.h"
 #include "backup/open.h"
+#include "backup/relist/kept.h"
 #include "backup/relist/passes.h"
+#include "backup/relist/proof.h"
 #include "backup/reread.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal.h"
@@ -167,6 +169,8 @@ const Row kStages[] = {
                                 .plan = planHintedNames, .chores = kReading},
   {.id = "list/directories",    .shown = "walk", .reads = {kCatalog}, .drains = {kHintedDirectoriesTable},
                                 .plan = planHintedDirectories, .chores = kReading},
+  {.id = "list/survey",         .shown = "walk", .due = owesSurvey, .reads = {kCatalog, kVisitsTable, kWalkedTable},
+                                .plan = planSurvey, .jumps = {{has<kHintsTable>, "list/resolve"}}},
   {.id = "list/later",          .shown = "walk", .chores = kPostponedWork},
   {.id = "list/below unlisted", .shown = "walk", .due = leftSubtreesUnseen,
                                 .reads = {kCatalog, kUnlistedTable, kWalkedTable}, .plan = planBelowUnlisted},
@@ -175,15 +179,26 @@ const Row kStages[] = {
   {.id = "list/share",          .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
                                 .chores = kReadingAndTidying, .repeats = true, .finish = endShare},
   {.id = "list/judge share",    .shown = "rolling rescan", .drains = {kDifferencesTable}, .plan = planJudgingShare,
-                                .jumps = {{missedAName, "open/after a miss"}, {nullptr, "reread"}}},
+                                .jumps = {{missedAName, "open/after a miss"}, {isFrozen, "reread"}}},
 
   // With neither: passes that list again what has changed.
   {.id = "relist/owed files",   .shown = "list again", .due = has<kLossesTable>,
                                 .reads = {kCatalog, kVisitsTable, kLossesTable}, .plan = planOwedFiles,
                                 .chores = kReadingAndTidying, .finish = endOwedFiles},
+  {.id = "relist/pin",          .shown = "list again", .due = seeksInstant,
+                                .reads = {kCatalog, kVisitsTable, kRestlessTable, kRestedTable}, .plan = planPinning,
+                                .finish = endPinning},
+  {.id = "relist/sweep",        .shown = "list again", .due = hasInstant,
+                                .reads = {kCatalog, kVisitsTable, kLossesTable}, .plan = planSweep,
+                                .chores = kReadingAndTidying, .finish = endSweep},
+  {.id = "relist/check",        .shown = "list again", .due = hasInstant,
+                                .reads = {kCatalog, kVisitsTable, kLossesTable, kSweptTable}, .plan = planCheck,
+                                .finish = endCheck},
   {.id = "relist/judge",        .shown = "list again", .due = mayRaiseAlarm, .reads = {kCatalog, kLossesTable},
                                 .plan = planJudging, .finish = endJudging, .jumps = {{passesAreOver, "relist/strays"}}},
-  {.id = "relist/pass",         .shown = "list again", .reads = {kCatalog, kVisitsTable, kLossesTable},
+  {.id = "relist/rest",         .shown = "list again", .due = has<kRestlessTable>,
+                                .reads = {kVisitsTable, kRestlessTable}, .plan = planRest},
+  {.id = "relist/pass",         .shown = "list again", .reads = {kCatalog, kVisitsTable, kLossesTable, kRestedTable},
                                 .plan = planPass, .chores = kReadingAndTidying,
                                 .jumps = {{nullptr, "relist/owed files"}}},
   {.id = "relist/strays",       .shown = "list again", .due = mayHaveStrays, .reads = {kCatalog},
@@ -193,11 +208,16 @@ const Row kStages[] = {
                                 .jumps = {{tookStrays, "relist/take strays"}}},
   {.id = "relist/report",       .shown = "settling", .due = has<kLossesTable>, .reads = {kCatalog, kLossesTable},
                                 .plan = planReport},
-  {.id = "relist/settle",       .shown = "settling", .due = has<kUnsettledTable>, .reads = {kCatalog},
+  {.id = "relist/settle",       .shown = "settling", .due = has<kUnsettledTable>, .reads = {kCatalog, kVisitsTable},
                                 .drains = {kUnsettledTable}, .plan = planSettling},
   {.id = "relist/claims",       .shown = "settling", .due = has<kNameClaimsTable>, .reads = {kCatalog},
                                 .drains = {kNameClaimsTable}, .plan = planClaims, .chores = kReadingAndTidying,
                                 .jumps = {{isRepairing, "seal/unproved"}}},
+  {.id = "relist/keep",         .shown = "settling", .due = mayKeepSubtrees, .reads = {kCatalog, kLossesTable},
+                                .plan = planKeeping},
+  {.id = "relist/unproved",     .shown = "settling", .due = endsUnproved, .reads = {kCatalog, kRestlessTable},
+                                .plan = planListingRestless, .finish = endListingRestless},
+  {.id = "relist/unproved root", .shown = "settling", .due = namedNoRestless, .plan = planListingRoot},
 
   {.id = "reread",              .shown = "walk", .due = owesRereads, .reads = {kCatalog}, .plan = planRereads,
                                 .chores = kReadingAndTidying},

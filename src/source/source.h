@@ -63,6 +63,10 @@ struct Capture {
   Duration pause{};
   // It was written while the view was made, so the view may show no state that it ever had.
   bool restless = false;
+  // Its id stands for its path. That can be so on one of the mounts that are crossed, whatever the source's Trust says.
+  bool by_path = false;
+  // Of a directory: no name comes or goes there without a new ctime.
+  bool dates_names = false;
 };
 
 struct EntryCapture {
@@ -98,6 +102,8 @@ struct SourceInfo {
   Trust trust;
   // True if every listed entry has its id and type, and none is a mount point.
   bool lists_ids = false;
+  // True if damage can make a listing leave names out with no error.
+  bool listings_may_be_short = false;
   // True if Directory::captureAll() has its entries in flight together, at less cost than a fiber for each.
   bool captures_together = false;
   // How many captures one process should have in flight.
@@ -133,6 +139,8 @@ class Source {
 
   // The DirectoryEntry::number of the object, or 0 if that cannot be told.
   virtual uint64_t numberOf(ObjectId /*id*/) const { return 0; }
+  // Whether the id stands for a mount that is not crossed. The source must open by id.
+  virtual bool isMountPoint(ObjectId /*id*/) const { return false; }
   // The best handle for an object that was last seen at `place`, in the directory with the path `above`. The source
   // must open by id.
   virtual Handle handleAt(ObjectId id, const Place& /*place*/, const std::optional<Bytes>& /*above*/) const {

@@ -28,7 +28,7 @@ bool showsHeldObject(const Source& source, const Policy& policy, const Entry& en
   const DirectoryEntry& listed = entry.listed;
   if (!entry.held || entry.held->excluded) return false;
   if (listed.id) return listed.id == entry.held->id;
-  if (policy.replace_names || listed.type != entry.held->type) return false;
+  if ((policy.replace_names && !policy.by_numbers) || listed.type != entry.held->type) return false;
   // An equal number means that object, or one that was born since, which only a pass need not look at.
   return source.info().trust.ids == Trust::Ids::kByPath ||
          (listed.number != 0 && listed.number == source.numberOf(entry.held->id));
