@@ -1,14 +1,12 @@
 """What nights still get wrong. The README's known issues say how to avoid each."""
 
-import os
 import shutil
 
 import pytest
 
 from mounts import Local, needs_root
-from programs import run, wait_until
+from programs import wait_until
 from sample_tree import make_many
-from trees import write
 
 JOBS = ("--jobs", 1, "--walkers", 2)
 # It gives up the log, and opening by id, as a plain user must.
