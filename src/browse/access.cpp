@@ -70,10 +70,15 @@ Sighting lastSighting(Sighting seen, const LaterSnapshots& later) {
   return seen;
 }
 
-// Whether what became of it was in snapshots that have been forgotten.
+bool followsDirectly(const Snapshot& next, const Snapshot& last) {
+  const uint64_t last_made_as = last.facts.first_sequence != 0 ? last.facts.first_sequence : last.info.sequence;
+  return next.info.sequence == last.info.sequence + 1 &&
+         (next.facts.first_sequence == 0 || next.facts.first_sequence == last_made_as + 1);
+}
+
+// Whether what became of it was in snapshots that have been forgotten, or were never copied here.
 bool wentUnseen(const Sighting& last, const LaterSnapshots& later) {
-  return last.next < later.count &&
-         later.open(last.next)->snapshot().info.sequence != last.snapshot->snapshot().info.sequence + 1;
+  return last.next < later.count && !followsDirectly(later.open(last.next)->snapshot(), last.snapshot->snapshot());
 }
 
 // The same of a directory above, which may have been closed meanwhile.
@@ -122,6 +127,12 @@ void addWaysIfMoved(Guards& guards, const std::vector<Place>& before, const Sigh
   requireOneOf(guards, std::move(ways));
 }
 
+void addSelf(Guards& guards, const Attributes& saved, const Attributes& self) {
+  const auto alike = [&](const Attributes& other) { return grantsAlike(self, other); };
+  if (self.type == saved.type && !alike(saved) && std::ranges::none_of(guards.selves, alike))
+    guards.selves.push_back(self);
+}
+
 }  // namespace
 
 bool hasNfs4Acl(const Attributes& attributes) {
@@ -162,12 +173,7 @@ bool Guards::allow(const Credentials& who, uint32_t rights) const {
 Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, const Attributes& saved,
                 const LaterSnapshots& later) {
   Guards guards;
-  const auto add_self = [&](const Attributes& self) {
-    const auto alike = [&](const Attributes& other) { return grantsAlike(self, other); };
-    if (self.type == saved.type && !alike(saved) && std::ranges::none_of(guards.selves, alike)) {
-      guards.selves.push_back(self);
-    }
-  };
+  const auto add_self = [&](const Attributes& self) { addSelf(guards, saved, self); };
   const std::shared_ptr<SnapshotReader> latest = later.count > 0 ? later.open(later.count - 1) : snapshot;
   if (id == snapshot->root()) {
     std::vector<Attributes> parents = snapshot->snapshot().facts.parents;
@@ -195,6 +201,29 @@ Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, co
   }
   if (const auto namesake = latest->find(snapshot->pathOf(id))) add_self(namesake->record.attributes);
   return guards;
+}
+
+void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id,
+                            const Attributes& saved, const LaterSnapshots& later) {
+  const std::shared_ptr<SnapshotReader> latest = later.open(later.count - 1);
+  const Bytes own_top = normalPath(snapshot->snapshot().info.location);
+  const Bytes top = normalPath(latest->snapshot().info.location);
+  // Ids need not mean the same under another root.
+  if (top == own_top) {
+    const Sighting seen = lastSighting({snapshot, 0, id}, later);
+    addSelf(guards, saved, seen.snapshot->requireRecord(id).attributes);
+    if (seen.snapshot != snapshot) addWaysIfMoved(guards, placesOf(*snapshot, id, kMostNames), seen);
+  }
+  const Bytes path = normalPath(joinPath(own_top, snapshot->pathOf(id)));
+  if (!pathWithin(path, top)) return;
+  const Bytes below = normalPath(path.substr(top.size()));
+  if (const auto namesake = latest->find(below)) addSelf(guards, saved, namesake->record.attributes);
+  if (id != snapshot->root() || below.empty()) return;
+  Way way;
+  for (size_t end = 0; end != Bytes::npos; end = below.find('/', end + 1)) {
+    if (const auto above = latest->find(below.substr(0, end))) extend(way, above->record.attributes);
+  }
+  requireOneOf(guards, {way});
 }
 
 }  // namespace sheaf

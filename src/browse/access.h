@@ -36,5 +36,9 @@ struct LaterSnapshots {
 // None that would change nothing.
 Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, const Attributes& saved,
                 const LaterSnapshots& later);
+// For the later snapshots of another source that holds some of the same files. What that lacks may only be excluded
+// there, so it says nothing.
+void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id,
+                            const Attributes& saved, const LaterSnapshots& later);
 
 }  // namespace sheaf

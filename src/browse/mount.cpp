@@ -294,10 +294,20 @@ class SnapshotTree {
   void requireAccess(fuse_req_t request, const Node& object, uint32_t rights) {
     if (!shared_ || !object.snapshot) return;
     const std::vector<SnapshotInfo> later = index_.after(object.snapshot->snapshot().info);
-    const std::pair newest(later.empty() ? "" : later.back().id, later.size());
+    const auto others = index_.afterInOtherSources(object.snapshot->snapshot().info);
+    std::pair newest(later.empty() ? "" : later.back().id, later.size());
+    for (const std::vector<SnapshotInfo>& other : others) {
+      newest.first += other.back().id;
+      newest.second += other.size();
+    }
     if (!object.guards || object.guarded_by != newest) {
-      const LaterSnapshots opener{later.size(), [&](size_t i) { return openSnapshot(later[i]); }};
-      object.guards = std::make_shared<Guards>(guardsOf(object.snapshot, object.id, object.record.attributes, opener));
+      const auto opening = [this](const std::vector<SnapshotInfo>& infos) {
+        return LaterSnapshots{infos.size(), [this, &infos](size_t i) { return openSnapshot(infos[i]); }};
+      };
+      Guards guards = guardsOf(object.snapshot, object.id, object.record.attributes, opening(later));
+      for (const std::vector<SnapshotInfo>& other : others)
+        addGuardsOfOtherSource(guards, object.snapshot, object.id, object.record.attributes, opening(other));
+      object.guards = std::make_shared<Guards>(std::move(guards));
       object.guarded_by = newest;
     }
     if (object.guards->empty() || fuse_req_ctx(request)->uid == 0) return;

@@ -1,5 +1,7 @@
 #include "browse/snapshot_index.h"
 
+#include "browse/snapshot_reader.h"
+
 namespace sheaf {
 
 const SnapshotIndex::Listing& SnapshotIndex::list(const Bytes& path) {
@@ -15,6 +17,24 @@ std::vector<SnapshotInfo> SnapshotIndex::after(const SnapshotInfo& snapshot) {
   return later;
 }
 
+std::vector<std::vector<SnapshotInfo>> SnapshotIndex::afterInOtherSources(const SnapshotInfo& snapshot) {
+  list("");
+  const Bytes own_top = normalPath(snapshot.location);
+  std::vector<std::vector<SnapshotInfo>> all;
+  for (const auto& [source, snapshots] : by_source_) {
+    if (source == snapshot.source || snapshots.empty()) continue;
+    const std::string& location = snapshots.rbegin()->second.location;
+    const Bytes top = normalPath(location);
+    if (!pathWithin(top, own_top) && !pathWithin(own_top, top)) continue;
+    std::vector<SnapshotInfo> later;
+    for (const auto& [sequence, info] : snapshots) {
+      if (info.time() > snapshot.time() && info.location == location) later.push_back(info);
+    }
+    if (!later.empty()) all.push_back(std::move(later));
+  }
+  return all;
+}
+
 void SnapshotIndex::refresh() {
   const std::vector<SnapshotInfo> snapshots =
       repository_.snapshots([](const Error& error) { fmt::print(stderr, "{}\n", error.what()); });
@@ -22,8 +42,8 @@ void SnapshotIndex::refresh() {
   directories_ = {{"", {{"ids", {}}, {"sources", {}}}}};
   by_source_.clear();
   for (const SnapshotInfo& info : snapshots) {
-    if (!only_source_.empty() && info.source != only_source_) continue;
     by_source_[info.source][info.sequence] = info;
+    if (!only_source_.empty() && info.source != only_source_) continue;
     const Entry link{FileType::kSymlink, "../../ids/" + info.id, {}, info.time()};
     Listing& source = directories_["sources/" + info.source];
     const std::string time = format_time_(info.time());

@@ -35,6 +35,8 @@ class SnapshotIndex {
   const Listing& list(const Bytes& path);
   // The later snapshots of the same source, the oldest first.
   std::vector<SnapshotInfo> after(const SnapshotInfo& snapshot);
+  // The same for each other source that has some, and whose root is that of the snapshot, above it or below it.
+  std::vector<std::vector<SnapshotInfo>> afterInOtherSources(const SnapshotInfo& snapshot);
 
  private:
   void refresh();

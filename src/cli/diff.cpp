@@ -134,7 +134,7 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
 
 // It is not resumed, since what it had found would be out of date.
 Exit diffWithSource(Session& session, const DiffOptions& options) {
-  const SnapshotInfo saved = options.before.find(session);
+  const SnapshotInfo saved = options.before.findWhole(session, absoluteLocation(options.after));
   const bool cross_mounts = rulesOf(session.repository().load(saved)).cross_mounts;
   const SourceDiffParameters parameters{saved, {absoluteLocation(options.after), cross_mounts}, options.read_data};
   openSource(parameters.source);

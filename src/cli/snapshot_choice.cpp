@@ -198,8 +198,8 @@ ChosenPath SnapshotChoice::find(Session& session, ByteView typed) const {
   return {top.snapshot, pathInSource(session, top.snapshot, typed, top.path)};
 }
 
-SnapshotInfo SnapshotChoice::find(Session& session) const {
-  const ChosenPath top = findTop(session, {});
+SnapshotInfo SnapshotChoice::findWhole(Session& session, ByteView hint) const {
+  const ChosenPath top = findTop(session, hint);
   if (!top.path.empty()) fail(Fault::kUsage, "this command takes a whole snapshot, and no path in it");
   return top.snapshot;
 }

@@ -18,7 +18,9 @@ struct SnapshotChoice {
   std::string source;
 
   // For commands that take no path.
-  SnapshotInfo find(Session& session) const;
+  SnapshotInfo find(Session& session) const { return findWhole(session, {}); }
+  // `hint` is a path that may pick the source.
+  SnapshotInfo findWhole(Session& session, ByteView hint) const;
   // `typed` is a PATH argument. If it is absolute it also picks the source.
   ChosenPath find(Session& session, ByteView typed) const;
   // The snapshot and the path in `name`. `hint` is a path that may pick the source.

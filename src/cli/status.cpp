@@ -142,12 +142,14 @@ void printAsText(const Status& status) {
 std::vector<SnapshotInfo> incompleteHeads(Session& session, Workspace& workspace, const RunChoice& choice) {
   std::vector<SnapshotInfo> heads;
   for (const Run& run : listRuns(workspace)) {
-    if (run.kind != kBackupKind || run.revision != kRunRevision || !choice.names(run)) continue;
+    if (run.kind != kBackupKind || !choice.names(run)) continue;
+    const bool legible = run.revision == kRunRevision;
     std::optional<SnapshotInfo> head;
-    if (run.state == Run::kClosed) head = decode<BackupState>(run.result).result;
-    if (run.state == Run::kAborted) head = session.repository().head(run.name.substr(backupRunName("").size()));
+    if (legible && run.state == Run::kClosed) head = decode<BackupState>(run.result).result;
+    if (!legible || run.state == Run::kAborted)
+      head = session.repository().head(run.name.substr(backupRunName("").size()));
     tolerate(Fault::kNotFound, [&] {
-      const Bytes state = run.live() ? loadStage(workspace, run).state : Bytes();
+      const Bytes state = legible && run.live() ? loadStage(workspace, run).state : Bytes();
       if (!state.empty()) head = decode<BackupState>(state).base;
     });
     if (head && head->pending > 0) heads.push_back(*head);

@@ -108,6 +108,7 @@ struct Schema<RunFacts> {
     visit(optional(16), &RunFacts::reread_until);
     visit(optional(17), &RunFacts::stores_again);
     visit(optional(18), &RunFacts::lists_objects);
+    visit(optional(19), &RunFacts::first_sequence);
   }
 };
 

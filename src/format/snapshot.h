@@ -86,9 +86,10 @@ struct RunFacts {
   uint64_t revision = 0;        // of the rules that the names were found by; a run that has newer ones is a rescan
   Bytes birth;                  // these two are SourceInfo's
   Bytes server;
-  uint64_t reread_until = 0;   // the files whose records have no higher stamp have yet to be read again
-  bool stores_again = false;   // and to be stored again, for --full
-  bool lists_objects = false;  // it has the table of the objects that its packs lie in
+  uint64_t reread_until = 0;    // the files whose records have no higher stamp have yet to be read again
+  bool stores_again = false;    // and to be stored again, for --full
+  bool lists_objects = false;   // it has the table of the objects that its packs lie in
+  uint64_t first_sequence = 0;  // of a copied one: its number where it was made, since a copy's own have no gaps
 
   bool operator==(const RunFacts&) const = default;
   void encodeTo(Encoder& out) const;

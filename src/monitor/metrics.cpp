@@ -60,17 +60,18 @@ void describeSource(Gauges& gauges, const std::string& name, const std::vector<S
   gauges.set("last_snapshot_out_of_reach", "Its entries that were on tape, locked or leased", source,
              last.out_of_reach);
 
-  const auto describeNewest = [&](const std::string& kind, const char* help, const auto& counts) {
-    const auto newest = std::ranges::find_if(snapshots.rbegin(), snapshots.rend(), counts);
-    if (newest == snapshots.rend()) return;
-    gauges.set("last_" + kind + "_snapshot_timestamp_seconds", help, source, newest->time().seconds);
-    gauges.set("last_" + kind + "_snapshot_age_seconds", "The time since then", source,
-               wallClock().seconds - newest->time().seconds);
-  };
-  describeNewest("complete", "The time of the newest complete snapshot's contents",
-                 [](const SnapshotInfo& info) { return info.verdict == Verdict::kComplete; });
-  describeNewest("error_free", "The same of the newest that has no errors and nothing pending",
-                 &SnapshotInfo::isErrorFree);
+  const auto sound = std::ranges::find_if(snapshots.rbegin(), snapshots.rend(), &SnapshotInfo::isErrorFree);
+  if (sound == snapshots.rend()) return;
+  gauges.set("last_error_free_snapshot_timestamp_seconds",
+             "The time of the newest snapshot with no errors and nothing pending", source, sound->time().seconds);
+
+  const auto complete =
+      std::ranges::find(snapshots.rbegin(), snapshots.rend(), Verdict::kComplete, &SnapshotInfo::verdict);
+  if (complete == snapshots.rend()) return;
+  gauges.set("last_complete_snapshot_timestamp_seconds", "The time of the newest complete snapshot's contents", source,
+             complete->time().seconds);
+  gauges.set("last_complete_snapshot_age_seconds", "The time since then", source,
+             wallClock().seconds - complete->time().seconds);
 }
 
 void describePending(Gauges& gauges, Repository& repository, const SnapshotInfo& last) {

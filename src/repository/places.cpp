@@ -1,6 +1,7 @@
 #include "repository/places.h"
 
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 
@@ -145,7 +146,12 @@ void refuseIfCopy(Repository& repository) { notePlace(repository, IfNew::kPass);
 void adoptPlace(Repository& repository) { notePlace(repository, IfNew::kAdopt); }
 
 std::string describePlace(Repository& repository) {
-  return fmt::format("{} {}", repository.access().location, repository.store().birth());
+  const std::string birth = repository.store().birth();
+  // Files that are put back leave the directory its birth, but no copy can keep their ctimes.
+  const Location location = parseLocation(repository.access().location);
+  struct stat config{};
+  if (location.isPath()) ::stat((location.absolute() + "/config").c_str(), &config);
+  return fmt::format("{} {} {}.{}", repository.access().location, birth, config.st_ctim.tv_sec, config.st_ctim.tv_nsec);
 }
 
 bool hasCopiedTo(Repository& origin, const std::string& location) {

@@ -98,6 +98,7 @@ TEST(Golden, WhatRelease040Adds) {
   expectBytes(SnapshotInfo{.unproved = 2}, "0030010200");
   expectBytes(SnapshotInfo{.out_of_reach = 3}, "0032010300");
   expectBytes(RunFacts{.lists_objects = true}, "0024010100");
+  expectBytes(RunFacts{.first_sequence = 4}, "0026010400");
   expectBytes(RunFacts{.reread_until = 3, .stores_again = true}, "0020010322010100");
   expectBytes(RunFacts{.late_token = true, .revision = 2}, "001801011a010200");
 }

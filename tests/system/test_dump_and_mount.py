@@ -292,3 +292,35 @@ def test_a_shared_mount_closes_what_lies_below_a_directory_that_was_closed_unsee
     repo("forget", closed)
     old = mount("--allow-other") / "ids" / first
     assert [name for name in names if reads(5001, old / name)] == ["unchanged"]
+
+
+@needs_fuse
+@needs_root
+def test_a_shared_mount_of_a_copy_closes_what_went_on_a_night_that_was_not_copied(repo, public, mount, tmp_path):
+    source = public / "source"
+    for name in ("unchanged", "closed"):
+        write(source / name, b"x", 0o644).parent.chmod(0o755)
+    first = repo.backup(source)["snapshot"]
+    (source / "closed").chmod(0o600)
+    closed = repo.backup(source)["snapshot"]
+    (source / "closed").unlink()
+    repo.backup(source)
+    repo("forget", closed)
+    repo("copy", "--to", tmp_path / "copy")
+    old = mount("--allow-other", "-r", tmp_path / "copy") / "ids" / first
+    assert [name for name in ("unchanged", "closed") if reads(5001, old / name)] == ["unchanged"]
+
+
+@needs_fuse
+@needs_root
+def test_a_shared_mount_heeds_what_another_source_has_seen_closed(repo, public, mount):
+    source, names = public / "source", ("unchanged", "excluded", "closed")
+    for name in names:
+        write(source / "ann" / name, b"x", 0o644).parent.chmod(0o755)
+    source.chmod(0o755)
+    whole, part = (repo.backup(top)["snapshot"] for top in (source, source / "ann"))
+    (source / "ann/closed").chmod(0o600)
+    repo.backup(source, "--name", "home", "--exclude", "excluded")
+    ids = mount("--allow-other") / "ids"
+    for old in (ids / whole / "ann", ids / part):
+        assert [name for name in names if reads(5001, old / name)] == ["unchanged", "excluded"]

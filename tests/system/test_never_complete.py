@@ -69,8 +69,8 @@ def test_a_night_stores_again_what_lay_in_a_lost_bundle(repo, tmp_path, lost):
 
 def test_on_s3_a_night_tells_a_pruned_bundle_from_a_lost_one(s3_repo, tmp_path):
     tree = write(tmp_path / "tree/kept", b"kept").parent
-    write(tree / "dropped", os.urandom(100_000))
-    s3_repo.backup(tree, *JOBS)
+    write(tree / "dropped", os.urandom(30_000))
+    s3_repo.backup(tree, "--jobs", 1, "--walkers", 1)
     (tree / "dropped").unlink()
     s3_repo.backup(tree, *JOBS)
     s3_repo("forget", "--keep-last", 1, "--force", "--prune")

@@ -117,8 +117,7 @@ def test_a_ledger_that_has_been_replaced_takes_no_backup(sheaf, tree, tmp_path):
 
 
 @pytest.mark.parametrize("command", [["verify", "latest", "--sample", 1], ["check", "--read-data"]])
-@pytest.mark.parametrize("in_place", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, reason="known issue: a stopped check or drill goes on over files that were put back in place"))])
+@pytest.mark.parametrize("in_place", [False, True])
 def test_a_mirror_does_not_resume_the_reading_of_its_original(repo, tree, tmp_path, command, in_place):
     needs_births(repo.path)
     repo.backup(tree, *SMALL)

@@ -182,3 +182,9 @@ def test_explain_and_dump_tell_of_a_directory_above_that_the_run_could_not_list(
     assert [repo.json("explain", f"ann/thesis/{name}")[0]["state"] for name in ("main", "new")] == ["old", "skipped"]
     for path in ("ann/thesis", "ann/thesis/main", "closed"):
         assert b"draft" in repo("dump", "latest", path, code=3).out
+
+
+def test_a_live_diff_takes_the_source_that_the_tree_is(repo, tmp_path):
+    for name in ("home", "lab"):
+        repo.backup(write(tmp_path / name / name, b"x").parent, *ONE_JOB)
+    assert repo.json("diff", "latest", tmp_path / "home")[:-1] == []

@@ -130,6 +130,7 @@ class CopyProgram final : public Program {
         const auto manifest = manifests.get(original.id);
         if (!manifest) fail(Fault::kDamaged, "the copy's run has lost its last stage");
         auto snapshot = decode<Snapshot>(*manifest);
+        if (snapshot.facts.first_sequence == 0) snapshot.facts.first_sequence = original.sequence;
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run));
       }
