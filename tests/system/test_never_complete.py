@@ -15,6 +15,8 @@ from sample_tree import make_many
 from trees import make_stub, write
 
 JOBS = ("--jobs", 1, "--walkers", 2)
+# A smaller file is stored again each night while it is young.
+KEPT = b"kept" * 1000
 UNITS = Path(__file__).resolve().parents[2] / "packaging/systemd"
 
 
@@ -60,15 +62,16 @@ def test_the_units_fail_for_errors_alone(repo, tree, tmp_path, unit):
 
 @pytest.mark.parametrize("lost", [["packs"], ["pack-tables", "twin/pack-tables"]])
 def test_a_night_stores_again_what_lay_in_a_lost_bundle(repo, tmp_path, lost):
-    nights = [repo.backup(write(tmp_path / "tree" / name, name.encode()).parent, *JOBS)["snapshot"] for name in "abc"]
+    files = (write(tmp_path / "tree" / name, KEPT) for name in "abc")
+    nights = [repo.backup(file.parent, *JOBS)["snapshot"] for file in files]
     for folder in lost:
         shutil.rmtree(repo.path / folder / nights[0])
-    repo.backup(tmp_path / "tree", *JOBS)
-    assert repo("dump", "latest", "a").out == b"a"
+    assert "lost" in repo.backup(tmp_path / "tree", *JOBS)["rescan_reason"]
+    assert repo("dump", "latest", "a").out == KEPT
 
 
 def test_on_s3_a_night_tells_a_pruned_bundle_from_a_lost_one(s3_repo, tmp_path):
-    tree = write(tmp_path / "tree/kept", b"kept").parent
+    tree = write(tmp_path / "tree/kept", KEPT).parent
     write(tree / "dropped", os.urandom(30_000))
     s3_repo.backup(tree, "--jobs", 1, "--walkers", 1)
     (tree / "dropped").unlink()
@@ -77,7 +80,7 @@ def test_on_s3_a_night_tells_a_pruned_bundle_from_a_lost_one(s3_repo, tmp_path):
     assert s3_repo.backup(tree, *JOBS).get("rescan_reason", "").count("lost") == 0
     shutil.rmtree(next(tmp_path.glob("minio-*/data/sheaf/repo/moved")))
     assert "lost" in s3_repo.backup(tree, *JOBS)["rescan_reason"]
-    assert s3_repo("dump", "latest", "kept").out == b"kept"
+    assert s3_repo("dump", "latest", "kept").out == KEPT
 
 
 def test_a_bucket_that_was_emptied_under_the_run_gets_no_snapshot(s3_repo, tmp_path):
