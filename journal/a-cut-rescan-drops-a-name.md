@@ -1,14 +1,17 @@
-# A cut rescan drops an untouched name (open)
+# A cut rescan dropped an untouched name
 
-**Found by** a tester of short nights, whose script draws days of changes and nights with deadlines, and compares each morning's restore with the tree.
+**Found by** a tester of short nights, about one night in a hundred: an `incomplete` snapshot lacked a name that nobody had touched, and listed it as
+`slipped`. Another tester showed it with `cp -al a b; rm -r a` and a short night. `EqualNights` shows it within its first hundred seeds.
 
-**How it shows.** About one night in a hundred, an `incomplete` rescan lacks one file that the snapshot before had and that nobody touched. The file has
-one link, and `sheaf skipped` lists its name as `slipped`. It was seen as root and as a plain user, on tmpfs. One such night on simfs lacked a directory
-below a pending one.
+**Cause.** A file had two names in the last snapshot, and had lost one. The night read its new count of links, but could not vouch for either name: their
+directories were pending, or the root was, or one lay in a removed directory that was kept at its last place. Three places then kept as many names as
+the count allowed, and chose by rank: `Tidier::trimNames`, `settleFile` of the passes, and the catch-up's ranking of doubted names. The same happened the
+other way round to a pending file that had gained a link, since its count was from an earlier night.
 
-**What is known.** One cause of the same symptom is mended: a new hard link made `Tidier::trimNames` cut the old name, by a count of links from an
-earlier night. After that mend, 1 of 149 nights still showed it. The guess, not confirmed, is that a stale name of the same object wins in
-`trimNames`, since a cut night has seen neither.
+**Fix.** While a run closes, a name is given up only if as many others were seen as the file has links, by tonight's count. Otherwise the file keeps
+all, and is pending (`keepsAllNames`). The catch-up leaves that choice to the seal. A file that is postponed without a look has no count, and a
+directory that has only kept its last place counts as unseen.
 
-There is no test in the project yet, since the nights that show it depend on where the deadline falls. The next step is to draw links that come and go in
-`Closing.Each*`, whose clock is simulated.
+**Wrong guess.** "The file has one link" suggested that links were not involved. It had one by then.
+
+**Test:** `EqualNights.LoseNothingGainAndEndComplete`, which requires each morning every name whose whole way still stands.

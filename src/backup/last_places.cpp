@@ -1,6 +1,8 @@
 #include "backup/last_places.h"
 
 #include "backup/closing/closing.h"
+#include "backup/closing/look.h"
+#include "backup/walk/unseen.h"
 
 namespace sheaf {
 
@@ -45,8 +47,8 @@ std::optional<Place> LastPlaces::placeFor(ObjectId id, FileType type) {
     const std::optional<NameRow> holder = walk_.catalog.name(place);
     if (!holder) return place;
     // Where deletions are not proved, most such files are those that editors have saved over.
-    const bool proves_deletions =
-        walk_.state.mode == BackupMode::kLog || canRescanById(walk_.source.info(), walk_.filter);
+    const bool proves_deletions = walk_.state.mode == BackupMode::kLog ||
+                                  (!keepsPlace(walk_.state) && canRescanById(walk_.source.info(), walk_.filter));
     if (holder->excluded || (type != FileType::kDirectory && !proves_deletions)) return std::nullopt;
   }
   return placeWithIdSuffix(walk_.catalog, place, id);
@@ -64,6 +66,9 @@ bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
   if (!place) return false;
   putName(step, *place, {id, type});
   list(*place, step);
+  if (keepsPlace(walk_.state)) step.put(kKeptNamesTable, nameKey(place->parent, place->name), {});
+  // It may have changed before the log began, and the look may not come to it under this name.
+  if (walk_.state.closing.look.marked) step.put(kUnseenTable, keptKey(id), {});
   return true;
 }
 

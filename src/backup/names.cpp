@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/tables.h"
+#include "backup/walk/walk.h"
 
 namespace sheaf {
 namespace {
@@ -69,6 +70,8 @@ bool NameJudge::liesUnseen(ObjectId directory) {
     if (directory == catalog_.root) return hasNote({.reason = Note::kPending, .id = directory});
     const std::multimap<Cost, Place> above = rank(directory);
     if (above.empty()) break;
+    // It may only have kept its last place.
+    if (hasNote({.reason = Note::kLookupFailed, .place = above.begin()->second})) return true;
     directory = above.begin()->second.parent;
   }
   return false;
@@ -88,6 +91,22 @@ std::set<Place> NameJudge::unseen(ObjectId id) {
       places.insert(std::move(name.place));
   }
   return places;
+}
+
+bool keepsAllNames(Walk& walk, ObjectId id, ObjectRecord record, size_t seen, size_t all, Step& step) {
+  if (walk.source.allows(ClosingSource::Calls::kAll) && !walk.state.closing.blind) return false;
+  // An earlier night's count proves nothing.
+  const bool skipped = record.old || record.data == ObjectRecord::kMissing;
+  const bool stale =
+      skipped && walk.catalog.objects.scan(partRange(id, ObjectPart::kRecord)).row()->stamp <= walk.state.base_stamp;
+  const uint32_t links = stale ? 0 : record.attributes.links;
+  if (seen == all || (links > 0 && (seen >= links || all <= links))) return false;
+  // A count of zero stands for none.
+  record.attributes.links = 0;
+  record.old = record.data != ObjectRecord::kMissing;
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  putNote(step, {.reason = Note::kUnreadable, .id = id, .error = kPostponed.error});
+  return true;
 }
 
 }  // namespace sheaf

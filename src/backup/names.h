@@ -10,6 +10,8 @@
 
 namespace sheaf {
 
+class Walk;
+
 class NameJudge {
  public:
   // What the way from the root to a name costs. Where each directory takes its cheapest name, the names form a tree.
@@ -46,5 +48,9 @@ class NameJudge {
   TableReader notes_;
   const uint64_t base_stamp_;
 };
+
+// A night that closes cannot tell which link a file has lost, if it has seen fewer than the file has left. The file
+// then keeps all its names, and is pending. True if that is so. `seen` and `all` count its names.
+bool keepsAllNames(Walk& walk, ObjectId id, ObjectRecord record, size_t seen, size_t all, Step& step);
 
 }  // namespace sheaf

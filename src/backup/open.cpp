@@ -3,6 +3,7 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/marks.h"
+#include "backup/closing/look.h"
 #include "backup/closing/order.h"
 #include "backup/kinship.h"
 #include "backup/list/following.h"
@@ -32,8 +33,10 @@ void startFromBase(Planner& run) {
   for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable}) {
     run.stage.tables[id] = tableOf(run.context.base(run.state).tables, id);
   }
-  if (run.state.mode == BackupMode::kLog)
-    run.stage.tables[kUnseenTable] = tableOf(run.context.base(run.state).tables, kUnseenTable);
+  if (const Table unseen = tableOf(run.context.base(run.state).tables, kUnseenTable);
+      run.state.mode == BackupMode::kLog && TableReader(run.cache, unseen).scan({}).row() != nullptr) {
+    run.stage.tables[kUnseenTable] = unseen;
+  }
   keepLateHints(run);
   beginOrder(run);
   run.state.walk_began = run.context.services.clock();
@@ -44,6 +47,7 @@ void prepareNewWalk(Planner& run, const std::string& reason) {
   forgetSavedFiles(run.stage);
   state.rescan_reason = reason;
   state.relist = {};
+  beginLook(run);
   state.rolling.due = state.rolling.looking = {};
   state.repairs = 0;
   state.gave_up_contents = false;
@@ -93,19 +97,25 @@ void openBackupRun(Planner& run) {
     if (catalog_damaged || !same_ids) state.base.reset();
   }
   const bool full = !state.base || (parameters.full && !resume.full_goes_on);
-  state.closing = {.must_finish_walk = !full && resume.rescan_cut_short, .source = context.source.info()};
+  state.closing = {.has_deadline = parameters.has_deadline, .source = context.source.info()};
+  const bool may_go_on = !full && parameters.has_deadline && resume.rules == describeRules(parameters) &&
+                         context.base(state).facts.revision >= kNamesRevision;
+  openLook(run, resume, may_go_on);
   const Snapshot& base = context.base(state);
   state.base_stamp = base.stamp;
   run.stage.stamp = std::max(run.stage.stamp, base.stamp + 1);
 
   std::optional<std::string> reason = reasonToWalk(parameters, resume);
+  if (state.closing.goes_on) reason = "it goes on with the rescan of an earlier night";
   if (!reason && state.base && base.facts.revision < kNamesRevision)
     reason = "the last snapshot was made by an older release, and may lack names";
   if (!reason && !full && parameters.changes) reason = flawOfList(run);
   // A lasting log would fill up on the nights that follow a list.
   const ChangeLog* log = context.source.changeLog();
   const bool uses_log = !parameters.changes || ((reason || full) && log != nullptr && !log->persistent());
-  const std::optional<std::string> no_log = uses_log ? openLogs(context, state) : std::nullopt;
+  const std::optional<std::string> no_log =
+      uses_log && !state.closing.goes_on ? openLogs(context, state) : std::nullopt;
+  if (state.logged && !no_log && !parameters.changes && goesOnFromLog(run, resume, may_go_on)) reason.reset();
   if (!reason) reason = no_log;
   const BackupMode following = parameters.changes ? BackupMode::kList : BackupMode::kLog;
   state.mode = full ? BackupMode::kFull : reason ? BackupMode::kRescan : following;
@@ -114,6 +124,7 @@ void openBackupRun(Planner& run) {
   if (full) reason = !state.logged && keeps_log ? no_log : std::nullopt;
   if (state.rescan_reason.empty()) state.rescan_reason = reason.value_or("");
   if (state.mode != BackupMode::kLog) tables[kReusableTable] = tableOf(base.tables, kObjectsTable);
+  if (state.mode != BackupMode::kLog && !state.closing.goes_on) beginLook(run);
   startFromBase(run);
   openRolling(run, resume.turns);
   openRereading(run, full);

@@ -30,23 +30,28 @@ bool isOwed(const ObjectRecord& record, uint64_t stamp, const RereadState& state
 
 std::optional<Handle> locate(Walk& walk, PathFinder& finder, ObjectId id, const Place& place) {
   if (walk.source.info().trust.opensById()) return walk.source.handleAt(id, place, {});
-  const std::optional<Bytes> above = walk.catalog.path(place.parent);
-  if (!above || !finder.goTo(*above).name.empty()) return std::nullopt;
-  FileType type = FileType::kUnknown;
-  std::optional<Handle> found = finder.findBeyond(*above + (above->empty() ? "" : "/") + place.name, type);
-  return found && found->id == id ? found : std::nullopt;
+  return finder.find(id, place);
 }
 
 void findOwed(Walk& walk, const KeyRange& range, Step& step) {
   if (hasNoTimeToReread(walk)) return step.count(kRereadsLeftCounter);
   if (spawnPartitions(walk.catalog.objects, range, finding(walk.source.info().width), step)) return;
   PathFinder finder(walk);
+  std::vector<FileTask> files;
+  ObjectId directory;
   for (Cursor rows = walk.catalog.objects.scan(range); rows.row(); rows.next()) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
     if (key.part != ObjectPart::kRecord) continue;
     const ObjectRecord record = decodeRecord(rows.row()->value);
     if (!isOwed(record, rows.row()->stamp, walk.state.reread) || walk.isKept(key.id)) continue;
     const std::vector<Place> places = walk.catalog.places(key.id, 1);
+    // To find all paths before any file is read could take the night. What is spawned first runs last.
+    if (!walk.source.info().trust.opensById() && !places.empty() &&
+        std::exchange(directory, places[0].parent) != places[0].parent && !files.empty()) {
+      step.spawn(
+          makeTask(RereadTask::kFind, KeyRange{idKey(key.id), range.to}, finding(walk.source.info().width).weight));
+      break;
+    }
     std::optional<Handle> handle = places.empty() ? std::nullopt : locate(walk, finder, key.id, places[0]);
     if (!handle && hasNoTimeToReread(walk)) return step.count(kRereadsLeftCounter);
     // One that has moved since the walk is left to a later night.
@@ -57,8 +62,9 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
     FileTask file{{std::move(*handle), kAddUnknown}, FileType::kRegular, record.attributes.size};
     file.alone = true;
     file.reading = FileTask::kSpare;
-    spawnFile(walk, file, step);
+    files.push_back(std::move(file));
   }
+  for (const FileTask& file : files) spawnFile(walk, file, step);
 }
 
 }  // namespace

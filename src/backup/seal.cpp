@@ -214,8 +214,9 @@ void stageSnapshot(Planner& run) {
   }
   storePackTable(context.repository.store(), context.repository.sealer(), context.services.run,
                  tableOf(stage.tables, kPackPlacesTable));
-  if (run.has(kKeptTable)) snapshot.tables[kKeptTable] = stage.tables[kKeptTable];
-  if (run.has(kPendingTable)) snapshot.tables[kPendingTable] = stage.tables[kPendingTable];
+  for (const TableId id : {kPendingTable, kKeptTable, kUnlookedTable, kKeptNamesTable}) {
+    if (run.has(id)) snapshot.tables[id] = stage.tables[id];
+  }
   state.result = context.repository.stageManifest(snapshot);
   // What is left are the reports that the run has dealt with.
   std::erase_if(stage.tables[kDamagedTable],

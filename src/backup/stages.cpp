@@ -6,6 +6,7 @@
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/logs.h"
 #include "backup/closing/closing.h"
+#include "backup/closing/look.h"
 #include "backup/closing/order.h"
 #include "backup/damage.h"
 #include "backup/last_copies.h"
@@ -89,16 +90,19 @@ const Row kStages[] = {
                                 .jumps = {{hasDamagedBase, "open"}}},
   {.id = "open/suspects",       .shown = "open", .due = hasDamageAndBase, .plan = planSuspectContents},
   {.id = "open/heirs",          .shown = "open", .due = has<kSuspectContentsTable>, .drains = {kSuspectContentsTable},
-                                .plan = planFindingHeirs, .jumps = {{fromList, "list/carry"}, {nullptr, "walk/tree"}}},
+                                .plan = planFindingHeirs, .jumps = {{fromList, "list/carry"}, {nullptr, "walk/mark all"}}},
   {.id = "open/after a miss",   .shown = "open", .plan = startOverAfterMiss, .jumps = {{nullptr, "open/merge"}}},
   {.id = "open/after a gap",    .shown = "open", .plan = startOverAfterGap, .jumps = {{nullptr, "open/merge"}}},
   {.id = "open/after the seal", .shown = "open", .plan = startOverAfterFailedSeal},
   {.id = "open/merge",          .shown = "open", .reads = {kCatalog}, .plan = mergeReusable, .repeats = true},
 
   // A full run or a rescan walks. A run from the log only reads again what was found damaged.
+  {.id = "walk/mark all",       .shown = "walk", .due = marksAllUnseen, .reads = {kCatalog}, .plan = planMarkingAll},
+  {.id = "walk/find owed",      .shown = "walk", .due = goesOn, .reads = {kCatalog}, .plan = planFindingOwed},
   {.id = "walk/tree",           .shown = "walk", .due = walks, .plan = planWalk, .chores = kRounds},
   {.id = "walk/flatten",        .shown = "walk", .due = lacksBase, .plan = flattenCatalog, .repeats = true},
   {.id = "walk/damaged",        .shown = "walk", .due = fromLog, .plan = planStoreAgain, .chores = kReading,
+                                .finish = endLooking,
                                 .jumps = {{walkWasCutShort, "open/after a gap"}, {fromLog, "walk/mend"}}},
   {.id = "walk/later",          .shown = "walk", .chores = kPostponedWork,
                                 .jumps = {{walkWasCutShort, "open/after a gap"}}},
@@ -108,8 +112,8 @@ const Row kStages[] = {
                                 .reads = {kCatalog, kUnlistedTable, kWalkedTable}, .plan = planBelowUnlisted,
                                 .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
-                                .chores = kReadingAndTidying,
-                                .jumps = {{walkWasCutShort, "open/after a gap"}, {isFrozen, "reread"},
+                                .chores = kReadingAndTidying, .finish = endWalking,
+                                .jumps = {{walkWasCutShort, "open/after a gap"}, {isFrozen, "reread"}, {goesOn, "reread"},
                                           {lacksLog, "relist/owed files"}}},
 
   // With a log: the catch-up (docs/churn.md).
@@ -124,6 +128,8 @@ const Row kStages[] = {
                                 .drains = {kDirtyPlaces}, .plan = planJoin<CatchUpTask::kJoinNames>,
                                 .chores = kReading},
   {.id = "catch-up/later",      .shown = "refreshing", .chores = kPostponedWork},
+  {.id = "catch-up/passed",     .shown = "refreshing", .due = mayHavePassedUnseen, .reads = {kCatalog, kUnseenTable},
+                                .plan = planTakingPassed, .chores = kReading},
   {.id = "catch-up/share",      .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
                                 .chores = kReading, .repeats = true, .finish = endShare},
   {.id = "catch-up/read late",  .shown = "reading logs", .plan = readLateRecords,
@@ -220,8 +226,9 @@ const Row kStages[] = {
   {.id = "relist/unproved root", .shown = "settling", .due = namedNoRestless, .plan = planListingRoot},
 
   {.id = "reread",              .shown = "walk", .due = owesRereads, .reads = {kCatalog}, .plan = planRereads,
-                                .chores = kReadingAndTidying},
+                                .chores = kReadingAndTidying, .finish = endFollowingChanges},
 
+  {.id = "seal/look",           .shown = "seal", .due = leftLookUnproved, .plan = planMarkingLook},
   {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},
                                 .plan = planLastCopies},

@@ -56,6 +56,7 @@ struct BackupResume {
   std::optional<Turns> turns;
   bool rescan_cut_short = false;  // the run closed before it had looked at all that its base held
   bool full_goes_on = false;      // the run was a --full one, and has left work for the next
+  Look look;
 };
 
 struct BackupState {

@@ -16,6 +16,11 @@ constexpr TableId kRevisitTable = 3;
 constexpr TableId kUnseenTable = 4;
 // The hints of a list that may be younger than the view that was read (backup/list/following.h).
 constexpr TableId kLateHintsTable = 5;
+// What a look without a lasting log has left (backup/closing/look.h): the id of a directory, for all below it, or the
+// nameKey() of any other entry. The values are empty.
+constexpr TableId kUnlookedTable = 13;
+// nameKey() -> (empty): the names that such a look has seen gone, and that objects have kept (backup/last_places.h).
+constexpr TableId kKeptNamesTable = 12;
 // id -> encode(Pending): objects that a run closed before it had read or listed them.
 constexpr TableId kPendingTable = 7;
 constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 13
@@ -80,6 +85,10 @@ constexpr TableId kOwedTable = 57;
 constexpr TableId kLargeFilesTable = 58;
 constexpr TableId kTurnsTable = 59;
 constexpr TableId kLastPendingTable = 60;
+// The last snapshot's, in a run that goes on with its look.
+constexpr TableId kLastUnlookedTable = 61;
+constexpr TableId kLastNotesTable = 63;
+constexpr TableId kLastKeptNamesTable = 51;
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
 // id -> (empty): directories below which the exclude rules must be applied again, or whose cache tag has changed.
 constexpr TableId kMovedDirectories = kFirstCatchUpTable;

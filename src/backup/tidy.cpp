@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "backup/walk/sightings.h"
+#include "backup/walk/unseen.h"
 #include "base/fiber.h"
 
 namespace sheaf {
@@ -195,6 +196,10 @@ void Tidier::drop(ByteView task, Step& step) {
 }
 
 void Tidier::dropRows(ObjectId id, const KeyRange& range, const std::vector<uint64_t>& keep_attempts, Step& step) {
+  if (range.contains(recordKey(id))) {
+    forgetKept(walk_, id, step);
+    forgetUnseen(walk_, id, kRescan, step);
+  }
   size_t count = 0;
   for (Cursor rows = catalog_.objects.scan(range); rows.row(); rows.next()) {
     const ByteView key = rows.row()->key;
@@ -284,6 +289,7 @@ void Tidier::trimNames(ObjectId id, Step& step) {
   for (auto& [cost, place] : judge_.rank(id)) {
     if (!unseen.contains(place)) places.push_back(std::move(place));
   }
+  if (file && keepsAllNames(walk_, id, *record, places.size(), places.size() + unseen.size(), step)) return;
   size_t keeps = id == catalog_.root ? 0 : 1;
   // Such a count may be older than some of the names that were seen.
   if (file && (record->attributes.links > 1 || record->old || record->data == ObjectRecord::kMissing))

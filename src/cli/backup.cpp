@@ -2,6 +2,7 @@
 #include <filesystem>
 #include <regex>
 
+#include "backup/closing/look.h"
 #include "backup/log_lag.h"
 #include "backup/program.h"
 #include "base/retry.h"
@@ -87,6 +88,14 @@ Exit reportNoRun(Session& session, const BackupParameters& parameters, const std
   return printBackupSummary(session, report, parameters.name, {}, {});
 }
 
+bool leavesTimeToLookAgain(const RunReport& report, const Options& options) {
+  const std::string& stop_at = options.runner.stop_at;
+  // A list cannot be read from the standard input twice.
+  if (report.run.state != Run::kClosed || stop_at.empty() || options.changes.file == "-") return false;
+  const Duration left = timeUntil(stop_at);
+  return left > lengthOfNight(stop_at) / 3 && isWorthAnotherLook(decode<BackupState>(report.run.result), left);
+}
+
 Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper& views) {
   BackupParameters& parameters = options.parameters;
   std::unique_ptr<Source> source;
@@ -111,7 +120,21 @@ Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper
     warn(fmt::format("resuming the run that began at {}", formatLocalTime(opened.run.started)));
     if (limits != options.limits.over({})) warn("the run keeps its caps; `sheaf limit` shows and changes them");
   }
-  const RunReport report = runner.drive(opened.run);
+  RunReport report = runner.drive(opened.run);
+  if (leavesTimeToLookAgain(report, options)) {
+    const SnapshotInfo made = decode<BackupState>(report.run.result).result;
+    if (!session.quiet && !session.json) {
+      warn(fmt::format("snapshot {} has the tree as of {}; the rest of the night goes to what has changed since",
+                       made.id, formatLocalTime(made.time())));
+    }
+    parameters.started = wallClock();
+    parameters.full = false;
+    const auto open_next = [&] { opened = openBackupRun(session, runner, *source, parameters, options.changes); };
+    if (!unlessStopped(session, options.runner.stop_at, kOvertime, open_next)) {
+      applyLimits(runner.workspace(), opened, options.limits);
+      report = runner.drive(opened.run);
+    }
+  }
   if (report.run.state == Run::kClosed && !session.quiet &&
       decode<BackupState>(report.run.result).result.mode == BackupMode::kFull) {
     warnOfIdlePatterns(decode<BackupParameters>(opened.run.parameters).excludes, report.run.counters);

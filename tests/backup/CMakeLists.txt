@@ -1,1 +1,1 @@
-sheaf_test(backup sheaf_test_support)
+sheaf_test(backup sheaf_test_support sheaf_upkeep)

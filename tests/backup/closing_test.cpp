@@ -46,11 +46,11 @@ class Untouched {
   }
 
   // Being pending excuses no file from having the copy that it had.
-  void checkCopies(const SnapshotRows& before, const SnapshotRows& rows, const SnapshotInfo& info) const {
+  void checkCopies(const SnapshotRows& before, const SnapshotRows& rows, const SnapshotInfo& info, bool logged) const {
     for (const auto& [id, file] : files_) {
       if (!before.contents.contains(id) || rows.contents.contains(id)) continue;
       const bool carried = file.ways.size() != file.first_ways;
-      if (!filesystem_.options.logged && carried) continue;
+      if (!logged && carried) continue;
       // A rescan takes a file that another has replaced for one that an editor has saved over, and leaves what moves
       // behind it to the log. The snapshot must then have `forget` keep the one before.
       const Place& last = *before.backlinks.at(id).begin();
@@ -100,12 +100,16 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
   change(filesystem, kGrowingMix, 20 + random() % 150);
   const uint64_t churn_percent = std::array{0, 3, 30}[random() % 3];
   std::optional<SnapshotRows> before;
+  // Without a lasting log, the nights of one look are judged as one run.
+  std::optional<Oracle> watcher;
+  std::optional<Untouched> files;
+  bool goes_on = false;
   for (int number = 0; number < 6 && !testing::Test::HasFailure(); ++number) {
     SCOPED_TRACE(testing::Message() << "night " << number);
     Night::Plan plan{.begin = random() % 150, .loses_source = random() % 8 == 0};
     plan.hurry = plan.begin + random() % 60;
-    const Oracle oracle(filesystem);
-    Untouched untouched(filesystem);
+    const Oracle& oracle = goes_on ? *watcher : watcher.emplace(filesystem);
+    Untouched& untouched = goes_on ? *files : files.emplace(filesystem);
     Night night(site, plan);
     const SnapshotInfo info = night.run([&] {
       if (random() % 100 >= churn_percent) return;
@@ -119,16 +123,22 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
     EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::Not(testing::HasSubstr("audit")));
     const SnapshotRows rows(site.repository, info);
     EXPECT_EQ(info.verdict == Verdict::kIncomplete, std::ranges::any_of(rows.notes, &Note::isPending));
-    untouched.check(rows, filesystem.options.logged);
-    if (before) untouched.checkCopies(*before, rows, info);
+    const bool logged = filesystem.options.logged && !goes_on;
+    untouched.check(rows, logged);
+    if (before) untouched.checkCopies(*before, rows, info, logged);
+    goes_on = decode<BackupResume>(site.repository.load(info).resume).look.open;
     before = rows;
     incomplete += info.verdict == Verdict::kIncomplete;
-    change(filesystem, kEvenMix, random() % 20);
+    for (uint64_t changes = random() % 20; changes > 0; --changes) {
+      filesystem.change(kEvenMix);
+      untouched.look();
+    }
     // What takes the source away also closes its files.
     if (filesystem.options.logged && (plan.loses_source || random() % 8 == 0)) filesystem.dropReaders(0);
     site.parameters.first = random() % 3 == 0 ? std::vector<Bytes>{"a/b", "c"} : std::vector<Bytes>{};
     site.parameters.rescan = random() % 12 == 0;
   }
+  watcher.reset();
   backUp(site);
 }
 

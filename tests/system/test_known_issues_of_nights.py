@@ -28,14 +28,6 @@ def published_short_night(repo, source, *options):
     return wait_until(lambda: (summary := short_night(repo, source, *options))["snapshot"] and summary, "a snapshot")
 
 
-@known_issue("a rescan that is longer than the window leaves nights without a snapshot")
-def test_each_short_night_of_a_long_rescan_has_a_snapshot(repo, tmp_path):
-    make_many(tmp_path / "source", 20, 50)
-    repo.backup(tmp_path / "source", *JOBS, AS_ANY_USER)
-    published_short_night(repo, tmp_path / "source", AS_ANY_USER)
-    assert any(short_night(repo, tmp_path / "source", AS_ANY_USER)["snapshot"] for _ in range(2))
-
-
 @needs_root
 @known_issue("a short first night on a new filesystem lacks what lies in its pending directories")
 def test_a_short_night_on_a_new_filesystem_keeps_what_was_saved(repo, owned):

@@ -3,6 +3,8 @@
 #include <set>
 
 #include "backup/catchup/worker.h"
+#include "backup/walk/unseen.h"
+#include "backup/walk/write.h"
 
 namespace sheaf {
 namespace {
@@ -85,6 +87,7 @@ void follow(CatchUpTools& tools, Departure& departure, Step& step) {
 std::vector<Departure> joinDepartures(CatchUpTools& tools, Rows rows, Step& step) {
   std::vector<Departure> departures;
   std::set<ObjectId> parents;  // that known objects have left
+  std::vector<std::pair<Departure, ObjectRecord>> unlooked;
   std::optional<Cursor> objects;
   for (const Rows group : groupById(rows)) {
     Departure departure{keyId(group[0].key)};
@@ -109,6 +112,7 @@ std::vector<Departure> joinDepartures(CatchUpTools& tools, Rows rows, Step& step
         noteSummary(step, departure.id, readSummary(*objects, *record));
         // Its row may no longer lie below the moved ancestor that it will be settled under.
         tools.notePathChanged(departure.id, record->attributes.type, step);
+        if (isUnlooked(tools.walk, departure.id)) unlooked.emplace_back(departure, *record);
       }
     }
     if (known) {
@@ -117,6 +121,15 @@ std::vector<Departure> joinDepartures(CatchUpTools& tools, Rows rows, Step& step
       departures.push_back(std::move(departure));
     }
   }
+  // It has left before the look came to it, and will be given its place back.
+  tools.fanOut(unlooked.size(), [&](size_t i) {
+    const auto& [departure, record] = unlooked[i];
+    const FileType type = record.attributes.type;
+    const Bytes rules = type == FileType::kDirectory ? tools.ruleState(departure.places[0]) : Bytes();
+    step.count(kFollowedCounter);
+    if (!visitObject(tools.walk, {departure.id, type, &record, rules}, step))
+      skipObject(tools.walk, {{{departure.id}, kAddUnknown}, type}, {Outcome::kDeleted}, {}, step);
+  });
   const std::vector<ObjectId> left(parents.begin(), parents.end());
   tools.fanOut(left.size(), [&](size_t i) {
     if (isDead(tools, left[i]) && !tools.catalog.record(left[i])) keepDeadParent(left[i], step);

@@ -73,7 +73,7 @@ std::optional<NameRow> admit(CatchUpTools& tools, const DirtyPlace& dirty, NameR
     listIfUsersHide(tools, dirty, row, step);
     return row;
   }
-  if (same) return dirty.old;
+  if (same) return readIfKept(tools, dirty.place, row.id, step) ? dirty.old : std::nullopt;
   const std::optional<Arrival> arrival = arrivalOf(tools.table(kArrivals), row.id);
   if (const std::optional<FileType> type = knownType(tools, row.id, arrival)) {
     if (!readIfKept(tools, dirty.place, row.id, step)) return std::nullopt;

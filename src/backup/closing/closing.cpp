@@ -1,6 +1,7 @@
 #include "backup/closing/closing.h"
 
 #include "backup/catchup/catch_up.h"
+#include "backup/closing/look.h"
 #include "backup/closing/order.h"
 #include "backup/relist/proof.h"
 #include "backup/relist/tasks.h"
@@ -15,6 +16,7 @@ using Calls = ClosingSource::Calls;
 constexpr std::string_view kClosingCounter = "closing";
 constexpr std::string_view kHurriedCounter = "closing_at_once";
 constexpr std::string_view kCutWalkCounter = "closing_in_walk";
+constexpr std::string_view kCutWorkCounter = "closing_in_work";
 constexpr std::string_view kDroppedCounter = "closing_dropped";
 
 bool isOneOf(const Task& task, std::initializer_list<AnyKind> kinds) {
@@ -66,7 +68,7 @@ Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& sta
 }
 
 void Closer::windDown(WindDown level) {
-  if (level <= level_ || (state_.closing.must_finish_walk && walksTheTree(state_) && !source_.gone())) return;
+  if (level <= level_) return;
   level_ = level;
   // What puts names in their places goes on for as long as there is time. Passes prove nothing of a tree in part,
   // and a move among the old names of an unfinished rescan could close a cycle.
@@ -88,6 +90,7 @@ void Closer::account(const Task& task, Step& step) const {
   if (!closing()) return;
   step.count(level_ == WindDown::kAtOnce ? kHurriedCounter : kClosingCounter);
   if (walksTheTree(state_) || scansCatalog(task, state_)) step.count(kCutWalkCounter);
+  if (state_.in("walk")) step.count(kCutWorkCounter);
   if (leavesUnproved(task)) step.count(kDroppedCounter);
 }
 
@@ -103,14 +106,18 @@ bool cutRescanShort(const Planner& run) {
   return run.state.walksOverRows() && counter(run.stage.counters, kCutWalkCounter) > 0;
 }
 
+bool leftWork(const Planner& run) { return counter(run.stage.counters, kCutWorkCounter) > 0; }
+
 bool leftTreeUnproved(Planner& run) {
-  return run.state.closing.blind || counter(run.stage.counters, kDroppedCounter) > 0 || leftFullUnfinished(run);
+  return run.state.closing.blind || counter(run.stage.counters, kDroppedCounter) > 0 || leftFullUnfinished(run) ||
+         (goesOn(run) && leftWork(run));
 }
 
 void planMarkingTree(Planner& run) { run.stage.tasks.push_back(makeTask(ClosingTask::kMarkTree, true)); }
 
 void addClosingTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(ClosingTask::kMarkTree, walk, markTree);
+  addLookTasks(kinds, walk);
   kinds.add(ClosingTask::kFirst, walk, runFirst);
   kinds.add(ClosingTask::kPostponed, walk, runPostponed);
   kinds.add(ClosingTask::kQueue, walk, runQueueing);

@@ -42,6 +42,8 @@ class Closer {
 // A gap makes a run start over, unless it is closing. It then goes on without the log, and the next run rescans.
 bool gapStartsOver(Planner& run);
 bool cutRescanShort(const Planner& run);
+// Whether it began to close before it had come to the end of what is owed.
+bool leftWork(const Planner& run);
 bool leftTreeUnproved(Planner& run);
 void planMarkingTree(Planner& run);
 

@@ -1,5 +1,6 @@
 #include "backup/closing/order.h"
 
+#include "backup/closing/look.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
@@ -38,6 +39,12 @@ void takeOwed(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
   const std::optional<Previous> previous = walk.previous(id);
   if (!previous) return;
   const Attributes& last = previous->record.attributes;
+  if (walk.state.closing.goes_on && last.type == FileType::kDirectory)
+    return spawnOwedDirectory(walk, id, urgency, step);
+  // Tonight's look has read it.
+  if (walk.state.closing.goes_on && !previous->record.old && previous->record.data != ObjectRecord::kMissing) return;
+  // The look comes to it.
+  if (walk.state.closing.look.marked && walk.isKept(id)) return;
   // Its note still stands.
   if (!walk.source.allows(ClosingSource::Calls::kAll)) {
     if (last.type == FileType::kDirectory) step.count(kPendingNamesCounter);
@@ -45,12 +52,14 @@ void takeOwed(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
   }
   FileTask file{.node = {{id}, kAddUnknown}, .type = last.type, .size = last.size, .alone = true, .counts = true};
   file.node.urgency = urgency;
+  file.unlocated = walk.state.closing.goes_on;
   if (last.type == FileType::kDirectory || last.type == FileType::kUnknown) {
     const bool by_path = walk.filter.rules().dependsOnPath();
     file.node.rules = walk.filter.stateAt(by_path ? walk.catalog.path(id).value_or("") : "");
     file.node.policy = kFillIn;
   }
-  const bool large = last.type == FileType::kRegular && (last.size > kChunkBytes || previous->record.unfinished);
+  // A linked file can be pending anew each night, until the directories have been listed (backup/names.h).
+  const bool large = waitsForTurn(previous->record) || file.unlocated;
   // If it has changed today, it waits already.
   if (large && !urgency.first && walk.table(kLargeFilesTable).get(idKey(id))) return;
   if (!large || !postponeLargeFile(walk, file, last, false, step)) spawnFile(walk, file, step);
@@ -86,6 +95,8 @@ void beginOrder(Planner& run) {
   run.stage.tables[kLastPendingTable] = pending;
   if (run.state.mode == BackupMode::kLog) run.stage.tables[kOwedTable] = pending;
   ClosingState& closing = run.state.closing;
+  run.stage.tables[kLastUnlookedTable] =
+      closing.goes_on ? tableOf(run.context.base(run.state).tables, kUnlookedTable) : Table{};
   closing.first = run.context.parameters.first;
   closing.first_taken = closing.first.empty();
   closing.turns = 0;
@@ -93,6 +104,10 @@ void beginOrder(Planner& run) {
   // In a first walk all directories are new.
   closing.postponing =
       run.state.base || !closing.first.empty() ? ClosingState::kListingsToo : ClosingState::kLargeFiles;
+}
+
+bool waitsForTurn(const ObjectRecord& record) {
+  return record.attributes.type == FileType::kRegular && (record.attributes.size > kChunkBytes || record.unfinished);
 }
 
 bool isUrgent(Walk& walk, const Place& place) { return urgencyAt(walk, place).any(); }
@@ -114,11 +129,16 @@ bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step
     return true;
   }
   if (!hasRows(walk.tables, kLastPendingTable) || !walk.table(kLastPendingTable).get(idKey(id))) return false;
-  if (walk.state.mode == BackupMode::kLog) return true;  // kOwedTable has it
-  // A rescan must have looked at all that the catalog holds before it may close.
-  if (hasEntries(walk, id)) return false;
-  step.put(kOwedTable, idKey(id), encode(Owed{.listing = listing}));
+  const bool from_log = walk.state.mode == BackupMode::kLog;
+  if (from_log && !walk.hasUnseenEntries(id)) return true;  // kOwedTable has it
+  // A rescan first looks at what the catalog holds.
+  if (!from_log && hasEntries(walk, id)) return false;
+  oweListing(id, listing, step);
   return true;
+}
+
+void oweListing(ObjectId id, const std::optional<ListTask>& listing, Step& step) {
+  step.put(kOwedTable, idKey(id), encode(Owed{.listing = listing}));
 }
 
 bool takesPostponedWork(const BackupState& state) { return state.cursor.row.ends_with("/later"); }

@@ -8,7 +8,18 @@
 
 namespace sheaf {
 
-enum class ClosingTask : uint8_t { kMarkTree = kFirstClosingKind, kFirst, kPostponed, kQueue, kTurn };
+enum class ClosingTask : uint8_t {
+  kMarkTree = kFirstClosingKind,
+  kFirst,
+  kPostponed,
+  kQueue,
+  kTurn,
+  kLookOn,
+  kFindOwed,
+  kCopyUnlooked,
+  kTakeDirectory,
+  kMarkLook
+};
 
 // Once the run's mode and base are known.
 void beginOrder(Planner& run);
@@ -17,6 +28,9 @@ void beginOrder(Planner& run);
 bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step);
 bool postponeLargeFile(Walk& walk, const FileTask& file, const Attributes& attributes, bool outdated, Step& step);
 
+bool waitsForTurn(const ObjectRecord& record);
+// For after the look. Without `listing`, it is a directory or a file that an earlier night has left.
+void oweListing(ObjectId id, const std::optional<ListTask>& listing, Step& step);
 // Whether --first names that place, or something above or below it.
 bool isUrgent(Walk& walk, const Place& place);
 Urgency urgencyBelow(const Walk& walk, const Node& parent, ByteView name);

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "backup/closing/closing.h"
+#include "backup/closing/look.h"
 #include "backup/tidy.h"
 
 namespace sheaf {
@@ -47,11 +48,12 @@ void describePending(Planner& run, SnapshotInfo& info, BackupResume& resume) {
   }
   info.pending_bytes = ByteSum{swept(kPendingBytes), swept(kPendingBytesHigh)}.value();
   if (run.state.closing.blind) resume.logs.clear();
+  describeLook(run, info, resume);
   if (info.pending == 0) return;
   info.verdict = Verdict::kIncomplete;
   const bool dropped = !run.state.base || counter(counters, kDroppedObjectsCounter) > 0;
-  info.supersedes = !dropped || !leftNamesPending(counters, run.state);
-  resume.rescan_cut_short = cutRescanShort(run);
+  info.supersedes &= !dropped || !leftNamesPending(counters, run.state);
+  resume.rescan_cut_short |= cutRescanShort(run);
   resume.full_goes_on = run.context.parameters.full;
 }
 

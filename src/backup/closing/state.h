@@ -7,6 +7,20 @@
 
 namespace sheaf {
 
+// A rescan that may take several nights (backup/closing/look.h). Snapshots store it, so fields may only be appended.
+struct Look {
+  Time began;
+  Time date;              // of its snapshots
+  uint64_t stamp = 0;     // rows up to this are older
+  bool open = false;      // the next night goes on with it, without a log
+  bool marked = false;    // or from the log: kUnseenTable has what is left
+  bool restless = false;  // some directory had changed between its beginning and its turn
+  bool was_cut = false;   // a night has ended before all that was saved had been looked at
+  bool found_changes = false;
+  int64_t spent_ms = 0;   // on that
+  int64_t worked_ms = 0;  // on what is owed, since then
+};
+
 struct ClosingState {
   // What the run sets aside for later rows. It only ever becomes less.
   enum Postponing : uint8_t { kNothing, kLargeFiles, kListingsToo };
@@ -14,10 +28,14 @@ struct ClosingState {
   std::vector<Bytes> first;  // BackupParameters::first
   bool first_taken = false;  // what had been postponed of those has been
   uint32_t turns = 0;        // that the large files have had
-  // The last night was spent on a rescan that did not end. To close in the same place again would gain nothing.
-  bool must_finish_walk = false;
+  bool has_deadline = false;
   bool blind = false;  // it closes without the change log
   SourceInfo source;   // for closing without the source
+  Look look;
+  bool goes_on = false;     // without a log, from where the last night's look ended
+  bool marks_all = false;   // as unseen, for a look from the log
+  uint64_t walk_stamp = 0;  // at the end of the walk
+  Time look_ended;
 };
 
 // A row of kPendingTable. Snapshots store it, so fields may only be appended.

@@ -99,7 +99,8 @@ void runTurn(Walk& walk, const Turn& turn, Step& step) {
     const uint64_t weight = Decoder(key.substr(kGroupBytes)).fixed64();
     const auto large = decode<LargeFile>(rows.row()->value);
     if (!walk.source.allows(ClosingSource::Calls::kAll)) {
-      skipObject(walk, large.file, kPostponed, large.attributes, step);
+      // One that tonight has not met has its note still.
+      if (!large.file.unlocated) skipObject(walk, large.file, kPostponed, large.attributes, step);
     } else if (weight <= allowed - spent) {
       // Waiting lets a file in sooner, but its group pays for all of its bytes.
       if (allowed != UINT64_MAX) spent += std::min(large.attributes.size, allowed - spent);

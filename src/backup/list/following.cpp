@@ -237,7 +237,8 @@ void keepLateHints(Planner& run) {
 
 void describeList(const Planner& run, RunFacts& facts) {
   const BackupParameters& parameters = run.context.parameters;
-  if (!parameters.changes) return;
+  // A look of several nights lacks what tonight's list names.
+  if (!parameters.changes || run.state.closing.goes_on) return;
   facts.list_token = parameters.changes->next;
   const bool lost_hints = readsView(run) && !parameters.changes->hints.empty() && !run.has(kLateHintsTable);
   facts.late_token = lost_hints || (!parameters.view.path.empty() && parameters.changes->from.empty());

@@ -4,6 +4,7 @@
 #include "backup/relist/kept.h"
 #include "backup/relist/proof.h"
 #include "backup/relist/tasks.h"
+#include "backup/walk/paths.h"
 
 namespace sheaf {
 namespace {
@@ -178,6 +179,7 @@ std::vector<ObjectId> droppedDirectories(Walk& walk, const KeyRange& range, AnyK
 }
 
 Found findAt(Walk& walk, ObjectId id, const Place& place) {
+  if (walk.state.closing.goes_on) return {PathFinder(walk).find(id, place)};
   const std::vector<DirectoryVisit> visits = visitsOf(walk, place.parent);
   Found found{.directory_lost = !visits.empty()};
   for (const DirectoryVisit& visit : visits) {

@@ -139,8 +139,16 @@ void settleFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord record, 
   if (std::ranges::count(sightings, true, &Sighting::current) > links) links = confirm(walk, id, links, sightings);
   const std::set<Place> unseen = sightings.size() > links ? judge.unseen(id) : std::set<Place>{};
   for (Sighting& each : sightings) each.listed = !unseen.contains(each.place);
-  std::ranges::sort(sightings, std::greater(), [](const Sighting& each) {
-    return std::tuple(each.confirmed, each.listed, each.current, each.confirmed ? ~each.stamp : each.stamp);
+  const auto is_seen = [&](const Sighting& each) {
+    const bool tonight = !walk.state.closing.goes_on || each.stamp > walk.state.base_stamp;
+    return each.confirmed || (each.current && each.listed && tonight);
+  };
+  const size_t current = std::ranges::count(sightings, true, &Sighting::current);
+  const bool keeps_all = keepsAllNames(walk, id, record, std::ranges::count_if(sightings, is_seen), current, step);
+  if (keeps_all) links = current;
+  std::ranges::sort(sightings, std::greater(), [&](const Sighting& each) {
+    return std::tuple(each.confirmed, keeps_all ? each.current : is_seen(each), each.listed, each.current,
+                      each.confirmed ? ~each.stamp : each.stamp);
   });
   const Claim::Rank rank = record.data == ObjectRecord::kMissing ? Claim::kWithoutContents : Claim::kFile;
   for (size_t i = 0; i < sightings.size(); ++i) {
@@ -154,7 +162,7 @@ void settleFile(Walk& walk, NameJudge& judge, ObjectId id, ObjectRecord record, 
   }
   // It had more links at another time than when it was read. Its version does not show that, so the next run looks
   // again.
-  if (std::min<size_t>(links, sightings.size()) > std::max(record.attributes.links, 1U)) {
+  if (!keeps_all && std::min<size_t>(links, sightings.size()) > std::max(record.attributes.links, 1U)) {
     record.attributes.links = links;
     record.settled = false;
     step.put(kObjectsTable, recordKey(id), encodeRecord(record));

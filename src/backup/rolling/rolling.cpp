@@ -138,7 +138,8 @@ bool missedAName(Planner& run) {
 }
 
 Turns turnsAfter(const BackupState& state) {
-  return looksAtAll(state.mode) && !state.rolling.rescan_was_cut ? Turns::allAt(state.walk_began) : state.rolling.turns;
+  if (!looksAtAll(state.mode) || state.rolling.rescan_was_cut) return state.rolling.turns;
+  return Turns::allAt(state.closing.goes_on ? state.closing.look.began : state.walk_began);
 }
 
 void addRollingTasks(TaskKinds& kinds, Walk& walk) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/closing/look.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/entries.h"
 #include "backup/walk/sightings.h"
@@ -166,7 +167,9 @@ void runBatch(Walk& walk, BatchTask batch, Step& step) {
     hideEntries(id, step);
     return finishBatch(batch, step);
   }
+  if (isPostponed(outcome)) leaveEntries(walk, batch, step);
   if (!outcome.gone()) return putUnlisted(step, id, outcome.error);
+  noteRestless(walk, step);
   loseListing(walk, batch.directory, outcome, step);
   const Policy& policy = batch.directory.policy;
   for (const Entry& entry : batch.entries) {

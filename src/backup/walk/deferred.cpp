@@ -1,5 +1,6 @@
 #include "backup/walk/deferred.h"
 
+#include "backup/walk/unseen.h"
 #include "engine/partition.h"
 
 namespace sheaf {
@@ -42,6 +43,7 @@ void settleObject(Walk& walk, Cursor& rows, Step& step) {
       spawnListing(walk, {decode<Node>(value), ListTask::kStream}, step);
     } else {
       const NamesTask all{decode<Node>(value), prefixRange(idKey(id)), walk.catalog.fullyListed(id)};
+      if (all.complete) forgetUnseen(walk, id, all.directory.policy, step);
       step.spawn(makeTask(WalkTask::kCompare, all));
     }
   }

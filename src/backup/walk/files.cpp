@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/closing/look.h"
 #include "backup/reread.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/observe.h"
@@ -22,6 +23,7 @@ void spawnFile(Walk& walk, const FileTask& file, Step& step) {
 void runFile(Walk& walk, FileTask file, Step& step) {
   if (file.reading == FileTask::kSpare && hasNoTimeToReread(walk)) return step.count(kRereadsLeftCounter);
   if (file.tries > 1) sleepFor(kRetryPause * (file.tries - 1));
+  if (file.unlocated && !locateFile(walk, file, step)) return;
   const Handle& handle = file.node.handle;
   std::optional<Previous> previous =
       file.known ? walk.asPrevious(handle.id, std::move(*file.known)) : walk.previous(file.node);

@@ -41,6 +41,9 @@ void addWalkTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(WalkTask::kById, walk, runById, salvageById);
   kinds.add(WalkTask::kFindUnlisted, walk, runFindUnlisted);
   kinds.add(WalkTask::kBelowUnlisted, walk, runBelowUnlisted);
+  kinds.add(WalkTask::kMarkRoot, walk, runMarkRoot);
+  kinds.add(WalkTask::kMarkAll, walk, runMarkAll);
+  kinds.add(WalkTask::kTakePassed, walk, runTakePassed);
   kinds.add(WalkTask::kRound, walk, runRound);
 }
 

@@ -2,11 +2,13 @@
 
 #include <cmath>
 
+#include "backup/closing/look.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/decide.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/rounds.h"
 #include "backup/walk/sightings.h"
+#include "backup/walk/unseen.h"
 
 namespace sheaf {
 namespace {
@@ -48,6 +50,7 @@ class Listing {
     if (task_.part == ListTask::kNothing) return deliver();
     Outcome outcome = openDirectoryById(walk_, task_.directory.handle, directory_);
     if (outcome.ok()) outcome = read();
+    if (outcome.ok() && !left_alone_) outcome = checkStillness(walk_, task_.directory.handle, step_);
     if (left_alone_ || isCutLook(policy(), failure_.value_or(outcome))) return;
     if (outcome.code == Outcome::kStaleCookie && task_.part != ListTask::kStream) {
       // Other ranges will have put names in the catalog by then.
@@ -58,12 +61,17 @@ class Listing {
       loseListing(walk_, task_.directory, outcome, step_);
       entries_.clear();
       // A pass has the names from a listing that was better than this one.
-      shows_all_ = policy().replace_names && !policy().only_compare;
+      shows_all_ = policy().replace_names && !policy().only_compare && task_.directory.takes == Node::kAll;
+      noteRestless(walk_, step_);
     } else if (outcome.code == Outcome::kHidden) {
       hideEntries(id_, step_);
       shows_all_ = false;
     } else if (!outcome.ok()) {
       failure_ = outcome;
+    }
+    if (failure_ && isPostponed(*failure_) && policy() == kRescan) {
+      entries_.clear();
+      leaveListing(walk_, task_.directory, step_);
     }
     deliver();
   }
@@ -194,8 +202,7 @@ class Listing {
 
   void deliver() {
     if (failure_) putUnlisted(step_, id_, failure_->error);
-    const bool sees_all = isWhole() && shows_all_ && !failure_ && policy().visit_known && policy().enter_known;
-    if (sees_all && walk_.hasUnseenEntries(id_)) step_.erase(kUnseenTable, idKey(id_));
+    if (isWhole() && shows_all_ && !failure_ && !task_.spill) forgetUnseen(walk_, id_, policy(), step_);
     const bool claims = claimRanges();
     // A computed range stands for its cookies. Otherwise ranges count batches, and the last ends them all.
     const bool by_cookie = task_.part == ListTask::kRange || task_.to != kLastCookie;

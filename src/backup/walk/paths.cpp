@@ -46,6 +46,14 @@ std::optional<Handle> PathFinder::findBeyond(ByteView path, FileType& type) {
   return handle;
 }
 
+std::optional<Handle> PathFinder::find(ObjectId id, const Place& place) {
+  const std::optional<Bytes> above = walk_.catalog.path(place.parent);
+  if (!above || !goTo(*above).name.empty()) return std::nullopt;
+  FileType type = FileType::kUnknown;
+  std::optional<Handle> found = findBeyond(*above + (above->empty() ? "" : "/") + place.name, type);
+  return found && found->id == id ? found : std::nullopt;
+}
+
 const Node& PathFinder::directoryWithTag() {
   Level& level = levels_.back();
   if (!level.tag_known && walk_.filter.excludesCaches() && open().ok()) {

@@ -18,6 +18,8 @@ class PathFinder {
   Stop goTo(ByteView path);
   // What has that path, which starts with that of directory(), whatever the catalog has of the rest.
   std::optional<Handle> findBeyond(ByteView path, FileType& type);
+  // The object, if it has the path that the catalog gives that place.
+  std::optional<Handle> find(ObjectId id, const Place& place);
   // The directory that has been reached.
   const Node& directory() const { return levels_.back().node; }
   // The same with Node::cache set.

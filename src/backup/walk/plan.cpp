@@ -1,15 +1,18 @@
 #include "backup/walk/plan.h"
 
+#include "backup/closing/look.h"
+
 namespace sheaf {
 
 bool rescansById(const Planner& run) {
-  return run.state.base && canRescanById(run.context.source.info(), run.context.filter);
+  return run.state.base && !keepsPlace(run.state) && canRescanById(run.context.source.info(), run.context.filter);
 }
 
 void mergeReusable(Planner& run) { planMerges(run.stage, {kReusableTable}, kSnapshotDepth); }
 
 void planWalk(Planner& run) {
   if (run.state.logged && !run.state.base) run.state.rounds.pace = RoundsState::kLevelByLevel;
+  if (goesOn(run)) return planLookingOn(run);
   if (rescansById(run)) return planRescanById(run);
   run.stage.tasks.push_back(makeTask(WalkTask::kRoot, RootTask{run.state.firstWalk() ? kFirstWalk : kRescan}));
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/closing/look.h"
 #include "backup/walk/absences.h"
 #include "backup/walk/write.h"
 #include "engine/partition.h"
@@ -54,6 +55,7 @@ std::vector<Entry> joinNames(Walk& walk, const NamesTask& task, std::vector<Dire
   for (const Entry& gone : confirmAbsences(walk, task.directory, std::move(lacking), entries, step)) {
     removeName(task.directory.policy, {id, gone.listed.name}, *gone.held, step);
   }
+  selectEntries(walk, task.directory, entries, step);
   if (task.directory.policy != kRescanById) return entries;
   std::erase_if(entries, [&](const Entry& entry) {
     const DirectoryEntry& now = entry.listed;

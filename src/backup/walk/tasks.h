@@ -26,6 +26,9 @@ enum class WalkTask : uint8_t {
   kFindUnlisted,
   kBelowUnlisted,
   kInstant,
+  kMarkRoot,
+  kMarkAll,
+  kTakePassed,
 };
 constexpr uint8_t kFirstRelistKind = 32;
 constexpr uint8_t kFirstRollingKind = 160;
@@ -42,6 +45,13 @@ struct Node {
   bool filled = false;         // under kAddNew: it has gained entries lately
   ObjectId former;             // also of a file: what had its path in the last snapshot, if that has another id
   Urgency urgency;             // of files too
+  // Which of a directory's entries a rescan takes (backup/closing/look.h).
+  enum Takes : uint8_t {
+    kAll,
+    kUnlooked,  // those that the last night closed before
+    kOwed,      // those that are new, or still unread
+  };
+  Takes takes = kAll;
 };
 
 // The last record of an object.
@@ -112,6 +122,7 @@ struct FileTask {
   uint32_t links = 0;                 // at its last capture, if any
   bool grew = false;                  // it is busy, and longer than at the last try
   bool attempted = false;             // an attempt at its chunks has been spoiled
+  bool unlocated = false;             // the handle is a bare id, which no log vouches for
   std::optional<ObjectRecord> known;  // its record in this stage's catalog, which saves the lookup
   enum Reading : uint8_t {
     kIfChanged,

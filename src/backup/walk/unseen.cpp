@@ -1,5 +1,7 @@
 #include "backup/walk/unseen.h"
 
+#include "backup/closing/closing.h"
+#include "backup/closing/order.h"
 #include "backup/walk/plan.h"
 #include "backup/walk/write.h"
 
@@ -9,6 +11,9 @@ namespace {
 constexpr uint64_t kRowsPerTask = 4096;
 
 Partitioning finding(size_t width) { return {WalkTask::kFindUnlisted, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
+
+Partitioning takingPassed(size_t width) { return {WalkTask::kTakePassed, kRowsPerTask, kIdBytes, shareOf(width, 8)}; }
+Partitioning marking(size_t width) { return {WalkTask::kMarkAll, 65536, 0, shareOf(width, 8)}; }
 
 void markUnseen(const Walk& walk, const Node& directory, Step& step) {
   step.put(kUnseenTable, idKey(directory.handle.id), {});
@@ -23,6 +28,60 @@ bool isMarkedElsewhere(Walk& walk, ObjectId directory) {
 }
 
 }  // namespace
+
+void forgetKept(Walk& walk, ObjectId id, Step& step) {
+  if (hasRows(walk.tables, kUnseenTable) && walk.table(kUnseenTable).get(keptKey(id)))
+    step.erase(kUnseenTable, keptKey(id));
+}
+
+void forgetUnseen(Walk& walk, ObjectId directory, const Policy& policy, Step& step) {
+  if (policy.visit_known && policy.enter_known && walk.hasUnseenEntries(directory))
+    step.erase(kUnseenTable, idKey(directory));
+}
+
+bool isUnlooked(Walk& walk, ObjectId id) {
+  return walk.state.closing.look.marked && (walk.hasUnseenEntries(id) || walk.mayBeKept(id));
+}
+
+bool marksAllUnseen(Planner& run) { return run.state.closing.marks_all; }
+
+void planMarkingAll(Planner& run) {
+  run.partition(kNamesTable, marking(run.width));
+  run.stage.tasks.push_back(makeTask(WalkTask::kMarkRoot, true));
+}
+
+void runMarkRoot(Walk& walk, bool /*nothing*/, Step& step) {
+  const ObjectId root = walk.catalog.root;
+  step.put(kUnseenTable, idKey(root), {});
+  // As putUnlisted(), but this leaves no name pending unless the night ends before the listing.
+  step.put(kObjectsTable, listedKey(root, UINT64_MAX, UINT64_MAX), {});
+  putNote(step, {.reason = Note::kUnlisted, .id = root, .error = kPostponed.error});
+  oweListing(root, std::nullopt, step);
+}
+
+void runMarkAll(Walk& walk, const KeyRange& range, Step& step) {
+  if (spawnPartitions(walk.catalog.names, range, marking(walk.source.info().width), step)) return;
+  for (Cursor rows = walk.catalog.names.scan(range); rows.row(); rows.next()) {
+    const NameRow row = decodeName(rows.row()->value);
+    if (row.type == FileType::kDirectory && !row.excluded) step.put(kUnseenTable, idKey(row.id), {});
+  }
+}
+
+bool mayHavePassedUnseen(Planner& run) { return run.state.closing.look.marked && !isClosing(run); }
+
+void planTakingPassed(Planner& run) { run.partition(kUnseenTable, takingPassed(run.width)); }
+
+void runTakePassed(Walk& walk, const KeyRange& range, Step& step) {
+  if (spawnPartitions(walk.table(kUnseenTable), range, takingPassed(walk.source.info().width), step)) return;
+  for (Cursor rows = walk.table(kUnseenTable).scan(range); rows.row(); rows.next()) {
+    const ObjectId id = keyId(rows.row()->key);
+    if (rows.row()->key != idKey(id) || walk.mayBeKept(id) || walk.table(kUnlistedTable).get(idKey(id))) continue;
+    // One that is hidden or cannot be read is listed as such.
+    const std::optional<ObjectRecord> record = walk.catalog.record(id);
+    const std::optional<Bytes> path = record && !record->old ? walk.catalog.path(id) : std::nullopt;
+    if (path) spawnFile(walk, {{{id}, kAddUnknown, walk.filter.stateAt(*path)}, FileType::kDirectory}, step);
+  }
+}
 
 bool leftSubtreesUnseen(Planner& run) {
   if (!run.state.walksOverRows() || run.state.mode == BackupMode::kLog || !run.has(kUnlistedTable)) return false;

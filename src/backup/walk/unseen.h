@@ -11,6 +11,26 @@
 
 namespace sheaf {
 
+// The key of kUnseenTable for an object that counts as kept wherever its name is, until it is read.
+inline Bytes keptKey(ObjectId id) { return idKey(id) + 'k'; }
+// For an object that has been read, or dropped.
+void forgetKept(Walk& walk, ObjectId id, Step& step);
+// For a directory whose whole listing is taken under `policy`, or that is dropped.
+void forgetUnseen(Walk& walk, ObjectId directory, const Policy& policy, Step& step);
+
+// After a rescan that was cut short, all directories are unseen and the root is owed (backup/closing/look.h).
+bool marksAllUnseen(Planner& run);
+void planMarkingAll(Planner& run);
+void runMarkRoot(Walk& walk, bool nothing, Step& step);
+void runMarkAll(Walk& walk, const KeyRange& range, Step& step);
+
+// Before that look counts as ended, it takes any directory that a move has carried out of its way.
+bool mayHavePassedUnseen(Planner& run);
+void planTakingPassed(Planner& run);
+void runTakePassed(Walk& walk, const KeyRange& range, Step& step);
+// Whether that look has still to come to the object.
+bool isUnlooked(Walk& walk, ObjectId id);
+
 // A row in the table of stages.
 bool leftSubtreesUnseen(Planner& run);
 void planBelowUnlisted(Planner& run);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/walk/unseen.h"
 #include "repository/bundles.h"
 
 namespace sheaf {
@@ -20,7 +21,7 @@ Walk::Walk(BackupContext& context, const Stage& stage, const BackupState& state,
       sink(sink),
       state(state),
       tables(stage.tables),
-      relists(!state.logged && !source.info().trust.frozen()),
+      relists(!state.closing.goes_on && !state.logged && !source.info().trust.frozen()),
       known_until((state.base ? state.base->started : state.walk_began).seconds - kClockSlackSeconds),
       filter(context.filter),
       catalog(cache, tables, source.info().root.id),
@@ -96,7 +97,8 @@ bool Walk::isKept(ObjectId id) { return mayBeKept(id) && !catalog.places(id, 1).
 
 bool Walk::mayBeKept(ObjectId id) {
   const auto unseen = [this](const Place& place) { return hasUnseenEntries(place.parent); };
-  return has_unseen_ && id != catalog.root && std::ranges::all_of(catalog.places(id, SIZE_MAX), unseen);
+  if (!has_unseen_ || id == catalog.root) return false;
+  return table(kUnseenTable).get(keptKey(id)) || std::ranges::all_of(catalog.places(id, SIZE_MAX), unseen);
 }
 
 bool Walk::mayBeKnown(ObjectId id, const Attributes& attributes) {

@@ -1,5 +1,6 @@
 // From a decision about an entry to the rows of its name.
 
+#include "backup/closing/look.h"
 #include "backup/closing/order.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
@@ -110,6 +111,7 @@ size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decisi
 }  // namespace
 
 size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decision, Step& step) {
+  checkEntry(walk, parent, facts, step);
   writeName(walk, parent, facts, decision, step);
   if (facts.excluded == Facts::kByRule) {
     const std::optional<size_t> rule = walk.filter.match(parent, facts.entry->listed.name, facts.type, facts.id);

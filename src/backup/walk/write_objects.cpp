@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/closing/look.h"
 #include "backup/closing/order.h"
 #include "backup/last_places.h"
 #include "backup/reread.h"
@@ -9,6 +10,7 @@
 #include "backup/walk/chunks.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/sightings.h"
+#include "backup/walk/unseen.h"
 #include "backup/walk/write.h"
 #include "repository/content_digest.h"
 
@@ -212,14 +214,15 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   if (!unfinished) unfinished = file.unfinished;
   const bool directory = file.type == FileType::kDirectory;
   if (previous && previous->record.data != ObjectRecord::kMissing) {
+    if (isPostponed(outcome)) leaveFile(walk, file, attributes, previous->record, step);
     ObjectRecord record = previous->record;
     record.old = true;
     if (unfinished) record.unfinished = unfinished;
     // With no log, only this count keeps a file that moves from being given all the names that it has had.
-    const bool rescans = walk.state.logged && walk.state.in("walk") && !directory;
-    if ((!walk.state.logged || rescans) && file.links > 0) record.attributes.links = file.links;
+    const bool recounts = !directory && (isPostponed(outcome) || (walk.state.logged && walk.state.in("walk")));
+    if ((!walk.state.logged || recounts) && file.links > 0) record.attributes.links = file.links;
     // The last count proves nothing, since a new name may be a new link. Zero says so.
-    if (rescans && file.links == 0 && record.attributes.links == 1) record.attributes.links = 0;
+    if (recounts && file.links == 0) record.attributes.links = 0;
     keepContents(walk, file, std::move(record), previous, step);
   } else {
     ObjectRecord record{attributes, directory ? ObjectRecord::kNone : ObjectRecord::kMissing, directory};
@@ -227,6 +230,7 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
     // A file that waits for its turn, or for an error to pass, keeps what is known of it.
     if (outcome.code == Outcome::kFailed && previous && !previous->detached) {
       if (attributes.type == FileType::kUnknown) record.attributes = previous->record.attributes;
+      if (isPostponed(outcome) && !directory) record.attributes.links = file.links;
       record.unfinished = previous->record.unfinished;
     }
     if (unfinished) record.unfinished = unfinished;
@@ -235,6 +239,7 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   }
   putNote(step, {.reason = reasonFor(outcome), .id = id, .error = outcome.error});
   revisitNextRun(id, file.type, step);
+  if (outcome.code == Outcome::kAbsent) noteRestless(walk, step);
   if (!directory) {
     if (walk.relists && outcome.code == Outcome::kAbsent) oweFile(id, step);
     // It has moved, and the audit does not count the names of a skipped file.
@@ -253,6 +258,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
                   Step& step) {
   const ObjectId id = file.node.handle.id;
   Attributes& attributes = capture.attributes;
+  if (previous && previous->kept) forgetKept(walk, id, step);
   if (file.reading == FileTask::kSpare && (outcome.code != Outcome::kFailed || isPostponed(outcome))) {
     // The names are settled, so a file that has changed is left to the next night.
     if (!outcome.ok() || !hasSameContents(capture, previous)) {

@@ -127,8 +127,9 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
 // at the whole tree has ended. The night itself stays too, or the next `forget` would not know.
 void keepWhatShortNightsLack(const std::vector<SnapshotInfo>& snapshots,
                              std::vector<std::vector<std::string>>& reasons) {
-  for (size_t i = snapshots.size(); i-- > 1;) {
-    if (snapshots[i].verdict != Verdict::kIncomplete) break;
+  // A look that is unproved may have missed what moved behind it, which the next one finds.
+  for (size_t i = snapshots.size(), looks = 0; i-- > 1;) {
+    if (snapshots[i].verdict != Verdict::kIncomplete && (snapshots[i].unproved == 0 || ++looks == 2)) break;
     if (snapshots[i].supersedes) continue;
     if (reasons[i - 1].empty()) reasons[i - 1] = {"has what the next may lack"};
     if (reasons[i].empty()) reasons[i] = {"may lack what the last has"};

@@ -1,0 +1,389 @@
+#include "backup/closing/look.h"
+
+#include <algorithm>
+
+#include "backup/closing/closing.h"
+#include "backup/closing/order.h"
+#include "backup/tidy.h"
+#include "backup/walk/decide.h"
+#include "backup/walk/paths.h"
+#include "backup/walk/write.h"
+#include "engine/partition.h"
+
+namespace sheaf {
+namespace {
+
+constexpr std::string_view kRestlessCounter = "look_restless";
+constexpr std::string_view kChangedCounter = "look_changed";
+// A long look that finds no change is not soon repeated: what is owed gets this many times as long.
+constexpr int64_t kShareOfStillTree = 8;
+// A server's clock may be this far behind.
+constexpr int64_t kSlackSeconds = 10;
+constexpr size_t kMostPlacesTried = 16;
+constexpr size_t kRowsPerCopy = 16384;
+// More in one directory are a drop, which waits with what is owed.
+constexpr size_t kNewNamesAtOnce = 64;
+
+struct DirectoryTask {
+  ObjectId id;
+  Node::Takes takes = Node::kAll;
+  Urgency urgency;
+};
+
+Partitioning lookingOn(size_t width) { return {ClosingTask::kLookOn, 1024, kIdBytes, shareOf(width, 8)}; }
+Partitioning findingOwed(size_t width) { return {ClosingTask::kFindOwed, 512, 0, shareOf(width, 8)}; }
+
+int64_t millisecondsBetween(Time from, Time to) {
+  return (to.seconds - from.seconds) * 1000 + (int64_t{to.nanoseconds} - int64_t{from.nanoseconds}) / 1'000'000;
+}
+
+bool hasRow(Walk& walk, TableId table, ByteView key) {
+  return hasRows(walk.tables, table) && walk.table(table).get(key);
+}
+
+bool wasUnlooked(Walk& walk, ObjectId directory, const Entry& entry) {
+  return hasRow(walk, kLastUnlookedTable, nameKey(directory, entry.listed.name));
+}
+
+bool isLooking(const BackupState& state) { return state.in("walk/tree") || state.in("walk/damaged"); }
+
+bool isSaved(const Entry& entry) { return entry.held && !entry.held->excluded; }
+
+// As far as the listing alone tells, the catalog has another object under that name, or none.
+bool isNew(const Entry& entry) {
+  const DirectoryEntry& listed = entry.listed;
+  if (!isSaved(entry)) return true;
+  if (listed.id) return listed.id != entry.held->id;
+  return listed.type != FileType::kUnknown && listed.type != entry.held->type;
+}
+
+// A file that an earlier night has looked at, and left unread.
+bool isOwed(Walk& walk, ObjectId directory, const Entry& entry) {
+  return isSaved(entry) && entry.held->type != FileType::kDirectory &&
+         hasRow(walk, kLastPendingTable, idKey(entry.held->id)) && !wasUnlooked(walk, directory, entry);
+}
+
+// A listing would leave it to a later stage, which a short night may never reach.
+bool isTakenAlone(Walk& walk, ObjectId id, const ObjectRecord& record) {
+  const bool linked = record.attributes.links > 1 || walk.catalog.places(id, 2).size() > 1;
+  const bool may_have_grown = record.old && walk.state.closing.goes_on;
+  return record.attributes.type == FileType::kDirectory || linked || may_have_grown || waitsForTurn(record);
+}
+
+bool isSmallAndOwed(Walk& walk, ObjectId directory, const Entry& entry) {
+  if (!isOwed(walk, directory, entry)) return false;
+  return !isTakenAlone(walk, entry.held->id, walk.catalog.record(entry.held->id).value_or(ObjectRecord{}));
+}
+
+// Reading what is owed could take the whole night, in which nobody's edits would be found.
+void postponeOwed(Walk& walk, const Node& directory, std::vector<Entry>& entries, Step& step) {
+  const ObjectId id = directory.handle.id;
+  const bool drop =
+      hasRow(walk, kLastPendingTable, idKey(id)) ||
+      std::ranges::count_if(entries, [](const Entry& entry) { return !entry.held; }) > std::ptrdiff_t{kNewNamesAtOnce};
+  const size_t postponed = std::erase_if(entries, [&](const Entry& entry) {
+    const bool waits = entry.held ? isSmallAndOwed(walk, id, entry) && !isNew(entry) : drop;
+    return waits && !urgencyBelow(walk, directory, entry.listed.name).any();
+  });
+  if (postponed == 0) return;
+  Node rest = directory;
+  rest.takes = Node::kOwed;
+  oweListing(id, ListTask{std::move(rest)}, step);
+}
+
+void copyUnlooked(Walk& walk, const KeyRange& range, Step& step) {
+  size_t count = 0;
+  for (Cursor rows = walk.table(kLastUnlookedTable).scan(range); rows.row(); rows.next()) {
+    if (++count > kRowsPerCopy)
+      return step.spawn(makeTask(ClosingTask::kCopyUnlooked, KeyRange{Bytes(rows.row()->key), range.to}));
+    step.put(kUnlookedTable, rows.row()->key, {});
+  }
+}
+
+void leaveUnlooked(Walk& walk, const Place& place, const NameRow& held, Step& step) {
+  if (held.type != FileType::kDirectory) return step.put(kUnlookedTable, nameKey(place.parent, place.name), {});
+  putUnlisted(step, held.id, kPostponed.error);
+  leaveListing(walk, {{held.id}, kRescan}, step);
+}
+
+void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
+  const std::optional<Previous> previous = walk.previous(task.id);
+  const std::optional<Bytes> path = walk.catalog.path(task.id);
+  if (!previous || !path) return;
+  PathFinder finder(walk);
+  const bool found = finder.goTo(*path).name.empty() && finder.directory().handle.id == task.id;
+  Node node = found ? finder.directory() : Node{{task.id}};
+  node.policy = kRescan;
+  node.takes = task.takes;
+  node.urgency = task.urgency;
+  Capture capture;
+  const Outcome outcome =
+      found ? walk.source.capture(node.handle, FileType::kDirectory, {}, capture) : Outcome{Outcome::kAbsent};
+  if (!walk.source.allows(ClosingSource::Calls::kAll)) {
+    putUnlisted(step, task.id, kPostponed.error);
+    return leaveListing(walk, node, step);
+  }
+  if (outcome.gone() || (outcome.ok() && capture.handle.id && capture.handle.id != task.id))
+    return noteRestless(walk, step);
+  takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
+}
+
+void spawnDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
+  step.spawn(makeTask(ClosingTask::kTakeDirectory, task, walk.weighRequests(kBatchConcurrency)));
+}
+
+void lookOn(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& table = walk.table(kLastUnlookedTable);
+  if (spawnPartitions(table, range, lookingOn(walk.source.info().width), step)) return;
+  for (Cursor rows = table.scan(range); rows.row();) {
+    const ObjectId id = keyId(rows.row()->key);
+    spawnDirectory(walk, {id, rows.row()->key.size() == kIdBytes ? Node::kAll : Node::kUnlooked}, step);
+    const Bytes end = prefixRange(idKey(id)).to;
+    if (end.empty()) break;
+    rows.seek(end);
+  }
+}
+
+// The last snapshot's notes tell which directories are owed something. What else they say is true for the whole look.
+void findOwed(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& notes = walk.table(kLastNotesTable);
+  if (spawnPartitions(notes, range, findingOwed(walk.source.info().width), step)) return;
+  const auto owe = [&](ObjectId directory) {
+    if (directory && !hasRow(walk, kLastUnlookedTable, idKey(directory))) oweListing(directory, std::nullopt, step);
+  };
+  for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
+    const auto note = decode<Note>(rows.row()->value);
+    const bool kept = !note.id && hasRow(walk, kLastKeptNamesTable, nameKey(note.place.parent, note.place.name));
+    if (const std::optional<NameRow> row = kept ? walk.catalog.name(note.place) : std::nullopt) {
+      // The look has seen it gone. It is given back while names are pending.
+      removeName(kRescan, note.place, *row, step);
+    } else if (!note.id && (note.isPending() || note.reason == Note::kSlipped)) {
+      // A name that was given up for another may be a true one.
+      owe(note.place.parent);
+    } else if (!note.isPending()) {
+      if (!note.id || !explainsSkip(note.reason) || note.reason == Note::kHidden) putNote(step, note);
+    } else if (const auto record = note.reason == Note::kPending ? std::nullopt : walk.catalog.record(note.id)) {
+      if (isTakenAlone(walk, note.id, *record)) {
+        owe(note.id);
+      } else {
+        for (const Place& place : walk.catalog.places(note.id, 1)) owe(place.parent);
+      }
+    }
+  }
+}
+
+void markLook(Walk& walk, bool /*nothing*/, Step& step) {
+  putNote(step, {.reason = Note::kUnproved, .id = walk.catalog.root});
+}
+
+bool isRestless(const Planner& run) {
+  return run.state.closing.look.restless || counter(run.stage.counters, kRestlessCounter) > 0;
+}
+
+}  // namespace
+
+void openLook(Planner& run, const BackupResume& resume, bool may_go_on) {
+  ClosingState& closing = run.state.closing;
+  closing.goes_on = may_go_on && resume.look.open;
+  if (closing.goes_on) closing.look = resume.look;
+}
+
+bool goesOnFromLog(Planner& run, const BackupResume& resume, bool may_go_on) {
+  if (!may_go_on || !resume.rescan_cut_short) return false;
+  ClosingState& closing = run.state.closing;
+  TableReader unseen(run.cache, tableOf(run.context.base(run.state).tables, kUnseenTable));
+  closing.marks_all = !resume.look.marked;
+  closing.look.marked = closing.marks_all || unseen.scan({}).row() != nullptr;
+  return closing.look.marked || !run.context.parameters.rescan;
+}
+
+void beginLook(Planner& run) {
+  BackupState& state = run.state;
+  const BackupParameters& parameters = run.context.parameters;
+  state.closing.goes_on = state.closing.marks_all = false;
+  const Time began = state.closing.source.made.value_or(parameters.started);
+  state.closing.look = {.began = began, .date = parameters.date.value_or(began), .stamp = state.base_stamp};
+  run.stage.tables.erase(kUnlookedTable);
+}
+
+bool keepsPlace(const BackupState& state) {
+  const bool walks = state.mode == BackupMode::kFull || state.mode == BackupMode::kRescan;
+  return walks && state.closing.has_deadline && state.walksOverRows() && !(state.logged && state.catch_up.persistent);
+}
+
+bool goesOn(Planner& run) { return run.state.closing.goes_on; }
+
+void planLookingOn(Planner& run) { run.partition(kLastUnlookedTable, lookingOn(run.width)); }
+
+void endLooking(Planner& run) {
+  ClosingState& closing = run.state.closing;
+  closing.look_ended = run.context.services.clock();
+  closing.look.spent_ms += millisecondsBetween(run.state.walk_began, closing.look_ended);
+  closing.look.found_changes |= counter(run.stage.counters, kChangedCounter) > 0;
+}
+
+bool isWorthAnotherLook(const BackupState& state, Duration left) {
+  const Look& look = state.closing.look;
+  if (!state.closing.goes_on || state.result.pending > 0) return false;
+  // The passes can take as long as the walk.
+  return state.result.verdict != Verdict::kComplete || look.found_changes ||
+         std::chrono::milliseconds(2 * look.spent_ms) < left;
+}
+
+void planFindingOwed(Planner& run) {
+  const Tables& last = run.context.base(run.state).tables;
+  run.stage.tables[kLastNotesTable] = tableOf(last, kNotesTable);
+  run.stage.tables[kLastKeptNamesTable] = tableOf(last, kKeptNamesTable);
+  run.partition(kLastNotesTable, findingOwed(run.width));
+}
+
+// The stage that is being planned has its stamp already.
+void endWalking(Planner& run) { run.state.closing.walk_stamp = run.stage.stamp - 1; }
+
+void endFollowingChanges(Planner& run) {
+  // The passes and the catch-up put in what has happened since the look began.
+  ClosingState& closing = run.state.closing;
+  if (keepsPlace(run.state) && !newerThan(run.stage.tables[kNamesTable], closing.walk_stamp).empty())
+    closing.look.restless = true;
+}
+
+bool leftLookUnproved(Planner& run) { return goesOn(run) && isRestless(run) && !leftTreeUnproved(run); }
+
+void planMarkingLook(Planner& run) { run.stage.tasks.push_back(makeTask(ClosingTask::kMarkLook, true)); }
+
+void addLookTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(ClosingTask::kMarkLook, walk, markLook);
+  kinds.add(ClosingTask::kLookOn, walk, lookOn);
+  kinds.add(ClosingTask::kFindOwed, walk, findOwed);
+  kinds.add(ClosingTask::kCopyUnlooked, walk, copyUnlooked);
+  const auto salvage = [](Walk& /*walk*/, const DirectoryTask& task, Step& step) {
+    putUnlisted(step, task.id, kKilledWalker.error);
+  };
+  kinds.add(ClosingTask::kTakeDirectory, walk, takeDirectory, +salvage);
+}
+
+void describeLook(Planner& run, SnapshotInfo& info, BackupResume& resume) {
+  const ClosingState& closing = run.state.closing;
+  if (closing.goes_on) info.contents_time = closing.look.date;
+  // What it has dropped may have moved behind it.
+  if (closing.goes_on && isRestless(run) && counter(run.stage.counters, kDroppedObjectsCounter) > 0)
+    info.supersedes = false;
+  if (info.pending == 0) return;
+  Look& look = resume.look = closing.look;
+  resume.rescan_cut_short |= look.marked;
+  if (!keepsPlace(run.state)) return;
+  look.restless = isRestless(run);
+  const bool looked_at_all = !run.has(kUnlookedTable);
+  look.was_cut |= !looked_at_all;
+  if (looked_at_all) look.worked_ms += millisecondsBetween(closing.look_ended, run.context.services.clock());
+  const int64_t share = look.was_cut && !look.found_changes ? kShareOfStillTree : 1;
+  // One more night is likely to make it complete, where a new look would take several.
+  const bool nearly_done = closing.goes_on && look.was_cut && 2 * info.pending <= run.state.base->pending;
+  look.open = isClosing(run) && (!looked_at_all || nearly_done || look.worked_ms < share * look.spent_ms);
+  resume.rescan_cut_short |= closing.goes_on || !looked_at_all;
+}
+
+void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entries, Step& step) {
+  const ObjectId id = directory.handle.id;
+  if (directory.policy == kFillIn) {
+    std::erase_if(entries, std::not_fn(isNew));
+  } else if (directory.policy != kRescan) {
+    return;
+  } else if (directory.takes == Node::kOwed) {
+    std::erase_if(entries, [&](const Entry& entry) { return !isNew(entry) && !isSmallAndOwed(walk, id, entry); });
+  } else if (directory.takes == Node::kUnlooked) {
+    std::erase_if(entries, [&](const Entry& entry) { return !wasUnlooked(walk, id, entry); });
+  } else if (walk.state.in("walk/tree") && walk.state.closing.postponing == ClosingState::kListingsToo) {
+    postponeOwed(walk, directory, entries, step);
+  }
+}
+
+Outcome checkStillness(Walk& walk, const Handle& directory, Step& step) {
+  if (!keepsPlace(walk.state) || !walk.state.in("walk")) return {};
+  Capture now;
+  const Outcome outcome = walk.source.capture(directory, FileType::kDirectory, {.status_only = true}, now);
+  if (isPostponed(outcome)) return outcome;
+  const Look& look = walk.state.closing.look;
+  const Attributes& attributes = now.attributes;
+  bool still = outcome.ok() && attributes.ctime.seconds < look.began.seconds - kSlackSeconds;
+  // A record needs no clock: one from before the look can prove it still, and a later one that it was not.
+  const Cursor rows = walk.catalog.objects.scan(partRange(directory.id, ObjectPart::kRecord));
+  if (const ObjectRecord last = rows.row() ? decodeRecord(rows.row()->value) : ObjectRecord{.old = true};
+      outcome.ok() && !last.old) {
+    const bool same = last.attributes.ctime == attributes.ctime && last.attributes.mtime == attributes.mtime;
+    still = rows.row()->stamp <= look.stamp ? still || (same && last.settled) : still && same;
+  }
+  if (!still) noteRestless(walk, step);
+  return {};
+}
+
+void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step) {
+  if (!facts.captured || !keepsPlace(walk.state) || !walk.state.in("walk")) return;
+  const Entry& entry = *facts.entry;
+  const ObjectId id = parent.handle.id;
+  if (isPostponed(*facts.captured) && isSaved(entry) && !isOwed(walk, id, entry) &&
+      (entry.held->type != FileType::kDirectory || !facts.id)) {
+    leaveUnlooked(walk, {id, entry.listed.name}, *entry.held, step);
+  }
+  const bool same = facts.previous && facts.previous->record.attributes.ctime == facts.capture.attributes.ctime;
+  if (facts.captured->ok() && !same && isLooking(walk.state)) step.count(kChangedCounter);
+  const uint64_t number = facts.captured->ok() ? walk.source.numberOf(facts.id) : 0;
+  const bool replaced = number != 0 && entry.listed.number != 0 && number != entry.listed.number && facts.id &&
+                        facts.type != FileType::kDirectory;
+  if (facts.captured->gone() || replaced) noteRestless(walk, step);
+}
+
+void noteRestless(const Walk& walk, Step& step) {
+  if (keepsPlace(walk.state)) step.count(kRestlessCounter);
+}
+
+void leaveListing(Walk& walk, const Node& directory, Step& step) {
+  if (!keepsPlace(walk.state) || !walk.state.in("walk")) return;
+  const Bytes key = idKey(directory.handle.id);
+  if (directory.takes == Node::kUnlooked) return copyUnlooked(walk, prefixRange(key), step);
+  if (directory.takes == Node::kAll && walk.catalog.names.scan(prefixRange(key)).row())
+    step.put(kUnlookedTable, key, {});
+}
+
+void leaveEntries(Walk& walk, const BatchTask& batch, Step& step) {
+  const ObjectId id = batch.directory.handle.id;
+  const bool from_log = walk.state.closing.look.marked && batch.directory.policy == kRescan;
+  if (!from_log && !(keepsPlace(walk.state) && walk.state.in("walk"))) return;
+  for (const Entry& entry : batch.entries) {
+    if (from_log && entry.held) {
+      failEntry(walk, batch.directory, entry, kPostponed, step);
+    } else if (!from_log && isSaved(entry) && !isOwed(walk, id, entry)) {
+      leaveUnlooked(walk, {id, entry.listed.name}, *entry.held, step);
+    }
+  }
+}
+
+void leaveFile(Walk& walk, const FileTask& file, const Attributes& attributes, const ObjectRecord& saved, Step& step) {
+  if (!keepsPlace(walk.state) || !walk.state.in("walk") || file.type != FileType::kRegular || file.links > 1) return;
+  // Reading a young file again is part of the look. If the next look began first, it would ask for the same.
+  const bool unchanged = attributes.type != FileType::kUnknown && attributes.ctime == saved.attributes.ctime;
+  if (saved.settled || !(unchanged || (isLooking(walk.state) && attributes.type == FileType::kUnknown))) return;
+  for (const Place& place : walk.catalog.places(file.node.handle.id, 1))
+    step.put(kUnlookedTable, nameKey(place.parent, place.name), {});
+}
+
+bool locateFile(Walk& walk, FileTask& file, Step& step) {
+  const ObjectId id = file.node.handle.id;
+  PathFinder finder(walk);
+  for (const Place& place : walk.catalog.places(id, kMostPlacesTried)) {
+    if (std::optional<Handle> handle = finder.find(id, place)) {
+      file.node.handle = std::move(*handle);
+      file.unlocated = false;
+      return true;
+    }
+  }
+  // Its note stands, unless the look meets it elsewhere.
+  if (walk.source.allows(ClosingSource::Calls::kAll)) noteRestless(walk, step);
+  return false;
+}
+
+void spawnOwedDirectory(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
+  spawnDirectory(walk, {id, Node::kOwed, urgency}, step);
+}
+
+}  // namespace sheaf

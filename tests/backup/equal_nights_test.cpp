@@ -1,0 +1,207 @@
+// Nights of one fixed length, shorter than a look at the tree, through some stormy days and then until it is complete.
+
+#include <gmock/gmock.h>
+
+#include "backup/night.h"
+#include "backup/tables.h"
+#include "repository/damage.h"
+#include "upkeep/forget/forget.h"
+#include "upkeep/prune/prune.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int kStormyNights = 8;
+
+enum class Kind : uint8_t { kLog, kLogWithoutIds, kLogForOneRun, kNoLog, kMount, kMountWithHandles, kCount };
+
+MemoryFilesystem::Options optionsFor(Kind kind, uint64_t seed) {
+  return {.names = seed % 7 < 2 ? 30U : 6U,
+          .large_share = 0.05,
+          .logged = kind <= Kind::kLogForOneRun,
+          .persistent = kind < Kind::kLogForOneRun,
+          .page_entries = 64,
+          .width = seed % 5 == 0 ? 4U : 1U,
+          .lists_ids = kind != Kind::kLogWithoutIds,
+          .hides_ids = kind == Kind::kLogWithoutIds,
+          .all_recent = seed % 11 == 0};
+}
+
+// What lies inside the root at one moment.
+struct Tree {
+  explicit Tree(const MemoryFilesystem& filesystem) {
+    for (std::vector<std::pair<ObjectId, uint64_t>> open{{kRoot, 0}}; !open.empty();) {
+      const auto [directory, level] = open.back();
+      open.pop_back();
+      depth = std::max(depth, level);
+      for (const auto& [name, id] : filesystem.find(directory)->children) {
+        names[{directory, name}] = id;
+        versions[id] = filesystem.find(id)->version;
+        open.emplace_back(id, level + 1);
+      }
+    }
+  }
+  std::map<Place, ObjectId> names;
+  std::map<ObjectId, uint64_t> versions;
+  uint64_t depth = 0;
+};
+
+class Season {
+ public:
+  Season(MemorySite& site, Kind kind) : site_(site), filesystem_(site.filesystem), random_(filesystem_.random) {
+    if (kind == Kind::kMount) mount(site, Trust::Ids::kStable);
+    if (kind == Kind::kMountWithHandles) mount(site, Trust::Ids::kOpenable);
+  }
+
+  void run() {
+    change(filesystem_, kGrowingMix, 150 + random_() % 250);
+    if (random_() % 2 == 0) last_.emplace(site_.repository, backUp(site_).info);
+    const uint64_t churn_percent = std::array{0, 0, 2}[random_() % 3];
+    for (int number = 0; number < kStormyNights && !testing::Test::HasFailure(); ++number) {
+      SCOPED_TRACE(testing::Message() << "stormy night " << number);
+      stormyDay();
+      night(churn_percent);
+    }
+    site_.parameters.full = site_.parameters.rescan = false;
+    filesystem_.options.all_recent = false;
+    sleepFor(1h);
+    const Time still = wallClock();
+    // A look that is under way, another, what is owed, and a --full; each costs some calls for every name.
+    const uint64_t bound = 10 + 40 * Tree(filesystem_).names.size() / calls_;
+    for (uint64_t number = 0; !testing::Test::HasFailure(); ++number) {
+      SCOPED_TRACE(testing::Message() << "still night " << number);
+      ASSERT_LT(number, bound) << "it is not complete in time";
+      const SnapshotInfo info = night(0);
+      if (info.verdict == Verdict::kComplete && info.time() >= still) break;
+    }
+  }
+
+ private:
+  void stormyDay() {
+    // No log shows a file that is opened before its reader is registered.
+    change(filesystem_, random_() % 8 == 0 || !last_ ? kGrowingMix : kEvenMix, random_() % 3 == 0 ? 0 : random_() % 40);
+    if (filesystem_.options.logged && random_() % 4 == 0) {
+      filesystem_.dropReaders(0);
+      if (filesystem_.options.persistent) left_.clear();  // the look begins anew
+    }
+    site_.parameters.full = random_() % 12 == 0;
+    site_.parameters.rescan = random_() % 12 == 0;
+    if (random_() % 6 == 0) sleepFor(72h);
+    if (!last_) return;
+    if (random_() % 6 == 0 && !last_->contents.empty()) {
+      std::optional damaged = std::next(last_->contents.begin(), random_() % last_->contents.size())->first;
+      reportDamage(site_.repository, site_.parameters.name, [&] { return std::exchange(damaged, std::nullopt); });
+    }
+    if (random_() % 6 == 0) prune();
+  }
+
+  void prune() {
+    forget(site_.repository, {.policy = {{1}}, .force = true});
+    const std::unique_ptr<Store> scratch = makeMemoryStore();
+    SegmentCache cache(*scratch, site_.repository.sealer());
+    Services services{randomName(), site_.repository.sealer(), cache};
+    runLocally(*makePrune(site_.repository, encode(PruneParameters{0}), services), {}, services, *scratch);
+  }
+
+  SnapshotInfo night(uint64_t churn_percent) {
+    sleepFor(24h);
+    const Time began = wallClock();
+    const Tree& evening = evenings_.try_emplace(began, filesystem_).first->second;
+    const Oracle oracle(filesystem_);
+    // It is long enough to follow the longest path.
+    const uint64_t calls = calls_ + 5 * evening.depth;
+    Night night(site_, {.begin = calls, .hurry = calls + 20});
+    const SnapshotInfo info = night.run([&] {
+      sleepFor(1s);
+      if (random_() % 100 < churn_percent) filesystem_.change({3, 2, 4, 1, 3, 2, 1});
+    });
+    const Snapshot snapshot = site_.repository.load(info);
+    EXPECT_THAT(snapshot.facts.rescan_reason, testing::Not(testing::HasSubstr("audit")));
+    EXPECT_TRUE(info.errors == 0 || info.unproved > 0) << "it lists errors";
+    SnapshotRows rows(site_.repository, info);
+    if (info.verdict == Verdict::kComplete && info.time() < began) {
+      checkAsOf(evenings_.at(info.time()), rows);
+    } else {
+      EXPECT_EQ(oracle.check(site_.repository, info), "");
+    }
+    if (oracle.changes() == 0 && last_) checkNothingIsLost(evening, rows, info);
+    // Young files are looked at again, which can fill a night until they are old.
+    if (oracle.changes() == 0 && !filesystem_.options.all_recent) checkGain(snapshot, rows, night.counters);
+    last_ = std::move(rows);
+    return info;
+  }
+
+  // A look of several nights has the names of the evening on which it began, and nothing older than that.
+  void checkAsOf(const Tree& then, const SnapshotRows& rows) const {
+    std::map<Place, ObjectId> names;
+    for (const auto& [place, row] : rows.names) names[place] = row.id;
+    for (const auto& [place, id] : then.names) {
+      // A file that is read later has the links that it has then.
+      if (filesystem_.at(place) != id && rows.backlinks.contains(id)) names.try_emplace(place, id);
+      EXPECT_EQ(names[place], id) << "object " << id.low << " lacks its name " << place.parent.low << '/' << place.name;
+    }
+    EXPECT_EQ(names.size(), then.names.size()) << "its names are not those of its time";
+    for (const auto& [id, record] : rows.records) {
+      if (record.attributes.type != FileType::kRegular || !then.versions.contains(id)) continue;
+      EXPECT_TRUE(rows.contents.contains(id) && !record.old && record.version >= then.versions.at(id))
+          << "object " << id.low << " is older than the snapshot's time";
+    }
+  }
+
+  void checkNothingIsLost(const Tree& tree, const SnapshotRows& rows, const SnapshotInfo& info) const {
+    const auto stands = [&](Place place) {
+      for (;; place = *last_->backlinks.at(place.parent).begin()) {
+        if (!tree.names.contains(place) || tree.names.at(place) != last_->names.at(place).id) return false;
+        if (place.parent == kRoot) return true;
+      }
+    };
+    for (const auto& [place, row] : last_->names) {
+      const bool had_copy = last_->contents.contains(row.id);
+      if (stands(place)) {
+        EXPECT_TRUE(rows.names.contains(place) && rows.names.at(place).id == row.id)
+            << "object " << row.id.low << " has lost its name " << place.parent.low << '/' << place.name;
+        EXPECT_TRUE(!had_copy || rows.contents.contains(row.id)) << "object " << row.id.low << " has lost its copy";
+      } else if (had_copy && info.verdict != Verdict::kComplete && tree.versions.contains(row.id) &&
+                 !rows.contents.contains(row.id)) {
+        // `forget` must then keep the snapshot before.
+        EXPECT_FALSE(info.supersedes) << "object " << row.id.low << " has moved, and lost its copy";
+      }
+    }
+  }
+
+  // A night reads something, or changes what is left to look at.
+  void checkGain(const Snapshot& snapshot, const SnapshotRows& rows, const Counters& counters) {
+    std::set<Bytes> left;
+    SegmentCache cache(*site_.store, site_.repository.sealer());
+    for (const TableId table : {kUnseenTable, kUnlookedTable}) {
+      TableReader reader(cache, tableOf(snapshot.tables, table));
+      for (Cursor cursor = reader.scan({}); cursor.row(); cursor.next()) left.emplace(cursor.row()->key);
+    }
+    for (const Note& note : rows.notes) left.insert(noteKey(note));
+    const bool gained = snapshot.info.pending == 0 || counter(counters, "bytes_read") > 0 || left != left_;
+    idle_ = gained ? 0 : idle_ + 1;
+    // The first night of a look may end where that of an earlier one did.
+    EXPECT_LT(idle_, 2) << "the night has gained nothing";
+    left_ = std::move(left);
+  }
+
+  MemorySite& site_;
+  MemoryFilesystem& filesystem_;
+  std::mt19937_64& random_;
+  const uint64_t calls_ = 40 + random_() % 120;
+  std::map<Time, Tree> evenings_;
+  std::optional<SnapshotRows> last_;
+  std::set<Bytes> left_;
+  int idle_ = 0;
+};
+
+TEST(EqualNights, LoseNothingGainAndEndComplete) {
+  for (const uint64_t seed : seeds(120)) {
+    const auto kind = static_cast<Kind>(seed % static_cast<uint64_t>(Kind::kCount));
+    onSite(seed, optionsFor(kind, seed), [&](MemorySite& site, MemoryFilesystem&) { Season(site, kind).run(); });
+    if (HasFailure()) break;
+  }
+}
+
+}  // namespace
+}  // namespace sheaf

@@ -1,0 +1,38 @@
+"""Rescans that take more than one night, on a source without a lasting log."""
+
+from programs import wait_until
+from sample_tree import make_many
+from trees import write
+
+# The last gives up the log, and opening by id, as a plain user must.
+OPTIONS = ("--jobs", 1, "--walkers", 2, "--cross-mounts")
+
+
+def short_night(repo, source):
+    """The cap allows far fewer calls than the tree has files."""
+    return repo("backup", source, *OPTIONS, "--json", "--max-ops", 20, "--stop-at", "5s", code=None).summary
+
+
+def published_short_night(repo, source):
+    return wait_until(lambda: (summary := short_night(repo, source))["snapshot"] and summary, "a snapshot")
+
+
+def test_each_short_night_of_a_long_rescan_has_a_snapshot(repo, tmp_path):
+    make_many(tmp_path / "source", 20, 50)
+    saved = repo.backup(tmp_path / "source", *OPTIONS)["files"]
+    published_short_night(repo, tmp_path / "source")
+    assert any(short_night(repo, tmp_path / "source")["snapshot"] for _ in range(2))
+    assert {snapshot["files"] for snapshot in repo.json("snapshots")} == {saved}
+
+
+def test_the_night_that_ends_a_long_rescan_also_takes_the_days_changes(repo, tmp_path):
+    source = tmp_path / "source"
+    make_many(source, 20, 50)
+    repo.backup(source, *OPTIONS)
+    published_short_night(repo, source)
+    write(source / "new", b"tuesday")
+    summary = repo.backup(source, *OPTIONS, "--stop-at", "1h")
+    assert (summary["verdict"], summary["rescan_reason"].count("goes on")) == ("complete", 0)
+    assert repo("dump", "latest", "new").out == b"tuesday"
+    *_, cut, ended, newest = (snapshot["verdict"] for snapshot in repo.json("snapshots"))
+    assert cut == "incomplete" != ended and newest == "complete"
