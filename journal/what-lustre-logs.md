@@ -42,6 +42,6 @@ Each has a test in `test_lustre_mock.py` that is expected to fail.
 | An access ACL | `mdd_xattr_set` hands it to `mdd_acl_set`, which writes no record under any mask. The same argument holds. |
 | A user that another reader shares | The server keeps one index for each user, and reading names no user. So a reader that has yet to clear leaves no trace. Never clearing would fill the server's disk. Sheaf's own side is safe: another's clearing is a gap. |
 
-**Twelve late migrations** were listed as a fault. That snapshot is `partial`, the next night is whole, and the seeded test holds both, so no success is false. Moving rows from id to id was not built.
+**Twelve late migrations** were listed as a fault. That snapshot is `partial`, the next night is whole, and the seeded test holds both, so no success is false. It now lists the names that migrated as well. Moving rows from id to id was not built.
 
 **To watch.** On Lustre's branch after 2.17, a clear below the user's own index answers ENOENT. Where another user holds older records, Sheaf would take its own for unregistered, say so, and rescan.

@@ -146,7 +146,8 @@ TEST(Lustre, AMigrationThatNeverEndsMakesOneSnapshotPartial) {
     fs.before_call = [&](std::string_view call) {
       if (call == "end") fs.migrate(top);
     };
-    scene.night(BackupMode::kLog, Verdict::kPartial);
+    const SnapshotRows rows(scene.repository, scene.night(BackupMode::kLog, Verdict::kPartial).info);
+    EXPECT_EQ(std::ranges::count(rows.notes, Place{kRoot, "top"}, &Note::place), 1);
     fs.before_call = [](std::string_view) {};
     EXPECT_EQ(scene.night(BackupMode::kLog).info.files, 3);
   });

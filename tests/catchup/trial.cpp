@@ -37,6 +37,7 @@ class Trial {
     site_.omitted_rule = omitted;
     ChurnMix growing = kGrowingMix;
     if (filesystem.options.all_recent) growing.hold = mix_.hold = mix_.write = 3;
+    if (filesystem.options.tells_open_files) growing.hold = mix_.hold;
     for (uint64_t left = 20 + random_() % 100; left > 0; --left) filesystem.change(growing);
     if (chance(0.5)) sleepFor(1h);
     filesystem.before_call = [this](std::string_view call) { pause(call); };
@@ -51,8 +52,9 @@ class Trial {
       changes_ = errors_ = gaps_ = 0;
       mix_.migrate = migrate_;
       migration_ends_ = migrate_ > 0 ? random_() % kMostChangesOfAMigration : 0;
-      // Only its recent changes tell of a handle that was opened before the logs were.
-      mix_.hold = filesystem.options.all_recent || (night > 0 && gap_share_ == 0) ? hold : 0;
+      // Unless the source does, only its recent changes tell of a handle that was opened before the logs were.
+      const bool told = filesystem.options.all_recent || filesystem.options.tells_open_files;
+      mix_.hold = told || (night > 0 && gap_share_ == 0) ? hold : 0;
       site_.parameters.rescan = hazard(0.05);
       site_.parameters.full = hazard(0.03);
       new_rules_ = hazard(0.03);
@@ -128,7 +130,8 @@ class Trial {
             .hides_types = hazard(0.1),
             .tag_share = hazard(0.15) ? 0.5 : 0,
             .hides_victims = hazards_ == Hazards::kFanotify,
-            .all_recent = !mounted && hazard(0.3)};
+            .all_recent = !mounted && hazard(0.3),
+            .tells_open_files = !mounted && hazards_ == Hazards::kByLot};
   }
 
   // Calls that are in flight together reach the filesystem in any order.

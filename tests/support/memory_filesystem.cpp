@@ -151,6 +151,12 @@ void MemoryFilesystem::close(ObjectId id) {
   record(serverOf(id), {Change::kClosedAfterWriting, id});
 }
 
+void MemoryFilesystem::logOpenFiles() {
+  for (const auto& [id, object] : objects_) {
+    if (object.writers > 0) record(serverOf(id), {.kind = Change::kStillOpen, .id = id, .handles = object.writers});
+  }
+}
+
 void MemoryFilesystem::migrate(ObjectId id) {
   if (find(id)->places.size() != 1 || find(id)->writers > 0) return;
   const Place place = *find(id)->places.begin();

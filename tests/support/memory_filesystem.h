@@ -54,6 +54,7 @@ class MemoryFilesystem {
     bool hides_victims = false;  // half of the files that renames replace, from its log
     std::string_view identity = "memory";
     bool all_recent = false;  // as simfs has it for two days: versions are exact, but no file counts as settled
+    bool tells_open_files = false;  // when a reader asks, as simfs does
   };
 
   struct Object {
@@ -88,6 +89,7 @@ class MemoryFilesystem {
   void chgrp(ObjectId id);
   void openForWriting(ObjectId id);
   void close(ObjectId id);
+  void logOpenFiles();
   // Changes the id by which sources and logs know an object, as `lfs migrate -m` does. The record has one of its names.
   void migrate(ObjectId id);
   // That id, and the one that this class goes on using.

@@ -32,6 +32,9 @@ class MemoryLog : public ChangeLog {
     }
     return std::nullopt;
   }
+  void logOpenFiles(const std::string& /*reader*/) override {
+    if (filesystem_.options.tells_open_files) filesystem_.logOpenFiles();
+  }
   void withdraw(const std::string& reader) override {
     for (MemoryFilesystem::Log& log : filesystem_.logs) log.readers.erase(reader);
   }

@@ -57,7 +57,9 @@ void countLateMigrations(CatchUpTools& tools, Rows rows, Step& step) {
     };
     if (!was_met(id) && !was_met(place.parent)) return;
     if (tools.state.retakes < kMostRetakes) return step.count(kLateMigrationsCounter);
-    putNote(step, {.reason = Note::kLookupFailed, .place = {tools.catalog.root, "~migration"}, .error = ESTALE});
+    putLookupFailed(step, place, ESTALE);
+    // That note goes if the snapshot lacks its directory.
+    putLookupFailed(step, {tools.catalog.root, "~migration"}, ESTALE);
   });
 }
 
