@@ -53,8 +53,8 @@ class MemoryFilesystem {
     double tag_share = 0;        // of new files, which hold a cache tag. The last of `names` is then that of a tag.
     bool hides_victims = false;  // half of the files that renames replace, from its log
     std::string_view identity = "memory";
-    bool all_recent = false;    // as simfs has it for two days: versions are exact, but no file counts as settled
-    int64_t young_seconds = 0;  // if set, a directory counts as settled only once its ctime is that old
+    bool all_recent = false;        // as simfs has it for two days: versions are exact, but no file counts as settled
+    int64_t young_seconds = 0;      // if set, a directory counts as settled only once its ctime is that old
     bool tells_open_files = false;  // when a reader asks, as simfs does
   };
 

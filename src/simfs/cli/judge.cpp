@@ -65,7 +65,7 @@ int judge(Options options) {
       .filesystem = client.cluster().filesystem,
       .root = resolveDirectory(url),
       .window = {options.from.value_or(facts.window.from), options.to.value_or(facts.window.to)},
-      .change_log = facts.proved_by_log,
+      .proved = facts.proved_by_log || facts.verdict == "complete",
       .threads = options.threads > 0 ? options.threads : wanted_threads};
   Findings findings;
   const Trial trial(history, circumstances, skips, findings);

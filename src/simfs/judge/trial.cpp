@@ -94,9 +94,9 @@ bool Trial::owed(Id id) const {
   const bool survived = std::ranges::any_of(tenures, [this](const Tenure& tenure) { return tenure.until > window.to; });
   if (!existed || !survived) return false;
   const Id top = history.generator().root();
-  if (root == top && change_log) return true;
+  if (root == top && proved) return true;
   return !history.anyAbove(id, root, window, [&](Id above) {
-    return above != root && (above == top || (!change_log && !unmoved(history.tenures(above, window))));
+    return above != root && (above == top || (!proved && !unmoved(history.tenures(above, window))));
   });
 }
 

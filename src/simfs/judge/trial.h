@@ -31,7 +31,7 @@ struct Circumstances {
   uint64_t filesystem = 0;
   Id root = 0;  // of the backup
   Window window;
-  bool change_log = true;
+  bool proved = true;  // by a log, or by its verdict
   unsigned threads = 1;
 };
 
@@ -41,7 +41,7 @@ class Trial : public Circumstances {
   Trial(const History& history, const Circumstances& circumstances, const std::vector<Skip>& skips, Findings& findings);
 
   // Whether the object was below the root for the whole run, so that the snapshot must have it.
-  // Without a change log, that is promised only where nothing above it moved.
+  // Without a proof, that is promised only where nothing above it moved.
   bool owed(Id id) const;
   // A file that was never read may have, under no version, the copy of one that had its name.
   std::optional<Objection> examine(const Listed& listed, Window when, Claim claim) const;
