@@ -25,4 +25,11 @@ forgotten snapshots would open a file that was closed, deleted and then replaced
 
 **Cost.** In thinned-out snapshots, a file that has since been deleted or saved anew is open to its owner and to root only.
 
-**Tests:** the last four of `tests/system/test_dump_and_mount.py`.
+**Tests:** those of a shared mount in `tests/system/test_dump_and_mount.py`.
+
+## Copies, and other names
+
+A tester of the tools found two more. A copy numbers its snapshots anew, so a night that was never copied left no gap: a copied snapshot now keeps
+its first number. Copies that 0.3.0 made have none. And only snapshots of the same source name were asked, so one that was made by hand stayed open for
+good: now the later snapshots of each source with an overlapping root count too. What those lack closes nothing, since a source that excludes an
+inner one would otherwise close all of it.
