@@ -61,3 +61,17 @@ Going through every call with "what if this lands last?" found more than the str
 `test_a_walker_that_wakes_after_the_end_*` has failed on the build before, though one passed there once: it depends on where the pause falls.
 The simulator had missed the bug because its target made a
 small file in one step, kept no directory times, and was compared before paused walkers woke. All three are changed.
+
+## Directories, and what no design can close
+
+A walker that woke went on through its whole task of directories, and the next. It now looks at the staging area before it makes one, unless it did so
+within the last 100 ms. So only the calls that were under way can land, as for the other cases. `RestoreInto.ATaskThatWakesAfterTheEndMakesNoDirectory` shows it.
+
+Those cannot be stopped. A write or a `chmod` on an open descriptor names nothing that another machine could take away, short of replacing the object, and
+a request that is already on its way to a server has passed every check of the client. Only the server could refuse it, by evicting that client.
+For `mkdir` alone there were two more ways, and neither was built:
+
+| Option | Why not |
+|---|---|
+| A path that leads through a link in the staging area to `/proc/self/fd` | A network client answers that lookup from its cache, sshfs may follow the link on the server, and Lustre makes directories by an ioctl. It would fence only local disks, which have no other machines. |
+| Removing the directory again, after a look that shows the walker to be late | The pause may fall after a `mkdir` that was in time, and the removal would then take a restored directory. |

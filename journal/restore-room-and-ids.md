@@ -10,8 +10,9 @@ A tester then showed that new large files took the room which a grown file was a
 
 Small files are staged in batches of 8 MiB. A batch that finds the target full names what is whole, and tries the rest again, at last alone in its process.
 
-A replaced file with several names frees its room only in the stage of the links, so those still need room twice. Linking in each round would let a late walker split the links
-again. `test_a_restore_in_place_needs_no_room_for_all_files_with_several_names` is expected to fail.
+A replaced file with several names freed its room only in the stage of the links, so those needed room twice. Moving that stage into each round would let a late walker
+split the links again. So it stays where it is, and has the last word, and a file that gets its name also takes at once those of its first 1,024 other names that
+are to be replaced. `test_a_restore_in_place_needs_no_room_for_all_files_with_several_names` and `RestoreOver.AFileThatALateTaskReplacesGetsItsLinksAgain` show both halves.
 
 **Ids.** An overlay and sshfs number an object anew once the kernel has forgotten it, and the restore took its own directories for others. On overlays and unknown types a directory's id is now a
 hash of its path, and a handle is checked by type, and by owner if the restore made it. File numbers are compared only while both files are open. Path ids for files too were the first idea, but they would hide the hard links of

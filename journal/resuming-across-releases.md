@@ -25,4 +25,5 @@ that froze dead fields and unsorted enums into the backup's state. [One rule](on
 
 The fixes after 0.3.0 changed what a run's parameters, tables and tasks mean, and an open run of 0.3.0 lacks the very proofs that they added. So
 it is refused, and left as it is. The message names the way that keeps its work and takes no night: 0.3.0's own `sheaf abort --keep` publishes what
-it has saved, and the next run builds on that.
+it has saved, and the next run builds on that. That was tried by hand: a run of 0.3.0 that had saved 400 files outlived this release's `backup`, `join`,
+`abort --keep`, `prune`, `check` and `rebuild-ledger`, and 0.3.0 then published all 400.

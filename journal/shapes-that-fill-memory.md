@@ -13,7 +13,8 @@ Halving a batch, as for a task that kills walkers, was the first idea. But its f
 
 **What is left.** Where ids cannot be opened, each task that waits still holds a whole path, so a tree could in principle keep one waiting at each of
 thousands of levels. A trial with 3,000 levels and six more directories at each stayed under 1 GiB, since the siblings run beside the descent. The
-catch-up still settles all directories that moved late in one task. A walker that runs out of mappings for its fibers is now replaced, and
+catch-up settles late movers in rounds, one level in each, and hands them to one task once a round gains under 4,096. So that task is large only for
+directories that are nested in one another (`ManyMoves.NoOneTaskSettlesAllNestedDirectories`); a round for each level of a long chain would take far longer than the memory costs. A walker that runs out of mappings for its fibers is now replaced, and
 then runs one task at a time.
 
 **Tests.** `test_large_shapes.py`, and `test_no_mount_covers_the_repository_that_it_reads`.

@@ -68,3 +68,9 @@ One host was frozen after 4 s. The successor's first checkpoint came 3.6 to 4.2 
 three with the store at 100 Mbit/s; 3 s of that is the silence that counts as loss. The first took 16 to 24 s in all. The second took
 66 to 70 s, against 52 and 54 s without the loss: about the 15 s that a loss may cost beyond its share, which is nothing where the
 store is the limit. Four of the six ran while the machine's load was above 250.
+
+## The bound on a slow store
+
+A successor must read the shard's checkpoint and write its own, one after the other, and a new lead must read the stage before that. So no design keeps a fixed
+number of seconds on a store that is slow without bound. `simulate takeover` loses a machine while each request to the store waits for up to a second, and
+requires a commit for each of its shards within 10 s. Its first form queued requests without the real client's window, and the run drowned in its own repeats, long after the takeover.

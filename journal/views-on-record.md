@@ -18,7 +18,12 @@ after the deadline. The first is now refused, and a release may take as long aga
 A failed `--make-view` is followed by a release only if the last view's path showed nothing before: otherwise the name may be taken by somebody else's view. The release command is never stored, as that
 would let whoever writes the ledger run commands.
 
-**What is left.** If Sheaf is killed inside `--make-view`, a view under a new name each night leaks, and so does the very first
-view if its release needs `$SHEAF_VIEW`: the path was never told.
+**A kill inside `--make-view`** still leaked a view, since its path was printed into Sheaf's memory. It now goes to a file in the cache that the record
+names, and the shell itself marks a success there. The next backup on that machine reads it. Taking the last line of a command that had not succeeded was the first idea,
+but that may be any path that it logged, such as the source's, and the release command removes what it is given. A variable with a name for the view was
+the second, and adds nothing to a fixed name.
+
+**What is left, and why.** If the command itself is killed between making a view and printing its path, two histories that made different views look the
+same to Sheaf, so no release can be right for both. A release command that spells the name out is safe. If the next making then fails, Sheaf says why.
 
 **Tests.** `test_site_commands.py`.
