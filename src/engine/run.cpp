@@ -120,7 +120,7 @@ Run withParameters(Workspace& workspace, Run run) {
   if (run.revision != kRunRevision) {
     fail(Fault::kFailed,
          "Sheaf {} began the open run {}, and this build of Sheaf {} keeps its runs in another form. Finish the run "
-         "with that release{}, or give it up with `sheaf abort {}`",
+         "with that release{}, or give it up with `sheaf abort {}`, which discards its work",
          run.release, run.name, SHEAF_VERSION,
          run.kind == "backup" ? " (its `sheaf abort --keep` publishes at once what is saved, to build on)" : "",
          run.name);

@@ -1,5 +1,7 @@
 // Late moves by the ten thousand.
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/catchup/tasks.h"
 #include "catchup/scene.h"
 
@@ -16,24 +18,35 @@ void renameTwice(Scene& scene, const std::vector<Place>& places) {
   scene.during("refreshing", [renameAll] { renameAll("x", "y"); });
 }
 
-TEST(ManyMoves, NoOneTaskSettlesAllDirectories) {
-  play([](Scene& scene, MemoryFilesystem&) {
+// Of many directories that move late: side by side, or `nested` in one another.
+uint64_t settledByOneTask(bool nested) {
+  uint64_t settled_at_once = 0;
+  play([&](Scene& scene, MemoryFilesystem&) {
     std::vector<Place> places;
     for (size_t top = 0; places.size() < kMostSettledAtOnce * 5 / 4; ++top) {
-      const ObjectId parent = scene.mkdir(kRoot, std::to_string(top));
-      for (int below = 0; below < 100; ++below)
-        scene.mkdir(parent, places.emplace_back(Place{parent, std::to_string(below)}).name);
+      ObjectId parent = scene.mkdir(kRoot, std::to_string(top));
+      for (int below = 0; below < (nested ? 10 : 100); ++below) {
+        const ObjectId made = scene.mkdir(parent, places.emplace_back(Place{parent, std::to_string(below)}).name);
+        if (nested) parent = made;
+      }
     }
     scene.night(BackupMode::kFull);
     renameTwice(scene, places);
-    uint64_t settled_at_once = 0;
     scene.before_stage = [&, change = scene.before_stage](const Stage& stage) {
       change(stage);
       settled_at_once += rowCount(tableOf(stage.tables, inputOf(kCheckedDirectories)));
     };
     EXPECT_EQ(scene.rows(BackupMode::kLog).names.count({places[0].parent, "0x"}), 1);
-    EXPECT_EQ(settled_at_once, 0);
   });
+  return settled_at_once;
+}
+
+TEST(ManyMoves, NoOneTaskSettlesAllDirectories) { EXPECT_EQ(settledByOneTask(/*nested=*/false), 0); }
+
+// A known issue, so this is expected to fail.
+TEST(ManyMoves, NoOneTaskSettlesAllNestedDirectories) {
+  const uint64_t settled = settledByOneTask(/*nested=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(settled, kMostSettledAtOnce), "kMostSettledAtOnce");
 }
 
 TEST(ManyMoves, AFileKeepsAllOfItsLinks) {

@@ -55,11 +55,13 @@ def bad_endings(record: list[Line]) -> Iterator[str]:
     for line in of(record, "error"):
         yield f"{line['file']}: {line['message']}"
     verdicts = {}
+    was_stopped = any(line["verdict"] == "incomplete" for line in of(record, "summary"))
+    of_join = (0, 4) if was_stopped else (0,)
     for line in record:
         if line["type"] == "summary":
             verdicts[line["file"]] = line["verdict"]
         elif line["type"] == "exit":
-            allowed = (0, 4) if line["command"] == "join" else (EXIT_CODES.get(verdicts.pop(line["file"], "")),)
+            allowed = of_join if line["command"] == "join" else (EXIT_CODES.get(verdicts.pop(line["file"], "")),)
             if line["code"] not in allowed:
                 yield f"{line['file']}: {line['command']} ended with exit code {line['code']}"
     ends = of(record, "snapshot") or of(record, "summary")

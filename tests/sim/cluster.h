@@ -39,6 +39,7 @@ class Cluster {
   std::optional<uint32_t> walkers_each;
   uint64_t checkpoint_interval_ms;
   uint32_t jobs_each = 1;
+  bool driven = true;  // or all jobs only join, and go by the run's clock
 
  private:
   class JobHost;

@@ -7,7 +7,7 @@ Monitor::Monitor(Cluster& cluster) : cluster_(cluster), world_(cluster.world) {
     try {
       if (key.starts_with("runs/")) watchRun(key);
       if (key.starts_with("shards/")) watchShard(key);
-      if (key.starts_with("leads/")) world_.trace("lead on machine {}", sender);
+      if (key.starts_with("leads/")) watchLead(key, sender);
     } catch (const Error& error) {
       world_.complain(fmt::format("the commit of {} is unsound: {}", key, error.what()));
     }
@@ -39,6 +39,14 @@ void Monitor::watchShard(const std::string& key) {
   for (const std::string& shard : record.spawned) {
     if (spawned_.insert(shard).second && world_.plant == Plant::kStealDropsTask) dropTask(run.id, shard);
   }
+}
+
+void Monitor::watchLead(const std::string& key, Node sender) {
+  world_.trace("lead on machine {}", sender);
+  const Time time = readRecord<LeadRecord>(cluster_.records, key).record.time;
+  if (cluster_.driven) return;
+  if (time < std::exchange(times_[key], time)) world_.complain("the run's clock has gone backwards");
+  if (time > runs_.at(key.substr(key.find('/') + 1)).started) ++world_.seen["time without a driver"];
 }
 
 void Monitor::dropTask(const std::string& run, const std::string& shard) {

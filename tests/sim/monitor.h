@@ -16,6 +16,7 @@ class Monitor {
  private:
   void watchRun(const std::string& key);
   void watchShard(const std::string& key);
+  void watchLead(const std::string& key, Node sender);
   void dropTask(const std::string& run, const std::string& shard);
   void hideSpawnedShards(std::map<std::string, Ledger::Value>& listing);
 
@@ -23,6 +24,7 @@ class Monitor {
   World& world_;
   std::map<std::string, Run> runs_;  // by id
   std::set<std::string> spawned_;
+  std::map<std::string, Time> times_;  // by the key of each run's lead
 };
 
 }  // namespace sheaf::sim

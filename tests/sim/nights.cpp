@@ -1,7 +1,9 @@
-// A site's nights: backups of a changing filesystem, each judged by the oracle, and a restore. Forget
-// and prune run beside them, and a check comes last.
+// A site's nights: backups of a changing filesystem, some of them full or cut short, each judged by the oracle, and a
+// restore. Forget and prune run beside them, and a check comes last.
 
 #include "backup/program.h"
+#include "engine/deadline.h"
+#include "repository/holds.h"
 #include "restore/restore.h"
 #include "sim/false_answers.h"
 #include "sim/simulation.h"
@@ -47,18 +49,23 @@ class Site {
 
   void live() {
     for (uint64_t nights = world_.between(1, 5); nights > 0; --nights) {
-      harass([this] { backUp(); }, /*may_forget=*/true);
+      harass([this] { backUp(); });
       for (uint64_t left = world_.below(20); left > 0; --left) change();
     }
-    if (!snapshots_.empty() && world_.chance(0.4)) harass([this] { restore(); }, /*may_forget=*/false);
+    if (!snapshots_.empty() && world_.chance(0.4)) {
+      const SnapshotInfo snapshot = world_.pick(cluster_.truth.snapshots());
+      holdForRun(cluster_.truth, snapshot, kRestoreKind, "");
+      held_ = snapshot.sequence;
+      harass([&] { restore(snapshot); });
+    }
     if (world_.chance(0.2)) nemesis_.harass([this] { check(); });
     cluster_.store.losePower();
     checkSnapshots();
   }
 
  private:
-  void harass(const std::function<void()>& work, bool may_forget) {
-    const uint64_t kept = may_forget && world_.chance(0.7) ? world_.between(1, 2) : kUnlimited;
+  void harass(const std::function<void()>& work) {
+    const uint64_t kept = world_.chance(0.7) ? world_.between(1, 2) : kUnlimited;
     const bool with_upkeep = !snapshots_.empty() && world_.chance(0.6);
     nemesis_.harass([&] {
       Group group;
@@ -67,6 +74,7 @@ class Site {
       group.wait();
     });
     if (with_upkeep) noteForgotten(kept);
+    if (with_upkeep && held_ && kept < snapshots_.size()) ++world_.seen["forget beside a restore"];
     checkSnapshots();
   }
 
@@ -98,7 +106,8 @@ class Site {
       const auto isDatedBefore = [&](const auto& other) {
         return other.first > info.sequence && other.second < info.time();
       };
-      if (info.sequence < last_gone && std::ranges::none_of(times_, isDatedBefore))
+      const bool has_reason = info.sequence == held_ || world_.seen.contains("short night");
+      if (info.sequence < last_gone && !has_reason && std::ranges::none_of(times_, isDatedBefore))
         fail(Fault::kFailed, "snapshot {} has outlasted a later one", info.id);
     }
   }
@@ -121,14 +130,17 @@ class Site {
   void backUp() {
     const Oracle oracle(filesystem_);
     changes_left_ = world_.chance(0.3) ? 0 : kMostChangesPerRun;
-    const BackupParameters parameters{.name = "site",
+    BackupParameters parameters{.name = "site",
                                       .location = "/site",
                                       .identity = "memory",
                                       .rescan = world_.chance(0.1),
                                       .reader = "sheaf",
                                       .started = wallClock()};
+    parameters.full = !parameters.rescan && world_.chance(0.1);
+    parameters.has_deadline = world_.chance(0.2);
     Group abort;
     if (world_.chance(0.1)) abort.spawn([this] { abortSoon(); });
+    if (parameters.has_deadline) abort.spawn([this] { closeSoon(); });
     const Run run = cluster_.drive(
         jobs_, kBackupKind, encode(parameters), [this](auto& repository, ByteView bytes, auto& services) {
           sources_.push_back(makeMemorySource(filesystem_));
@@ -145,12 +157,43 @@ class Site {
     cluster_.command([](Repository&, Workspace& workspace) { abortRun(workspace, kBackupKind); });
   }
 
+  // As at a deadline.
+  void closeSoon() {
+    sleepFor(world_.spread(100ms, 10s));
+    cluster_.command([](Repository&, Workspace& workspace) {
+      const std::optional<Run> run = findRun(workspace, kBackupKind);
+      if (run && run->live()) changeDeadline(workspace, run->id, [](Deadline& deadline) { deadline.closes_at_once = true; });
+    });
+  }
+
+  // What the last snapshot had, and is still at that path, must be in one that was cut short.
+  void requireUnmoved(const SnapshotRows& last, const SnapshotRows& rows) const {
+    for (std::vector<ObjectId> left{last.root}; !left.empty();) {
+      const ObjectId directory = left.back();
+      left.pop_back();
+      for (const auto& [name, id] : filesystem_.find(directory)->children) {
+        const auto had = last.names.find({directory, name});
+        if (had == last.names.end() || had->second.id != id) continue;
+        const auto has = rows.names.find({directory, name});
+        if (has == rows.names.end() || has->second.id != id) fail(Fault::kFailed, "a short night has dropped {}", name);
+        if (had->second.type == FileType::kDirectory) left.push_back(id);
+      }
+    }
+  }
+
   void accept(const SnapshotInfo& info, const BackupParameters& parameters, const Oracle& oracle) {
-    if (info.verdict != Verdict::kComplete)
-      fail(Fault::kFailed, "the verdict is partial, though nothing was unreadable");
+    const bool cut_short = info.verdict == Verdict::kIncomplete && parameters.has_deadline;
+    if (info.verdict != Verdict::kComplete && !cut_short)
+      fail(Fault::kFailed, "the snapshot is not complete, though nothing was unreadable");
+    if (cut_short && oracle.changes() == 0 && !snapshots_.empty()) {
+      requireUnmoved(snapshots_.rbegin()->second, SnapshotRows(cluster_.truth, info));
+    }
+    if (parameters.full) ++world_.seen["full run"];
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
       fail(Fault::kFailed, "{}", broken);
-    const bool may_walk = info.sequence == 1 || parameters.rescan || world_.seen.contains("aborted run");
+    const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full || world_.seen.contains("aborted run") || was_cut_short_;
+    was_cut_short_ = cut_short;
+    if (cut_short) ++world_.seen["short night"];
     if (!may_walk && info.mode != BackupMode::kLog)
       fail(Fault::kFailed, "an incremental has walked, with no gap in a log");
     times_[info.sequence] = info.time();
@@ -170,10 +213,11 @@ class Site {
     }
   }
 
-  void restore() {
-    RestoreParameters parameters{.snapshot = world_.pick(cluster_.truth.snapshots()),
+  void restore(const SnapshotInfo& snapshot) {
+    RestoreParameters parameters{.snapshot = snapshot,
                                  .overwrite = world_.chance(0.3) ? Overwrite::kAlways : Overwrite::kNever};
     parameters.places.top = snapshots_.at(parameters.snapshot.sequence).root;
+    parameters.holder = kRestoreKind;
     target_.how = {.width = world_.between(1, 64), .shared_directory_stripes = world_.chance(0.5) ? 1U : 0U};
     target_.before_call = [] {};
     prepareTarget(cluster_.truth, target_, parameters);
@@ -200,6 +244,8 @@ class Site {
   uint64_t changes_left_ = 0;
   std::map<uint64_t, SnapshotRows> snapshots_;  // by sequence
   std::map<uint64_t, Time> times_;              // likewise, of the forgotten too
+  std::optional<uint64_t> held_;
+  bool was_cut_short_ = false;
   Group jobs_;
 };
 

@@ -200,6 +200,7 @@ void tallyWorkload(Simulation& simulation) {
                     .width = world.between(1, 4),
                     .row_padding = world.chance(0.5) ? 0U : 600U,
                     .task_ns = world.spread(20ms, 1s).count()};
+  simulation.cluster.driven = shape.entries % 4 != 0;
   tally(simulation, shape, [&](const auto& work) { simulation.nemesis.harass(work); });
 }
 

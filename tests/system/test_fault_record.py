@@ -74,6 +74,7 @@ def test_a_lead_that_is_lost_as_the_run_closes_needs_no_successor(tmp_path):
     ("after", {"snapshots": ["r"]}, "listed with work left"),
     ("summary", {"at": 5}, "after a command reported the end"),
     ("exit", {"code": 1}, "exit code 1"),
+    ("exit", {"command": "join", "code": 4}, "exit code 4"),
     ("snapshot", {"files": 8}, "differ"),
     ("snapshot", {"verdict": "partial"}, "did not end complete"),
     ("after", {"at": 14, "asked": 14}, "no successor"),

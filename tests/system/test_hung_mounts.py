@@ -9,6 +9,7 @@ from mounts import needs_root
 from programs import simfs, wait_until
 from test_joiners import ONE, fill, machine, stop_early
 from test_odd_sources import Quirky
+from trees import MIB, write
 
 pytestmark = needs_root
 
@@ -81,6 +82,17 @@ def test_a_source_with_a_dead_server_gives_way_to_the_others(repo, simfs_up, tmp
     night = repo.start("backup", *ONE, *configured, "--stop-at", "60s")
     assert night.wait_for("summary", lambda line: line["source"] == "home")["verdict"] == "complete"
     assert night.lines("summary")[0]["snapshot"] is None
+
+
+def test_a_source_that_is_only_slow_after_a_warning_does_not_give_way(repo, tmp_path):
+    write(tmp_path / "projects/large", os.urandom(3 * MIB))
+    night = repo.start("backup", *ONE, *configure(tmp_path, tmp_path / "projects"), "--max-rate", 1, "--stop-at", "16s")
+    night.wait_for("progress", lambda line: line["phase"] == "walk")
+    for walker in night.pids("walker"):
+        os.kill(walker, signal.SIGKILL)
+    result = night.wait(code=None)
+    assert "held up" not in result.stdout + result.stderr
+    assert [line["source"] for line in result.lines("summary")].count("projects") == 1
 
 
 def test_every_shard_of_three_lost_jobs_has_a_successor(repo, simfs_up):

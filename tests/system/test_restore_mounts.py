@@ -89,11 +89,20 @@ def test_a_restore_that_begins_anew_in_a_new_target_leaves_no_hold(repo, snapsho
 
 
 def test_a_resumed_restore_to_lustre_keeps_what_was_written_meanwhile(repo, owned, tmp_path):
-    fill(tmp_path / "tree", 20)
+    fill(tmp_path / "tree/docs", FILES)
     repo.backup(tmp_path / "tree", *ONE)
-    out, place = owned(Mock, repo).path / "out", ("--scratch", tmp_path / "scratch")
-    stop_early(repo, "restore", "latest", out, "--no-layouts", place=place)
-    for number in range(20):
-        (out / str(number)).write_text("a day of new work")
-    assert repo("restore", "latest", out, "--no-layouts", *place, *ONE, "--json", code=3).summary["kept"] == 20
-    assert {(out / str(number)).read_text() for number in range(20)} == {"a day of new work"}
+    out = owned(Mock, repo).path / "out"
+    words = ("latest", out, "--no-layouts")
+    start_slowly(repo, *words).kill()
+    file = out / "docs/0"
+    file.write_text("a day of new work")
+    assert repo("restore", *words, *ONE, "--max-ops", 0, "--json", code=3).summary["kept"] == 1
+    assert file.read_text() == "a day of new work"
+
+
+def test_a_joiner_that_does_not_find_the_staging_area_restores_nothing(repo, snapshot, tmp_path):
+    """So it is where two servers export the same path."""
+    out, place = tmp_path / "out", ("--scratch", tmp_path / "scratch")
+    stop_early(repo, "restore", snapshot, out, place=place)
+    next(out.glob(".sheaf-*")).rename(tmp_path / "staging")
+    assert_turned_away(repo.start("join", *place, *ONE), "lacks what this restore has made")

@@ -192,6 +192,14 @@ def assert_success_is_true(rule, source, before, out, kept):
     assert now.keys() - saved.keys() == before.keys() - saved.keys()
 
 
+def assert_each_difference_is_remarked(source, out, remarked):
+    """A remark on a name that is no directory in the target covers all that the snapshot has below it."""
+    saved, now = survey(source)[0], survey(out)[0]
+    hidden = tuple(f"{path}/" for path in remarked if path not in now or now[path].kind != stat.S_IFDIR)
+    plain = [path for path in saved if path not in remarked and not path.startswith(hidden)]
+    assert {path: now.get(path) for path in plain} == {path: saved[path] for path in plain}
+
+
 def has_obstacle(saved, before):
     """A directory is never replaced."""
     return any(before[path].kind == stat.S_IFDIR != saved[path].kind for path in saved.keys() & before.keys())
@@ -224,7 +232,9 @@ def test_exit_code_0_means_no_difference_but_what_the_rule_keeps(repo, tmp_path,
         if result.code == 0:
             kept = {line["path"] or "." for line in result.lines("remark") if line["kind"] == "kept"}
             assert_success_is_true(rule, source, before, out, kept)
-        elif rule in ("if-changed", "always") and not has_obstacle(saved, before):
+        else:
+            assert_each_difference_is_remarked(source, out, {line["path"] or "." for line in result.lines("remark")})
+        if result.code == 3 and rule in ("if-changed", "always") and not has_obstacle(saved, before):
             # What is removed while the last directories are handed over can only be reported.
             assert with_kills and {line["kind"] for line in result.lines("remark")} == {"failed"}
             repo(*command)

@@ -69,6 +69,20 @@ TEST(Hold, NoPolicyOrNameForgetsAHeldSnapshot) {
   });
 }
 
+TEST(Hold, ABriefOneThatIsLeftBehindLapses) {
+  simulate(1, [] {
+    Site site;
+    const std::string held = night(site);
+    const std::string newest = night(site);
+    within(1h, [&] { holdBriefly(site.repository, site.repository.findSnapshot(held), "", [] { Signal().wait(); }); });
+    site.keepLast(1);
+    EXPECT_THAT(listed(site), ElementsAre(held, newest));
+    sleepFor(24h);
+    site.keepLast(1);
+    EXPECT_THAT(listed(site), ElementsAre(newest));
+  });
+}
+
 TEST(Hold, TwoThatComeTooLateDoNotVouchForEachOther) {
   simulate(1, [] {
     Site site;
