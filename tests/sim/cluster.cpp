@@ -176,7 +176,7 @@ std::optional<Run> Cluster::runJob(Workspace& workspace, Repository& repository,
                            .watches = process.machine < 2,
                            .checkpoint_interval_ms = checkpoint_interval_ms,
                            .machine = static_cast<uint64_t>(process.machine),
- .drives = driven};
+                           .drives = driven};
   const ProgramFactory factory = factoryOf(drive.make, repository);
   const Run run = drive.run;
   JobHost host(*this, drive);

@@ -94,11 +94,16 @@ class Site {
   // From now on they must stay away. The oldest go first, but for one whose machine's clock dated it after a later one.
   void noteForgotten(uint64_t kept) {
     const std::vector<SnapshotInfo> listed = cluster_.truth.snapshots();
-    size_t later = snapshots_.size();
+    // The rules count only complete ones. One that was cut short may go once it has a successor.
+    size_t later =
+        std::ranges::count_if(snapshots_, [&](const auto& each) { return !cut_short_.contains(each.first); });
+    const uint64_t newest = snapshots_.rbegin()->first;
     std::optional<uint64_t> last_gone;
     std::erase_if(snapshots_, [&](const auto& snapshot) {
-      const bool gone = --later >= kept && std::ranges::count(listed, snapshot.first, &SnapshotInfo::sequence) == 0;
-      if (gone) last_gone = snapshot.first;
+      const bool is_short = cut_short_.contains(snapshot.first);
+      const bool may_go = is_short ? snapshot.first != newest : --later >= kept;
+      const bool gone = may_go && std::ranges::count(listed, snapshot.first, &SnapshotInfo::sequence) == 0;
+      if (gone && !is_short) last_gone = snapshot.first;
       return gone;
     });
     if (last_gone) ++world_.seen["forgotten"];
@@ -106,7 +111,8 @@ class Site {
       const auto isDatedBefore = [&](const auto& other) {
         return other.first > info.sequence && other.second < info.time();
       };
-      const bool has_reason = info.sequence == held_ || world_.seen.contains("short night");
+      const bool has_reason =
+          info.sequence == held_ || cut_short_.contains(info.sequence) || cut_short_.contains(info.sequence + 1);
       if (info.sequence < last_gone && !has_reason && std::ranges::none_of(times_, isDatedBefore))
         fail(Fault::kFailed, "snapshot {} has outlasted a later one", info.id);
     }
@@ -131,11 +137,11 @@ class Site {
     const Oracle oracle(filesystem_);
     changes_left_ = world_.chance(0.3) ? 0 : kMostChangesPerRun;
     BackupParameters parameters{.name = "site",
-                                      .location = "/site",
-                                      .identity = "memory",
-                                      .rescan = world_.chance(0.1),
-                                      .reader = "sheaf",
-                                      .started = wallClock()};
+                                .location = "/site",
+                                .identity = "memory",
+                                .rescan = world_.chance(0.1),
+                                .reader = "sheaf",
+                                .started = wallClock()};
     parameters.full = !parameters.rescan && world_.chance(0.1);
     parameters.has_deadline = world_.chance(0.2);
     Group abort;
@@ -162,7 +168,8 @@ class Site {
     sleepFor(world_.spread(100ms, 10s));
     cluster_.command([](Repository&, Workspace& workspace) {
       const std::optional<Run> run = findRun(workspace, kBackupKind);
-      if (run && run->live()) changeDeadline(workspace, run->id, [](Deadline& deadline) { deadline.closes_at_once = true; });
+      if (run && run->live())
+        changeDeadline(workspace, run->id, [](Deadline& deadline) { deadline.closes_at_once = true; });
     });
   }
 
@@ -191,8 +198,9 @@ class Site {
     if (parameters.full) ++world_.seen["full run"];
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
       fail(Fault::kFailed, "{}", broken);
-    const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full || world_.seen.contains("aborted run") || was_cut_short_;
-    was_cut_short_ = cut_short;
+    const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full ||
+                          world_.seen.contains("aborted run") || cut_short_.contains(info.sequence - 1);
+    if (cut_short) cut_short_.insert(info.sequence);
     if (cut_short) ++world_.seen["short night"];
     if (!may_walk && info.mode != BackupMode::kLog)
       fail(Fault::kFailed, "an incremental has walked, with no gap in a log");
@@ -245,7 +253,7 @@ class Site {
   std::map<uint64_t, SnapshotRows> snapshots_;  // by sequence
   std::map<uint64_t, Time> times_;              // likewise, of the forgotten too
   std::optional<uint64_t> held_;
-  bool was_cut_short_ = false;
+  std::set<uint64_t> cut_short_;
   Group jobs_;
 };
 

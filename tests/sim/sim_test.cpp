@@ -20,8 +20,8 @@ std::map<std::string, uint64_t> sweep(Workload workload, const char* name, uint6
 
 TEST(Simulator, TheEngineKeepsEveryAcknowledgedEntry) {
   const auto seen = sweep(tallyWorkload, "tally", 300);
-  for (const char* event :
-       {"steal", "takeover", "two shards at once", "refused commit", "late request", "lost write", "fill the disk", "time without a driver"}) {
+  for (const char* event : {"steal", "takeover", "two shards at once", "refused commit", "late request", "lost write",
+                            "fill the disk", "time without a driver"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }
