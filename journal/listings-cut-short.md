@@ -19,6 +19,9 @@ the whole directory, and the ctime is asked as well.
 **Why the ctime counts only there.** A Lustre directory's comes from its clients' clocks, and an image's comes again in the next build. And it proves something only if the last snapshot's names
 came from a listing: a night from a log or a list, or one that was cut short, can hold a name that had gone.
 
+**Two slips, found by a tester of the fix.** A name that a run had made up (`name~id`) counted as one that its directory must keep, so one mount during a run left every later night `partial`
+(`test_a_name_that_a_run_has_made_up_is_not_missed`). And a device number was taken for a disk, though Lustre makes one up; that was found by reading, and has no test.
+
 **Dropped.** ext4's `errors_count` in sysfs: the kernel raises it from a work queue, so the first damaged listing, which is the one that matters, can end before it moves.
 
 **Left, and why.** If the directory has also changed, and every lookup says ENOENT, each call answers as it would after a true deletion. Names that were never saved leave nothing to compare with.

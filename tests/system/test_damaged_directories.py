@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from mounts import Local, needs_root
-from odd_sources import BY_PATHS, FEW, Quirky, fill, listed
+from mounts import Bound, Local, needs_root
+from odd_sources import BY_PATHS, FEW, Quirky, fill, held_at, listed
 from programs import BIN, run, wait_until
 from trees import write
 
@@ -68,3 +68,17 @@ def test_a_directory_that_lists_nothing_since_it_cannot_be_searched_keeps_its_fi
     (mock.shown / "shut").chmod(0o644)
     assert repo.backup(mock.path, *FEW, code=3)["files"] == 3
     assert listed(repo) == {b"shut"}
+
+
+def test_a_name_that_a_run_has_made_up_is_not_missed(repo, owned):
+    tree, other = owned(Local, "ext4").path / "tree", fill(owned(Local, "tmpfs").path, 1)
+    covered = fill(tree / "parent/covered", 2)
+    wait_until(lambda: time.time() > covered.stat().st_ctime + 0.1, "a tick of the clock")
+    repo.backup(tree, "--cross-mounts", *FEW)
+    with held_at(write(covered / "f1", b"new"), repo, tree, "--cross-mounts") as backup:
+        mount = owned(Bound, other, covered)
+    backup.wait(None)
+    mount.stop()
+    for _ in range(2):
+        repo.backup(tree, "--cross-mounts", *FEW)
+    assert [path for path in repo.paths() if b"~" in path] == []

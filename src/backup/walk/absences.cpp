@@ -45,6 +45,14 @@ bool keepsItsNames(Walk& walk, const Capture& now) {
   return listed_all && now.attributes.ctime < began && wasReached(walk.base(), id);
 }
 
+// A snapshot also has names that a run has made up, or has only kept.
+bool wasListed(CatalogView& catalog, ObjectId directory, const Entry& entry) {
+  const Bytes& name = entry.listed.name;
+  if (name.ends_with('~' + formatId(entry.held->id)) || catalog.name({directory, name}) != entry.held) return false;
+  const std::optional<ObjectRecord> record = catalog.record(entry.held->id);
+  return record && !record->old;
+}
+
 bool isError(Outcome outcome) { return outcome.code == Outcome::kFailed && !isPostponed(outcome); }
 
 }  // namespace
@@ -72,14 +80,12 @@ std::vector<Entry> confirmAbsences(Walk& walk, const Node& directory, std::vecto
   if (error == kLostNames) error = EIO;
 
   const auto is_there = [](const Entry& entry) { return entry.listed.type != FileType::kUnknown; };
-  const auto was_saved = [&](const Entry& entry) {
-    return is_saved(entry) && walk.base().name({id, entry.listed.name}) == entry.held;
-  };
+  const auto was_listed = [&](const Entry& entry) { return is_saved(entry) && wasListed(walk.base(), id, entry); };
   Capture now;
   if (opening.ok() && captureById(walk, directory.handle, FileType::kDirectory, {.status_only = true}, now).ok()) {
     // A disk lists truly to one who may not search. sshfs leaves out each name whose status it cannot get.
     if (error == EACCES && now.dates_names) error = 0;
-    if (keepsItsNames(walk, now) && std::ranges::any_of(lacking, was_saved)) error = kLostNames;
+    if (keepsItsNames(walk, now) && std::ranges::any_of(lacking, was_listed)) error = kLostNames;
     // Else the name may have left for a moment.
     const bool still = now.settled && now.attributes.ctime < walk.state.walk_began;
     if (error == 0 && still && now.dates_names && std::ranges::any_of(lacking, is_there)) error = EIO;

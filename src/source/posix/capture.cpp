@@ -89,7 +89,9 @@ void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureR
   }
   capture.version = version.number;
   const Traits& traits = found.parts->traits();
-  const bool on_disk = traits.known && !traits.image && found.status.stx_dev_major != 0;
+  // Lustre makes up a device number, and Storage Scale a device's name.
+  const bool on_disk = traits.known && !traits.image && found.status.stx_dev_major != 0 &&
+                       found.parts->volume.mount().device.starts_with("/dev/");
   capture.dates_names = traits.local ? traits.handles != Traits::kOverlay : on_disk;
   // Nor must the next run take the xattrs from this one.
   capture.settled =
