@@ -16,11 +16,18 @@ constexpr TableId kRevisitTable = 3;
 constexpr TableId kUnseenTable = 4;
 // The hints of a list that may be younger than the view that was read (backup/list/following.h).
 constexpr TableId kLateHintsTable = 5;
+// What a look without a lasting log has left (backup/closing/look.h): the id of a directory, for all below it, or the
+// nameKey() of any other entry. The values are empty.
+constexpr TableId kUnlookedTable = 13;
+// nameKey() -> (empty): the names that such a look has seen gone, and that objects have kept (backup/last_places.h).
+constexpr TableId kKeptNamesTable = 12;
 // id -> encode(Pending): objects that a run closed before it had read or listed them.
 constexpr TableId kPendingTable = 7;
 constexpr TableId kFirstCarriedCatchUpTable = 8;  // to 13
 // id -> encode(uint32_t): directories that are kept though no listing showed them, and for how many nights so far.
 constexpr TableId kKeptTable = 14;
+// An object's key -> encode(its size): where the snapshot's packs were found (backup/needed_objects.h).
+constexpr TableId kNeededTable = 15;
 
 // Work that a stage puts off, by id (backup/walk/deferred.h).
 constexpr TableId kDeferredTable = kFirstScratchTable;
@@ -80,6 +87,13 @@ constexpr TableId kOwedTable = 57;
 constexpr TableId kLargeFilesTable = 58;
 constexpr TableId kTurnsTable = 59;
 constexpr TableId kLastPendingTable = 60;
+// The last snapshot's, in a run that goes on with its look.
+constexpr TableId kLastUnlookedTable = 61;
+constexpr TableId kLastNotesTable = 50;
+constexpr TableId kLastKeptNamesTable = 51;
+// A run, an object's key -> (empty): those of kNeededTable that the store no longer has.
+constexpr TableId kGoneTable = 62;
+// 63 is kPackPlacesTable.
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
 // id -> (empty): directories below which the exclude rules must be applied again, or whose cache tag has changed.
 constexpr TableId kMovedDirectories = kFirstCatchUpTable;
@@ -116,7 +130,7 @@ void putUnlisted(Step& step, ObjectId id, int error);
 // The directory keeps the last snapshot's entries, which the walk has not seen.
 inline void keepUnseenEntries(ObjectId id, Step& step) { step.put(kUnlistedTable, idKey(id), {}); }
 // The same, and lists it: a mount or a lock hides them.
-void hideEntries(ObjectId directory, Step& step);
+void hideEntries(ObjectId directory, Outcome outcome, Step& step);
 
 // After this stage, if the object has no backlink, drops it with all that only it leads to.
 void dropIfNameless(Step& step, ObjectId id);

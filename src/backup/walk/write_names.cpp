@@ -1,5 +1,6 @@
 // From a decision about an entry to the rows of its name.
 
+#include "backup/closing/look.h"
 #include "backup/closing/order.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
@@ -110,6 +111,7 @@ size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decisi
 }  // namespace
 
 size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decision, Step& step) {
+  checkEntry(walk, parent, facts, step);
   writeName(walk, parent, facts, decision, step);
   if (facts.excluded == Facts::kByRule) {
     const std::optional<size_t> rule = walk.filter.match(parent, facts.entry->listed.name, facts.type, facts.id);
@@ -134,8 +136,8 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
       spawnRevisit(walk, visitOf(childOf(walk, parent, facts), facts.capture), step);
       break;
     case Object::kHideHeld:
-      skipObject(walk, {{{facts.entry->held->id}, parent.policy}, facts.entry->held->type}, {Outcome::kHidden}, {},
-                 step);
+      skipObject(walk, {{{facts.entry->held->id}, parent.policy}, facts.entry->held->type},
+                 {Outcome::kHidden, facts.captured->error}, {}, step);
       break;
   }
   return 0;
@@ -175,7 +177,7 @@ void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outco
   if (walk.state.logged && (unheld || held->id != entry.listed.id)) {
     failLookup(step, place, held, outcome);
   } else if (unheld && hidden) {
-    hideEntries(place.parent, step);
+    hideEntries(place.parent, outcome, step);
   } else if (unheld) {
     putLookupFailed(step, place, outcome.error);
   }
