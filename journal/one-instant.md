@@ -26,6 +26,8 @@ A directory that could not be met counted as no change, so one could leave a par
 - A mount that came or went during the run left the night unproved: the walk hides it by the last id, and the pin did not pass that id.
 - I summed the changes and the directories not met into one figure. Still subdirectories that a new listing met counted against it, so a busy pass could be quiet. A tester
   of this fix lost three files with two renames. `APassThatMetAChangeIsNeverQuiet` guards it.
+- I kept nothing after a walk that was cut short, believing that it drops nothing. It does if only contents are pending. The trial of mounts found that, and
+  `NoRenameCostsALastCopyWhereverTheRunCloses` shows it.
 - sshfs answers for a directory's status from a cache, so a pass right after the walk saw no change. Each pass there now waits 21 s.
 - The note of a restless directory overwrote the note that said it was kept. Seed 41 of `KeepTheRulesUnderHarshChurn` found it.
 
@@ -45,3 +47,4 @@ A plain user's runs on ext4, 300 directories, under ordinary work spread over al
 **Tests.** In `backup_test`: `DirectoriesThatKeepMovingHideNothingUnderComplete`, `ADirectoryThatLeavesOneThatIsThenRemovedIsFound`, `OneRenameNeitherHidesNorDoubles`,
 `ADirectoryThatPausesNowAndThenIsProved`, `AStillTreeIsProvedHoweverYoungItLooks` and `KeptSubtrees.*`. Also `test_without_a_log.py`. Neither the seeded checker there nor
 that of `tests/mounts` excuses a move under `complete` any more.
+`ADirectoryThatLeavesOneThatIsThenRemovedIsFound` and the two that ask for a proof only guard it: they were not seen to fail before.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "backup/fixture.h"
+#include "backup/night.h"
 #include "support/mounted_source.h"
 
 namespace sheaf {
@@ -530,6 +531,30 @@ TEST_P(KeptSubtrees, IncludeTheFilesOfADirectoryThatLeftBeforeItWasListed) {
       };
       EXPECT_EQ(SnapshotRows(site.repository, site.backUp().info).contents, first.contents) << call;
     });
+  }
+}
+
+TEST(KeptSubtree, NoRenameCostsALastCopyWhereverTheRunCloses) {
+  for (const uint64_t seed : seeds(400)) {
+    onSite(seed, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const std::vector<ObjectId> directories = growTree(filesystem, kRoot, 8, 16);
+      mount(site, Ids::kStable);
+      const SnapshotRows first(site.repository, site.backUp().info);
+      int renames = 0;
+      // These are read after all names are known, so a run can close in its walk with no name pending.
+      for (const auto& [id, record] : first.records) {
+        if (record.data == ObjectRecord::kChunked) filesystem.write(id);
+      }
+      const uint64_t begin = 1 + filesystem.random() % 200;
+      const SnapshotInfo info = Night(site, {.begin = begin, .loses_source = seed % 2 == 0}).run([&] {
+        if (filesystem.random() % 6 != 0) return;
+        const Place place = *filesystem.find(directories[1 + filesystem.random() % 8])->places.begin();
+        filesystem.rename(place, {place.parent, fmt::format("r{}", ++renames)});
+      });
+      const SnapshotRows rows(site.repository, info);
+      for (const auto& [id, contents] : first.contents) EXPECT_TRUE(rows.contents.contains(id)) << id.low;
+    });
+    if (HasFailure()) return;
   }
 }
 

@@ -113,8 +113,11 @@ void runFindLost(Walk& walk, const KeyRange& range, Step& step) {
 
 }  // namespace
 
-// A walk that was cut short has dropped nothing that may live (backup/last_places.h).
-bool mayKeepSubtrees(Planner& run) { return run.state.base && !run.state.relist.proved && !cutRescanShort(run); }
+bool mayKeepSubtrees(Planner& run) {
+  // A walk by id drops what is deleted, and a run that has closed in it could not ask again.
+  const bool cannot_ask = cutRescanShort(run) && run.context.source.info().trust.opensById();
+  return run.state.base && !run.state.relist.proved && !cannot_ask;
+}
 
 void planKeeping(Planner& run) {
   run.stage.tables[inputOf(kKeptTable)] = tableOf(run.context.base(run.state).tables, kKeptTable);
