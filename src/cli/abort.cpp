@@ -1,5 +1,6 @@
 #include "backup/log_lag.h"
 #include "backup/state.h"
+#include "base/location.h"
 #include "base/retry.h"
 #include "cli/output.h"
 #include "cli/run_choice.h"
@@ -20,6 +21,9 @@ void releaseUnusedLog(Repository& repository, const BackupParameters& parameters
     if (const std::optional<SnapshotInfo> head = repository.head(parameters.name)) {
       const auto resume = decode<BackupResume>(repository.load(*head).resume);
       if (resume.identity == parameters.identity && !resume.logs.empty()) return;
+    }
+    if (const Location source = parseLocation(parameters.location); source.isPath() && !lookUp(source)) {
+      fail(Fault::kUnavailable, "the source has not answered for {} s", kLongestLookup / 1s);
     }
     releaseLog(parameters.location, parameters.reader);
   } catch (const Error& error) {

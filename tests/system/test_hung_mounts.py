@@ -65,6 +65,13 @@ def test_the_hung_view_of_an_open_run_holds_up_no_command(repo, hanging, tmp_pat
     assert "has not answered" in repo.start(*backup, *ONE).wait(code=1, seconds=90).stderr
 
 
+def test_a_run_whose_source_hangs_can_be_given_up(repo, hanging):
+    fill(hanging.shown / "a", 20)
+    stop_early(repo, "backup", hanging.path)
+    hanging.hang()
+    assert "has not answered" in repo.start("abort").wait(seconds=90).stderr
+
+
 def test_a_store_or_a_target_that_hangs_holds_no_command_past_its_time(repo, hanging, tmp_path):
     fill(tmp_path / "tree", 1)
     repo.backup(tmp_path / "tree", *ONE)
