@@ -1,6 +1,7 @@
 """`dump`, `mount` and `diff` give the same answers as `restore`, and a shared mount opens nothing that is closed."""
 
 import os
+import random
 import shutil
 import signal
 import sys
@@ -12,6 +13,7 @@ import pytest
 
 from mounts import Local, needs_root
 from programs import Background, run, wait_until
+from test_through_time import ONE_JOB, change, listing
 from trees import MIB, allocated, assert_identical, make_rich_tree, write, write_sparse
 
 needs_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs FUSE")
@@ -324,3 +326,44 @@ def test_a_shared_mount_heeds_what_another_source_has_seen_closed(repo, public, 
     ids = mount("--allow-other") / "ids"
     for old in (ids / whole / "ann", ids / part):
         assert [name for name in names if reads(5001, old / name)] == ["unchanged", "excluded"]
+
+
+def readable_by(user, top, paths):
+    script = 'cd "$0"; for path; do if cat "$path" >/dev/null 2>&1; then echo "$path"; fi; done'
+    act = ("setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups")
+    return set(run(*act, "sh", "-c", script, top, *paths).stdout.split())
+
+
+@needs_fuse
+@needs_root
+@pytest.mark.parametrize("seed", range(3))
+def test_a_shared_mount_agrees_with_what_the_kernel_allowed(repo, public, mount, seed):
+    chance, nights, pins, tree = random.Random(seed), {}, public / "pins", public / "source"
+    pins.mkdir(mode=0o700)
+    write(tree / "still", b"x", 0o644).parent.chmod(0o755)
+    (tree / "busy").mkdir()
+    for night in range(6):
+        for number in range(8 if night else 40):
+            change(tree / "busy", chance, number)
+        for path in chance.sample(sorted(set(listing(tree)) - {"still", "busy"}), 2):
+            (tree / path).chmod(chance.choice([0o700, 0o700, 0o755]))
+        files = {path: (tree / path).stat().st_ino for path, data in listing(tree).items() if data is not None}
+        # So that no inode number is used twice.
+        for path, inode in files.items():
+            if not (pins / str(inode)).exists():
+                os.link(tree / path, pins / str(inode))
+        if night == 3:
+            repo("backup", tree, *ONE_JOB, "--max-ops", 5, "--stop-at", "2s", code=None)
+        nights[repo.backup(tree, *ONE_JOB, "--max-ops", 0)["snapshot"]] = files, readable_by(5001, tree, files)
+    forgotten = chance.choice(list(nights)[1:-1])
+    repo("forget", forgotten)
+    del nights[forgotten]
+    *_, (newest, (present, open_now)) = nights.items()
+    closed_now = set(present.values()) - {present[path] for path in open_now}
+
+    ids = mount("--allow-other") / "ids"
+    for snapshot, (files, open_then) in nights.items():
+        shown = readable_by(5001, ids / snapshot, files)
+        assert "still" in shown and shown <= open_then
+        assert [path for path in shown if files[path] in closed_now] == []
+    assert readable_by(5001, ids / newest, present) == open_now

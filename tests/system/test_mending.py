@@ -1,5 +1,6 @@
 """Damage that a twin, a copy or `rebuild-ledger` gets round, and disks that are full."""
 
+import itertools
 import mmap
 import os
 import random
@@ -230,3 +231,35 @@ def test_prune_begins_no_bundle_that_it_has_no_room_to_finish(small_disk, tmp_pa
     (small_disk.path / ".filler").unlink()
     small_disk("prune")
     assert_restores(small_disk, tree)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a forged tombstone hides its snapshot")
+def test_a_tombstone_that_forget_did_not_write_hides_nothing(repo, tree):
+    first, second = (repo.backup(tree, *SMALL)["snapshot"] for _ in range(2))
+    entry = next(repo.path.glob(f"snapshots/*/*-{first}-*"))
+    write(entry.with_name(entry.name[:-16] + "0" * 16 + ".forgotten"))
+    assert [line["id"] for line in repo.json("snapshots")] == [first, second]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a list of damaged files has no twin")
+def test_a_flipped_bit_in_the_list_of_damaged_files_costs_no_mending(repo, tree):
+    repo.backup(tree, *SMALL)
+    flip(files_in(repo.path / "packs")[0])
+    repo("check", "--read-data", *SMALL, code=1)
+    flip(files_in(repo.path / "damage")[0])
+    repo.backup(tree, *SMALL)
+    assert_restores(repo, tree)
+
+
+def test_a_check_follows_one_that_found_more_damaged_packs_than_a_ledger_record_holds(repo, tmp_path):
+    # Each checkpoint ends a pack.
+    often = ("--jobs", 2, "--walkers", 8, "--checkpoint-interval", 0.01, "--max-ops", 1500)
+    for night in itertools.count():
+        for number in range(800):
+            write(tmp_path / f"tree-{night}" / str(number) / "file", b"x")
+        repo.backup(tmp_path / f"tree-{night}", *often)
+        if repo.json("check")[-1]["packs"] >= 800:
+            break
+    shutil.rmtree(repo.path / "packs")
+    first, second = (repo.json("check", *SMALL, code=1)[-1] for _ in range(2))
+    assert first["problems"] == second["problems"] > 0

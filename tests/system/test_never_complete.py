@@ -5,6 +5,8 @@ import os
 import shlex
 import shutil
 import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -17,6 +19,16 @@ from trees import make_stub, write
 JOBS = ("--jobs", 1, "--walkers", 2)
 # A smaller file is stored again each night while it is young.
 KEPT = b"kept" * 1000
+KEEP_MOVING = """
+import os, sys, time
+os.makedirs(sys.argv[1] + "/busy/a")
+os.chdir(sys.argv[1] + "/busy")
+print(flush=True)
+while True:
+    os.rename("a", "b")
+    os.rename("b", "a")
+    time.sleep(0.0005)
+"""
 UNITS = Path(__file__).resolve().parents[2] / "packaging/systemd"
 
 
@@ -95,3 +107,28 @@ def test_a_bucket_that_was_emptied_under_the_run_gets_no_snapshot(s3_repo, tmp_p
     backup.signal_all(signal.SIGCONT)
     wait_until(lambda: not backup.running() or "no longer holds" in backup.err.read_text(), "the seal")
     assert not (bucket / "snapshots").exists()
+
+
+def test_an_unproved_night_says_so_wherever_a_directory_is_asked_for(repo, tmp_path):
+    source = write(tmp_path / "tree/still/file", b"x").parents[1]
+    churn = subprocess.Popen([sys.executable, "-c", KEEP_MOVING, source], stdout=subprocess.PIPE)
+    try:
+        churn.stdout.readline()
+
+        def unproved_night():
+            # Without the log, as for a plain user.
+            summary = repo.backup(source, *JOBS, "--cross-mounts", code=None)
+            return summary["unproved"] and summary
+        assert wait_until(unproved_night, "an unproved night", 300)["errors"] == 0
+    finally:
+        churn.kill()
+        churn.wait()
+    for number, choice in enumerate((["latest"], ["latest:still"], ["latest", "--path", "still"])):
+        remarks = repo("restore", *choice, tmp_path / f"out{number}", "--json", code=3).lines("remark")
+        assert sum("unproved" in line["cause"] for line in remarks) == 1
+    repo("restore", "latest", tmp_path / "one", "--path", "still/file")
+    assert "unproved" in repo("dump", "latest", "still", code=3).stderr
+    assert repo.json("explain", "still/absent")[0]["reason"] == "unproved"
+    assert "sheaf_last_error_free_snapshot_timestamp_seconds{" in repo("metrics").stdout
+    repo("report", "latest", "--output", tmp_path / "report.html")
+    assert "not proved by" in (tmp_path / "report.html").read_text()

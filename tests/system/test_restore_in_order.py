@@ -9,7 +9,7 @@ import pytest
 from mounts import Local, needs_root
 from programs import run
 from sample_tree import assert_same
-from trees import MIB, write
+from trees import MIB, flip, write
 
 JOBS = ("--jobs", 1, "--walkers", 2, "--checkpoint-interval", 0.05)
 ORDER = ["projects/c", "projects/a", "readme"]
@@ -39,6 +39,13 @@ def stop_after_the_first_path(repo, arguments):
     restore.wait_for("checkpoint", lambda line: line["saved"] > 51)
     restore.signal_all(signal.SIGSTOP)
     return restore
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a receipt has no twin")
+def test_a_flipped_bit_loses_no_receipt(repo, source, tmp_path):
+    result = repo(*command(tmp_path, tmp_path / "out"), "--json")
+    flip(next(repo.path.glob("receipts/*/*")))
+    assert repo.json("receipts") == result.lines("receipt")
 
 
 def test_paths_come_in_turn_each_with_a_receipt(repo, source, tmp_path):

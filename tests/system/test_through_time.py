@@ -4,6 +4,7 @@ import itertools
 import os
 import random
 import tarfile
+from pathlib import Path
 
 import pytest
 
@@ -59,6 +60,14 @@ def test_searches_through_time_agree_with_whole_listings(repo, tmp_path, seed):
         del nights[snapshot]
     last = {path: snapshot for snapshot, paths in nights.items() for path in paths}
     present = listing(tree)
+
+    for before, after in itertools.pairwise(nights):
+        named = {path for line in repo.json("diff", before, after)[:-1] for path in (line["path"], line.get("from"))}
+        old, new = nights[before], nights[after]
+        for path in old.keys() | new.keys():
+            # Of a directory that has moved, come or gone, its own name is enough.
+            if old.get(path, "absent") != new.get(path, "absent"):
+                assert named & {path, *map(str, Path(path).parents)} - {"."}, path
 
     shown = [(line["path"], line["snapshot"]) for line in repo.json("find", "--all", tree)]
     assert len(shown) == len(dict(shown)) and all(last[path] == snapshot for path, snapshot in shown)
