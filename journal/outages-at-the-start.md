@@ -8,6 +8,8 @@
 | With a hung store, target or scratch, a command never ended, though it had `--stop-at` | A blocking call cannot be cancelled, and the command waited for it | A thread ends the process, once it is 15 s past its time and has been held for 15 s |
 | The hung view of an open run held up all sources, and a hung source held up `abort` | Only `backup` looked a path up on a thread that can be left behind, and only the source's | Both do so |
 
+At first that thread also ended a command whose output waited for a pager, as a tester found. A full pipe now counts as no hang.
+
 Waiting at the start was not built: a mistyped address would then never fail. A ledger's directory that is empty still gives exit 1, as the command cannot tell
 a mount that is missing from a ledger that is lost.
 

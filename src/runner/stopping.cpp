@@ -1,5 +1,6 @@
 #include "runner/stopping.h"
 
+#include <poll.h>
 #include <sys/eventfd.h>
 
 #include <atomic>
@@ -25,6 +26,9 @@ std::atomic<int> still_seconds;
 void watchForHang() {
   do {
     std::this_thread::sleep_for(1s);
+    // Nor is a wait for whoever reads its output.
+    std::array<pollfd, 2> outputs{{{STDOUT_FILENO, POLLOUT}, {STDERR_FILENO, POLLOUT}}};
+    if (::poll(outputs.data(), outputs.size(), 0) < std::ssize(outputs)) still_seconds = 0;
   } while (++still_seconds <= kMostStillSeconds || std::chrono::steady_clock::now() < latest_end.load());
   constexpr std::string_view kMessage =
       "sheaf: a mounted filesystem does not answer, and the time of --stop-at has passed\n";

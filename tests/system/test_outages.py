@@ -39,3 +39,14 @@ def test_a_small_run_that_loses_its_store(saved, proxy, command):
     proxy.spoil = lambda *_: "lose"
     proxy.held.clear()
     small.wait(code=4)
+
+
+def test_a_slow_reader_of_the_output_is_not_taken_for_a_hung_mount(repo, tmp_path):
+    """The command may be ended 15 s after its time, so this one needs the seconds."""
+    for number in range(1500):
+        write(tmp_path / "tree" / str(number), b"saved")
+        write(tmp_path / "out" / str(number), b"other")
+    repo.backup(tmp_path / "tree", *SMALL)
+    pager = ["bash", "-c", 'set -o pipefail; "$@" | { read -r first; sleep 19; cat; }', "bash"]
+    result = repo.start("restore", "latest", tmp_path / "out", "--stop-at", "0s", prefix=pager).wait(code=None)
+    assert "does not answer" not in result.stderr and result.lines("summary")
