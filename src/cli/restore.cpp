@@ -332,11 +332,12 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   const std::unique_ptr<Target> target = openTarget(parameters.target, attributesOfNewRoot(repository, parameters));
   parameters.root.handle = target->root();
   parameters.filesystem = filesystemOf(*target, parameters);
-  // The same command may be at work on other machines, each with a disk of its own at that path.
-  const Bytes place = hostName() + encode(target->root().id) + parameters.filesystem;
-  parameters.holder = name + '.' + toHex(repository.sealer().digest(place).substr(0, 8));
   const bool was_begun = recordInTarget(*target, parameters).has_value();
   const Counters handed_over = takeUp(session, options, *target, request);
+  // The same command may be at work on other machines, each with a disk of its own at that path.
+  const Bytes place = hostName() + encode(target->root().id) + parameters.filesystem;
+  if (parameters.record.holder.empty()) parameters.record.holder = repository.sealer().digest(place).substr(0, 8);
+  parameters.holder = name + '.' + toHex(parameters.record.holder);
   ScratchRun scratch(session, options.runner, request.small);
   struct AllHandedOver {};
   const auto prepare = [&](NewRun& run) {

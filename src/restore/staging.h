@@ -29,6 +29,7 @@ struct RestoreRecord {
   uint64_t series = 0;        // of its receipts
   std::optional<Time> since;  // when the first attempt began, by the target's clock
   bool marks = false;         // the directories made since then have kUnfinishedMark
+  Bytes holder;               // tells its hold from that of the same command elsewhere
 
   bool isRecent(const Attributes& found) const { return since && found.ctime >= *since; }
 };

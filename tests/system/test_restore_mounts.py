@@ -81,6 +81,13 @@ def test_the_same_restore_on_another_disk_leaves_this_one_its_hold(repo, snapsho
     assert "held" in repo("forget", snapshot, code=1).stderr
 
 
+def test_a_restore_that_another_machine_finishes_leaves_no_hold(repo, snapshot, tmp_path):
+    words = (snapshot, tmp_path / "out")
+    start_slowly(repo, *words).kill()
+    repo.start("restore", *words, *ONE, "--scratch", tmp_path / "other", prefix=machine("hostname other")).wait()
+    assert list(repo.path.rglob("*.held")) == []
+
+
 def test_a_restore_that_begins_anew_in_a_new_target_leaves_no_hold(repo, snapshot, tmp_path):
     stop_early(repo, "restore", snapshot, tmp_path / "out", place=("--scratch", tmp_path / "scratch"))
     (tmp_path / "out").rename(tmp_path / "old")
