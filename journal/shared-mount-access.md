@@ -32,4 +32,5 @@ forgotten snapshots would open a file that was closed, deleted and then replaced
 A tester of the tools found two more. A copy numbers its snapshots anew, so a night that was never copied left no gap: a copied snapshot now keeps
 its first number. Copies that 0.3.0 made have none. And only snapshots of the same source name were asked, so one that was made by hand stayed open for
 good: now the later snapshots of each source with an overlapping root count too. What those lack closes nothing, since a source that excludes an
-inner one would otherwise close all of it.
+inner one would otherwise close all of it. A tester of that fix locked users out with two machines' disks at one path: the other source must now
+show the same filesystem, or the same directory by its id.

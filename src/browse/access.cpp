@@ -133,6 +133,16 @@ void addSelf(Guards& guards, const Attributes& saved, const Attributes& self) {
     guards.selves.push_back(self);
 }
 
+// Two machines can each have a disk of their own at one path. `inner` has its root at that path in `outer`.
+bool holdSameFiles(SnapshotReader& outer, ByteView path, SnapshotReader& inner, const SameRoot& same_root) {
+  if (!path.empty()) {
+    const std::optional<SnapshotEntry> entry = outer.find(path);
+    return entry && entry->id == inner.root();
+  }
+  // The roots of two filesystems can have one id.
+  return same_root(outer.snapshot(), inner.snapshot());
+}
+
 }  // namespace
 
 bool hasNfs4Acl(const Attributes& attributes) {
@@ -204,10 +214,14 @@ Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, co
 }
 
 void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id,
-                            const Attributes& saved, const LaterSnapshots& later) {
+                            const Attributes& saved, const LaterSnapshots& later, const SameRoot& same_root) {
   const std::shared_ptr<SnapshotReader> latest = later.open(later.count - 1);
   const Bytes own_top = normalPath(snapshot->snapshot().info.location);
   const Bytes top = normalPath(latest->snapshot().info.location);
+  const bool same_files = pathWithin(own_top, top)
+                              ? holdSameFiles(*latest, normalPath(own_top.substr(top.size())), *snapshot, same_root)
+                              : holdSameFiles(*snapshot, normalPath(top.substr(own_top.size())), *latest, same_root);
+  if (!same_files) return;
   // Ids need not mean the same under another root.
   if (top == own_top) {
     const Sighting seen = lastSighting({snapshot, 0, id}, later);

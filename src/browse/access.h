@@ -33,12 +33,15 @@ struct LaterSnapshots {
   std::function<std::shared_ptr<SnapshotReader>(size_t)> open;
 };
 
+// Whether two snapshots are of one directory of one filesystem.
+using SameRoot = std::function<bool(const Snapshot&, const Snapshot&)>;
+
 // None that would change nothing.
 Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, const Attributes& saved,
                 const LaterSnapshots& later);
 // For the later snapshots of another source that holds some of the same files. What that lacks may only be excluded
 // there, so it says nothing.
 void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id,
-                            const Attributes& saved, const LaterSnapshots& later);
+                            const Attributes& saved, const LaterSnapshots& later, const SameRoot& same_root);
 
 }  // namespace sheaf

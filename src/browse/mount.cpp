@@ -150,6 +150,7 @@ class SnapshotTree {
   SnapshotTree(Repository& repository, const MountOptions& options)
       : repository_(repository),
         shared_(options.shared),
+        same_root_(options.same_root),
         index_(repository, options.format_time, options.source),
         catalog_(repository.store(), repository.sealer(), kCatalogCacheBytes),
         contents_(repository.store(), repository.sealer()),
@@ -306,7 +307,8 @@ class SnapshotTree {
       };
       Guards guards = guardsOf(object.snapshot, object.id, object.record.attributes, opening(later));
       for (const std::vector<SnapshotInfo>& other : others)
-        addGuardsOfOtherSource(guards, object.snapshot, object.id, object.record.attributes, opening(other));
+        addGuardsOfOtherSource(guards, object.snapshot, object.id, object.record.attributes, opening(other),
+                               same_root_);
       object.guards = std::make_shared<Guards>(std::move(guards));
       object.guarded_by = newest;
     }
@@ -413,6 +415,7 @@ class SnapshotTree {
 
   Repository& repository_;
   bool shared_;
+  SameRoot same_root_;
   SnapshotIndex index_;
   SegmentCache catalog_;
   ContentReader contents_;

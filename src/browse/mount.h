@@ -1,5 +1,6 @@
 #pragma once
 
+#include "browse/access.h"
 #include "browse/snapshot_index.h"
 
 namespace sheaf {
@@ -12,6 +13,7 @@ struct MountOptions {
   bool shared = false;
   std::string source;  // the only one to show, if any
   SnapshotIndex::TimeFormat format_time;
+  SameRoot same_root;
 };
 
 // Serves all snapshots, read-only, until the directory is unmounted or the process is told to end.

@@ -2,14 +2,23 @@
 
 #include <filesystem>
 
+#include "backup/state.h"
 #include "cli/browsing.h"
 #include "cli/source_name.h"
 #include "runner/own_directories.h"
+#include "source/view.h"
 
 namespace sheaf {
 namespace {
 
+bool haveSameRoot(const Snapshot& one, const Snapshot& other) {
+  const Bytes first = decode<BackupResume>(one.resume).identity;
+  const Bytes second = decode<BackupResume>(other.resume).identity;
+  return first == second || areSnapshotsOfOneTree(first, second);
+}
+
 Exit mount(Session& session, MountOptions options) {
+  options.same_root = haveSameRoot;
   Repository& repository = session.repository();
   std::error_code ignored;
   if (!std::filesystem::is_directory(options.directory, ignored)) {

@@ -367,3 +367,15 @@ def test_a_shared_mount_agrees_with_what_the_kernel_allowed(repo, public, mount,
         assert "still" in shown and shown <= open_then
         assert [path for path in shown if files[path] in closed_now] == []
     assert readable_by(5001, ids / newest, present) == open_now
+
+
+@needs_fuse
+@needs_root
+def test_a_shared_mount_keeps_apart_two_disks_that_were_at_one_path(repo, owned, public, mount):
+    for user in (5001, 5002):
+        disk = owned(Local, "ext4", public / "home")
+        os.chown(write(disk.path / "file", b"x", 0o600), user, user)
+        repo.backup(disk.path, "--name", f"host{user}")
+        disk.stop()
+    sources = mount("--allow-other") / "sources"
+    assert reads(5001, sources / "host5001/latest/file")
