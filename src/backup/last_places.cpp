@@ -7,29 +7,13 @@
 namespace sheaf {
 
 LastPlaces::LastPlaces(Walk& walk, const Stage& stage)
-    : walk_(walk),
-      leaves_pending_(walk.state.base && leftNamesPending(stage.counters, walk.state)),
-      outran_list_(walk.state.mode == BackupMode::kList && counter(stage.counters, kNewerThanListCounter) > 0) {}
+    : walk_(walk), leaves_pending_(walk.state.base && leftNamesPending(stage.counters, walk.state)) {}
 
 bool LastPlaces::mayLive(ObjectId id, const ObjectRecord& record) {
   if (record.data == ObjectRecord::kMissing) return record.unfinished.has_value();
-  const bool by_id = walk_.source.info().trust.opensById();
-  if (leaves_pending_) {
-    if (!record.old || !by_id) return true;
-    const std::optional<Note> skip = reasonToSkip(walk_.table(kNotesTable), id, walk_.state.base_stamp);
-    return !skip || skip->reason != Note::kVanished;
-  }
-  for (const Place& place : walk_.base().places(id, 1)) {
-    if (walk_.table(kNotesTable).get(noteKey({.reason = Note::kStillChanging, .place = place}))) return false;
-    if (by_id) continue;
-    // Nothing tells whether it exists. If the list names it, or its parent is as the list saw it, it was removed.
-    const std::optional<ObjectRecord> parent = walk_.catalog.record(place.parent);
-    if (!parent || !walk_.isNewerThanList(parent->attributes)) return false;
-    if (walk_.table(kNamedPlacesTable).get(nameKey(place.parent, place.name))) return false;
-  }
-  if (!by_id) return record.attributes.type == FileType::kDirectory;
-  Capture capture;
-  return !walk_.source.capture({id}, record.attributes.type, {.status_only = true}, capture).gone();
+  if (!record.old || !walk_.source.info().trust.opensById()) return true;
+  const std::optional<Note> skip = reasonToSkip(walk_.table(kNotesTable), id, walk_.state.base_stamp);
+  return !skip || skip->reason != Note::kVanished;
 }
 
 bool LastPlaces::mayKeepEntries(ObjectId directory) {
@@ -55,7 +39,6 @@ std::optional<Place> LastPlaces::placeFor(ObjectId id, FileType type) {
 }
 
 void LastPlaces::list(const Place& place, Step& step) const {
-  if (!leaves_pending_) return putNote(step, {.reason = Note::kStillChanging, .place = place});
   putLookupFailed(step, place, kPostponed.error);
   if (walk_.state.logged) carryPlace(step, place);
 }

@@ -1,24 +1,18 @@
 #pragma once
 
 // A saved object that has left its place may have gone to where the run has not looked. It then keeps its last place,
-// unless it is known to be deleted, and that name is listed. That holds
-//
-// - while any names are pending, and
-// - for one night after a list that is older than the tree, since only the next list tells where it is.
+// unless it is known to be deleted, and that name is listed. That holds while any names are pending.
 
 #include "backup/walk/walk.h"
 
 namespace sheaf {
-
-// Directories that a list has led to, and that have changed since it was made.
-constexpr std::string_view kNewerThanListCounter = "newer_than_list";
 
 class LastPlaces {
  public:
   LastPlaces(Walk& walk, const Stage& stage);
 
   // Whether this stage keeps anything.
-  bool active() const { return leaves_pending_ || outran_list_; }
+  bool active() const { return leaves_pending_; }
   // If so, for an object that has no name left. False if it is to be dropped.
   bool keep(ObjectId id, const ObjectRecord& record, Step& step);
   // Whether the entries of a directory that is dropped may have moved.
@@ -32,7 +26,6 @@ class LastPlaces {
 
   Walk& walk_;
   const bool leaves_pending_;
-  const bool outran_list_;
 };
 
 }  // namespace sheaf

@@ -74,8 +74,6 @@ constexpr TableId kWalkedTable = 45;
 constexpr TableId kNewNamesTable = 46;
 // encode(ContentRef) -> (empty): all that the files of kDamagedTable have referred to (backup/damage.h).
 constexpr TableId kSuspectContentsTable = 47;
-// nameKey() -> (empty): the places that a list of changes names itself.
-constexpr TableId kNamedPlacesTable = 48;
 // The search for one instant at which every directory's entries are known (backup/relist/proof.h).
 constexpr TableId kRestlessTable = 52;
 constexpr TableId kRestedTable = 53;

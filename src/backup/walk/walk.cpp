@@ -153,11 +153,6 @@ bool Walk::mayBeInNextList(Time time) const {
   return live_list && time.seconds >= state.base->started.seconds - kMostSkewSeconds;
 }
 
-bool Walk::isNewerThanList(const Attributes& directory) const {
-  return state.mode == BackupMode::kList && directory.mtime > context_.parameters.changes->made &&
-         !source.info().trust.frozen();
-}
-
 void Walk::noteEntryCost(size_t bytes) {
   constexpr size_t kLeast = 256;
   // It rises fast, and falls slowly.

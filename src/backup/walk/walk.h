@@ -50,8 +50,6 @@ class Walk {
   bool mayBeKept(ObjectId id);
   // Whether a change at this time may have come after tonight's list of changes was made.
   bool mayBeInNextList(Time time) const;
-  // Whether a directory has surely changed since.
-  bool isNewerThanList(const Attributes& directory) const;
 
   // Updates `entry_bytes`.
   void noteEntryCost(size_t bytes);
