@@ -37,3 +37,10 @@ Most bugs were where two parts meet, and some took tens of thousands of seeds:
 
 Seeds are no regression tests: any change to the code moves the interleavings, and the seed of the third bug passed on
 a tree some minutes newer without the fix. The fix was checked on the tree that had failed.
+
+## Short nights among faults
+
+`nights` now also draws full runs, runs that are closed early, and a held restore beside forget and prune. A short night of a still tree must keep each name that the
+last snapshot had. In 2 of 12,000 seeds one from the log dropped the live name of a file with hard links. `ShortNightNames.*` draws only such nights, and showed it in about
+one seed of 70. The fix for the links of cut rescans was made at the same time, and the code that has it passes 4,000 of those seeds. The simulator's own first 37 failures
+were its oracle's, which counted short nights towards `--keep-last`.

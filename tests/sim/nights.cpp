@@ -8,6 +8,7 @@
 #include "sim/false_answers.h"
 #include "sim/simulation.h"
 #include "sim/target.h"
+#include "support/dropped_names.h"
 #include "support/memory_source.h"
 #include "upkeep/check/check.h"
 #include "upkeep/forget/forget.h"
@@ -173,27 +174,13 @@ class Site {
     });
   }
 
-  // What the last snapshot had, and is still at that path, must be in one that was cut short.
-  void requireUnmoved(const SnapshotRows& last, const SnapshotRows& rows) const {
-    for (std::vector<ObjectId> left{last.root}; !left.empty();) {
-      const ObjectId directory = left.back();
-      left.pop_back();
-      for (const auto& [name, id] : filesystem_.find(directory)->children) {
-        const auto had = last.names.find({directory, name});
-        if (had == last.names.end() || had->second.id != id) continue;
-        const auto has = rows.names.find({directory, name});
-        if (has == rows.names.end() || has->second.id != id) fail(Fault::kFailed, "a short night has dropped {}", name);
-        if (had->second.type == FileType::kDirectory) left.push_back(id);
-      }
-    }
-  }
-
   void accept(const SnapshotInfo& info, const BackupParameters& parameters, const Oracle& oracle) {
     const bool cut_short = info.verdict == Verdict::kIncomplete && parameters.has_deadline;
     if (info.verdict != Verdict::kComplete && !cut_short)
       fail(Fault::kFailed, "the snapshot is not complete, though nothing was unreadable");
     if (cut_short && oracle.changes() == 0 && !snapshots_.empty()) {
-      requireUnmoved(snapshots_.rbegin()->second, SnapshotRows(cluster_.truth, info));
+      const Bytes dropped = droppedName(filesystem_, snapshots_.rbegin()->second, SnapshotRows(cluster_.truth, info));
+      if (!dropped.empty()) fail(Fault::kFailed, "a short night has dropped {}", dropped);
     }
     if (parameters.full) ++world_.seen["full run"];
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
