@@ -39,6 +39,23 @@ void printSummary(Session& session, const RepositoryAccess& to, const RunReport&
   printJson(line);
 }
 
+// The account's cache remembers copies too, since the origin may be one that it can only read. Null if it has none.
+std::unique_ptr<Store> openOwnNotes(Session& session) {
+  std::filesystem::path cache;
+  if (!tolerate(Fault::kUsage, [&] { cache = std::filesystem::path(defaultScratch(session)).parent_path(); })) return {};
+  std::unique_ptr<Store> notes = openStore(cache / "notes");
+  return takesCopyNotes(*notes) ? std::move(notes) : nullptr;
+}
+
+void requireNoEarlierCopy(Repository& origin, Store* own_notes, const std::string& place) {
+  const char* remedy = "is its disk mounted? For a new copy there, first run `sheaf init` on it";
+  if (hasCopiedTo(origin, origin.store(), place) || (own_notes != nullptr && hasCopiedTo(origin, *own_notes, place)))
+    fail(Fault::kFailed, "{} has held a copy, and holds none now: {}", place, remedy);
+  if (own_notes == nullptr && !takesCopyNotes(origin.store())) {
+    fail(Fault::kFailed, "{} holds no copy, and neither the origin nor this account's cache can note whether it did: {}", place, remedy);
+  }
+}
+
 RepositoryAccess openDestination(Session& session, const Options& options) {
   Repository& origin = session.repository();
   const bool encrypted = origin.access().key.encrypt;
@@ -49,12 +66,8 @@ RepositoryAccess openDestination(Session& session, const Options& options) {
   }
   parseLocation(options.to, "a repository", {Location::kPath, Location::kS3});
   const bool is_new = !readConfig(*openStore(options.to));
-  if (is_new && hasCopiedTo(origin, options.to)) {
-    fail(Fault::kFailed,
-         "{} has held a copy, and holds none now: is its disk mounted? For a new copy there, first run `sheaf init` on "
-         "it",
-         options.to);
-  }
+  const std::unique_ptr<Store> own_notes = openOwnNotes(session);
+  if (is_new) requireNoEarlierCopy(origin, own_notes.get(), options.to);
   // A new key is not made from the first of several lines.
   if (is_new && encrypted && options.to_password_file.empty() &&
       std::filesystem::is_regular_file(session.password_file))
@@ -62,7 +75,8 @@ RepositoryAccess openDestination(Session& session, const Options& options) {
   const auto given = [&] { return session.givenPassword(); };
   RepositoryAccess access = openCopy(origin.access(), options.to, options.to_ledger,
                                      encrypted ? otherPassword(session, options.to_password_file) : given);
-  tryWriting("where its copy is", [&] { noteCopy(origin, options.to); });
+  if (own_notes) noteCopy(origin, *own_notes, options.to);
+  tryWriting("where its copy is", [&] { noteCopy(origin, origin.store(), options.to); });
   return access;
 }
 

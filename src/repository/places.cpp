@@ -148,14 +148,24 @@ std::string describePlace(Repository& repository) {
   return fmt::format("{} {}", repository.access().location, repository.store().birth());
 }
 
-bool hasCopiedTo(Repository& origin, const std::string& location) {
+bool hasCopiedTo(Repository& origin, Store& notes, const std::string& location) {
   return std::ranges::any_of(copyNotes(origin, location),
-                             [&](const std::string& key) { return isWhole(origin.store(), key, 0); });
+                             [&](const std::string& key) { return isWhole(notes, key, 0); });
 }
 
-void noteCopy(Repository& origin, const std::string& location) {
+void noteCopy(Repository& origin, Store& notes, const std::string& location) {
   for (const std::string& key : copyNotes(origin, location)) {
-    if (!isWhole(origin.store(), key, 0)) origin.store().put(key, {});
+    if (!isWhole(notes, key, 0)) notes.put(key, {});
+  }
+}
+
+bool takesCopyNotes(Store& notes) {
+  try {
+    notes.put("copies/probe", {});
+    return true;
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kUnavailable) throw;
+    return false;
   }
 }
 

@@ -2,16 +2,31 @@
 
 #include <algorithm>
 
+#include "base/warnings.h"
 #include "store/listing_lag.h"
 
 namespace sheaf {
 
 std::vector<std::string> listKeys(Store& store, const std::string& folder) {
   std::vector<std::string> keys;
-  store.listThoroughly(folder, [&](const Store::Entry& entry) { keys.push_back(entry.key); });
-  if (hasTwin(folder)) {
-    store.listThoroughly(twinKey(folder), [&](const Store::Entry& entry) { keys.emplace_back(firstKey(entry.key)); });
-  }
+  std::optional<Error> damage;
+  bool shown = false;  // by a folder that could be listed to its end
+  const auto list = [&](const std::string& listed) {
+    const size_t before = keys.size();
+    try {
+      store.listThoroughly(listed, [&](const Store::Entry& entry) {
+        keys.emplace_back(listed == folder ? std::string_view(entry.key) : firstKey(entry.key));
+      });
+      shown |= keys.size() > before;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kDamaged) throw;
+      damage = error;
+    }
+  };
+  list(folder);
+  if (hasTwin(folder)) list(twinKey(folder));
+  if (damage && !shown) fail(Fault::kDamaged, "{}", damage->what());
+  if (damage) warnUser(fmt::format("{}; its twin was listed. The store's filesystem needs a repair", damage->what()));
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
   return keys;

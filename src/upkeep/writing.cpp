@@ -71,6 +71,10 @@ size_t abortRunsIfStale(Repository& repository) {
 void beginWriting(Repository& repository, Use use) {
   Store& store = repository.store();
   const Config config = requireConfig(store, use);
+  // Others make do with one of two twin folders. But a snapshot or a hold may show only in the other.
+  for (const char* folder : {"snapshots/", "twin/snapshots/"}) {
+    if (use == Use::kDelete) store.list(folder, [](const Store::Entry&) {});
+  }
   repository.requireOwnLedger();
   requireRecordedLedger(repository);
   if (use == Use::kDelete) {

@@ -71,12 +71,12 @@ void HttpService::awaitNames() {
   names_awaited_ = true;
 }
 
-HttpResponse HttpService::send(const HttpRequest& request) {
+HttpResponse HttpService::send(const HttpRequest& request, const IsOwnFailure& is_own) {
   awaitNames();
   window_.enter();
   const absl::Cleanup leave = [this] { window_.leave(); };
   const Instant began = now();
-  Call call{request};
+  Call call{request, is_own};
   Duration backoff = kFirstBackoff;
   for (size_t attempts = 0;;) {
     Endpoint& endpoint = call.better != nullptr ? *call.better : choose();
@@ -101,6 +101,14 @@ HttpResponse HttpService::send(const HttpRequest& request) {
     sleepFor(backoff / 2 + Duration(randomNumber() % backoff.count()));
     backoff = std::min(2 * backoff, kMaxBackoff);
   }
+}
+
+HttpResponse HttpService::tryAt(size_t endpoint, const HttpRequest& request) {
+  window_.enter();
+  const absl::Cleanup leave = [this] { window_.leave(); };
+  Call call{request};
+  Duration quiet{};
+  return exchange(endpoints_.at(endpoint), call, quiet);
 }
 
 void HttpService::askEach(const std::function<void(const Ask&)>& body) {
@@ -128,6 +136,7 @@ bool HttpService::attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpRes
   if (call.better != nullptr) return false;
   const std::optional<std::string> failure =
       response.status == 0 ? response.failure : options_.refusal(call.request, response);
+  if (failure && !response.lasting && call.is_own && call.is_own(response)) return true;
   endpoint.down = failure.has_value();
   endpoint.unreachable = response.unsent;
   if (failure) {

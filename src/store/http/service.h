@@ -48,7 +48,11 @@ class HttpService {
 
   // Waits as a fiber, and can be cancelled. Throws Error(kUnavailable) once no endpoint has answered
   // any request for some seconds, or this one has been refused for a minute.
-  HttpResponse send(const HttpRequest& request);
+  // A failure that `is_own` takes for one of this request alone is returned, and held against no endpoint.
+  using IsOwnFailure = std::function<bool(const HttpResponse&)>;
+  HttpResponse send(const HttpRequest& request, const IsOwnFailure& is_own = {});
+  // One try, whatever comes of it. The caller sees to it that these are few.
+  HttpResponse tryAt(size_t endpoint, const HttpRequest& request);
   // For keys that have been renewed.
   void signProbesWith(const AwsKeys& keys) { options_.probe.keys = keys; }
   // For an answer that one endpoint may give wrongly: runs `body` for each that is well, side by side. Its `ask`
@@ -76,6 +80,7 @@ class HttpService {
   // One request, over all of its attempts.
   struct Call {
     const HttpRequest& request;
+    IsOwnFailure is_own;
     bool repeat_paid = false;  // its next attempt may go
     unsigned stalls = 0;
     unsigned moves = 0;        // after being overtaken

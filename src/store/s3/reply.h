@@ -8,6 +8,9 @@
 
 namespace sheaf {
 
+// S3's own limit for one PutObject.
+constexpr uint64_t kMaxObjectBytes = 5 * kGiB;
+
 // An <Error> element. Servers agree on its code more than on the status.
 struct S3Error {
   explicit S3Error(pugi::xml_node error);
@@ -15,6 +18,8 @@ struct S3Error {
   explicit S3Error(const HttpResponse& response);
 
   bool passing() const;
+  // MinIO has too few sound parts of an object, or of its metadata. Its drives may be down, or the bytes have rotted.
+  bool cannotDecode() const;
   bool expired() const;
   bool knowsNoSuchKeys() const { return code == "InvalidAccessKeyId" || code == "InvalidTokenId"; }
   // Newer keys may help.

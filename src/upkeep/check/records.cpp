@@ -11,6 +11,7 @@
 #include "repository/keys.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
+#include "upkeep/copy/copy.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -154,6 +155,7 @@ class RecordCheck {
       const std::vector<SnapshotInfo> heads = repository_.heads();
       for (const Run& run : listRuns(workspace)) {
         if (run.live()) live_.insert(run.id);
+        copy_publishes_ |= run.kind == kCopyKind && run.state == Run::kDecided;
       }
       checkListed(heads);
     } catch (const Error& error) {
@@ -161,13 +163,13 @@ class RecordCheck {
     }
   }
 
-  // A run ends only after it has listed its snapshot.
+  // A run ends only after it has listed its snapshot. Those of a copy have other ids than its run.
   void checkListed(const std::vector<SnapshotInfo>& heads) {
     std::vector<Listed> unlisted;
     awaitListed(store_, "every snapshot", [&] {
       unlisted = repository_.listingUpTo(heads);
       std::erase_if(unlisted, [&](const Listed& listed) {
-        return !listed.unlisted || listed.unlisted->removed || live_.contains(listed.id);
+        return !listed.unlisted || listed.unlisted->removed || live_.contains(listed.id) || copy_publishes_;
       });
       return unlisted.empty();
     });
@@ -199,10 +201,12 @@ class RecordCheck {
       });
       keys.clear();
     };
-    store_.list(folder, [&](const Store::Entry& entry) {
+    const auto add = [&](const Store::Entry& entry) {
       keys.push_back(entry.key);
       if (keys.size() == kKeysInBatch) readBatch();
-    });
+    };
+    if (const auto damage = damageIn([&] { store_.list(folder, add); }))
+      problem(*damage, "the store's filesystem needs a repair");
     readBatch();
   }
 
@@ -212,6 +216,7 @@ class RecordCheck {
   const std::function<void(const Problem&)>& visit_;
   uint64_t without_twin_ = 0;
   std::set<std::string> live_;
+  bool copy_publishes_ = false;
 };
 
 }  // namespace

@@ -71,7 +71,7 @@ class CheckWorker final : public Worker {
       case kReadPack:
         return unlessArchived(step, [&] { readPack(readPackUse(packs_, decode<PackId>(task.state)), step); });
       case kListBundles:
-        return listIntoTables(store_, task, rowOfBundle, services_.sealer, sink_, step);
+        return listBundles(task, step);
       case kBlame:
         return scanning(task, step, [&] { blame(task, step); });
       default:
@@ -82,6 +82,12 @@ class CheckWorker final : public Worker {
  private:
   static void report(Step& step, std::string_view message, uint32_t place) {
     step.put(kProblems, problemKey(message, place), {});
+  }
+
+  // A bundle that is not listed is asked for by its name.
+  void listBundles(const Task& task, Step& step) {
+    const auto damage = damageIn([&] { listIntoTables(store_, task, rowOfBundle, services_.sealer, sink_, step); });
+    if (damage) report(step, *damage, kUnlisted);
   }
 
   // It is no damage, but it does not restore either. So the problems are the list of what to recall.

@@ -5,6 +5,7 @@
 #include "browse/file_reader.h"
 #include "engine/partition.h"
 #include "repository/content_digest.h"
+#include "repository/damage.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/scratch.h"
 
@@ -12,6 +13,7 @@ namespace sheaf {
 namespace {
 
 constexpr TableId kFailures = kFirstScratchTable;  // path -> why
+constexpr TableId kFailedFiles = kFirstScratchTable + 1;  // id -> (empty)
 constexpr uint64_t kRowsInTask = 16384;
 constexpr size_t kPiecesInTask = 32;
 constexpr size_t kPiecesAtOnce = 8;
@@ -59,11 +61,16 @@ class VerifyWorker final : public Worker {
         path = snapshot_.pathOf(pieces[i].id);
         verify(pieces[i], path, step);
       };
-      if (const auto damage = damageIn(read)) step.put(kFailures, path, *damage);
+      if (const auto damage = damageIn(read)) noteFailure(pieces[i], path, *damage, step);
     });
   }
 
  private:
+  static void noteFailure(const Piece& piece, ByteView path, ByteView why, Step& step) {
+    step.put(kFailures, path, why);
+    step.put(kFailedFiles, idKey(piece.id), {});
+  }
+
   void draw(const KeyRange& range, Step& step) {
     if (spawnPartitions(snapshot_.objects(), range, drawing(), step)) return;
     std::vector<Piece> pieces;
@@ -141,7 +148,7 @@ class VerifyWorker final : public Worker {
     // A file that was young when it was saved may have changed since, with no new time.
     if (bytes != saved && !entry->record.settled) return;
     step.count(kPiecesCompared);
-    if (bytes != saved) step.put(kFailures, path, "it differs from the source, which shows no change");
+    if (bytes != saved) noteFailure(piece, path, "it differs from the source, which shows no change", step);
   }
 
   bool isUnchanged(const ObjectRecord& record, ObjectId id, const Capture& live) const {
@@ -183,7 +190,7 @@ class Verify final : public Program {
       stage.name = "verify";
       stage.state = encode(share);
       stage.tasks.push_back(makeTask(kDraw, KeyRange(), kPackWeight));
-    } else if (!planMerges(stage, {kFailures}, kMostScratchDepth)) {
+    } else if (!planMerges(stage, {kFailures, kFailedFiles}, kMostScratchDepth)) {
       if (hasRows(stage.tables, kFailures) && isForgotten(repository_.store(), parameters_.snapshot.id))
         fail(Fault::kNotFound, "snapshot {} has been forgotten during the drill", parameters_.snapshot.id);
       stage.state = encode(tableOf(stage.tables, kFailures));
@@ -196,12 +203,24 @@ class Verify final : public Program {
   }
 
   void conclude(const Stage& last) override {
+    if (hasRows(last.tables, kFailedFiles)) tryWriting("the damage", [&] { tellBackups(last); });
     const std::optional<DrillRecord> drill =
         drillRecordOf(parameters_.snapshot, services_.cache, last.state, last.counters, services_.clock());
     if (drill) tryWriting("the drill", [&] { saveDrillRecord(repository_, parameters_.snapshot.source, *drill); });
   }
 
  private:
+  void tellBackups(const Stage& last) {
+    TableReader failed(services_.cache, tableOf(last.tables, kFailedFiles));
+    Cursor rows = failed.scan({});
+    reportDamage(repository_, parameters_.snapshot.source, [&]() -> std::optional<ObjectId> {
+      if (rows.row() == nullptr) return std::nullopt;
+      const ObjectId id = keyId(rows.row()->key);
+      rows.next();
+      return id;
+    });
+  }
+
   Repository& repository_;
   Services& services_;
   VerifyParameters parameters_;

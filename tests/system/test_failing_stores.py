@@ -1,0 +1,122 @@
+"""Stores that have lost the means to read one object, and what tells of damage."""
+
+import shutil
+
+import pytest
+
+import test_mending
+import test_s3_servers
+from mounts import Bound, Local, needs_root, unmount
+from programs import Sheaf, run, wait_until
+from test_mending import SMALL, assert_restores, files_in
+from trees import flip, write
+
+tree = test_mending.tree
+proxy = test_s3_servers.proxy
+
+
+def test_a_pack_that_rots_in_minio_is_named_and_stored_again(owned, minio, tree, tmp_path):
+    repo = owned(Sheaf, minio.location(), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
+    repo("init", "--ledger", tmp_path / "ledger")
+    repo.backup(tree, *SMALL)
+    flip(max(tmp_path.glob("**/data/sheaf/repo/packs/**/part.1"), key=lambda part: part.stat().st_size))
+    check, restore = repo.start("check", "--read-data", *SMALL), repo.start("restore", "latest", tmp_path / "part", *SMALL)
+    assert "file-" in check.wait(1, 120).stdout
+    restore.wait(3, 120)
+    whole = [path for path in files_in(tmp_path / "part") if (tree / path.name).exists()
+             and path.read_bytes() == (tree / path.name).read_bytes()]
+    assert 10 <= len(whole) < 20
+    repo.backup(tree, *SMALL)
+    assert_restores(repo, tree)
+
+
+def spoil_inode(disk, path):
+    unmount(disk.path)
+    run("debugfs", "-w", "-R", f"clri {path.relative_to(disk.path)}", disk.image)
+    assert disk.mount() is None
+    with pytest.raises(OSError, match="needs cleaning|Bad message"):
+        path.stat()
+
+
+@pytest.fixture
+def disk(owned):
+    return owned(Local, "ext4", size="128M")
+
+
+@pytest.fixture
+def on_disk(owned, disk, tree):
+    repo = owned(Sheaf, disk.path / "repo")
+    repo("init")
+    for _ in range(2):
+        repo.backup(tree, *SMALL)
+    return repo
+
+
+@needs_root
+@pytest.mark.parametrize("folder", ["snapshots", "twin/snapshots", "pack-tables", "packs"])
+def test_one_unreadable_inode_is_damage_of_its_object(on_disk, disk, tree, folder):
+    bad = files_in(on_disk.path / folder)[0]
+    spoil_inode(disk, bad)
+    printed = on_disk("check", *SMALL, code=1).stdout
+    assert bad.name in printed and "Checked" in printed
+    on_disk.backup(tree, *SMALL)
+    assert_restores(on_disk, tree)
+
+
+@needs_root
+@pytest.mark.parametrize("folder", ["snapshots", "twin/snapshots"])
+def test_a_folder_that_cannot_be_listed_stops_deletions_but_no_restore(on_disk, disk, tree, folder):
+    spoil_inode(disk, on_disk.path / folder)
+    assert_restores(on_disk, tree)
+    assert "Checked" in on_disk("check", *SMALL, code=1).stdout
+    for command in (["prune"], ["forget", "--keep-last", 1]):
+        assert f"{on_disk.path / folder}" in on_disk(*command, code=1).stderr
+    assert len(on_disk.json("snapshots")) == 2
+
+
+@needs_root
+def test_packs_in_a_folder_that_cannot_be_listed_are_stored_again(on_disk, disk, tree):
+    spoil_inode(disk, files_in(on_disk.path / "packs")[0].parent)
+    assert "file-0" in on_disk("check", *SMALL, code=1).stdout
+    on_disk("prune", code=1)
+    on_disk.backup(tree, *SMALL)
+    assert_restores(on_disk, tree)
+
+
+def test_what_a_drill_finds_damaged_is_stored_again(repo, tree):
+    repo.backup(tree, *SMALL)
+    flip(max(files_in(repo.path / "packs"), key=lambda pack: pack.stat().st_size))
+    repo("verify", "latest", *SMALL, code=1)
+    repo.backup(tree, *SMALL)
+    assert_restores(repo, tree)
+
+
+def test_check_beside_a_copy_that_publishes_finds_nothing(owned, minio, proxy, repo, tree, tmp_path):
+    repo.backup(tree, *SMALL)
+    env = {**minio.env, "SHEAF_S3_LISTING_LAG": "0"}
+    copy = owned(Sheaf, test_s3_servers.through(proxy), env)
+    proxy.held.append("/sheaf/snapshots/")
+    copying = repo.start("copy", "--to", copy.location, "--to-ledger", tmp_path / "ledger", *SMALL, env=env)
+    wait_until(lambda: proxy.ever_held, "the copy's entry in the list of snapshots")
+    copying.kill()
+    owned(Sheaf, f"s3:{minio.url}/sheaf", env)("check", *SMALL)
+
+
+@needs_root
+@pytest.mark.parametrize("has_cache", [True, False])
+def test_a_copy_that_only_reads_its_origin_fills_no_mount_point(owned, repo, tree, tmp_path, has_cache):
+    repo.backup(tree, *SMALL)
+    owned(Bound, repo.path, repo.path)
+    run("mount", "-o", "remount,ro,bind", repo.path)
+    place = tmp_path / "disk" / "copy"
+    command = ["copy", "--to", place, *SMALL]
+    if has_cache:
+        repo(*command)
+        shutil.rmtree(place)
+    else:
+        write(tmp_path / "no-cache", b"")
+        repo.env["XDG_CACHE_HOME"] = str(tmp_path / "no-cache")
+    assert "is its disk mounted?" in repo(*command, code=1).stderr
+    assert not place.exists()
+    owned(Sheaf, place)("init")
+    repo(*command)
