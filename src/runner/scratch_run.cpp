@@ -1,5 +1,6 @@
 #include "runner/scratch_run.h"
 
+#include "base/retry.h"
 #include "base/location.h"
 #include "engine/local.h"
 #include "runner/fieldwork.h"
@@ -81,11 +82,12 @@ bool isSmallRepository(Repository& repository) {
   uint64_t bytes = 0;
   try {
     for (const char* folder : {"packs/", "moved/", "segments/"}) {
-      repository.store().list(folder, [&](const Store::Entry& entry) {
+      const auto add = [&](const Store::Entry& entry) {
         // Rows take far longer to go through than contents of the same size.
         bytes += entry.key.starts_with("segments/") ? 32 * entry.size : entry.size;
         if (!ScratchRun::isSmall(++objects, bytes)) throw Large();
-      });
+      };
+      if (!tolerate(Fault::kDamaged, [&] { repository.store().list(folder, add); })) return false;
     }
     return true;
   } catch (const Large&) {

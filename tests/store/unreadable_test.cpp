@@ -2,7 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/store/fixtures.h"
+#include "base/driver.h"
+#include "store/fixtures.h"
 
 namespace sheaf {
 namespace {
@@ -11,7 +12,7 @@ HttpResponse refusal(long status, std::string_view code, std::string_view messag
   return {status, fmt::format("<Error><Code>{}</Code><Message>{}</Message></Error>", code, message)};
 }
 
-const HttpResponse kServed{206};
+const HttpResponse kServed{200};
 const HttpResponse kNoQuorum = refusal(503, "SlowDownRead");
 
 // Two endpoints, which serve all that `spoil` leaves alone. `what` is a key or a path.
@@ -39,11 +40,10 @@ Spoil only(const std::string& key, const HttpResponse& answer) {
 
 TEST(UnreadableObjects, OneObjectThatCannotBeDecodedIsDamaged) {
   EXPECT_TRUE(isDamaged(only("a", kNoQuorum)));
-  EXPECT_TRUE(isDamaged(only("a", refusal(500, "InternalError", "cause(readXLMetaNoData: CRC mismatch)"))));
+  EXPECT_TRUE(isDamaged(only("a", refusal(500, "InternalError", "cause(xlMetaV2.Load version(3), CRC mismatch)"))));
   EXPECT_TRUE(isDamaged(only("config", kNoQuorum), "config"));
   EXPECT_TRUE(isDamaged([](size_t, const std::string& what, uint64_t first) {
-    if (what != "a") return kServed;
-    return first < 500 ? HttpResponse{.cut_after = 500 - first} : kNoQuorum;
+    return what == "a" ? HttpResponse{.cut_after = 500 - first} : kServed;
   }));
 }
 
@@ -66,11 +66,13 @@ TEST(UnreadableObjects, AnOverloadOrABadNetworkIsNoDamage) {
 
 TEST(UnreadableObjects, AnOutageIsNoDamage) {
   EXPECT_FALSE(isDamaged([](size_t, const std::string&, uint64_t) { return kNoQuorum; }));
-  // One erasure set lacks drives, and the config lies on another.
-  EXPECT_FALSE(isDamaged([](size_t, const std::string& what, uint64_t) {
-    if (what.starts_with("/minio/health/")) return HttpResponse{503};
-    return what == "a" ? kNoQuorum : kServed;
+  // One erasure set lacks drives, and the config lies on another. Or the server does not tell.
+  for (const long status : {503, 403}) {
+  EXPECT_FALSE(isDamaged([&](size_t, const std::string& what, uint64_t) {
+    if (what.starts_with("/minio/health/")) return HttpResponse{status};
+    return what == "a" ? HttpResponse{.cut_after = 0} : kServed;
   }));
+  }
   // A member is down, or is alone in failing the object.
   EXPECT_FALSE(isDamaged([](size_t endpoint, const std::string& what, uint64_t) {
     if (endpoint == 1) return HttpResponse{};

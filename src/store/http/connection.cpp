@@ -155,11 +155,11 @@ void HttpConnection::finish(CURLcode code) {
   } else {
     long status = 0;
     curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &status);
-    const uint64_t cut_after = status == 200 || status == 206 ? response_.body.size() : 0;
+    const bool cut = code == CURLE_PARTIAL_FILE && (status == 200 || status == 206);
     response_ = {.failure = printable(error_[0] != '\0' ? error_.data() : curl_easy_strerror(code)),
                  .lasting = isLasting(code),
                  .unsent = code == CURLE_COULDNT_CONNECT || code == CURLE_COULDNT_RESOLVE_HOST,
-.cut_after = cut_after};
+.cut_after = cut ? std::optional(response_.body.size()) : std::nullopt};
   }
   curl_multi_remove_handle(multi_.get(), easy_.get());
 }

@@ -2,7 +2,7 @@
 
 // MinIO checks what it reads, and never hands out bytes that have rotted. It breaks the answer off, or says what it
 // also says while too few of its drives are up. So a read is damaged only if every endpoint keeps failing it in that
-// way, while each of them serves the config and none says that it lacks drives.
+// way, while each of them serves the config and says that it has drives enough.
 
 #include <functional>
 #include <map>
