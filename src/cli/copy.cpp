@@ -42,7 +42,8 @@ void printSummary(Session& session, const RepositoryAccess& to, const RunReport&
 // The account's cache remembers copies too, since the origin may be one that it can only read. Null if it has none.
 std::unique_ptr<Store> openOwnNotes(Session& session) {
   std::filesystem::path cache;
-  if (!tolerate(Fault::kUsage, [&] { cache = std::filesystem::path(defaultScratch(session)).parent_path(); })) return {};
+  if (!tolerate(Fault::kUsage, [&] { cache = std::filesystem::path(defaultScratch(session)).parent_path(); }))
+    return {};
   std::unique_ptr<Store> notes = openStore(cache / "notes");
   return takesCopyNotes(*notes) ? std::move(notes) : nullptr;
 }
@@ -52,7 +53,9 @@ void requireNoEarlierCopy(Repository& origin, Store* own_notes, const std::strin
   if (hasCopiedTo(origin, origin.store(), place) || (own_notes != nullptr && hasCopiedTo(origin, *own_notes, place)))
     fail(Fault::kFailed, "{} has held a copy, and holds none now: {}", place, remedy);
   if (own_notes == nullptr && !takesCopyNotes(origin.store())) {
-    fail(Fault::kFailed, "{} holds no copy, and neither the origin nor this account's cache can note whether it did: {}", place, remedy);
+    fail(Fault::kFailed,
+         "{} holds no copy, and neither the origin nor this account's cache can note whether it did: {}", place,
+         remedy);
   }
 }
 

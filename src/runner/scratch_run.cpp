@@ -1,7 +1,7 @@
 #include "runner/scratch_run.h"
 
-#include "base/retry.h"
 #include "base/location.h"
+#include "base/retry.h"
 #include "engine/local.h"
 #include "runner/fieldwork.h"
 #include "runner/programs.h"

@@ -28,9 +28,8 @@ UnreadableObjects over(const Spoil& spoil) {
 
 bool isDamaged(const Spoil& spoil, const std::string& key = "a") {
   bool damaged = false;
-  runFibers(*makeVirtualDriver(1), [&] {
-    damaged = faultOf([&] { over(spoil).examine(key, 0, 999); }) == Fault::kDamaged;
-  });
+  runFibers(*makeVirtualDriver(1),
+            [&] { damaged = faultOf([&] { over(spoil).examine(key, 0, 999); }) == Fault::kDamaged; });
   return damaged;
 }
 
@@ -51,7 +50,8 @@ TEST(UnreadableObjects, OnlyTheFirstVerdictOnAnObjectTakesLong) {
   runFibers(*makeVirtualDriver(1), [] {
     UnreadableObjects objects = over(only("a", kNoQuorum));
     const Instant began = now();
-    for (int read = 0; read < 100; ++read) EXPECT_EQ(faultOf([&] { objects.examine("a", read, 999); }), Fault::kDamaged);
+    for (int read = 0; read < 100; ++read)
+      EXPECT_EQ(faultOf([&] { objects.examine("a", read, 999); }), Fault::kDamaged);
     EXPECT_GE(now() - began, 30s);
     EXPECT_LT(now() - began, 40s);
   });
@@ -68,10 +68,10 @@ TEST(UnreadableObjects, AnOutageIsNoDamage) {
   EXPECT_FALSE(isDamaged([](size_t, const std::string&, uint64_t) { return kNoQuorum; }));
   // One erasure set lacks drives, and the config lies on another. Or the server does not tell.
   for (const long status : {503, 403}) {
-  EXPECT_FALSE(isDamaged([&](size_t, const std::string& what, uint64_t) {
-    if (what.starts_with("/minio/health/")) return HttpResponse{status};
-    return what == "a" ? HttpResponse{.cut_after = 0} : kServed;
-  }));
+    EXPECT_FALSE(isDamaged([&](size_t, const std::string& what, uint64_t) {
+      if (what.starts_with("/minio/health/")) return HttpResponse{status};
+      return what == "a" ? HttpResponse{.cut_after = 0} : kServed;
+    }));
   }
   // A member is down, or is alone in failing the object.
   EXPECT_FALSE(isDamaged([](size_t endpoint, const std::string& what, uint64_t) {

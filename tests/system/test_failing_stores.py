@@ -20,7 +20,8 @@ def test_a_pack_that_rots_in_minio_is_named_and_stored_again(owned, minio, tree,
     repo("init", "--ledger", tmp_path / "ledger")
     repo.backup(tree, *SMALL)
     flip(max(tmp_path.glob("**/data/sheaf/repo/packs/**/part.1"), key=lambda part: part.stat().st_size))
-    check, restore = repo.start("check", "--read-data", *SMALL), repo.start("restore", "latest", tmp_path / "part", *SMALL)
+    check = repo.start("check", "--read-data", *SMALL)
+    restore = repo.start("restore", "latest", tmp_path / "part", *SMALL)
     assert "file-" in check.wait(1, 120).stdout
     restore.wait(3, 120)
     whole = [path for path in files_in(tmp_path / "part") if (tree / path.name).exists()

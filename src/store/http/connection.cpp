@@ -159,7 +159,7 @@ void HttpConnection::finish(CURLcode code) {
     response_ = {.failure = printable(error_[0] != '\0' ? error_.data() : curl_easy_strerror(code)),
                  .lasting = isLasting(code),
                  .unsent = code == CURLE_COULDNT_CONNECT || code == CURLE_COULDNT_RESOLVE_HOST,
-.cut_after = cut ? std::optional(response_.body.size()) : std::nullopt};
+                 .cut_after = cut ? std::optional(response_.body.size()) : std::nullopt};
   }
   curl_multi_remove_handle(multi_.get(), easy_.get());
 }

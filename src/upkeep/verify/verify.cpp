@@ -12,7 +12,7 @@
 namespace sheaf {
 namespace {
 
-constexpr TableId kFailures = kFirstScratchTable;  // path -> why
+constexpr TableId kFailures = kFirstScratchTable;         // path -> why
 constexpr TableId kFailedFiles = kFirstScratchTable + 1;  // id -> (empty)
 constexpr uint64_t kRowsInTask = 16384;
 constexpr size_t kPiecesInTask = 32;
