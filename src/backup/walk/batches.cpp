@@ -164,7 +164,7 @@ void runBatch(Walk& walk, BatchTask batch, Step& step) {
   if (isCutLook(batch.directory.policy, outcome)) return;
   const ObjectId id = batch.directory.handle.id;
   if (outcome.code == Outcome::kHidden) {
-    hideEntries(id, step);
+    hideEntries(id, outcome, step);
     return finishBatch(batch, step);
   }
   if (isPostponed(outcome)) leaveEntries(walk, batch, step);

@@ -64,7 +64,7 @@ class Listing {
       shows_all_ = policy().replace_names && !policy().only_compare && task_.directory.takes == Node::kAll;
       noteRestless(walk_, step_);
     } else if (outcome.code == Outcome::kHidden) {
-      hideEntries(id_, step_);
+      hideEntries(id_, outcome, step_);
       shows_all_ = false;
     } else if (!outcome.ok()) {
       failure_ = outcome;
