@@ -87,7 +87,7 @@ constexpr TableId kTurnsTable = 59;
 constexpr TableId kLastPendingTable = 60;
 // The last snapshot's, in a run that goes on with its look.
 constexpr TableId kLastUnlookedTable = 61;
-constexpr TableId kLastNotesTable = 63;
+constexpr TableId kLastNotesTable = 50;
 constexpr TableId kLastKeptNamesTable = 51;
 constexpr TableId kFirstCatchUpTable = 64;  // to 127
 // id -> (empty): directories below which the exclude rules must be applied again, or whose cache tag has changed.
