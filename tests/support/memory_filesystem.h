@@ -53,8 +53,9 @@ class MemoryFilesystem {
     double tag_share = 0;        // of new files, which hold a cache tag. The last of `names` is then that of a tag.
     bool hides_victims = false;  // half of the files that renames replace, from its log
     std::string_view identity = "memory";
-    bool all_recent = false;    // as simfs has it for two days: versions are exact, but no file counts as settled
-    int64_t young_seconds = 0;  // if set, a directory counts as settled only once its ctime is that old
+    bool all_recent = false;        // as simfs has it for two days: versions are exact, but no file counts as settled
+    int64_t young_seconds = 0;      // if set, a directory counts as settled only once its ctime is that old
+    bool tells_open_files = false;  // when a reader asks, as simfs does
   };
 
   struct Object {
@@ -89,6 +90,7 @@ class MemoryFilesystem {
   void chgrp(ObjectId id);
   void openForWriting(ObjectId id);
   void close(ObjectId id);
+  void logOpenFiles();
   // Changes the id by which sources and logs know an object, as `lfs migrate -m` does. The record has one of its names.
   void migrate(ObjectId id);
   // That id, and the one that this class goes on using.
