@@ -108,8 +108,8 @@ class Season {
     const Time began = wallClock();
     const Tree& evening = evenings_.try_emplace(began, filesystem_).first->second;
     const Oracle oracle(filesystem_);
-    // It is long enough to follow the longest path.
-    const uint64_t calls = calls_ + 5 * evening.depth;
+    // It is long enough to follow the longest path, for as many tasks as run at once.
+    const uint64_t calls = calls_ + 5 * evening.depth * filesystem_.options.width;
     Night night(site_, {.begin = calls, .hurry = calls + 20});
     const SnapshotInfo info = night.run([&] {
       sleepFor(1s);

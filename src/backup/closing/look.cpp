@@ -106,6 +106,12 @@ void leaveUnlooked(Walk& walk, const Place& place, const NameRow& held, Step& st
   leaveListing(walk, {{held.id}, kRescan}, step);
 }
 
+// It has left its path. No later night of the look tries again, unless that meets it elsewhere.
+void lose(Walk& walk, ObjectId id, Step& step) {
+  putNote(step, {.reason = Note::kVanished, .id = id});
+  noteRestless(walk, step);
+}
+
 void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
   const std::optional<Previous> previous = walk.previous(task.id);
   const std::optional<Bytes> path = walk.catalog.path(task.id);
@@ -123,8 +129,10 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
     putUnlisted(step, task.id, kPostponed.error);
     return leaveListing(walk, node, step);
   }
-  if (outcome.gone() || (outcome.ok() && capture.handle.id && capture.handle.id != task.id))
-    return noteRestless(walk, step);
+  if (outcome.gone() || (outcome.ok() && capture.handle.id && capture.handle.id != task.id)) {
+    putUnlisted(step, task.id, EAGAIN);
+    return lose(walk, task.id, step);
+  }
   takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
 }
 
@@ -174,6 +182,11 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
 
 void markLook(Walk& walk, bool /*nothing*/, Step& step) {
   putNote(step, {.reason = Note::kUnproved, .id = walk.catalog.root});
+}
+
+// The passes and the catch-up put in what has happened since the look began.
+bool hasFollowedChanges(const Planner& run) {
+  return !newerThan(tableOf(run.stage.tables, kNamesTable), run.state.closing.walk_stamp).empty();
 }
 
 bool isRestless(const Planner& run) {
@@ -241,10 +254,11 @@ void planFindingOwed(Planner& run) {
 void endWalking(Planner& run) { run.state.closing.walk_stamp = run.stage.stamp - 1; }
 
 void endFollowingChanges(Planner& run) {
-  // The passes and the catch-up put in what has happened since the look began.
-  ClosingState& closing = run.state.closing;
-  if (keepsPlace(run.state) && !newerThan(run.stage.tables[kNamesTable], closing.walk_stamp).empty())
-    closing.look.restless = true;
+  run.state.closing.look.restless |= keepsPlace(run.state) && hasFollowedChanges(run);
+}
+
+bool closesAfterStillLook(Planner& run) {
+  return keepsPlace(run.state) && isClosing(run) && !isRestless(run) && !hasFollowedChanges(run);
 }
 
 bool leftLookUnproved(Planner& run) { return goesOn(run) && isRestless(run) && !leftTreeUnproved(run); }
@@ -377,8 +391,7 @@ bool locateFile(Walk& walk, FileTask& file, Step& step) {
       return true;
     }
   }
-  // Its note stands, unless the look meets it elsewhere.
-  if (walk.source.allows(ClosingSource::Calls::kAll)) noteRestless(walk, step);
+  if (walk.source.allows(ClosingSource::Calls::kAll)) lose(walk, id, step);
   return false;
 }
 

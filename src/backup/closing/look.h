@@ -38,6 +38,8 @@ void endLooking(Planner& run);
 void planFindingOwed(Planner& run);
 void endWalking(Planner& run);
 void endFollowingChanges(Planner& run);
+// Whether the run has no time for a proof, and needs none of removals: no directory had changed before its listing.
+bool closesAfterStillLook(Planner& run);
 bool leftLookUnproved(Planner& run);
 void planMarkingLook(Planner& run);
 void addLookTasks(TaskKinds& kinds, Walk& walk);

@@ -2,6 +2,7 @@
 
 #include "backup/closing/closing.h"
 #include "backup/relist/tasks.h"
+#include "backup/closing/look.h"
 
 namespace sheaf {
 namespace {
@@ -114,7 +115,9 @@ void runFindLost(Walk& walk, const KeyRange& range, Step& step) {
 }  // namespace
 
 // A walk that was cut short has dropped nothing that may live (backup/last_places.h).
-bool mayKeepSubtrees(Planner& run) { return run.state.base && !run.state.relist.proved && !cutRescanShort(run); }
+bool mayKeepSubtrees(Planner& run) { 
+  return run.state.base && !run.state.relist.proved && !cutRescanShort(run) && !closesAfterStillLook(run);
+}
 
 void planKeeping(Planner& run) {
   run.stage.tables[inputOf(kKeptTable)] = tableOf(run.context.base(run.state).tables, kKeptTable);
