@@ -113,7 +113,8 @@ const Row kStages[] = {
                                 .chores = kReading},
   {.id = "walk/mend again",     .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog}, .plan = planMending,
                                 .chores = kReadingAndTidying, .finish = endWalking,
-                                .jumps = {{walkWasCutShort, "open/after a gap"}, {isFrozen, "reread"}, {goesOn, "reread"},
+                                .jumps = {{walkWasCutShort, "open/after a gap"}, {goesOnRestless, "relist/keep"},
+                                          {isFrozen, "reread"}, {goesOn, "reread"},
                                           {lacksLog, "relist/owed files"}}},
 
   // With a log: the catch-up (docs/churn.md).

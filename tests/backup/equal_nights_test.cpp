@@ -203,5 +203,43 @@ TEST(EqualNights, LoseNothingGainAndEndComplete) {
   }
 }
 
+// Forty saved directories, and the first night of a look at them. Returns one that it has passed, and one ahead of it.
+std::pair<ObjectId, Place> beginLongLook(MemorySite& site, MemoryFilesystem& filesystem) {
+  for (int directory = 0; directory < 40; ++directory)
+    makeFiles(filesystem, {makeFiles(filesystem, {kRoot, std::to_string(directory)}, 1), "project"}, 2);
+  sleepFor(1h);
+  backUp(site);
+  const SnapshotRows rows(site.repository, Night(site, {.begin = 200}).run([] {}));
+  std::map<bool, ObjectId> by_pending;
+  for (const auto& [name, id] : filesystem.find(kRoot)->children) {
+    const ObjectId project = filesystem.at({id, "project"});
+    const auto covers = [&, id = id](const Note& note) { return note.id == id || note.id == project; };
+    by_pending[std::ranges::any_of(rows.notes, covers)] = id;
+  }
+  return {by_pending.at(false), {by_pending.at(true), "project"}};
+}
+
+TEST(LongLook, KeepsADirectoryThatMovesBehindIt) {
+  onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const auto [behind, ahead] = beginLongLook(site, filesystem);
+    sleepFor(24h);
+    ASSERT_TRUE(filesystem.rename(ahead, {behind, "moved"}));
+    const SnapshotInfo info = Night(site, {.begin = 100'000}).run([] {});
+    EXPECT_EQ(info.verdict, Verdict::kPartial);
+    EXPECT_EQ(info.files, 120);
+    backUp(site);
+  });
+}
+
+TEST(LongLook, ReadsDamagedFilesBehindIt) {
+  onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    std::optional damaged = filesystem.at({beginLongLook(site, filesystem).first, "0"});
+    reportDamage(site.repository, site.parameters.name, [&] { return std::exchange(damaged, std::nullopt); });
+    Night night(site, {.begin = 100'000});
+    EXPECT_EQ(night.run([] {}).verdict, Verdict::kComplete);
+    EXPECT_EQ(counter(night.counters, "files_read"), 1);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -31,6 +31,7 @@ struct DirectoryTask {
 };
 
 Partitioning lookingOn(size_t width) { return {ClosingTask::kLookOn, 1024, kIdBytes, shareOf(width, 8)}; }
+Partitioning owingDamaged(size_t width) { return {ClosingTask::kOweDamaged, 4096, kIdBytes, shareOf(width, 8)}; }
 Partitioning findingOwed(size_t width) { return {ClosingTask::kFindOwed, 512, 0, shareOf(width, 8)}; }
 
 int64_t millisecondsBetween(Time from, Time to) {
@@ -130,7 +131,8 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
     return leaveListing(walk, node, step);
   }
   if (outcome.gone() || (outcome.ok() && capture.handle.id && capture.handle.id != task.id)) {
-    putUnlisted(step, task.id, EAGAIN);
+    // To be moved or removed is no error. The look is unproved for it.
+    putNote(step, {.reason = Note::kUnlisted, .id = task.id, .error = ENOENT, .is_error = false});
     return lose(walk, task.id, step);
   }
   takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
@@ -180,6 +182,13 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
   }
 }
 
+// The look may have passed them before the damage was found.
+void oweDamaged(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader& damaged = walk.table(kDamagedTable);
+  if (spawnPartitions(damaged, range, owingDamaged(walk.source.info().width), step)) return;
+  for (Cursor rows = damaged.scan(range); rows.row(); rows.next()) oweListing(keyId(rows.row()->key), std::nullopt, step);
+}
+
 void markLook(Walk& walk, bool /*nothing*/, Step& step) {
   putNote(step, {.reason = Note::kUnproved, .id = walk.catalog.root});
 }
@@ -216,6 +225,9 @@ void beginLook(Planner& run) {
   state.closing.goes_on = state.closing.marks_all = false;
   const Time began = state.closing.source.made.value_or(parameters.started);
   state.closing.look = {.began = began, .date = parameters.date.value_or(began), .stamp = state.base_stamp};
+  const std::optional<Time>& made = state.closing.source.made;
+  state.closing.look.undated =
+      made ? !parameters.view.path.empty() && *made == parameters.view.made : state.closing.source.trust.frozen();
   run.stage.tables.erase(kUnlookedTable);
 }
 
@@ -248,6 +260,7 @@ void planFindingOwed(Planner& run) {
   run.stage.tables[kLastNotesTable] = tableOf(last, kNotesTable);
   run.stage.tables[kLastKeptNamesTable] = tableOf(last, kKeptNamesTable);
   run.partition(kLastNotesTable, findingOwed(run.width));
+  run.partition(kDamagedTable, owingDamaged(run.width));
 }
 
 // The stage that is being planned has its stamp already.
@@ -261,13 +274,16 @@ bool closesAfterStillLook(Planner& run) {
   return keepsPlace(run.state) && isClosing(run) && !isRestless(run) && !hasFollowedChanges(run);
 }
 
-bool leftLookUnproved(Planner& run) { return goesOn(run) && isRestless(run) && !leftTreeUnproved(run); }
+bool goesOnRestless(Planner& run) { return goesOn(run) && isRestless(run); }
+
+bool leftLookUnproved(Planner& run) { return goesOnRestless(run) && !leftTreeUnproved(run); }
 
 void planMarkingLook(Planner& run) { run.stage.tasks.push_back(makeTask(ClosingTask::kMarkLook, true)); }
 
 void addLookTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(ClosingTask::kMarkLook, walk, markLook);
   kinds.add(ClosingTask::kLookOn, walk, lookOn);
+  kinds.add(ClosingTask::kOweDamaged, walk, oweDamaged);
   kinds.add(ClosingTask::kFindOwed, walk, findOwed);
   kinds.add(ClosingTask::kCopyUnlooked, walk, copyUnlooked);
   const auto salvage = [](Walk& /*walk*/, const DirectoryTask& task, Step& step) {
@@ -314,18 +330,20 @@ void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entrie
 
 Outcome checkStillness(Walk& walk, const Handle& directory, Step& step) {
   if (!keepsPlace(walk.state) || !walk.state.in("walk")) return {};
+  const bool frozen = walk.source.info().trust.frozen();
+  if (frozen && !walk.state.closing.goes_on) return {};
   Capture now;
   const Outcome outcome = walk.source.capture(directory, FileType::kDirectory, {.status_only = true}, now);
   if (isPostponed(outcome)) return outcome;
   const Look& look = walk.state.closing.look;
   const Attributes& attributes = now.attributes;
-  bool still = outcome.ok() && attributes.ctime.seconds < look.began.seconds - kSlackSeconds;
+  bool still = outcome.ok() && !look.undated && attributes.ctime.seconds < look.began.seconds - kSlackSeconds;
   // A record needs no clock: one from before the look can prove it still, and a later one that it was not.
   const Cursor rows = walk.catalog.objects.scan(partRange(directory.id, ObjectPart::kRecord));
   if (const ObjectRecord last = rows.row() ? decodeRecord(rows.row()->value) : ObjectRecord{.old = true};
       outcome.ok() && !last.old) {
     const bool same = last.attributes.ctime == attributes.ctime && last.attributes.mtime == attributes.mtime;
-    still = rows.row()->stamp <= look.stamp ? still || (same && last.settled) : still && same;
+    still = rows.row()->stamp <= look.stamp ? still || (same && (last.settled || frozen)) : still && same;
   }
   if (!still) noteRestless(walk, step);
   return {};

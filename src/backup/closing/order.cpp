@@ -42,7 +42,8 @@ void takeOwed(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
   if (walk.state.closing.goes_on && last.type == FileType::kDirectory)
     return spawnOwedDirectory(walk, id, urgency, step);
   // Tonight's look has read it.
-  if (walk.state.closing.goes_on && !previous->record.old && previous->record.data != ObjectRecord::kMissing) return;
+  const bool saved = !previous->record.old && previous->record.data != ObjectRecord::kMissing;
+  if (walk.state.closing.goes_on && saved && !previous->damaged) return;
   // The look comes to it.
   if (walk.state.closing.look.marked && walk.isKept(id)) return;
   // Its note still stands.

@@ -18,7 +18,7 @@ enum class ClosingTask : uint8_t {
   kFindOwed,
   kCopyUnlooked,
   kTakeDirectory,
-  kMarkLook
+  kMarkLook, kOweDamaged
 };
 
 // Once the run's mode and base are known.

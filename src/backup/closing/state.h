@@ -17,6 +17,7 @@ struct Look {
   bool restless = false;  // some directory had changed between its beginning and its turn
   bool was_cut = false;   // a night has ended before all that was saved had been looked at
   bool found_changes = false;
+  bool undated = false;   // it began on a view that may be older than `began`
   int64_t spent_ms = 0;   // on that
   int64_t worked_ms = 0;  // on what is owed, since then
 };

@@ -74,12 +74,12 @@ void runEntries(Walk& walk, const NamesTask& task, Step& step) {
   });
 }
 
-// Where ids can be opened, one that lives in the tree has been found by now (strays.cpp).
+// Where ids can be opened, one that lives in the tree has been found by now (strays.cpp), unless no pass has run.
 bool mayBeHiding(Walk& walk, ObjectId directory) {
   if (!walk.source.info().trust.opensById()) return true;
   DirectoryVisit met;
   const Outcome outcome = meet(walk, {{directory}}, met);
-  return !outcome.ok() && outcome.code != Outcome::kDeleted;
+  return (!outcome.ok() || walk.state.closing.goes_on) && outcome.code != Outcome::kDeleted;
 }
 
 void keepIfTop(Walk& walk, ObjectId id, Step& step) {
