@@ -55,6 +55,15 @@ void describeSource(Gauges& gauges, const std::string& name, const std::vector<S
   gauges.set("last_snapshot_skipped_files", "What it lists as skipped", source, last.skipped);
   gauges.set("last_snapshot_skipped_bytes", "The size of that", source, last.skipped_bytes);
   gauges.set("last_snapshot_errors", "What it could not read", source, last.errors);
+  gauges.set("last_snapshot_unproved", "Its directories that did not hold still, or were not found", source,
+             last.unproved);
+  gauges.set("last_snapshot_out_of_reach", "Its entries that were on tape, locked or leased", source,
+             last.out_of_reach);
+
+  const auto sound = std::ranges::find_if(snapshots.rbegin(), snapshots.rend(), &SnapshotInfo::isErrorFree);
+  if (sound == snapshots.rend()) return;
+  gauges.set("last_error_free_snapshot_timestamp_seconds",
+             "The time of the newest snapshot with no errors and nothing pending", source, sound->time().seconds);
 
   const auto complete =
       std::ranges::find(snapshots.rbegin(), snapshots.rend(), Verdict::kComplete, &SnapshotInfo::verdict);

@@ -4,6 +4,7 @@ import itertools
 import os
 import random
 import tarfile
+from pathlib import Path
 
 import pytest
 
@@ -59,6 +60,14 @@ def test_searches_through_time_agree_with_whole_listings(repo, tmp_path, seed):
         del nights[snapshot]
     last = {path: snapshot for snapshot, paths in nights.items() for path in paths}
     present = listing(tree)
+
+    for before, after in itertools.pairwise(nights):
+        named = {path for line in repo.json("diff", before, after)[:-1] for path in (line["path"], line.get("from"))}
+        old, new = nights[before], nights[after]
+        for path in old.keys() | new.keys():
+            # Of a directory that has moved, come or gone, its own name is enough.
+            if old.get(path, "absent") != new.get(path, "absent"):
+                assert named & {path, *map(str, Path(path).parents)} - {"."}, path
 
     shown = [(line["path"], line["snapshot"]) for line in repo.json("find", "--all", tree)]
     assert len(shown) == len(dict(shown)) and all(last[path] == snapshot for path, snapshot in shown)
@@ -182,3 +191,9 @@ def test_explain_and_dump_tell_of_a_directory_above_that_the_run_could_not_list(
     assert [repo.json("explain", f"ann/thesis/{name}")[0]["state"] for name in ("main", "new")] == ["old", "skipped"]
     for path in ("ann/thesis", "ann/thesis/main", "closed"):
         assert b"draft" in repo("dump", "latest", path, code=3).out
+
+
+def test_a_live_diff_takes_the_source_that_the_tree_is(repo, tmp_path):
+    for name in ("home", "lab"):
+        repo.backup(write(tmp_path / name / name, b"x").parent, *ONE_JOB)
+    assert repo.json("diff", "latest", tmp_path / "home")[:-1] == []

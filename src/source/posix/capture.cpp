@@ -64,19 +64,19 @@ bool readAttributes(const Tree& tree, Found& found, Capture& capture) {
   }
   const bool laid_out = found.parts->volume.readExtras(found.node, capture.attributes, &capture.lacks);
   if (dropUnmappedEntries(capture.attributes.xattrs)) capture.lacks = EOVERFLOW;
-  if (isLockedSymlink(found.status, capture.attributes.link_target)) refuse(Outcome::kHidden);
+  if (isLockedSymlink(found.status, capture.attributes.link_target)) refuse(Outcome::kHidden, ENOKEY);
   return type != FileType::kRegular || mayRead(found, laid_out);
 }
 
 void requireReadable(const Found& file) {
   // Another program holds a lease, which our attempt has asked it to give up.
   if (file.unreadable == EWOULDBLOCK) refuse(Outcome::kBusy, EWOULDBLOCK);
-  if (file.unreadable == ENOKEY) refuse(Outcome::kHidden);
+  if (file.unreadable == ENOKEY) refuse(Outcome::kHidden, ENOKEY);
   if (file.unreadable != 0) refuseErrno(file.unreadable);
 }
 
 void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, Capture& capture) {
-  if (isLocked(found.node, found.status)) refuse(Outcome::kHidden);
+  if (isLocked(found.node, found.status)) refuse(Outcome::kHidden, ENOKEY);
   capture.lost_mount = hasOtherMount(tree, found, request.known_id);
   if (capture.lost_mount && showsNothing(found)) refuse(Outcome::kHidden);
   const bool known = isKnownDirectory(found, capture.handle.id, request);
@@ -89,7 +89,9 @@ void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureR
   }
   capture.version = version.number;
   const Traits& traits = found.parts->traits();
-  const bool on_disk = traits.known && !traits.image && found.status.stx_dev_major != 0;
+  // Lustre makes up a device number, and Storage Scale a device's name.
+  const bool on_disk = traits.known && !traits.image && found.status.stx_dev_major != 0 &&
+                       found.parts->volume.mount().device.starts_with("/dev/");
   capture.dates_names = traits.local ? traits.handles != Traits::kOverlay : on_disk;
   // Nor must the next run take the xattrs from this one.
   capture.settled =
@@ -131,6 +133,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   if (found.parts == nullptr) refuse(Outcome::kMountPoint);
   const Parts& parts = *found.parts;
   capture.by_path = parts.identity->trust() == Trust::Ids::kByPath;
+  capture.stale_for = parts.traits().stale_for;
   if (hidesOwner(found.status, parts.volume.mount())) capture.lacks = EOVERFLOW;
   if (attributes.type == FileType::kDirectory) {
     // It is not waited for: one that is not settled is only listed again.
