@@ -186,7 +186,8 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
 void oweDamaged(Walk& walk, const KeyRange& range, Step& step) {
   TableReader& damaged = walk.table(kDamagedTable);
   if (spawnPartitions(damaged, range, owingDamaged(walk.source.info().width), step)) return;
-  for (Cursor rows = damaged.scan(range); rows.row(); rows.next()) oweListing(keyId(rows.row()->key), std::nullopt, step);
+  for (Cursor rows = damaged.scan(range); rows.row(); rows.next())
+    oweListing(keyId(rows.row()->key), std::nullopt, step);
 }
 
 void markLook(Walk& walk, bool /*nothing*/, Step& step) {

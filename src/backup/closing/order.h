@@ -18,7 +18,8 @@ enum class ClosingTask : uint8_t {
   kFindOwed,
   kCopyUnlooked,
   kTakeDirectory,
-  kMarkLook, kOweDamaged
+  kMarkLook,
+  kOweDamaged
 };
 
 // Once the run's mode and base are known.

@@ -1,8 +1,8 @@
 #include "backup/relist/kept.h"
 
 #include "backup/closing/closing.h"
-#include "backup/relist/tasks.h"
 #include "backup/closing/look.h"
+#include "backup/relist/tasks.h"
 
 namespace sheaf {
 namespace {
@@ -115,7 +115,7 @@ void runFindLost(Walk& walk, const KeyRange& range, Step& step) {
 }  // namespace
 
 // A walk that was cut short has dropped nothing that may live (backup/last_places.h).
-bool mayKeepSubtrees(Planner& run) { 
+bool mayKeepSubtrees(Planner& run) {
   return run.state.base && !run.state.relist.proved && !cutRescanShort(run) && !closesAfterStillLook(run);
 }
 
