@@ -1,6 +1,7 @@
 #include "backup/relist/kept.h"
 
 #include "backup/closing/closing.h"
+#include "backup/closing/look.h"
 #include "backup/relist/tasks.h"
 
 namespace sheaf {
@@ -73,12 +74,12 @@ void runEntries(Walk& walk, const NamesTask& task, Step& step) {
   });
 }
 
-// Where ids can be opened, one that lives in the tree has been found by now (strays.cpp).
+// Where ids can be opened, one that lives in the tree has been found by now (strays.cpp), unless no pass has run.
 bool mayBeHiding(Walk& walk, ObjectId directory) {
   if (!walk.source.info().trust.opensById()) return true;
   DirectoryVisit met;
   const Outcome outcome = meet(walk, {{directory}}, met);
-  return !outcome.ok() && outcome.code != Outcome::kDeleted;
+  return (!outcome.ok() || walk.state.closing.goes_on) && outcome.code != Outcome::kDeleted;
 }
 
 void keepIfTop(Walk& walk, ObjectId id, Step& step) {
@@ -116,7 +117,7 @@ void runFindLost(Walk& walk, const KeyRange& range, Step& step) {
 bool mayKeepSubtrees(Planner& run) {
   // A walk by id drops what is deleted, and a run that has closed in it could not ask again.
   const bool cannot_ask = cutRescanShort(run) && run.context.source.info().trust.opensById();
-  return run.state.base && !run.state.relist.proved && !cannot_ask;
+  return run.state.base && !run.state.relist.proved && !cannot_ask && !closesAfterStillLook(run);
 }
 
 void planKeeping(Planner& run) {
