@@ -100,7 +100,7 @@ void openBackupRun(Planner& run) {
   state.closing = {.has_deadline = parameters.has_deadline, .source = context.source.info()};
   const bool may_go_on = !full && parameters.has_deadline && resume.rules == describeRules(parameters) &&
                          context.base(state).facts.revision >= kNamesRevision;
-  openLook(run, resume, may_go_on);
+  openLook(run, may_go_on);
   const Snapshot& base = context.base(state);
   state.base_stamp = base.stamp;
   run.stage.stamp = std::max(run.stage.stamp, base.stamp + 1);

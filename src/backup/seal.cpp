@@ -208,7 +208,8 @@ void stageSnapshot(Planner& run) {
   if (!salvaged) describeList(run, snapshot.facts);
   const Bytes logs = salvaged ? Bytes() : resumeLogs(state);
   BackupResume resume{parameters.identity, describeRules(parameters), logs, bytes, turns};
-  describePending(run, snapshot.info, resume);
+  describePending(run, snapshot, resume);
+  if (!resume.logs.empty()) snapshot.facts.log_seen = seenInLogs(state);
   snapshot.resume = encode(resume);
   // What is carried over serves only a run that starts from the log, or from a list.
   const TableId end = !resume.logs.empty() ? kFirstScratchTable

@@ -48,6 +48,7 @@ struct BackupParameters {
 };
 
 // Snapshot::resume. Snapshots store it, so fields may only be appended.
+// Release 0.3.0 takes a further field here, or in what this holds, for damage: add to RunFacts instead.
 struct BackupResume {
   Bytes identity;
   Bytes rules;                   // the parameters that decide what is left out (backup/saved_rules.h)
@@ -56,7 +57,6 @@ struct BackupResume {
   std::optional<Turns> turns;
   bool rescan_cut_short = false;  // the run closed before it had looked at all that its base held
   bool full_goes_on = false;      // the run was a --full one, and has left work for the next
-  Look look;
 };
 
 struct BackupState {

@@ -109,6 +109,8 @@ struct Schema<RunFacts> {
     visit(optional(17), &RunFacts::stores_again);
     visit(optional(18), &RunFacts::lists_objects);
     visit(optional(19), &RunFacts::first_sequence);
+    visit(optional(20), &RunFacts::look);
+    visit(optional(21), &RunFacts::log_seen);
   }
 };
 

@@ -90,6 +90,9 @@ struct RunFacts {
   bool stores_again = false;    // and to be stored again, for --full
   bool lists_objects = false;   // it has the table of the objects that its packs lie in
   uint64_t first_sequence = 0;  // of a copied one: its number where it was made, since a copy's own have no gaps
+  // For the next backup, as Snapshot::resume is. Either may be empty.
+  Bytes look;      // a look at the tree that takes several nights
+  Bytes log_seen;  // the place in the logs up to which the snapshot may have changes
 
   bool operator==(const RunFacts&) const = default;
   void encodeTo(Encoder& out) const;

@@ -99,6 +99,7 @@ TEST(Golden, WhatRelease040Adds) {
   expectBytes(SnapshotInfo{.out_of_reach = 3}, "0032010300");
   expectBytes(RunFacts{.lists_objects = true}, "0024010100");
   expectBytes(RunFacts{.first_sequence = 4}, "0026010400");
+  expectBytes(RunFacts{.look = "l", .log_seen = "s"}, "002802016c2a02017300");
   expectBytes(RunFacts{.reread_until = 3, .stores_again = true}, "0020010322010100");
   expectBytes(RunFacts{.late_token = true, .revision = 2}, "001801011a010200");
 }

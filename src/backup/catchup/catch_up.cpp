@@ -35,9 +35,9 @@ void carryIn(Planner& run, const Snapshot& last) {
 }
 
 // A crash after the last night may have undone its latest changes, and left its first cut standing.
-bool goOnFrom(Logs& logs, const LogsResume& last) {
-  return logs.continues(last.position) &&
-         (last.seen.empty() || last.seen == last.position || logs.continues(last.seen));
+bool goOnFrom(Logs& logs, const LogsResume& last, const RunFacts& facts) {
+  const Cut seen = facts.log_seen.empty() ? Cut() : decode<Cut>(facts.log_seen);
+  return logs.continues(last.position) && (seen.empty() || seen == last.position || logs.continues(seen));
 }
 
 // Plans a stage that reads the logs.
@@ -102,7 +102,7 @@ std::optional<std::string> openLogs(BackupContext& context, BackupState& state) 
   if (left.empty()) {
     broken = own.persistent ? "the last snapshot has no place in the change log"
                             : "the source keeps no change log between runs";
-  } else if (auto last = decode<LogsResume>(left); last.logs == own.logs && goOnFrom(logs, last)) {
+  } else if (auto last = decode<LogsResume>(left); last.logs == own.logs && goOnFrom(logs, last, before->facts)) {
     opened = std::move(last.position);
   } else {
     broken = "the change log has a gap since the last snapshot";
@@ -260,7 +260,11 @@ void endCatchUp(Planner& run) {
 Bytes resumeLogs(const BackupState& state) {
   const CatchUpState& own = state.catch_up;
   if (!state.logged || !own.persistent || own.undone) return {};
-  return encode(LogsResume{own.logs, own.first, own.reader, own.to_check.empty() ? Cut() : own.to_check.back()});
+  return encode(LogsResume{own.logs, own.first, own.reader});
+}
+
+Bytes seenInLogs(const BackupState& state) {
+  return state.catch_up.to_check.empty() ? Bytes() : encode(state.catch_up.to_check.back());
 }
 
 void closeLogs(BackupContext& context, const BackupState& state) {

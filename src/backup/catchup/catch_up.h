@@ -52,6 +52,8 @@ void endCatchUp(Planner& run);
 
 // BackupResume::logs of the new snapshot.
 Bytes resumeLogs(const BackupState& state);
+// And its RunFacts::log_seen.
+Bytes seenInLogs(const BackupState& state);
 // Ends a registration that would not outlive the run.
 void closeLogs(BackupContext& context, const BackupState& state);
 // Once the snapshot is published.

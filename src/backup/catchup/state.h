@@ -39,7 +39,6 @@ struct LogsResume {
   std::vector<Bytes> logs;
   Cut position;
   std::string reader;
-  Cut seen;  // the snapshot may have changes up to here. Empty in those of 0.3.0
 };
 
 }  // namespace sheaf

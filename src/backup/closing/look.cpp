@@ -182,17 +182,22 @@ bool isRestless(const Planner& run) {
 
 }  // namespace
 
-void openLook(Planner& run, const BackupResume& resume, bool may_go_on) {
+Look lookOf(const Snapshot& snapshot) {
+  return snapshot.facts.look.empty() ? Look{} : decode<Look>(snapshot.facts.look);
+}
+
+void openLook(Planner& run, bool may_go_on) {
   ClosingState& closing = run.state.closing;
-  closing.goes_on = may_go_on && resume.look.open;
-  if (closing.goes_on) closing.look = resume.look;
+  const Look last = lookOf(run.context.base(run.state));
+  closing.goes_on = may_go_on && last.open;
+  if (closing.goes_on) closing.look = last;
 }
 
 bool goesOnFromLog(Planner& run, const BackupResume& resume, bool may_go_on) {
   if (!may_go_on || !resume.rescan_cut_short) return false;
   ClosingState& closing = run.state.closing;
   TableReader unseen(run.cache, tableOf(run.context.base(run.state).tables, kUnseenTable));
-  closing.marks_all = !resume.look.marked;
+  closing.marks_all = !lookOf(run.context.base(run.state)).marked;
   closing.look.marked = closing.marks_all || unseen.scan({}).row() != nullptr;
   return closing.look.marked || !run.context.parameters.rescan;
 }
@@ -262,14 +267,14 @@ void addLookTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(ClosingTask::kTakeDirectory, walk, takeDirectory, +salvage);
 }
 
-void describeLook(Planner& run, SnapshotInfo& info, BackupResume& resume) {
+void describeLook(Planner& run, SnapshotInfo& info, BackupResume& resume, Look& look) {
   const ClosingState& closing = run.state.closing;
   if (closing.goes_on) info.contents_time = closing.look.date;
   // What it has dropped may have moved behind it.
   if (closing.goes_on && isRestless(run) && counter(run.stage.counters, kDroppedObjectsCounter) > 0)
     info.supersedes = false;
   if (info.pending == 0) return;
-  Look& look = resume.look = closing.look;
+  look = closing.look;
   resume.rescan_cut_short |= look.marked;
   if (!keepsPlace(run.state)) return;
   look.restless = isRestless(run);

@@ -19,7 +19,8 @@ namespace sheaf {
 struct Facts;
 
 // When a run is opened. `may_go_on` is false if the last night's look is of no use to it.
-void openLook(Planner& run, const BackupResume& resume, bool may_go_on);
+void openLook(Planner& run, bool may_go_on);
+Look lookOf(const Snapshot& snapshot);
 // Once that has been followed by opening the logs, and they continue. True if the run follows them.
 bool goesOnFromLog(Planner& run, const BackupResume& resume, bool may_go_on);
 // For a run that starts at the root.
@@ -42,7 +43,7 @@ bool leftLookUnproved(Planner& run);
 void planMarkingLook(Planner& run);
 void addLookTasks(TaskKinds& kinds, Walk& walk);
 // Once the audit has passed.
-void describeLook(Planner& run, SnapshotInfo& info, BackupResume& resume);
+void describeLook(Planner& run, SnapshotInfo& info, BackupResume& resume, Look& look);
 
 // For the walk.
 // Takes the entries out of a listing that are not this task's: see Node::Takes.

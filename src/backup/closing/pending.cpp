@@ -34,7 +34,8 @@ void PendingTally::add(const Note& note, uint64_t bytes, Step& step) {
   step.erase(kRevisitTable, idKey(note.id));
 }
 
-void describePending(Planner& run, SnapshotInfo& info, BackupResume& resume) {
+void describePending(Planner& run, Snapshot& snapshot, BackupResume& resume) {
+  SnapshotInfo& info = snapshot.info;
   const Counters& counters = run.stage.counters;
   const auto swept = [&](std::string_view name) {
     return counter(counters, name) - counter(run.state.before_audit, name);
@@ -48,8 +49,10 @@ void describePending(Planner& run, SnapshotInfo& info, BackupResume& resume) {
   }
   info.pending_bytes = ByteSum{swept(kPendingBytes), swept(kPendingBytesHigh)}.value();
   if (run.state.closing.blind) resume.logs.clear();
-  describeLook(run, info, resume);
+  Look look;
+  describeLook(run, info, resume, look);
   if (info.pending == 0) return;
+  snapshot.facts.look = encode(look);
   info.verdict = Verdict::kIncomplete;
   const bool dropped = !run.state.base || counter(counters, kDroppedObjectsCounter) > 0;
   info.supersedes &= !dropped || !leftNamesPending(counters, run.state);

@@ -21,6 +21,6 @@ class PendingTally {
 };
 
 // Once the audit has passed: fills in what is pending, and what the next run must know of it.
-void describePending(Planner& run, SnapshotInfo& info, BackupResume& resume);
+void describePending(Planner& run, Snapshot& snapshot, BackupResume& resume);
 
 }  // namespace sheaf

@@ -1,0 +1,16 @@
+// What a snapshot keeps for the next backup is stored by position, and release 0.3.0 takes a further field for damage.
+
+#include <gtest/gtest.h>
+
+#include "backup/state.h"
+
+namespace sheaf {
+namespace {
+
+TEST(ResumeRecord, HasTheFieldsThatRelease030Reads) {
+  EXPECT_EQ(encode(BackupResume{}).front(), 7);
+  EXPECT_EQ(encode(LogsResume{}).front(), 3);
+}
+
+}  // namespace
+}  // namespace sheaf
