@@ -1,5 +1,6 @@
 // Runs that are told to close at random moments, under churn, night after night.
 
+#include "backup/closing/look.h"
 #include "backup/night.h"
 
 namespace sheaf {
