@@ -33,3 +33,9 @@ make them. A rescan by id cannot keep its place, so without a lasting log a run 
 **Found in the fix** by a tester who read it, and mended: the night that ends a restless look dropped a directory that had moved behind it, and now keeps
 it as any unproved night does; a night that went on passed over files that a check had found damaged; and a view that the command only picks may be
 older than the command, so there only records prove a directory still. `LongLook.*` test the first two. The third was shown by the tester's script alone.
+
+**Trials.** A first backup of 16,000 files in windows of 5 s, with the dates a day apart and default settings, ended `complete` and restored equal after
+17 nights through `simfs://`, 26 through its mount, and 15 on ext4 as a plain user. `EqualNights` fails at its first seeds before this change.
+Of 19,750 seeds, 30 failed, all without a log. In 24, nights gained too little or nothing, mostly where a handle is a path. In four, a night under churn was
+`complete` with a moved file listed as vanished. In one (18783), an unproved night dropped a file that had left its name and come back. In one (17861), a
+`complete` look lacked a name that another file had taken. These were not all run again after later changes.

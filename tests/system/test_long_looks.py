@@ -21,7 +21,8 @@ def test_each_short_night_of_a_long_rescan_has_a_snapshot(repo, tmp_path):
     make_many(tmp_path / "source", 20, 50)
     saved = repo.backup(tmp_path / "source", *OPTIONS)["files"]
     published_short_night(repo, tmp_path / "source")
-    assert any(short_night(repo, tmp_path / "source")["snapshot"] for _ in range(2))
+    # At this cap its walk would take many nights, so only a run that closes in it can publish.
+    assert "goes on with the rescan" in published_short_night(repo, tmp_path / "source")["rescan_reason"]
     assert {snapshot["files"] for snapshot in repo.json("snapshots")} == {saved}
 
 
