@@ -75,6 +75,22 @@ bool isSmallAndOwed(Walk& walk, ObjectId directory, const Entry& entry) {
   return !isTakenAlone(walk, entry.held->id, walk.catalog.record(entry.held->id).value_or(ObjectRecord{}));
 }
 
+// It may have been set aside as small, and its file have been met under another name since. This name may have another.
+bool isOwedAndWasMet(Walk& walk, ObjectId directory, const Entry& entry) {
+  if (!isOwed(walk, directory, entry)) return false;
+  const auto is_new = [&](const Place& place) {
+    return walk.base().name(place).value_or(NameRow{}).id != entry.held->id;
+  };
+  const std::optional<ObjectRecord> record = walk.catalog.record(entry.held->id);
+  const bool was_read = record && !record->old && record->data != ObjectRecord::kMissing;
+  return was_read || std::ranges::any_of(walk.catalog.places(entry.held->id, kMostPlacesTried), is_new);
+}
+
+bool hasOtherNumber(const Walk& walk, const Entry& entry) {
+  const uint64_t held = walk.source.numberOf(entry.held->id);
+  return held != 0 && entry.listed.number != 0 && entry.listed.number != held;
+}
+
 // Reading what is owed could take the whole night, in which nobody's edits would be found.
 void postponeOwed(Walk& walk, const Node& directory, std::vector<Entry>& entries, Step& step) {
   const ObjectId id = directory.handle.id;
@@ -82,7 +98,8 @@ void postponeOwed(Walk& walk, const Node& directory, std::vector<Entry>& entries
       hasRow(walk, kLastPendingTable, idKey(id)) ||
       std::ranges::count_if(entries, [](const Entry& entry) { return !entry.held; }) > std::ptrdiff_t{kNewNamesAtOnce};
   const size_t postponed = std::erase_if(entries, [&](const Entry& entry) {
-    const bool waits = entry.held ? isSmallAndOwed(walk, id, entry) && !isNew(entry) : drop;
+    const bool waits =
+        entry.held ? isSmallAndOwed(walk, id, entry) && !isNew(entry) && !hasOtherNumber(walk, entry) : drop;
     return waits && !urgencyBelow(walk, directory, entry.listed.name).any();
   });
   if (postponed == 0) return;
@@ -295,7 +312,9 @@ void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entrie
   } else if (directory.policy != kRescan) {
     return;
   } else if (directory.takes == Node::kOwed) {
-    std::erase_if(entries, [&](const Entry& entry) { return !isNew(entry) && !isSmallAndOwed(walk, id, entry); });
+    std::erase_if(entries, [&](const Entry& entry) {
+      return !isNew(entry) && !isSmallAndOwed(walk, id, entry) && !isOwedAndWasMet(walk, id, entry);
+    });
   } else if (directory.takes == Node::kUnlooked) {
     std::erase_if(entries, [&](const Entry& entry) { return !wasUnlooked(walk, id, entry); });
   } else if (walk.state.in("walk/tree") && walk.state.closing.postponing == ClosingState::kListingsToo) {
