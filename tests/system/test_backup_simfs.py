@@ -62,7 +62,8 @@ def test_a_rescan_under_churn(repo, simfs_up, options):
     fs.start_churn("--seconds", 600, "--rate", 2000)
     for _ in range(3):
         summary = judged(repo, fs, "--rescan", code=None)
-        assert (summary["verdict"], summary["errors"]) == ("partial" if summary["unproved"] else "complete", 0)
+        unproved = summary["proof"] == "relisting" and summary["unproved"]
+        assert (summary["verdict"], summary["errors"]) == ("partial" if unproved else "complete", 0)
 
 
 def test_a_killed_walker_disturbs_no_other_process(repo, simfs_up):

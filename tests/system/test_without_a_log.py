@@ -42,7 +42,7 @@ def test_a_complete_snapshot_has_the_files_of_directories_that_keep_moving(repo,
     mover = threading.Thread(target=move)
     mover.start()
     try:
-        for attempt in range(4):
+        for attempt in range(12):
             summary = repo.backup(tmp_path / "source", *JOBS, AS_ANY_USER, "--max-ops", 500, "--name", f"try{attempt}",
                                   code=None)
             assert summary["verdict"] != "complete" or summary["files"] == len(moving)
@@ -72,7 +72,7 @@ def test_a_name_that_moves_is_stored_once(repo, tmp_path):
     changer = threading.Thread(target=change)
     changer.start()
     try:
-        for _ in range(6):
+        for _ in range(15):
             repo.backup(source, *JOBS, AS_ANY_USER, "--max-ops", 2000, code=None)
             listed = repo("skipped", "latest").stdout
             stored = collections.Counter(os.path.basename(path).decode() for path in repo.paths() if b"/r" in path)
