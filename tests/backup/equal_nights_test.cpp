@@ -108,8 +108,8 @@ class Season {
     const Time began = wallClock();
     const Tree& evening = evenings_.try_emplace(began, filesystem_).first->second;
     const Oracle oracle(filesystem_);
-    // It is long enough to follow the longest path.
-    const uint64_t calls = calls_ + 5 * evening.depth;
+    // It is long enough to follow the longest path, for as many tasks as run at once.
+    const uint64_t calls = calls_ + 5 * evening.depth * filesystem_.options.width;
     Night night(site_, {.begin = calls, .hurry = calls + 20});
     const SnapshotInfo info = night.run([&] {
       sleepFor(1s);
@@ -201,6 +201,44 @@ TEST(EqualNights, LoseNothingGainAndEndComplete) {
     onSite(seed, optionsFor(kind, seed), [&](MemorySite& site, MemoryFilesystem&) { Season(site, kind).run(); });
     if (HasFailure()) break;
   }
+}
+
+// Forty saved directories, and the first night of a look at them. Returns one that it has passed, and one ahead of it.
+std::pair<ObjectId, Place> beginLongLook(MemorySite& site, MemoryFilesystem& filesystem) {
+  for (int directory = 0; directory < 40; ++directory)
+    makeFiles(filesystem, {makeFiles(filesystem, {kRoot, std::to_string(directory)}, 1), "project"}, 2);
+  sleepFor(1h);
+  backUp(site);
+  const SnapshotRows rows(site.repository, Night(site, {.begin = 200}).run([] {}));
+  std::map<bool, ObjectId> by_pending;
+  for (const auto& [name, id] : filesystem.find(kRoot)->children) {
+    const ObjectId project = filesystem.at({id, "project"});
+    const auto covers = [&, id = id](const Note& note) { return note.id == id || note.id == project; };
+    by_pending[std::ranges::any_of(rows.notes, covers)] = id;
+  }
+  return {by_pending.at(false), {by_pending.at(true), "project"}};
+}
+
+TEST(LongLook, KeepsADirectoryThatMovesBehindIt) {
+  onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const auto [behind, ahead] = beginLongLook(site, filesystem);
+    sleepFor(24h);
+    ASSERT_TRUE(filesystem.rename(ahead, {behind, "moved"}));
+    const SnapshotInfo info = Night(site, {.begin = 100'000}).run([] {});
+    EXPECT_EQ(info.verdict, Verdict::kPartial);
+    EXPECT_EQ(info.files, 120);
+    backUp(site);
+  });
+}
+
+TEST(LongLook, ReadsDamagedFilesBehindIt) {
+  onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    std::optional damaged = filesystem.at({beginLongLook(site, filesystem).first, "0"});
+    reportDamage(site.repository, site.parameters.name, [&] { return std::exchange(damaged, std::nullopt); });
+    Night night(site, {.begin = 100'000});
+    EXPECT_EQ(night.run([] {}).verdict, Verdict::kComplete);
+    EXPECT_EQ(counter(night.counters, "files_read"), 1);
+  });
 }
 
 }  // namespace
