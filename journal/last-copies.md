@@ -35,3 +35,9 @@ links spread the copy, was wrong: with that closed, 15 of 60 still failed.
 That rule was too wide, as a tester of sources showed: a name of a file with two links, saved by a rename, lost its copy because the other link lived on.
 Only a file that has *moved* leaves no copy now: one that has a name which it did not have, or whose directory has gone along.
 `LastCopy.OnlyAFileThatHasMovedLeavesNoneBehind` has both sides.
+
+## The judge took such a copy for a torn one
+
+`test_snapshots_of_a_frantic_filesystem_restore_as_it_once_was` failed once under load with `torn`. The snapshot was right: a file had taken a saved name and
+vanished unread, and had that name's last copy, marked old and listed. The judge knew this rule for listings, but not for a restored tree. It now applies it
+there too, to regular files that the run lists as not read. The bytes must still be those of one instant of a file that had the name.

@@ -51,6 +51,8 @@ class RestoreCheck {
           trial_.skipped(original) || trial_.unseen(original) ? Window{0, trial_.window.to} : trial_.window;
       claim.prefix = trial_.prefix(original);
       objection = trial_.standIn(original, seen.attributes) ? std::nullopt : examine(history_, original, window, claim);
+      const bool may_inherit = seen.attributes.type == FileType::kRegular && trial_.skipped(original);
+      if (objection && may_inherit) objection = trial_.examineAsHeir(original, window, claim);
       matched |= !objection;
       if (!objection || copy.originals.size() == 1) restored_.add(*history_.numberOf(original));
     }

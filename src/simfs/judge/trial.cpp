@@ -77,8 +77,12 @@ bool Trial::standIn(Id id, const Attributes& claimed) const {
 std::optional<Objection> Trial::examine(const Listed& listed, Window when, Claim claim) const {
   if (listed.state != Listed::kOld || listed.version != UINT64_MAX)
     return simfs::examine(history, listed.id.low, when, claim);
+  return examineAsHeir(listed.id.low, when, claim);
+}
+
+std::optional<Objection> Trial::examineAsHeir(Id id, Window when, Claim claim) const {
   claim.any_version = true;
-  for (const Tenure& tenure : history.tenures(listed.id.low, when)) {
+  for (const Tenure& tenure : history.tenures(id, when)) {
     for (const Id holder : history.holders(tenure.parent, tenure.name)) {
       if (!simfs::examine(history, holder, when, claim)) return std::nullopt;
     }

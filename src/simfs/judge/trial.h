@@ -45,6 +45,8 @@ class Trial : public Circumstances {
   bool owed(Id id) const;
   // A file that was never read may have, under no version, the copy of one that had its name.
   std::optional<Objection> examine(const Listed& listed, Window when, Claim claim) const;
+  // Whether the claim is true of any file that has had one of this one's names.
+  std::optional<Objection> examineAsHeir(Id id, Window when, Claim claim) const;
   // Whether all these names were held for the whole run.
   bool unmoved(const Tenures& tenures) const;
   // Whether the run lists the object as not read, for a reason that may be true.
