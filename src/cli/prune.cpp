@@ -66,7 +66,7 @@ Exit tellOfPrune(Session& session, const RunReport& report) {
   }
   const uint64_t without_room = counter(report.run.counters, kPacksWithoutRoom);
   if (!result.damage.empty())
-    warn(fmt::format("damaged packs were left alone, such as {}; run `sheaf check --read-data`", result.damage));
+    warn(fmt::format("damaged objects were left alone, such as {}; run `sheaf check --read-data`", result.damage));
   if (without_room > 0)
     warn(fmt::format("there was no space to rewrite {} packs; prune again once there is", without_room));
   if (counter(report.run.counters, kBytesFreed) > 0 && session.repository().store().keepsVersions()) {

@@ -184,7 +184,7 @@ std::optional<SnapshotInfo> beingRestored(Repository& repository, const RestoreP
     const auto record = recordInTarget(*openTarget(parameters.target), parameters);
     if (record && !record->snapshot.empty()) return repository.findSnapshot(record->snapshot);
   }
-  for (const Listed& listed : readListing(repository.store())) {
+  for (const Listed& listed : readListing(repository)) {
     for (const Hold& hold : readHolds(repository, listed)) {
       if (hold.reason.ends_with(" to " + target)) return hold.snapshot;
     }

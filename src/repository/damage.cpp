@@ -31,7 +31,7 @@ void forEachReport(Repository& repository, const std::string& source,
     try {
       rows = loadDamageReport(repository, key);
     } catch (const Error& error) {
-      // A lost report must not stop backups. The next check writes it again.
+      // A report that is lost with its twin must not stop backups. The next check writes it again.
       if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
     }
     visit(key, rows);
@@ -67,6 +67,9 @@ void reportDamage(Repository& repository, const std::string& source,
     // Sets the report apart from an earlier one with the same ids, which a backup may be clearing.
     for (Segment& segment : rows) segment.layer = randomNumber();
     sink.storeIn(repository.store());
+    for (const Segment& segment : rows) {
+      if (!segment.object.empty()) completePair(repository.store(), segment.object);
+    }
     putSealed(repository.store(), repository.sealer(), fmt::format("damage/{}/{}", source, randomName()), rows);
   }
 }
@@ -101,8 +104,8 @@ void Repository::clearDamage(const Snapshot& published, const Table& seen) {
       if (std::ranges::count(seen, segment) == 0) return;
       if (!segment.object.empty()) keys.push_back(segment.object);
     }
-    store_.remove({key});
-    store_.remove(keys);
+    removeWithTwins(store_, {key});
+    removeWithTwins(store_, keys);
   });
 }
 

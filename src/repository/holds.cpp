@@ -31,10 +31,10 @@ enum class Lateness : uint8_t { kInTime, kHeldByOthers, kForgotten };
 
 // A prune may have begun to delete a snapshot that has a tombstone, so the hold must not bring it back. Another hold
 // proves nothing: it may be as late.
-Lateness withdrawIfLate(Store& store, const std::string& key, const SnapshotInfo& snapshot) {
-  for (const Listed& listed : readListing(store, snapshot.source)) {
+Lateness withdrawIfLate(Repository& repository, const std::string& key, const SnapshotInfo& snapshot) {
+  for (const Listed& listed : readListing(repository, snapshot.source)) {
     if (listed.id != snapshot.id || listed.tombstones.empty()) continue;
-    removeHolds(store, {key});
+    removeHolds(repository.store(), {key});
     const bool others = std::ranges::any_of(listed.holds, [&](const std::string& other) { return other != key; });
     return others ? Lateness::kHeldByOthers : Lateness::kForgotten;
   }
@@ -55,8 +55,8 @@ void writeRunsHold(Repository& repository, const std::string& key, Hold hold) {
   store.put(twinKey(key), sealed);
 }
 
-void requireInTime(Store& store, const std::string& key, const SnapshotInfo& snapshot) {
-  if (withdrawIfLate(store, key, snapshot) == Lateness::kForgotten)
+void requireInTime(Repository& repository, const std::string& key, const SnapshotInfo& snapshot) {
+  if (withdrawIfLate(repository, key, snapshot) == Lateness::kForgotten)
     fail(Fault::kNotFound, "snapshot {} has been forgotten", snapshot.id);
 }
 
@@ -77,7 +77,7 @@ void placeHold(Repository& repository, const SnapshotInfo& snapshot, const std::
   const std::string key = holdKey(snapshot, randomName());
   putSealed(repository.store(), repository.sealer(), key, newHold(snapshot, reason));
   outwaitListingLag(repository.store(), "so that no forget overlooks the hold");
-  const Lateness lateness = withdrawIfLate(repository.store(), key, snapshot);
+  const Lateness lateness = withdrawIfLate(repository, key, snapshot);
   if (lateness == Lateness::kInTime) return;
   fail(Fault::kNotFound, "snapshot {} has been forgotten{}", snapshot.id,
        lateness == Lateness::kHeldByOthers ? ", and stays only for as long as its present holds do" : "");
@@ -112,7 +112,7 @@ void holdForRun(Repository& repository, const SnapshotInfo& snapshot, const std:
     return warnUser(fmt::format("cannot hold snapshot {}, so see to it that nobody forgets it meanwhile: {}",
                                 snapshot.id, error.what()));
   }
-  requireInTime(store, key, snapshot);
+  requireInTime(repository, key, snapshot);
 }
 
 void holdBriefly(Repository& repository, const SnapshotInfo& snapshot, const std::string& reason,
@@ -124,7 +124,7 @@ void holdBriefly(Repository& repository, const SnapshotInfo& snapshot, const std
   within(kBriefHoldPatience, [&] { held = succeeds([&] { writeRunsHold(repository, key, hold); }); });
   std::exception_ptr failure;
   try {
-    if (held) requireInTime(repository.store(), key, snapshot);
+    if (held) requireInTime(repository, key, snapshot);
     body();
   } catch (const Error&) {
     failure = std::current_exception();
@@ -146,7 +146,7 @@ std::vector<std::string> takeLapsedHolds(Repository& repository, Listed& listed)
 
 void releaseForRun(Repository& repository, const std::string& run) {
   try {
-    for (const Listed& listed : readListing(repository.store())) {
+    for (const Listed& listed : readListing(repository)) {
       const std::string key = holdKey({listed.id, listed.source, listed.sequence}, holderOf(run));
       if (std::ranges::count(listed.holds, key) > 0) removeHolds(repository.store(), {key});
     }

@@ -5,6 +5,7 @@
 
 #include "base/fiber.h"
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "format/upkeep.h"
 #include "repository/reserve.h"
 #include "repository/sealed_object.h"
@@ -88,7 +89,7 @@ bool Listed::hasTombstoneOf(const std::string& writer) const {
   return std::ranges::count(tombstones, tombstoneKey(writer)) > 0;
 }
 
-std::vector<Listed> readListing(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads) {
+std::vector<Listed> parseListing(Store& store, const std::string& source, const std::vector<SnapshotInfo>& heads) {
   // A listing may miss what is published or forgotten while it runs, and so show a gap.
   for (int attempt = 1;; ++attempt) {
     std::vector<Listed> listing = listOnce(store, source, heads);
@@ -116,17 +117,10 @@ std::vector<Listed> takeStrays(Store& store, Sealer& sealer, std::vector<Listed>
   return strays;
 }
 
-std::set<std::string> forgottenIds(Store& store) {
-  std::set<std::string> ids;
-  for (const Listed& listed : readListing(store)) {
-    if (listed.forgotten()) ids.insert(listed.id);
-  }
-  return ids;
-}
-
 bool isForgotten(Store& store, const std::string& id) {
+  const auto buries = [&](const Listed& listed) { return listed.id == id && listed.forgotten(); };
   return awaitListed(store, "the tombstone of a snapshot that is gone",
-                     [&] { return forgottenIds(store).contains(id); });
+                     [&] { return std::ranges::any_of(parseListing(store), buries); });
 }
 
 const Listed& findListed(const std::vector<Listed>& listing, const std::string& name) {
@@ -189,7 +183,13 @@ void forgetListed(Store& store, const Listed& listed, const std::string& writer)
     // Its twin may need a folder. A repair can write it later.
     tolerate(Fault::kNoSpace, [&] { withReserve(store, [&] { store.put(twinKey(tombstone), {}); }); });
   }
-  removeWithTwins(store, listed.entries);
+  try {
+    removeWithTwins(store, listed.entries);
+  } catch (const Error& error) {
+    // The tombstone outweighs it.
+    if (error.fault() != Fault::kDamaged) throw;
+    warnUser(error.what());
+  }
 }
 
 }  // namespace sheaf

@@ -2,7 +2,7 @@
 
 // The store's list of snapshots: "snapshots/<source>/<sequence>-<id>-<writer>" holds a SnapshotInfo,
 // and a key with ".forgotten" appended is a tombstone. Publishing may be repeated, so a snapshot may
-// have several entries; one tombstone outweighs them all. A key with ".held" appended is a
+// have several entries; one tombstone that `forget` wrote outweighs them all. A key with ".held" appended is a
 // hold (repository/holds.h), which outweighs a tombstone.
 
 #include <set>
@@ -21,7 +21,8 @@ struct Listed {
   std::vector<std::string> entries;
   std::vector<std::string> tombstones;
   std::vector<std::string> holds;
-  std::optional<SnapshotInfo> unlisted;  // a head, if only the ledger tells of it
+  std::optional<SnapshotInfo> unlisted;      // a head, if only the ledger tells of it
+  std::vector<std::string> void_tombstones;  // see readListing()
 
   bool forgotten() const { return !tombstones.empty() && holds.empty(); }
   std::string tombstoneKey(const std::string& writer) const;
@@ -31,14 +32,13 @@ struct Listed {
 };
 
 // By source and sequence. An empty `source` means all. A listing cannot show that it lacks a source's newest
-// snapshots: for that, give the `heads` that the ledger held before the call.
-std::vector<Listed> readListing(Store& store, const std::string& source = {},
-                                const std::vector<SnapshotInfo>& heads = {});
+// snapshots: for that, give the `heads` that the ledger held before the call. It believes every tombstone.
+std::vector<Listed> parseListing(Store& store, const std::string& source = {},
+                                 const std::vector<SnapshotInfo>& heads = {});
 // Takes out what cannot be a snapshot's, and would stop all work: an unreadable entry without a manifest, or a
 // tombstone, that takes another's number or comes last. `heads` only saves reading.
 std::vector<Listed> takeStrays(Store& store, Sealer& sealer, std::vector<Listed>& listing,
                                const std::vector<SnapshotInfo>& heads);
-std::set<std::string> forgottenIds(Store& store);
 // For a snapshot that has lost an object: whether a tombstone explains it.
 bool isForgotten(Store& store, const std::string& id);
 // The one that an id or a prefix names, of those that are not forgotten.

@@ -9,7 +9,8 @@
 namespace sheaf {
 namespace {
 
-constexpr std::array kTwinned{"config", "keys/", "ledgers/", "snapshots/", "manifests/", "segments/", "pack-tables/"};
+constexpr std::array kTwinned{"config",    "keys/",        "ledgers/", "snapshots/",   "manifests/",
+                              "segments/", "pack-tables/", "damage/",  "damage-rows/", "receipts/"};
 
 }  // namespace
 
@@ -37,8 +38,15 @@ void removeWithTwins(Store& store, const std::vector<std::string>& keys) {
   for (const std::string& key : keys) {
     if (hasTwin(key)) twins.push_back(twinKey(key));
   }
-  if (!twins.empty()) store.remove(twins);
+  std::exception_ptr damage;
+  try {
+    if (!twins.empty()) store.remove(twins);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kDamaged) throw;
+    damage = std::current_exception();
+  }
   if (!keys.empty()) store.remove(keys);
+  if (damage) std::rethrow_exception(damage);
 }
 
 void readEither(Store& store, const std::string& key, const std::function<void(ByteView)>& parse) {

@@ -1,7 +1,8 @@
 #pragma once
 
 // No one lost object may cost more than the contents that it holds. So the config, the keys, the ledger's note, the
-// list of snapshots, manifests, their segments and the pack tables each have a twin under "twin/".
+// list of snapshots, manifests, their segments, the pack tables, the lists of damaged files and the receipts of
+// restores each have a twin under "twin/".
 //
 // A twin is written after its object and removed before it. So a twin that is alone always means a loss.
 
@@ -17,6 +18,7 @@ std::string_view firstKey(std::string_view key);
 
 // These three also take keys that have no twin.
 void putWithTwin(Store& store, const std::string& key, ByteView bytes);
+// If some are beyond removing, the others go before it throws Error(kDamaged).
 void removeWithTwins(Store& store, const std::vector<std::string>& keys);
 // Gives `parse` the object, or its twin if that is missing or `parse` finds it damaged. If both fail, it throws
 // Error(kDamaged) rather than kNotFound.

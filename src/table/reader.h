@@ -56,6 +56,9 @@ inline uint64_t mergeWork(uint64_t stored_size, uint64_t plain_size) { return st
 // but with enough of every segment to be worth a request. A step may take up to twice as much.
 uint64_t pieceWork(SegmentCache& cache, const Table& table);
 
+// The message of a segment's damage begins with its key.
+std::string_view segmentNamedBy(std::string_view damage);
+
 // Reads and authenticates every byte of a segment. Throws Error(kDamaged) if it is missing or unsound.
 void verifySegment(Store& store, Sealer& sealer, const Segment& segment, Copy copy = Copy::kEither);
 

@@ -120,6 +120,8 @@ BlockHandle SegmentCache::State::openBlock(const Segment& segment, uint64_t offs
   });
 }
 
+std::string_view segmentNamedBy(std::string_view damage) { return damage.substr(0, damage.find_first_of(": ")); }
+
 void verifySegment(Store& store, Sealer& sealer, const Segment& segment, Copy copy) {
   if (segment.object.empty()) return;
   SegmentCache cache(store, sealer, 0);

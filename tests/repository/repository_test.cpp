@@ -49,7 +49,7 @@ TEST(Repository, PublishingBearsRepeatingAndRevivesNothing) {
     const SnapshotInfo first = world.publish("aa", "home", 1, 1);
     world.repository.publish(first);
     world.publish("bb", "home", 2, 2);
-    forgetListed(world.store, readListing(world.store).front(), randomName());
+    world.repository.forget(readListing(world.repository).front());
     world.repository.publish(first);
     addListed(world.store, world.repository.sealer(), first);
     EXPECT_EQ(world.ids(), "bb ");

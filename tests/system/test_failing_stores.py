@@ -1,5 +1,6 @@
 """Stores that have lost the means to read one object, and what tells of damage."""
 
+import os
 import shutil
 
 import pytest
@@ -61,6 +62,23 @@ def test_one_unreadable_inode_is_damage_of_its_object(on_disk, disk, tree, folde
     printed = on_disk("check", *SMALL, code=1).stdout
     assert bad.name in printed and "Checked" in printed
     on_disk.backup(tree, *SMALL)
+    assert_restores(on_disk, tree)
+
+
+@needs_root
+@pytest.mark.parametrize("folder", ["twin/snapshots", "twin/manifests", "history", "packs"])
+def test_an_inode_that_cannot_be_removed_keeps_nothing_else(on_disk, disk, tree, folder):
+    first = on_disk.json("snapshots")[0]["id"]
+    spoil_inode(disk, next(path for path in files_in(on_disk.path / folder) if first in str(path)))
+    for file in tree.iterdir():
+        write(file, b"new")
+    on_disk.backup(tree, *SMALL)
+    on_disk("forget", "--keep-last", 1)
+    pruned = on_disk("prune", code=0 if "snapshots" in folder else 3)
+    assert "snapshots" in folder or "until the store's filesystem has been repaired" in pruned.stderr
+    left = [name for top, _, names in os.walk(on_disk.path) for name in names if first in top
+            and "segments" not in top]
+    assert len(left) == (0 if "snapshots" in folder else 1)
     assert_restores(on_disk, tree)
 
 

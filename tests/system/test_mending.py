@@ -233,15 +233,32 @@ def test_prune_begins_no_bundle_that_it_has_no_room_to_finish(small_disk, tmp_pa
     assert_restores(small_disk, tree)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a forged tombstone hides its snapshot")
-def test_a_tombstone_that_forget_did_not_write_hides_nothing(repo, tree):
+def test_a_tombstone_that_forget_did_not_write_hides_nothing(repo, tree, tmp_path):
     first, second = (repo.backup(tree, *SMALL)["snapshot"] for _ in range(2))
-    entry = next(repo.path.glob(f"snapshots/*/*-{first}-*"))
-    write(entry.with_name(entry.name[:-16] + "0" * 16 + ".forgotten"))
+    entries = files_in(repo.path / "snapshots")
+    for entry in entries:
+        write(entry.with_name(entry.name[:-16] + "0" * 16 + ".forgotten"))
     assert [line["id"] for line in repo.json("snapshots")] == [first, second]
+    assert_restores(repo, tree)
+    assert repo("copy", "--to", tmp_path / "copy", *SMALL, "--json").summary["snapshots"] == 2
+    repo("hold", first)
+    repo("hold", first, "--release")
+    third = repo.backup(tree, *SMALL)["snapshot"]
+    # So release 0.3.0 left a snapshot that it had forgotten.
+    for folder in (repo.path, repo.path / "twin"):
+        (folder / next(entry for entry in entries if first in entry.name).relative_to(repo.path)).unlink()
+    assert [line["id"] for line in repo.json("snapshots")] == [second, third]
+    assert repo.json("forget", "--keep-last", 1)[-1]["forgotten"] == 1
+    repo("prune")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a list of damaged files has no twin")
+def test_a_tombstone_under_another_source_hides_no_damage(repo, tree):
+    snapshot = repo.backup(tree, *SMALL)["snapshot"]
+    write(repo.path / f"snapshots/other/0000000001-{snapshot}-0000000000000000.forgotten")
+    flip(files_in(repo.path / "packs")[0])
+    assert "damaged: file-" in repo("check", "--read-data", *SMALL, code=1).stdout
+
+
 def test_a_flipped_bit_in_the_list_of_damaged_files_costs_no_mending(repo, tree):
     repo.backup(tree, *SMALL)
     flip(files_in(repo.path / "packs")[0])
@@ -249,6 +266,7 @@ def test_a_flipped_bit_in_the_list_of_damaged_files_costs_no_mending(repo, tree)
     flip(files_in(repo.path / "damage")[0])
     repo.backup(tree, *SMALL)
     assert_restores(repo, tree)
+    assert not list(repo.path.glob("**/damage*/*/*"))
 
 
 def test_a_check_follows_one_that_found_more_damaged_packs_than_a_ledger_record_holds(repo, tmp_path):

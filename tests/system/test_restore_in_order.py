@@ -41,11 +41,11 @@ def stop_after_the_first_path(repo, arguments):
     return restore
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a receipt has no twin")
 def test_a_flipped_bit_loses_no_receipt(repo, source, tmp_path):
     result = repo(*command(tmp_path, tmp_path / "out"), "--json")
     flip(next(repo.path.glob("receipts/*/*")))
     assert repo.json("receipts") == result.lines("receipt")
+    assert "repaired: receipts/" in repo("check", "--repair").stdout
 
 
 def test_paths_come_in_turn_each_with_a_receipt(repo, source, tmp_path):

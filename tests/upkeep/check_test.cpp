@@ -41,7 +41,7 @@ TEST(Check, ADamagedListOfDamagedFilesIsNamedAndStopsNoBackup) {
                  [&] { return ++next < 20'000 ? std::optional(ObjectId{next, randomNumber()}) : std::nullopt; });
     ASSERT_FALSE(site.repository.damagedFiles("home").empty());
     const std::string rows = listKeys(site.store, "damage-rows/").at(0);
-    site.store.flip(rows, 100);
+    site.flipWithTwin(rows, 100);
     EXPECT_TRUE(site.repository.damagedFiles("home").empty());
     std::vector<Problem> found;
     checkRecords(site.repository, [&](const Problem& problem) { found.push_back(problem); });

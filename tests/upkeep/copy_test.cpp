@@ -113,11 +113,12 @@ TEST(Copy, NamesASnapshotThatItCanNoLongerBring) {
     begin(origin);
     const Listed first = origin.repository.listing().front();
     playNights(origin, 1);
-    const std::string tombstone = first.entries.front() + ".forgotten";
-    origin.store.put(tombstone, {});
+    const SnapshotInfo info = origin.repository.findSnapshot(first.id);
+    origin.repository.forget(first);
     copyTo(copy, origin);
     EXPECT_TRUE(snapshotsPassedOver(origin.repository, copy.repository, {}).empty());
-    origin.store.remove({tombstone});
+    removeWithTwins(origin.store, origin.repository.listing().front().tombstones);
+    addListed(origin.store, origin.repository.sealer(), info);
     copyTo(copy, origin);
     EXPECT_EQ(snapshotsPassedOver(origin.repository, copy.repository, {}).at(0).id, first.id);
   });

@@ -63,7 +63,7 @@ TEST(Hold, NoPolicyOrNameForgetsAHeldSnapshot) {
     EXPECT_THAT(errorOf([&] { forget(site.repository, {.names = {held}}); }).what(), HasSubstr("lawsuit"));
     EXPECT_THAT(errorOf([&] { forget(site.repository, {.source = "home", .all = true}); }).what(), HasSubstr("held"));
     EXPECT_THAT(listed(site), ElementsAre(held, newest));
-    releaseHolds(site.repository, readListing(site.store).front());
+    releaseHolds(site.repository, readListing(site.repository).front());
     site.keepLast(1);
     EXPECT_THAT(listed(site), ElementsAre(newest));
   });
@@ -102,7 +102,7 @@ TEST(Hold, ARepairDoesNotBringOneBackThatIsBeingReleased) {
   simulate(1, [] {
     Site site;
     placeHold(site.repository, site.repository.findSnapshot(night(site)), "");
-    const Listed held = readListing(site.store).front();
+    const Listed held = readListing(site.repository).front();
     bool repaired = false;
     site.store.before = [&](std::string_view call, const std::string& key) {
       if (call == "remove" && key == held.holds.front() && !std::exchange(repaired, true))
@@ -110,7 +110,7 @@ TEST(Hold, ARepairDoesNotBringOneBackThatIsBeingReleased) {
     };
     releaseHolds(site.repository, held);
     EXPECT_TRUE(repaired);
-    EXPECT_TRUE(readListing(site.store).front().holds.empty());
+    EXPECT_TRUE(readListing(site.repository).front().holds.empty());
   });
 }
 

@@ -270,7 +270,7 @@ TEST(PruneProof, ASnapshotWhoseEntryIsDamagedKeepsItsData) {
     Site site;
     for (int i = 0; i < 3; ++i) night(site);
     site.keepLast(2);
-    const std::vector<std::string> entries = readListing(site.store).at(1).entries;
+    const std::vector<std::string> entries = readListing(site.repository).at(1).entries;
     for (const std::string& key : entries) site.flipWithTwin(key, 30);
     const Stage pruned = site.prune();
     EXPECT_THAT(decode<PruneResult>(pruned.state).doubt, HasSubstr("its data stays"));

@@ -153,7 +153,7 @@ TEST(ShortListing, ForgetLeavesTheNewestInTheStoresOwnList) {
   simulate(1, [] {
     Site site;
     const std::vector<std::string> ids = playNights(site);
-    removeWithTwins(site.store, readListing(site.store).back().entries);
+    removeWithTwins(site.store, readListing(site.repository).back().entries);
     site.keepLast(1);
     const auto empty = makeMemoryLedger();
     const std::vector<SnapshotInfo> left = Repository(site.store, *empty, testKey()).snapshots();
@@ -167,7 +167,7 @@ TEST(ShortListing, AStoreThatIsOlderThanTheLedgerIsReadButNotThinned) {
     Site site;
     const std::vector<std::string> ids = playNights(site);
     removeWithTwins(site.store, {site.repository.findSnapshot("latest").manifest});
-    removeWithTwins(site.store, readListing(site.store).back().entries);
+    removeWithTwins(site.store, readListing(site.repository).back().entries);
     std::string warning;
     const WarningListener listener([&](const std::string& message) { warning = message; });
     EXPECT_EQ(site.repository.findSnapshot("latest").id, ids[kNights - 2]);

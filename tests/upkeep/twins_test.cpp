@@ -2,6 +2,7 @@
 
 #include "base/warnings.h"
 #include "repository/config.h"
+#include "repository/damage.h"
 #include "repository/holds.h"
 #include "upkeep/check/records.h"
 #include "upkeep/site.h"
@@ -75,7 +76,7 @@ TEST(Twins, PruneTakesThemAlong) {
     fill(site);
     for (uint64_t file = 0; file < 700; ++file) site.write(file, 20);
     site.publish();
-    releaseHolds(site.repository, readListing(site.store).at(2));
+    releaseHolds(site.repository, readListing(site.repository).at(2));
     site.keepLast(1);
     site.prune();
     std::set<std::string> firsts;
@@ -85,6 +86,30 @@ TEST(Twins, PruneTakesThemAlong) {
     }
     EXPECT_EQ(firsts, twins);
     EXPECT_EQ(listKeys(site.store, "manifests/").size(), 1);
+  });
+}
+
+TEST(Twins, AListOfDamagedFilesBearsTheLossOfAnyOneObject) {
+  const WarningListener quiet([](const std::string&) {});
+  simulate(1, [] {
+    constexpr uint64_t kFiles = 5000;
+    Site site;
+    fill(site);
+    uint64_t file = 0;
+    reportDamage(site.repository, "home",
+                 [&] { return file < kFiles ? std::optional(ObjectId{3, file++}) : std::nullopt; });
+    std::vector<std::string> keys = listKeys(site.store, "");
+    std::erase_if(keys, [](const std::string& key) { return !firstKey(key).starts_with("damage"); });
+    EXPECT_EQ(keys.size(), 4);
+    for (const std::string& key : keys) {
+      for (const bool lost : {true, false}) {
+        const Bytes bytes = site.store.get(key);
+        lost ? site.store.remove({key}) : site.store.flip(key, bytes.size() / 2);
+        EXPECT_EQ(rowCount(site.repository.damagedFiles("home")), kFiles) << key;
+        checkAll(site, check::Repair::kYes);
+        ASSERT_TRUE(site.store.get(key) == bytes) << key;
+      }
+    }
   });
 }
 

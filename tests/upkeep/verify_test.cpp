@@ -56,5 +56,39 @@ TEST(Verify, ASnapshotThatIsPrunedMeanwhileIsNotDamaged) {
   });
 }
 
+TEST(Verify, TellsBackupsOfADamagedCatalogIfTheNewestSnapshotHasIt) {
+  for (const TableId table : {kNamesTable, kObjectsTable}) {
+    for (const bool drills_newest : {true, false}) {
+      simulate(1, [&] {
+        Site site;
+        for (uint64_t file = 0; file < 1000; ++file) site.write(file, 10);
+        const SnapshotInfo first = site.repository.findSnapshot(site.publish());
+        if (!drills_newest) site.publish();
+        site.flipWithTwin(site.repository.load(first).tables.at(table).front().object, 100);
+        site.runProgram(makeVerify, VerifyParameters{first});
+        SegmentCache cache(site.store, site.repository.sealer());
+        EXPECT_TRUE(TableReader(cache, site.repository.damagedFiles("home")).get(idKey({})));
+      });
+    }
+  }
+}
+
+TEST(Verify, AsksForNoFullBackupForACatalogThatOnlyOlderSnapshotsHave) {
+  simulate(1, [] {
+    Site site;
+    for (uint64_t file = 0; file < 1000; ++file) site.write(file, 10);
+    const SnapshotInfo first = site.repository.findSnapshot(site.publish());
+    Snapshot next = site.repository.load(first);
+    site.flipWithTwin(next.tables.at(kNamesTable).front().object, 100);
+    next.tables.at(kNamesTable).clear();
+    next.info.id = site.run;
+    ++next.info.sequence;
+    site.repository.publish(site.repository.stageManifest(next));
+    site.runProgram(makeVerify, VerifyParameters{first});
+    SegmentCache cache(site.store, site.repository.sealer());
+    EXPECT_FALSE(TableReader(cache, site.repository.damagedFiles("home")).get(idKey({})));
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

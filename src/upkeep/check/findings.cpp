@@ -32,7 +32,7 @@ struct CheckFindings::State {
         lost(cache, tableOf(run.findings, check::kLostBlocks)),
         affected(cache, tableOf(run.findings, check::kAffected)),
         catalog_cache(repository.store(), repository.sealer()),
-        forgotten(forgottenIds(repository.store())) {
+        forgotten(forgottenIds(repository)) {
     for (size_t place = 0; place < run.snapshots.size(); ++place) newest[run.snapshots[place].source] = place;
   }
 

@@ -59,10 +59,8 @@ class RecordCheck {
     forEachDamaged("findings/", [&](const std::string& damage, const std::string&) {
       warning(damage, "it listed damaged packs, which `check --read-data` lists anew");
     });
-    for (const std::string& key : listKeys(store_, "damage/")) {
-      const auto damage = damageIn([&] { tolerate(Fault::kNotFound, [&] { loadDamageReport(repository_, key); }); });
-      if (damage) warning(*damage, "it listed files to store again, which `check --read-data` lists anew");
-    }
+    checkDamageReports();
+    checkReceipts();
     return without_twin_;
   }
 
@@ -95,7 +93,7 @@ class RecordCheck {
     const auto add = [&](const std::vector<std::string>& keys) {
       sealed.insert(sealed.end(), keys.begin(), keys.end());
     };
-    const std::vector<Listed> listing = readListing(store_);
+    const std::vector<Listed> listing = readListing(repository_);
     for (const Listed& listed : listing) {
       if (!listed.holds.empty() && !hasOnlyTwinsOfHolds(store_)) add(listed.holds);
       add(listed.forgotten() ? listed.tombstones : listed.entries);
@@ -109,13 +107,10 @@ class RecordCheck {
     std::erase_if(roots, [](const std::string& key) { return key.find("/roots/") == std::string::npos; });
     add(roots);
     parallelFor(sealed.size(), kReadsAtOnce, [&](size_t i) {
-      const auto open = [&](ByteView bytes) {
-        if (!sealed[i].ends_with(".forgotten")) sealer.open(sealed[i], bytes);
-      };
-      const check::PairState pair = check::checkObjectPair(store_, sealed[i], open, repair_);
+      const check::PairState pair = checkSealedPair(sealed[i]);
       note(pair);
       if (pair.kind == check::PairState::kWithoutTwin && twinned.contains(sealed[i]) &&
-          !forgottenIds(store_).contains(twinned.at(sealed[i])))
+          !forgottenIds(repository_).contains(twinned.at(sealed[i])))
         visit_({pair.message});
     });
     for (const std::string& key : roots) {
@@ -127,6 +122,40 @@ class RecordCheck {
     }
   }
 
+  // No snapshot needs these. Release 0.3.0 wrote them without twins, and leaves the twin of one that it removes.
+  void noteAside(const check::PairState& pair) {
+    if (pair.message.empty() || pair.kind == check::PairState::kLost || pair.kind == check::PairState::kWithoutTwin)
+      return;
+    visit_({.message = pair.message, .harmless = true, .mended = pair.kind == check::PairState::kMended});
+  }
+
+  check::PairState checkSealedPair(const std::string& key) {
+    const auto open = [&](ByteView bytes) {
+      if (!key.ends_with(".forgotten")) repository_.sealer().open(key, bytes);
+    };
+    return check::checkObjectPair(store_, key, open, repair_);
+  }
+
+  void checkDamageReports() {
+    for (const std::string& key : listKeys(store_, "damage/")) {
+      noteAside(checkSealedPair(key));
+      Table rows;
+      if (const auto damage =
+              damageIn([&] { tolerate(Fault::kNotFound, [&] { rows = loadDamageReport(repository_, key); }); }))
+        warning(*damage, "it listed files to store again, which `check --read-data` lists anew");
+      for (const Segment& segment : rows) noteAside(check::checkSegmentPair(repository_, segment, repair_));
+    }
+  }
+
+  void checkReceipts() {
+    const std::vector<std::string> keys = listKeys(store_, "receipts/");
+    parallelFor(keys.size(), kReadsAtOnce, [&](size_t i) {
+      const check::PairState pair = checkSealedPair(keys[i]);
+      noteAside(pair);
+      if (pair.kind == check::PairState::kLost) warning(pair.message, "`sheaf receipts` fails until it is deleted");
+    });
+  }
+
   void checkKeys() {
     for (const KeyInfo& key : listPasswordKeys(store_)) {
       if (!key.damaged) continue;
@@ -136,7 +165,7 @@ class RecordCheck {
   }
 
   void checkListing() {
-    std::vector<Listed> listing = readListing(store_);
+    std::vector<Listed> listing = readListing(repository_);
     for (const Listed& stray : takeStrays(store_, repository_.sealer(), listing, {})) {
       warning(fmt::format("the store lists {} for {}, which is no snapshot", stray.id, stray.source),
               fmt::format("`sheaf forget {}` removes it", stray.id));

@@ -107,7 +107,7 @@ class CheckWorker final : public Worker {
       if (isMadeWithTwins(state_.snapshots.at(place))) holders.push_back(state_.snapshots.at(place));
     }
     if (holders.empty()) return false;
-    const std::set<std::string> forgotten = forgottenIds(store_);
+    const std::set<std::string> forgotten = forgottenIds(repository_);
     return std::ranges::any_of(holders, [&](const SnapshotInfo& info) { return !forgotten.contains(info.id); });
   }
 
@@ -152,7 +152,7 @@ class CheckWorker final : public Worker {
   void scanning(const Task& task, Step& step, const std::function<void()>& scan) {
     const auto damage = damageIn(scan);
     if (!damage) return;
-    const std::set<std::string> forgotten = forgottenIds(store_);
+    const std::set<std::string> forgotten = forgottenIds(repository_);
     auto versions = decode<VersionRange>(task.state);
     const size_t dropped = std::erase_if(versions.shares, [&](const VersionRange::Share& share) {
       return std::ranges::all_of(SnapshotSet(share.snapshots).places(),

@@ -148,7 +148,7 @@ Decision decideByName(const std::vector<Listed>& listing, const std::vector<Snap
 // Removes the keys of those that are named and are no snapshots, and returns the other names.
 std::vector<std::string> removeStrays(Repository& repository, const ForgetOptions& options, ForgetReport& report) {
   std::vector<std::string> names = options.names;
-  std::vector<Listed> listing = readListing(repository.store(), options.source);
+  std::vector<Listed> listing = readListing(repository, options.source);
   for (const Listed& stray : takeStrays(repository.store(), repository.sealer(), listing, {})) {
     if (std::erase(names, stray.id) == 0) continue;
     report.decisions.push_back({{stray.id, stray.source, stray.sequence}});
@@ -202,10 +202,6 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
     const std::vector<std::string> lapsed = takeLapsedHolds(repository, listed);
     if (!options.dry_run && !lapsed.empty()) releaseHolds(repository, {.holds = lapsed});
   }
-  // No policy counts such a snapshot, but it can be forgotten properly.
-  for (Listed& listed : listing) {
-    if (!by_policy && repository.isForgottenWithoutProof(listed)) listed.tombstones.clear();
-  }
   const std::vector<SnapshotInfo> snapshots = repository.describe(listing, [&](const Error& damage) {
     if (by_policy) report.problems.emplace_back(damage.what());
   });
@@ -230,9 +226,7 @@ ForgetReport forget(Repository& repository, const ForgetOptions& options) {
       return decision.info.id == listed.id && decision.reasons.empty();
     };
     // An earlier call may have stopped between a tombstone and its entries.
-    if ((listed.forgotten() && !repository.isForgottenWithoutProof(listed)) ||
-        std::ranges::any_of(report.decisions, drops))
-      repository.forget(listed);
+    if (listed.forgotten() || std::ranges::any_of(report.decisions, drops)) repository.forget(listed);
   };
   // On a full disk, what one snapshot frees pays for the next.
   std::vector<size_t> without_room;

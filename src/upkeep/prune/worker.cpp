@@ -219,7 +219,7 @@ class PruneWorker final : public Worker {
       if (keys.empty() || keys.back() != key) keys.emplace_back(key);
       countRemoved(decode<uint64_t>(row.value), step);
     });
-    if (!parameters_.dry_run && !keys.empty()) rewriter_.remove(keys);
+    if (!parameters_.dry_run && !keys.empty()) rewriter_.remove(keys, step);
   }
 
   Repository& repository_;

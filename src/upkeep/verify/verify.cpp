@@ -2,6 +2,9 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
+#include "base/retry.h"
 #include "browse/file_reader.h"
 #include "engine/partition.h"
 #include "repository/content_digest.h"
@@ -12,8 +15,9 @@
 namespace sheaf {
 namespace {
 
-constexpr TableId kFailures = kFirstScratchTable;         // path -> why
-constexpr TableId kFailedFiles = kFirstScratchTable + 1;  // id -> (empty)
+constexpr TableId kFailures = kFirstScratchTable;            // path -> why
+constexpr TableId kFailedFiles = kFirstScratchTable + 1;     // id -> (empty)
+constexpr TableId kFailedSegments = kFirstScratchTable + 2;  // key -> (empty)
 constexpr uint64_t kRowsInTask = 16384;
 constexpr size_t kPiecesInTask = 32;
 constexpr size_t kPiecesAtOnce = 8;
@@ -51,7 +55,7 @@ class VerifyWorker final : public Worker {
   void run(const Task& task, Step& step) override {
     if (task.kind == kDraw) {
       if (const auto damage = damageIn([&] { draw(decode<KeyRange>(task.state), step); }))
-        step.put(kFailures, {}, *damage);
+        noteFailure({}, *damage, step);
       return;
     }
     const auto pieces = decode<std::vector<Piece>>(task.state);
@@ -66,8 +70,14 @@ class VerifyWorker final : public Worker {
   }
 
  private:
-  static void noteFailure(const Piece& piece, ByteView path, ByteView why, Step& step) {
+  static void noteFailure(ByteView path, ByteView why, Step& step) {
     step.put(kFailures, path, why);
+    if (const ByteView object = segmentNamedBy(why); object.starts_with("segments/"))
+      step.put(kFailedSegments, object, {});
+  }
+
+  static void noteFailure(const Piece& piece, ByteView path, ByteView why, Step& step) {
+    noteFailure(path, why, step);
     step.put(kFailedFiles, idKey(piece.id), {});
   }
 
@@ -190,9 +200,11 @@ class Verify final : public Program {
       stage.name = "verify";
       stage.state = encode(share);
       stage.tasks.push_back(makeTask(kDraw, KeyRange(), kPackWeight));
-    } else if (!planMerges(stage, {kFailures, kFailedFiles}, kMostScratchDepth)) {
-      if (hasRows(stage.tables, kFailures) && isForgotten(repository_.store(), parameters_.snapshot.id))
-        fail(Fault::kNotFound, "snapshot {} has been forgotten during the drill", parameters_.snapshot.id);
+    } else if (!planMerges(stage, {kFailures, kFailedFiles, kFailedSegments}, kMostScratchDepth)) {
+      const std::string& id = parameters_.snapshot.id;
+      if (hasRows(stage.tables, kFailures) && isForgotten(repository_.store(), id) &&
+          forgottenIds(repository_).contains(id))
+        fail(Fault::kNotFound, "snapshot {} has been forgotten during the drill", id);
       stage.state = encode(tableOf(stage.tables, kFailures));
       stage.last = true;
     }
@@ -203,17 +215,35 @@ class Verify final : public Program {
   }
 
   void conclude(const Stage& last) override {
-    if (hasRows(last.tables, kFailedFiles)) tryWriting("the damage", [&] { tellBackups(last); });
+    if (hasRows(last.tables, kFailures)) tryWriting("the damage", [&] { tellBackups(last); });
     const std::optional<DrillRecord> drill =
         drillRecordOf(parameters_.snapshot, services_.cache, last.state, last.counters, services_.clock());
     if (drill) tryWriting("the drill", [&] { saveDrillRecord(repository_, parameters_.snapshot.source, *drill); });
   }
 
  private:
+  // The next backup builds on the newest, which need not be the one that was drilled.
+  bool newestHasFailedSegment(const Stage& last) {
+    if (!hasRows(last.tables, kFailedSegments)) return false;
+    Snapshot newest;
+    // A backup notices by itself that it cannot read its base's manifest.
+    const auto load = [&] {
+      newest = repository_.load(repository_.findSnapshot("latest", parameters_.snapshot.source));
+    };
+    tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, load); });
+    TableReader failed(services_.cache, tableOf(last.tables, kFailedSegments));
+    const auto hasFailed = [&](const Segment& segment) { return failed.get(segment.object).has_value(); };
+    return std::ranges::any_of(newest.tables,
+                               [&](const auto& table) { return std::ranges::any_of(table.second, hasFailed); });
+  }
+
   void tellBackups(const Stage& last) {
+    bool catalog = newestHasFailedSegment(last);
     TableReader failed(services_.cache, tableOf(last.tables, kFailedFiles));
     Cursor rows = failed.scan({});
     reportDamage(repository_, parameters_.snapshot.source, [&]() -> std::optional<ObjectId> {
+      // The zero id stands for the catalog.
+      if (std::exchange(catalog, false)) return ObjectId{};
       if (rows.row() == nullptr) return std::nullopt;
       const ObjectId id = keyId(rows.row()->key);
       rows.next();
