@@ -247,9 +247,12 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
 }
 
 Exit showPlan(Session& session, Request& request) {
-  const RestoreParameters& parameters = request.parameters;
+  RestoreParameters& parameters = request.parameters;
   std::unique_ptr<Target> target;
-  tolerate(Fault::kNotFound, [&] { target = openTarget(parameters.target); });
+  if (tolerate(Fault::kNotFound, [&] { target = openTarget(parameters.target); })) {
+    identifyTarget(*target, parameters);
+    spareWhatIsHandedOver(session.repository(), parameters);
+  }
   std::vector<Bytes> paths;
   if (parameters.selective) request.paths.forEach([&](ByteView path) { paths.emplace_back(path); });
   OpenSnapshot open(session.repository(), parameters.snapshot);
@@ -330,10 +333,10 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   Repository& repository = session.repository();
   const std::string name = parameters.staging.restore;
   const std::unique_ptr<Target> target = openTarget(parameters.target, attributesOfNewRoot(repository, parameters));
-  parameters.root.handle = target->root();
-  parameters.filesystem = filesystemOf(*target, parameters);
+  identifyTarget(*target, parameters);
   const bool was_begun = recordInTarget(*target, parameters).has_value();
   const Counters handed_over = takeUp(session, options, *target, request);
+  spareWhatIsHandedOver(repository, parameters);
   // The same command may be at work on other machines, each with a disk of its own at that path.
   const Bytes place = hostName() + encode(target->root().id) + parameters.filesystem;
   if (parameters.record.holder.empty()) parameters.record.holder = repository.sealer().digest(place).substr(0, 8);
@@ -360,8 +363,9 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   try {
     parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare, works_in}));
   } catch (const AllHandedOver&) {
-    warn("this restore has handed everything over, and is not repeated. Without --in-order it would be");
+    warn("this restore has handed everything over meanwhile. The same command again brings what has gone since");
     releaseForRun(repository, parameters.holder);
+    endSeries(repository, parameters);
     return conclude(session, *target, parameters, {.counters = handed_over});
   }
   parameters.may_keep = may_keep;
@@ -385,6 +389,7 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   if (report.exit == Exit::kComplete) {
     if (!request.small || was_begun) releaseForRun(repository, parameters.holder);
     printRemarks(session, parameters, scratch.cache(), report.run.result);
+    endSeries(repository, parameters);
   } else {
     warn(report.failure + "; the same command resumes the restore");
   }

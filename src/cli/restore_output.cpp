@@ -38,7 +38,9 @@ Bytes remarkPath(SnapshotReader& snapshot, const Bytes& top, const Place& place)
 void noteAdvice(const RestoreRemark& remark, const RestoreParameters& parameters, std::set<std::string_view>& advice) {
   const auto names = [&](const char* field) { return remark.cause.find(field) != std::string::npos; };
   if (remark.kind == RestoreRemark::kKept && parameters.overwrite == Overwrite::kNever && !parameters.may_keep) {
-    advice.insert("nothing is replaced without --overwrite, and --suffix restores beside what is there");
+    advice.insert(parameters.repeated
+                      ? "a restore in order that is repeated replaces nothing: give another list, or no --in-order"
+                      : "nothing is replaced without --overwrite, and --suffix restores beside what is there");
   }
   if (remark.kind != RestoreRemark::kInexact) return;
   if (::geteuid() != 0 && (names("owner") || names("group"))) {

@@ -84,10 +84,9 @@ bool hasAnythingFor(Repository& repository, const RestoreParameters& parameters,
   return has;
 }
 
-Bytes filesystemOf(Target& target, const RestoreParameters& parameters) {
-  Bytes name;
-  restoring::insist(parameters, "examine", [&] { name = target.filesystem(); });
-  return name;
+void identifyTarget(Target& target, RestoreParameters& parameters) {
+  parameters.root.handle = target.root();
+  restoring::insist(parameters, "examine", [&] { parameters.filesystem = target.filesystem(); });
 }
 
 std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& parameters) {

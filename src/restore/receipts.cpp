@@ -24,6 +24,7 @@ struct tagged::Schema<Receipt> {
     visit(optional(8), &Receipt::counters);
     visit(optional(9), &Receipt::series);
     visit(optional(10), &Receipt::filesystem);
+    visit(optional(11), &Receipt::ends_series);
   }
 };
 
@@ -40,26 +41,38 @@ std::string folderOf(const RestoreParameters& parameters) {
   return fmt::format("{}{}-{}/", kFolder, parameters.staging.restore, formatId(parameters.root.handle.id));
 }
 
+using Series = std::map<uint64_t, Receipt>;  // by position
+using Restores = std::map<std::string, std::map<uint64_t, Series>>;
+
 // The roots of all ext4 have one id, and so one folder. A `filesystem` that is not empty picks its own.
-std::vector<Receipt> readAll(Repository& repository, const std::string& folder, const Bytes& filesystem) {
+Restores readAll(Repository& repository, const std::string& folder, const Bytes& filesystem) {
   const std::vector<std::string> keys = listKeys(repository.store(), folder);
   std::vector<Receipt> stored(keys.size());
   parallelFor(keys.size(), kReadAtOnce,
               [&](size_t i) { stored[i] = getSealed<Receipt>(repository.store(), repository.sealer(), keys[i]); });
   // Whoever stores a receipt may have to do so again, and each time it gets a key of its own.
-  std::map<std::string, std::map<uint64_t, std::map<uint64_t, Receipt>>> by_restore;
+  Restores restores;
   for (size_t i = 0; i < keys.size(); ++i) {
     const Bytes& its = stored[i].filesystem;
     if (!filesystem.empty() && !its.empty() && its != filesystem) continue;
-    by_restore[keys[i].substr(0, keys[i].rfind('/')) + (folder == kFolder ? its : "")][stored[i].series]
-              [stored[i].position] = stored[i];
+    const std::string restore = keys[i].substr(0, keys[i].rfind('/')) + (folder == kFolder ? its : "");
+    Receipt& last = restores[restore][stored[i].series][stored[i].position];
+    stored[i].ends_series |= last.ends_series;
+    last = stored[i];
   }
+  return restores;
+}
+
+std::vector<Receipt> ofLastSeries(const Restores& restores) {
   std::vector<Receipt> receipts;
-  for (const auto& [restore, by_series] : by_restore) {
+  for (const auto& [restore, by_series] : restores) {
     for (const auto& [position, receipt] : by_series.rbegin()->second) receipts.push_back(receipt);
   }
   return receipts;
 }
+
+// Release 0.3.0 numbered no series, and noted no end.
+bool endsSeries(const Receipt& receipt) { return receipt.path.empty() && (receipt.ends_series || receipt.series == 0); }
 
 // Whether it is a file, or has one below it. A tree that is too large to tell counts as having one.
 // `passed` are paths from it that do not count.
@@ -120,7 +133,7 @@ void storeReceipt(Repository& repository, const RestoreParameters& parameters, c
 }
 
 std::vector<Receipt> receiptsOf(Repository& repository, const RestoreParameters& parameters) {
-  return readAll(repository, folderOf(parameters), parameters.filesystem);
+  return ofLastSeries(readAll(repository, folderOf(parameters), parameters.filesystem));
 }
 
 Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters) {
@@ -129,7 +142,7 @@ Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestorePar
   std::vector<Receipt> receipts = receiptsOf(repository, parameters);
   uint64_t& series = parameters.record.series;
   const uint64_t last_series = receipts.empty() ? 0 : receipts.front().series;
-  if (last_series < series) receipts.clear();
+  if (last_series < series || std::ranges::any_of(receipts, endsSeries)) receipts.clear();
   // Users may remove or rename a path that they have been given. If none is left, the target has been emptied.
   bool any_left = false;
   restoring::insist(parameters, "examine", [&] {
@@ -146,6 +159,31 @@ Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestorePar
     parameters.snapshot = repository.findSnapshot(receipts.front().snapshot);
   }
   return sum;
+}
+
+void endSeries(Repository& repository, const RestoreParameters& parameters) {
+  if (parameters.wishes.order.empty()) return;
+  for (Receipt& receipt : receiptsOf(repository, parameters)) {
+    if (!receipt.path.empty() || receipt.series != parameters.record.series) continue;
+    receipt.ends_series = true;
+    storeReceipt(repository, parameters, receipt);
+  }
+}
+
+void spareWhatIsHandedOver(Repository& repository, RestoreParameters& parameters) {
+  if (parameters.wishes.order.empty() || parameters.overwrite == Overwrite::kNever) return;
+  for (const auto& [restore, by_series] : readAll(repository, folderOf(parameters), parameters.filesystem)) {
+    for (const auto& [number, series] : by_series) {
+      const Receipt& last = series.rbegin()->second;
+      parameters.repeated |= endsSeries(last) && last.snapshot == parameters.snapshot.id;
+    }
+  }
+  if (!parameters.repeated) return;
+  warnUser(
+      "this restore has ended before, and users may have worked in the target since. So it brings what is missing, and "
+      "replaces nothing. With another list, or without --in-order, it would");
+  parameters.overwrite = Overwrite::kNever;
+  parameters.may_keep = false;
 }
 
 bool holdsAnyHandedOver(Target& target, const RestoreParameters& parameters, size_t paths) {
@@ -181,6 +219,6 @@ std::vector<RestoreRemark> pathsGoneSince(Repository& repository, Target& target
   return gone;
 }
 
-std::vector<Receipt> allReceipts(Repository& repository) { return readAll(repository, kFolder, {}); }
+std::vector<Receipt> allReceipts(Repository& repository) { return ofLastSeries(readAll(repository, kFolder, {})); }
 
 }  // namespace sheaf

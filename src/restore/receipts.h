@@ -19,6 +19,7 @@ struct Receipt {
   Counters counters;    // of this path alone
   uint64_t series = 0;  // a restore that begins again at its first path begins a higher one, which voids the others
   Bytes filesystem;     // see Target::filesystem()
+  bool ends_series = false;  // a command has told that the restore has ended, so the same command is a new restore
 
   void encodeTo(Encoder& out) const;
   void decodeFrom(Decoder& in);
@@ -29,9 +30,13 @@ void storeReceipt(Repository& repository, const RestoreParameters& parameters, c
 // Those of the same command and the same directory as a target, in its last series: the last for each path, in order.
 std::vector<Receipt> receiptsOf(Repository& repository, const RestoreParameters& parameters);
 // Sets `first_wave` to the first path that has no valid receipt, and takes the snapshot and the series of those before
-// it, but not its `places`. With none, a new series begins. `record` is that of an unfinished attempt, if there is one.
-// Returns the sum of their counters.
+// it, but not its `places`. With none, or once theirs has ended, a new series begins. `record` is that of an unfinished
+// attempt, if there is one. Returns the sum of their counters.
 Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestoreParameters& parameters);
+// For a restore whose end the command is about to tell.
+void endSeries(Repository& repository, const RestoreParameters& parameters);
+// A restore that repeats one which has ended replaces nothing: what differs may be the users' work.
+void spareWhatIsHandedOver(Repository& repository, RestoreParameters& parameters);
 // Whether any of the first `paths` in the order is in the target. Throws TargetError.
 bool holdsAnyHandedOver(Target& target, const RestoreParameters& parameters, size_t paths);
 // For a restore that has ended: a remark on each path that was handed over, and is not in the target any more.

@@ -40,6 +40,7 @@ struct RestoreParameters {
   Bytes vantage;                    // what the opening command saw (runner/vantage.h)
   Bytes filesystem;                 // the target's
   std::string holder;               // names its hold on the snapshot (repository/holds.h)
+  bool repeated = false;            // `overwrite` is overruled (spareWhatIsHandedOver())
 };
 
 inline Overwrite ruleIn(const TargetDirectory& directory, const RestoreParameters& parameters) {
@@ -52,7 +53,8 @@ Attributes attributesOfNewRoot(Repository& repository, const RestoreParameters& 
 std::optional<restoring::RestoreRecord> recordInTarget(Target& target, const RestoreParameters& parameters);
 // Whether the snapshot has anything to put at or below that path from the target.
 bool hasAnythingFor(Repository& repository, const RestoreParameters& parameters, ByteView path);
-Bytes filesystemOf(Target& target, const RestoreParameters& parameters);
+// Sets the root's handle, and the filesystem.
+void identifyTarget(Target& target, RestoreParameters& parameters);
 std::optional<uint64_t> freeBytesOf(Target& target, const RestoreParameters& parameters);
 // Once, before a run opens: decides on the root and makes the staging areas. Throws if the root is another user's.
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters);

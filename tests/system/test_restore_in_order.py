@@ -78,9 +78,10 @@ def test_what_users_do_to_a_finished_path_is_never_undone(repo, source, tmp_path
         os.utime(tree / "projects/c", (0, 0))
     if lose_the_scratch:
         shutil.rmtree(tmp_path / "scratch")
-    for _ in range(2):
+    # The second is a new restore, of the last backup.
+    for files in (155, 138):
         repo.backup(out, "--name", "source", "--accept-new-filesystem")
-        assert repo(*arguments, "--max-rate", 0, "--json").summary["files"] == 155
+        assert repo(*arguments, "--max-rate", 0, "--json").summary["files"] == files
         assert_same(source, out)
 
 
@@ -135,9 +136,25 @@ def test_the_receipts_of_another_disk_do_not_count(repo, source, owned, tmp_path
             run("umount", "--lazy", point)
 
 
-def test_a_rest_that_is_gone_is_not_called_complete(repo, source, tmp_path):
+@pytest.mark.parametrize("doomed", ["projects/b", "projects/c/d1"])
+def test_a_restore_that_has_ended_is_done_anew_by_the_same_command(repo, source, tmp_path, doomed):
     arguments = command(tmp_path, tmp_path / "out")
     repo(*arguments)
+    shutil.rmtree(tmp_path / "out" / doomed)
     repo(*arguments)
-    shutil.rmtree(tmp_path / "out/projects/b")
-    assert [line["kind"] for line in repo(*arguments, "--json", code=3).lines("remark")] == ["failed"]
+    assert_same(source, tmp_path / "out")
+
+
+def test_a_repeated_restore_replaces_no_work_of_its_users_but_another_snapshot_does(repo, source, tmp_path):
+    out = tmp_path / "out"
+    arguments = (*command(tmp_path, out), "--overwrite", "if-changed", "--json")
+    repo(*arguments)
+    write(out / "readme", b"a week's work")
+    assert [line["action"] for line in repo(*arguments, "--dry-run").lines("action")] == ["keep"]
+    result = repo(*arguments, code=3)
+    assert [(line["kind"], line["path"]) for line in result.lines("remark")] == [("kept", "readme")]
+    assert (out / "readme").read_bytes() == b"a week's work"
+    write(source / "newer", b"y")
+    repo.backup(source, "--name", "source")
+    repo(*arguments)
+    assert_same(source, out)

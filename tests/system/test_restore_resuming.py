@@ -73,13 +73,19 @@ def test_a_restore_in_order_starts_anew_if_its_finished_paths_are_gone(repo, sou
     assert_same(source, out)
 
 
-@pytest.mark.parametrize("doomed", ["a", "a/deep"])
-def test_a_receipt_does_not_vouch_for_a_path_that_is_gone(repo, source, out, tmp_path, doomed):
-    repo(*in_order(tmp_path, out))
+@pytest.mark.parametrize("doomed, named", [("a", "a"), ("a/deep", "a"), ("c", ".")])
+def test_a_receipt_does_not_vouch_for_a_path_that_is_gone(repo, source, out, tmp_path, doomed, named):
+    """`join` has ended the restore, so the same command first tells of that one, and then begins another."""
+    give_room(out, 2)
+    repo(*in_order(tmp_path, out), code=4)
+    give_room(out, 64)
+    repo("join", "--scratch", tmp_path / "scratch", "--jobs", 1, "--walkers", 2)
     shutil.rmtree(out / doomed)
     result = repo(*in_order(tmp_path, out), code=3)
-    assert [(line["kind"], line["path"]) for line in result.lines("remark")] == [("failed", "a")]
+    assert [(line["kind"], line["path"]) for line in result.lines("remark")] == [("failed", named)]
     assert not (out / doomed).exists()
+    repo(*in_order(tmp_path, out))
+    assert_same(source, out)
 
 
 @pytest.mark.parametrize("size, lose_the_scratch", [(MIB, False), (6 * MIB, False), (6 * MIB, True)],
