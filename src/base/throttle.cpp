@@ -43,6 +43,12 @@ uint64_t Throttle::pay(Meter meter, uint64_t least, uint64_t most) {
   return paid;
 }
 
+void Throttle::takeAhead(Meter meter, uint64_t amount) {
+  if (!caps(meter) || amount == 0) return;
+  settle(meter, 0, amount);
+  granted_.await([&] { return !caps(meter) || purse(meter).balance >= 0; });
+}
+
 void Throttle::settle(Meter meter, uint64_t paid, uint64_t used) {
   if (!caps(meter) || paid == used) return;
   Purse& from = purse(meter);

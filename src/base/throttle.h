@@ -38,6 +38,9 @@ class Throttle {
   void take(Meter meter, uint64_t amount = 1) {
     if (caps(meter) && amount > 0) pay(meter, amount, amount);
   }
+  // The same for work that has begun. It comes before all who wait in take(), or it would end only after they have
+  // all begun, and be lost with them at a stop.
+  void takeAhead(Meter meter, uint64_t amount);
   // Waits until at least one of `most` is paid for, and returns how many are.
   uint64_t takeSome(Meter meter, uint64_t most) { return caps(meter) && most > 0 ? pay(meter, 1, most) : most; }
   // For work that has cost `used` where `paid` was taken.

@@ -1,12 +1,15 @@
 """Caps that hold, counts that are true, and machines that find the night's run."""
 
+import os
 import signal
+from pathlib import Path
 
 import pytest
 
 from mounts import needs_root
 from programs import wait_until
 from test_joiners import ONE, fill, machine, stop_early
+from trees import MIB, write
 
 
 @pytest.fixture
@@ -111,3 +114,16 @@ def test_a_waiting_join_outlasts_a_ledger_that_is_lost_and_rebuilt(sheaf, tmp_pa
     sheaf("rebuild-ledger")
     sheaf.start("backup", tmp_path / "tree", *ONE, "--max-ops", 1)
     helper.wait_for("joined")
+
+
+def test_under_a_cap_young_files_are_saved_one_after_another(repo, tmp_path):
+    """Each is read twice. If the second readings waited for all first ones, a stop would lose all of them."""
+    for number in range(60):
+        write(tmp_path / "tree" / str(number), os.urandom(MIB))
+    backup = repo.start("backup", tmp_path / "tree", *ONE, "--max-rate", "4M", "--checkpoint-interval", 0.2)
+    backup.wait_for("checkpoint", lambda line: line["saved"] > 1)
+    backup.signal_all(signal.SIGSTOP)
+    read = sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for pid in backup.pids("walker"))
+    backup.process.send_signal(signal.SIGINT)
+    backup.signal_all(signal.SIGCONT)
+    assert read <= 4 * (backup.wait(code=None).summary["files"] + 1) * MIB

@@ -73,7 +73,7 @@ class PosixSource : public Source {
     const auto perform = [&] { return runCounting(tree, call, proofs); };
     const Outcome outcome =
         pace == Pace::kUrgent || connection_.local() ? perform() : throttle_.window(window).run(perform);
-    pace == Pace::kUrgent ? throttle_.settle(kByteMeter, 0, proofs) : throttle_.take(kByteMeter, proofs);
+    pace == Pace::kUrgent ? throttle_.settle(kByteMeter, 0, proofs) : throttle_.takeAhead(kByteMeter, proofs);
     return outcome;
   }
   template <typename Find>
@@ -306,7 +306,7 @@ Outcome PosixSource::captureFrom(const Tree& tree, Pace pace, Find find, const C
   }
   if (outcome.ok() && version.pause > 0s) {
     sleepFor(version.pause);
-    if (capture.contents && version.second_read) throttle_.take(kByteMeter, capture.contents->bytes.size());
+    if (capture.contents && version.second_read) throttle_.takeAhead(kByteMeter, capture.contents->bytes.size());
     outcome = connection_.run(tree, [&] {
       finishCapture(held, version, capture);
       held = {};
