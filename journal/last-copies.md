@@ -40,4 +40,8 @@ Only a file that has *moved* leaves no copy now: one that has a name which it di
 
 `test_snapshots_of_a_frantic_filesystem_restore_as_it_once_was` failed once under load with `torn`. The snapshot was right: a file had taken a saved name and
 vanished unread, and had that name's last copy, marked old and listed. The judge knew this rule for listings, but not for a restored tree. It now applies it
-there too, to regular files that the run lists as not read. The bytes must still be those of one instant of a file that had the name.
+there too. The bytes must still be those of one instant of a file that had the name.
+
+At first that served every regular file that the run lists as not read. A reader of the change saw that it was too wide: a file with an old copy *of its own* could then come back
+with the bytes of any earlier holder of its name. It now serves only what the listing has as old and without a version.
+**Test:** `test_only_a_file_that_was_never_saved_may_have_the_copy_of_another`.

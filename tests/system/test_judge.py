@@ -190,3 +190,38 @@ def test_faults_in_a_restored_tree(repo, simfs_up, tmp_path):
         assert "stray" in findings(judge(repo, source, *options, code=1))
         os.unlink(copy)
         assert "lost" in findings(judge(repo, source, *options, code=1))
+
+
+@pytest.mark.parametrize("ever_saved", [False, True])
+def test_only_a_file_that_was_never_saved_may_have_the_copy_of_another(repo, simfs_up, tmp_path, ever_saved):
+    """A file takes another's name, and then cannot be read."""
+    filesystem = simfs_up("--preset", "empty")
+    source, restored = f"{filesystem}/tree", f"{filesystem}/restored"
+    layout, then = b"extent=eof:65536:2::0,1", (10**9, 10**9)
+    with mounted(filesystem, tmp_path / "mnt") as mount:
+        def put(path, first, second):
+            write_striped(path, first * UNIT + second * UNIT, layout)
+            os.utime(path, then)
+
+        (mount / "tree").mkdir()
+        file, copy = mount / "tree" / "file", mount / "restored" / "file"
+        put(file, b"a", b"a")
+        repo.backup(source, "--jobs", 1, "--walkers", 1)
+        put(file, b"b", b"b")
+        if ever_saved:
+            repo.backup(source, "--jobs", 1, "--walkers", 1)
+            file.write_bytes(b"c" * 2 * UNIT)
+        simfs("set", source, "--fail-file", "file")
+        repo.backup(source, "--jobs", 1, "--walkers", 1, code=3)
+        repo("restore", "latest", restored, code=3)
+
+        def verdict(first, second):
+            put(copy, first, second)
+            return findings(judge(repo, source, "--restored", restored, "--restored-only", code=None))
+
+        kept = b"b" if ever_saved else b"a"
+        assert copy.read_bytes() == kept * 2 * UNIT
+        assert judge(repo, source, "--restored", restored)["restored_files"] == 1
+        assert verdict(kept, kept) == set()
+        assert verdict(b"a", b"b") == {"torn"}
+        assert verdict(b"a", b"a") == ({"torn"} if ever_saved else set())

@@ -96,7 +96,7 @@ int judge(Options options) {
                     {"sampled_files", judgeSample(trial, testimony, facts.id, sample)}});
   }
   if (!options.restored_url.empty()) {
-    const Counts restored = judgeRestored(trial, options.restored);
+    const Counts restored = judgeRestored(trial, testimony, facts.id, options.restored);
     if (!options.restored.sample) compareCounts(findings, "restored tree", restored, facts);
     summary.update({{"restored_files", restored.files}, {"restored_directories", restored.directories}});
   }

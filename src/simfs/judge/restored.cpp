@@ -1,9 +1,11 @@
 #include <algorithm>
 #include <cstring>
+#include <mutex>
 
 #include "base/error.h"
 #include "simfs/judge/trial.h"
 #include "simfs/survey/crew.h"
+#include "simfs/survey/threads.h"
 
 namespace sheaf::simfs {
 namespace {
@@ -18,10 +20,43 @@ struct Copy {
   std::vector<Id> originals;
 };
 
+// The files that the snapshot's listing has as heirs. Few trials ask, so it is read only when one does.
+class Heirs {
+ public:
+  Heirs(const Trial& trial, const Testimony& testimony, const std::string& snapshot)
+      : trial_(trial), testimony_(testimony), snapshot_(snapshot) {}
+
+  bool contains(Id id) {
+    std::call_once(listed_, [this] {
+      std::mutex mutex;
+      runOnThreads(trial_.threads, [&](unsigned part) {
+        testimony_.list(snapshot_, part, trial_.threads, [&](const Listed& object) {
+          if (!object.isHeir() || object.id.high != trial_.filesystem) return;
+          const std::scoped_lock lock(mutex);
+          ids_.insert(object.id.low);
+        });
+      });
+    });
+    return ids_.contains(id);
+  }
+
+ private:
+  const Trial& trial_;
+  const Testimony& testimony_;
+  const std::string& snapshot_;
+  std::once_flag listed_;
+  absl::flat_hash_set<Id> ids_;
+};
+
 class RestoreCheck {
  public:
-  RestoreCheck(const Trial& trial, const RestoredTree& tree)
-      : trial_(trial), history_(trial.history), tree_(tree), crew_({tree.url.address}), restored_(history_) {}
+  RestoreCheck(const Trial& trial, Heirs& heirs, const RestoredTree& tree)
+      : trial_(trial),
+        history_(trial.history),
+        heirs_(heirs),
+        tree_(tree),
+        crew_({tree.url.address}),
+        restored_(history_) {}
 
   Counts run() {
     const Copy root{"restored:", resolveDirectory(tree_.url), {trial_.root}};
@@ -51,8 +86,8 @@ class RestoreCheck {
           trial_.skipped(original) || trial_.unseen(original) ? Window{0, trial_.window.to} : trial_.window;
       claim.prefix = trial_.prefix(original);
       objection = trial_.standIn(original, seen.attributes) ? std::nullopt : examine(history_, original, window, claim);
-      const bool may_inherit = seen.attributes.type == FileType::kRegular && trial_.skipped(original);
-      if (objection && may_inherit) objection = trial_.examineAsHeir(original, window, claim);
+      if (objection && trial_.skipped(original) && heirs_.contains(original))
+        objection = trial_.examineAsHeir(original, window, claim);
       matched |= !objection;
       if (!objection || copy.originals.size() == 1) restored_.add(*history_.numberOf(original));
     }
@@ -100,6 +135,7 @@ class RestoreCheck {
 
   const Trial& trial_;
   const History& history_;
+  Heirs& heirs_;
   const RestoredTree& tree_;
   Crew crew_;
   Census restored_;
@@ -109,6 +145,10 @@ class RestoreCheck {
 
 }  // namespace
 
-Counts judgeRestored(const Trial& trial, const RestoredTree& tree) { return RestoreCheck(trial, tree).run(); }
+Counts judgeRestored(const Trial& trial, const Testimony& testimony, const std::string& snapshot,
+                     const RestoredTree& tree) {
+  Heirs heirs(trial, testimony, snapshot);
+  return RestoreCheck(trial, heirs, tree).run();
+}
 
 }  // namespace sheaf::simfs

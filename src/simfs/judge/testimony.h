@@ -38,6 +38,9 @@ struct Listed {
   Attributes attributes;
   uint64_t version = 0;
   std::vector<Place> names;
+
+  // A file that was never read may have, under no version, the copy of one that had its name.
+  bool isHeir() const { return state == kOld && version == UINT64_MAX; }
 };
 
 // The first line of one part of that listing.

@@ -75,9 +75,8 @@ bool Trial::standIn(Id id, const Attributes& claimed) const {
 }
 
 std::optional<Objection> Trial::examine(const Listed& listed, Window when, Claim claim) const {
-  if (listed.state != Listed::kOld || listed.version != UINT64_MAX)
-    return simfs::examine(history, listed.id.low, when, claim);
-  return examineAsHeir(listed.id.low, when, claim);
+  const Id id = listed.id.low;
+  return listed.isHeir() ? examineAsHeir(id, when, claim) : simfs::examine(history, id, when, claim);
 }
 
 std::optional<Objection> Trial::examineAsHeir(Id id, Window when, Claim claim) const {

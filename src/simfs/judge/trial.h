@@ -43,7 +43,7 @@ class Trial : public Circumstances {
   // Whether the object was below the root for the whole run, so that the snapshot must have it.
   // Without a proof, that is promised only where nothing above it moved.
   bool owed(Id id) const;
-  // A file that was never read may have, under no version, the copy of one that had its name.
+  // Whether the claim is true of the object, or for an heir of a file that had its name.
   std::optional<Objection> examine(const Listed& listed, Window when, Claim claim) const;
   // Whether the claim is true of any file that has had one of this one's names.
   std::optional<Objection> examineAsHeir(Id id, Window when, Claim claim) const;
@@ -125,6 +125,7 @@ struct RestoredTree {
 };
 
 // Checks a restore of the snapshot, byte by byte.
-Counts judgeRestored(const Trial& trial, const RestoredTree& tree);
+Counts judgeRestored(const Trial& trial, const Testimony& testimony, const std::string& snapshot,
+                     const RestoredTree& tree);
 
 }  // namespace sheaf::simfs
