@@ -27,4 +27,8 @@ for ever, so the second command now publishes what is saved and goes on. The sam
 another machine. The first fix left out the server's name, and a tester saved 1,200 files from the wrong one. Now a
 crossed mount's server must have the same name on every machine, and a restore's joiner also looks for the staging area.
 
+**Lower mounts' xattrs.** A tester's joiner had a crossed mount that showed none, and saved half of the files without them: only the root's mount was asked for
+its kinds of xattrs, and for root squash. Now each server's mount that the run works in is asked, on a thread that is left behind after 3 s. One that does not answer in
+that time is not compared.
+
 **Tests.** `test_joiners.py`.

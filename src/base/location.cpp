@@ -8,10 +8,9 @@
 #include <array>
 #include <cctype>
 #include <filesystem>
-#include <future>
-#include <thread>
 #include <vector>
 
+#include "base/blocking.h"
 #include "base/error.h"
 
 namespace sheaf {
@@ -89,18 +88,13 @@ Location parseLocation(std::string_view text, std::string_view role, std::initia
 }
 
 std::optional<Lookup> lookUp(const Location& location) {
-  std::packaged_task task([location] {
+  return answerWithin(kLongestLookup, [location] {
     // Not access(2), which ignores a plain user's capabilities.
     struct statx status;
     const int error =
         ::statx(AT_FDCWD, location.text.c_str(), AT_STATX_FORCE_SYNC, STATX_MODE, &status) == 0 ? 0 : errno;
     return Lookup{location.canonical(), error};
   });
-  std::future<Lookup> answer = task.get_future();
-  std::thread thread(std::move(task));
-  const bool answered = answer.wait_for(kLongestLookup) == std::future_status::ready;
-  answered ? thread.join() : thread.detach();
-  return answered ? std::optional(answer.get()) : std::nullopt;
 }
 
 }  // namespace sheaf

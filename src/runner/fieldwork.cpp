@@ -66,12 +66,22 @@ bool isExcluded(const ExcludeRules& rules, const std::filesystem::path& place) {
   return false;
 }
 
-Vantage look(const Field& field) {
+Vantage look(const Field& field, const std::function<bool(ByteView)>& works_in) {
   Vantage vantage = vantageOn(field.directory);
   if (vantage.mounts.empty()) return vantage;
   const ExcludeRules rules(field.excludes);
   std::erase_if(vantage.mounts, [&](const auto& mount) { return isExcluded(rules, mount.first); });
+  for (auto& [place, mount] : vantage.mounts) mount.idle = works_in && !works_in(place);
+  if (field.crosses) askLowerMounts(field.directory, vantage);
   return vantage;
+}
+
+// It asks only the mounts that answered the opener.
+Vantage lookLike(const Vantage& opener, const Field& field) {
+  return look(field, [&](ByteView place) {
+    const auto mount = opener.mounts.find(Bytes(place));
+    return mount != opener.mounts.end() && mount->second.access;
+  });
 }
 
 // Asks before each report, so nothing is acknowledged that was done while a mount was missing.
@@ -112,7 +122,7 @@ class ComparingProgram final : public Program {
     const bool goes_on = resumption.answer == Resumption::kResume || resumption.answer == Resumption::kFinishFirst;
     if (!goes_on || stage.last || field.vantage.empty()) return resumption;
     const auto opener = decode<Vantage>(field.vantage);
-    const Vantage here = look(field);
+    const Vantage here = lookLike(opener, field);
     const Comparison how = comparison(field, /*resumes=*/true);
     std::optional<std::string> difference = compareRights(opener, here, how);
     if (!difference) difference = compareMounts(opener, here, field.directory, how);
@@ -163,7 +173,7 @@ class ComparingProgram final : public Program {
     const auto opener = decode<Vantage>(watched_.vantage);
     Vantage here;
     try {
-      here = look(watched_);
+      here = lookLike(opener, watched_);
     } catch (const Error& error) {
       fail(Fault::kUnavailable, "{}: is it mounted here?", error.what());
     }
@@ -193,9 +203,7 @@ RunRequest notingVantage(RunRequest request) {
     if (prepare) prepare(run);
     const Field field = fieldOf(kind, run.parameters);
     if (!field.mounted()) return;
-    Vantage vantage = look(field);
-    for (auto& [place, mount] : vantage.mounts) mount.idle = works_in && !works_in(place);
-    exchangeVantage(kind, run.parameters, encode(vantage));
+    exchangeVantage(kind, run.parameters, encode(look(field, works_in)));
   };
   return request;
 }

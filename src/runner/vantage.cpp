@@ -9,6 +9,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/blocking.h"
+#include "base/budget.h"
 #include "base/process.h"
 #include "posix/dispatcher.h"
 #include "posix/rights.h"
@@ -23,6 +25,8 @@ using posix::Mount;
 constexpr uint32_t kReadsAll = CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH);
 constexpr uint32_t kFileCapabilities = kReadsAll | CAP_TO_MASK(CAP_CHOWN) | CAP_TO_MASK(CAP_FOWNER) |
                                        CAP_TO_MASK(CAP_FSETID) | CAP_TO_MASK(CAP_MKNOD) | CAP_TO_MASK(CAP_SETFCAP);
+constexpr size_t kAskedAtOnce = 16;
+constexpr Duration kPatienceWithMount = 3s;
 
 std::string firstLine(const char* path) {
   std::ifstream file(path);
@@ -38,7 +42,7 @@ Vantage::Machine thisMachine() {
           firstLine("/proc/sys/kernel/random/boot_id"), mounts.st_ino};
 }
 
-Vantage::Rights rightsIn(const posix::Node& root, bool local) {
+Vantage::Rights ownRights() {
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
   __user_cap_data_struct sets[_LINUX_CAPABILITY_U32S_3]{};
   ::syscall(SYS_capget, &header, sets);
@@ -51,18 +55,33 @@ Vantage::Rights rightsIn(const posix::Node& root, bool local) {
     rights.groups = {groups.begin(), groups.end()};
     rights.groups.insert(::getegid());
   }
-  if (rights.user == 0 && !local) {
-    const bool allowed = ::faccessat(root.fd(), ".", W_OK, AT_EACCESS) == 0;
-    if (allowed || errno == EACCES) rights.may_write = allowed;
-  }
-  for (const char* name : {"user.sheaf", "system.posix_acl_access", "system.nfs4_acl"}) {
-    if (::getxattr(root.procPath().c_str(), name, nullptr, 0) < 0 && errno == ENOTSUP)
-      rights.unknown_xattrs.insert(name);
-  }
   rlimit file_size{};
   ::getrlimit(RLIMIT_FSIZE, &file_size);
   rights.largest_file = file_size.rlim_cur;
   return rights;
+}
+
+Vantage::Access accessTo(const std::string& path, bool local) {
+  Vantage::Access access;
+  if (::geteuid() == 0 && !local) {
+    const bool allowed = ::faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) == 0;
+    if (allowed || errno == EACCES) access.may_write = allowed;
+  }
+  for (const char* name : {"user.sheaf", "system.posix_acl_access", "system.nfs4_acl"}) {
+    if (::getxattr(path.c_str(), name, nullptr, 0) < 0 && errno == ENOTSUP) access.unknown_xattrs.insert(name);
+  }
+  return access;
+}
+
+std::optional<std::string> compareAccess(const Vantage::Filesystem& begun, const Vantage::Filesystem& own) {
+  if (!begun.access || !own.access) return std::nullopt;
+  if (begun.access->may_write == true && own.access->may_write == false) {
+    return "the server denies root here the rights that it had where the run began";
+  }
+  if (!std::ranges::includes(begun.access->unknown_xattrs, own.access->unknown_xattrs)) {
+    return "the run began on a mount that shows more xattrs or ACLs than this one";
+  }
+  return std::nullopt;
 }
 
 bool isLocal(const Mount& mount) {
@@ -133,10 +152,23 @@ Vantage vantageOn(const std::string& directory) {
     // In a chroot the table lacks the mount that holds it.
     if (own != table.end()) vantage.root = describe(*own, path.lexically_relative(own->point));
     vantage.mounts = mountsBelow(table, root.mountId(), path);
-    vantage.rights = rightsIn(root, vantage.root.device != 0);
+    vantage.rights = ownRights();
+    vantage.root.access = accessTo(root.procPath(), vantage.root.device != 0);
   });
   if (!outcome.ok()) failSystem("cannot open " + directory, outcome.error);
   return vantage;
+}
+
+// A disk of this machine shows the same to all of its processes, and asking an automounter would make it mount.
+void askLowerMounts(const std::string& directory, Vantage& vantage) {
+  std::vector<std::pair<std::string, Vantage::Filesystem*>> asked;
+  for (auto& [place, mount] : vantage.mounts) {
+    if (!mount.idle && mount.device == 0 && mount.name != "autofs") asked.emplace_back(directory + '/' + place, &mount);
+  }
+  parallelFor(asked.size(), kAskedAtOnce, [&](size_t i) {
+    const auto ask = [path = asked[i].first] { return accessTo(path, /*local=*/false); };
+    offload([&] { asked[i].second->access = answerWithin(kPatienceWithMount, ask); });
+  });
 }
 
 std::optional<std::string> compareRights(const Vantage& opener, const Vantage& here, Comparison how) {
@@ -149,11 +181,11 @@ std::optional<std::string> compareRights(const Vantage& opener, const Vantage& h
   for (const uint32_t group : begun.groups) {
     if (!own.groups.contains(group)) return fmt::format("the run began in group {}, and this process is not", group);
   }
-  if (begun.may_write == true && own.may_write == false) {
-    return "the server denies root here the rights that it had where the run began";
-  }
-  if (!std::ranges::includes(begun.unknown_xattrs, own.unknown_xattrs)) {
-    return "the run began on a mount that shows more xattrs or ACLs than this one";
+  if (auto difference = compareAccess(opener.root, here.root)) return difference;
+  for (const auto& [place, mount] : opener.mounts) {
+    const auto same = here.mounts.find(place);
+    if (same == here.mounts.end()) continue;
+    if (const auto difference = compareAccess(mount, same->second)) return fmt::format("{}: {}", place, *difference);
   }
   if (how.writes && own.largest_file < begun.largest_file) return "the run began with a higher `ulimit -f`";
   return std::nullopt;

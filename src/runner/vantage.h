@@ -24,10 +24,13 @@ struct Vantage {
     std::set<uint32_t> groups;  // empty if they make no difference
     uint64_t capabilities = 0;  // those that concern files
     bool sees_trusted_xattrs = false;
+    uint64_t largest_file = 0;  // that this process may write
+  };
+  // What only the mount itself can tell.
+  struct Access {
     // Of root on a server's filesystem, which may take it for nobody. A read-only mount does not tell.
     std::optional<bool> may_write;
-    std::set<std::string> unknown_xattrs;  // the kinds that the root's mount does not pass on
-    uint64_t largest_file = 0;             // that this process may write
+    std::set<std::string> unknown_xattrs;  // the kinds that it does not pass on
   };
   struct Filesystem {
     std::string name;     // the same wherever it is mounted, and so also for two disks of one type
@@ -35,6 +38,7 @@ struct Vantage {
     uint64_t device = 0;  // its number, if it is on this machine alone
     bool read_only = false;
     bool idle = false;  // the run has no work there, so it may go
+    std::optional<Access> access;
   };
 
   Machine machine;
@@ -45,6 +49,8 @@ struct Vantage {
 
 // It asks no filesystem but the root's. Throws Error(kNotFound) if there is no such directory.
 Vantage vantageOn(const std::string& directory);
+// Sets `access` of the servers' mounts below the root that are not idle, if they answer within seconds.
+void askLowerMounts(const std::string& directory, Vantage& vantage);
 
 struct Comparison {
   bool resumes = false;     // this is a command that takes the run up, and not one that joins

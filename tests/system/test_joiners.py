@@ -161,14 +161,21 @@ def test_a_process_with_fewer_rights_takes_no_work(repo, owned, command, lacks):
 
 
 @needs_root
-def test_a_machine_whose_mount_shows_no_xattrs_takes_no_work(repo, owned):
+@pytest.mark.parametrize("crossed", [False, True])
+def test_a_machine_whose_mount_shows_no_xattrs_takes_no_work(repo, owned, tmp_path, crossed):
     rich, poor = owned(Quirky, "xattrs"), owned(Quirky)
     poor.stop()
     poor.shown = rich.shown
     poor.mount()
     fill(rich.shown / "a/b/c", 20)
-    stop_early(repo, "backup", rich.path)
-    assert_turned_away(repo.start("join", *ONE, prefix=machine(f"mount --bind {poor.path} {rich.path}")), "more xattrs")
+    point = tmp_path / "tree/projects"
+    point.mkdir(parents=True)
+    run("mount", "--bind", rich.path, point)
+    try:
+        stop_early(repo, "backup", *((point.parent, "--cross-mounts") if crossed else (point,)))
+        assert_turned_away(repo.start("join", *ONE, prefix=machine(f"mount --bind {poor.path} {point}")), "more xattrs")
+    finally:
+        run("umount", "--lazy", point)
 
 
 @needs_root
