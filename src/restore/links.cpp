@@ -18,6 +18,7 @@ struct Candidate {
   ObjectId holder;
   size_t differences = 0;
   uint32_t links = 0;
+  bool handed_over = false;
 };
 
 // Throws TargetError.
@@ -37,14 +38,14 @@ std::optional<Candidate> lookAt(Context& context, FileWork work, const Attribute
 
 // Returns whether it is worth looking for a better one.
 bool keepBetter(std::optional<Candidate>& best, std::optional<Candidate> other) {
-  if (other && (!best || other->differences < best->differences)) best = std::move(other);
+  const auto rank = [](const Candidate& each) { return std::pair(each.differences, !each.handed_over); };
+  if (other && (!best || rank(*other) < rank(*best))) best = std::move(other);
   return !best || best->differences > 0;
 }
 
-// The directory of the target that stands where the snapshot has `id`.
-std::optional<TargetDirectory> findInTarget(Context& context, ObjectId id) {
+// The directory of the target that stands where the snapshot has `path`.
+std::optional<TargetDirectory> findInTarget(Context& context, const Bytes& path) {
   std::unique_ptr<TargetObject> directory = openObject(context.target, context.target.root(), FileType::kDirectory);
-  const Bytes path = context.snapshot.pathOf(id);
   const Bytes& top = context.parameters.wishes.top;
   if (!pathWithin(path, top)) return std::nullopt;
   for (const ByteView name : splitPath(ByteView(path).substr(top.size()))) {
@@ -52,6 +53,12 @@ std::optional<TargetDirectory> findInTarget(Context& context, ObjectId id) {
     if (!directory || directory->type() != FileType::kDirectory) return std::nullopt;
   }
   return TargetDirectory{directory->handle(), Origin::kForeign, /*stages_locally=*/true};
+}
+
+bool isHandedOver(const Context& context, ByteView path) {
+  const RestoreWishes& wishes = context.parameters.wishes;
+  return std::ranges::any_of(std::span(wishes.order).first(context.moment.wave),
+                             [&](const Bytes& done) { return pathWithin(path, joinPath(wishes.top, done)); });
 }
 
 struct OtherNames {
@@ -72,16 +79,21 @@ OtherNames searchOtherNames(Context& context, const FileWork& first, const RowGr
       return !others.cut_short;
     });
     std::optional<TargetDirectory> directory;
+    Bytes above;
     bool goes_on = true;
     for (size_t i = 0; i < places.size() && goes_on; ++i) {
       const auto trouble = catchTrouble({}, [&] {
         if (i == 0 || places[i].parent != places[i - 1].parent) {
           directory.reset();
-          directory = findInTarget(context, places[i].parent);
+          above = context.snapshot.pathOf(places[i].parent);
+          directory = findInTarget(context, above);
         }
         if (!directory) return;
         FileWork work{first.id, places[i], *directory, first.record, /*linked=*/true, FileWork::kAdopt};
-        goes_on = keepBetter(others.best, lookAt(context, std::move(work), saved));
+        std::optional<Candidate> found = lookAt(context, std::move(work), saved);
+        if (found) found->handed_over = isHandedOver(context, joinPath(above, places[i].name));
+        // The target may hold several copies, and only one that was handed over is sure to stay.
+        goes_on = keepBetter(others.best, std::move(found)) || (context.moment.wave > 0 && !others.best->handed_over);
       });
       others.cut_short |= trouble.has_value();
     }
@@ -111,10 +123,11 @@ FileWork pickName(Context& context, const RowGroup& group, const Bytes& encoded)
     std::ignore = catchTrouble({}, [&] { goes_on = keepBetter(best, lookAt(context, std::move(work), saved)); });
     if (!goes_on) break;
   }
-  if (!has_others || (best && best->differences == 0 && best->links >= saved.links)) return best ? best->work : first;
+  const bool seems_whole = best && best->differences == 0 && best->links >= saved.links;
+  if (!has_others || (seems_whole && context.moment.wave == 0)) return best ? best->work : first;
   const auto [other, cut_short] = searchOtherNames(context, first, group, saved);
   // Of two that are as good, the one that is not this restore's to replace must be the one that stays.
-  const bool wins_ties = other && (other->differences == 0 || context.moment.wave > 0);
+  const bool wins_ties = other && (other->handed_over || (other->differences == 0 && !seems_whole));
   const bool better = other && (!best || other->differences < best->differences + (wins_ties ? 1 : 0));
   if (better && (!best || other->holder != best->holder)) return other->work;
   FileWork picked = best ? best->work : first;

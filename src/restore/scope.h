@@ -64,7 +64,7 @@ class Scope {
   // Whether an earlier wave has passed through the directory.
   bool wasPassed(ObjectId directory) const { return passed_.contains(directory); }
   // Whether a file may have names in the target that this wave does not restore.
-  bool mayOmitNames() const { return !excludes_.empty() || !handed_over_.empty() || !wishes_.top.empty(); }
+  bool mayOmitNames() const { return !excludes_.empty() || !wishes_.order.empty() || !wishes_.top.empty(); }
 
  private:
   const RestoreWishes& wishes_;

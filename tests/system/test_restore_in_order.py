@@ -158,3 +158,18 @@ def test_a_repeated_restore_replaces_no_work_of_its_users_but_another_snapshot_d
     repo.backup(source, "--name", "source")
     repo(*arguments)
     assert_same(source, out)
+
+
+@pytest.mark.parametrize("others", ["linked", "copies"])
+def test_names_in_several_listed_paths_end_as_one_file(repo, tmp_path, others):
+    source, out = tmp_path / "source", tmp_path / "out"
+    names = ["two/f", "rest0/f", "one/f", "rest1/f"]
+    write(source / names[0], b"data")
+    for name in names[1:]:
+        (source / name).parent.mkdir()
+        os.link(source / names[0], source / name)
+    repo.backup(source)
+    run("cp", "-a", *(["--no-preserve=links"] if others == "copies" else []), source, out)
+    shutil.rmtree(out / "one")
+    repo("restore", "latest", out, "--in-order", write(tmp_path / "order", b"one\ntwo"), "--overwrite", "if-changed", *JOBS)
+    assert_same(source, out)
