@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/driver.h"
+#include "base/warnings.h"
 #include "store/fixtures.h"
 
 namespace sheaf {
@@ -12,7 +13,7 @@ HttpResponse refusal(long status, std::string_view code, std::string_view messag
   return {status, fmt::format("<Error><Code>{}</Code><Message>{}</Message></Error>", code, message)};
 }
 
-const HttpResponse kServed{200};
+const HttpResponse kServed{200, R"({"Disks":[{"state":"ok"},{"state":"ok"}]})"};
 const HttpResponse kNoQuorum = refusal(503, "SlowDownRead");
 
 // Two endpoints, which serve all that `spoil` leaves alone. `what` is a key or a path.
@@ -26,12 +27,17 @@ UnreadableObjects over(const Spoil& spoil) {
   return UnreadableObjects({2, read, get});
 }
 
-bool isDamaged(const Spoil& spoil, const std::string& key = "a") {
-  bool damaged = false;
-  runFibers(*makeVirtualDriver(1),
-            [&] { damaged = faultOf([&] { over(spoil).examine(key, 0, 999); }) == Fault::kDamaged; });
-  return damaged;
+std::optional<Duration> damagedAfter(UnreadableObjects objects, const std::string& key = "a") {
+  const WarningListener quiet([](const std::string&) {});
+  std::optional<Duration> taken;
+  runFibers(*makeVirtualDriver(1), [&] {
+    const Instant began = now();
+    if (faultOf([&] { objects.examine(key, 0, 999); }) == Fault::kDamaged) taken = now() - began;
+  });
+  return taken;
 }
+
+bool isDamaged(const Spoil& spoil, const std::string& key = "a") { return damagedAfter(over(spoil), key).has_value(); }
 
 Spoil only(const std::string& key, const HttpResponse& answer) {
   return [=](size_t, const std::string& what, uint64_t) { return what == key ? answer : kServed; };
@@ -58,16 +64,47 @@ TEST(UnreadableObjects, OnlyTheFirstVerdictOnAnObjectTakesLong) {
 }
 
 TEST(UnreadableObjects, AnOverloadOrABadNetworkIsNoDamage) {
-  for (const HttpResponse& answer : {refusal(503, "SlowDown"), refusal(500, "InternalError"), refusal(502, ""),
-                                     refusal(429, "TooManyRequests"), HttpResponse{}, HttpResponse{.cut_after = 100}}) {
+  for (const HttpResponse& answer : {refusal(503, "SlowDown"), refusal(429, "TooManyRequests"), HttpResponse{.unsent = true}, HttpResponse{.cut_after = 100}}) {
     EXPECT_FALSE(isDamaged(only("a", answer))) << answer.body;
+  }
+  for (const HttpResponse& answer : {refusal(502, ""), refusal(504, ""), HttpResponse{}}) {
+    const auto read = [&](size_t, const std::string&, const std::string& range) { return range == "0-0" ? kServed : answer; };
+    EXPECT_FALSE(damagedAfter(UnreadableObjects({1, read, [](size_t, const std::string&) { return kServed; }})));
+  }
+}
+
+TEST(UnreadableObjects, AServerThatTellsNothingOfItsDrivesIsWaitedForForTwoMinutes) {
+  for (const char* unknown : {"/minio/", "/minio/admin/"}) {
+    for (const HttpResponse& answer : {refusal(500, "InternalError"), refusal(503, "ServiceUnavailable"), refusal(502, ""),
+                                       kNoQuorum, HttpResponse{}, HttpResponse{.cut_after = 0}}) {
+      const std::optional<Duration> taken = damagedAfter(over([&](size_t, const std::string& what, uint64_t) {
+        if (what.starts_with(unknown)) return refusal(403, "AccessDenied");
+        return what == "a" ? answer : kServed;
+      }));
+      ASSERT_TRUE(taken) << answer.body;
+      EXPECT_GE(*taken, 120s);
+      EXPECT_LT(*taken, 130s);
+    }
+  }
+}
+
+TEST(UnreadableObjects, ADriveThatIsAwayIsWaitedForForHalfAnHour) {
+  for (const Duration away : {29min, 31min}) {
+    std::optional<Instant> began;
+    const bool damaged = isDamaged([&](size_t, const std::string& what, uint64_t) {
+      if (!began) began = now();
+      if (now() - *began >= away) return kServed;
+      if (what.starts_with("/minio/admin/")) return HttpResponse{200, R"({"Disks":[{"state":"ok"},{"state":"offline"}]})"};
+      return what == "a" ? kNoQuorum : kServed;
+    });
+    EXPECT_EQ(damaged, away > 30min);
   }
 }
 
 TEST(UnreadableObjects, AnOutageIsNoDamage) {
   EXPECT_FALSE(isDamaged([](size_t, const std::string&, uint64_t) { return kNoQuorum; }));
-  // One erasure set lacks drives, and the config lies on another. Or the server does not tell.
-  for (const long status : {503, 403}) {
+  // One erasure set lacks drives, and the config lies on another. Or the server does not answer.
+  for (const long status : {503, 0}) {
     EXPECT_FALSE(isDamaged([&](size_t, const std::string& what, uint64_t) {
       if (what.starts_with("/minio/health/")) return HttpResponse{status};
       return what == "a" ? HttpResponse{.cut_after = 0} : kServed;

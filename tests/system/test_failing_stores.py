@@ -10,7 +10,7 @@ import test_s3_servers
 from mounts import Bound, Local, needs_root, unmount
 from programs import Sheaf, run, wait_until
 from test_mending import SMALL, assert_restores, files_in
-from trees import flip, write
+from trees import assert_identical, flip, write
 
 tree = test_mending.tree
 proxy = test_s3_servers.proxy
@@ -30,6 +30,20 @@ def test_a_pack_that_rots_in_minio_is_named_and_stored_again(owned, minio, tree,
     assert 10 <= len(whole) < 20
     repo.backup(tree, *SMALL)
     assert_restores(repo, tree)
+
+
+def test_an_object_that_a_server_keeps_failing_is_waited_for_with_a_limit(owned, minio, proxy, tree, tmp_path):
+    """The limit of two minutes itself is in the unit tests."""
+    repo = owned(Sheaf, test_s3_servers.through(proxy), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
+    repo("init", "--ledger", tmp_path / "ledger")
+    repo.backup(tree, *SMALL)
+    proxy.spoil_path = lambda _, path: (403, "AccessDenied") if path.startswith("/minio/") else (
+        (500, "InternalError") if ".bundle" in path else None)
+    restore = repo.start("restore", "latest", tmp_path / "out", *SMALL)
+    wait_until(lambda: any(path.startswith("/minio/") for _, path, _ in proxy.requests), "a look at the server")
+    proxy.spoil_path = lambda *_: None
+    restore.wait()
+    assert_identical(tree, tmp_path / "out")
 
 
 def spoil_inode(disk, path):

@@ -200,7 +200,7 @@ HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& lon
     if (now() - moved_at >= std::max(kProbeAfterQuiet, usual_delay_.value())) probeAround(endpoint);
     throwIfBlocked(endpoint, call);
     if (shouldLeave(endpoint, call, moved_at)) {
-      return {.failure = fmt::format("no answer for {:.1f} s", toSeconds(now() - moved_at))};
+      return {.failure = fmt::format("no answer for {:.1f} s", toSeconds(now() - moved_at)), .silent = true};
     }
   }
   HttpResponse response = connection->takeResponse();

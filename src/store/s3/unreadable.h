@@ -1,8 +1,8 @@
 #pragma once
 
-// MinIO checks what it reads, and never hands out bytes that have rotted. It breaks the answer off, or says what it
-// also says while too few of its drives are up. So a read is damaged only if every endpoint keeps failing it in that
-// way, while each of them serves the config and says that it has drives enough.
+// A server says the same of an object that is lost as of one whose disk is away. MinIO, which never hands out bytes
+// that have rotted, also says it while too few of its drives are up. So a read is damaged only if every endpoint keeps
+// failing it while each serves the config. How long that must last depends on what the server tells of its drives.
 
 #include <functional>
 #include <map>
@@ -23,13 +23,17 @@ class UnreadableObjects {
 
   explicit UnreadableObjects(Server server) : server_(std::move(server)) {}
 
-  // Whether a failed read is worth examine().
-  bool isSuspect(const HttpResponse& response) const;
-  // Throws Error(kDamaged) if those bytes cannot be read, which takes half a minute the first time for each object.
-  // It returns if they can, or if the store is unwell. Without `last`, they reach to the object's end.
+  // Whether a failed read is worth examine() once it has been repeated in vain.
+  static bool mayBeOfObject(const HttpResponse& response);
+  // Whether it is worth that at once.
+  bool isSuspect(const std::string& key, const HttpResponse& response) const;
+  // Throws Error(kDamaged) if those bytes cannot be read, which takes half a minute or more the first time for each
+  // object. It returns if they can, or if the store is unwell. Without `last`, they reach to the object's end.
   void examine(const std::string& key, uint64_t first, std::optional<uint64_t> last);
 
  private:
+  std::optional<HttpResponse> failureAtEach(const std::string& key, uint64_t& first, std::optional<uint64_t> last) const;
+  Duration patience() const;
   bool isWellAfter(Instant moment);
   bool isWell(size_t endpoint) const;
 
