@@ -70,15 +70,29 @@ Sighting lastSighting(Sighting seen, const LaterSnapshots& later) {
   return seen;
 }
 
-bool followsDirectly(const Snapshot& next, const Snapshot& last) {
-  const uint64_t last_made_as = last.facts.first_sequence != 0 ? last.facts.first_sequence : last.info.sequence;
-  return next.info.sequence == last.info.sequence + 1 &&
-         (next.facts.first_sequence == 0 || next.facts.first_sequence == last_made_as + 1);
+bool followsDirectly(const Snapshot& next, const Snapshot& last, SavedRuns& runs) {
+  if (next.info.sequence != last.info.sequence + 1) return false;
+  const std::optional<uint64_t> made_as = runs.firstSequence(next);
+  // One that was made here has built on the last one here.
+  return made_as &&
+         (next.facts.first_sequence == 0 || made_as == runs.firstSequence(last).value_or(last.info.sequence) + 1);
 }
 
-// Whether what became of it was in snapshots that have been forgotten, or were never copied here.
+bool isLeftOut(SnapshotReader& next, const Sighting& last, SavedRuns& runs) {
+  const FileType type = last.snapshot->requireRecord(last.id).attributes.type;
+  return std::ranges::any_of(placesOf(*last.snapshot, last.id, kMostNames), [&](const Place& place) {
+    if (next.record(place.parent)) return runs.leavesOut(next, place, type);
+    const std::optional<SnapshotEntry> namesake = next.find(last.snapshot->pathOf(place.parent));
+    return namesake && runs.leavesOut(next, {namesake->id, place.name}, type);
+  });
+}
+
+// Whether what became of it was in snapshots that have been forgotten or were never copied here, or is excluded.
 bool wentUnseen(const Sighting& last, const LaterSnapshots& later) {
-  return last.next < later.count && !followsDirectly(later.open(last.next)->snapshot(), last.snapshot->snapshot());
+  if (last.next == later.count) return false;
+  const std::shared_ptr<SnapshotReader> next = later.open(last.next);
+  return !followsDirectly(next->snapshot(), last.snapshot->snapshot(), later.runs) ||
+         isLeftOut(*next, last, later.runs);
 }
 
 // The same of a directory above, which may have been closed meanwhile.
@@ -133,14 +147,18 @@ void addSelf(Guards& guards, const Attributes& saved, const Attributes& self) {
     guards.selves.push_back(self);
 }
 
-// Two machines can each have a disk of their own at one path. `inner` has its root at that path in `outer`.
-bool holdSameFiles(SnapshotReader& outer, ByteView path, SnapshotReader& inner, const SameRoot& same_root) {
-  if (!path.empty()) {
-    const std::optional<SnapshotEntry> entry = outer.find(path);
-    return entry && entry->id == inner.root();
-  }
-  // The roots of two filesystems can have one id.
-  return same_root(outer.snapshot(), inner.snapshot());
+bool isOfView(const Snapshot& snapshot) {
+  return snapshot.info.proof == Proof::kFrozen || !snapshot.facts.view.empty();
+}
+
+// Two machines can each have a disk of their own at one path. But a view has other identities than its live tree, and
+// a mount other ids in a source that crosses into it, so those prove nothing. `inner` has its root at `path` in
+// `outer`.
+bool mayHoldSameFiles(SnapshotReader& outer, ByteView path, SnapshotReader& inner, SavedRuns& runs) {
+  const bool any_view = isOfView(outer.snapshot()) || isOfView(inner.snapshot());
+  if (path.empty()) return any_view || runs.haveSameRoot(outer.snapshot(), inner.snapshot());
+  const std::optional<SnapshotEntry> entry = outer.find(path);
+  return entry && (entry->id == inner.root() || any_view || runs.crossesMounts(outer.snapshot()));
 }
 
 }  // namespace
@@ -213,17 +231,24 @@ Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, co
   return guards;
 }
 
+bool isSameTree(const Snapshot& one, const Snapshot& other, SavedRuns& runs) {
+  // The roots of two filesystems can have one id.
+  return one.root == other.root && runs.haveSameRoot(one, other);
+}
+
 void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id,
-                            const Attributes& saved, const LaterSnapshots& later, const SameRoot& same_root) {
+                            const Attributes& saved, const LaterSnapshots& later) {
   const std::shared_ptr<SnapshotReader> latest = later.open(later.count - 1);
+  const bool same_tree = isSameTree(snapshot->snapshot(), latest->snapshot(), later.runs);
   const Bytes own_top = normalPath(snapshot->snapshot().info.location);
-  const Bytes top = normalPath(latest->snapshot().info.location);
-  const bool same_files = pathWithin(own_top, top)
-                              ? holdSameFiles(*latest, normalPath(own_top.substr(top.size())), *snapshot, same_root)
-                              : holdSameFiles(*snapshot, normalPath(top.substr(own_top.size())), *latest, same_root);
+  const Bytes top = same_tree ? own_top : normalPath(latest->snapshot().info.location);
+  const bool same_files =
+      pathWithin(own_top, top)
+          ? mayHoldSameFiles(*latest, normalPath(own_top.substr(top.size())), *snapshot, later.runs)
+          : mayHoldSameFiles(*snapshot, normalPath(top.substr(own_top.size())), *latest, later.runs);
   if (!same_files) return;
   // Ids need not mean the same under another root.
-  if (top == own_top) {
+  if (same_tree) {
     const Sighting seen = lastSighting({snapshot, 0, id}, later);
     addSelf(guards, saved, seen.snapshot->requireRecord(id).attributes);
     if (seen.snapshot != snapshot) addWaysIfMoved(guards, placesOf(*snapshot, id, kMostNames), seen);

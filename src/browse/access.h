@@ -27,21 +27,34 @@ struct Guards {
   bool allow(const Credentials& who, uint32_t rights) const;
 };
 
+// What a snapshot's run has recorded in the backup's own terms.
+class SavedRuns {
+ public:
+  virtual ~SavedRuns() = default;
+  // Whether two snapshots are of one directory of one filesystem.
+  virtual bool haveSameRoot(const Snapshot& one, const Snapshot& other) = 0;
+  virtual bool crossesMounts(const Snapshot& snapshot) = 0;
+  // Whether its patterns or a cache tag may have kept the run from looking there. The snapshot has the parent.
+  virtual bool leavesOut(SnapshotReader& snapshot, const Place& place, FileType type) = 0;
+  // Its number in the repository where it was made, if that is known.
+  virtual std::optional<uint64_t> firstSequence(const Snapshot& snapshot) = 0;
+};
+
 // The snapshots of the same source that came after one, the oldest first. They are opened as needed.
 struct LaterSnapshots {
   size_t count = 0;
   std::function<std::shared_ptr<SnapshotReader>(size_t)> open;
+  SavedRuns& runs;
 };
-
-// Whether two snapshots are of one directory of one filesystem.
-using SameRoot = std::function<bool(const Snapshot&, const Snapshot&)>;
 
 // None that would change nothing.
 Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, const Attributes& saved,
                 const LaterSnapshots& later);
-// For the later snapshots of another source that holds some of the same files. What that lacks may only be excluded
+// Whether the roots of two snapshots, at whatever paths, are one directory.
+bool isSameTree(const Snapshot& one, const Snapshot& other, SavedRuns& runs);
+// For the later snapshots of another source that may hold some of the same files. What that lacks may only be excluded
 // there, so it says nothing.
 void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id,
-                            const Attributes& saved, const LaterSnapshots& later, const SameRoot& same_root);
+                            const Attributes& saved, const LaterSnapshots& later);
 
 }  // namespace sheaf

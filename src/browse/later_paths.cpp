@@ -19,7 +19,8 @@ void LaterPaths::noteLost(ByteView path) {
   noted_[word] |= bits;
 }
 
-void LaterPaths::add(Snapshot snapshot) {
+void LaterPaths::add(Snapshot snapshot, Bytes root) {
+  roots_.push_back(std::move(root));
   snapshots_.push_back(std::move(snapshot));
   lost_ = noted_;
 }
@@ -35,7 +36,10 @@ bool LaterPaths::mayBeLost(ByteView path) const {
 bool LaterPaths::Reader::has(ByteView path) {
   const size_t count = paths_.mayBeLost(path) ? paths_.snapshots_.size() : 1;
   for (size_t i = count; i-- > 0;) {
-    if (opened_.try_emplace(i, cache_, paths_.snapshots_[i]).first->second.find(path)) return true;
+    const Bytes& root = paths_.roots_[i];
+    if (!pathWithin(path, root)) continue;
+    SnapshotReader& snapshot = opened_.try_emplace(i, cache_, paths_.snapshots_[i]).first->second;
+    if (snapshot.find(normalPath(path.substr(root.size())))) return true;
   }
   return false;
 }

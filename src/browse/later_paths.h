@@ -12,13 +12,14 @@ namespace sheaf {
 
 class LaterPaths {
  public:
-  explicit LaterPaths(Snapshot latest) : snapshots_{std::move(latest)} {}
+  // All paths count from one directory, in which each snapshot has its `root`.
+  LaterPaths(Snapshot latest, Bytes root) : snapshots_{std::move(latest)}, roots_{std::move(root)} {}
 
   const Snapshot& earliest() const { return snapshots_.back(); }
   // From any thread, for each path that the snapshot before the earliest has lost.
   void noteLost(ByteView path);
   // That snapshot, once they are all noted and no Reader is in use.
-  void add(Snapshot snapshot);
+  void add(Snapshot snapshot, Bytes root);
 
   // For one thread.
   class Reader {
@@ -38,6 +39,7 @@ class LaterPaths {
   bool mayBeLost(ByteView path) const;
 
   std::vector<Snapshot> snapshots_;  // the latest first
+  std::vector<Bytes> roots_;
   std::vector<uint64_t> lost_ = std::vector<uint64_t>(kFilterWords);
   std::mutex mutex_;
   std::vector<uint64_t> noted_ = lost_;  // also those of the snapshot that is being searched

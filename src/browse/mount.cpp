@@ -147,10 +147,10 @@ void replyBytes(fuse_req_t request, ByteView bytes, size_t room) {
 
 class SnapshotTree {
  public:
-  SnapshotTree(Repository& repository, const MountOptions& options)
+  SnapshotTree(Repository& repository, const MountOptions& options, SavedRuns& runs)
       : repository_(repository),
         shared_(options.shared),
-        same_root_(options.same_root),
+        runs_(runs),
         index_(repository, options.format_time, options.source),
         catalog_(repository.store(), repository.sealer(), kCatalogCacheBytes),
         contents_(repository.store(), repository.sealer()),
@@ -295,7 +295,13 @@ class SnapshotTree {
   void requireAccess(fuse_req_t request, const Node& object, uint32_t rights) {
     if (!shared_ || !object.snapshot) return;
     const std::vector<SnapshotInfo> later = index_.after(object.snapshot->snapshot().info);
-    const auto others = index_.afterInOtherSources(object.snapshot->snapshot().info);
+    const Snapshot& own = object.snapshot->snapshot();
+    const auto others = index_.afterInOtherSources(own.info, [&](const SnapshotInfo& other) {
+      const std::pair ids(own.info.id, other.id);
+      const auto compare = [&] { same_trees_[ids] = isSameTree(own, repository_.load(other), runs_); };
+      if (!same_trees_.contains(ids)) tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, compare); });
+      return same_trees_[ids];
+    });
     std::pair newest(later.empty() ? "" : later.back().id, later.size());
     for (const std::vector<SnapshotInfo>& other : others) {
       newest.first += other.back().id;
@@ -303,12 +309,11 @@ class SnapshotTree {
     }
     if (!object.guards || object.guarded_by != newest) {
       const auto opening = [this](const std::vector<SnapshotInfo>& infos) {
-        return LaterSnapshots{infos.size(), [this, &infos](size_t i) { return openSnapshot(infos[i]); }};
+        return LaterSnapshots{infos.size(), [this, &infos](size_t i) { return openSnapshot(infos[i]); }, runs_};
       };
       Guards guards = guardsOf(object.snapshot, object.id, object.record.attributes, opening(later));
       for (const std::vector<SnapshotInfo>& other : others)
-        addGuardsOfOtherSource(guards, object.snapshot, object.id, object.record.attributes, opening(other),
-                               same_root_);
+        addGuardsOfOtherSource(guards, object.snapshot, object.id, object.record.attributes, opening(other));
       object.guards = std::make_shared<Guards>(std::move(guards));
       object.guarded_by = newest;
     }
@@ -415,7 +420,8 @@ class SnapshotTree {
 
   Repository& repository_;
   bool shared_;
-  SameRoot same_root_;
+  SavedRuns& runs_;
+  std::map<std::pair<std::string, std::string>, bool> same_trees_;  // by the ids of two snapshots
   SnapshotIndex index_;
   SegmentCache catalog_;
   ContentReader contents_;
@@ -439,8 +445,9 @@ void negotiate(void* /*session*/, fuse_conn_info* connection) {
 
 }  // namespace
 
-void serveSnapshots(Repository& repository, const MountOptions& options, const std::function<void()>& mounted) {
-  SnapshotTree tree(repository, options);
+void serveSnapshots(Repository& repository, const MountOptions& options, SavedRuns& runs,
+                    const std::function<void()>& mounted) {
+  SnapshotTree tree(repository, options, runs);
   const fuse_lowlevel_ops operations{
       .init = options.shared ? negotiate<true> : negotiate<false>,
       .lookup = kFuseHandler<&SnapshotTree::lookUp>,

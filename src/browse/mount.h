@@ -13,10 +13,10 @@ struct MountOptions {
   bool shared = false;
   std::string source;  // the only one to show, if any
   SnapshotIndex::TimeFormat format_time;
-  SameRoot same_root;
 };
 
 // Serves all snapshots, read-only, until the directory is unmounted or the process is told to end.
-void serveSnapshots(Repository& repository, const MountOptions& options, const std::function<void()>& mounted);
+void serveSnapshots(Repository& repository, const MountOptions& options, SavedRuns& runs,
+                    const std::function<void()>& mounted);
 
 }  // namespace sheaf

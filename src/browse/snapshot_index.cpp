@@ -17,18 +17,22 @@ std::vector<SnapshotInfo> SnapshotIndex::after(const SnapshotInfo& snapshot) {
   return later;
 }
 
-std::vector<std::vector<SnapshotInfo>> SnapshotIndex::afterInOtherSources(const SnapshotInfo& snapshot) {
+std::vector<std::vector<SnapshotInfo>> SnapshotIndex::afterInOtherSources(
+    const SnapshotInfo& snapshot, const std::function<bool(const SnapshotInfo&)>& is_same_tree) {
   list("");
   const Bytes own_top = normalPath(snapshot.location);
-  std::vector<std::vector<SnapshotInfo>> all;
+  // The index may be refreshed while `is_same_tree` waits.
+  std::vector<SnapshotInfo> newest;
   for (const auto& [source, snapshots] : by_source_) {
-    if (source == snapshot.source || snapshots.empty()) continue;
-    const std::string& location = snapshots.rbegin()->second.location;
-    const Bytes top = normalPath(location);
-    if (!pathWithin(top, own_top) && !pathWithin(own_top, top)) continue;
+    if (source != snapshot.source && !snapshots.empty()) newest.push_back(snapshots.rbegin()->second);
+  }
+  std::vector<std::vector<SnapshotInfo>> all;
+  for (const SnapshotInfo& other : newest) {
+    const Bytes top = normalPath(other.location);
+    if (!pathWithin(top, own_top) && !pathWithin(own_top, top) && !is_same_tree(other)) continue;
     std::vector<SnapshotInfo> later;
-    for (const auto& [sequence, info] : snapshots) {
-      if (info.time() > snapshot.time() && info.location == location) later.push_back(info);
+    for (const auto& [sequence, info] : by_source_[other.source]) {
+      if (info.time() > snapshot.time() && info.location == other.location) later.push_back(info);
     }
     if (!later.empty()) all.push_back(std::move(later));
   }

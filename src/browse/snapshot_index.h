@@ -36,7 +36,9 @@ class SnapshotIndex {
   // The later snapshots of the same source, the oldest first.
   std::vector<SnapshotInfo> after(const SnapshotInfo& snapshot);
   // The same for each other source that has some, and whose root is that of the snapshot, above it or below it.
-  std::vector<std::vector<SnapshotInfo>> afterInOtherSources(const SnapshotInfo& snapshot);
+  // Of one at another path, `is_same_tree` is asked with its newest.
+  std::vector<std::vector<SnapshotInfo>> afterInOtherSources(
+      const SnapshotInfo& snapshot, const std::function<bool(const SnapshotInfo&)>& is_same_tree);
 
  private:
   void refresh();

@@ -181,6 +181,7 @@ Exit backUp(Session& session, Options options) {
   BackupParameters& parameters = options.parameters;
   session.detailed_exit = options.detailed_exit;
   parameters.configuration = session.options;
+  if (!session.config_file.empty()) parameters.configuration["config"] = {session.configurationPlace()};
   parameters.typed_excludes = session.typed_options["exclude"];
   parameters.started = wallClock();
   parameters.rescan_seconds = parsePeriod(options.rescan_every);

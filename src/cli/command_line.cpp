@@ -216,6 +216,8 @@ std::vector<const ConfiguredSource*> CommandLine::turnsOfForget(const std::vecto
   if (!given("--all-sources").empty()) {
     fail(Fault::kUsage, "--all-sources would overrule the retention of each [[source]] in {}", session_.config_file);
   }
+  if (typed.empty() && sources.size() > 1 && isInForce(command_->get_option("--force")))
+    fail(Fault::kUsage, "--force is for one source, and {} has several: give --source", session_.config_file);
   return sourcesMatching(sources, session_.sourceToRemoveFrom(typed), /*may_be_path=*/false);
 }
 

@@ -1,5 +1,8 @@
 #include "upkeep/copy/copy.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <filesystem>
 
 #include "base/location.h"
@@ -48,15 +51,41 @@ std::unique_ptr<Store> openOwnNotes(Session& session) {
   return takesCopyNotes(*notes) ? std::move(notes) : nullptr;
 }
 
+// As a mount point does without its disk: the way ends at an empty directory that is no mount, or at a dead link.
+bool mayBeUnmounted(const std::string& place) {
+  const Location location = parseLocation(place);
+  if (!location.isPath()) return false;
+  std::filesystem::path path = location.absolute();
+  std::error_code unknown;
+  while (path.has_relative_path() && !std::filesystem::exists(std::filesystem::symlink_status(path, unknown)))
+    path = path.parent_path();
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), 0, 0, &status) != 0) return true;
+  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 && std::filesystem::is_empty(path, unknown);
+}
+
+// Releases before 0.4.0 noted no copies, and only they wrote no revision.
+bool hasSnapshotOfOlderRelease(Repository& origin) {
+  const std::vector<SnapshotInfo> all = origin.snapshots([](const Error& /*damage*/) {});
+  bool older = false;
+  const auto read = [&] { older = !all.empty() && origin.load(all.front()).facts.revision == 0; };
+  tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, read); });
+  return older;
+}
+
 void requireNoEarlierCopy(Repository& origin, Store* own_notes, const std::string& place) {
   const char* remedy = "is its disk mounted? For a new copy there, first run `sheaf init` on it";
   if (hasCopiedTo(origin, origin.store(), place) || (own_notes != nullptr && hasCopiedTo(origin, *own_notes, place)))
     fail(Fault::kFailed, "{} has held a copy, and holds none now: {}", place, remedy);
-  if (own_notes == nullptr && !takesCopyNotes(origin.store())) {
+  const bool origin_notes = takesCopyNotes(origin.store());
+  if (own_notes == nullptr && !origin_notes) {
     fail(Fault::kFailed,
          "{} holds no copy, and neither the origin nor this account's cache can note whether it did: {}", place,
          remedy);
   }
+  // A cache may have been emptied.
+  if (mayBeUnmounted(place) && (!origin_notes || hasSnapshotOfOlderRelease(origin)))
+    fail(Fault::kFailed, "{} holds no copy, and the origin cannot tell whether it did: {}", place, remedy);
 }
 
 RepositoryAccess openDestination(Session& session, const Options& options) {

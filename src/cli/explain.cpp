@@ -7,6 +7,7 @@
 #include "browse/file_reader.h"
 #include "browse/skipped.h"
 #include "cli/browsing.h"
+#include "cli/source_roots.h"
 #include "exclude/exclude.h"
 
 namespace sheaf {
@@ -141,16 +142,18 @@ struct LastSeen {
   bool is_directory = false;
 };
 
-std::optional<LastSeen> lastToHave(Repository& repository, const std::vector<SnapshotInfo>& snapshots, ByteView path) {
+std::optional<LastSeen> lastToHave(Repository& repository, const std::vector<SnapshotInfo>& snapshots,
+                                   const SourceRoots& roots) {
   constexpr size_t kAtOnce = 32;
   SegmentCache cache(repository.store(), repository.sealer());
   std::optional<LastSeen> last;
   parallelFor(snapshots.size(), kAtOnce, [&](size_t age) {
     const SnapshotInfo& info = snapshots[snapshots.size() - 1 - age];
     const auto isOutdone = [&] { return last && last->info.sequence > info.sequence; };
-    if (isOutdone()) return;
+    const std::optional<Bytes> path = roots.pathIn(info);
+    if (!path || isOutdone()) return;
     const bool read = tolerate(Fault::kDamaged, [&] {
-      const std::optional<SnapshotEntry> entry = SnapshotReader(cache, repository.load(info)).find(path);
+      const std::optional<SnapshotEntry> entry = SnapshotReader(cache, repository.load(info)).find(*path);
       if (entry && !isOutdone()) last = {info, entry->isDirectory()};
     });
     if (!read) warn(fmt::format("snapshot {} is damaged, so nothing tells whether it has the path", info.id));
@@ -158,14 +161,32 @@ std::optional<LastSeen> lastToHave(Repository& repository, const std::vector<Sna
   return last;
 }
 
-Explanation explainIn(Session& session, const ChosenPath& chosen, const ExplainOptions& options) {
-  const auto& [latest, path] = chosen;
+Explanation withLastSeen(Explanation explanation, const std::optional<LastSeen>& seen) {
+  if (!seen) return explanation;
+  explanation.text +=
+      fmt::format(". The last snapshot that has it is {}, of {}", seen->info.id, formatTime(seen->info.time()));
+  explanation.details["last_snapshot"] = seen->info.id;
+  return explanation;
+}
+
+Explanation explainIn(Session& session, const SnapshotInfo& latest, const ExplainOptions& options) {
+  std::vector<SnapshotInfo> all;
+  const auto readRoots = [&] {
+    if (all.empty()) all = snapshotsOf(session, latest.source, {}, [](const Error& error) { warn(error.what()); });
+    return SourceRoots(session.repository(), all, options.path);
+  };
+  const bool is_plain = !isAbsolute(options.path) || belowSource(latest, options.path);
+  const std::optional<Bytes> path = is_plain ? pathIn(latest, options.path) : readRoots().pathIn(latest);
+  if (!path) {
+    return withLastSeen({"outside", "is NOT backed up: its source no longer holds it"},
+                        lastToHave(session.repository(), all, readRoots()));
+  }
   OpenSnapshot open(session.repository(), latest);
   const Rules rules(open.reader.snapshot());
-  const Way way = follow(open.reader, rules.compiled, path);
+  const Way way = follow(open.reader, rules.compiled, *path);
   if (way.missing.empty()) return explainPresent(open.reader, way);
-  const auto all = snapshotsOf(session, latest.source, {}, [](const Error& error) { warn(error.what()); });
-  const std::optional<LastSeen> seen = lastToHave(session.repository(), all, path);
+  const SourceRoots roots = readRoots();
+  const std::optional<LastSeen> seen = lastToHave(session.repository(), all, roots);
   const auto holds = [&](const SnapshotInfo& info) { return belowSource(info, options.path).has_value(); };
   if (options.path.starts_with('/') && way.path.empty() && !seen && std::ranges::none_of(all, holds)) {
     return {"outside", "is NOT backed up: it lies in no source"};
@@ -177,20 +198,13 @@ Explanation explainIn(Session& session, const ChosenPath& chosen, const ExplainO
              "is NOT backed up, if it exists: the tree did not hold still, so what moved may be missing",
              {{"reason", "unproved"}}};
   }
-  if (const SnapshotInfo* last = seen ? &seen->info : nullptr) {
-    if (!found) found = {"deleted", "has been deleted or moved"};
-    found->text += fmt::format(". The last snapshot that has it is {}, of {}", last->id, formatTime(last->time()));
-    found->details["last_snapshot"] = last->id;
-  }
-  return found.value_or(
-      Explanation{"unknown", fmt::format("is in no snapshot: {} held no {} at that time, so it is newer or mistyped",
-                                         shownPath(way.path), shownPath(way.missing))});
+  if (found || seen) return withLastSeen(found.value_or(Explanation{"deleted", "has been deleted or moved"}), seen);
+  return {"unknown", fmt::format("is in no snapshot: {} held no {} at that time, so it is newer or mistyped",
+                                 shownPath(way.path), shownPath(way.missing))};
 }
 
-Exit explain(Session& session, const ExplainOptions& options) {
-  const ChosenPath chosen = SnapshotChoice{"latest", options.source}.find(session, options.path);
-  const SnapshotInfo& latest = chosen.snapshot;
-  const Explanation explanation = explainIn(session, chosen, options);
+void print(const Session& session, const ExplainOptions& options, const SnapshotInfo& latest,
+           const Explanation& explanation) {
   if (session.json) {
     Json line{{"type", "explanation"}, {"state", explanation.state}};
     setBytes(line, "path", options.path);
@@ -202,6 +216,19 @@ Exit explain(Session& session, const ExplainOptions& options) {
     writeOutput(fmt::format("{} {}.\nThe latest snapshot of {} is {}, of {}.\n", shownPath(options.path),
                             explanation.text, latest.source, latest.id, formatTime(latest.time())));
   }
+}
+
+// A relative path may be of any source. Each that knows something of it answers, or else all do.
+Exit explain(Session& session, const ExplainOptions& options) {
+  const bool of_any = !isAbsolute(options.path) && session.isAmbiguous("latest", options.source);
+  std::vector<std::pair<SnapshotInfo, Explanation>> answers;
+  for (const std::string& source : of_any ? session.sourceNames() : std::set{options.source}) {
+    const SnapshotInfo latest = SnapshotChoice{"latest", source}.findWhole(session, options.path);
+    answers.emplace_back(latest, explainIn(session, latest, options));
+  }
+  const auto knowsNothing = [](const auto& answer) { return answer.second.state == "unknown"; };
+  if (!std::ranges::all_of(answers, knowsNothing)) std::erase_if(answers, knowsNothing);
+  for (const auto& [latest, explanation] : answers) print(session, options, latest, explanation);
   return Exit::kComplete;
 }
 

@@ -12,6 +12,7 @@
 #include "browse/snapshot_diff.h"
 #include "cli/browsing.h"
 #include "cli/criteria.h"
+#include "cli/source_roots.h"
 
 namespace sheaf {
 namespace {
@@ -99,6 +100,7 @@ struct Losses {
 
   const FindOptions& options;
   const SnapshotInfo& last;
+  const Bytes& root;  // as a common path
   const Bytes& top;
   LaterPaths& later;
   std::atomic<bool> has_top = false;
@@ -119,8 +121,9 @@ class LostFinder final : public Finder {
 
   void take(const Bytes& path, const SnapshotEntry& entry) {
     if (path == losses_.top) losses_.has_top = true;
-    losses_.later.noteLost(path);
-    if (!Finder::wants(entry) || later_.has(path)) return;
+    const Bytes common = joinPath(losses_.root, path);
+    losses_.later.noteLost(common);
+    if (!Finder::wants(entry) || later_.has(common)) return;
     std::unique_lock lock(losses_.mutex);
     if (losses_.held.size() < Losses::kMostSorted) return void(losses_.held.emplace_back(path, entry));
     lock.unlock();
@@ -139,16 +142,19 @@ class LostFinder final : public Finder {
 // `snapshots` are one source's. Only the latest is read in full, and of each other what the next has lost.
 void findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, const FindOptions& options) {
   OpenSnapshot latest(session.repository(), snapshots.back());
-  const Bytes top = pathThroughTime(snapshots, options.path);
-  if (!options.deleted && latest.reader.find(top)) {
-    scanEntries(latest.origin(session), latest.reader, top,
+  const SourceRoots roots(session.repository(), snapshots, options.path);
+  if (const auto top = roots.topIn(snapshots.back()); !options.deleted && top && latest.reader.find(*top)) {
+    scanEntries(latest.origin(session), latest.reader, *top,
                 [&] { return std::make_unique<LatestFinder>(options, snapshots.back()); });
   }
-  LaterPaths later(latest.reader.snapshot());
+  LaterPaths later(latest.reader.snapshot(), roots.rootOf(snapshots.back()));
   for (const SnapshotInfo& info : snapshots | std::views::reverse | std::views::drop(1)) {
+    if (!roots.topIn(info)) continue;
+    const Bytes top = roots.topIn(info).value();
+    const Bytes root = roots.rootOf(info);
     SnapshotReader reader(latest.cache, session.repository().load(info));
     latest.copy.add(reader.snapshot());
-    Losses losses{options, info, top, later};
+    Losses losses{options, info, root, top, later};
     scanLostEntries(latest.origin(session), latest.cache, reader.snapshot(), later.earliest(), top,
                     [&](SegmentCache& cache) { return std::make_unique<LostFinder>(losses, cache); });
     LostFinder own(losses, latest.cache);
@@ -160,7 +166,7 @@ void findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, 
     std::ranges::sort(losses.held, {}, &decltype(losses.held)::value_type::first);
     for (const auto& [path, entry] : losses.held) own.print(path, entry);
     own.finish();
-    later.add(reader.snapshot());
+    later.add(reader.snapshot(), root);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "cli/snapshot_output.h"
+#include "cli/source_name.h"
 #include "cli/upkeep_run.h"
 #include "upkeep/writing.h"
 
@@ -77,7 +78,24 @@ void print(const Session& session, const ForgetReport& report, bool dry_run) {
   } else {
     fmt::print("Snapshots {}: {}.\n", dry_run ? "that would be forgotten" : "forgotten", forgotten);
   }
+  for (const SnapshotInfo& newest : report.accepted_falls)
+    warn(fmt::format("the fall of {} to {} files is accepted", newest.source, newest.files));
   for (const std::string& problem : report.problems) warn(problem);
+}
+
+// The names that were typed for this configuration's backups of its source. Their location alone could be another
+// machine's, or that of a backup by hand which has a retention of its own.
+std::set<std::string> typedNames(Session& session) {
+  Repository& repository = session.repository();
+  const std::string location = resolvedLocation(session.configured_source);
+  std::set<std::string> names;
+  for (const std::string& name : session.sourceNames()) {
+    const SnapshotInfo newest = repository.findSnapshot("latest", name);
+    if (newest.location != location) continue;
+    if (repository.load(newest).facts.configuration["config"] == std::vector{session.configurationPlace()})
+      names.insert(name);
+  }
+  return names;
 }
 
 std::string chosenSource(Session& session, const Options& options) {
@@ -87,6 +105,7 @@ std::string chosenSource(Session& session, const Options& options) {
   if (options.all_sources || forget.policy == RetentionPolicy{}) return "";
   std::string name = session.configuredSourceName();
   if (name.empty() || !session.configured_name.empty() || session.sourceNames().contains(name)) return name;
+  if (const std::set<std::string> typed = typedNames(session); typed.size() == 1) return *typed.begin();
   fail(Fault::kNotFound,
        "there is no snapshot of {} under its default name. If its backups have a --name, set `name` under [backup]",
        session.configured_source);

@@ -10,9 +10,9 @@
 #include "cli/command_line.h"
 #include "cli/help.h"
 #include "cli/output.h"
+#include "cli/source_order.h"
 #include "runner/backup_run.h"
 #include "runner/stopping.h"
-#include "upkeep/scratch.h"
 
 namespace sheaf {
 namespace {
@@ -81,27 +81,6 @@ Exit worseOf(Exit one, Exit other) {
   constexpr std::array kOrder{
       Exit::kComplete, Exit::kPartialWithoutErrors, Exit::kPartial, Exit::kIncomplete, Exit::kUsage, Exit::kFailed};
   return *std::max(std::ranges::find(kOrder, one), std::ranges::find(kOrder, other));
-}
-
-// A source that has no whole snapshot yet, owes work or has an open run may take all of the night. So the others go
-// before it.
-std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
-                                                    const std::vector<const ConfiguredSource*>& sources) {
-  std::vector<const ConfiguredSource*> quick;
-  std::vector<const ConfiguredSource*> slow;
-  Repository& repository = session.repository();
-  for (const ConfiguredSource* source : sources) {
-    std::optional<SnapshotInfo> head;
-    try {
-      Workspace workspace = workspaceOf(repository);
-      const std::optional<Run> run = findRun(workspace, backupRunName(source->name));
-      if (!run || !run->live()) head = repository.head(source->name);
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the source's own turn tells it
-    }
-    (head && head->verdict != Verdict::kIncomplete ? quick : slow).push_back(source);
-  }
-  quick.insert(quick.end(), slow.begin(), slow.end());
-  return quick;
 }
 
 // One source's failure holds up no other. An interrupt or --stop-at ends them all.

@@ -29,12 +29,13 @@ std::set<std::string> configuredSources(const Session& session) {
 // Asked on the web server's threads.
 class LiveMetrics : public prometheus::Collectable {
  public:
-  explicit LiveMetrics(Session& session) : access_(session.access()), expected_(configuredSources(session)) {}
+  explicit LiveMetrics(Session& session)
+      : access_(session.access()), typed_ledger_(session.ledger), expected_(configuredSources(session)) {}
 
   std::vector<prometheus::MetricFamily> Collect() const override {
     std::vector<prometheus::MetricFamily> families;
     try {
-      runFibers([&] { families = collectMetrics([&] { return access_; }, expected_, warn); });
+      runFibers([&] { families = collectMetrics([&] { return open(); }, expected_, warn); });
     } catch (const std::exception& error) {
       warn(error.what());
     }
@@ -42,7 +43,14 @@ class LiveMetrics : public prometheus::Collectable {
   }
 
  private:
+  RepositoryAccess open() const {
+    RepositoryAccess access = refreshAccess(access_);
+    if (!typed_ledger_.empty()) access.ledger = typed_ledger_;
+    return access;
+  }
+
   RepositoryAccess access_;
+  std::string typed_ledger_;
   std::set<std::string> expected_;
 };
 

@@ -2,23 +2,54 @@
 
 #include <filesystem>
 
+#include "backup/saved_rules.h"
 #include "backup/state.h"
 #include "cli/browsing.h"
 #include "cli/source_name.h"
+#include "exclude/exclude.h"
 #include "runner/own_directories.h"
 #include "source/view.h"
+#include "upkeep/copy/copy.h"
 
 namespace sheaf {
 namespace {
 
-bool haveSameRoot(const Snapshot& one, const Snapshot& other) {
-  const Bytes first = decode<BackupResume>(one.resume).identity;
-  const Bytes second = decode<BackupResume>(other.resume).identity;
-  return first == second || areSnapshotsOfOneTree(first, second);
-}
+class RunsOfBackups final : public SavedRuns {
+ public:
+  explicit RunsOfBackups(Store& store) : store_(store) {}
+
+  bool haveSameRoot(const Snapshot& one, const Snapshot& other) override {
+    const Bytes first = decode<BackupResume>(one.resume).identity;
+    const Bytes second = decode<BackupResume>(other.resume).identity;
+    return first == second || areSnapshotsOfOneTree(first, second);
+  }
+
+  bool crossesMounts(const Snapshot& snapshot) override { return rulesOf(snapshot).cross_mounts; }
+
+  bool leavesOut(SnapshotReader& snapshot, const Place& place, FileType type) override {
+    const SavedRules saved = rulesOf(snapshot.snapshot());
+    if (saved.exclude_caches && snapshot.lookUp(place.parent, kCacheTagName)) return true;
+    const std::vector<Bytes> patterns = saved.allPatterns();
+    const ExcludeRules& rules = compiled_.try_emplace(patterns, patterns).first->second;
+    Bytes state = rules.rootState();
+    const Bytes path = rules.dependsOnPath() ? snapshot.pathOf(place.parent) : "";
+    for (const ByteView name : splitPath(path)) state = rules.descend(state, name);
+    return rules.match(state, place.name, type == FileType::kDirectory).has_value();
+  }
+
+  std::optional<uint64_t> firstSequence(const Snapshot& snapshot) override {
+    if (const auto known = sequences_.find(snapshot.info.id); known != sequences_.end()) return known->second;
+    const std::optional<uint64_t> sequence = firstSequenceOf(store_, snapshot);
+    return sequences_[snapshot.info.id] = sequence;
+  }
+
+ private:
+  Store& store_;
+  std::map<std::vector<Bytes>, ExcludeRules> compiled_;
+  std::map<std::string, std::optional<uint64_t>> sequences_;
+};
 
 Exit mount(Session& session, MountOptions options) {
-  options.same_root = haveSameRoot;
   Repository& repository = session.repository();
   std::error_code ignored;
   if (!std::filesystem::is_directory(options.directory, ignored)) {
@@ -31,7 +62,8 @@ Exit mount(Session& session, MountOptions options) {
   }
   options.source = session.sourceNamed(options.source);
   options.format_time = [](Time time) { return formatTime(time); };
-  serveSnapshots(repository, options, [&] {
+  RunsOfBackups runs(repository.store());
+  serveSnapshots(repository, options, runs, [&] {
     if (session.json) {
       Json line{{"type", "mounted"}, {"shared", options.shared}};
       setBytes(line, "directory", options.directory);

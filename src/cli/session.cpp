@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/location.h"
+#include "base/process.h"
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/source_name.h"
@@ -66,6 +67,17 @@ std::set<std::string> Session::sourceNames() {
     if (!listed.forgotten()) names.insert(listed.source);
   }
   return names;
+}
+
+std::set<std::string> Session::sourcesInUse() {
+  const std::set<std::string> all = sourceNames();
+  std::set<std::string> listed = all;
+  std::erase_if(listed, [&](const std::string& name) { return !configured_paths.contains(name); });
+  return listed.empty() ? all : listed;
+}
+
+std::string Session::configurationPlace() const {
+  return fmt::format("{}:{}", hostName(), std::filesystem::absolute(config_file).lexically_normal().string());
 }
 
 std::string Session::sourceAt(const std::string& location) {

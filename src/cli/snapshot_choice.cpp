@@ -11,6 +11,7 @@
 #include "cli/browsing.h"
 #include "cli/criteria.h"
 #include "cli/output.h"
+#include "cli/source_roots.h"
 
 namespace sheaf {
 namespace {
@@ -23,8 +24,6 @@ bool isIdOrLatest(ByteView text) { return text == "latest" || text.find_first_no
 bool isDate(ByteView text) {
   return text.size() >= kDateBytes && text.find_first_not_of("0123456789") == 4 && text[4] == '-' && text[7] == '-';
 }
-
-bool isAbsolute(ByteView typed) { return typed.starts_with('/') || typed.starts_with("simfs://"); }
 
 // A time of day has colons too, so after a date only ":/" starts a path.
 std::pair<std::string, Bytes> splitName(const std::string& name) {
@@ -89,7 +88,11 @@ SnapshotInfo findIn(Session& session, const std::string& which, const std::strin
 // As pathIn(), also by the places that the source has had at other times.
 Bytes pathInSource(Session& session, const SnapshotInfo& snapshot, ByteView typed, ByteView top = {}) {
   if (!isAbsolute(typed) || belowSource(snapshot, typed)) return pathIn(snapshot, typed, top);
-  return pathThroughTime(snapshotsOf(session, snapshot.source, {}, [](const Error& /*damage*/) {}), typed, top);
+  const auto all = snapshotsOf(session, snapshot.source, {}, [](const Error& /*damage*/) {});
+  const std::optional<Bytes> path = SourceRoots(session.repository(), all, typed, top).pathIn(snapshot);
+  if (path) return *path;
+  fail(Fault::kNotFound, "{} lies outside of snapshot {}, which is of {}", shownPath(typed), snapshot.id,
+       shownPath(snapshot.location));
 }
 
 bool hasEntries(SnapshotReader& snapshot, ObjectId directory) {
@@ -138,6 +141,8 @@ SnapshotInfo findAmong(Session& session, const std::string& which, const std::se
 
 }  // namespace
 
+bool isAbsolute(ByteView typed) { return typed.starts_with('/') || typed.starts_with("simfs://"); }
+
 bool looksLikeSnapshot(const std::string& text) {
   return isIdOrLatest(text) || (isDate(text) && !std::filesystem::exists(text));
 }
@@ -160,13 +165,6 @@ std::optional<Bytes> belowSource(const SnapshotInfo& snapshot, ByteView typed) {
 Bytes pathIn(const SnapshotInfo& snapshot, ByteView typed, ByteView top) {
   const std::optional<Bytes> path = belowSource(snapshot, typed);
   return path ? *path : normalPath(joinPath(top, typed));
-}
-
-Bytes pathThroughTime(std::span<const SnapshotInfo> snapshots, ByteView typed, ByteView top) {
-  for (const SnapshotInfo& info : snapshots | std::views::reverse) {
-    if (std::optional<Bytes> path = belowSource(info, typed)) return std::move(*path);
-  }
-  return normalPath(joinPath(top, typed));
 }
 
 std::vector<SnapshotInfo> snapshotsOf(Session& session, const std::string& source, ByteView typed,

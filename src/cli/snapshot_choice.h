@@ -2,11 +2,12 @@
 
 // Snapshots and paths as users name them.
 
-#include <span>
-
 #include "cli/command.h"
 
 namespace sheaf {
+
+// Whether a path names its source too.
+bool isAbsolute(ByteView typed);
 
 struct ChosenPath {
   SnapshotInfo snapshot;
@@ -37,9 +38,6 @@ bool looksLikeSnapshot(const std::string& text);
 std::optional<Bytes> belowSource(const SnapshotInfo& snapshot, ByteView typed);
 // That, or else `typed` as a path from `top`.
 Bytes pathIn(const SnapshotInfo& snapshot, ByteView typed, ByteView top = {});
-// The same for all of one source's snapshots, the oldest first. A source may have lain in several places, and the path
-// is taken as the newest that holds it has it.
-Bytes pathThroughTime(std::span<const SnapshotInfo> snapshots, ByteView typed, ByteView top = {});
 // The snapshots of the source of that name or location. Without one, of the sources that hold `typed`, or else all.
 // They are in the order of their sources, and then the oldest first.
 std::vector<SnapshotInfo> snapshotsOf(Session& session, const std::string& source, ByteView typed,

@@ -3,6 +3,7 @@
 #include "base/fiber.h"
 #include "browse/snapshot_diff.h"
 #include "cli/browsing.h"
+#include "cli/source_roots.h"
 #include "repository/contents.h"
 
 namespace sheaf {
@@ -117,11 +118,13 @@ Exit listVersions(Session& session, const VersionsOptions& options) {
     sightings.push_back({info});
     by_source[info.source].push_back(info);
   }
-  std::map<std::string, Bytes> paths;
-  for (const auto& [source, snapshots] : by_source) paths[source] = pathThroughTime(snapshots, path);
+  std::map<std::string, SourceRoots> roots;
+  for (const auto& [source, snapshots] : by_source) roots.try_emplace(source, session.repository(), snapshots, path);
   History history(session.repository());
-  parallelFor(sightings.size(), kSnapshotsAtOnce,
-              [&](size_t i) { history.look(sightings[i], paths.at(sightings[i].info.source)); });
+  parallelFor(sightings.size(), kSnapshotsAtOnce, [&](size_t i) {
+    const SnapshotInfo& info = sightings[i].info;
+    if (const std::optional<Bytes> own = roots.at(info.source).pathIn(info)) history.look(sightings[i], *own);
+  });
   std::erase_if(sightings, [&](const Sighting& sighting) {
     if (!sighting.failure.empty()) leave_out(fmt::format("snapshot {}: {}", sighting.info.id, sighting.failure));
     return !sighting.failure.empty();

@@ -178,6 +178,7 @@ std::vector<prometheus::MetricFamily> collectMetrics(const std::function<Reposit
   attempt("ledger", "", [&] {
     // What a backup demands of it.
     repository.requireOwnLedger();
+    requireRecordedLedger(repository);
     heads = repository.heads();
     open_backups = describeRuns(gauges, {repository.store(), repository.ledger(), repository.sealer()});
     repository.ledger().requireRoom();

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/fiber.h"
@@ -18,8 +19,12 @@ namespace {
 const std::string kPlaces = "places";
 const std::string kBirths = "births";
 
+const std::string kTraits = "traits";
+
 using Places = std::set<std::string>;
 using Births = std::map<std::string, std::string>;  // by place
+
+using Traits = std::map<std::string, std::set<std::string>>;  // by place
 
 // What the known places say of a new one.
 struct Sighting {
@@ -103,18 +108,48 @@ void noteLocation(Repository& repository, const std::string& here, IfNew if_new)
   }
 }
 
+[[noreturn]] void failForCopyAtPath(Repository& repository) {
+  fail(Fault::kFailed,
+       "{} is a copy of the directory that the ledger knows at that path. If it has taken the original's place for "
+       "good, run `sheaf rebuild-ledger`. Otherwise give it a ledger of its own with `sheaf rebuild-ledger "
+       "--ledger NEW`",
+       repository.access().location);
+}
+
+// Any one of these may change: an inode number with the mount, a ctime with a repair. A copy keeps none.
+std::set<std::string> traitsOf(const Location& location) {
+  std::set<std::string> traits;
+  for (const char* name : {"config", "twin/config", "keys", "ledgers"}) {
+    struct stat status{};
+    if (!location.isPath() || ::stat(fmt::format("{}/{}", location.absolute(), name).c_str(), &status) != 0) continue;
+    traits.insert(S_ISDIR(status.st_mode)
+                      ? fmt::format("{} {}", name, status.st_ino)
+                      : fmt::format("{} {}.{}", name, status.st_ctim.tv_sec, status.st_ctim.tv_nsec));
+  }
+  return traits;
+}
+
+// For a filesystem that tells no births.
+void noteTraits(Repository& repository, const std::string& here, IfNew if_new) {
+  const std::set<std::string> traits = traitsOf(parseLocation(repository.access().location));
+  while (!traits.empty()) {
+    const Ledger::Value value = repository.ledger().get(kTraits);
+    auto all = openRecord<Traits>(repository, kTraits, value);
+    std::set<std::string>& known = all[here];
+    const auto isKept = [&](const std::string& trait) { return traits.contains(trait); };
+    if (if_new != IfNew::kAdopt && !known.empty() && std::ranges::none_of(known, isKept)) failForCopyAtPath(repository);
+    if (if_new == IfNew::kPass || std::exchange(known, traits) == traits) return;
+    if (repository.ledger().swap(kTraits, value.version, repository.sealer().seal(kTraits, encode(all)))) return;
+  }
+}
+
 void noteBirth(Repository& repository, const std::string& here, IfNew if_new) {
   const std::string birth = repository.store().birth();
-  while (!birth.empty()) {
+  if (birth.empty()) return noteTraits(repository, here, if_new);
+  for (;;) {
     const Ledger::Value value = repository.ledger().get(kBirths);
     auto births = openRecord<Births>(repository, kBirths, value);
-    if (isAnother(births, here, birth) && if_new != IfNew::kAdopt) {
-      fail(Fault::kFailed,
-           "{} is a copy of the directory that the ledger knows at that path. If it has taken the original's place for "
-           "good, run `sheaf rebuild-ledger`. Otherwise give it a ledger of its own with `sheaf rebuild-ledger "
-           "--ledger NEW`",
-           repository.access().location);
-    }
+    if (isAnother(births, here, birth) && if_new != IfNew::kAdopt) failForCopyAtPath(repository);
     if (if_new == IfNew::kPass || std::exchange(births[here], birth) == birth) return;
     if (repository.ledger().swap(kBirths, value.version, repository.sealer().seal(kBirths, encode(births)))) return;
   }

@@ -3,7 +3,7 @@
 // A copy of a repository names the original's ledger, and must not write to it. So a ledger that lies outside the
 // repository remembers the locations that the store was written through. A new one is the same store only if what is
 // written through it shows at a known one. A directory is also known by its birth, since a copy may be at the same path
-// on another machine or disk.
+// on another machine or disk. Where the filesystem tells none, inode numbers and ctimes stand in.
 
 #include "repository/repository.h"
 

@@ -40,6 +40,7 @@ std::optional<Run> upgrade(Repository& repository, const Config& config) {
   }
   if (!listRunsForCertain(workspace)) rebuildRunNames(workspace);
   writeConfig(repository.store(), upgraded(config));
+  adoptPlace(repository);
   // Not before, since an older release would remove a key and leave its twin.
   for (const char* folder : {"keys/", "ledgers/", "snapshots/"}) {
     for (const std::string& key : listKeys(repository.store(), folder)) {

@@ -64,19 +64,22 @@ TEST(UnreadableObjects, OnlyTheFirstVerdictOnAnObjectTakesLong) {
 }
 
 TEST(UnreadableObjects, AnOverloadOrABadNetworkIsNoDamage) {
-  for (const HttpResponse& answer : {refusal(503, "SlowDown"), refusal(429, "TooManyRequests"), HttpResponse{.unsent = true}, HttpResponse{.cut_after = 100}}) {
+  for (const HttpResponse& answer : {refusal(503, "SlowDown"), refusal(429, "TooManyRequests"),
+                                     HttpResponse{.unsent = true}, HttpResponse{.cut_after = 100}}) {
     EXPECT_FALSE(isDamaged(only("a", answer))) << answer.body;
   }
   for (const HttpResponse& answer : {refusal(502, ""), refusal(504, ""), HttpResponse{}}) {
-    const auto read = [&](size_t, const std::string&, const std::string& range) { return range == "0-0" ? kServed : answer; };
+    const auto read = [&](size_t, const std::string&, const std::string& range) {
+      return range == "0-0" ? kServed : answer;
+    };
     EXPECT_FALSE(damagedAfter(UnreadableObjects({1, read, [](size_t, const std::string&) { return kServed; }})));
   }
 }
 
 TEST(UnreadableObjects, AServerThatTellsNothingOfItsDrivesIsWaitedForForTwoMinutes) {
   for (const char* unknown : {"/minio/", "/minio/admin/"}) {
-    for (const HttpResponse& answer : {refusal(500, "InternalError"), refusal(503, "ServiceUnavailable"), refusal(502, ""),
-                                       kNoQuorum, HttpResponse{}, HttpResponse{.cut_after = 0}}) {
+    for (const HttpResponse& answer : {refusal(500, "InternalError"), refusal(503, "ServiceUnavailable"),
+                                       refusal(502, ""), kNoQuorum, HttpResponse{}, HttpResponse{.cut_after = 0}}) {
       const std::optional<Duration> taken = damagedAfter(over([&](size_t, const std::string& what, uint64_t) {
         if (what.starts_with(unknown)) return refusal(403, "AccessDenied");
         return what == "a" ? answer : kServed;
@@ -94,7 +97,8 @@ TEST(UnreadableObjects, ADriveThatIsAwayIsWaitedForForHalfAnHour) {
     const bool damaged = isDamaged([&](size_t, const std::string& what, uint64_t) {
       if (!began) began = now();
       if (now() - *began >= away) return kServed;
-      if (what.starts_with("/minio/admin/")) return HttpResponse{200, R"({"Disks":[{"state":"ok"},{"state":"offline"}]})"};
+      if (what.starts_with("/minio/admin/"))
+        return HttpResponse{200, R"({"Disks":[{"state":"ok"},{"state":"offline"}]})"};
       return what == "a" ? kNoQuorum : kServed;
     });
     EXPECT_EQ(damaged, away > 30min);

@@ -13,7 +13,7 @@ import pytest
 
 from mounts import Local, needs_root
 from programs import Background, run, wait_until
-from test_through_time import ONE_JOB, change, listing
+from test_through_time import ONE_JOB, change, listing, short_night
 from trees import MIB, allocated, assert_identical, make_rich_tree, write, write_sparse
 
 needs_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs FUSE")
@@ -336,7 +336,7 @@ def readable_by(user, top, paths):
 
 @needs_fuse
 @needs_root
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SHEAF_SEEDS", 3))))
 def test_a_shared_mount_agrees_with_what_the_kernel_allowed(repo, public, mount, seed):
     chance, nights, pins, tree = random.Random(seed), {}, public / "pins", public / "source"
     pins.mkdir(mode=0o700)
@@ -353,8 +353,10 @@ def test_a_shared_mount_agrees_with_what_the_kernel_allowed(repo, public, mount,
             if not (pins / str(inode)).exists():
                 os.link(tree / path, pins / str(inode))
         if night == 3:
-            repo("backup", tree, *ONE_JOB, "--max-ops", 5, "--stop-at", "2s", code=None)
-        nights[repo.backup(tree, *ONE_JOB, "--max-ops", 0)["snapshot"]] = files, readable_by(5001, tree, files)
+            cut = short_night(repo, tree, chance)
+            continue
+        snapshot = repo.backup(tree, *ONE_JOB, "--max-ops", 0, "--max-rate", 0)["snapshot"]
+        nights[snapshot] = files, readable_by(5001, tree, files)
     forgotten = chance.choice(list(nights)[1:-1])
     repo("forget", forgotten)
     del nights[forgotten]
@@ -367,6 +369,11 @@ def test_a_shared_mount_agrees_with_what_the_kernel_allowed(repo, public, mount,
         assert "still" in shown and shown <= open_then
         assert [path for path in shown if files[path] in closed_now] == []
     assert readable_by(5001, ids / newest, present) == open_now
+    # A short night has some files as they were before, so only their ids tell which they are.
+    closed_ids = {line["id"] for line in repo.json("ls", "-R", newest) if present.get(line["path"]) in closed_now}
+    of_cut = {line["path"]: line["id"] for line in repo.json("ls", "-R", cut, code=None) if line["kind"] == "file"}
+    shown = readable_by(5001, ids / cut, of_cut)
+    assert "still" in shown and [path for path in shown if of_cut[path] in closed_ids] == []
 
 
 @needs_fuse

@@ -146,6 +146,8 @@ def test_a_copy_that_only_reads_its_origin_fills_no_mount_point(owned, repo, tre
     if has_cache:
         repo(*command)
         shutil.rmtree(place)
+        assert "is its disk mounted?" in repo(*command, code=1).stderr
+        repo.env["XDG_CACHE_HOME"] = str(tmp_path / "emptied-cache")
     else:
         write(tmp_path / "no-cache", b"")
         repo.env["XDG_CACHE_HOME"] = str(tmp_path / "no-cache")

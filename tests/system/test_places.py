@@ -4,8 +4,9 @@ import shutil
 
 import pytest
 
-from mounts import Local, Overlay, needs_root
+from mounts import Local, Overlay, needs_root, unmount
 from programs import Sheaf, run, wait_until
+from test_format import FIXTURES
 from trees import write
 
 SMALL = ["--jobs", 1, "--walkers", 2]
@@ -80,12 +81,36 @@ def test_a_copy_of_the_files_at_the_same_path_keeps_off_the_ledger(sheaf, tree, 
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, reason="known issue: without birth times, a copy at the same path is not noticed")
 def test_a_copy_at_the_same_path_is_noticed_without_birth_times(owned, tree, tmp_path):
     repo = owned(Sheaf, owned(Overlay, owned(Local, "ext4").path).path / "repo")
     repo("init", "--ledger", tmp_path / "ledger")
     shutil.copytree(repo.path.rename(repo.path.with_name("original")), repo.path)
+    assert "is a copy of the directory" in repo("backup", tree, *SMALL, code=1).stderr
+    repo("rebuild-ledger")
+    run("chmod", "-R", "u+r", repo.path)
+    repo.backup(tree, *SMALL)
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a clone of a disk's blocks is not noticed")
+def test_a_clone_of_the_disk_keeps_off_the_ledger(owned, tree, tmp_path):
+    disk = owned(Local, "ext4", size="32M")
+    repo = owned(Sheaf, disk.path / "repo")
+    repo("init", "--ledger", tmp_path / "ledger")
+    unmount(disk.path)
+    shutil.copy(disk.image.rename(tmp_path / "original"), disk.image)
+    disk.mount()
     repo("backup", tree, *SMALL, code=1)
+
+
+@pytest.mark.parametrize("place", ["disk", "disk/copy", "link/copy"])
+def test_a_copy_that_an_older_release_may_have_made_is_not_made_anew_beneath_a_mount_point(owned, tmp_path, place):
+    origin = owned(Sheaf, shutil.copytree(FIXTURES / "release-0.3.0/repository", tmp_path / "origin"))
+    (tmp_path / "disk").mkdir()
+    (tmp_path / "link").symlink_to("disk/2027")
+    assert "is its disk mounted?" in origin("copy", "--to", tmp_path / place, *SMALL, code=1).stderr
+    assert not list((tmp_path / "disk").iterdir())
+    origin("copy", "--to", tmp_path / "new", *SMALL)
 
 
 def test_a_copy_of_the_files_keeps_off_the_ledger_inside_its_original(repo, tree, tmp_path):

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from mounts import Local, needs_root
+from programs import wait_until
 from trees import MIB, write
 
 FILES, DIRECTORIES = ["a", "b"], ["d", "e", "f"]
@@ -44,30 +45,61 @@ def change(tree, chance, number):
         getattr(os, kind)(tree / chance.choice(files), file)
 
 
-@pytest.mark.parametrize("seed", range(4))
+def short_night(repo, tree, chance, *options):
+    """The id of an incomplete snapshot. The file that this adds is too large for it, and calls may be few too."""
+    calls = itertools.chain([chance.choice([40, 80, 0])], itertools.repeat(0))
+    large = write(tree / "large", os.urandom(32 * MIB))
+
+    def night():
+        caps = ("--max-ops", next(calls), "--max-rate", "1M", "--stop-at", "3s")
+        return repo("backup", tree, *options, *ONE_JOB, *caps, "--json", code=4).summary["snapshot"]
+    snapshot = wait_until(night, "a snapshot")
+    large.unlink()
+    return snapshot
+
+
+def saved_in(repo, snapshot):
+    """Each path with its size, or None for a directory, and its mode."""
+    return {line["path"]: (line["size"] if line["kind"] == "file" else None, line["mode"])
+            for line in repo.json("ls", "-R", snapshot, code=None)}
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SHEAF_SEEDS", 4))))
 def test_searches_through_time_agree_with_whole_listings(repo, tmp_path, seed):
     chance, numbers, nights = random.Random(seed), itertools.count(1), {}
     tree = tmp_path / "mount-0"
     tree.mkdir()
+    short = chance.randrange(1, 7)
     for night in range(8):
         if night == 4:
             tree = tree.rename(tmp_path / "mount-1")
         for _ in range(10 if night else 30):
             change(tree, chance, next(numbers))
-        nights[repo.backup(tree, "--name", "home", *ONE_JOB)["snapshot"]] = listing(tree)
-    for snapshot in chance.sample(list(nights)[1:-1], 2):
+        for path in chance.sample(sorted(listing(tree)), 2):
+            (tree / path).chmod(chance.choice([0o700, 0o750, 0o755]))
+        if night == short:
+            cut = short_night(repo, tree, chance, "--name", "home")
+            nights[cut] = saved_in(repo, cut)
+            continue
+        snapshot = repo.backup(tree, "--name", "home", *ONE_JOB, "--max-ops", 0, "--max-rate", 0)["snapshot"]
+        nights[snapshot] = {path: (data if data is None else len(data), (tree / path).stat().st_mode & 0o7777)
+                            for path, data in listing(tree).items()}
+        assert saved_in(repo, snapshot) == nights[snapshot]
+    for snapshot in chance.sample([each for each in list(nights)[1:-1] if each != cut], 2):
         repo("forget", snapshot)
         del nights[snapshot]
     last = {path: snapshot for snapshot, paths in nights.items() for path in paths}
     present = listing(tree)
 
     for before, after in itertools.pairwise(nights):
-        named = {path for line in repo.json("diff", before, after)[:-1] for path in (line["path"], line.get("from"))}
+        lines = repo.json("diff", before, after, code=None if cut in (before, after) else 0)[:-1]
+        named = {path for line in lines for path in (line["path"], line.get("from"))}
         old, new = nights[before], nights[after]
+        # Of a directory that has moved, come or gone, its own name is enough.
+        moved = {line["path"] for line in lines if line["change"] != "metadata"} | {line.get("from") for line in lines}
         for path in old.keys() | new.keys():
-            # Of a directory that has moved, come or gone, its own name is enough.
-            if old.get(path, "absent") != new.get(path, "absent"):
-                assert named & {path, *map(str, Path(path).parents)} - {"."}, path
+            if old.get(path) != new.get(path):
+                assert path in named or moved & set(map(str, Path(path).parents)) - {"."}, path
 
     shown = [(line["path"], line["snapshot"]) for line in repo.json("find", "--all", tree)]
     assert len(shown) == len(dict(shown)) and all(last[path] == snapshot for path, snapshot in shown)
@@ -77,15 +109,15 @@ def test_searches_through_time_agree_with_whole_listings(repo, tmp_path, seed):
         assert path not in present and any(parent in last for parent in above), path
     least = next(numbers) // 2
     large = {(path, snapshot) for path, snapshot in shown
-             if path not in present and len(nights[snapshot][path] or b"") >= least}
+             if path not in present and (nights[snapshot][path][0] or 0) >= least}
     found = repo.json("find", "--deleted", "--type", "f", "--min-size", least)
     assert {(line["path"], line["snapshot"]) for line in found} == large
 
     for path in chance.sample(sorted(last), min(len(last), 12)):
         versions = [line for line in repo.json("versions", tree / path) if line["change"] != "removed"]
-        sizes = {snapshot: line["size"] for line in versions for snapshot in line["snapshots"]}
-        assert set(sizes) == {snapshot for snapshot in nights if path in nights[snapshot]}, path
-        assert all(nights[each][path] is None or len(nights[each][path]) == size for each, size in sizes.items())
+        told = {snapshot: (line["size"] if line["kind"] == "file" else None, line["mode"])
+                for line in versions for snapshot in line["snapshots"]}
+        assert told == {snapshot: paths[path] for snapshot, paths in nights.items() if path in paths}, path
         answer = repo.json("explain", tree / path)[0]
         expected = ("saved", None) if path in present else ("deleted", last[path])
         assert (answer["state"], answer.get("last_snapshot")) == expected, path
@@ -197,3 +229,25 @@ def test_a_live_diff_takes_the_source_that_the_tree_is(repo, tmp_path):
     for name in ("home", "lab"):
         repo.backup(write(tmp_path / name / name, b"x").parent, *ONE_JOB)
     assert repo.json("diff", "latest", tmp_path / "home")[:-1] == []
+
+
+@pytest.mark.parametrize("roots", [("home", ""), ("", "home")])
+def test_a_root_that_is_widened_or_narrowed_keeps_its_history(repo, tmp_path, roots):
+    data = tmp_path / "data"
+    for name in ("home/ann/gone", "home/ann/stays", "ann/stays"):
+        write(data / name, name.encode())
+    first = repo.backup(data / roots[0], "--name", "data", *ONE_JOB)["snapshot"]
+    (data / "home/ann/gone").unlink()
+    second = repo.backup(data / roots[1], "--name", "data", "--accept-new-filesystem", *ONE_JOB)["snapshot"]
+
+    def snapshots_with(name):
+        return [each for line in repo.json("versions", data / name) if "size" in line for each in line["snapshots"]]
+    assert snapshots_with("home/ann/stays") == [first, second] and snapshots_with("home/ann/gone") == [first]
+    assert snapshots_with("ann/stays") == [second if roots[0] else first]
+    assert repo.json("explain", data / "home/ann/gone")[0]["last_snapshot"] == first
+    assert repo.json("explain", data / "ann/stays")[0]["state"] == ("saved" if roots[0] else "outside")
+    repo("dump", first if roots[0] else second, data / "ann/stays", code=1)
+    lost = {"ann/gone"} if roots[0] else {"home/ann/gone", "ann/stays"}
+    for top in ([], [data]):
+        assert {line["path"] for line in repo.json("find", "--deleted", "--type", "f", *top)} == lost
+    assert len(repo.json("find", "--deleted", data / "home/ann")) == 1

@@ -123,5 +123,20 @@ TEST(Forget, TheNewestCompleteSnapshotStaysEvenIfItIsNamed) {
   });
 }
 
+TEST(Retention, NoRunOfOtherNightsCostsTheNewestCompleteOne) {
+  constexpr std::string_view kVerdicts = "cpuis";
+  for (size_t number = 0; number < 3125; ++number) {
+    std::string nights;
+    for (size_t rest = number; nights.size() < 5; rest /= kVerdicts.size())
+      nights += kVerdicts[rest % kVerdicts.size()];
+    const size_t complete = nights.rfind('c');
+    if (complete == std::string::npos) continue;
+    for (const int64_t step : {kDay, -kDay}) {
+      for (const uint64_t last : {1, 2})
+        ASSERT_EQ(kept(count(Period::kEach, last), nights, step)[complete], 'c') << nights;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sheaf

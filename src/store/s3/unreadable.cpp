@@ -65,7 +65,8 @@ void UnreadableObjects::examine(const std::string& key, uint64_t first, std::opt
     if (!failure || !isWellAfter(now())) return;
     if (!isUndecoded(*failure)) limit = std::max(limit, kPatienceWithoutWord);
     const auto tell = [&] {
-      return fmt::format("the S3 store serves other objects, but keeps failing to read {} ({})", key, describe(*failure));
+      return fmt::format("the S3 store serves other objects, but keeps failing to read {} ({})", key,
+                         describe(*failure));
     };
     if (damaged_.contains(key) || (failures >= kLeastFailures && now() - began >= limit)) {
       damaged_[key] = now();

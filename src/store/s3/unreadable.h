@@ -32,7 +32,8 @@ class UnreadableObjects {
   void examine(const std::string& key, uint64_t first, std::optional<uint64_t> last);
 
  private:
-  std::optional<HttpResponse> failureAtEach(const std::string& key, uint64_t& first, std::optional<uint64_t> last) const;
+  std::optional<HttpResponse> failureAtEach(const std::string& key, uint64_t& first,
+                                            std::optional<uint64_t> last) const;
   Duration patience() const;
   bool isWellAfter(Instant moment);
   bool isWell(size_t endpoint) const;

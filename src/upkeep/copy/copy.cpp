@@ -7,6 +7,7 @@
 #include "engine/merge.h"
 #include "engine/partition.h"
 #include "repository/holds.h"
+#include "repository/sealed_object.h"
 #include "upkeep/copy/state.h"
 #include "upkeep/scratch.h"
 #include "upkeep/store_listing.h"
@@ -130,7 +131,8 @@ class CopyProgram final : public Program {
         const auto manifest = manifests.get(original.id);
         if (!manifest) fail(Fault::kDamaged, "the copy's run has lost its last stage");
         auto snapshot = decode<Snapshot>(*manifest);
-        if (snapshot.facts.first_sequence == 0) snapshot.facts.first_sequence = original.sequence;
+        snapshot.info.sequence = original.sequence;
+        snapshot.facts.first_sequence = firstSequenceOf(origin_.store(), snapshot).value_or(0);
         snapshot.info.sequence = head.sequence + 1;
         destination_.publish(destination_.stageManifest(snapshot, services_.run));
       }
@@ -226,6 +228,15 @@ class CopyProgram final : public Program {
 };
 
 }  // namespace
+
+std::optional<uint64_t> firstSequenceOf(Store& store, const Snapshot& snapshot) {
+  if (snapshot.facts.first_sequence != 0) return snapshot.facts.first_sequence;
+  // A run's timeline is not copied.
+  bool made_here = false;
+  tolerate(Fault::kDamaged,
+           [&] { made_here = !listKeys(store, fmt::format("history/{}/", snapshot.info.id)).empty(); });
+  return made_here ? std::optional(snapshot.info.sequence) : std::nullopt;
+}
 
 std::unique_ptr<Program> makeCopy(Repository& destination, ByteView parameters, Services& services) {
   const auto from = decode<CopyParameters>(parameters);

@@ -1,5 +1,7 @@
 #include "upkeep/forget/forget.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "backup/state.h"
@@ -29,26 +31,44 @@ std::string acceptedPrefix(const SnapshotInfo& info) {
   return fmt::format("{}{:010}", acceptedFolder(info.source), info.sequence);
 }
 
+bool showsFall(const SnapshotInfo& info, const SnapshotInfo& newest, const std::vector<std::string>& accepted) {
+  const bool is_accepted = !accepted.empty() && acceptedPrefix(info) + '~' < accepted.back();
+  return !is_accepted && info.files > kSharpFall * newest.files;
+}
+
+// Whoever accepts one source's fall may know nothing of another's.
+void requireOneFall(Store& store, const std::map<std::string, std::vector<SnapshotInfo>>& by_source) {
+  std::vector<std::string> fallen;
+  for (const auto& [source, infos] : by_source) {
+    const std::vector<std::string> accepted = listKeys(store, acceptedFolder(source));
+    const auto shows = [&, &newest = infos.back()](const SnapshotInfo& info) {
+      return showsFall(info, newest, accepted);
+    };
+    if (std::ranges::any_of(infos, shows)) fallen.push_back(source);
+  }
+  if (fallen.size() < 2) return;
+  fail(Fault::kUsage, "--force is for one source, and the file counts of {} have each had a sharp fall: give --source",
+       fmt::join(fallen, " and "));
+}
+
 // Keeps everything if the policy would drop a snapshot from before a sharp fall.
 void guardAgainstFall(Store& store, std::vector<Decision>& decisions, const ForgetOptions& options,
                       ForgetReport& report) {
   const SnapshotInfo& newest = decisions.back().info;
   const std::vector<std::string> accepted = listKeys(store, acceptedFolder(newest.source));
-  const auto isBeforeFall = [&](const Decision& decision) {
-    const bool is_accepted = !accepted.empty() && acceptedPrefix(decision.info) + '~' < accepted.back();
-    return !is_accepted && decision.info.files > kSharpFall * newest.files;
-  };
+  const auto isBeforeFall = [&](const Decision& decision) { return showsFall(decision.info, newest, accepted); };
   if (options.force) {
     if (options.dry_run || std::ranges::none_of(decisions, isBeforeFall)) return;
     withReserve(store, [&, key = acceptedPrefix(newest) + '-' + randomName()] { store.put(key, {}); });
+    report.accepted_falls.push_back(newest);
     return store.remove(accepted);
   }
   const auto lost = std::ranges::find_if(
       decisions, [&](const Decision& decision) { return decision.reasons.empty() && isBeforeFall(decision); });
   if (lost == decisions.end()) return;
   report.problems.push_back(fmt::format(
-      "the file count of {} has had a sharp fall, from {} in snapshot {} to {} in {}, so none of its snapshots is "
-      "forgotten. If the files are meant to be gone, run this once with --force",
+      "the file count of {0} has had a sharp fall, from {1} in snapshot {2} to {3} in {4}, so none of its snapshots is "
+      "forgotten. If the files are meant to be gone, run this once with --force --source {0}",
       newest.source, lost->info.files, lost->info.id, newest.files, newest.id));
   for (Decision& decision : decisions) {
     if (decision.reasons.empty()) decision.reasons.emplace_back("sharp fall");
@@ -104,6 +124,7 @@ void decideByPolicy(Repository& repository, const std::vector<Listed>& listing,
   }
   if (by_source.empty() && !options.source.empty())
     fail(Fault::kNotFound, "there is no snapshot of {}", options.source);
+  if (options.force) requireOneFall(repository.store(), by_source);
   for (const auto& [source, infos] : by_source) {
     const auto reasons = applyPolicy(options.policy, infos, wallClock());
     std::vector<Decision> decisions;

@@ -26,6 +26,7 @@ struct ForgetReport {
 
   std::vector<Decision> decisions;
   // Each refusal kept all snapshots of one source, and each damaged entry its own.
+  std::vector<SnapshotInfo> accepted_falls;  // the newest of each source whose fall `force` has accepted
   std::vector<std::string> problems;
 };
 

@@ -1,0 +1,98 @@
+"""A shared mount closes what later snapshots cannot show to be open."""
+
+import shutil
+
+import pytest
+
+import test_dump_and_mount
+from mounts import Bound, Local, needs_root
+from programs import run
+from test_dump_and_mount import needs_fuse, reads
+from trees import write
+
+pytestmark = [needs_fuse, needs_root]
+public, mount = test_dump_and_mount.public, test_dump_and_mount.mount
+NAMES = ("unchanged", "closed")
+
+
+def make_open(folder):
+    for name in NAMES:
+        write(folder / name, b"x", 0o644).parent.chmod(0o755)
+    return folder
+
+
+def readable_in(folder):
+    return [name for name in NAMES if reads(5001, folder / name)]
+
+
+@pytest.mark.parametrize("rule", ["--exclude=keys/", "--exclude=/moved/keys", "--exclude-caches"])
+def test_what_is_closed_and_excluded_on_one_day_is_closed(repo, public, mount, rule):
+    source = make_open(public / "source")
+    make_open(make_open(source / "ann") / "keys")
+    first = repo.backup(source)["snapshot"]
+    (source / "ann/keys/unchanged").unlink()
+    (source / "ann/unchanged").unlink()
+    repo.backup(source)
+    write(source / "ann/keys/CACHEDIR.TAG", b"Signature: 8a477f597d28d172789f06886806bc55").parent.chmod(0o700)
+    (source / "ann").rename(source / "moved")
+    repo.backup(source, rule)
+    old = mount("--allow-other") / "ids" / first
+    assert (readable_in(old / "ann"), readable_in(old / "ann/keys")) == (list(NAMES), [])
+
+
+def test_a_copy_that_may_lack_a_night_closes_what_has_gone(repo, public, mount, tmp_path):
+    """Release 0.3.0 copied neither a snapshot's first number nor its run's timeline."""
+    source = make_open(public / "source")
+    first = repo.backup(source)["snapshot"]
+    (source / "closed").unlink()
+    repo.backup(source)
+    shutil.rmtree(repo.path / "history")
+    repo("copy", "--to", tmp_path / "copy")
+    assert readable_in(mount("--allow-other", "-r", tmp_path / "copy") / "ids" / first) == ["unchanged"]
+
+
+def test_a_copy_of_every_night_keeps_a_deleted_file_open(repo, public, mount, tmp_path):
+    source = make_open(public / "source")
+    first = repo.backup(source)["snapshot"]
+    (source / "closed").unlink()
+    repo.backup(source)
+    repo("copy", "--to", tmp_path / "copy")
+    assert readable_in(mount("--allow-other", "-r", tmp_path / "copy") / "ids" / first) == list(NAMES)
+
+
+def test_the_same_tree_at_another_path_counts(public, repo, owned, mount):
+    source = make_open(public / "source")
+    first = repo.backup(source)["snapshot"]
+    (source / "closed").chmod(0o600)
+    (public / "elsewhere").mkdir()
+    owned(Bound, source, public / "elsewhere")
+    repo.backup(public / "elsewhere")
+    assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
+
+
+@pytest.mark.parametrize("crossing_first", [False, True])
+def test_a_source_that_crosses_into_the_mount_counts(public, repo, owned, mount, crossing_first):
+    outer = make_open(public / "source")
+    inner = make_open(owned(Local, "ext4", outer / "inner").path)
+    nights = [(inner,), (outer, "--cross-mounts")][::-1 if crossing_first else 1]
+    first = repo.backup(*nights[0])["snapshot"]
+    (inner / "closed").chmod(0o600)
+    repo.backup(*nights[1])
+    assert readable_in(mount("--allow-other") / "ids" / first / ("inner" if crossing_first else "")) == ["unchanged"]
+
+
+@pytest.mark.parametrize("view_first", [False, True])
+def test_a_view_and_its_live_tree_count_for_each_other(public, repo, owned, mount, view_first):
+    disk = owned(Local, "btrfs", public / "disk").path
+    run("btrfs", "subvolume", "create", disk / "home")
+    home = make_open(disk / "home")
+
+    def night(from_view):
+        if not from_view:
+            return repo.backup(home, "--name", "live")["snapshot"]
+        run("btrfs", "subvolume", "snapshot", "-r", home, disk / "view")
+        return repo.backup(home, "--name", "viewed", "--make-view", f"echo {disk}/view")["snapshot"]
+    first = night(view_first)
+    (home / "closed").chmod(0o600)
+    night(not view_first)
+    assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
