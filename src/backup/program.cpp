@@ -89,6 +89,7 @@ class Backup final : public Program {
       fail(Fault::kUnavailable, "{} is not the filesystem that the run began on: is it mounted here?",
            parameters_.location);
     }
+    source_->expect(parameters_.landmarks);
     return context_.emplace(repository_, closing_.emplace(*source_), services_, parameters_);
   }
 

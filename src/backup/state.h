@@ -45,6 +45,7 @@ struct BackupParameters {
   bool has_deadline = false;
   bool without_source = false;  // only in the jobs of `abort --keep`
   Bytes vantage;                // what the opening command saw (runner/vantage.h)
+  Bytes landmarks;              // Source::landmarks()
 };
 
 // Snapshot::resume. Snapshots store it, so fields may only be appended.

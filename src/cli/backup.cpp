@@ -66,6 +66,7 @@ std::unique_ptr<Source> openSourceOf(BackupParameters& parameters) {
   std::unique_ptr<Source> source =
       openSource({parameters.location, parameters.cross_mounts, parameters.recall, parameters.view});
   parameters.identity = source->info().identity;
+  parameters.landmarks = source->landmarks();
   return source;
 }
 

@@ -136,6 +136,10 @@ class Source {
   }
   // Throws unless a view is still the one that was opened, and unchanged if it is frozen.
   virtual void confirm() {}
+  // Where the identity is weak, what the root looks like now; else empty. After expect() of that, in any process, the
+  // source throws Error(kFailed) rather than take another filesystem behind its mount for deletions.
+  virtual Bytes landmarks() { return {}; }
+  virtual void expect(ByteView /*landmarks*/) {}
   // Null if there is none. A source with a log opens by id.
   virtual ChangeLog* changeLog() = 0;
 

@@ -108,6 +108,14 @@ def test_a_file_whose_status_is_cached_is_read_twice(repo, owned):
     assert b"file" in listed(repo) or len(set(saved(repo, "file"))) == 1
 
 
+@pytest.mark.parametrize("end", [0, 5])
+def test_one_descriptor_that_ends_too_soon_does_not_shorten_a_file(repo, owned, end):
+    mock = owned(Quirky, f"cut-at={end}")
+    write(mock.shown / "file", b"eleven byte")
+    repo.backup(mock.path, *FEW)
+    assert saved(repo, "file") == b"eleven byte"
+
+
 @pytest.mark.xfail(strict=True, reason="known issue: a change that leaves the whole status as it was is not seen")
 def test_a_change_that_leaves_no_trace_in_the_status_is_saved(repo, owned):
     mock = owned(Quirky, "old-pages")

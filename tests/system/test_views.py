@@ -7,6 +7,7 @@ import time
 import pytest
 
 from mounts import Local, needs_root
+from odd_sources import Quirky
 from programs import BIN, run
 from trees import MIB, assert_identical, make_plain_tree, write
 
@@ -66,6 +67,24 @@ def test_a_snapshot_goes_on_from_the_live_tree_but_not_from_another(repo, home):
     assert_holds(repo, view)
     run("btrfs", "subvolume", "create", home.parent / "other")
     assert "not the same" in repo("backup", snapshot(home.parent / "other", "view"), "--name", "home", code=1).stderr
+
+
+def test_the_live_tree_goes_on_from_its_snapshot_but_not_from_that_of_another(repo, home):
+    repo.backup(snapshot(home, "view"), "--name", "home", *FEW)
+    other = home.parent / "other"
+    run("btrfs", "subvolume", "create", other)
+    write(other / "large")
+    assert "not the same" in repo("backup", other, "--name", "home", code=1).stderr
+    write(home / "tree/d3/e0/f3", b"changed")
+    assert repo.backup(home, "--name", "home", *FEW)["bytes_stored"] < 9 * MIB
+    assert_holds(repo, home)
+
+
+def test_a_tree_without_lasting_ids_goes_on_from_its_view(repo, owned):
+    mock = owned(Quirky, "lookup-numbers")
+    write(mock.shown / "file", b"text")
+    repo.backup(mock.path, "--make-view", f"echo {mock.path}", *FEW)
+    assert repo.backup(mock.path, *FEW)["mode"] == "rescan"
 
 
 def interrupt(repo, *arguments):

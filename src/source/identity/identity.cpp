@@ -12,6 +12,16 @@ namespace {
 
 constexpr int kProbeTries = 4;
 
+// A snapshot is named by the filesystem, this mark, its origin, the root's id, kInstanceMark and its instance.
+constexpr ByteView kSnapshotMark("\0snapshot\0", 10);
+
+// The filesystem's name as its snapshots have it. ZFS and NFS show a snapshot's own name as part of the device.
+Bytes nameInSnapshots(const Volume& volume, const Node& root) {
+  Bytes whole = filesystemName(volume, root);
+  if (volume.traits().local || volume.mount().device.starts_with("/dev/")) return whole;
+  return whole.substr(0, std::min({whole.find('@'), whole.find("/.snap"), whole.find("/.zfs/")}));
+}
+
 // The filesystem's name, then the root's id.
 class InodeIdentity : public Identity {
  public:
@@ -39,6 +49,9 @@ class InodeIdentity : public Identity {
 
   Bytes source(const Node& root) const override { return filesystemName(volume_, root) + encodedId(root); }
   Kinship kinship(const Node& root, ByteView earlier) const override {
+    if (earlier.find(kSnapshotMark) != ByteView::npos) {
+      return kinshipAcross(root, earlier.substr(0, earlier.find(kInstanceMark)));
+    }
     const Bytes id = encodedId(root);
     if (!earlier.ends_with(id)) return Kinship::kOther;
     earlier.remove_suffix(id.size());
@@ -49,6 +62,14 @@ class InodeIdentity : public Identity {
   Bytes encodedId(const Node& root) const {
     FileHandle unused;
     return encode(idOf(root, root.status(), "", unused));
+  }
+
+  // Between a live tree and a snapshot, in either order. `other` ends with its root's id.
+  Kinship kinshipAcross(const Node& root, ByteView other) const {
+    // On btrfs a snapshot's root has the inode number and the generation that it had in the live tree.
+    const Bytes id = encode(decode<ObjectId>(encodedId(root)).low);
+    if (volume_.traits().handles == Traits::kBtrfs && !other.ends_with(id)) return Kinship::kOther;
+    return other.starts_with(nameInSnapshots(volume_, root)) ? Kinship::kRenumbered : Kinship::kOther;
   }
 
   const Volume& volume_;
@@ -105,9 +126,6 @@ class FidIdentity : public InodeIdentity {
   Node by_fid_;
 };
 
-// A snapshot is named by the filesystem, this mark, its origin, the root's id, kInstanceMark and its instance.
-constexpr ByteView kSnapshotMark("\0snapshot\0", 10);
-
 // The file handles of two snapshots differ, and on btrfs so does the subvolume.
 class SnapshotIdentity : public InodeIdentity {
  public:
@@ -126,25 +144,15 @@ class SnapshotIdentity : public InodeIdentity {
   }
 
   Bytes source(const Node& root) const override {
-    return name(root) + Bytes(kSnapshotMark) + names_.origin + encodedId(root) + Bytes(kInstanceMark) + names_.instance;
+    return nameInSnapshots(volume_, root) + Bytes(kSnapshotMark) + names_.origin + encodedId(root) +
+           Bytes(kInstanceMark) + names_.instance;
   }
   Kinship kinship(const Node& root, ByteView earlier) const override {
     if (areSnapshotsOfOneTree(earlier, source(root))) return Kinship::kSame;
-    const bool was_live = earlier.find(kSnapshotMark) == ByteView::npos;
-    // On btrfs a snapshot's root has the inode number and the generation that it had in the live tree.
-    const Bytes id = encode(decode<ObjectId>(encodedId(root)).low);
-    if (volume_.traits().handles == Traits::kBtrfs && !earlier.ends_with(id)) return Kinship::kOther;
-    return was_live && earlier.starts_with(name(root)) ? Kinship::kRenumbered : Kinship::kOther;
+    return earlier.find(kSnapshotMark) == ByteView::npos ? kinshipAcross(root, earlier) : Kinship::kOther;
   }
 
  private:
-  // ZFS and NFS show the snapshot's own name as part of the device.
-  Bytes name(const Node& root) const {
-    Bytes whole = filesystemName(volume_, root);
-    if (volume_.traits().local || volume_.mount().device.starts_with("/dev/")) return whole;
-    return whole.substr(0, std::min({whole.find('@'), whole.find("/.snap"), whole.find("/.zfs/")}));
-  }
-
   SnapshotNames names_;
 };
 
@@ -167,7 +175,8 @@ class PathIdentity : public Identity {
   }
   Kinship kinship(const Node& root, ByteView earlier) const override {
     if (root_ == RootKind::kView) return earlier.starts_with(source(root)) ? Kinship::kSame : Kinship::kOther;
-    return kinshipByPlace(volume_, root, earlier, source(root));
+    const bool was_view = earlier == filesystemName(volume_, root) + Bytes(kPathMark);
+    return was_view ? Kinship::kSame : kinshipByPlace(volume_, root, earlier, source(root));
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <system_error>
 
+#include "base/codec.h"
 #include "posix/listing.h"
 
 namespace sheaf::posix {
@@ -17,11 +18,14 @@ bool meansOutage(int error) {
 Connection::Connection(SourceOptions options, const Traits* traits) : options_(std::move(options)), traits_(traits) {
   if (!options_.view.path.empty()) options_.location = options_.view.path;
   bool lacks_all = false;
+  bool removed = false;
   const Outcome outcome = Dispatcher::guarded([&] {
     tree_ = std::make_shared<const Tree>(options_, traits_);
     identity_ = tree_->parts().identity->source(tree_->root().node);
-    if (options_.view.has_entries) lacks_all = isEmpty(tree_->root().node);
+    removed = tree_->parts().traits().local && isRemoved(tree_->root().node);
+    if (options_.view.has_entries && !removed) lacks_all = isEmpty(tree_->root().node);
   });
+  if (removed) fail(Fault::kNotFound, "the directory that is mounted on {} has been deleted", options_.location);
   if (lacks_all)
     fail(Fault::kNotFound, "the view {} is empty, and the source is not: is it mounted?", options_.location);
   if (meansOutage(outcome.error)) failOutage(std::generic_category().message(outcome.error));
@@ -48,10 +52,48 @@ std::shared_ptr<const Tree> Connection::tree() {
 
 void Connection::requireWell(const Tree& tree, Outcome outcome) {
   const Outcome probe = dispatcher_.run([&] { outcome.gone() ? tree.probe() : tree.probeFully(); });
-  if (probe.ok()) return;
+  if (probe.ok()) return requireLandmarks(tree);
   if (is_view_ && probe.error == ENOENT) failView("deleted");
   if (tree_.get() == &tree) tree_.reset();
   failOutage(std::generic_category().message(probe.error));
+}
+
+Bytes Connection::landmarks() {
+  const std::shared_ptr<const Tree> now = tree();
+  Landmarks found;
+  std::ignore = run(*now, [&] { found = Landmarks::of(now->root().node, now->parts().traits()); });
+  return encode(found);
+}
+
+void Connection::expect(ByteView landmarks) {
+  landmarks_ = std::make_shared<const Landmarks>(decode<Landmarks>(landmarks));
+  if (landmarks_->names.empty()) landmarks_.reset();
+}
+
+void Connection::requireLandmarks(const Tree& tree) {
+  const Node& root = tree.root().node;
+  const Traits& traits = tree.parts().traits();
+  for (bool waited = traits.stale_for == 0s; const std::shared_ptr<const Landmarks> expected = landmarks_;
+       waited = true) {
+    std::optional<size_t> found = last_landmark_;
+    Bytes renewed;
+    const Outcome outcome = dispatcher_.run([&] {
+      found = expected->findIn(root, *found);
+      if (!found && expected->wereRemovedFrom(root)) renewed = encode(Landmarks::of(root, traits));
+    });
+    if (!outcome.ok()) failOutage(std::generic_category().message(outcome.error));
+    last_landmark_ = found.value_or(0);
+    if (found) return;
+    if (!renewed.empty()) return expect(renewed);
+    if (waited) {
+      fail(Fault::kFailed,
+           "{} has lost the names that it had when the run began: is its disk mounted, also on its server? Then the "
+           "same command goes on. If it has really been replaced, give the run up with `sheaf abort`",
+           options_.location);
+    }
+    // The root's time may be from before they were removed.
+    sleepFor(traits.stale_for);
+  }
 }
 
 void Connection::confirmView() {

@@ -3,6 +3,7 @@
 // Running calls on a source's mount, and telling the mount's trouble from a file's.
 
 #include "posix/dispatcher.h"
+#include "source/posix/landmarks.h"
 #include "source/posix/tree.h"
 
 namespace sheaf::posix {
@@ -17,6 +18,11 @@ class Connection {
   const Bytes& identity() const { return identity_; }
   // As Source::confirm().
   void confirmView();
+  // As those of Source. What cannot be listed has no landmarks.
+  Bytes landmarks();
+  void expect(ByteView landmarks);
+  // Throws if the root has lost them.
+  void requireLandmarks(const Tree& tree);
   size_t width() const { return dispatcher_.width(); }
 
   bool local() const { return dispatcher_.local(); }
@@ -47,7 +53,9 @@ class Connection {
   std::shared_ptr<const Tree> tree_;  // null during an outage
   Bytes identity_;
   bool is_view_ = false;
-  Bytes uuid_;  // of a btrfs snapshot
+  Bytes uuid_;                                  // of a btrfs snapshot
+  std::shared_ptr<const Landmarks> landmarks_;  // null if none are expected
+  size_t last_landmark_ = 0;
   Dispatcher dispatcher_{false};
 };
 

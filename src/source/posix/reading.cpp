@@ -89,6 +89,31 @@ void bypassCache(const Node& file, Span range, uint64_t size) {
   if (!to_end) ::posix_fadvise(file.fd(), 0, 0, POSIX_FADV_RANDOM);
 }
 
+// After it has lost its server, sshfs can give a descriptor another file's bytes, and its end.
+Node openAgain(const Node& file) {
+  return checked(openQuietly(O_RDONLY, [&](int flags) { return file.reopen(flags); }));
+}
+
+uint64_t findEnd(const Node& file, uint64_t shown) {
+  const auto reaches = [&](uint64_t size) {
+    char last = 0;
+    return size == 0 || file.readAt(size - 1, &last, 1);
+  };
+  // The end is at `low` or beyond, and before `high`.
+  uint64_t low = shown;
+  uint64_t high = low + 1;
+  if (!reaches(low)) high = std::exchange(low, 0);
+  for (; reaches(high); high *= 2) {
+    if (high > kLargestHiddenSize) refuseErrno(EFBIG);
+    low = high;
+  }
+  while (high - low > 1) {
+    const uint64_t middle = low + (high - low) / 2;
+    (reaches(middle) ? low : high) = middle;
+  }
+  return low;
+}
+
 }  // namespace
 
 Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_data) {
@@ -129,10 +154,8 @@ void requireSameContents(const Found& file, uint64_t size, const Contents& conte
   const bool local = file.parts->traits().local;
   const std::vector<Span> spans = local ? dataSpans(file.node, {0, size}) : std::vector<Span>{{0, size}};
   if (!local || spans != contents.spans) {
-    // After it has lost its server, sshfs can give a descriptor another file's bytes.
     Found reopened{.status = file.status, .parts = file.parts};
-    if (!file.parts->traits().known)
-      reopened.node = checked(openQuietly(O_RDONLY, [&](int flags) { return file.node.reopen(flags); }));
+    if (!file.parts->traits().known) reopened.node = openAgain(file.node);
     // Preallocated blocks turn from holes into zeros just by being cached.
     const Contents again = readRange(reopened.node ? reopened : file, size, {0, size}, next_data);
     if (again != contents && withoutZeroBlocks(again) != withoutZeroBlocks(contents)) refuse(Outcome::kBusy);
@@ -151,23 +174,14 @@ void requireSameContents(const Found& file, uint64_t size, const Contents& conte
 }
 
 uint64_t readableSize(const Found& file) {
-  const auto reaches = [&](uint64_t size) {
-    char last = 0;
-    return size == 0 || file.node.readAt(size - 1, &last, 1);
-  };
-  // The end is at `low` or beyond, and before `high`.
-  uint64_t low = file.status.stx_size;
-  uint64_t high = low + 1;
-  if (!reaches(low)) high = std::exchange(low, 0);
-  for (; reaches(high); high *= 2) {
-    if (high > kLargestHiddenSize) refuseErrno(EFBIG);
-    low = high;
-  }
-  while (high - low > 1) {
-    const uint64_t middle = low + (high - low) / 2;
-    (reaches(middle) ? low : high) = middle;
-  }
-  return low;
+  const uint64_t shown = file.status.stx_size;
+  const uint64_t size = findEnd(file.node, shown);
+  if (size == shown) return size;
+  // The kernel has taken that end for the file's, until it fetches the status again.
+  const Node again = openAgain(file.node);
+  again.status(AT_STATX_FORCE_SYNC);
+  if (findEnd(again, shown) != size) refuse(Outcome::kBusy);
+  return size;
 }
 
 }  // namespace sheaf::posix

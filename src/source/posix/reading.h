@@ -12,7 +12,7 @@ Contents readRange(const Found& file, uint64_t size, Span range, uint64_t& next_
 // Reads the whole file again, and refuses unless it is the same.
 void requireSameContents(const Found& file, uint64_t size, const Contents& contents);
 
-// Where reading ends, for a filesystem whose sizes may not be true.
+// Where reading ends, for a filesystem whose sizes may not be true. Only two opens that agree overrule the status.
 uint64_t readableSize(const Found& file);
 
 }  // namespace sheaf::posix

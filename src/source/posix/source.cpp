@@ -50,6 +50,10 @@ class PosixSource : public Source {
   const SourceInfo& info() const override { return info_; }
   Kinship kinship(ByteView identity) const override;
   void confirm() override { connection_.confirmView(); }
+  Bytes landmarks() override { return info_.identity_is_weak && info_.birth.empty() ? connection_.landmarks() : ""; }
+  void expect(ByteView landmarks) override {
+    if (!landmarks.empty()) connection_.expect(landmarks);
+  }
   ChangeLog* changeLog() override { return log_.get(); }
   uint64_t numberOf(ObjectId id) const override { return isForeign(id) ? 0 : first_->parts().identity->numberOf(id); }
   bool isMountPoint(ObjectId id) const override { return isForeign(id) && id == makeId(volumeOf(id), 0, 0); }
@@ -82,6 +86,7 @@ class PosixSource : public Source {
   void outlastCache(const Traits& traits) const {
     if (traits.stale_for > 0s && now() < opened_ + traits.stale_for) sleepFor(opened_ + traits.stale_for - now());
   }
+  void requireLandmarks(const Tree& tree) { connection_.requireLandmarks(tree); }
   // For the outcome of a call on something that a listing has shown.
   Outcome ofListed(Outcome outcome) const {
     return outcome.gone() && info_.trust.frozen() ? Outcome{Outcome::kFailed, ENOENT} : outcome;
@@ -128,6 +133,7 @@ class PosixDirectory : public Directory {
       // The key may have been taken away since the directory was opened.
       if (isLocked(found_.node, found_.status)) refuse(Outcome::kHidden, ENOKEY);
     });
+    if (found_.handle.id == tree_->root().handle.id) source_.requireLandmarks(*tree_);
     if (found_.parts->identity->trust() == Trust::Ids::kByPath) {
       for (DirectoryEntry& entry : page.entries) entry.number = 0;
     }

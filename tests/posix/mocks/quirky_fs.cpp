@@ -8,6 +8,7 @@
 //   whole-seconds   times have no fraction
 //   slow-clock      times are whole seconds, of a clock that is an hour behind
 //   old-pages       times never move, and the kernel keeps a file's pages between opens
+//   cut-at=N        of each file, the first descriptor that is read ends after so many bytes
 //   caseless        a name is found in any case
 //   old-names       the kernel keeps names for an hour, and does not ask whether they are still there
 //   needs-search    a directory without the mode 0100 lists nothing, and its names cannot be looked up
@@ -21,6 +22,7 @@
 #include <fuse.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <chrono>
 #include <cstring>
@@ -36,12 +38,12 @@ namespace {
 using Clock = std::chrono::steady_clock;
 constexpr std::chrono::seconds kSshfsCache{20};
 
-int folder = -1;
+std::string folder;  // a path, so that what is mounted there later shows
 std::set<std::string> quirks;
 
 std::vector<std::string> namesIn(const std::string& path) {
   std::vector<std::string> names;
-  DIR* directory = ::fdopendir(::openat(folder, path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
+  DIR* directory = ::fdopendir(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
   if (directory == nullptr) return names;
   while (const dirent* entry = ::readdir(directory)) names.emplace_back(entry->d_name);
   ::closedir(directory);
@@ -49,7 +51,7 @@ std::vector<std::string> namesIn(const std::string& path) {
 }
 
 std::string below(const char* path) {
-  std::string found = ".";
+  std::string found = folder;
   for (std::string name : std::filesystem::path(path).relative_path()) {
     if (quirks.contains("caseless")) {
       for (const std::string& other : namesIn(found))
@@ -62,7 +64,7 @@ std::string below(const char* path) {
 
 bool isShut(const std::string& directory) {
   struct stat status{};
-  return quirks.contains("needs-search") && ::fstatat(folder, directory.c_str(), &status, 0) == 0 &&
+  return quirks.contains("needs-search") && ::fstatat(AT_FDCWD, directory.c_str(), &status, 0) == 0 &&
          (status.st_mode & S_IXUSR) == 0;
 }
 
@@ -88,7 +90,7 @@ void putCachedStatus(const char* path, struct stat& status) {
 
 int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (isShut(below(std::filesystem::path(path).parent_path().c_str()))) return -EACCES;
-  if (::fstatat(folder, below(path).c_str(), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
+  if (::fstatat(AT_FDCWD, below(path).c_str(), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
   if (quirks.contains("lookup-numbers")) status->st_ctim = status->st_mtim;
   if (quirks.contains("whole-seconds")) status->st_ctim.tv_nsec = status->st_mtim.tv_nsec = 0;
   if (quirks.contains("slow-clock")) status->st_ctim = status->st_mtim = {status->st_mtim.tv_sec - 3600, 0};
@@ -117,14 +119,25 @@ int list(const char* path, void* out, fuse_fill_dir_t add, off_t /*offset*/, fus
 }
 
 int openFile(const char* path, fuse_file_info* file) {
-  const int fd = ::openat(folder, below(path).c_str(), O_RDONLY | O_NOFOLLOW);
-  file->fh = fd;
+  const int fd = ::open(below(path).c_str(), O_RDONLY | O_NOFOLLOW);
+  static std::atomic<uint64_t> openings;
+  file->fh = ++openings << 32 | static_cast<uint32_t>(fd);
   file->direct_io = quirks.contains("empty") || quirks.contains("page") ? 1 : 0;
   file->keep_cache = quirks.contains("old-pages") ? 1 : 0;
   return fd < 0 ? -errno : 0;
 }
 
-int readFile(const char* /*path*/, char* out, size_t size, off_t offset, fuse_file_info* file) {
+off_t endOf(const char* path, uint64_t opening) {
+  static std::mutex mutex;
+  static std::map<std::string, uint64_t> first;
+  const auto cut = quirks.lower_bound("cut-at=");
+  if (cut == quirks.end() || !cut->starts_with("cut-at=")) return INT64_MAX;
+  const std::lock_guard lock(mutex);
+  return first.try_emplace(path, opening).first->second == opening ? std::stol(cut->substr(7)) : INT64_MAX;
+}
+
+int readFile(const char* path, char* out, size_t size, off_t offset, fuse_file_info* file) {
+  size = std::min<size_t>(size, std::max<off_t>(endOf(path, file->fh >> 32) - offset, 0));
   const ssize_t got = ::pread(static_cast<int>(file->fh), out, size, offset);
   return got < 0 ? -errno : static_cast<int>(got);
 }
@@ -133,7 +146,7 @@ int readFile(const char* /*path*/, char* out, size_t size, off_t offset, fuse_fi
 
 int main(int count, char** words) {
   if (count < 3) return 2;
-  folder = ::open(words[1], O_RDONLY | O_DIRECTORY);
+  folder = std::filesystem::canonical(words[1]);
   quirks = {words + 3, words + count};
   fuse_operations operations{};
   operations.init = start;

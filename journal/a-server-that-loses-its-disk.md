@@ -1,0 +1,19 @@
+# A server that lost its disk during a run gave an empty snapshot
+
+**Found by** a tester of sources, on sshfs. The disk was unmounted on the server after the run had begun, or while it was stopped. The snapshot was `complete` and had no file.
+
+**Cause.** Nothing tells such a filesystem from the bare mount point, so the root must keep one of the last snapshot's names. That was asked only when a run was opened.
+
+**Fix.** A run notes up to 100 of its root's names when it opens (`source/posix/landmarks.h`). Every process looks for one of them before it believes that anything is gone, and after each page of the root.
+If none is left, the command fails and the run stays open. A check before the seal would not do: the names would be dropped by then, and with the disk back the same command would publish that.
+
+Users may also rename or remove all that a root has. A mount point cannot change while it is covered, so the two differ: the run goes on if the root's mtime is later than its start, and the filesystem has the size that it had.
+
+**Cost.** On such sources, one more lookup for each name that has gone.
+
+## Two leads of the same kind
+
+- **A bind mount of a directory that had been deleted** could be opened, and then every call looked like an outage, so the backup waited for ever. It is now refused, as a source that does not exist is.
+- **Going from views back to the live tree** was refused as another filesystem, though the other way was known. One rule now serves both (`kinshipAcross`).
+
+**Tests:** `tests/system/test_lost_roots.py`; `test_the_live_tree_goes_on_from_its_snapshot_but_not_from_that_of_another`, `test_a_tree_without_lasting_ids_goes_on_from_its_view`.

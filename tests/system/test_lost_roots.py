@@ -1,0 +1,75 @@
+"""A source whose root is still mounted, and no longer shows what it did."""
+
+import os
+
+import pytest
+
+from mounts import Local, needs_root, unmount
+from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at
+from programs import run
+from trees import write
+
+pytestmark = needs_root
+LONG_AGO = (10**9, 10**9)
+
+
+class Served:
+    """A mock without lasting ids, whose server shows a disk."""
+
+    def __init__(self, folder):
+        self.mock = Quirky(folder, "lookup-numbers")
+        self.path, self.shown, self.disk = self.mock.path, self.mock.shown, folder / "disk"
+        for name in "abc":
+            fill(self.disk / name)
+        os.utime(self.shown, LONG_AGO)
+        self.attach()
+
+    def attach(self):
+        run("mount", "--bind", self.disk, self.shown)
+
+    def detach(self):
+        run("umount", "--lazy", self.shown)
+
+    def stop(self):
+        self.mock.stop()
+        unmount(self.shown)
+
+
+@pytest.mark.parametrize("first, where, killed", [(True, "a", True), (False, "b", False), (False, "b/f1", False)])
+def test_a_disk_that_the_server_loses_during_a_run_is_not_taken_for_deletions(repo, owned, first, where, killed):
+    served = owned(Served)
+    if not first:
+        repo.backup(served.path, *FEW)
+    with held_at(served.disk / where, repo, served.path) as backup:
+        if killed:
+            backup.kill()
+        served.detach()
+    assert killed or "is its disk mounted" in backup.wait(1).stderr
+    assert "is its disk mounted" in repo("backup", served.path, *FEW, code=1).stderr
+    assert len(repo("snapshots", "--json").lines("snapshot")) == (0 if first else 1)
+    served.attach()
+    assert repo.backup(served.path, *FEW)["verdict"] == "complete"
+    assert_restores_as(repo, served.disk)
+
+
+def test_users_may_take_all_of_the_roots_names_away_during_a_run(repo, owned):
+    served = owned(Served)
+    repo.backup(served.path, *FEW)
+    with held_at(served.disk / "b/f1", repo, served.path) as backup:
+        for name in "abc":
+            (served.disk / name).rename(served.disk / name.upper())
+    backup.wait()
+    assert_restores_as(repo, served.disk)
+
+
+def test_a_mount_of_a_directory_that_has_been_deleted_is_refused(repo, owned):
+    disk = owned(Local, "tmpfs").path
+    file, source = write(disk / "origin/file"), disk / "source"
+    source.mkdir()
+    run("mount", "--bind", file.parent, source)
+    repo.backup(source, *FEW)
+    run("rm", "-r", file.parent)
+    try:
+        assert "has been deleted" in repo.start("backup", source, *FEW).wait(1, 60).stderr
+    finally:
+        unmount(source)
