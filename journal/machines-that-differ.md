@@ -31,4 +31,9 @@ crossed mount's server must have the same name on every machine, and a restore's
 its kinds of xattrs, and for root squash. Now each server's mount that the run works in is asked, on a thread that is left behind after 3 s. One that does not answer in
 that time is not compared.
 
+**Owners, and squash on a read-only mount.** A client whose NFSv4 domain is wrong shows all owners as nobody, and its share of a `complete` snapshot had them so. The
+probe for root squash asked for the right to write, which tells nothing on a read-only mount or a root of mode 1777. So the opener now picks up to 16 witnesses among 128 entries
+near the top, with different owners and modes. One whose ctime is the same must have the same owner, and be as readable. That is a sample: a mapping that differs for one user deep in
+the tree is not noticed, and only reading each entry on two machines could notice it.
+
 **Tests.** `test_joiners.py`.

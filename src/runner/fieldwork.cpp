@@ -18,6 +18,7 @@ struct Field {
   bool crosses = false;
   std::vector<Bytes> excludes;
   Bytes vantage;
+  bool writes = false;  // and reads back what it wrote
 
   bool mounted() const { return directory.starts_with('/'); }
   bool hasLowerWork() const {
@@ -33,7 +34,9 @@ Field fieldOf(const BackupParameters& backup) {
   if (backup.without_source) return {};
   return {backup.view.path.empty() ? backup.location : backup.view.path, backup.cross_mounts, backup.excludes};
 }
-Field fieldOf(const RestoreParameters& restore) { return {restore.target.location, /*crosses=*/true}; }
+Field fieldOf(const RestoreParameters& restore) {
+  return {.directory = restore.target.location, .crosses = true, .writes = true};
+}
 Field fieldOf(const VerifyParameters& drill) { return drill.source ? fieldOf(*drill.source) : Field(); }
 Field fieldOf(const SourceDiffParameters& diff) { return fieldOf(diff.source); }
 
@@ -66,22 +69,25 @@ bool isExcluded(const ExcludeRules& rules, const std::filesystem::path& place) {
   return false;
 }
 
-Vantage look(const Field& field, const std::function<bool(ByteView)>& works_in) {
+Vantage look(const Field& field, const std::function<bool(ByteView)>& works_in, const Vantage* opener = nullptr) {
   Vantage vantage = vantageOn(field.directory);
-  if (vantage.mounts.empty()) return vantage;
-  const ExcludeRules rules(field.excludes);
-  std::erase_if(vantage.mounts, [&](const auto& mount) { return isExcluded(rules, mount.first); });
+  if (!vantage.mounts.empty()) {
+    const ExcludeRules rules(field.excludes);
+    std::erase_if(vantage.mounts, [&](const auto& mount) { return isExcluded(rules, mount.first); });
+  }
   for (auto& [place, mount] : vantage.mounts) mount.idle = works_in && !works_in(place);
   if (field.crosses) askLowerMounts(field.directory, vantage);
+  if (!field.writes) hearWitnesses(field.directory, opener, vantage);
   return vantage;
 }
 
 // It asks only the mounts that answered the opener.
 Vantage lookLike(const Vantage& opener, const Field& field) {
-  return look(field, [&](ByteView place) {
+  const auto answered = [&](ByteView place) {
     const auto mount = opener.mounts.find(Bytes(place));
     return mount != opener.mounts.end() && mount->second.access;
-  });
+  };
+  return look(field, answered, &opener);
 }
 
 // Asks before each report, so nothing is acknowledged that was done while a mount was missing.
@@ -159,10 +165,7 @@ class ComparingProgram final : public Program {
 
  private:
   Comparison comparison(const Field& field, bool resumes) const {
-    return {.resumes = resumes,
-            .crosses = field.crosses,
-            .names_root = kind_ != kBackupKind,
-            .writes = kind_ == kRestoreKind};
+    return {.resumes = resumes, .crosses = field.crosses, .names_root = kind_ != kBackupKind, .writes = field.writes};
   }
 
   // A mount may yet come, and other machines do the work meanwhile. Rights do not change.

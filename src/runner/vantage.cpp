@@ -75,9 +75,16 @@ Vantage::Access accessTo(const std::string& path, bool local) {
 
 std::optional<std::string> compareAccess(const Vantage::Filesystem& begun, const Vantage::Filesystem& own) {
   if (!begun.access || !own.access) return std::nullopt;
-  if (begun.access->may_write == true && own.access->may_write == false) {
-    return "the server denies root here the rights that it had where the run began";
+  bool denied = begun.access->may_write == true && own.access->may_write == false;
+  for (const auto& [place, here] : own.witnesses) {
+    const Witness& there = begun.witnesses.at(place);
+    if (here.ctime != there.ctime) continue;
+    denied |= there.readable && !here.readable;
+    if (here.user == there.user && here.group == there.group) continue;
+    return fmt::format("this mount shows the owner {}:{} where the run began on one that shows {}:{}", here.user,
+                       here.group, there.user, there.group);
   }
+  if (denied) return "the server denies this user here the rights that it had where the run began";
   if (!std::ranges::includes(begun.access->unknown_xattrs, own.access->unknown_xattrs)) {
     return "the run began on a mount that shows more xattrs or ACLs than this one";
   }
@@ -168,6 +175,29 @@ void askLowerMounts(const std::string& directory, Vantage& vantage) {
   parallelFor(asked.size(), kAskedAtOnce, [&](size_t i) {
     const auto ask = [path = asked[i].first] { return accessTo(path, /*local=*/false); };
     offload([&] { asked[i].second->access = answerWithin(kPatienceWithMount, ask); });
+  });
+}
+
+void hearWitnesses(const std::string& directory, const Vantage* opener, Vantage& vantage) {
+  struct Hearing {
+    std::string top;
+    Vantage::Filesystem& own;
+    const Vantage::Filesystem* begun;
+  };
+  std::vector<Hearing> hearings{{directory, vantage.root, opener != nullptr ? &opener->root : nullptr}};
+  for (auto& [place, mount] : vantage.mounts) {
+    if (!mount.access) continue;
+    hearings.push_back({directory + '/' + place, mount, opener != nullptr ? &opener->mounts.at(place) : nullptr});
+  }
+  parallelFor(hearings.size(), kAskedAtOnce, [&](size_t i) {
+    const auto& [top, own, begun] = hearings[i];
+    if (own.device != 0) return;
+    const auto hear = [top, picked = begun != nullptr ? std::optional(begun->witnesses) : std::nullopt] {
+      Witnesses heard;
+      std::ignore = posix::Dispatcher::guarded([&] { heard = picked ? lookAgain(top, *picked) : pickWitnesses(top); });
+      return heard;
+    };
+    offload([&] { own.witnesses = answerWithin(kPatienceWithMount, hear).value_or(Witnesses()); });
   });
 }
 

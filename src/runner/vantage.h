@@ -7,7 +7,7 @@
 #include <optional>
 #include <set>
 
-#include "base/bytes.h"
+#include "runner/witnesses.h"
 
 namespace sheaf {
 
@@ -39,6 +39,7 @@ struct Vantage {
     bool read_only = false;
     bool idle = false;  // the run has no work there, so it may go
     std::optional<Access> access;
+    Witnesses witnesses;
   };
 
   Machine machine;
@@ -51,6 +52,9 @@ struct Vantage {
 Vantage vantageOn(const std::string& directory);
 // Sets `access` of the servers' mounts below the root that are not idle, if they answer within seconds.
 void askLowerMounts(const std::string& directory, Vantage& vantage);
+// Sets the witnesses of the servers' mounts that have answered, the root's too: those of `opener`, or without it new
+// ones.
+void hearWitnesses(const std::string& directory, const Vantage* opener, Vantage& vantage);
 
 struct Comparison {
   bool resumes = false;     // this is a command that takes the run up, and not one that joins

@@ -162,18 +162,21 @@ def test_a_process_with_fewer_rights_takes_no_work(repo, owned, command, lacks):
 
 @needs_root
 @pytest.mark.parametrize("crossed", [False, True])
-def test_a_machine_whose_mount_shows_no_xattrs_takes_no_work(repo, owned, tmp_path, crossed):
-    rich, poor = owned(Quirky, "xattrs"), owned(Quirky)
+@pytest.mark.parametrize("quirks, reason", [
+    ([], "more xattrs"), (["xattrs", "nobody"], "the owner 65534"), (["xattrs", "squash"], "denies this user")])
+def test_a_machine_whose_mount_shows_less_takes_no_work(repo, owned, tmp_path, crossed, quirks, reason):
+    rich, poor = owned(Quirky, "xattrs"), owned(Quirky, *quirks)
     poor.stop()
     poor.shown = rich.shown
     poor.mount()
     fill(rich.shown / "a/b/c", 20)
+    (rich.shown / "a/b").chmod(0o700)
     point = tmp_path / "tree/projects"
     point.mkdir(parents=True)
     run("mount", "--bind", rich.path, point)
     try:
         stop_early(repo, "backup", *((point.parent, "--cross-mounts") if crossed else (point,)))
-        assert_turned_away(repo.start("join", *ONE, prefix=machine(f"mount --bind {poor.path} {point}")), "more xattrs")
+        assert_turned_away(repo.start("join", *ONE, prefix=machine(f"mount --bind {poor.path} {point}")), reason)
     finally:
         run("umount", "--lazy", point)
 

@@ -171,5 +171,6 @@ def test_names_in_several_listed_paths_end_as_one_file(repo, tmp_path, others):
     repo.backup(source)
     run("cp", "-a", *(["--no-preserve=links"] if others == "copies" else []), source, out)
     shutil.rmtree(out / "one")
-    repo("restore", "latest", out, "--in-order", write(tmp_path / "order", b"one\ntwo"), "--overwrite", "if-changed", *JOBS)
+    order = write(tmp_path / "order", b"one\ntwo")
+    repo("restore", "latest", out, "--in-order", order, "--overwrite", "if-changed", *JOBS)
     assert_same(source, out)

@@ -12,6 +12,8 @@
 //   old-names       the kernel keeps names for an hour, and does not ask whether they are still there
 //   needs-search    a directory without the mode 0100 lists nothing, and its names cannot be looked up
 //   sshfs           it has that type, and keeps each listing, and each directory's status, for 20 s
+//   nobody          everything belongs to 65534
+//   squash          access(2) grants only what the mode grants to others
 //   from=SERVER:    it is mounted from there
 
 #define FUSE_USE_VERSION 31
@@ -90,6 +92,7 @@ int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (isShut(below(std::filesystem::path(path).parent_path().c_str()))) return -EACCES;
   if (::fstatat(folder, below(path).c_str(), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
   if (quirks.contains("lookup-numbers")) status->st_ctim = status->st_mtim;
+  if (quirks.contains("nobody")) status->st_uid = status->st_gid = 65534;
   if (quirks.contains("whole-seconds")) status->st_ctim.tv_nsec = status->st_mtim.tv_nsec = 0;
   if (quirks.contains("slow-clock")) status->st_ctim = status->st_mtim = {status->st_mtim.tv_sec - 3600, 0};
   if (quirks.contains("old-pages")) status->st_ctim = status->st_mtim = {1, 1};
@@ -99,6 +102,12 @@ int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (quirks.contains("empty")) status->st_size = 0;
   if (quirks.contains("page")) status->st_size = 4096;
   return 0;
+}
+
+int squashedAccess(const char* path, int wanted) {
+  struct stat status{};
+  if (const int error = getStatus(path, &status, nullptr)) return error;
+  return (wanted & ~status.st_mode & S_IRWXO) == 0 ? 0 : -EACCES;
 }
 
 int list(const char* path, void* out, fuse_fill_dir_t add, off_t /*offset*/, fuse_file_info* /*file*/,
@@ -138,6 +147,7 @@ int main(int count, char** words) {
   fuse_operations operations{};
   operations.init = start;
   operations.getattr = getStatus;
+  if (quirks.contains("squash")) operations.access = squashedAccess;
   operations.readdir = list;
   operations.open = openFile;
   operations.read = readFile;
