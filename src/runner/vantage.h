@@ -7,7 +7,7 @@
 #include <optional>
 #include <set>
 
-#include "base/bytes.h"
+#include "runner/witnesses.h"
 
 namespace sheaf {
 
@@ -24,10 +24,13 @@ struct Vantage {
     std::set<uint32_t> groups;  // empty if they make no difference
     uint64_t capabilities = 0;  // those that concern files
     bool sees_trusted_xattrs = false;
+    uint64_t largest_file = 0;  // that this process may write
+  };
+  // What only the mount itself can tell.
+  struct Access {
     // Of root on a server's filesystem, which may take it for nobody. A read-only mount does not tell.
     std::optional<bool> may_write;
-    std::set<std::string> unknown_xattrs;  // the kinds that the root's mount does not pass on
-    uint64_t largest_file = 0;             // that this process may write
+    std::set<std::string> unknown_xattrs;  // the kinds that it does not pass on
   };
   struct Filesystem {
     std::string name;     // the same wherever it is mounted, and so also for two disks of one type
@@ -35,6 +38,8 @@ struct Vantage {
     uint64_t device = 0;  // its number, if it is on this machine alone
     bool read_only = false;
     bool idle = false;  // the run has no work there, so it may go
+    std::optional<Access> access;
+    Witnesses witnesses;
   };
 
   Machine machine;
@@ -45,6 +50,11 @@ struct Vantage {
 
 // It asks no filesystem but the root's. Throws Error(kNotFound) if there is no such directory.
 Vantage vantageOn(const std::string& directory);
+// Sets `access` of the servers' mounts below the root that are not idle, if they answer within seconds.
+void askLowerMounts(const std::string& directory, Vantage& vantage);
+// Sets the witnesses of the servers' mounts that have answered, the root's too: those of `opener`, or without it new
+// ones.
+void hearWitnesses(const std::string& directory, const Vantage* opener, Vantage& vantage);
 
 struct Comparison {
   bool resumes = false;     // this is a command that takes the run up, and not one that joins
