@@ -11,6 +11,7 @@
 Comparing all mounts would stop a restore into `/` whenever a user's or a container's mount went away. So the command notes which mounts get
 anything, by the snapshot and the chosen paths, and the others may go.
 
-**What is left.** Only the root's mount is asked about xattrs, since a lower one may hang.
+**A mount that came back in time.** A tester unmounted one for a fraction of a second, and the files of that moment were `failed`: the mounts were compared only before
+a report, and agreed again by then. A walker now looks at its mount table every 10 ms, and one that has seen a difference reports nothing more. Mount ids would not do, since the kernel uses them again.
 
-**Tests.** `test_restore_mounts.py`, and `test_a_machine_whose_mount_shows_no_xattrs_takes_no_work`.
+**Tests.** `test_restore_mounts.py`, and `test_a_machine_whose_mount_shows_less_takes_no_work`.

@@ -405,7 +405,13 @@ Exit restore(Session& session, const RestoreOptions& options) {
   Request request = makeRequest(session, options);
   if (options.dry_run) return showPlan(session, request);
   for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
-    if (const std::optional<Exit> exit = restoreOnce(session, options, request)) return *exit;
+    try {
+      if (const std::optional<Exit> exit = restoreOnce(session, options, request)) return *exit;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNoSpace) throw;
+      warn(std::string(error.what()) + "; the same command resumes the restore");
+      return Exit::kIncomplete;
+    }
   }
   warn("the restore's temporary files keep being removed; the same command resumes the restore");
   return Exit::kIncomplete;

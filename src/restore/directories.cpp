@@ -141,7 +141,7 @@ std::optional<TargetDirectory> makeOrEnter(Context& context, const DirectoryTask
     context.staging.requireLatelyUncleared(context.moment.area(Area::kFiles));
     requireSuccess(parent.addName(name, [&] {
       try {
-        directory = parent.object().create(name, unfinishedDirectory(saved.layout), {});
+        directory = parent.object().create(name, unfinishedDirectory(saved.layout, parameters.staging), {});
         return 0;
       } catch (const TargetError& failure) {
         return failure.error;

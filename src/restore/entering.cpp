@@ -36,8 +36,11 @@ bool isEmptiedCache(SnapshotReader& snapshot, ObjectId directory) {
 
 }  // namespace
 
-Attributes unfinishedDirectory(const Layout& layout) {
-  return {.type = FileType::kDirectory, .mode = kUnfinishedMode, .xattrs = {unfinishedMark()}, .layout = layout};
+Attributes unfinishedDirectory(const Layout& layout, const StagingNames& names) {
+  return {.type = FileType::kDirectory,
+          .mode = kUnfinishedMode,
+          .xattrs = {{kUnfinishedMark, names.mark()}},
+          .layout = layout};
 }
 
 bool isEmpty(TargetObject& directory) {
@@ -54,9 +57,14 @@ StandIn standInFor(SnapshotReader& snapshot, ObjectId directory) {
   return has(Note::kMountPoint) ? StandIn::kEmpty : StandIn::kNone;
 }
 
+bool isInPlace(const RestoreParameters& parameters) {
+  return normalPath(parameters.target.location) ==
+         normalPath(joinPath(parameters.snapshot.location, parameters.wishes.top));
+}
+
 bool isTopUnseen(SnapshotReader& snapshot, const RestoreParameters& parameters) {
   const Bytes& top = parameters.wishes.top;
-  if (normalPath(parameters.target.location) != normalPath(joinPath(parameters.snapshot.location, top))) return false;
+  if (!isInPlace(parameters)) return false;
   ObjectId directory = snapshot.root();
   return std::ranges::any_of(splitPath(top), [&](ByteView name) {
     directory = snapshot.lookUp(directory, name).value_or(NameRow{}).id;
@@ -69,6 +77,11 @@ DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin 
   const RestoreRecord& record = parameters.record;
   DirectoryFacts facts{parameters.own_user, whole, /*on_record=*/false, record.isRecent(found)};
   if (!hasUnfinishedMode(found)) return facts;
+  if (!whole) {
+    const Bytes own = parameters.staging.mark();
+    facts.anothers = markOf(directory.attributes()).value_or(own) != own;
+    if (facts.anothers) return facts;
+  }
   // The mark comes an instant after the directory and before its names, so it is looked for last. Some targets take
   // none.
   const auto awaits_mark = [&] {

@@ -7,7 +7,7 @@
 namespace sheaf::restoring {
 
 // What a directory is made with.
-Attributes unfinishedDirectory(const Layout& layout);
+Attributes unfinishedDirectory(const Layout& layout, const StagingNames& names);
 
 // Whether it holds nothing but what a new filesystem does, and staging areas.
 bool isEmpty(TargetObject& directory);
@@ -19,6 +19,8 @@ enum class StandIn : uint8_t {
   kEarlier,  // what an earlier run saw there, before a mount or a lock hid it
 };
 StandIn standInFor(SnapshotReader& snapshot, ObjectId directory);
+// Whether the target is where the snapshot had its top.
+bool isInPlace(const RestoreParameters& parameters);
 // Whether this is a restore in place, and its top is such an earlier directory or lies below one.
 bool isTopUnseen(SnapshotReader& snapshot, const RestoreParameters& parameters);
 

@@ -61,7 +61,8 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
   }
   if (!task.whole) return;
   // A restore was cut off just before it took its mark away.
-  const bool marked = !isMarked(saved) && std::erase(found.xattrs, unfinishedMark()) > 0;
+  const auto is_mark = [](const Xattr& xattr) { return xattr.name == kUnfinishedMark; };
+  const bool marked = !isMarked(saved) && std::erase_if(found.xattrs, is_mark) > 0;
   // It keeps its own attributes. Its time is none of those, since the restore itself moves it.
   std::vector<std::string> differences = differingFields(saved, found);
   const bool other_time = std::erase(differences, "mtime") > 0;

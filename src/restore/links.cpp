@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "browse/difference.h"
+#include "restore/entering.h"
 #include "restore/placement.h"
 
 namespace sheaf::restoring {
@@ -87,6 +88,8 @@ OtherNames searchOtherNames(Context& context, const FileWork& first, const RowGr
           directory.reset();
           above = context.snapshot.pathOf(places[i].parent);
           directory = findInTarget(context, above);
+          // Nothing outside the target is looked at.
+          others.cut_short |= !pathWithin(above, context.parameters.wishes.top) && isInPlace(context.parameters);
         }
         if (!directory) return;
         FileWork work{first.id, places[i], *directory, first.record, /*linked=*/true, FileWork::kAdopt};
@@ -107,11 +110,14 @@ FileWork pickName(Context& context, const RowGroup& group, const Bytes& encoded)
   const Attributes& saved = record.attributes;
   const RestoreParameters& parameters = context.parameters;
   const bool several = group.rows.size() > 1 || group.goes_on;
+  const std::optional<RestoreWishes::Renaming>& only_file = parameters.wishes.only_file;
+  const bool in_old_tree = (several || saved.links > 1) && !parameters.wishes.top.empty() && isInPlace(parameters);
+  const bool is_copy = only_file && (only_file->from != only_file->to || !isInPlace(parameters));
   // A kept version has the count of links that it had then.
-  const bool omits_names = (parameters.selective || context.scope.mayOmitNames()) && !parameters.wishes.only_file &&
+  const bool omits_names = (parameters.selective || context.scope.mayOmitNames()) && !is_copy &&
                            (saved.links > group.rows.size() || record.old);
-  const bool has_others =
-      (omits_names || group.goes_on) && (parameters.root.origin != Origin::kNew || context.moment.wave > 0);
+  const bool has_others = (omits_names || group.goes_on) &&
+                          (parameters.root.origin != Origin::kNew || context.moment.wave > 0 || in_old_tree);
   FileWork first = workOf(context, group.rows.front(), encoded);
   first.linked = several;
   if (!several && !has_others) return first;

@@ -270,8 +270,8 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
   if (decide() == Decision::kCompare && (!isLarge() || at_once_)) {
     Span all{0, saved_.size};
     evidence.contents = compareContents(context_.saved(work_.id, record_, step_), *occupant.object, all);
-    if (closed && evidence.contents == Match::kUnreadable) evidence.contents = Match::kSame;
   }
+  if (closed && evidence.contents == Match::kUnreadable) evidence.contents = Match::kSame;
   occupant.decision = decide();
   return occupant;
 }

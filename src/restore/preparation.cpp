@@ -46,7 +46,7 @@ std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, const 
   // A place for chosen paths stays as it is, unless it is as plain as a new filesystem's root.
   const bool plain = found.uid == parameters.own_user && found.mode == 0755;
   if ((plain || !parameters.selective) && isEmpty(root) && takeOver(root, found, parameters.own_user)) {
-    root.adjust({.mark = true});
+    root.adjust({.mark = parameters.staging.mark()});
     return Origin::kNew;
   }
   if (parameters.selective || stands_in || unseen) return Origin::kForeign;
@@ -64,7 +64,8 @@ Staging stagingOf(Target& target, const RestoreParameters& parameters) {
 
 Attributes attributesOfNewRoot(Repository& repository, const RestoreParameters& parameters) {
   if (parameters.wishes.only_file) return {.type = FileType::kDirectory, .mode = 0755};
-  return restoring::unfinishedDirectory(restoring::savedRoot(repository, parameters).attributes.layout);
+  return restoring::unfinishedDirectory(restoring::savedRoot(repository, parameters).attributes.layout,
+                                        parameters.staging);
 }
 
 std::optional<restoring::RestoreRecord> recordInTarget(Target& target, const RestoreParameters& parameters) {

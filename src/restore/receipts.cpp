@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/retry.h"
 #include "base/warnings.h"
 #include "format/tagged.h"
 #include "repository/sealed_object.h"
@@ -143,6 +144,13 @@ Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestorePar
   uint64_t& series = parameters.record.series;
   const uint64_t last_series = receipts.empty() ? 0 : receipts.front().series;
   if (last_series < series || std::ranges::any_of(receipts, endsSeries)) receipts.clear();
+  SnapshotInfo begun = parameters.snapshot;
+  if (!receipts.empty() && receipts.front().snapshot != begun.id &&
+      !tolerate(Fault::kNotFound, [&] { begun = repository.findSnapshot(receipts.front().snapshot); })) {
+    warnUser(fmt::format("snapshot {}, which this restore began with, is gone, so it starts anew",
+                         receipts.front().snapshot));
+    receipts.clear();
+  }
   // Users may remove or rename a path that they have been given. If none is left, the target has been emptied.
   bool any_left = false;
   restoring::insist(parameters, "examine", [&] {
@@ -155,9 +163,7 @@ Counters skipWhatIsHandedOver(Repository& repository, Target& target, RestorePar
     ++parameters.first_wave;
   }
   series = parameters.first_wave > 0 ? last_series : std::max(series, last_series) + 1;
-  if (parameters.first_wave > 0 && receipts.front().snapshot != parameters.snapshot.id) {
-    parameters.snapshot = repository.findSnapshot(receipts.front().snapshot);
-  }
+  if (parameters.first_wave > 0 && begun.id == receipts.front().snapshot) parameters.snapshot = begun;
   return sum;
 }
 

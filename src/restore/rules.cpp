@@ -45,6 +45,7 @@ Entering decideOnDirectory(Overwrite rule, const Attributes& saved, const Attrib
   if (!rightful && found.uid != 0) {
     return facts.whole && rule != Overwrite::kNever ? Entering::kTakeOver : Entering::kStayOut;
   }
+  if (facts.anothers) return Entering::kAsForeign;
   if (rightful && facts.on_record) return Entering::kAsUnfinished;
   const bool closed = facts.own_user != 0 && found.uid == facts.own_user && shutsOwnerOut(saved.mode);
   const bool reopened = facts.recent && found.mode == (saved.mode | kUnfinishedMode);

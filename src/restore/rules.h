@@ -57,6 +57,7 @@ struct DirectoryFacts {
   bool whole = true;       // it is itself restored, and not just on the way to a chosen path
   bool on_record = false;  // as one that a restore has made, and not finished
   bool recent = false;     // it has changed since this restore first began
+  bool anothers = false;   // it is only on the way, and another restore has yet to finish it
 };
 
 enum class Entering : uint8_t {

@@ -120,7 +120,7 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record) {
   if (!record.since) {
     record.since = top->status().ctime;
     const Bytes name = attempt_ + "-probe";
-    record.marks = isMarked(requireOwn(top->create(name, unfinishedDirectory({}), {}))->attributes());
+    record.marks = isMarked(requireOwn(top->create(name, unfinishedDirectory({}, {}), {}))->attributes());
     top->remove(name, FileType::kDirectory);
   }
   makePrivate(*top, fmt::format("{}{}{}", attempt_, kRecordInfix, toHex(encode(record))));

@@ -21,6 +21,9 @@ constexpr ByteView kStagingPrefix = ".sheaf-";
 struct StagingNames {
   std::string restore;  // the same when a restore resumes or starts anew
   std::string attempt;  // new when it starts anew; empty where the root has no room for areas
+
+  // For the directories that the restore makes. It is short, so that it fits into the inode.
+  Bytes mark() const { return '1' + restore.substr(restore.size() - std::min<size_t>(restore.size(), 7)); }
 };
 
 // What a restore that starts anew must know of the attempts before it. It is part of a name beside the areas.

@@ -13,6 +13,8 @@
 namespace sheaf {
 namespace {
 
+constexpr Duration kMountTick = 10ms;
+
 struct Field {
   std::string directory;  // empty or a URL if the run works in none
   bool crosses = false;
@@ -90,11 +92,15 @@ Vantage lookLike(const Vantage& opener, const Field& field) {
   return look(field, answered, &opener);
 }
 
-// Asks before each report, so nothing is acknowledged that was done while a mount was missing.
+// Asks all along, and before each report, so nothing is acknowledged that was done while a mount was missing.
 class ComparingWorker final : public Worker {
  public:
   ComparingWorker(std::unique_ptr<Worker> worker, std::function<void()> compare)
-      : worker_(std::move(worker)), compare_(std::move(compare)) {}
+      : worker_(std::move(worker)), compare_(std::move(compare)) {
+    watch_.spawn([this] {
+      for (; !lapse_; sleepFor(kMountTick)) noteLapse();
+    });
+  }
 
   size_t width() const override { return worker_->width(); }
   void run(const Task& task, Step& step) override { worker_->run(task, step); }
@@ -102,14 +108,27 @@ class ComparingWorker final : public Worker {
   void flush(Step& step) override { worker_->flush(step); }
   void sync() override {
     worker_->sync();
-    compare_();
+    noteLapse();
+    if (lapse_) std::rethrow_exception(lapse_);
   }
   void windDown(WindDown level) override { worker_->windDown(level); }
   Throttle* throttle() override { return worker_->throttle(); }
 
  private:
+  void noteLapse() {
+    const Budget::Lease alone = comparing_.take();
+    try {
+      compare_();
+    } catch (const Error&) {
+      lapse_ = std::current_exception();
+    }
+  }
+
   std::unique_ptr<Worker> worker_;
   std::function<void()> compare_;
+  std::exception_ptr lapse_;  // it stays when the mount is back
+  Budget comparing_{1};
+  Group watch_;
 };
 
 class ComparingProgram final : public Program {

@@ -28,7 +28,7 @@ struct Adjustment {
   std::optional<uint32_t> mode;
   std::optional<uint32_t> project;
   std::optional<Time> mtime;
-  bool mark = false;  // gives a directory kUnfinishedMark, if the target takes xattrs
+  std::optional<Bytes> mark;  // a directory's kUnfinishedMark, if the target takes xattrs
 };
 
 struct ReadBack {

@@ -13,10 +13,12 @@ constexpr const char* kNfs4Acl = "system.nfs4_acl";
 
 // A directory that a restore has made has this xattr, and the sticky bit, until it is given its saved attributes.
 constexpr const char* kUnfinishedMark = "user.sheaf.unfinished";
-inline Xattr unfinishedMark() { return {kUnfinishedMark, "1"}; }
-inline bool isMarked(const Attributes& attributes) {
-  return std::ranges::find(attributes.xattrs, kUnfinishedMark, &Xattr::name) != attributes.xattrs.end();
+// Its value tells which restore that was.
+inline std::optional<Bytes> markOf(const Attributes& attributes) {
+  const auto mark = std::ranges::find(attributes.xattrs, kUnfinishedMark, &Xattr::name);
+  return mark == attributes.xattrs.end() ? std::nullopt : std::optional(mark->value);
 }
+inline bool isMarked(const Attributes& attributes) { return markOf(attributes).has_value(); }
 
 // An NFSv4 mount shows an ACL for every object, and most only restate the mode: they name nobody but the owner, the
 // group and everyone, and pass nothing on. The value is XDR (RFC 7530, 6.2.1).

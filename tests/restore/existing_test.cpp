@@ -351,7 +351,7 @@ TEST(RestoreInto, ATargetThatFoldsNamesIsNoSuccess) {
 TEST(RestoreInto, AFileThatALossOfPowerHasTornIsMadeAgain) {
   withRestoredFiles([](Scene& scene) {
     scene.at({"d"}).attributes.mode = restoring::kUnfinishedMode;
-    scene.at({"d"}).attributes.xattrs = {unfinishedMark()};
+    scene.at({"d"}).attributes.xattrs = {{kUnfinishedMark, "1"}};
     scene.at({"d", "c"}).data.clear();
     scene.at({"d", "a"}).data.clear();
     scene.at({"d", "a"}).attributes.size = 0;

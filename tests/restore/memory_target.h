@@ -111,7 +111,7 @@ class MemoryTarget final : public Target {
       now.mode = change.mode.value_or(now.mode);
       now.project = change.project.value_or(now.project);
       now.mtime = change.mtime.value_or(now.mtime);
-      if (change.mark && !isMarked(now)) now.xattrs.push_back(unfinishedMark());
+      if (change.mark && !isMarked(now)) now.xattrs.push_back({kUnfinishedMark, *change.mark});
       target_.distort(now);
     }
 
@@ -152,7 +152,7 @@ class MemoryTarget final : public Target {
       if (self.children.contains(spelling(self, name))) return nullptr;
       ++self.attributes.mtime.seconds;
       Attributes made{.type = attributes.type, .mode = attributes.mode};
-      if (isMarked(attributes)) made.xattrs = {unfinishedMark()};
+      if (const auto mark = markOf(attributes)) made.xattrs = {{kUnfinishedMark, *mark}};
       return target_.open({target_.add(handle_.id, Bytes(name), {made})}, {});
     }
 

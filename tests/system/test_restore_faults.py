@@ -203,10 +203,11 @@ def test_symlinks_come_back_below_a_project_that_an_earlier_path_has_finished(re
     assert os.readlink(mount / "all/lab/link") == os.readlink(mount / "lab/link") == "urgent"
 
 
-def test_a_plain_user_restores_in_order_whatever_the_permissions(owned, open_folder):
+@pytest.mark.parametrize("size", [1, 5 * MIB])
+def test_a_plain_user_restores_in_order_whatever_the_permissions(owned, open_folder, size):
     source = open_folder / "source"
     for path in ("lab/urgent/file", "lab/later/deep/file", "closed"):
-        write(source / path, b"x")
+        write(source / path, b"x" * size)
     os.setxattr(source / "closed", "user.note", b"x")
     (source / "closed").chmod(0)
     os.link(source / "closed", source / "lab/urgent/closed")

@@ -212,3 +212,16 @@ def test_an_urgent_path_comes_back_below_a_directory_that_must_be_taken_over(rep
     os.chown(source / "db", 5002, 5002)
     repo("restore", "latest", source, "--overwrite", "if-changed", "--in-order", write(tmp_path / "order", b"db/data"))
     assert ((source / "db").stat().st_uid, (source / "db/data").read_bytes()) == (0, b"saved")
+
+
+@pytest.mark.parametrize("top, lost, other, code", [
+    ("one", "one", "two/f", 3), ("one/f", "one/f", "two/f", 3), ("one/f", "one/f", "one/g", 0)])
+def test_a_part_that_is_restored_in_place_links_its_names_or_says_so(repo, tmp_path, top, lost, other, code):
+    tree = tmp_path / "tree"
+    (tree / "two").mkdir(parents=True)
+    os.link(write(tree / "one/f", b"data"), tree / other)
+    repo.backup(tree)
+    run("rm", "-r", tree / lost)
+    result = repo("restore", f"latest:{top}", tree / top, "--json", code=code)
+    assert [line["kind"] for line in result.lines("remark")] == (["inexact"] if code else [])
+    assert (tree / "one/f").samefile(tree / other) == (code == 0)

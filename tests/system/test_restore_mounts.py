@@ -113,3 +113,25 @@ def test_a_joiner_that_does_not_find_the_staging_area_restores_nothing(repo, sna
     stop_early(repo, "restore", snapshot, out, place=place)
     next(out.glob(".sheaf-*")).rename(tmp_path / "staging")
     assert_turned_away(repo.start("join", *place, *ONE), "lacks what this restore has made")
+
+
+def test_what_was_done_while_a_mount_was_away_is_done_again(repo, owned, tmp_path):
+    """No report is due before the mount is back."""
+    for directory in range(FILES):
+        fill(tmp_path / f"tree/a/projects/{directory}", 1)
+    snapshot = repo.backup(tmp_path / "tree", *ONE)["snapshot"]
+    point, place = tmp_path / "out/a/projects", ("--scratch", tmp_path / "scratch")
+    kept = bind(owned, point)
+    restore = repo.start("restore", snapshot, tmp_path / "out", *place, *ONE, "--overwrite", "always", "--max-ops", 100,
+                         "--checkpoint-interval", 600)
+    restore.wait_for("progress", lambda line: line["phase"] == "files")
+    run("umount", "--lazy", point)
+    seen = len(restore.lines("progress"))
+    wait_until(lambda: len(restore.lines("progress")) > seen + 1, "some work")
+    run("mount", "--bind", kept, point)
+    try:
+        repo("limit", *place, "--max-ops", 0)
+        restore.wait()
+    finally:
+        run("umount", "--lazy", point)
+    assert len(list(kept.glob("*/0"))) == FILES and os.listdir(point) == []

@@ -145,3 +145,32 @@ def test_a_target_without_xattrs_tells_its_unfinished_directories_from_a_users(r
         assert sorted(os.listdir(out)) == ["a", "b", "c"]
     finally:
         unmount(out)
+
+
+def test_one_urgent_file_leaves_the_directories_of_an_open_restore_unfinished(repo, source, out):
+    give_room(out, 3)
+    repo("restore", "latest", out, *JOBS, code=4)
+    give_room(out, 64)
+    urgent = next(path for path in (source / "c").rglob("*") if path.is_file()).relative_to(source)
+    repo("restore", "latest", out, "--path", urgent)
+    assert (out / urgent).read_bytes() == (source / urgent).read_bytes()
+    repo("restore", "latest", out, *JOBS)
+    assert_same(source, out)
+
+
+def test_a_restore_in_order_whose_snapshot_is_forgotten_starts_anew(repo, source, out, tmp_path):
+    first = repo.json("snapshots")[0]["id"]
+    give_room(out, 6)
+    repo(*in_order(tmp_path, out), code=4)
+    repo("abort", "--scratch", tmp_path / "scratch")
+    repo.backup(source, "--name", "source")
+    repo("forget", first)
+    give_room(out, 64)
+    assert "starts anew" in (result := repo(*in_order(tmp_path, out))).stdout + result.stderr
+    assert_same(source, out)
+
+
+def test_a_target_that_is_full_at_the_start_asks_for_the_same_command(repo, source, out):
+    run("mount", "-o", "remount,nr_inodes=2", out)
+    (out / "last").touch()
+    assert "same command" in repo("restore", "latest", out / "new", code=4).stderr

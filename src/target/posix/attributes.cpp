@@ -170,8 +170,8 @@ int setTime(const Node& node, Time mtime) {
              : errno;
 }
 
-void markUnfinished(const Node& directory) {
-  if (directory.setXattr(kUnfinishedMark, unfinishedMark().value) != 0) return;
+void markUnfinished(const Node& directory, ByteView mark) {
+  if (directory.setXattr(kUnfinishedMark, mark) != 0) return;
   if ((directory.status().stx_mode & (S_ISVTX | S_IRWXG | S_IRWXO)) != S_ISVTX) directory.removeXattr(kUnfinishedMark);
 }
 

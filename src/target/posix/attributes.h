@@ -12,7 +12,7 @@ std::optional<uint64_t> roomBeside(const Node& node);
 
 int setTime(const Node& node, Time mtime);
 // Only while it has the sticky bit: a call that comes late finds the directory finished.
-void markUnfinished(const Node& directory);
+void markUnfinished(const Node& directory, ByteView mark);
 int setProject(const Node& node, FileType type, uint32_t project);
 // Asks for the saved servers, and then for any.
 int requestLayout(const Node& node, const Volume& volume, const Attributes& attributes, const TargetOptions& options);

@@ -141,7 +141,7 @@ class PosixObject final : public TargetObject {
         if (wanted.mode) insist(node.setMode(*wanted.mode));
         if (wanted.project) insist(setProject(node, type(), *wanted.project));
         if (wanted.mtime) insist(setTime(node, *wanted.mtime));
-        if (wanted.mark) markUnfinished(node);
+        if (wanted.mark) markUnfinished(node, *wanted.mark);
       });
     });
   }
@@ -467,7 +467,7 @@ void completeDirectory(const Node& made, const Attributes& attributes) {
   const uint32_t mode = made.status(AT_STATX_DONT_SYNC).stx_mode & ALLPERMS;
   const bool as_made = (mode & ~(S_IRWXU | S_ISGID)) == (attributes.mode & ~S_IRWXU);
   if (as_made && (mode & S_IRWXU) != S_IRWXU) made.setMode(mode | S_IRWXU);
-  if (isMarked(attributes)) markUnfinished(made);
+  if (const std::optional<Bytes> mark = markOf(attributes)) markUnfinished(made, *mark);
 }
 
 }  // namespace sheaf::posix

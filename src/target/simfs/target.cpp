@@ -97,7 +97,7 @@ class SimfsObject final : public TargetObject {
   void adjust(const Adjustment& change) override {
     const auto mtime = change.mtime ? std::optional(change.mtime->seconds) : std::nullopt;
     requireSuccess(connection_.setAttributes(id_, {change.mode, change.owner, {}, change.project, mtime}));
-    if (change.mark) requireSuccess(connection_.setXattr(id_, kUnfinishedMark, unfinishedMark().value));
+    if (change.mark) requireSuccess(connection_.setXattr(id_, kUnfinishedMark, *change.mark));
   }
 
   Bytes read(Span range) override {

@@ -1,0 +1,15 @@
+# One urgent file spoiled a whole restore
+
+**Found by** a tester of the cluster core.
+
+**How it showed.** While a whole restore was open, `restore --path` fetched one file into the same target. The whole one then ended with wrong directory times, and
+as a plain user with read-only directories it failed every file.
+
+**The cause.** Any restore took any marked directory for its own, and finished it, also one that was only on its way.
+
+**The fix.** The mark's value names the restore. A directory on the way that has another's mark is left as it is. Looking for another restore's staging area
+instead would not tell whose a directory is: a task that runs twice meets its own.
+
+**What it costs.** The file's users cannot reach it before the whole restore has finished those directories. Restore it elsewhere for them.
+
+**Test.** `test_one_urgent_file_leaves_the_directories_of_an_open_restore_unfinished`.
