@@ -36,7 +36,7 @@ std::optional<Handle> locate(Walk& walk, PathFinder& finder, ObjectId id, const 
 void findOwed(Walk& walk, const KeyRange& range, Step& step) {
   if (hasNoTimeToReread(walk)) return step.count(kRereadsLeftCounter);
   if (spawnPartitions(walk.catalog.objects, range, finding(walk.source.info().width), step)) return;
-  PathFinder finder(walk);
+  PathFinder finder(walk, PathFinder::kRemembering);
   std::vector<FileTask> files;
   ObjectId directory;
   for (Cursor rows = walk.catalog.objects.scan(range); rows.row(); rows.next()) {

@@ -6,6 +6,7 @@
 #include "backup/catchup/log_watch.h"
 #include "backup/catchup/logs.h"
 #include "backup/closing/closing.h"
+#include "backup/closing/kept_names.h"
 #include "backup/closing/look.h"
 #include "backup/closing/order.h"
 #include "backup/damage.h"
@@ -78,6 +79,8 @@ const Row kPostponedWork[] = {
   {.id = "new names",        .due = has<kNewNamesTable>, .reads = {kCatalog, kArrivals}, .drains = {kNewNamesTable},
                              .plan = planNewNames},
   {.id = "owed",             .due = has<kOwedTable>, .reads = {kCatalog}, .drains = {kOwedTable}, .plan = planOwed},
+  {.id = "kept names",       .due = dropsKeptNames, .reads = {kCatalog}, .drains = {kLastKeptNamesTable},
+                             .plan = planAskingForKept},
   {.id = "files are due",    .plan = stopPostponing},
   {.id = "queue",            .due = has<kLargeFilesTable>, .reads = {kCatalog}, .drains = {kLargeFilesTable},
                              .plan = planQueueing},
@@ -229,8 +232,8 @@ const Row kStages[] = {
   {.id = "reread",              .shown = "walk", .due = owesRereads, .reads = {kCatalog}, .plan = planRereads,
                                 .chores = kReadingAndTidying, .finish = endFollowingChanges},
 
-  {.id = "seal/look",           .shown = "seal", .due = leftLookUnproved, .plan = planMarkingLook},
   {.id = "seal/unproved",       .shown = "seal", .due = leftTreeUnproved, .plan = planMarkingTree},
+  {.id = "seal/look",           .shown = "seal", .due = mayLeaveLookUnproved, .plan = planMarkingLook},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},
                                 .plan = planLastCopies},
   {.id = "seal/merge",          .shown = "seal", .plan = mergeForSnapshot, .repeats = true},

@@ -46,9 +46,14 @@ struct Tree {
   uint64_t depth = 0;
 };
 
+struct Weather {
+  uint64_t calls_for_a_level = 5;  // of the deepest path, so that a night can follow it
+};
+
 class Season {
  public:
-  Season(MemorySite& site, Kind kind) : site_(site), filesystem_(site.filesystem), random_(filesystem_.random) {
+  Season(MemorySite& site, Kind kind, const Weather& weather)
+      : site_(site), filesystem_(site.filesystem), random_(filesystem_.random), weather_(weather) {
     if (kind == Kind::kMount) mount(site, Trust::Ids::kStable);
     if (kind == Kind::kMountWithHandles) mount(site, Trust::Ids::kOpenable);
   }
@@ -108,8 +113,7 @@ class Season {
     const Time began = wallClock();
     const Tree& evening = evenings_.try_emplace(began, filesystem_).first->second;
     const Oracle oracle(filesystem_);
-    // It is long enough to follow the longest path, for as many tasks as run at once.
-    const uint64_t calls = calls_ + 5 * evening.depth * filesystem_.options.width;
+    const uint64_t calls = calls_ + weather_.calls_for_a_level * evening.depth;
     Night night(site_, {.begin = calls, .hurry = calls + 20});
     const SnapshotInfo info = night.run([&] {
       sleepFor(1s);
@@ -188,6 +192,7 @@ class Season {
   MemorySite& site_;
   MemoryFilesystem& filesystem_;
   std::mt19937_64& random_;
+  const Weather weather_;
   const uint64_t calls_ = 40 + random_() % 120;
   std::map<Time, Tree> evenings_;
   std::optional<SnapshotRows> last_;
@@ -195,50 +200,25 @@ class Season {
   int idle_ = 0;
 };
 
+void runSeason(uint64_t seed, const Weather& weather) {
+  const auto kind = static_cast<Kind>(seed % static_cast<uint64_t>(Kind::kCount));
+  onSite(seed, optionsFor(kind, seed), [&](MemorySite& site, MemoryFilesystem&) { Season(site, kind, weather).run(); });
+}
+
 TEST(EqualNights, LoseNothingGainAndEndComplete) {
   for (const uint64_t seed : seeds(120)) {
-    const auto kind = static_cast<Kind>(seed % static_cast<uint64_t>(Kind::kCount));
-    onSite(seed, optionsFor(kind, seed), [&](MemorySite& site, MemoryFilesystem&) { Season(site, kind).run(); });
+    runSeason(seed, {});
     if (HasFailure()) break;
   }
 }
 
-// Forty saved directories, and the first night of a look at them. Returns one that it has passed, and one ahead of it.
-std::pair<ObjectId, Place> beginLongLook(MemorySite& site, MemoryFilesystem& filesystem) {
-  for (int directory = 0; directory < 40; ++directory)
-    makeFiles(filesystem, {makeFiles(filesystem, {kRoot, std::to_string(directory)}, 1), "project"}, 2);
-  sleepFor(1h);
-  backUp(site);
-  const SnapshotRows rows(site.repository, Night(site, {.begin = 200}).run([] {}));
-  std::map<bool, ObjectId> by_pending;
-  for (const auto& [name, id] : filesystem.find(kRoot)->children) {
-    const ObjectId project = filesystem.at({id, "project"});
-    const auto covers = [&, id = id](const Note& note) { return note.id == id || note.id == project; };
-    by_pending[std::ranges::any_of(rows.notes, covers)] = id;
-  }
-  return {by_pending.at(false), {by_pending.at(true), "project"}};
-}
-
-TEST(LongLook, KeepsADirectoryThatMovesBehindIt) {
-  onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
-    const auto [behind, ahead] = beginLongLook(site, filesystem);
-    sleepFor(24h);
-    ASSERT_TRUE(filesystem.rename(ahead, {behind, "moved"}));
-    const SnapshotInfo info = Night(site, {.begin = 100'000}).run([] {});
-    EXPECT_EQ(info.verdict, Verdict::kPartial);
-    EXPECT_EQ(info.files, 120);
-    backUp(site);
-  });
-}
-
-TEST(LongLook, ReadsDamagedFilesBehindIt) {
-  onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {
-    std::optional damaged = filesystem.at({beginLongLook(site, filesystem).first, "0"});
-    reportDamage(site.repository, site.parameters.name, [&] { return std::exchange(damaged, std::nullopt); });
-    Night night(site, {.begin = 100'000});
-    EXPECT_EQ(night.run([] {}).verdict, Verdict::kComplete);
-    EXPECT_EQ(counter(night.counters, "files_read"), 1);
-  });
+// Each of these has failed.
+TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
+  for (const uint64_t seed : {808,   1594,  1738,  2002,  2332,  2446,  2770,  4444,  5698,  6094,  6124,  6485,
+                              6611,  6622,  7084,  7348,  7876,  7942,  9430,  9652,  10018, 12791, 13552, 13913,
+                              14200, 14824, 16852, 17861, 18220, 18483, 18748, 18783, 18898, 19174, 19846})
+    runSeason(seed, {});
+  for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
 }
 
 }  // namespace

@@ -40,6 +40,7 @@ class Night final : public Program {
 
   Counters counters;
   bool opened = false;
+  std::string row;  // of the table of stages, once it has opened
 
  private:
   Program& backup(const Stage& stage) {
@@ -61,6 +62,7 @@ class Night final : public Program {
     std::unique_ptr<Worker> worker = backup(stage).makeWorker(stage, sink);
     worker_ = worker.get();
     opened = true;
+    row = decode<BackupState>(stage.state).cursor.row;
     tell();
     return worker;
   }

@@ -254,8 +254,9 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
     return complete ? about(doubled, "appears under two ids") : "";
   }
   if (broken.empty() && complete) broken = checkNames(rows);
+  const bool opens_by_id = repository.load(info).facts.trust.opensById();
   for (const auto& [id, record] : rows.records) {
-    if (broken.empty()) broken = checkObject(rows, id, complete);
+    if (broken.empty()) broken = checkObject(rows, id, complete, opens_by_id);
   }
   // A directory whose cache tag cannot be read is rightly kept.
   const bool quiet = changes_ == 0 && (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
@@ -310,11 +311,13 @@ std::string Oracle::checkNames(const SnapshotRows& rows) const {
   return {};
 }
 
-std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool complete) const {
+std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool complete, bool opens_by_id) const {
   const ObjectRecord& record = rows.records.at(id);
   const bool skipped = record.old || record.data == ObjectRecord::kMissing;
   if (skipped && !hasNote(rows, id)) return about(id, "is skipped and not listed");
-  if (skipped && complete && filesystem_.find(id) != nullptr &&
+  // Where only a path leads to a file, one that has left the root cannot be read.
+  const bool has_left = !opens_by_id && placesInside(id).empty() && hasNote(rows, id, Note::kVanished);
+  if (skipped && complete && filesystem_.find(id) != nullptr && !has_left &&
       !(touched_.contains(id) && hasNote(rows, id, Note::kBusy))) {
     return about(id, "is skipped though it can be read");
   }

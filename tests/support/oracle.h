@@ -55,7 +55,7 @@ class Oracle {
   std::set<Place> placesInside(ObjectId id) const;
   std::string checkLinks(const SnapshotRows& rows, ObjectId id) const;
   std::string checkNames(const SnapshotRows& rows) const;
-  std::string checkObject(const SnapshotRows& rows, ObjectId id, bool complete) const;
+  std::string checkObject(const SnapshotRows& rows, ObjectId id, bool complete, bool opens_by_id) const;
   std::string checkEqual(const SnapshotRows& rows) const;
 
   MemoryFilesystem& filesystem_;

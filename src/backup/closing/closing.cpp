@@ -1,6 +1,7 @@
 #include "backup/closing/closing.h"
 
 #include "backup/catchup/catch_up.h"
+#include "backup/closing/kept_names.h"
 #include "backup/closing/look.h"
 #include "backup/closing/order.h"
 #include "backup/relist/proof.h"
@@ -60,7 +61,9 @@ bool leftNamesPending(const Counters& counters, const BackupState& state) {
 Closer::Closer(ClosingSource& source, const Stage& stage, const BackupState& state)
     : source_(source),
       state_(state),
-      lacks_listings_(hasRows(stage.tables, kUnlistedTable)),
+      // A pass would take the names that a look keeps for changes, and leave it unproved.
+      lacks_listings_(hasRows(stage.tables, kUnlistedTable) ||
+                      (keepsPlace(state) && counter(stage.counters, kPendingNamesCounter) > 0)),
       keeps_old_names_(state.walksOverRows() && counter(stage.counters, kCutWalkCounter) > 0) {
   source_.hideLog(state.closing.blind);
   source_.allow(Calls::kAll);
@@ -118,6 +121,7 @@ void planMarkingTree(Planner& run) { run.stage.tasks.push_back(makeTask(ClosingT
 void addClosingTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(ClosingTask::kMarkTree, walk, markTree);
   addLookTasks(kinds, walk);
+  kinds.add(ClosingTask::kAskForKept, walk, runAskingForKept);
   kinds.add(ClosingTask::kFirst, walk, runFirst);
   kinds.add(ClosingTask::kPostponed, walk, runPostponed);
   kinds.add(ClosingTask::kQueue, walk, runQueueing);

@@ -4,6 +4,7 @@
 
 #include "backup/closing/closing.h"
 #include "backup/closing/order.h"
+#include "backup/predecessors.h"
 #include "backup/tidy.h"
 #include "backup/walk/decide.h"
 #include "backup/walk/paths.h"
@@ -33,6 +34,7 @@ struct DirectoryTask {
 Partitioning lookingOn(size_t width) { return {ClosingTask::kLookOn, 1024, kIdBytes, shareOf(width, 8)}; }
 Partitioning owingDamaged(size_t width) { return {ClosingTask::kOweDamaged, 4096, kIdBytes, shareOf(width, 8)}; }
 Partitioning findingOwed(size_t width) { return {ClosingTask::kFindOwed, 512, 0, shareOf(width, 8)}; }
+Partitioning findingSlipped(size_t width) { return {ClosingTask::kFindSlipped, 4096, 0, shareOf(width, 8)}; }
 
 int64_t millisecondsBetween(Time from, Time to) {
   return (to.seconds - from.seconds) * 1000 + (int64_t{to.nanoseconds} - int64_t{from.nanoseconds}) / 1'000'000;
@@ -92,6 +94,12 @@ bool hasOtherNumber(const Walk& walk, const Entry& entry) {
   return held != 0 && entry.listed.number != 0 && entry.listed.number != held;
 }
 
+// A saved entry that the run has closed before. One that is owed is found by any of its file's names, so this one must
+// be known to be still that file's.
+bool needsLook(Walk& walk, ObjectId directory, const Entry& entry) {
+  return isSaved(entry) && (!isOwed(walk, directory, entry) || isNew(entry) || hasOtherNumber(walk, entry));
+}
+
 // Reading what is owed could take the whole night, in which nobody's edits would be found.
 void postponeOwed(Walk& walk, const Node& directory, std::vector<Entry>& entries, Step& step) {
   const ObjectId id = directory.handle.id;
@@ -118,8 +126,14 @@ void copyUnlooked(Walk& walk, const KeyRange& range, Step& step) {
   }
 }
 
-void leaveUnlooked(Walk& walk, const Place& place, const NameRow& held, Step& step) {
-  if (held.type != FileType::kDirectory) return step.put(kUnlookedTable, nameKey(place.parent, place.name), {});
+// A subdirectory that surely has the name still is left by its id, which spares the next night this listing.
+void leaveUnlooked(Walk& walk, ObjectId directory, const Entry& entry, Step& step) {
+  const NameRow& held = *entry.held;
+  const DirectoryEntry& listed = entry.listed;
+  const bool same =
+      listed.id ? listed.id == held.id : listed.number != 0 && listed.number == walk.source.numberOf(held.id);
+  if (held.type != FileType::kDirectory || !same || isNew(entry))
+    return step.put(kUnlookedTable, nameKey(directory, listed.name), {});
   putUnlisted(step, held.id, kPostponed.error);
   leaveListing(walk, {{held.id}, kRescan}, step);
 }
@@ -134,7 +148,7 @@ void takeDirectory(Walk& walk, const DirectoryTask& task, Step& step) {
   const std::optional<Previous> previous = walk.previous(task.id);
   const std::optional<Bytes> path = walk.catalog.path(task.id);
   if (!previous || !path) return;
-  PathFinder finder(walk);
+  PathFinder finder(walk, PathFinder::kRemembering);
   const bool found = finder.goTo(*path).name.empty() && finder.directory().handle.id == task.id;
   Node node = found ? finder.directory() : Node{{task.id}};
   node.policy = kRescan;
@@ -209,6 +223,17 @@ void oweDamaged(Walk& walk, const KeyRange& range, Step& step) {
 
 void markLook(Walk& walk, bool /*nothing*/, Step& step) {
   putNote(step, {.reason = Note::kUnproved, .id = walk.catalog.root});
+}
+
+// A name that was given up for another may be some other file's by now, and no night is left to find that out.
+void findSlipped(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader notes(walk.cache, tonightsNotes(walk.tables, walk.state));
+  if (spawnPartitions(notes, range, findingSlipped(walk.source.info().width), step)) return;
+  for (Cursor rows = notes.scan(range); rows.row(); rows.next()) {
+    if (decode<Note>(rows.row()->value).reason != Note::kSlipped) continue;
+    noteRestless(walk, step);
+    return markLook(walk, true, step);
+  }
 }
 
 // The passes and the catch-up put in what has happened since the look began.
@@ -299,12 +324,18 @@ bool closesAfterStillLook(Planner& run) {
 
 bool goesOnRestless(Planner& run) { return goesOn(run) && isRestless(run); }
 
-bool leftLookUnproved(Planner& run) { return goesOnRestless(run) && !leftTreeUnproved(run); }
+bool mayLeaveLookUnproved(Planner& run) {
+  return goesOn(run) && !leftTreeUnproved(run) && (isRestless(run) || run.state.repairs > 0);
+}
 
-void planMarkingLook(Planner& run) { run.stage.tasks.push_back(makeTask(ClosingTask::kMarkLook, true)); }
+void planMarkingLook(Planner& run) {
+  if (isRestless(run)) return run.stage.tasks.push_back(makeTask(ClosingTask::kMarkLook, true));
+  planPartitions(run.cache, tonightsNotes(run.stage.tables, run.state), findingSlipped(run.width), run.stage.tasks);
+}
 
 void addLookTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(ClosingTask::kMarkLook, walk, markLook);
+  kinds.add(ClosingTask::kFindSlipped, walk, findSlipped);
   kinds.add(ClosingTask::kLookOn, walk, lookOn);
   kinds.add(ClosingTask::kOweDamaged, walk, oweDamaged);
   kinds.add(ClosingTask::kFindOwed, walk, findOwed);
@@ -378,9 +409,9 @@ void checkEntry(Walk& walk, const Node& parent, const Facts& facts, Step& step) 
   if (!facts.captured || !keepsPlace(walk.state) || !walk.state.in("walk")) return;
   const Entry& entry = *facts.entry;
   const ObjectId id = parent.handle.id;
-  if (isPostponed(*facts.captured) && isSaved(entry) && !isOwed(walk, id, entry) &&
+  if (isPostponed(*facts.captured) && needsLook(walk, id, entry) &&
       (entry.held->type != FileType::kDirectory || !facts.id)) {
-    leaveUnlooked(walk, {id, entry.listed.name}, *entry.held, step);
+    leaveUnlooked(walk, id, entry, step);
   }
   const bool same = facts.previous && facts.previous->record.attributes.ctime == facts.capture.attributes.ctime;
   if (facts.captured->ok() && !same && isLooking(walk.state)) step.count(kChangedCounter);
@@ -409,8 +440,8 @@ void leaveEntries(Walk& walk, const BatchTask& batch, Step& step) {
   for (const Entry& entry : batch.entries) {
     if (from_log && entry.held) {
       failEntry(walk, batch.directory, entry, kPostponed, step);
-    } else if (!from_log && isSaved(entry) && !isOwed(walk, id, entry)) {
-      leaveUnlooked(walk, {id, entry.listed.name}, *entry.held, step);
+    } else if (!from_log && needsLook(walk, id, entry)) {
+      leaveUnlooked(walk, id, entry, step);
     }
   }
 }
@@ -426,7 +457,7 @@ void leaveFile(Walk& walk, const FileTask& file, const Attributes& attributes, c
 
 bool locateFile(Walk& walk, FileTask& file, Step& step) {
   const ObjectId id = file.node.handle.id;
-  PathFinder finder(walk);
+  PathFinder finder(walk, PathFinder::kRemembering);
   for (const Place& place : walk.catalog.places(id, kMostPlacesTried)) {
     if (std::optional<Handle> handle = finder.find(id, place)) {
       file.node.handle = std::move(*handle);

@@ -43,7 +43,7 @@ void endFollowingChanges(Planner& run);
 bool closesAfterStillLook(Planner& run);
 // A directory that it has dropped may have moved behind it.
 bool goesOnRestless(Planner& run);
-bool leftLookUnproved(Planner& run);
+bool mayLeaveLookUnproved(Planner& run);
 void planMarkingLook(Planner& run);
 void addLookTasks(TaskKinds& kinds, Walk& walk);
 // Once the audit has passed.

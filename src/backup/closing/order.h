@@ -19,7 +19,9 @@ enum class ClosingTask : uint8_t {
   kCopyUnlooked,
   kTakeDirectory,
   kMarkLook,
-  kOweDamaged
+  kOweDamaged,
+  kFindSlipped,
+  kAskForKept
 };
 
 // Once the run's mode and base are known.

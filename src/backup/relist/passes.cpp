@@ -181,7 +181,7 @@ std::vector<ObjectId> droppedDirectories(Walk& walk, const KeyRange& range, AnyK
 }
 
 Found findAt(Walk& walk, ObjectId id, const Place& place) {
-  if (walk.state.closing.goes_on) return {PathFinder(walk).find(id, place)};
+  if (walk.state.closing.goes_on) return {PathFinder(walk, PathFinder::kRemembering).find(id, place)};
   const std::vector<DirectoryVisit> visits = visitsOf(walk, place.parent);
   Found found{.directory_lost = !visits.empty()};
   for (const DirectoryVisit& visit : visits) {

@@ -4,13 +4,30 @@
 
 namespace sheaf {
 
-PathFinder::PathFinder(Walk& walk) : walk_(walk) {
+PathFinder::PathFinder(Walk& walk, Memory memory) : walk_(walk), memory_(memory) {
   levels_.push_back({.node = {.handle = walk.source.info().root, .rules = walk.filter.rules().rootState()}});
 }
 
 Outcome PathFinder::open() {
   Level& level = levels_.back();
   return level.opened ? Outcome{} : walk_.source.openDirectory(level.node.handle, level.opened);
+}
+
+Outcome PathFinder::lookUp(ByteView name, std::optional<Handle>& child) {
+  const Handle& parent = directory().handle;
+  const auto found = memory_ == kRemembering
+                         ? walk_.found_directories.at({parent.id, Bytes(name)}, parent.hint.size() + name.size())
+                         : nullptr;
+  const Budget::Lease turn = found ? found->asking.take() : Budget::Lease();
+  if (found) child = found->handle;
+  if (child) return {};
+  Handle handle;
+  FileType type = FileType::kUnknown;
+  Outcome outcome = open();
+  if (outcome.ok()) outcome = levels_.back().opened->lookUp(name, handle, type);
+  if (outcome.ok() && type == FileType::kDirectory) child = std::move(handle);
+  if (found) found->handle = child;
+  return outcome;
 }
 
 PathFinder::Stop PathFinder::goTo(ByteView path) {
@@ -20,13 +37,10 @@ PathFinder::Stop PathFinder::goTo(ByteView path) {
     path.remove_prefix(std::min(path.size(), name.size() + 1));
     if (depth < levels_.size() && levels_[depth].name == name) continue;
     levels_.resize(depth);
-    Node child;
-    FileType type = FileType::kUnknown;
-    Outcome outcome = open();
-    if (outcome.ok()) outcome = levels_.back().opened->lookUp(name, child.handle, type);
-    if (!outcome.ok() || type != FileType::kDirectory || !walk_.catalog.record(child.handle.id)) {
-      return {name, outcome};
-    }
+    std::optional<Handle> handle;
+    const Outcome outcome = lookUp(name, handle);
+    if (!handle || !walk_.catalog.record(handle->id)) return {name, outcome};
+    Node child{std::move(*handle)};
     child.rules = walk_.filter.rules().descend(directory().rules, name);
     // A deep path must not use up the descriptors.
     levels_.back().opened.reset();

@@ -8,7 +8,9 @@ namespace sheaf {
 // cost the fewest calls.
 class PathFinder {
  public:
-  explicit PathFinder(Walk& walk);
+  // One that remembers takes a directory that this stage has found before to be there still, as a walk does.
+  enum Memory : uint8_t { kAskingAnew, kRemembering };
+  explicit PathFinder(Walk& walk, Memory memory = kAskingAnew);
 
   struct Stop {
     ByteView name;    // the first that is not such a directory; empty if the whole path is
@@ -34,8 +36,11 @@ class PathFinder {
   };
 
   Outcome open();
+  // Leaves `child` unset if it is no directory.
+  Outcome lookUp(ByteView name, std::optional<Handle>& child);
 
   Walk& walk_;
+  const Memory memory_;
   std::vector<Level> levels_;
 };
 

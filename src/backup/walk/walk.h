@@ -4,6 +4,7 @@
 
 #include "backup/planner.h"
 #include "backup/walk/filter.h"
+#include "backup/walk/found_directories.h"
 #include "base/budget.h"
 #include "repository/contents.h"
 
@@ -85,6 +86,7 @@ class Walk {
   const Filter& filter;
   CatalogView catalog;
   ContentWriter contents;
+  FoundDirectories found_directories;
 
   Budget requests;
   // For the rows and contents of the entries that tasks have under way, by `entry_bytes`.

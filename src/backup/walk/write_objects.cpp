@@ -239,7 +239,7 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   }
   putNote(step, {.reason = reasonFor(outcome), .id = id, .error = outcome.error});
   revisitNextRun(id, file.type, step);
-  if (outcome.code == Outcome::kAbsent) noteRestless(walk, step);
+  if (outcome.gone()) noteRestless(walk, step);
   if (!directory) {
     if (walk.relists && outcome.code == Outcome::kAbsent) oweFile(id, step);
     // It has moved, and the audit does not count the names of a skipped file.
@@ -259,6 +259,10 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   const ObjectId id = file.node.handle.id;
   Attributes& attributes = capture.attributes;
   if (previous && previous->kept) forgetKept(walk, id, step);
+  // The look has passed it, so the next night would only find the same.
+  if (file.reading == FileTask::kSpare && walk.state.closing.goes_on && outcome.ok() &&
+      !hasSameContents(capture, previous))
+    file.reading = FileTask::kAgain;
   if (file.reading == FileTask::kSpare && (outcome.code != Outcome::kFailed || isPostponed(outcome))) {
     // The names are settled, so a file that has changed is left to the next night.
     if (!outcome.ok() || !hasSameContents(capture, previous)) {

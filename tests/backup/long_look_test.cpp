@@ -1,0 +1,174 @@
+// Rescans of several nights on sources without a lasting log.
+
+#include "backup/closing/look.h"
+#include "backup/night.h"
+#include "repository/damage.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kAmple = 100'000;
+constexpr MemoryFilesystem::Options kNoLog{.logged = false, .page_entries = 64, .width = 1};
+
+SnapshotInfo nextNight(MemorySite& site, uint64_t calls) {
+  sleepFor(24h);
+  return Night(site, {.begin = calls}).run([] { sleepFor(1s); });
+}
+
+// Runs `body` on a new mount for each number of calls, until it says that so many were enough for its night.
+void forEachCut(const std::function<bool(MemorySite&, MemoryFilesystem&, uint64_t calls)>& body) {
+  bool enough = false;
+  for (uint64_t calls = 0; !enough && !testing::Test::HasFailure(); ++calls) {
+    onSite(calls, kNoLog, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Trust::Ids::kStable);
+      enough = body(site, filesystem, calls);
+    });
+  }
+}
+
+// A still tree's look that is cut after so many calls, and ends on the next night. True if it was not cut.
+bool expectCompleteLook(MemorySite& site, uint64_t calls, const std::vector<Bytes>& path, ObjectId id) {
+  SnapshotInfo info = nextNight(site, calls);
+  const bool enough = info.pending == 0;
+  if (!enough) info = nextNight(site, kAmple);
+  EXPECT_EQ(info.verdict, Verdict::kComplete);
+  EXPECT_EQ(SnapshotRows(site.repository, info).at(path), id);
+  return enough;
+}
+
+// Forty saved directories, and the first night of a look at them. Returns one that it has passed, and one ahead of it.
+std::pair<ObjectId, Place> beginLongLook(MemorySite& site, MemoryFilesystem& filesystem) {
+  for (int directory = 0; directory < 40; ++directory)
+    makeFiles(filesystem, {makeFiles(filesystem, {kRoot, std::to_string(directory)}, 1), "project"}, 2);
+  sleepFor(1h);
+  backUp(site);
+  const SnapshotRows rows(site.repository, Night(site, {.begin = 200}).run([] {}));
+  std::map<bool, ObjectId> by_pending;
+  for (const auto& [name, id] : filesystem.find(kRoot)->children) {
+    const ObjectId project = filesystem.at({id, "project"});
+    const auto covers = [&, id = id](const Note& note) { return note.id == id || note.id == project; };
+    by_pending[std::ranges::any_of(rows.notes, covers)] = id;
+  }
+  return {by_pending.at(false), {by_pending.at(true), "project"}};
+}
+
+TEST(LongLook, KeepsADirectoryThatMovesBehindIt) {
+  onSite(1, kNoLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const auto [behind, ahead] = beginLongLook(site, filesystem);
+    sleepFor(24h);
+    ASSERT_TRUE(filesystem.rename(ahead, {behind, "moved"}));
+    const SnapshotInfo info = Night(site, {.begin = kAmple}).run([] {});
+    EXPECT_EQ(info.verdict, Verdict::kPartial);
+    EXPECT_EQ(info.files, 120);
+    backUp(site);
+  });
+}
+
+TEST(LongLook, ReadsDamagedFilesBehindIt) {
+  onSite(1, kNoLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    std::optional damaged = filesystem.at({beginLongLook(site, filesystem).first, "0"});
+    reportDamage(site.repository, site.parameters.name, [&] { return std::exchange(damaged, std::nullopt); });
+    Night night(site, {.begin = kAmple});
+    EXPECT_EQ(night.run([] {}).verdict, Verdict::kComplete);
+    EXPECT_EQ(counter(night.counters, "files_read"), 1);
+  });
+}
+
+TEST(LongLook, FindsTheFileThatHasReplacedALinkOfAPendingOne) {
+  // Whichever of the two directories is walked first.
+  for (const char* replaced : {"d", "e"}) {
+    forEachCut([&](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, replaced}, 1);
+      const ObjectId pending = filesystem.make({directory, "name"}, FileType::kRegular, true);
+      filesystem.link(pending, {makeFiles(filesystem, {kRoot, *replaced == 'd' ? "e" : "d"}, 0), "link"});
+      Night first(site, {.begin = kAmple});
+      first.run([&] {
+        if (first.row == "walk/later") first.closeNow();
+      });
+      const ObjectId file = filesystem.at({directory, "0"});
+      filesystem.rename({directory, "0"}, {directory, "name"});
+      site.parameters.excludes = {"what begins a new look"};
+      return expectCompleteLook(site, calls, {replaced, "name"}, file);
+    });
+  }
+}
+
+TEST(LongLook, FindsWhatHasTheNameOfADirectoryThatHasMoved) {
+  forEachCut([](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
+    for (const char* name : {"a", "b"}) makeFiles(filesystem, {makeFiles(filesystem, {kRoot, name}, 0), "moves"}, 0);
+    backUp(site);
+    const ObjectId a = filesystem.at({kRoot, "a"});
+    const ObjectId b = filesystem.at({kRoot, "b"});
+    filesystem.rename({a, "moves"}, {b, "from a"});
+    filesystem.rename({b, "moves"}, {a, "from b"});
+    makeFiles(filesystem, {b, "moves"}, 1);
+    const ObjectId file = filesystem.make({a, "moves"}, FileType::kRegular);
+    return expectCompleteLook(site, calls, {"a", "moves"}, file);
+  });
+}
+
+TEST(LongLook, KeepsAFileThatComesBackToANameThatItHasSeenGone) {
+  int kept = 0;
+  forEachCut([&](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
+    makeFiles(filesystem, {kRoot, "d"}, 3);
+    const ObjectId file = filesystem.make({kRoot, "file"}, FileType::kRegular);
+    backUp(site);
+    filesystem.rename({kRoot, "file"}, {MemoryFilesystem::kTop, "away"});
+    const SnapshotInfo cut = nextNight(site, calls);
+    if (!SnapshotRows(site.repository, cut).contents.contains(file)) return true;
+    ++kept;
+    filesystem.rename({MemoryFilesystem::kTop, "away"}, {kRoot, "file"});
+    EXPECT_EQ(SnapshotRows(site.repository, nextNight(site, kAmple)).at({"file"}), file);
+    return false;
+  });
+  EXPECT_GT(kept, 10);
+}
+
+// The passes of a night that was cut in its last directory once took a kept name for a change.
+TEST(LongLook, ProvesAStillTreeThatHasLostADirectory) {
+  forEachCut([](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 3);
+    makeFiles(filesystem, {kRoot, "leaves"}, 1);
+    backUp(site);
+    filesystem.rename({kRoot, "leaves"}, {MemoryFilesystem::kTop, "away"});
+    expectCompleteLook(site, calls, {"d"}, directory);
+    return calls == 60;
+  });
+}
+
+TEST(LongLook, FollowsADeepPathOnceForAllThatLiesBelowIt) {
+  constexpr uint64_t kDepth = 50;
+  constexpr int kLeaves = 40;
+  onSite(1, kNoLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Trust::Ids::kStable);
+    ObjectId deepest = kRoot;
+    for (uint64_t level = 0; level < kDepth; ++level) deepest = makeFiles(filesystem, {deepest, "d"}, 0);
+    for (int leaf = 0; leaf < kLeaves; ++leaf) makeFiles(filesystem, {deepest, std::to_string(leaf)}, 1);
+    backUp(site);
+    // Each night has the calls for that path, and as many for the rest.
+    int nights = 1;
+    while (nextNight(site, 4 * kDepth).pending > 0 && nights < 100) ++nights;
+    EXPECT_LE(nights, 10);
+  });
+}
+
+TEST(LongLook, AFullRunSavesTheFilesThatHaveChangedBehindIt) {
+  onSite(1, kNoLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId file = filesystem.at({makeFiles(filesystem, {kRoot, "d"}, 3), "0"});
+    backUp(site);
+    site.parameters.full = true;
+    Night first(site, {.begin = kAmple});
+    const SnapshotInfo cut = first.run([&] {
+      sleepFor(1s);
+      if (first.row == "reread") first.closeNow();
+    });
+    ASSERT_TRUE(lookOf(site.repository.load(cut)).open);
+    filesystem.write(file);
+    const SnapshotInfo info = nextNight(site, kAmple);
+    EXPECT_EQ(info.verdict, Verdict::kComplete);
+    EXPECT_EQ(SnapshotRows(site.repository, info).records.at(file).version, filesystem.find(file)->version);
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
