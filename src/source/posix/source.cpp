@@ -50,6 +50,10 @@ class PosixSource : public Source {
   const SourceInfo& info() const override { return info_; }
   Kinship kinship(ByteView identity) const override;
   void confirm() override { connection_.confirmView(); }
+  Bytes landmarks() override { return info_.identity_is_weak && info_.birth.empty() ? connection_.landmarks() : ""; }
+  void expect(ByteView landmarks) override {
+    if (!landmarks.empty()) connection_.expect(landmarks);
+  }
   ChangeLog* changeLog() override { return log_.get(); }
   uint64_t numberOf(ObjectId id) const override { return isForeign(id) ? 0 : first_->parts().identity->numberOf(id); }
   bool isMountPoint(ObjectId id) const override { return isForeign(id) && id == makeId(volumeOf(id), 0, 0); }
@@ -73,7 +77,7 @@ class PosixSource : public Source {
     const auto perform = [&] { return runCounting(tree, call, proofs); };
     const Outcome outcome =
         pace == Pace::kUrgent || connection_.local() ? perform() : throttle_.window(window).run(perform);
-    pace == Pace::kUrgent ? throttle_.settle(kByteMeter, 0, proofs) : throttle_.take(kByteMeter, proofs);
+    pace == Pace::kUrgent ? throttle_.settle(kByteMeter, 0, proofs) : throttle_.takeAhead(kByteMeter, proofs);
     return outcome;
   }
   template <typename Find>
@@ -82,6 +86,7 @@ class PosixSource : public Source {
   void outlastCache(const Traits& traits) const {
     if (traits.stale_for > 0s && now() < opened_ + traits.stale_for) sleepFor(opened_ + traits.stale_for - now());
   }
+  void requireLandmarks(const Tree& tree) { connection_.requireLandmarks(tree); }
   // For the outcome of a call on something that a listing has shown.
   Outcome ofListed(Outcome outcome) const {
     return outcome.gone() && info_.trust.frozen() ? Outcome{Outcome::kFailed, ENOENT} : outcome;
@@ -128,6 +133,7 @@ class PosixDirectory : public Directory {
       // The key may have been taken away since the directory was opened.
       if (isLocked(found_.node, found_.status)) refuse(Outcome::kHidden, ENOKEY);
     });
+    if (found_.handle.id == tree_->root().handle.id) source_.requireLandmarks(*tree_);
     if (found_.parts->identity->trust() == Trust::Ids::kByPath) {
       for (DirectoryEntry& entry : page.entries) entry.number = 0;
     }
@@ -306,7 +312,7 @@ Outcome PosixSource::captureFrom(const Tree& tree, Pace pace, Find find, const C
   }
   if (outcome.ok() && version.pause > 0s) {
     sleepFor(version.pause);
-    if (capture.contents && version.second_read) throttle_.take(kByteMeter, capture.contents->bytes.size());
+    if (capture.contents && version.second_read) throttle_.takeAhead(kByteMeter, capture.contents->bytes.size());
     outcome = connection_.run(tree, [&] {
       finishCapture(held, version, capture);
       held = {};
