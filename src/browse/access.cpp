@@ -78,7 +78,15 @@ bool followsDirectly(const Snapshot& next, const Snapshot& last, SavedRuns& runs
          (next.facts.first_sequence == 0 || made_as == runs.firstSequence(last).value_or(last.info.sequence) + 1);
 }
 
+// Empty unless the root of `inner` lies below that of `outer`.
+Bytes pathOfRoot(const Snapshot& inner, const Snapshot& outer) {
+  const Bytes path = normalPath(inner.info.location);
+  const Bytes top = normalPath(outer.info.location);
+  return pathWithin(path, top) ? normalPath(path.substr(top.size())) : Bytes();
+}
+
 bool isLeftOut(SnapshotReader& next, const Sighting& last, SavedRuns& runs) {
+  if (!pathOfRoot(next.snapshot(), last.snapshot->snapshot()).empty()) return true;
   const FileType type = last.snapshot->requireRecord(last.id).attributes.type;
   return std::ranges::any_of(placesOf(*last.snapshot, last.id, kMostNames), [&](const Place& place) {
     if (next.record(place.parent)) return runs.leavesOut(next, place, type);
@@ -106,12 +114,12 @@ bool directoryWentUnseen(Sighting seen, const LaterSnapshots& later) {
   return false;
 }
 
-// A version that was kept has the permissions of its own day, and so has all that a mount or an error hides.
+// A version that was kept has the permissions of its own day, and so has all that a mount, an error or a deadline
+// hides.
 bool isKept(const Sighting& seen, const ObjectRecord& record) {
   if (record.old || record.data == ObjectRecord::kMissing) return true;
   if (seen.snapshot->snapshot().tables.at(kNotesTable).empty()) return false;
-  const std::optional<Note> note = staleNoteAbove(*seen.snapshot, seen.id);
-  return note && !note->isPending();
+  return staleNoteAbove(*seen.snapshot, seen.id).has_value();
 }
 
 // Editors save a file as a new one under the old name, and its directory may move on the same day.
@@ -125,6 +133,7 @@ std::optional<ObjectId> successorIn(SnapshotReader& next, const Sighting& last) 
 
 // Moving it into a closed directory takes access away too, and so does removing its one name in an open one.
 void addWaysIfMoved(Guards& guards, const std::vector<Place>& before, const Sighting& last) {
+  if (last.id == last.snapshot->root()) return;
   const std::vector<Place> places = placesOf(*last.snapshot, last.id, kMostNames);
   const auto stays = [&](const Place& old) { return std::ranges::count(places, old.parent, &Place::parent) > 0; };
   if (before.size() < kMostNames && std::ranges::all_of(before, stays)) return;
@@ -139,6 +148,15 @@ void addWaysIfMoved(Guards& guards, const std::vector<Place>& before, const Sigh
     }
   }
   requireOneOf(guards, std::move(ways));
+}
+
+// From the root of a snapshot to that of another, which lies at `path` in it.
+void addWayDown(Guards& guards, SnapshotReader& outer, ByteView path) {
+  Way way;
+  for (size_t end = 0; end != Bytes::npos; end = path.find('/', end + 1)) {
+    if (const auto above = outer.find(path.substr(0, end))) extend(way, above->record.attributes);
+  }
+  requireOneOf(guards, {way});
 }
 
 void addSelf(Guards& guards, const Attributes& saved, const Attributes& self) {
@@ -211,6 +229,8 @@ Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, co
     Way way;
     for (const Attributes& parent : parents) extend(way, parent);
     requireOneOf(guards, {way});
+    if (const Bytes below = pathOfRoot(snapshot->snapshot(), latest->snapshot()); !below.empty())
+      addWayDown(guards, *latest, below);
   }
   const std::vector<Place> places = later.count > 0 ? placesOf(*snapshot, id, kMostNames) : std::vector<Place>();
   for (Sighting seen{snapshot, 0, id};;) {
@@ -258,11 +278,7 @@ void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader
   const Bytes below = normalPath(path.substr(top.size()));
   if (const auto namesake = latest->find(below)) addSelf(guards, saved, namesake->record.attributes);
   if (id != snapshot->root() || below.empty()) return;
-  Way way;
-  for (size_t end = 0; end != Bytes::npos; end = below.find('/', end + 1)) {
-    if (const auto above = latest->find(below.substr(0, end))) extend(way, above->record.attributes);
-  }
-  requireOneOf(guards, {way});
+  addWayDown(guards, *latest, below);
 }
 
 }  // namespace sheaf

@@ -33,6 +33,8 @@ std::pair<std::string, Bytes> splitName(const std::string& name) {
 
 std::optional<Bytes> below(ByteView location, ByteView path) {
   if (location.ends_with('/')) location.remove_suffix(1);
+  Bytes tidy;
+  if (!path.starts_with(location) && path.starts_with('/')) path = tidy = '/' + normalPath(path);
   if (!path.starts_with(location)) return std::nullopt;
   path.remove_prefix(location.size());
   return path.empty() || path.starts_with('/') ? std::optional(normalPath(path)) : std::nullopt;
@@ -61,21 +63,48 @@ std::set<std::string> sourcesMeantBy(Session& session, ByteView typed) {
   return configured.empty() ? all : configured;
 }
 
-// The first instant after a day, or after a second. A zone may follow either.
-Time endOf(std::string date) {
+// A zone may follow a day or a second.
+bool isBareDay(const std::string& date) {
   const size_t rest = date.find_first_not_of(' ', kDateBytes);
-  if (rest == std::string::npos || rest == date.find_first_of("Z+-", kDateBytes)) date.insert(kDateBytes, " 23:59:59");
+  return rest == std::string::npos || rest == date.find_first_of("Z+-", kDateBytes);
+}
+
+// The first instant after it.
+Time endOf(std::string date) {
+  if (isBareDay(date)) date.insert(kDateBytes, " 23:59:59");
   return {parsePastTime(date).seconds + 1};
+}
+
+// A run reads a live tree up to its end, which is days after its time if it was resumed, or has gone on with a look.
+// One that goes on in a later view has the time of the snapshot before it.
+bool mayBeLater(Repository& repository, const SnapshotInfo& info, bool has_time_of_last, Time limit) {
+  if (info.finished < limit) return false;
+  RunFacts facts;
+  tolerate(Fault::kDamaged, [&] { facts = repository.load(info).facts; });
+  // Format 1 does not tell whether it was dated by --time.
+  if (facts.release.empty() || facts.configuration.contains("time")) return false;
+  return has_time_of_last || (info.proof != Proof::kFrozen && facts.view.empty());
 }
 
 SnapshotInfo lastBefore(Session& session, const std::string& date, const std::string& source) {
   const Time limit = endOf(date);
+  // A day's night ends in the next morning.
+  const Time last_reading{limit.seconds + (isBareDay(date) ? kNightSeconds : 0)};
   const SnapshotInfo newest = session.findSnapshot("latest", source);
   std::optional<SnapshotInfo> found;
+  std::optional<SnapshotInfo> passed;
+  std::optional<Time> last;
   for (const SnapshotInfo& info :
        snapshotsOf(session, newest.source, {}, [](const Error& error) { warn(error.what()); })) {
+    const bool has_time_of_last = std::exchange(last, info.time()) == info.time();
     // One that was imported with --time may be older than those before it.
-    if (info.time() < limit && (!found || info.time() >= found->time())) found = info;
+    if (info.time() >= limit || (found && info.time() < found->time())) continue;
+    const bool is_named = !isBareDay(date) && info.time().seconds + 1 == limit.seconds && !has_time_of_last;
+    (!is_named && mayBeLater(session.repository(), info, has_time_of_last, last_reading) ? passed : found) = info;
+  }
+  if (passed && (!found || passed->sequence > found->sequence)) {
+    warn(fmt::format("snapshot {} is passed over: its run ended at {}, so it may have later contents", passed->id,
+                     formatTime(passed->finished)));
   }
   if (!found) fail(Fault::kNotFound, "{} has no snapshot from {} or before", newest.source, date);
   return *found;

@@ -4,6 +4,7 @@
 #include "base/retry.h"
 #include "engine/task_runner.h"
 #include "engine/timing.h"
+#include "store/limited_wait.h"
 
 namespace sheaf {
 namespace {
@@ -40,7 +41,8 @@ void runWalker(Stream& stream, Store& store, Sealer& sealer, const ProgramFactor
             while (true) {
               sleepFor(kHeartbeat);
               daemon.send({.warning = warning != nullptr ? std::exchange(*warning, {}) : "",
-                           .blocked_ms = static_cast<uint64_t>(longestBlockingCall() / 1ms)});
+                           .blocked_ms = static_cast<uint64_t>(longestBlockingCall() / 1ms),
+                           .waits_with_limit = LimitedWait::isUnderWay()});
             }
           },
           [&] {

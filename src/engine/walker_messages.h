@@ -69,9 +69,10 @@ struct WalkerMessage {
   std::optional<std::vector<Delays>> delays;
   // Waiting tasks that the daemon knows. Handing these back needs no report, and so seals nothing.
   std::vector<uint64_t> returned;
-  bool running_dry = false;  // its queue is empty, and it has room for more
-  std::string warning;       // for the user
-  uint64_t blocked_ms = 0;   // see longestBlockingCall()
+  bool running_dry = false;       // its queue is empty, and it has room for more
+  std::string warning;            // for the user
+  uint64_t blocked_ms = 0;        // see longestBlockingCall()
+  bool waits_with_limit = false;  // see LimitedWait
 };
 
 // Removes every `stride`-th task, starting with the oldest. Old tasks are the large ones, so this

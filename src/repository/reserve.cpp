@@ -30,21 +30,25 @@ std::vector<std::string> reserveKeys() {
 }
 
 void keepReserve(Store& store) {
+  // One that a bad medium keeps cannot be made anew.
   const auto has = [&](const std::string& key) {
-    return tolerate(Fault::kNotFound, [&] { store.getRange(key, 0, 0); });
+    bool found = true;
+    tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, [&] { store.getRange(key, 0, 0); }); });
+    return found;
   };
   // Random, since a filesystem may compress.
   if (!has(kReserve)) store.put(kReserve, randomBytes(kReserveBytes));
   const std::vector<std::string> spare = spareFiles();
   if (has(spare.front())) return;
   // The first comes last, and stands for all.
-  parallelFor(spare.size() - 1, kPutsAtOnce, [&](size_t i) { store.put(spare[i + 1], {}); });
+  parallelFor(spare.size() - 1, kPutsAtOnce,
+              [&](size_t i) { tolerate(Fault::kDamaged, [&] { store.put(spare[i + 1], {}); }); });
   store.put(spare.front(), {});
 }
 
 void withReserve(Store& store, const std::function<void()>& write) {
   if (tolerate(Fault::kNoSpace, write)) return;
-  store.remove(reserveKeys());
+  tolerate(Fault::kDamaged, [&] { store.remove(reserveKeys()); });
   write();
 }
 

@@ -68,7 +68,11 @@ void completePair(Store& store, const std::string& key, uint64_t size) {
   const bool has_first = isWhole(store, key, size);
   const bool has_twin = isWhole(store, twin, size);
   if (!has_first && !has_twin) fail(Fault::kNotFound, "{} is missing", key);
-  if (has_first != has_twin) store.put(has_first ? twin : key, store.get(has_first ? key : twin));
+  if (has_first == has_twin) return;
+  const Bytes bytes = store.get(has_first ? key : twin);
+  const std::string& lost = has_first ? twin : key;
+  if (!tolerate(Fault::kDamaged, [&] { store.put(lost, bytes); }))
+    warnUser(fmt::format("{} is damaged, and cannot be replaced until the store's filesystem has been repaired", lost));
 }
 
 }  // namespace sheaf

@@ -1,13 +1,16 @@
 """What a date means."""
 
+import time
+
 import pytest
 
+from programs import wait_until
 from trees import write
 
 
 def test_a_date_takes_the_latest_contents_up_to_its_end_whatever_the_zone_and_the_order_of_import(repo, tmp_path):
-    for time in ("2020-03-02T12:00Z", "2020-03-03T12:00Z", "2019-03-03T12:00Z"):
-        repo.backup(write(tmp_path / "tree/file", time.encode()).parent, "--time", time)
+    for day in ("2020-03-02T12:00Z", "2020-03-03T12:00Z", "2019-03-03T12:00Z"):
+        repo.backup(write(tmp_path / "tree/file", day.encode()).parent, "--time", day)
     for date in ("2020-03-03", "2020-03-03Z", "2020-03-03+00:00", "2020-03-03T12:00Z", "2020-03-02-13:00"):
         assert repo("dump", date, "file", env={"TZ": "UTC"}).out == b"2020-03-03T12:00Z", date
     assert repo("dump", "2020-03-03+13:00", "file").out == b"2020-03-02T12:00Z"
@@ -25,3 +28,18 @@ def test_a_backdated_run_takes_as_long_as_it_takes(repo, tmp_path):
     repo.backup(write(tmp_path / "tree/file").parent, "--time", "1y")
     metrics = {line["name"]: line["value"] for line in repo.json("metrics")}
     assert metrics["sheaf_last_snapshot_duration_seconds"] < 86400 < metrics["sheaf_last_complete_snapshot_age_seconds"]
+
+
+def test_a_time_picks_no_snapshot_whose_run_went_on_after_it(repo, tmp_path):
+    files = [write(tmp_path / "tree" / str(number), b"sound") for number in range(100)]
+    repo.backup(tmp_path / "tree")
+    stopped = repo.start("backup", tmp_path / "tree", "--full", "--max-ops", 1)
+    stopped.wait_for("progress")
+    stopped.kill()
+    moment = int(time.time()) + 1
+    wait_until(lambda: time.time() >= moment + 1, "the next second")
+    for file in files:
+        write(file, b"ruined")
+    repo.backup(tmp_path / "tree", "--full", "--max-ops", 0)
+    dumped = repo("dump", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment)), "99")
+    assert dumped.out == b"sound" and "is passed over" in dumped.stderr

@@ -80,6 +80,15 @@ def test_one_unreadable_inode_is_damage_of_its_object(on_disk, disk, tree, folde
 
 
 @needs_root
+@pytest.mark.parametrize("folder", ["segments", "twin/segments", "reserve-files"])
+def test_an_inode_that_cannot_be_replaced_stops_no_backup_or_repair(on_disk, disk, tree, folder):
+    spoil_inode(disk, files_in(on_disk.path / folder)[0])
+    on_disk.backup(tree, *SMALL)
+    assert "Checked" in on_disk("check", "--repair", *SMALL, code=int("segments" in folder)).stdout
+    assert_restores(on_disk, tree)
+
+
+@needs_root
 @pytest.mark.parametrize("folder", ["twin/snapshots", "twin/manifests", "history", "packs"])
 def test_an_inode_that_cannot_be_removed_keeps_nothing_else(on_disk, disk, tree, folder):
     first = on_disk.json("snapshots")[0]["id"]

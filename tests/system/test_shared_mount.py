@@ -7,7 +7,8 @@ import pytest
 import test_dump_and_mount
 from mounts import Bound, Local, needs_root
 from programs import run
-from test_dump_and_mount import needs_fuse, reads
+from test_dump_and_mount import needs_fuse, readable_by, reads
+from test_long_looks import published_short_night
 from trees import write
 
 pytestmark = [needs_fuse, needs_root]
@@ -38,6 +39,27 @@ def test_what_is_closed_and_excluded_on_one_day_is_closed(repo, public, mount, r
     repo.backup(source, rule)
     old = mount("--allow-other") / "ids" / first
     assert (readable_in(old / "ann"), readable_in(old / "ann/keys")) == (list(NAMES), [])
+
+
+@pytest.mark.parametrize("widened", [False, True])
+def test_a_root_that_is_widened_or_narrowed_opens_nothing(repo, public, mount, widened):
+    data = make_open(public / "data")
+    home = make_open(data / "home")
+    first = repo.backup(home if widened else data, "--name", "data")["snapshot"]
+    (data if widened else data / "closed").chmod(0o700)
+    repo.backup(data if widened else home, "--name", "data", "--accept-new-filesystem")
+    old = mount("--allow-other") / "ids" / first
+    assert readable_in(old) == [] and (widened or readable_in(old / "home") == list(NAMES))
+
+
+def test_a_short_night_leaves_nothing_open_that_it_has_not_looked_at(repo, public, mount):
+    folders = [make_open(make_open(public / "source") / str(number)) for number in range(60)]
+    first = repo.backup(public / "source")["snapshot"]
+    for folder in folders:
+        (folder / "closed").chmod(0o600)
+    published_short_night(repo, public / "source")
+    old = mount("--allow-other") / "ids" / first
+    assert not readable_by(5001, old, [f"{folder.name}/closed" for folder in folders])
 
 
 def test_a_copy_that_may_lack_a_night_closes_what_has_gone(repo, public, mount, tmp_path):

@@ -96,7 +96,7 @@ def test_searches_through_time_agree_with_whole_listings(repo, tmp_path, seed):
         named = {path for line in lines for path in (line["path"], line.get("from"))}
         old, new = nights[before], nights[after]
         # Of a directory that has moved, come or gone, its own name is enough.
-        moved = {line["path"] for line in lines if line["change"] != "metadata"} | {line.get("from") for line in lines}
+        moved = {line["path"] for line in lines if line["change"] != "attributes"} | {line.get("from") for line in lines}
         for path in old.keys() | new.keys():
             if old.get(path) != new.get(path):
                 assert path in named or moved & set(map(str, Path(path).parents)) - {"."}, path
@@ -244,7 +244,7 @@ def test_a_root_that_is_widened_or_narrowed_keeps_its_history(repo, tmp_path, ro
         return [each for line in repo.json("versions", data / name) if "size" in line for each in line["snapshots"]]
     assert snapshots_with("home/ann/stays") == [first, second] and snapshots_with("home/ann/gone") == [first]
     assert snapshots_with("ann/stays") == [second if roots[0] else first]
-    assert repo.json("explain", data / "home/ann/gone")[0]["last_snapshot"] == first
+    assert repo.json("explain", f"/{data}//home/ann/gone")[0]["last_snapshot"] == first
     assert repo.json("explain", data / "ann/stays")[0]["state"] == ("saved" if roots[0] else "outside")
     repo("dump", first if roots[0] else second, data / "ann/stays", code=1)
     lost = {"ann/gone"} if roots[0] else {"home/ann/gone", "ann/stays"}

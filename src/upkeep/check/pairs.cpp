@@ -20,7 +20,11 @@ PairState checkPair(Store& store, const std::string& key,
             fmt::format("{}; {} is sound, and `sheaf check --repair` mends it from that", first ? *first : *second,
                         first ? twin : key)};
   }
-  if (!tolerate(Fault::kNotFound, [&] { store.put(first ? key : twin, store.get(first ? twin : key)); })) return {};
+  bool found = true;
+  const auto mend = [&] { store.put(first ? key : twin, store.get(first ? twin : key)); };
+  if (const auto damage = damageIn([&] { found = tolerate(Fault::kNotFound, mend); }))
+    return {PairState::kHalfLost, *damage + "; it cannot be replaced until the store's filesystem has been repaired"};
+  if (!found) return {};
   // A removal that has passed the twin meanwhile must not be undone.
   if (!tolerate(Fault::kNotFound, [&] { store.getRange(key, 0, 0); })) {
     store.remove({twin});
