@@ -36,4 +36,7 @@ probe for root squash asked for the right to write, which tells nothing on a rea
 near the top, with different owners and modes. One whose ctime is the same must have the same owner, and be as readable. That is a sample: a mapping that differs for one user deep in
 the tree is not noticed, and only reading each entry on two machines could notice it.
 
+**A mount that has died** stays in the table, and one joiner's `ENOTCONN` was charged to the files. A joiner now asks its lower mounts before each report, and reports
+nothing while one fails that worked for the opener. If it fails everywhere, the driving machine does the work alone, and lists what it cannot read.
+
 **Tests.** `test_joiners.py`.

@@ -92,13 +92,22 @@ Vantage lookLike(const Vantage& opener, const Field& field) {
   return look(field, answered, &opener);
 }
 
+// Each question to a mount that hangs would leave a thread behind.
+Vantage askAgain(Vantage earlier, const Field& field) {
+  for (auto& [place, mount] : earlier.mounts) mount.idle = !mount.access;
+  askLowerMounts(field.directory, earlier);
+  return earlier;
+}
+
+enum class Occasion : uint8_t { kInPassing, kReport };
+
 // Asks all along, and before each report, so nothing is acknowledged that was done while a mount was missing.
 class ComparingWorker final : public Worker {
  public:
-  ComparingWorker(std::unique_ptr<Worker> worker, std::function<void()> compare)
+  ComparingWorker(std::unique_ptr<Worker> worker, std::function<void(Occasion)> compare)
       : worker_(std::move(worker)), compare_(std::move(compare)) {
     watch_.spawn([this] {
-      for (; !lapse_; sleepFor(kMountTick)) noteLapse();
+      for (; !lapse_; sleepFor(kMountTick)) noteLapse(Occasion::kInPassing);
     });
   }
 
@@ -108,26 +117,24 @@ class ComparingWorker final : public Worker {
   void flush(Step& step) override { worker_->flush(step); }
   void sync() override {
     worker_->sync();
-    noteLapse();
+    noteLapse(Occasion::kReport);
     if (lapse_) std::rethrow_exception(lapse_);
   }
   void windDown(WindDown level) override { worker_->windDown(level); }
   Throttle* throttle() override { return worker_->throttle(); }
 
  private:
-  void noteLapse() {
-    const Budget::Lease alone = comparing_.take();
+  void noteLapse(Occasion occasion) {
     try {
-      compare_();
+      compare_(occasion);
     } catch (const Error&) {
       lapse_ = std::current_exception();
     }
   }
 
   std::unique_ptr<Worker> worker_;
-  std::function<void()> compare_;
+  std::function<void(Occasion)> compare_;
   std::exception_ptr lapse_;  // it stays when the mount is back
-  Budget comparing_{1};
   Group watch_;
 };
 
@@ -172,7 +179,8 @@ class ComparingProgram final : public Program {
     if (joins_ && kind_ == kRestoreKind && program_->mayResume(parameters_, stage).answer == Resumption::kReplace) {
       fail(Fault::kUnavailable, "{} lacks what this restore has made in it: is it mounted here?", watched_.directory);
     }
-    return std::make_unique<ComparingWorker>(program_->makeWorker(stage, sink), [this] { compare(); });
+    return std::make_unique<ComparingWorker>(program_->makeWorker(stage, sink),
+                                             [this](Occasion occasion) { compare(occasion); });
   }
 
   void accompany(const Stage& stage) override {
@@ -188,14 +196,17 @@ class ComparingProgram final : public Program {
   }
 
   // A mount may yet come, and other machines do the work meanwhile. Rights do not change.
-  void compare() {
+  void compare(Occasion occasion = Occasion::kReport) {
     if (!watched_.mounted() || watched_.vantage.empty()) return;
-    if (mounts_.changed()) agrees_ = false;
-    if (agrees_) return;
+    const Budget::Lease alone = comparing_.take();
+    if (mounts_.changed()) agreed_.reset();
+    // A mount that fails stays in the table.
+    const bool asks_again = joins_ && occasion == Occasion::kReport && watched_.crosses;
+    if (agreed_ && !asks_again) return;
     const auto opener = decode<Vantage>(watched_.vantage);
     Vantage here;
     try {
-      here = lookLike(opener, watched_);
+      here = agreed_ ? askAgain(*agreed_, watched_) : lookLike(opener, watched_);
     } catch (const Error& error) {
       fail(Fault::kUnavailable, "{}: is it mounted here?", error.what());
     }
@@ -206,7 +217,7 @@ class ComparingProgram final : public Program {
     if (const auto difference = joins_ ? compareRights(opener, here, how) : std::nullopt) {
       fail(Fault::kFailed, "{}: go on as the user who began it", *difference);
     }
-    agrees_ = true;
+    agreed_ = std::move(here);
   }
 
   std::unique_ptr<Program> program_;
@@ -215,7 +226,8 @@ class ComparingProgram final : public Program {
   bool joins_;
   Field watched_;  // empty unless this process compares all along
   posix::MountWatch mounts_;
-  bool agrees_ = false;
+  std::optional<Vantage> agreed_;
+  Budget comparing_{1};
 };
 
 }  // namespace

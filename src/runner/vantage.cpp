@@ -2,6 +2,7 @@
 
 #include <linux/capability.h>
 #include <sys/resource.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
@@ -63,6 +64,8 @@ Vantage::Rights ownRights() {
 
 Vantage::Access accessTo(const std::string& path, bool local) {
   Vantage::Access access;
+  if (struct statfs about{}; !local && ::statfs(path.c_str(), &about) != 0)
+    access.dead = errno == ENOTCONN || errno == ESHUTDOWN || errno == ESTALE || errno == EIO || errno == ECONNABORTED;
   if (::geteuid() == 0 && !local) {
     const bool allowed = ::faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) == 0;
     if (allowed || errno == EACCES) access.may_write = allowed;
@@ -74,7 +77,7 @@ Vantage::Access accessTo(const std::string& path, bool local) {
 }
 
 std::optional<std::string> compareAccess(const Vantage::Filesystem& begun, const Vantage::Filesystem& own) {
-  if (!begun.access || !own.access) return std::nullopt;
+  if (!begun.access || !own.access || begun.access->dead) return std::nullopt;
   bool denied = begun.access->may_write == true && own.access->may_write == false;
   for (const auto& [place, here] : own.witnesses) {
     const Witness& there = begun.witnesses.at(place);
@@ -236,6 +239,9 @@ std::optional<std::string> compareMounts(const Vantage& opener, const Vantage& h
     if ((by_name && begun.name != own.name) || (begun.server != own.server && (by_name || !at_home)) ||
         (begun.device != own.device && begun.device != 0 && !at_home)) {
       return fmt::format("{} is not the filesystem that the run began on: is it mounted here?", path);
+    }
+    if (!how.resumes && own.access && own.access->dead && begun.access && !begun.access->dead) {
+      return fmt::format("the mount of {} has failed here", path);
     }
     if (how.writes && own.read_only && !begun.read_only) return fmt::format("{} is mounted read-only here", path);
     return std::nullopt;

@@ -31,6 +31,7 @@ struct Vantage {
     // Of root on a server's filesystem, which may take it for nobody. A read-only mount does not tell.
     std::optional<bool> may_write;
     std::set<std::string> unknown_xattrs;  // the kinds that it does not pass on
+    bool dead = false;                     // its client has crashed, or was evicted
   };
   struct Filesystem {
     std::string name;     // the same wherever it is mounted, and so also for two disks of one type

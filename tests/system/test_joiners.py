@@ -232,3 +232,28 @@ def test_a_command_that_was_paused_reports_the_snapshot_that_others_made(repo, s
     paused.signal_all(signal.SIGCONT)
     summary = paused.wait().summary
     assert (summary["snapshot"], summary["verdict"], summary["files"]) == (its_own, "complete", 500)
+
+
+@needs_root
+def test_a_machine_whose_crossed_mount_has_died_spoils_no_file(repo, owned, tmp_path):
+    sound, dying = owned(Quirky), owned(Quirky)
+    dying.stop()
+    dying.shown = sound.shown
+    dying.mount()
+    for directory in range(20):
+        fill(sound.shown / str(directory), 25)
+    point = tmp_path / "tree/projects"
+    point.mkdir(parents=True)
+    run("mount", "--bind", sound.path, point)
+    try:
+        backup = ("backup", point.parent, "--cross-mounts")
+        stop_early(repo, *backup)
+        repo("limit", "--max-ops", 50)
+        joiner = repo.start("join", *ONE, prefix=machine(f"mount --bind {dying.path} {point}"))
+        wait_until(lambda: repo("status", "--json").lines("status")[0]["saved"] > 0, "its first file")
+        dying.daemon.kill()
+        repo("limit", "--max-ops", 0)
+        assert_turned_away(joiner, "has failed here")
+        assert repo(*backup, *ONE, "--json").summary["files"] == 500
+    finally:
+        run("umount", "--lazy", point)
