@@ -1,8 +1,9 @@
 #include "backup/last_entries.h"
 
-#include <xxhash.h>
+#include <ranges>
 
 #include "backup/predecessors.h"
+#include "backup/stand_ins.h"
 
 namespace sheaf {
 namespace {
@@ -18,11 +19,12 @@ struct Inheritance {
 
 Partitioning finding(size_t width) { return {LastCopyTask::kFindDirectories, 512, 0, shareOf(width, 3)}; }
 
-// An id that no object of the source has, and tonight the same for all links of one file.
-ObjectId standInFor(ObjectId former, const BackupState& state) {
-  const Bytes key = idKey(former);
-  const XXH128_hash_t hash = XXH3_128bits_withSeed(key.data(), key.size(), state.base_stamp);
-  return {hash.high64 | uint64_t{1} << 63, hash.low64};  // as of another filesystem, so it is never opened
+// It is the same for all links of one file.
+ObjectId idOfCopy(Walk& walk, const Place& before, ObjectId former) {
+  if (walk.state.base && isStandIn(former)) return former;
+  // By the id of its top, the source notices that a mount is away.
+  const bool may_stay = walk.state.base || isTopOfMount(former, before.parent);
+  return may_stay && !walk.catalog.record(former) ? former : standInFor(idKey(former), walk.state.base_stamp);
 }
 
 void spawnInheritance(Walk& walk, const Inheritance& task, Step& step) {
@@ -36,9 +38,10 @@ void inheritEntry(Walk& walk, const Inheritance& task, const Place& before, cons
   Predecessors predecessors(walk);
   std::optional<ObjectRecord> copy = predecessors.copyOf(row.id);
   if (!copy || walk.isDamaged(row.id) || predecessors.hasMoved(row.id, before)) return;
-  const ObjectId id = !walk.state.base || walk.catalog.record(row.id) ? standInFor(row.id, walk.state) : row.id;
+  const ObjectId id = idOfCopy(walk, before, row.id);
   putName(step, place, {id, row.type});
   step.put(kUnseenTable, idKey(place.parent), {});
+  if (id == row.id && walk.catalog.record(id)) return;  // another link has kept the stand-in
   // Other links show the file as it is tonight.
   copy->old |= task.error != 0 || (walk.state.base && id != row.id);
   if (copy->old)
@@ -67,8 +70,6 @@ void inherit(Walk& walk, const Inheritance& task, Step& step) {
 
 // Whether the note says that entries of a directory were not seen.
 bool hidesEntries(Walk& walk, const Note& note) {
-  // What a short night has not come to keeps its last place (backup/last_places.h).
-  if (note.isPending()) return false;
   if (note.reason == Note::kUnlisted) return !walk.catalog.fullyListed(note.id);
   if (note.reason == Note::kLookupFailed) return !note.place.name.empty() && !walk.catalog.name(note.place);
   if (!note.id || (note.reason != Note::kHidden && note.reason != Note::kMountPoint)) return false;
@@ -85,6 +86,8 @@ void findHeir(Walk& walk, Predecessors& predecessors, const Note& note, Step& st
   const ObjectId former = predecessors.directoryFor(id);
   // One that lives on elsewhere has its entries there.
   if (!former || (walk.state.base && walk.catalog.record(former))) return;
+  // What a short night has not come to keeps its last place, if its id may still turn up (backup/last_places.h).
+  if (note.isPending() && walk.state.base && !isStandIn(former)) return;
   const Bytes from = one_name ? nameKey(former, note.place.name) : idKey(former);
   const KeyRange names = one_name ? KeyRange{from, from + '\0'} : prefixRange(from);
   if (walk.last().names.scan(names).row() == nullptr) return;
@@ -93,7 +96,9 @@ void findHeir(Walk& walk, Predecessors& predecessors, const Note& note, Step& st
     putNote(step, {.reason = Note::kHidden, .id = id});
   }
   if (walk.state.logged) step.put(kRevisitTable, idKey(id), encode(FileType::kDirectory));
-  inherit(walk, {{{id}, kRescan, walk.filter.stateAt(*walk.catalog.path(id))}, names, one_name ? note.error : 0}, step);
+  // A name that is pending stays so, since no later night could look for a stand-in.
+  const int error = one_name && !note.isPending() ? note.error : 0;
+  inherit(walk, {{{id}, kRescan, walk.filter.stateAt(*walk.catalog.path(id))}, names, error}, step);
 }
 
 void findHeirs(Walk& walk, const KeyRange& range, Step& step) {
@@ -105,7 +110,35 @@ void findHeirs(Walk& walk, const KeyRange& range, Step& step) {
   parallelFor(notes.size(), kAtOnce, [&](size_t i) { findHeir(walk, predecessors, notes[i], step); });
 }
 
+// The directory that has the path which `former` had in the last snapshot, or zero.
+ObjectId heirOf(Walk& walk, ObjectId former) {
+  ObjectId heir = walk.catalog.root;
+  const Bytes path = walk.base().path(former).value();
+  for (const auto name : std::views::split(path, '/')) {
+    const std::optional<NameRow> row = walk.catalog.name({heir, Bytes(name.begin(), name.end())});
+    if (!row || row->excluded || row->type != FileType::kDirectory) return {};
+    heir = row->id;
+  }
+  return heir;
+}
+
 }  // namespace
+
+bool wasInherited(Walk& walk, ObjectId id, FileType type) {
+  if (isStandIn(id) || type != FileType::kDirectory) return isStandIn(id);
+  return std::ranges::any_of(walk.base().places(id, 1), isStandIn, &Place::parent);
+}
+
+bool passOnToHeir(Walk& walk, ObjectId id, FileType type, Step& step) {
+  // A file costs no more to inherit again.
+  const std::vector<Place> before = type == FileType::kDirectory ? walk.base().places(id, 1) : std::vector<Place>{};
+  if (before.empty()) return false;
+  const Place place{heirOf(walk, before[0].parent), before[0].name};
+  if (!place.parent || walk.catalog.name(place) || walk.catalog.fullyListed(place.parent)) return false;
+  putName(step, place, {id, type});
+  step.put(kUnseenTable, idKey(place.parent), {});
+  return true;
+}
 
 void planLastEntries(Planner& run) {
   planPartitions(run.cache, tonightsNotes(run.stage.tables, run.state), finding(run.width), run.stage.tasks);

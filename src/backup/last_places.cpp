@@ -2,6 +2,7 @@
 
 #include "backup/closing/closing.h"
 #include "backup/closing/look.h"
+#include "backup/last_entries.h"
 #include "backup/walk/unseen.h"
 
 namespace sheaf {
@@ -45,6 +46,7 @@ void LastPlaces::list(const Place& place, Step& step) const {
 
 bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
   const FileType type = record.attributes.type;
+  if (wasInherited(walk_, id, type)) return passOnToHeir(walk_, id, type, step);
   const std::optional<Place> place = mayLive(id, record) ? placeFor(id, type) : std::nullopt;
   if (!place) return false;
   putName(step, *place, {id, type});

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "backup/stand_ins.h"
+
 namespace sheaf {
 namespace {
 
@@ -50,7 +52,7 @@ ObjectId Predecessors::directoryFor(ObjectId id) {
 
 bool Predecessors::hasMoved(ObjectId id, const Place& former) {
   // Without a base, the ids of the two snapshots have nothing to do with each other.
-  if (!walk_.state.base) return false;
+  if (!walk_.state.base || isStandIn(id)) return false;
   return std::ranges::any_of(walk_.catalog.places(id, kMostLinks), [&](const Place& place) {
     return place == former || !last_.objects.get(backlinkKey(id, place.parent, place.name));
   });

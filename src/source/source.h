@@ -19,6 +19,11 @@
 
 namespace sheaf {
 
+// The ids on a crossed mount have the highest bit set, and share their upper 32 bits with no other mount.
+inline bool isTopOfMount(ObjectId id, ObjectId parent) {
+  return id.high >> 63 != 0 && id.high >> 32 != parent.high >> 32;
+}
+
 struct CaptureRequest {
   // Contents are read only for a regular file of at most this size; 0 reads none.
   uint64_t read_limit = 0;

@@ -6,7 +6,8 @@ import pytest
 
 from mounts import Local, needs_root, unmount
 from odd_sources import FEW, assert_restores_as, fill, held_at, listed, saved
-from programs import run
+from programs import run, wait_until
+from sample_tree import make_many
 from trees import write
 
 pytestmark = needs_root
@@ -52,6 +53,23 @@ def test_an_unreadable_file_whose_links_replace_two_files(repo, owned):
     (tree / "b").hardlink_to(tree / "a")
     repo.backup(tree, *FEW, code=3)
     assert [saved(repo, name, code=3) for name in "ab"] == [b"a", b"b"]
+
+
+@pytest.mark.parametrize("options", [[], ["--cross-mounts"]])
+def test_short_nights_on_a_new_filesystem_keep_what_was_saved(repo, owned, options):
+    old, new = (owned(Local, "tmpfs").path / "tree" for _ in range(2))
+    make_many(old, 20, 50)
+    options = ("--name", "tree", *options, *FEW)
+    repo.backup(old, *options)
+    before = repo.paths()
+    shutil.copytree(old, new)
+    # The cap allows far fewer calls than the tree has files.
+    short = ("backup", new, *options, "--accept-new-filesystem", "--json", "--max-ops", 20, "--stop-at", "5s")
+    wait_until(lambda: repo(*short, code=4).summary["snapshot"], "a snapshot")
+    assert repo.paths() == before
+    repo("check", "--read-data")
+    assert repo.backup(new, *options, "--max-ops", 0)["skipped"] == 0
+    assert_restores_as(repo, new)
 
 
 def by_view(home):

@@ -48,7 +48,7 @@ bool wasUnlooked(Walk& walk, ObjectId directory, const Entry& entry) {
 
 bool isLooking(const BackupState& state) { return state.in("walk/tree") || state.in("walk/damaged"); }
 
-bool isSaved(const Entry& entry) { return entry.held && !entry.held->excluded; }
+bool isSaved(const Entry& entry) { return !entry.isUnheld() && !entry.held->excluded; }
 
 // As far as the listing alone tells, the catalog has another object under that name, or none.
 bool isNew(const Entry& entry) {
@@ -97,10 +97,10 @@ void postponeOwed(Walk& walk, const Node& directory, std::vector<Entry>& entries
   const ObjectId id = directory.handle.id;
   const bool drop =
       hasRow(walk, kLastPendingTable, idKey(id)) ||
-      std::ranges::count_if(entries, [](const Entry& entry) { return !entry.held; }) > std::ptrdiff_t{kNewNamesAtOnce};
+      std::ranges::count_if(entries, std::mem_fn(&Entry::isUnheld)) > std::ptrdiff_t{kNewNamesAtOnce};
   const size_t postponed = std::erase_if(entries, [&](const Entry& entry) {
     const bool waits =
-        entry.held ? isSmallAndOwed(walk, id, entry) && !isNew(entry) && !hasOtherNumber(walk, entry) : drop;
+        entry.isUnheld() ? drop : isSmallAndOwed(walk, id, entry) && !isNew(entry) && !hasOtherNumber(walk, entry);
     return waits && !urgencyBelow(walk, directory, entry.listed.name).any();
   });
   if (postponed == 0) return;

@@ -91,6 +91,8 @@ void keepIfTop(Walk& walk, ObjectId id, Step& step) {
   if (!path || above->attributes.type != FileType::kDirectory) return;
   const Node parent{{place.parent}, {}, walk.filter.stateAt(*path)};
   const std::optional<NameRow> holder = walk.catalog.name(place);
+  // A stand-in is only for its path.
+  if (holder && isStandIn(id)) return;
   if ((holder && holder->excluded) || walk.filter.match(parent, place.name, FileType::kDirectory, id)) return;
   if (!mayBeHiding(walk, id)) return;
   keepDirectory(walk, id, holder ? placeWithIdSuffix(walk.catalog, place, id) : place,

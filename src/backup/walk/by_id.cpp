@@ -20,6 +20,7 @@ Partitioning visiting(size_t width) {
 }
 
 size_t visitById(Walk& walk, ObjectId id, ByteView stored, Step& step) {
+  if (isStandIn(id)) return stored.size();
   const std::optional<Previous> previous = walk.asPrevious(id, decodeRecord(stored));
   FileTask file{{{id}, kRescanById}, previous->record.attributes.type};
   file.counts = true;

@@ -26,7 +26,7 @@ void identify(const Filter& filter, const Node& parent, ObjectId id, FileType ty
 
 bool showsHeldObject(const Source& source, const Policy& policy, const Entry& entry) {
   const DirectoryEntry& listed = entry.listed;
-  if (!entry.held || entry.held->excluded) return false;
+  if (entry.isUnheld() || entry.held->excluded) return false;
   if (listed.id) return listed.id == entry.held->id;
   if ((policy.replace_names && !policy.by_numbers) || listed.type != entry.held->type) return false;
   // An equal number means that object, or one that was born since, which only a pass need not look at.
@@ -67,7 +67,7 @@ bool isUnchanged(Directory& directory, Facts& facts) {
 Outcome captureEntry(Directory& directory, const Prefetched& prefetched, Facts& facts) {
   const Entry& entry = *facts.entry;
   CaptureRequest request = requestFor(facts.previous, kInlineFileBytes);
-  if (!request.known_id && entry.held && entry.held->type == FileType::kDirectory) request.known_id = entry.held->id;
+  if (!request.known_id && !entry.isUnheld() && entry.held->type == FileType::kDirectory) request.known_id = entry.held->id;
   for (int tries = 1;; ++tries) {
     const bool ahead = tries == 1 && prefetched.capture != nullptr;
     facts.capture = ahead ? std::move(prefetched.capture->capture) : Capture{};

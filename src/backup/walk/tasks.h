@@ -3,6 +3,7 @@
 // The states of the walk's tasks.
 
 #include "backup/closing/first.h"
+#include "backup/stand_ins.h"
 #include "backup/state.h"
 #include "backup/walk/policy.h"
 #include "source/source.h"
@@ -99,8 +100,10 @@ struct Entry {
   std::optional<NameRow> held;  // what the catalog has under that name
   bool shown = true;            // false if the name is remembered, and no listing gave it
 
+  // Whether the catalog tells nothing of the object that has the name.
+  bool isUnheld() const { return !held || isStandIn(held->id); }
   // The object that it probably is.
-  ObjectId guess() const { return listed.id || !held ? listed.id : held->id; }
+  ObjectId guess() const { return listed.id || isUnheld() ? listed.id : held->id; }
 };
 
 struct BatchTask {

@@ -159,7 +159,8 @@ void removeName(const Policy& policy, const Place& place, const NameRow& held, S
     return;
   }
   if (held.excluded) return eraseName(step, place, held);
-  if (policy.replace_names) {
+  // A stand-in cannot have moved, so it keeps no claim.
+  if (policy.replace_names || isStandIn(held.id)) {
     eraseName(step, place, held);
     dropIfNameless(step, held.id);
     return;
@@ -172,7 +173,7 @@ void removeName(const Policy& policy, const Place& place, const NameRow& held, S
 void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outcome, Step& step) {
   const std::optional<NameRow>& held = entry.held;
   const Place place{parent.handle.id, entry.listed.name};
-  const bool unheld = !held || held->excluded;
+  const bool unheld = entry.isUnheld() || held->excluded;
   const bool hidden = outcome.code == Outcome::kHidden;
   if (walk.state.logged && (unheld || held->id != entry.listed.id)) {
     failLookup(step, place, held, outcome);
