@@ -7,6 +7,7 @@
 // comes without a hint and cannot be opened is kAbsent with no proof: see handleAt(). Nothing that a frozen source has
 // listed is ever gone. Trouble of the machine or the mount throws Error(kUnavailable).
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -24,6 +25,9 @@ inline bool isTopOfMount(ObjectId id, ObjectId parent) {
   return id.high >> 63 != 0 && id.high >> 32 != parent.high >> 32;
 }
 
+// The mounts that a source crosses: a hash of each one's path, and a hash of what shows there.
+using MountMarks = std::map<uint64_t, uint64_t>;
+
 struct CaptureRequest {
   // Contents are read only for a regular file of at most this size; 0 reads none.
   uint64_t read_limit = 0;
@@ -40,6 +44,8 @@ struct CaptureRequest {
   const Attributes* known_directory = nullptr;
   // What the last snapshot had under this name. By it the source also notices a mount that has gone.
   ObjectId known_id;
+  // SourceInfo::mounts when the run began. A mount that has come or gone since then hides `known_id`, whatever shows.
+  const MountMarks* known_mounts = nullptr;
 };
 
 struct Capture {
@@ -59,8 +65,8 @@ struct Capture {
   // An errno if some attributes are missing: xattrs that are refused or too large, or an owner that cannot be seen
   // (EOVERFLOW). Such an object is never `unchanged`, so every run meets this again until it is mended.
   int lacks = 0;
-  // This directory's name showed another filesystem last time (`known_id`), and now other entries show in its place. If
-  // none do, the outcome is kHidden.
+  // This name showed another filesystem last time (`known_id`). If it has no entries or bytes now, the outcome is
+  // kHidden.
   bool lost_mount = false;
   // With kMountPoint: the directory that the mount covers, if the source can look beneath it.
   ObjectId covered;
@@ -123,6 +129,7 @@ struct SourceInfo {
   bool identity_is_weak = false;
   Bytes birth;
   Bytes server;
+  MountMarks mounts;  // when it was opened
 };
 
 // How a source stands to the SourceInfo::identity of an earlier run.

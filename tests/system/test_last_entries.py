@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from mounts import Local, needs_root, unmount
+from mounts import Bound, Local, needs_root
 from odd_sources import FEW, assert_restores_as, fill, held_at, listed, saved
 from programs import run, wait_until
 from sample_tree import make_many
@@ -93,21 +93,27 @@ def test_a_subvolume_that_the_first_view_leaves_out(repo, owned):
     assert_restores_as(repo, home)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="known issue: a mount that is away on the first night from a view loses its kept copy")
 def test_a_mount_that_is_away_on_the_first_night_from_a_view(repo, owned):
     home = owned(Local, "btrfs").path / "home"
     run("btrfs", "subvolume", "create", home)
+    disk, other = fill(owned(Local, "tmpfs").path / "a/b").parent, owned(Local, "tmpfs", home / "other").path
     (home / "disk").mkdir()
-    run("mount", "-t", "tmpfs", "none", home / "disk")
-    try:
-        fill(home / "disk")
-        repo.backup(home, "--cross-mounts", *FEW)
-    finally:
-        unmount(home / "disk")
-    before = repo.paths()
-    repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
-    assert repo.paths() == before
+    away = [owned(Bound, disk, home / "disk"), owned(Bound, disk / "b/f0", write(home / "file"))]
+    emptied = write(other / "emptied/file")
+    repo.backup(home, "--cross-mounts", *FEW)
+    for mount in away:
+        mount.stop()
+    emptied.unlink()
+    before = [path for path in repo.paths() if path != b"other/emptied/file"]
+    for _ in range(2):
+        repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
+        assert (repo.paths(), listed(repo), saved(repo, "file", 3)) == (before, {b"disk", b"file"}, b"b 0")
+    repo("check", "--read-data")
+    owned(Bound, fill(disk), home / "disk")
+    owned(Bound, disk / "f0", home / "file")
+    for _ in range(2):  # the first lists them once more, since their ids are new
+        repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
+    assert_restores_as(repo, home)
 
 
 def test_a_run_that_was_given_a_time_goes_on_only_with_that(repo, owned):

@@ -164,8 +164,10 @@ class Pin {
       entry.id = row->id;
     } else if (entry.type == FileType::kDirectory || entry.type == FileType::kUnknown) {
       Capture capture;
-      const ObjectId known = row && row->type == FileType::kDirectory ? row->id : ObjectId{};
-      const Outcome outcome = directory.capture(listed, {.status_only = true, .known_id = known}, capture);
+      const ObjectId known = row && row->type == FileType::kDirectory && !isStandIn(row->id) ? row->id : ObjectId{};
+      const CaptureRequest status{
+          .status_only = true, .known_id = known, .known_mounts = &walk_.state.closing.source.mounts};
+      const Outcome outcome = directory.capture(listed, status, capture);
       if (outcome.code == Outcome::kMountPoint || outcome.code == Outcome::kHidden) return true;
       entry.type = capture.attributes.type;
       // Whatever else ails a file is for its reading to meet.

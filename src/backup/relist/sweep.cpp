@@ -96,7 +96,8 @@ class Sweep {
   void ask(const DirectoryEntry& entry, const std::vector<DirectoryVisit>& visits) {
     Node node = visits.back().node;
     Capture capture;
-    const CaptureRequest status{.status_only = true, .known_id = entry.id};
+    const CaptureRequest status{
+        .status_only = true, .known_id = entry.id, .known_mounts = &walk_.state.closing.source.mounts};
     const Outcome outcome = directory_ ? directory_->capture({entry.name, entry.type}, status, capture)
                                        : walk_.source.capture(node.handle, entry.type, status, capture);
     if (isExcused(walk_, entry.id, outcome)) return;

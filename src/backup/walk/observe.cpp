@@ -64,10 +64,8 @@ bool isUnchanged(Directory& directory, Facts& facts) {
   return directory.capture(entry, request, facts.capture).ok() && facts.capture.unchanged;
 }
 
-Outcome captureEntry(Directory& directory, const Prefetched& prefetched, Facts& facts) {
+Outcome captureEntry(Directory& directory, const CaptureRequest& request, const Prefetched& prefetched, Facts& facts) {
   const Entry& entry = *facts.entry;
-  CaptureRequest request = requestFor(facts.previous, kInlineFileBytes);
-  if (!request.known_id && !entry.isUnheld() && entry.held->type == FileType::kDirectory) request.known_id = entry.held->id;
   for (int tries = 1;; ++tries) {
     const bool ahead = tries == 1 && prefetched.capture != nullptr;
     facts.capture = ahead ? std::move(prefetched.capture->capture) : Capture{};
@@ -79,8 +77,14 @@ Outcome captureEntry(Directory& directory, const Prefetched& prefetched, Facts& 
   }
 }
 
-bool hasEntries(Walk& walk, ObjectId directory) {
-  return walk.catalog.names.scan(prefixRange(idKey(directory))).row() != nullptr;
+bool hasEntries(CatalogView& catalog, ObjectId directory) {
+  return catalog.names.scan(prefixRange(idKey(directory))).row() != nullptr;
+}
+
+bool hasEntriesOrBytes(CatalogView& catalog, ObjectId id) {
+  const std::optional<ObjectRecord> record = catalog.record(id);
+  if (!record || record->attributes.type == FileType::kDirectory) return hasEntries(catalog, id);
+  return record->data != ObjectRecord::kMissing && record->attributes.size > 0;
 }
 
 bool coversSaved(Walk& walk, const Facts& facts) {
@@ -89,24 +93,53 @@ bool coversSaved(Walk& walk, const Facts& facts) {
   if (!covers || !held || held->excluded) return false;
   // A file can be covered by anything but a directory, as containers do with /dev/null.
   if ((held->type == FileType::kDirectory) != (facts.type == FileType::kDirectory)) return false;
-  return held->type != FileType::kDirectory || hasEntries(walk, held->id);
+  return held->type != FileType::kDirectory || hasEntries(walk.catalog, held->id);
+}
+
+// By this the source notices a mount that has come or gone. Where all ids are new, only a mount's top still tells.
+ObjectId savedAt(Walk& walk, const Node& parent, const Entry& entry) {
+  if (!entry.isUnheld()) return entry.held->excluded ? ObjectId{} : entry.held->id;
+  if (!walk.crosses_mounts || !parent.former || !(walk.state.former || isStandIn(parent.former))) return {};
+  const std::optional<NameRow> row = walk.last().name({parent.former, entry.listed.name});
+  if (!row || row->excluded || row->id == mountPointId(parent.former, entry.listed.name)) return {};
+  return !isStandIn(row->id) && isTopOfMount(row->id, parent.former) ? row->id : ObjectId{};
 }
 
 // What a change of mounts means depends on what was saved.
-Outcome weighMounts(Walk& walk, Directory& directory, Outcome outcome, Facts& facts) {
+Outcome weighLostMount(Walk& walk, Directory& directory, const Node& parent, ObjectId saved, Outcome outcome,
+                       Facts& facts) {
   const Entry& entry = *facts.entry;
   Capture& capture = facts.capture;
-  if (!capture.lost_mount && !capture.covered) return outcome;
-  if (entry.held && hasEntries(walk, entry.held->id)) return outcome;
+  const bool held = entry.held && entry.held->id == saved && hasEntriesOrBytes(walk.catalog, saved);
+  if (!held && !hasEntriesOrBytes(walk.last(), saved)) return directory.capture(entry.listed, {}, capture = {});
+  // What an automounter mounts comes during every run.
+  if (outcome.code == Outcome::kHidden && walk.last().record(saved).value_or(ObjectRecord{}).old)
+    outcome = directory.capture(entry.listed, {.known_id = saved}, capture = {});
+  if (held) return outcome;
+  // It gets its last version before the seal (backup/last_entries.h). A mount that is there may only have new ids.
+  if (outcome.code == Outcome::kHidden) capture.handle = {saved};
+  capture.lost_mount &= !isTopOfMount(capture.handle.id, parent.handle.id);
+  return outcome;
+}
+
+Outcome captureAmongMounts(Walk& walk, Directory& directory, const Node& parent, const Prefetched& prefetched,
+                           Facts& facts) {
+  const Entry& entry = *facts.entry;
+  Capture& capture = facts.capture;
+  CaptureRequest request = requestFor(facts.previous, kInlineFileBytes);
+  if (!request.known_id) request.known_id = savedAt(walk, parent, entry);
+  request.known_mounts = &walk.state.closing.source.mounts;
+  const Outcome outcome = captureEntry(directory, request, prefetched, facts);
+  if (capture.lost_mount) return weighLostMount(walk, directory, parent, request.known_id, outcome, facts);
+  if (!capture.covered || (entry.held && hasEntries(walk.catalog, entry.held->id))) return outcome;
   // Nothing was saved under this name, so nothing is hidden there, unless it has been renamed to it.
-  if (capture.lost_mount) return directory.capture(entry.listed, {}, capture = {});
-  if (!hasEntries(walk, capture.covered)) return outcome;
+  if (!hasEntries(walk.catalog, capture.covered)) return outcome;
   capture.handle = {capture.covered};
   return {Outcome::kHidden};
 }
 
 void capture(Walk& walk, Directory& directory, const Node& parent, const Prefetched& prefetched, Facts& facts) {
-  const Outcome outcome = weighMounts(walk, directory, captureEntry(directory, prefetched, facts), facts);
+  const Outcome outcome = captureAmongMounts(walk, directory, parent, prefetched, facts);
   learnFromCapture(walk.filter, parent, outcome, facts);
   if (facts.captured->gone() || !facts.id || facts.excluded != Facts::kIncluded) return;
   facts.covers_saved = coversSaved(walk, facts);

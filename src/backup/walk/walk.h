@@ -80,6 +80,7 @@ class Walk {
   const BackupState& state;
   const Tables& tables;
   const bool relists;  // passes follow the walk (backup/walk/sightings.h)
+  const bool crosses_mounts;
   const bool has_losses = hasRows(tables, kLossesTable);
   const int64_t known_until;  // what the catalog holds was true at this second, or later
   const Filter& filter;

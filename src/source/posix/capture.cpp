@@ -28,13 +28,13 @@ bool isKnownDirectory(const Found& found, ObjectId id, const CaptureRequest& req
 }
 
 // Whether the name showed another filesystem last time: a mount has gone, or has come.
-bool hasOtherMount(const Tree& tree, const Found& directory, ObjectId known) {
+bool hasOtherMount(const Tree& tree, const Found& found, ObjectId known) {
   if (!tree.crossesMounts() || !known) return false;
   const uint32_t last = isForeign(known) ? volumeOf(known) : Volume::kOwn;
-  if (last == directory.trail.volume) return false;
-  if ((directory.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return isForeign(known);
+  if (last == found.trail.volume) return false;
+  if ((found.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return isForeign(known);
   // Up to release 0.3.0 a mount was numbered by its path.
-  return last != foreignVolume(directory.trail.path);
+  return last != foreignVolume(found.trail.path);
 }
 
 // Without its key the kernel makes a target up, in base64 that begins with a hash of zero.
@@ -45,9 +45,18 @@ bool isLockedSymlink(const Status& status, ByteView target) {
          target.starts_with("AAAAAAAAAA") && std::ranges::all_of(target, in_base64);
 }
 
-bool showsNothing(Found& directory) {
-  Tree::makeReadable(directory);
-  return directory.unreadable != 0 || isEmpty(directory.node);
+bool showsNothing(Found& found) {
+  if (!S_ISDIR(found.status.stx_mode)) return found.status.stx_size == 0;
+  Tree::makeReadable(found);
+  return found.unreadable != 0 || isEmpty(found.node);
+}
+
+void noticeOtherMount(const Tree& tree, Found& found, const CaptureRequest& request, Capture& capture) {
+  capture.lost_mount = hasOtherMount(tree, found, request.known_id);
+  if (!capture.lost_mount) return;
+  const MountMarks* then = request.known_mounts;
+  if ((then != nullptr && tree.crossings().hasChangedAt(found.trail.path, *then)) || showsNothing(found))
+    refuse(Outcome::kHidden);
 }
 
 // `laid_out` is whether its layout says that it is on disk.
@@ -77,8 +86,7 @@ void requireReadable(const Found& file) {
 
 void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, Capture& capture) {
   if (isLocked(found.node, found.status)) refuse(Outcome::kHidden, ENOKEY);
-  capture.lost_mount = hasOtherMount(tree, found, request.known_id);
-  if (capture.lost_mount && showsNothing(found)) refuse(Outcome::kHidden);
+  noticeOtherMount(tree, found, request, capture);
   const bool known = isKnownDirectory(found, capture.handle.id, request);
   const Version version = found.parts->versions->of(found.node, found.status, moment,
                                                     known ? std::optional(versionOf(found.status)) : std::nullopt);
@@ -141,6 +149,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
     return {};
   }
 
+  noticeOtherMount(tree, found, request, capture);
   const bool online = readAttributes(tree, found, capture);
   const Versions& versions = *parts.versions;
   const uint64_t mark = capture.lacks != 0 && versions.trust() != Trust::Versions::kExact ? kLacking : 0;

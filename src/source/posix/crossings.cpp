@@ -9,6 +9,19 @@
 #include "source/identity/filesystem.h"
 
 namespace sheaf::posix {
+namespace {
+
+uint64_t hashOf(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+// Of several at one path, the last is on top.
+void markMountsBelow(ByteView directory, const std::vector<Mount>& mounts, MountMarks& marks) {
+  for (const Mount& mount : mounts) {
+    const std::optional<ByteView> path = pathBelow(directory, mount.point);
+    if (path && !path->empty()) marks[hashOf(*path)] = hashOf(encode(std::vector{mount.type, mount.device, mount.root}));
+  }
+}
+
+}  // namespace
 
 std::vector<Bytes> pointsBelow(ByteView directory, const std::vector<Mount>& mounts) {
   std::vector<Bytes> points;
@@ -40,6 +53,9 @@ void Crossings::readTable() const {
     root_path_ = root_.realPath();
     const std::vector<Bytes> points = pointsBelow(root_path_, mounts);
     points_ = {points.begin(), points.end()};
+    marks_.clear();
+    markMountsBelow(root_path_, mounts, marks_);
+    if (!live_path_.empty()) markMountsBelow(live_path_, mounts, marks_);
   } else if (attached_ && !points_.empty()) {
     torn_off_ = true;
   }
@@ -75,7 +91,7 @@ const Parts& Crossings::partsOf(const Node& node, const Status& status, const Id
   const auto [above, name] = splitPath(path);
   const Bytes whole = encode(std::vector{encode(id_at(Bytes(above))), Bytes(name), mount.root,
                                          filesystemName(mount, traitsOf(mount.type), top)});
-  const uint64_t hash = XXH3_64bits(whole.data(), whole.size());
+  const uint64_t hash = hashOf(whole);
   lock.lock();
   const Parts& parts = crossed_.try_emplace({hash, mount.type, mount.device}, top, mount, hash, recall_).first->second;
   return *(mounted_[mount.id] = &parts);
@@ -101,6 +117,21 @@ std::set<Bytes, std::less<>> Crossings::points() const {
   const std::lock_guard lock(mutex_);
   refresh();
   return points_;
+}
+
+MountMarks Crossings::marks() const {
+  const std::lock_guard lock(mutex_);
+  refresh();
+  return marks_;
+}
+
+bool Crossings::hasChangedAt(ByteView path, const MountMarks& then) const {
+  const auto mark = [place = hashOf(path)](const MountMarks& marks) {
+    return marks.contains(place) ? std::optional(marks.at(place)) : std::nullopt;
+  };
+  const std::lock_guard lock(mutex_);
+  refresh();
+  return mark(marks_) != mark(then);
 }
 
 }  // namespace sheaf::posix

@@ -32,6 +32,9 @@ class Crossings {
   std::set<Bytes, std::less<>> points() const;
   // Those of them that a path leads through or to, from the top down.
   std::vector<Bytes> pointsOnTheWay(ByteView path) const;
+  MountMarks marks() const;
+  // Whether another mount shows at that path, or none, than when those marks were taken.
+  bool hasChangedAt(ByteView path, const MountMarks& then) const;
 
   // Refuses once the root's mount has been unmounted lazily. It still answers then, but has lost the mounts below it.
   void requireAttached() const;
@@ -50,6 +53,7 @@ class Crossings {
   mutable std::mutex mutex_;
   mutable std::string root_path_;
   mutable std::set<Bytes, std::less<>> points_;
+  mutable MountMarks marks_;
   mutable std::map<dev_t, Pulse> pulses_;
   mutable bool attached_ = false;  // in a chroot the table may never show the root's mount
   mutable bool torn_off_ = false;

@@ -222,6 +222,7 @@ PosixSource::PosixSource(const SourceOptions& options, const Traits* traits)
            .trust = trustOf(first_->parts(), log_.get(), options),
            .listings_may_be_short = true,
            .width = connection_.width()};
+  if (options.cross_mounts) info_.mounts = first_->crossings().marks();
   if (const std::optional<ViewFacts>& view = first_->parts().view)
     info_.made = view->making.ended.value_or(view->making.began);
   const Outcome outcome = Dispatcher::guarded([&] { describeOrigin(first_->parts(), first_->root().node, info_); });

@@ -1,0 +1,97 @@
+"""With --cross-mounts, a mount that comes or goes costs no last copy."""
+
+import pytest
+
+from mounts import Bound, Local, needs_root
+from odd_sources import FEW, assert_restores_as, fill, held_at, listed, saved
+from trees import write
+
+pytestmark = needs_root
+
+CROSS = ("--cross-mounts", *FEW)
+
+
+@pytest.fixture
+def tree(owned):
+    return owned(Local, "ext4").path / "tree"
+
+
+@pytest.mark.parametrize("when", ["before the walk", "after the walk", "between two commands"])
+def test_a_mount_with_files_that_comes_during_the_run(repo, owned, tree, when):
+    fill(tree / "above/data/project")
+    disk = fill(owned(Local, "tmpfs").path)
+    repo.backup(tree, *CROSS)
+    before = repo.paths()
+    # A file of several chunks is read once all names are known.
+    held = write(tree / "above/data/project/f0", bytes(5 << 20)) if when == "after the walk" else tree / "above"
+    with held_at(held, repo, tree, "--cross-mounts") as backup:
+        if when == "between two commands":
+            backup.kill()
+        owned(Bound, disk, tree / "above/data")
+    summary = repo.backup(tree, *CROSS) if when == "between two commands" else backup.wait().summary
+    assert (summary["verdict"], repo.paths()) == ("complete", before)
+    assert when == "after the walk" or listed(repo) == {b"above/data"}
+    for names in ({b"above/data"}, set()):
+        repo.backup(tree, *CROSS)
+        assert listed(repo) == names
+    assert_restores_as(repo, tree)
+
+
+def test_a_mount_that_goes_during_the_run_and_bares_files(repo, owned, tree):
+    write(tree / "above/data/stray")
+    disk = owned(Local, "tmpfs", tree / "above/data")
+    fill(disk.path)
+    repo.backup(tree, *CROSS)
+    before = repo.paths()
+    with held_at(tree / "above", repo, tree, "--cross-mounts") as backup:
+        disk.stop()
+    backup.wait()
+    assert (repo.paths(), listed(repo)) == (before, {b"above/data"})
+
+
+def test_a_mount_that_comes_with_every_run_is_saved_by_the_second(repo, owned, tree):
+    fill(tree / "above/data", 1)
+    disk = fill(owned(Local, "tmpfs").path)
+    repo.backup(tree, *CROSS)
+    for files in (1, 3):
+        with held_at(tree / "above", repo, tree, "--cross-mounts") as backup:
+            automount = owned(Bound, disk, tree / "above/data")
+        assert backup.wait().summary["files"] == files
+        automount.stop()
+
+
+@pytest.mark.parametrize("stub", [b"", b"stub"])
+def test_a_bound_file_that_goes_away(repo, owned, tree, stub):
+    original = write(owned(Local, "tmpfs").path / "file", b"bound")
+    bound = owned(Bound, original, write(tree / "file", stub))
+    repo.backup(tree, *CROSS)
+    bound.stop()
+    repo.backup(tree, *CROSS)
+    assert (saved(repo, "file", 3), listed(repo)) == (stub or b"bound", {b"file"})
+    repo.backup(tree, *CROSS)
+    assert saved(repo, "file", 0 if stub else 3) == (stub or b"bound")
+    owned(Bound, write(original, b"back"), tree / "file")
+    repo.backup(tree, *CROSS)
+    assert saved(repo, "file", 3 if stub else 0) == b"back"
+
+
+def test_a_file_that_a_device_covers(repo, owned, tree):
+    file = write(tree / "secret", b"text")
+    repo.backup(tree, *CROSS)
+    owned(Bound, "/dev/null", file)
+    for _ in range(2):
+        repo.backup(tree, *CROSS)
+        assert (saved(repo, "secret", 3), listed(repo)) == (b"text", {b"secret"})
+
+
+def test_what_a_mount_hides_outlasts_a_full_run_and_goes_once_it_is_excluded(repo, owned, tree):
+    disk = owned(Local, "tmpfs", tree / "data")
+    fill(disk.path)
+    repo.backup(tree, *CROSS)
+    before = repo.paths()
+    disk.stop()
+    repo.backup(tree, *CROSS, "--full")
+    assert (repo.paths(), listed(repo)) == (before, {b"data"})
+    repo.backup(tree, *CROSS, "--exclude", "/data")
+    repo.backup(tree, *CROSS)
+    assert (repo.paths(), listed(repo)) == ([b"data"], set())
