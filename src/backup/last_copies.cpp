@@ -2,6 +2,7 @@
 
 #include "backup/last_entries.h"
 #include "backup/predecessors.h"
+#include "backup/stand_ins.h"
 
 namespace sheaf {
 namespace {
@@ -16,28 +17,71 @@ bool hasVanished(Walk& walk, ObjectId id) {
   return skip && (skip->reason == Note::kVanished || skip->reason == Note::kSlipped);
 }
 
+// The names of an unread file that one file of the last snapshot had.
+struct Replaced {
+  std::vector<Place> places;
+  std::optional<ObjectRecord> copy;  // unless it has none, or needs none here
+};
+
+std::map<ObjectId, Replaced> replacedBy(Walk& walk, Predecessors& predecessors, ObjectId id) {
+  const std::vector<Place> places = walk.catalog.places(id, kMostLinks + 1);
+  std::map<ObjectId, Replaced> replaced;
+  for (const Place& place : places.size() > kMostLinks ? std::span<const Place>() : places) {
+    const Place before{predecessors.directoryFor(place.parent), place.name};
+    const ObjectId former = predecessors.fileIn(before.parent, before.name);
+    if (!former) continue;
+    Replaced& file = replaced[former];
+    file.places.push_back(place);
+    if (file.places.size() == 1 && (former == id || !(predecessors.hasMoved(former, before) || walk.isDamaged(former))))
+      file.copy = predecessors.copyOf(former);
+  }
+  return replaced;
+}
+
+// The names go to a stand-in, until a later night looks them up again.
+void splitOff(Walk& walk, Predecessors& predecessors, ObjectId id, ObjectId former, Replaced file, Step& step) {
+  const ObjectId stand_in = standInFor(idKey(id) + idKey(former), walk.state.base_stamp);
+  Note note = reasonToSkip(walk.table(kNotesTable), id, walk.state.base_stamp).value();
+  note.id = stand_in;
+  // No later night could look for a stand-in, so what is pending is its names.
+  if (!note.isPending()) putNote(step, note);
+  for (const Place& place : file.places) {
+    eraseName(step, place, {id, FileType::kRegular});
+    putName(step, place, {stand_in, FileType::kRegular});
+    if (note.isPending()) putLookupFailed(step, place, note.error);
+    if (walk.state.logged) carryPlace(step, place);
+  }
+  file.copy->old = !note.isPending();
+  file.copy->attributes.links = file.places.size();
+  predecessors.put(stand_in, former, std::move(*file.copy), step);
+}
+
 void giveLastCopy(Walk& walk, Predecessors& predecessors, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> unread = walk.catalog.record(id);
-  if (!unread || unread->data != ObjectRecord::kMissing || unread->attributes.type != FileType::kRegular) return;
-  const std::vector<Place> places = walk.catalog.places(id, kMostLinks + 1);
-  std::map<ObjectId, Place> formers;
-  for (const Place& place : places) {
-    const Place before{predecessors.directoryFor(place.parent), place.name};
-    formers.emplace(predecessors.fileIn(before.parent, before.name), before);
-  }
-  formers.erase(ObjectId{});
-  // All its names show one copy, and none may get that of another path.
-  if (formers.size() != 1 || places.size() > kMostLinks) return;
-  const auto& [former, before] = *formers.begin();
-  if (former != id && predecessors.hasMoved(former, before)) return;
+  if (!unread || unread->attributes.type != FileType::kRegular) return;
+  const bool has_one = unread->old && isCopyOfAnother(*unread);
+  if (unread->data != ObjectRecord::kMissing && !has_one) return;
+  std::map<ObjectId, Replaced> replaced = replacedBy(walk, predecessors, id);
   // A name that is gone itself needs no second copy of a file that its other links keep.
-  if (former != id && walk.state.base && walk.catalog.record(former) && hasVanished(walk, id)) return;
-  std::optional<ObjectRecord> copy = predecessors.copyOf(former);
-  if (!copy || (former != id && walk.isDamaged(former))) return;
+  if (hasVanished(walk, id)) {
+    if (replaced.size() != 1) return;
+    const ObjectId former = replaced.begin()->first;
+    if (former != id && walk.state.base && walk.catalog.record(former)) return;
+  }
+  if (replaced.empty()) return;
+  // All names of one file show one copy, and none may get that of another path. So it keeps those of one file.
+  const auto own = std::ranges::max_element(replaced, {}, [&](const auto& file) {
+    return has_one ? file.first == id : !file.second.copy;
+  });
+  for (const auto& [former, file] : replaced) {
+    if (former != own->first && file.copy) splitOff(walk, predecessors, id, former, file, step);
+  }
+  std::optional<ObjectRecord>& copy = own->second.copy;
+  if (has_one || !copy) return;
   copy->old = true;
   copy->attributes.links = unread->attributes.links;
   copy->unfinished = unread->unfinished;
-  predecessors.put(id, former, std::move(*copy), step);
+  predecessors.put(id, own->first, std::move(*copy), step);
 }
 
 void findLastCopies(Walk& walk, const KeyRange& range, Step& step) {

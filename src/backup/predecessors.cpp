@@ -34,6 +34,8 @@ Table tonightsNotes(const Tables& tables, const BackupState& state) {
   return newerThan(tableOf(tables, kNotesTable), state.base_stamp);
 }
 
+bool isCopyOfAnother(const ObjectRecord& record) { return record.version == kNoVersion; }
+
 ObjectId Predecessors::entryOf(ObjectId directory, ByteView name, FileType type) {
   const std::optional<NameRow> row = directory ? last_.name({directory, Bytes(name)}) : std::nullopt;
   return row && !row->excluded && row->type == type ? row->id : ObjectId{};

@@ -11,6 +11,9 @@ enum class LastCopyTask : uint8_t { kFindFiles = kFirstSealKind + 24, kCopyChunk
 
 Table tonightsNotes(const Tables& tables, const BackupState& state);
 
+// Whether Predecessors::put() has made the record of this regular file.
+bool isCopyOfAnother(const ObjectRecord& record);
+
 class Predecessors {
  public:
   explicit Predecessors(Walk& walk) : walk_(walk), last_(walk.last()) {}

@@ -35,15 +35,73 @@ TEST(LastCopy, AnUnreadableFileHasThatOfItsPathUntilItIsRead) {
   }
 }
 
+// Returns the new file, whose links have replaced the directory's three.
+ObjectId replaceByLinks(MemoryFilesystem& filesystem, ObjectId directory) {
+  const ObjectId fresh = filesystem.make({kTop, "fresh"}, FileType::kRegular, true);
+  for (const char* name : {"0", "1", "large"}) {
+    filesystem.link(fresh, {kTop, name});
+    filesystem.rename({kTop, name}, {directory, name});
+  }
+  return fresh;
+}
+
+TEST(LastCopy, EachLinkOfAnUnreadableFileHasThatOfItsOwnPath) {
+  for (int variant = 0; variant < 4; ++variant) {
+    onSite(variant, {.logged = variant < 2}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 2);
+      filesystem.make({directory, "large"}, FileType::kRegular, true);
+      if (variant == 3) mount(site, Trust::Ids::kStable);
+      const SnapshotRows before(site.repository, site.backUp().info);
+      const ObjectId fresh = replaceByLinks(filesystem, directory);
+      filesystem.failing = [&](ObjectId id) { return id == fresh; };
+      for (int night = 0; night < 3; ++night) {
+        site.parameters.rescan = variant == 1 && night > 0;
+        SnapshotRows rows(site.repository, site.backUp().info);
+        for (const char* name : {"0", "1", "large"}) {
+          EXPECT_EQ(rows.contents[rows.at({"d", name})], before.contents.at(before.at({"d", name}))) << name;
+          EXPECT_TRUE(rows.records.at(rows.at({"d", name})).old) << name;
+        }
+      }
+      filesystem.failing = [](ObjectId) { return false; };
+      site.parameters.rescan = false;
+      const SnapshotRows rows(site.repository, site.backUp().info);
+      EXPECT_EQ(rows.backlinks.at(fresh).size(), 3);
+      EXPECT_THAT(rows.notes, testing::IsEmpty());
+    });
+  }
+}
+
+TEST(LastCopy, SoHasEachLinkOfOneThatShortNightsLeave) {
+  for (uint64_t run = 0; run < 120 && !HasFailure(); ++run) {
+    onSite(run, {.logged = run % 2 == 0}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 2);
+      filesystem.make({directory, "large"}, FileType::kRegular, true);
+      const SnapshotRows before(site.repository, backUp(site).info);
+      const ObjectId fresh = replaceByLinks(filesystem, directory);
+      const Contents now = MemoryFilesystem::contents(fresh, 0, filesystem.find(fresh)->attributes.size);
+      for (const uint64_t calls : {run / 2 % 30, filesystem.random() % 30, uint64_t{10'000}}) {
+        const SnapshotInfo info = Night(site, {.begin = calls}).run([] {});
+        SnapshotRows rows(site.repository, info);
+        for (const char* name : {"0", "1", "large"}) {
+          const Contents& last = info.pending == 0 ? now : before.contents.at(before.at({"d", name}));
+          EXPECT_THAT(rows.contents[rows.at({"d", name})], testing::AnyOf(now, last)) << name << " after " << calls;
+        }
+        EXPECT_TRUE(calls < 30 || info.verdict == Verdict::kComplete);
+      }
+    });
+  }
+}
+
 TEST(LastCopy, NoNameGetsThatOfAnother) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 2);
     backUp(site);
-    const ObjectId fresh = filesystem.make({kTop, "0"}, FileType::kRegular);
-    filesystem.link(fresh, {kTop, "1"});
-    for (const char* name : {"0", "1"}) filesystem.rename({kTop, name}, {directory, name});
+    filesystem.rename({directory, "1"}, {kRoot, "moved"});
+    const ObjectId fresh = replaceByLinks(filesystem, directory);
     filesystem.failing = [&](ObjectId id) { return id == fresh; };
-    EXPECT_FALSE(SnapshotRows(site.repository, backUp(site, Verdict::kPartial).info).contents.contains(fresh));
+    const SnapshotRows rows(site.repository, backUp(site, Verdict::kPartial).info);
+    EXPECT_TRUE(rows.contents.contains(rows.at({"d", "0"})));
+    EXPECT_FALSE(rows.contents.contains(rows.at({"d", "1"})));
   });
 }
 

@@ -39,8 +39,6 @@ def test_a_directory_that_a_copy_replaces_and_that_is_closed(repo, owned, mode):
     assert_restores_as(repo, tree)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="known issue: an unreadable file whose links replace several saved files has no copy")
 def test_an_unreadable_file_whose_links_replace_two_files(repo, owned):
     tree = owned(Local, "ext4").path / "tree"
     repo.prefix = PLAIN
@@ -51,8 +49,12 @@ def test_an_unreadable_file_whose_links_replace_two_files(repo, owned):
         (tree / name).unlink()
     write(tree / "a", b"new").chmod(0)
     (tree / "b").hardlink_to(tree / "a")
-    repo.backup(tree, *FEW, code=3)
-    assert [saved(repo, name, code=3) for name in "ab"] == [b"a", b"b"]
+    for _ in range(2):
+        repo.backup(tree, *FEW, code=3)
+        assert [saved(repo, name, code=3) for name in "ab"] == [b"a", b"b"]
+    (tree / "a").chmod(0o644)
+    repo.backup(tree, *FEW)
+    assert_restores_as(repo, tree)
 
 
 @pytest.mark.parametrize("options", [[], ["--cross-mounts"]])
