@@ -41,11 +41,11 @@ def stop_after_the_first_path(repo, arguments):
     return restore
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a receipt has no twin")
 def test_a_flipped_bit_loses_no_receipt(repo, source, tmp_path):
     result = repo(*command(tmp_path, tmp_path / "out"), "--json")
     flip(next(repo.path.glob("receipts/*/*")))
     assert repo.json("receipts") == result.lines("receipt")
+    assert "repaired: receipts/" in repo("check", "--repair").stdout
 
 
 def test_paths_come_in_turn_each_with_a_receipt(repo, source, tmp_path):
@@ -157,4 +157,20 @@ def test_a_repeated_restore_replaces_no_work_of_its_users_but_another_snapshot_d
     write(source / "newer", b"y")
     repo.backup(source, "--name", "source")
     repo(*arguments)
+    assert_same(source, out)
+
+
+@pytest.mark.parametrize("others", ["linked", "copies"])
+def test_names_in_several_listed_paths_end_as_one_file(repo, tmp_path, others):
+    source, out = tmp_path / "source", tmp_path / "out"
+    names = ["two/f", "rest0/f", "one/f", "rest1/f"]
+    write(source / names[0], b"data")
+    for name in names[1:]:
+        (source / name).parent.mkdir()
+        os.link(source / names[0], source / name)
+    repo.backup(source)
+    run("cp", "-a", *(["--no-preserve=links"] if others == "copies" else []), source, out)
+    shutil.rmtree(out / "one")
+    order = write(tmp_path / "order", b"one\ntwo")
+    repo("restore", "latest", out, "--in-order", order, "--overwrite", "if-changed", *JOBS)
     assert_same(source, out)
