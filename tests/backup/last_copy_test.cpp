@@ -86,7 +86,7 @@ TEST(LastCopy, SoHasEachLinkOfOneThatShortNightsLeave) {
           const Contents& last = info.pending == 0 ? now : before.contents.at(before.at({"d", name}));
           EXPECT_THAT(rows.contents[rows.at({"d", name})], testing::AnyOf(now, last)) << name << " after " << calls;
         }
-        EXPECT_TRUE(calls < 30 || info.verdict == Verdict::kComplete);
+        EXPECT_TRUE(calls < 30 || info.pending + info.errors == 0);
       }
     });
   }
