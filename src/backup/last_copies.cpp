@@ -38,6 +38,14 @@ std::map<ObjectId, Replaced> replacedBy(Walk& walk, Predecessors& predecessors, 
   return replaced;
 }
 
+// Links of one file, that nights have met one by one, have its copy under several ids.
+bool isSameCopy(const ObjectRecord& one, const ObjectRecord& other) {
+  const auto parts = [](const ObjectRecord& record) {
+    return std::tie(record.content, record.attempt, record.attributes.size, record.attributes.ctime);
+  };
+  return parts(one) == parts(other);
+}
+
 // The names go to a stand-in, until a later night looks them up again.
 void splitOff(Walk& walk, Predecessors& predecessors, ObjectId id, ObjectId former, Replaced file, Step& step) {
   const ObjectId stand_in = standInFor(idKey(id) + idKey(former), walk.state.base_stamp);
@@ -73,10 +81,11 @@ void giveLastCopy(Walk& walk, Predecessors& predecessors, ObjectId id, Step& ste
   const auto own = std::ranges::max_element(replaced, {}, [&](const auto& file) {
     return has_one ? file.first == id : !file.second.copy;
   });
-  for (const auto& [former, file] : replaced) {
-    if (former != own->first && file.copy) splitOff(walk, predecessors, id, former, file, step);
-  }
   std::optional<ObjectRecord>& copy = own->second.copy;
+  for (const auto& [former, file] : replaced) {
+    if (former == own->first || !file.copy) continue;
+    if (!copy || !isSameCopy(*copy, *file.copy)) splitOff(walk, predecessors, id, former, file, step);
+  }
   if (has_one || !copy) return;
   copy->old = true;
   copy->attributes.links = unread->attributes.links;
@@ -97,6 +106,12 @@ void findLastCopies(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 }  // namespace
+
+void renewSkip(Walk& walk, const std::optional<NameRow>& held, const NameRow& row, Step& step) {
+  if (!held || !isStandIn(held->id) || row.type != FileType::kRegular) return;
+  const std::optional<Note> skip = reasonToSkip(walk.table(kNotesTable), row.id, walk.state.base_stamp);
+  if (skip && skip->isPending()) putNote(step, *skip);
+}
 
 bool mayLackCopies(Planner& run) {
   return (run.state.base || run.state.former) && !run.state.gave_up_contents &&

@@ -44,7 +44,8 @@ struct CaptureRequest {
   const Attributes* known_directory = nullptr;
   // What the last snapshot had under this name. By it the source also notices a mount that has gone.
   ObjectId known_id;
-  // SourceInfo::mounts when the run began. A mount that has come or gone since then hides `known_id`, whatever shows.
+  // SourceInfo::mounts when the run began. One that has come since then hides `known_id`, whatever it shows, and the
+  // name of one that has gone fails.
   const MountMarks* known_mounts = nullptr;
 };
 

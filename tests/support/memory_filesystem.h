@@ -9,6 +9,7 @@
 #include <random>
 #include <set>
 
+#include "backup/stand_ins.h"
 #include "source/source.h"
 
 namespace sheaf {
@@ -95,7 +96,7 @@ class MemoryFilesystem {
   void migrate(ObjectId id);
   // That id, and the one that this class goes on using.
   ObjectId currentId(ObjectId id) const;
-  static ObjectId firstId(ObjectId id) { return id ? ObjectId{kRoot.high, id.low} : id; }
+  static ObjectId firstId(ObjectId id) { return id && !isStandIn(id) ? ObjectId{kRoot.high, id.low} : id; }
 
   // The two ways to a gap. They close all files, since nothing tells of a handle whose record is lost.
   void dropReaders(size_t log);

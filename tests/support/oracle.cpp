@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/stand_ins.h"
 #include "base/codec.h"
 #include "repository/contents.h"
 #include "table/reader.h"
@@ -53,7 +54,9 @@ ObjectId undoMigrations(SnapshotRows& rows) {
   return doubled;
 }
 
-bool isInherited(const ObjectRecord& record) { return record.old && record.version == UINT64_MAX; }
+bool isInherited(ObjectId id, const ObjectRecord& record) {
+  return (record.old || isStandIn(id)) && record.version == UINT64_MAX;
+}
 
 std::vector<Bytes> pathTo(const SnapshotRows& rows, Place place) {
   std::vector<Bytes> path{place.name};
@@ -68,7 +71,7 @@ std::vector<Bytes> pathTo(const SnapshotRows& rows, Place place) {
 std::string checkInheritedCopies(Repository& repository, const SnapshotInfo& info, const SnapshotRows& rows) {
   std::optional<SnapshotRows> last;
   for (const auto& [id, record] : rows.records) {
-    if (!isInherited(record)) continue;
+    if (!isInherited(id, record)) continue;
     if (!last) {
       const std::vector<SnapshotInfo> all = repository.snapshots();
       const auto before = std::ranges::find(all, info.sequence - 1, &SnapshotInfo::sequence);
@@ -325,7 +328,7 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
     version = std::stoull(bytes.substr(bytes.size() - 8));
     // A file that could not be read may have the copy of one that had its name.
     const ObjectId owner =
-        isInherited(record) ? ObjectId{id.high, std::stoull(bytes.substr(bytes.size() - 16, 8))} : id;
+        isInherited(id, record) ? ObjectId{id.high, std::stoull(bytes.substr(bytes.size() - 16, 8))} : id;
     if (rows.contents.at(id) != MemoryFilesystem::contents(owner, version, record.attributes.size)) {
       return about(id, "is torn");
     }

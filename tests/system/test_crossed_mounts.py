@@ -37,16 +37,21 @@ def test_a_mount_with_files_that_comes_during_the_run(repo, owned, tree, when):
     assert_restores_as(repo, tree)
 
 
-def test_a_mount_that_goes_during_the_run_and_bares_files(repo, owned, tree):
+@pytest.mark.parametrize("when", ["before the walk", "in the walk"])
+@pytest.mark.parametrize("nights_before", [0, 1])
+def test_a_mount_that_goes_during_the_run_makes_it_partial(repo, owned, tree, nights_before, when):
     write(tree / "above/data/stray")
-    disk = owned(Local, "tmpfs", tree / "above/data")
-    fill(disk.path)
+    disk = fill(owned(Local, "ext4").path / "disk/a/b").parents[1]
+    bound = owned(Bound, disk, tree / "above/data")
+    for _ in range(nights_before):
+        repo.backup(tree, *CROSS)
+    with held_at(disk / "a" if when == "in the walk" else tree / "above", repo, tree, "--cross-mounts") as backup:
+        bound.stop()
+    assert backup.wait(3).summary["files"] == 3 * nights_before
+    assert listed(repo) and b"above/data/stray" not in repo.paths()
+    owned(Bound, disk, tree / "above/data")
     repo.backup(tree, *CROSS)
-    before = repo.paths()
-    with held_at(tree / "above", repo, tree, "--cross-mounts") as backup:
-        disk.stop()
-    backup.wait()
-    assert (repo.paths(), listed(repo)) == (before, {b"above/data"})
+    assert_restores_as(repo, tree)
 
 
 def test_a_mount_that_comes_with_every_run_is_saved_by_the_second(repo, owned, tree):

@@ -90,7 +90,7 @@ def test_a_crossed_mount_that_goes_during_the_run_keeps_its_last_version(repo, o
     before = repo.paths()
     with held_at(inner.path / "a", repo, tree, "--cross-mounts") as backup:
         inner.stop()
-    backup.wait()
+    backup.wait(3)
     assert repo.paths() == before
 
 

@@ -2,6 +2,7 @@
 
 #include "backup/catchup/worker.h"
 #include "backup/closing/order.h"
+#include "backup/last_copies.h"
 #include "backup/walk/by_place.h"
 #include "backup/walk/write.h"
 
@@ -130,7 +131,9 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
     // The record of its move may be nights old, if this lookup has been failing.
     tools.notePathChanged(dirty.old->id, dirty.old->type, step);
   }
-  if (row) putName(step, dirty.place, *row);
+  if (!row) return;
+  putName(step, dirty.place, *row);
+  renewSkip(tools.walk, dirty.old, *row, step);
 }
 
 }  // namespace

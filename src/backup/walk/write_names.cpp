@@ -2,6 +2,7 @@
 
 #include "backup/closing/look.h"
 #include "backup/closing/order.h"
+#include "backup/last_copies.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
 
@@ -65,6 +66,7 @@ void writeName(Walk& walk, const Node& parent, const Facts& facts, const Decisio
       if (decision.name == Name::kPutKnown && row.type == FileType::kDirectory && by_path && entry.held != row) {
         step.put(kMovedDirectories, idKey(row.id), {});
       }
+      renewSkip(walk, entry.held, row, step);
       return setName(policy, place, facts, row, step);
     case Name::kStubIfFree:
       if ((parent.cache || by_path) && walk.catalog.name(place)) return;

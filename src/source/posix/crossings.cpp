@@ -81,7 +81,7 @@ const Parts& Crossings::partsOf(const Node& node, const Status& status, const Id
   const Mount mount = mountOf(status);
   if (mount.point.empty()) {
     requireAttached();
-    refuse(Outcome::kHidden);
+    refuseErrno(kMountGone);
   }
   // Its name must not depend on which of its objects was met first: a symlink cannot be asked.
   const Node top =
@@ -132,6 +132,13 @@ bool Crossings::hasChangedAt(ByteView path, const MountMarks& then) const {
   const std::lock_guard lock(mutex_);
   refresh();
   return mark(marks_) != mark(then);
+}
+
+bool Crossings::hasGoneFrom(ByteView path, const MountMarks& then) const {
+  if (then.empty() || !then.contains(hashOf(path))) return false;
+  const std::lock_guard lock(mutex_);
+  refresh();
+  return !marks_.contains(hashOf(path));
 }
 
 }  // namespace sheaf::posix

@@ -14,6 +14,9 @@ namespace sheaf::posix {
 // The paths from `directory`, an absolute path, of those mounts that lie below it.
 std::vector<Bytes> pointsBelow(ByteView directory, const std::vector<Mount>& mounts);
 
+// A crossed mount that goes during a run is an error: its files are untouched, and cannot be read.
+constexpr int kMountGone = ENODEV;
+
 // Calls block, throw Refusal, and may come from several threads.
 class Crossings {
  public:
@@ -23,8 +26,8 @@ class Crossings {
   // `root` must outlive this.
   Crossings(const Node& root, const SourceOptions& options);
 
-  // Of the mount that `node` is on, which is not the root's. Refuses with kHidden if that has been unmounted, and
-  // with ETIMEDOUT if it hangs.
+  // Of the mount that `node` is on, which is not the root's. Refuses with kMountGone if that has been unmounted,
+  // and with ETIMEDOUT if it hangs.
   const Parts& partsOf(const Node& node, const Status& status, const IdAt& id_at) const;
   // From the root.
   Bytes pathOf(ByteView absolute_path) const;
@@ -35,6 +38,7 @@ class Crossings {
   MountMarks marks() const;
   // Whether another mount shows at that path, or none, than when those marks were taken.
   bool hasChangedAt(ByteView path, const MountMarks& then) const;
+  bool hasGoneFrom(ByteView path, const MountMarks& then) const;
 
   // Refuses once the root's mount has been unmounted lazily. It still answers then, but has lost the mounts below it.
   void requireAttached() const;

@@ -249,6 +249,8 @@ Found Tree::follow(const Node& start, const Trail& trail, ObjectId id, Opening o
   const bool hidden = found.trail.path.size() >= trail.mount_end
                           ? found.trail.volume != trail.volume
                           : crossings_->points().contains(trail.path.substr(0, trail.mount_end));
+  if (hidden && cross_mounts_ && found.trail.path.size() >= trail.mount_end && found.trail.mount_end < trail.mount_end)
+    refuseErrno(kMountGone);
   refuse(hidden ? Outcome::kHidden : Outcome::kAbsent);
 }
 
