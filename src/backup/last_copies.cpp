@@ -78,9 +78,8 @@ void giveLastCopy(Walk& walk, Predecessors& predecessors, ObjectId id, Step& ste
   }
   if (replaced.empty()) return;
   // All names of one file show one copy, and none may get that of another path. So it keeps those of one file.
-  const auto own = std::ranges::max_element(replaced, {}, [&](const auto& file) {
-    return has_one ? file.first == id : !file.second.copy;
-  });
+  const auto own = std::ranges::max_element(
+      replaced, {}, [&](const auto& file) { return has_one ? file.first == id : !file.second.copy; });
   std::optional<ObjectRecord>& copy = own->second.copy;
   for (const auto& [former, file] : replaced) {
     if (former == own->first || !file.copy) continue;

@@ -95,9 +95,8 @@ bool hasOtherNumber(const Walk& walk, const Entry& entry) {
 // Reading what is owed could take the whole night, in which nobody's edits would be found.
 void postponeOwed(Walk& walk, const Node& directory, std::vector<Entry>& entries, Step& step) {
   const ObjectId id = directory.handle.id;
-  const bool drop =
-      hasRow(walk, kLastPendingTable, idKey(id)) ||
-      std::ranges::count_if(entries, std::mem_fn(&Entry::isUnheld)) > std::ptrdiff_t{kNewNamesAtOnce};
+  const bool drop = hasRow(walk, kLastPendingTable, idKey(id)) ||
+                    std::ranges::count_if(entries, std::mem_fn(&Entry::isUnheld)) > std::ptrdiff_t{kNewNamesAtOnce};
   const size_t postponed = std::erase_if(entries, [&](const Entry& entry) {
     const bool waits =
         entry.isUnheld() ? drop : isSmallAndOwed(walk, id, entry) && !isNew(entry) && !hasOtherNumber(walk, entry);

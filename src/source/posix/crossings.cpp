@@ -17,7 +17,8 @@ uint64_t hashOf(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size())
 void markMountsBelow(ByteView directory, const std::vector<Mount>& mounts, MountMarks& marks) {
   for (const Mount& mount : mounts) {
     const std::optional<ByteView> path = pathBelow(directory, mount.point);
-    if (path && !path->empty()) marks[hashOf(*path)] = hashOf(encode(std::vector{mount.type, mount.device, mount.root}));
+    if (path && !path->empty())
+      marks[hashOf(*path)] = hashOf(encode(std::vector{mount.type, mount.device, mount.root}));
   }
 }
 
