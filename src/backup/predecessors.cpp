@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "backup/stand_ins.h"
+
 namespace sheaf {
 namespace {
 
@@ -32,6 +34,8 @@ Table tonightsNotes(const Tables& tables, const BackupState& state) {
   return newerThan(tableOf(tables, kNotesTable), state.base_stamp);
 }
 
+bool isCopyOfAnother(const ObjectRecord& record) { return record.version == kNoVersion; }
+
 ObjectId Predecessors::entryOf(ObjectId directory, ByteView name, FileType type) {
   const std::optional<NameRow> row = directory ? last_.name({directory, Bytes(name)}) : std::nullopt;
   return row && !row->excluded && row->type == type ? row->id : ObjectId{};
@@ -50,7 +54,7 @@ ObjectId Predecessors::directoryFor(ObjectId id) {
 
 bool Predecessors::hasMoved(ObjectId id, const Place& former) {
   // Without a base, the ids of the two snapshots have nothing to do with each other.
-  if (!walk_.state.base) return false;
+  if (!walk_.state.base || isStandIn(id)) return false;
   return std::ranges::any_of(walk_.catalog.places(id, kMostLinks), [&](const Place& place) {
     return place == former || !last_.objects.get(backlinkKey(id, place.parent, place.name));
   });

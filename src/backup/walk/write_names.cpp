@@ -2,6 +2,7 @@
 
 #include "backup/closing/look.h"
 #include "backup/closing/order.h"
+#include "backup/last_copies.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
 
@@ -65,6 +66,7 @@ void writeName(Walk& walk, const Node& parent, const Facts& facts, const Decisio
       if (decision.name == Name::kPutKnown && row.type == FileType::kDirectory && by_path && entry.held != row) {
         step.put(kMovedDirectories, idKey(row.id), {});
       }
+      renewSkip(walk, entry.held, row, step);
       return setName(policy, place, facts, row, step);
     case Name::kStubIfFree:
       if ((parent.cache || by_path) && walk.catalog.name(place)) return;
@@ -159,7 +161,8 @@ void removeName(const Policy& policy, const Place& place, const NameRow& held, S
     return;
   }
   if (held.excluded) return eraseName(step, place, held);
-  if (policy.replace_names) {
+  // A stand-in cannot have moved, so it keeps no claim.
+  if (policy.replace_names || isStandIn(held.id)) {
     eraseName(step, place, held);
     dropIfNameless(step, held.id);
     return;
@@ -172,7 +175,7 @@ void removeName(const Policy& policy, const Place& place, const NameRow& held, S
 void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outcome, Step& step) {
   const std::optional<NameRow>& held = entry.held;
   const Place place{parent.handle.id, entry.listed.name};
-  const bool unheld = !held || held->excluded;
+  const bool unheld = entry.isUnheld() || held->excluded;
   const bool hidden = outcome.code == Outcome::kHidden;
   if (walk.state.logged && (unheld || held->id != entry.listed.id)) {
     failLookup(step, place, held, outcome);
