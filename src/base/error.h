@@ -21,6 +21,7 @@ enum class Fault : uint8_t {
   kDenied,       // the store does not allow it to these credentials
   kExpired,      // the credentials have run out, and no new ones are to be had
   kArchived,     // the object must be recalled before it can be read
+  kUnreadable,   // the store has long failed to read it, and cannot tell whether it is lost
 };
 
 // An operating error. The message is a sentence fragment for the user that names the cause.

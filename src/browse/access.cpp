@@ -78,6 +78,10 @@ bool followsDirectly(const Snapshot& next, const Snapshot& last, SavedRuns& runs
          (next.facts.first_sequence == 0 || made_as == runs.firstSequence(last).value_or(last.info.sequence) + 1);
 }
 
+bool isOfView(const Snapshot& snapshot) {
+  return snapshot.info.proof == Proof::kFrozen || !snapshot.facts.view.empty();
+}
+
 // Empty unless the root of `inner` lies below that of `outer`.
 Bytes pathOfRoot(const Snapshot& inner, const Snapshot& outer) {
   const Bytes path = normalPath(inner.info.location);
@@ -86,7 +90,8 @@ Bytes pathOfRoot(const Snapshot& inner, const Snapshot& outer) {
 }
 
 bool isLeftOut(SnapshotReader& next, const Sighting& last, SavedRuns& runs) {
-  if (!pathOfRoot(next.snapshot(), last.snapshot->snapshot()).empty()) return true;
+  // The root has been narrowed, unless this is a view that lies in its own tree.
+  if (!pathOfRoot(next.snapshot(), last.snapshot->snapshot()).empty() && !isOfView(next.snapshot())) return true;
   const FileType type = last.snapshot->requireRecord(last.id).attributes.type;
   return std::ranges::any_of(placesOf(*last.snapshot, last.id, kMostNames), [&](const Place& place) {
     if (next.record(place.parent)) return runs.leavesOut(next, place, type);
@@ -163,10 +168,6 @@ void addSelf(Guards& guards, const Attributes& saved, const Attributes& self) {
   const auto alike = [&](const Attributes& other) { return grantsAlike(self, other); };
   if (self.type == saved.type && !alike(saved) && std::ranges::none_of(guards.selves, alike))
     guards.selves.push_back(self);
-}
-
-bool isOfView(const Snapshot& snapshot) {
-  return snapshot.info.proof == Proof::kFrozen || !snapshot.facts.view.empty();
 }
 
 // Two machines can each have a disk of their own at one path. But a view has other identities than its live tree, and

@@ -11,14 +11,22 @@
 namespace sheaf {
 namespace {
 
-// A tree may also be moved to a place below its old one.
-bool haveOneRoot(Repository& repository, const SnapshotInfo& one, const SnapshotInfo& other) {
-  const auto identityOf = [&](const SnapshotInfo& info) {
-    return decode<BackupResume>(repository.load(info).resume).identity;
+// A tree may also be moved to a place below its old one, or have its views there.
+bool isPartOf(Repository& repository, const SnapshotInfo& inner, const SnapshotInfo& wider, ByteView path) {
+  bool is_part = true;
+  const auto compare = [&] {
+    SegmentCache cache(repository.store(), repository.sealer());
+    SnapshotReader whole(cache, repository.load(wider));
+    const Snapshot part = repository.load(inner);
+    if (inner.proof == Proof::kFrozen) {
+      const std::optional<SnapshotEntry> entry = whole.find(path);
+      is_part = entry && entry->id == part.root && part.root != whole.root();
+    } else {
+      is_part = decode<BackupResume>(part.resume).identity != decode<BackupResume>(whole.snapshot().resume).identity;
+    }
   };
-  bool same = false;
-  tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, [&] { same = identityOf(one) == identityOf(other); }); });
-  return same;
+  tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, compare); });
+  return is_part;
 }
 
 }  // namespace
@@ -36,7 +44,8 @@ SourceRoots::SourceRoots(Repository& repository, std::span<const SnapshotInfo> s
     for (const auto& [above, wider] : places) {
       if (above == location) break;
       if (!pathWithin(normalPath(location), normalPath(above))) continue;
-      if (!haveOneRoot(repository, *info, *wider)) roots_[location] = normalPath(location.substr(above.size()));
+      const Bytes path = normalPath(location.substr(above.size()));
+      if (isPartOf(repository, *info, *wider, path)) roots_[location] = path;
       break;
     }
   }

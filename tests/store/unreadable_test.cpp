@@ -91,6 +91,20 @@ TEST(UnreadableObjects, AServerThatTellsNothingOfItsDrivesIsWaitedForForTwoMinut
   }
 }
 
+TEST(UnreadableObjects, BothTwinsAreDamagedOnlyOnProof) {
+  const WarningListener quiet([](const std::string&) {});
+  for (const bool tells : {false, true}) {
+    runFibers(*makeVirtualDriver(1), [&] {
+      UnreadableObjects objects = over([&](size_t, const std::string& what, uint64_t) {
+        if (what.starts_with("/minio/") && !tells) return refusal(403, "AccessDenied");
+        return what.ends_with("/a") ? kNoQuorum : kServed;
+      });
+      EXPECT_EQ(faultOf([&] { objects.examine("manifests/a", 0, 999); }), Fault::kDamaged);
+      EXPECT_EQ(faultOf([&] { objects.examine("twin/manifests/a", 0, 999); }), tells ? Fault::kDamaged : Fault::kUnreadable);
+    });
+  }
+}
+
 TEST(UnreadableObjects, ADriveThatIsAwayIsWaitedForForHalfAnHour) {
   for (const Duration away : {29min, 31min}) {
     std::optional<Instant> began;

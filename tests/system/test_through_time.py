@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from mounts import Local, needs_root
-from programs import wait_until
+from programs import run, wait_until
 from trees import MIB, write
 
 FILES, DIRECTORIES = ["a", "b"], ["d", "e", "f"]
@@ -96,7 +96,7 @@ def test_searches_through_time_agree_with_whole_listings(repo, tmp_path, seed):
         named = {path for line in lines for path in (line["path"], line.get("from"))}
         old, new = nights[before], nights[after]
         # Of a directory that has moved, come or gone, its own name is enough.
-        moved = {line["path"] for line in lines if line["change"] != "attributes"} | {line.get("from") for line in lines}
+        moved = {name for line in lines if line["change"] != "attributes" for name in (line["path"], line.get("from"))}
         for path in old.keys() | new.keys():
             if old.get(path) != new.get(path):
                 assert path in named or moved & set(map(str, Path(path).parents)) - {"."}, path
@@ -251,3 +251,17 @@ def test_a_root_that_is_widened_or_narrowed_keeps_its_history(repo, tmp_path, ro
     for top in ([], [data]):
         assert {line["path"] for line in repo.json("find", "--deleted", "--type", "f", *top)} == lost
     assert len(repo.json("find", "--deleted", data / "home/ann")) == 1
+
+
+@needs_root
+def test_a_view_that_lies_in_its_tree_is_no_narrowed_root(repo, owned):
+    home = owned(Local, "btrfs").path / "home"
+    run("btrfs", "subvolume", "create", home)
+    write(home / "file", b"one")
+    (home / "views").mkdir()
+    repo.backup(home, "--name", "home", *ONE_JOB)
+    write(home / "file", b"other")
+    run("btrfs", "subvolume", "snapshot", "-r", home, home / "views/1")
+    repo.backup(home / "views/1", "--name", "home", *ONE_JOB)
+    assert repo("dump", "latest", home / "file").out == b"other"
+    assert repo.json("explain", home / "file")[0]["state"] == "saved" and not repo.json("find", "--deleted")

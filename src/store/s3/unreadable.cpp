@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kPatienceWithAllDrives = 30s;
 constexpr Duration kPatienceWithoutWord = 2min;
 constexpr Duration kPatienceWithDrivesAway = 30min;
-constexpr int kLeastFailures = 8;
+constexpr int kLeastFailures = 3;
 constexpr Duration kPauseBetweenTries = 2s;
 constexpr Duration kDamageRemembered = 10min;
 // A store that is unwell gets no extra requests for this long.
@@ -50,7 +50,7 @@ bool UnreadableObjects::isSuspect(const std::string& key, const HttpResponse& re
 }
 
 void UnreadableObjects::examine(const std::string& key, uint64_t first, std::optional<uint64_t> last) {
-  std::erase_if(damaged_, [](const auto& entry) { return now() - entry.second > kDamageRemembered; });
+  std::erase_if(damaged_, [](const auto& entry) { return now() - entry.second.time > kDamageRemembered; });
   const Instant began = now();
   if (!isWellAfter(began - kPauseBetweenTries)) return;
   Duration limit = kPatienceWithDrivesAway;
@@ -69,12 +69,24 @@ void UnreadableObjects::examine(const std::string& key, uint64_t first, std::opt
                          describe(*failure));
     };
     if (damaged_.contains(key) || (failures >= kLeastFailures && now() - began >= limit)) {
-      damaged_[key] = now();
-      fail(Fault::kDamaged, "{}{}", tell(), limit == kPatienceWithAllDrives ? "" : "; is one of its disks away?");
+      giveUp(key, limit == kPatienceWithAllDrives, tell());
     }
     if (asks) warnUser(fmt::format("{}; waiting for up to {} s", tell(), limit / 1s));
     sleepFor(kPauseBetweenTries);
   }
+}
+
+// Damage of contents or of one twin costs only work. But on that of both twins a snapshot is given up, or a backup starts
+// anew without the files that its base had kept. That takes proof.
+void UnreadableObjects::giveUp(const std::string& key, bool certain, const std::string& message) {
+  Verdict& verdict = damaged_[key];
+  verdict = {now(), certain || verdict.certain};
+  if (verdict.certain) fail(Fault::kDamaged, "{}", message);
+  constexpr std::string_view kTwin = "twin/";
+  if (key.starts_with(kTwin) && damaged_.contains(key.substr(kTwin.size()))) {
+    fail(Fault::kUnreadable, "{}, and its twin too. Is one of its disks away? If both are lost for good, delete them", message);
+  }
+  fail(Fault::kDamaged, "{}; is one of its disks away?", message);
 }
 
 // Nothing unless every endpoint fails. It moves `first` past what could be read.

@@ -29,9 +29,16 @@ class UnreadableObjects {
   bool isSuspect(const std::string& key, const HttpResponse& response) const;
   // Throws Error(kDamaged) if those bytes cannot be read, which takes half a minute or more the first time for each
   // object. It returns if they can, or if the store is unwell. Without `last`, they reach to the object's end.
+  // Of a twin whose object has failed too, it throws kUnreadable unless the server shows that all its drives are up.
   void examine(const std::string& key, uint64_t first, std::optional<uint64_t> last);
 
  private:
+  struct Verdict {
+    Instant time;  // when it was last reached
+    bool certain = false;
+  };
+
+  [[noreturn]] void giveUp(const std::string& key, bool certain, const std::string& message);
   std::optional<HttpResponse> failureAtEach(const std::string& key, uint64_t& first,
                                             std::optional<uint64_t> last) const;
   Duration patience() const;
@@ -39,7 +46,7 @@ class UnreadableObjects {
   bool isWell(size_t endpoint) const;
 
   Server server_;
-  std::map<std::string, Instant> damaged_;  // when each was last found so
+  std::map<std::string, Verdict> damaged_;
   Budget looking_{1};
   std::optional<Instant> well_at_;
   std::optional<Instant> unwell_at_;
