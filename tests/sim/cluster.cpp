@@ -19,13 +19,13 @@ ProgramFactory factoryOf(const MakeProgram& make, Repository& repository) {
 
 class Walker final : public Process {
  public:
-  Walker(Cluster& cluster, const MakeProgram& make, std::string name)
-      : process_(cluster.world, SimProcess::current()->machine, std::move(name)) {
-    auto [near, far] = makeStreams(cluster.world, process_.machine, process_.machine);
+  Walker(World& world, Servers& servers, const MakeProgram& make, std::string name)
+      : process_(world, SimProcess::current()->machine, std::move(name)) {
+    auto [near, far] = makeStreams(world, process_.machine, process_.machine);
     stream_ = std::move(near);
-    process_.start([&cluster, &make, daemon = std::shared_ptr<Stream>(std::move(far))] {
-      Repository repository(cluster.store, cluster.ledger, cluster.key);
-      runWalker(*daemon, cluster.store, repository.sealer(), factoryOf(make, repository));
+    process_.start([&servers, &make, daemon = std::shared_ptr<Stream>(std::move(far))] {
+      Repository repository(servers.store, servers.ledger, servers.key);
+      runWalker(*daemon, servers.store, repository.sealer(), factoryOf(make, repository));
     });
   }
 
@@ -42,7 +42,13 @@ class Walker final : public Process {
 
 }  // namespace
 
+const OldRepository& oldRelease() {
+  static const OldRepository kOld("release-0.2.0");
+  return kOld;
+}
+
 struct Cluster::Drive {
+  Servers& servers;
   MakeProgram make;
   Run run;
   Signal ended;
@@ -56,7 +62,7 @@ class Cluster::JobHost final : public Host {
   std::unique_ptr<Process> startWalker() override {
     SimProcess::current()->checkAlive();
     const std::string name = fmt::format("walker{}.{}", SimProcess::current()->machine, ++cluster_.processes_);
-    return std::make_unique<Walker>(cluster_, drive_.make, name);
+    return std::make_unique<Walker>(cluster_.world, drive_.servers, drive_.make, name);
   }
 
   Network& network() override { return cluster_.network_; }
@@ -85,12 +91,10 @@ class Cluster::JobHost final : public Host {
 };
 
 Cluster::Cluster(World& world)
-    : world(world),
+    : Servers(world),
+      world(world),
       machines(static_cast<Node>(world.between(1, kMaxMachines))),
-      store(world),
-      ledger(world),
-      key{randomBytes(32)},
-      truth(store.contents(), ledger.contents(), key),
+      mirror(world),
       checkpoint_interval_ms(world.spread(50ms, 2s) / 1ms),
       network_(world) {
   world.usual_latency = world.spread(200us, 10ms);
@@ -99,13 +103,13 @@ Cluster::Cluster(World& world)
   }
 }
 
-bool Cluster::runProcess(Node machine, const char* role, const std::function<void(Repository&, Workspace&)>& body) {
+bool Cluster::runProcess(Servers& servers, Node machine, const char* role, const std::function<void(Repository&, Workspace&)>& body) {
   while (now() < down_until_[machine]) sleepFor(down_until_[machine] - now());
   bool finished = false;
   SimProcess process(world, machine, fmt::format("{}{}.{}", role, machine, ++processes_));
   process.start([&] {
-    Repository repository(store, ledger, key);
-    Workspace workspace{store, ledger, repository.sealer()};
+    Repository repository(servers.store, servers.ledger, servers.key);
+    Workspace workspace{servers.store, servers.ledger, repository.sealer()};
     try {
       body(repository, workspace);
       finished = true;
@@ -118,14 +122,14 @@ bool Cluster::runProcess(Node machine, const char* role, const std::function<voi
   return finished;
 }
 
-void Cluster::command(const std::function<void(Repository&, Workspace&)>& body) {
-  while (!runProcess(static_cast<Node>(world.below(machines)), "command", body)) sleepFor(world.spread(10ms, 1s));
+void Cluster::commandIn(Servers& servers, const std::function<void(Repository&, Workspace&)>& body) {
+  while (!runProcess(servers, static_cast<Node>(world.below(machines)), "command", body)) sleepFor(world.spread(10ms, 1s));
 }
 
-Run Cluster::drive(Group& jobs, const std::string& kind, const Bytes& parameters, MakeProgram make) {
-  const auto drive = std::make_shared<Drive>(std::move(make));
+Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, const Bytes& parameters, MakeProgram make) {
+  const auto drive = std::make_shared<Drive>(servers, std::move(make));
   Run& run = drive->run;
-  command([&](Repository& repository, Workspace& workspace) {
+  commandIn(servers, [&](Repository& repository, Workspace& workspace) {
     const OpenedRun opened = openOrResume(workspace, {kind, kind, parameters}, factoryOf(drive->make, repository));
     if (opened.resumed) ++world.seen["resumed by a command"];
     run = opened.run;
@@ -146,18 +150,18 @@ Run Cluster::drive(Group& jobs, const std::string& kind, const Bytes& parameters
 void Cluster::keepJob(Node machine, Drive& drive) {
   if (machine > 0 && !walkers_each && world.chance(0.3)) sleepFor(world.spread(1ms, 3s));
   while (drive.run.live()) {
-    runProcess(machine, "job", [&](Repository& repository, Workspace& workspace) {
+    runProcess(drive.servers, machine, "job", [&](Repository& repository, Workspace& workspace) {
       std::optional<Run> ended;
       try {
         ended = runJob(workspace, repository, drive);
       } catch (const Error& error) {
         // What a run has left may be cleaned up under a job that has yet to hear of its end.
-        if (const Run latest = findRun(records, drive.run.name).value(); latest.id == drive.run.id && latest.live())
+        if (const Run latest = findRun(drive.servers.records, drive.run.name).value(); latest.id == drive.run.id && latest.live())
           throw;
         world.trace("fails after the end of its run: {}", error.what());
       }
       if (!ended || !drive.run.live()) return;
-      if (ended->live() || encode(*ended) != encode(findRun(records, ended->name).value())) {
+      if (ended->live() || encode(*ended) != encode(findRun(drive.servers.records, ended->name).value())) {
         world.complain("a job has told of an end that the ledger does not have");
       }
       drive.run = *ended;
@@ -188,6 +192,11 @@ std::optional<Run> Cluster::runJob(Workspace& workspace, Repository& repository,
 
 void Cluster::takeDown(Node machine, Duration duration) {
   down_until_[machine] = std::max(down_until_[machine], now() + duration);
+}
+
+void Cluster::losePowerOfStores() {
+  store.losePower();
+  mirror.store.losePower();
 }
 
 void Cluster::interrupt() {

@@ -6,21 +6,41 @@
 #include "repository/repository.h"
 #include "sim/network.h"
 #include "sim/servers.h"
+#include "support/old_repository.h"
 
 namespace sheaf::sim {
 
 // Makes a run's program in a process that has `repository` open.
 using MakeProgram = std::function<std::unique_ptr<Program>(Repository& repository, ByteView parameters, Services&)>;
 
-class Cluster {
+// Every simulated repository has its key, so that any may start as that one. The first call must be outside any fiber.
+const OldRepository& oldRelease();
+
+// Of one repository.
+struct Servers {
+  explicit Servers(World& world) : store(world), ledger(world) {}
+
+  SimStore store;
+  SimLedger ledger;
+  const MasterKey key = oldRelease().key;
+  // The same store and ledger without faults or waiting, for checks.
+  Repository truth{store.contents(), ledger.contents(), key};
+  Workspace records{truth.store(), truth.ledger(), truth.sealer()};
+};
+
+class Cluster : public Servers {
  public:
   explicit Cluster(World& world);
 
   // Runs `body` as a command on some machine, again and again until it gets through.
-  void command(const std::function<void(Repository&, Workspace&)>& body);
+  void command(const std::function<void(Repository&, Workspace&)>& body) { commandIn(*this, body); }
   // Opens a run, keeps a job on each machine, and returns once one has told of its end. The others
   // live on in `jobs`, so one that was paused may wake up in the midst of the next run.
-  Run drive(Group& jobs, const std::string& kind, const Bytes& parameters, MakeProgram make);
+  Run drive(Group& jobs, const std::string& kind, const Bytes& parameters, MakeProgram make) {
+    return driveIn(*this, jobs, kind, parameters, std::move(make));
+  }
+  Run driveIn(Servers& servers, Group& jobs, const std::string& kind, const Bytes& parameters, MakeProgram make);
+  void losePowerOfStores();
 
   // A machine that is down starts no process.
   void takeDown(Node machine, Duration duration);
@@ -29,12 +49,7 @@ class Cluster {
 
   World& world;
   const Node machines;
-  SimStore store;
-  SimLedger ledger;
-  const MasterKey key;
-  // The same store and ledger without faults or waiting, for checks.
-  Repository truth;
-  Workspace records{truth.store(), truth.ledger(), truth.sealer()};
+  Servers mirror;  // for a copy. It is behind the same wires.
   // For runs whose times are compared: all jobs start at once, with so many walkers.
   std::optional<uint32_t> walkers_each;
   uint64_t checkpoint_interval_ms;
@@ -46,7 +61,8 @@ class Cluster {
   struct Drive;
 
   // False if the process was killed, or met an error that a fault explains.
-  bool runProcess(Node machine, const char* role, const std::function<void(Repository&, Workspace&)>& body);
+  bool runProcess(Servers& servers, Node machine, const char* role, const std::function<void(Repository&, Workspace&)>& body);
+  void commandIn(Servers& servers, const std::function<void(Repository&, Workspace&)>& body);
   void keepJob(Node machine, Drive& drive);
   std::optional<Run> runJob(Workspace& workspace, Repository& repository, Drive& drive);
 

@@ -30,9 +30,11 @@ Nemesis::Nemesis(Cluster& cluster)
                       {"set a clock", &Nemesis::jumpClock},
                       {"interrupt a job", &Nemesis::interrupt}};
   for (uint64_t left = world_.between(1, 8); left > 0; --left) kinds_.push_back(world_.pick(all));
-  cluster.ledger.watchers.emplace_back([this](const std::string& key, Node sender) {
-    if (active_ && !key.starts_with("leads/") && world_.chance(ambush_chance_)) strike(sender);
-  });
+  for (SimLedger* ledger : {&cluster.ledger, &cluster.mirror.ledger}) {
+    ledger->watchers.emplace_back([this](const std::string& key, Node sender) {
+      if (active_ && !key.starts_with("leads/") && world_.chance(ambush_chance_)) strike(sender);
+    });
+  }
 }
 
 void Nemesis::harass(const std::function<void()>& work) {
@@ -93,7 +95,7 @@ void Nemesis::cutPower(Node machine, Duration duration) {
 
 void Nemesis::cutAllPower(Node /*machine*/, Duration duration) {
   for (Node machine = 0; machine < cluster_.machines; ++machine) cutPower(machine, duration);
-  cluster_.store.losePower();
+  cluster_.losePowerOfStores();
   blackout();
 }
 
@@ -129,11 +131,14 @@ void Nemesis::slowDown(Node machine, Duration duration) {
 void Nemesis::loseServer(Node /*machine*/, Duration duration) {
   const Node server = world_.pick(kServers);
   world_.trace("  server {}", server);
-  if (server == kStore) cluster_.store.losePower();
+  if (server == kStore) cluster_.losePowerOfStores();
   for (Node machine = 0; machine < cluster_.machines; ++machine) world_.cut(machine, server, duration);
 }
 
-void Nemesis::fillDisk(Node /*machine*/, Duration duration) { cluster_.store.fillDisk(duration); }
+void Nemesis::fillDisk(Node /*machine*/, Duration duration) {
+  cluster_.store.fillDisk(duration);
+  cluster_.mirror.store.fillDisk(duration);
+}
 
 void Nemesis::jumpClock(Node machine, Duration /*duration*/) {
   world_.skew_seconds[machine] += static_cast<int64_t>(world_.below(7200)) - 3600;

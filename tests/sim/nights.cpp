@@ -1,16 +1,16 @@
-// A site's nights: backups of a changing filesystem, some of them full or cut short, each judged by the oracle, and a
-// restore. Forget and prune run beside them, and a check comes last.
+// A site's nights: backups of a changing filesystem, some of them full, cut short or with excludes, each judged by the
+// oracle, and a restore. Forget, prune, a copy and a drill run beside them, and a check comes last.
 
 #include "backup/program.h"
 #include "engine/deadline.h"
 #include "repository/holds.h"
 #include "restore/restore.h"
+#include "sim/archive.h"
 #include "sim/false_answers.h"
-#include "sim/simulation.h"
+#include "sim/retention.h"
 #include "sim/target.h"
 #include "support/dropped_names.h"
 #include "support/memory_source.h"
-#include "upkeep/check/check.h"
 #include "upkeep/forget/forget.h"
 #include "upkeep/prune/prune.h"
 
@@ -19,6 +19,7 @@ namespace {
 
 // Each run meets a bounded number of changes, since nothing is promised of the time of one that meets more.
 constexpr uint64_t kMostChangesPerRun = 60;
+constexpr const char* kName = "site";
 
 MemoryFilesystem::Options drawFilesystem(World& world) {
   return {.skew = world.pick(std::array{0.0, 5.0, 1000.0}),
@@ -29,13 +30,20 @@ MemoryFilesystem::Options drawFilesystem(World& world) {
           .width = world.pick(std::array{1U, 4U, 16U})};
 }
 
+std::vector<Bytes> drawExcludes(World& world) {
+  const std::vector<Bytes> sets[] = {{"d"}, {"c/"}, {"/a/b"}, {"/a/*/c", "b/d"}, {"d", "!/a/d"}, {"/*/a", "/b/**/c"}};
+  return world.chance(0.3) ? world.pick(sets) : std::vector<Bytes>();
+}
+
 class Site {
  public:
   explicit Site(Simulation& simulation)
       : world_(simulation.world),
         cluster_(simulation.cluster),
         nemesis_(simulation.nemesis),
-        filesystem_(world_.below(UINT64_MAX), drawFilesystem(world_)) {
+        filesystem_(world_.below(UINT64_MAX), drawFilesystem(world_)),
+        excludes_(drawExcludes(world_)),
+        archive_(simulation) {
     for (uint64_t left = world_.between(10, 120); left > 0; --left) filesystem_.change(kGrowingMix);
     filesystem_.before_call = [this, longest = world_.spread(5ms, 200ms)](std::string_view) {
       sleepFor(world_.spread(longest / 10, longest));
@@ -49,40 +57,64 @@ class Site {
   }
 
   void live() {
+    if (world_.chance(0.1)) {
+      archive_.inherit();
+      nemesis_.harass([this] { archive_.upgrade(); });
+    }
     for (uint64_t nights = world_.between(1, 5); nights > 0; --nights) {
       harass([this] { backUp(); });
       for (uint64_t left = world_.below(20); left > 0; --left) change();
+      if (world_.chance(0.2)) changeExcludes();
     }
     if (!snapshots_.empty() && world_.chance(0.4)) {
-      const SnapshotInfo snapshot = world_.pick(cluster_.truth.snapshots());
+      const SnapshotInfo snapshot = world_.pick(snapshots_);
       holdForRun(cluster_.truth, snapshot, kRestoreKind, "");
-      held_ = snapshot.sequence;
+      restores_ = true;
       harass([&] { restore(snapshot); });
     }
-    if (world_.chance(0.2)) nemesis_.harass([this] { check(); });
-    cluster_.store.losePower();
+    if (world_.chance(0.2)) nemesis_.harass([this] { archive_.check(); });
+    cluster_.losePowerOfStores();
     checkSnapshots();
   }
 
  private:
   void harass(const std::function<void()>& work) {
-    const uint64_t kept = world_.chance(0.7) ? world_.between(1, 2) : kUnlimited;
-    const bool with_upkeep = !snapshots_.empty() && world_.chance(0.6);
+    Forgetting forgetting{.kept = world_.chance(0.7) ? world_.between(1, 2) : kUnlimited};
+    const size_t earlier = snapshots_.size();
+    const bool with_upkeep = earlier > 0 && world_.chance(0.6);
+    const auto due = earlier > 0 && copies_ && world_.chance(0.6) ? archive_.holdForCopy() : std::vector<SnapshotInfo>();
+    std::optional<SnapshotInfo> drilled;
+    if (earlier > 0 && world_.chance(0.15)) drilled = world_.pick(snapshots_);
+    if (drilled) holdForRun(cluster_.truth, *drilled, "drill", "");
+    if (drilled) forgetting.held.insert(drilled->sequence);
+    for (const Listed& listed : cluster_.truth.listing()) {
+      if (listed.source == kName && !listed.holds.empty()) forgetting.once_held.insert(listed.sequence);
+    }
     nemesis_.harass([&] {
       Group group;
       group.spawn(work);
-      if (with_upkeep) group.spawn([&] { keepUp(kept); });
+      if (with_upkeep) group.spawn([&] { keepUp(forgetting.kept); });
+      if (drilled) group.spawn([&] { archive_.verify(*drilled); });
+      if (!due.empty()) {
+        group.spawn([&] {
+          sleepFor(world_.spread(1ms, 10s));
+          archive_.copy(due);
+        });
+      }
       group.wait();
     });
-    if (with_upkeep) noteForgotten(kept);
-    if (with_upkeep && held_ && kept < snapshots_.size()) ++world_.seen["forget beside a restore"];
+    if (drilled) releaseForRun(cluster_.truth, "drill");
+    if (with_upkeep && restores_ && forgetting.kept < snapshots_.size()) ++world_.seen["forget beside a restore"];
+    forgetting.before = snapshots_;
+    forgetting.raced = snapshots_.size() > earlier;
+    if (with_upkeep) noteForgotten(forgetting);
     checkSnapshots();
   }
 
   void keepUp(uint64_t kept) {
     sleepFor(world_.spread(1ms, 10s));
     cluster_.command(
-        [&](Repository& repository, Workspace&) { forget(repository, {.policy = {{kept}}, .force = true}); });
+        [&](Repository& repository, Workspace&) { forget(repository, {.policy = {{kept}}, .source = kName, .force = true}); });
     const PruneParameters parameters{.most_unused_percent = world_.pick(std::array{0U, 15U})};
     const Run run = cluster_.drive(jobs_, kPruneKind, encode(parameters), makePruneAmongFalseAnswers(world_));
     const auto result = decode<PruneResult>(run.result);
@@ -92,39 +124,25 @@ class Site {
     if (counter(run.counters, kPacksRewritten) > 0) ++world_.seen["packs rewritten"];
   }
 
-  // From now on they must stay away. The oldest go first, but for one whose machine's clock dated it after a later one.
-  void noteForgotten(uint64_t kept) {
-    const std::vector<SnapshotInfo> listed = cluster_.truth.snapshots();
-    // The rules count only complete ones. One that was cut short may go once it has a successor.
-    size_t later =
-        std::ranges::count_if(snapshots_, [&](const auto& each) { return !cut_short_.contains(each.first); });
-    const uint64_t newest = snapshots_.rbegin()->first;
-    std::optional<uint64_t> last_gone;
-    std::erase_if(snapshots_, [&](const auto& snapshot) {
-      const bool is_short = cut_short_.contains(snapshot.first);
-      const bool may_go = is_short ? snapshot.first != newest : --later >= kept;
-      const bool gone = may_go && std::ranges::count(listed, snapshot.first, &SnapshotInfo::sequence) == 0;
-      if (gone && !is_short) last_gone = snapshot.first;
-      return gone;
-    });
-    if (last_gone) ++world_.seen["forgotten"];
-    for (const SnapshotInfo& info : listed) {
-      const auto isDatedBefore = [&](const auto& other) {
-        return other.first > info.sequence && other.second < info.time();
-      };
-      const bool has_reason =
-          info.sequence == held_ || cut_short_.contains(info.sequence) || cut_short_.contains(info.sequence + 1);
-      if (info.sequence < last_gone && !has_reason && std::ranges::none_of(times_, isDatedBefore))
-        fail(Fault::kFailed, "snapshot {} has outlasted a later one", info.id);
+  std::set<uint64_t> listedSequences() {
+    std::set<uint64_t> listed;
+    for (const SnapshotInfo& info : cluster_.truth.snapshots()) {
+      if (info.source == kName) listed.insert(info.sequence);
     }
+    return listed;
   }
 
-  void check() {
-    const Run run = cluster_.drive(jobs_, kCheckKind, encode(CheckParameters{0, kRingSize}), makeCheck);
-    SegmentCache cache(cluster_.truth.store(), cluster_.truth.sealer());
-    CheckFindings(cluster_.truth, cache, run.result).forEachProblem([](const Problem& problem) {
-      fail(Fault::kFailed, "check finds: {}", problem.message);
-    });
+  // From now on they must stay away.
+  void noteForgotten(const Forgetting& forgetting) {
+    const std::set<uint64_t> left = listedSequences();
+    checkForgetting(forgetting, left);
+    if (std::erase_if(snapshots_, [&](const SnapshotInfo& info) { return !left.contains(info.sequence); }) > 0)
+      ++world_.seen["forgotten"];
+  }
+
+  void changeExcludes() {
+    const std::vector<Bytes> earlier = std::exchange(excludes_, drawExcludes(world_));
+    new_excludes_ |= earlier != excludes_;
   }
 
   void change() {
@@ -135,14 +153,15 @@ class Site {
   }
 
   void backUp() {
-    const Oracle oracle(filesystem_);
+    const Oracle oracle(filesystem_, excludes_);
     changes_left_ = world_.chance(0.3) ? 0 : kMostChangesPerRun;
-    BackupParameters parameters{.name = "site",
+    BackupParameters parameters{.name = kName,
                                 .location = "/site",
                                 .identity = "memory",
                                 .rescan = world_.chance(0.1),
                                 .reader = "sheaf",
                                 .started = wallClock()};
+    parameters.excludes = excludes_;
     parameters.full = !parameters.rescan && world_.chance(0.1);
     parameters.has_deadline = world_.chance(0.2);
     Group abort;
@@ -175,43 +194,40 @@ class Site {
   }
 
   void accept(const SnapshotInfo& info, const BackupParameters& parameters, const Oracle& oracle) {
+    archive_.note(info);
     const bool cut_short = info.verdict == Verdict::kIncomplete && parameters.has_deadline;
     if (info.verdict != Verdict::kComplete && !cut_short)
       fail(Fault::kFailed, "the snapshot is not complete, though nothing was unreadable");
-    if (cut_short && oracle.changes() == 0 && !snapshots_.empty()) {
-      const Bytes dropped = droppedName(filesystem_, snapshots_.rbegin()->second, SnapshotRows(cluster_.truth, info));
+    if (cut_short && oracle.changes() == 0 && !snapshots_.empty() && !new_excludes_) {
+      const Bytes dropped = droppedName(filesystem_, archive_.rowsOf(snapshots_.back()), archive_.rowsOf(info));
       if (!dropped.empty()) fail(Fault::kFailed, "a short night has dropped {}", dropped);
     }
     if (parameters.full) ++world_.seen["full run"];
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
       fail(Fault::kFailed, "{}", broken);
-    const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full ||
-                          world_.seen.contains("aborted run") || cut_short_.contains(info.sequence - 1);
-    if (cut_short) cut_short_.insert(info.sequence);
-    if (cut_short) ++world_.seen["short night"];
+    const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full || new_excludes_ ||
+                          world_.seen.contains("aborted run") || snapshots_.back().verdict != Verdict::kComplete;
     if (!may_walk && info.mode != BackupMode::kLog)
       fail(Fault::kFailed, "an incremental has walked, with no gap in a log");
-    times_[info.sequence] = info.time();
-    snapshots_.emplace(info.sequence, SnapshotRows(cluster_.truth, info));
+    if (cut_short) ++world_.seen["short night"];
+    if (!excludes_.empty()) ++world_.seen["excludes"];
+    if (new_excludes_) ++world_.seen["new excludes"];
+    new_excludes_ &= cut_short;
+    snapshots_.push_back(info);
   }
 
   // The store lists the snapshots that were reported and no others, and each is as it was then.
   void checkSnapshots() {
-    const std::vector<SnapshotInfo> listed = cluster_.truth.snapshots();
-    if (listed.size() != snapshots_.size())
+    const std::set<uint64_t> listed = listedSequences();
+    if (!std::ranges::equal(listed, snapshots_, {}, {}, &SnapshotInfo::sequence))
       fail(Fault::kFailed, "{} of {} snapshots are listed", listed.size(), snapshots_.size());
-    for (const SnapshotInfo& info : listed) {
-      const SnapshotRows rows(cluster_.truth, info);
-      const SnapshotRows& first = snapshots_.at(info.sequence);
-      if (rows.backlinks != first.backlinks || rows.contents != first.contents)
-        fail(Fault::kFailed, "snapshot {} has changed", info.id);
-    }
+    archive_.checkSnapshots();
   }
 
   void restore(const SnapshotInfo& snapshot) {
     RestoreParameters parameters{.snapshot = snapshot,
                                  .overwrite = world_.chance(0.3) ? Overwrite::kAlways : Overwrite::kNever};
-    parameters.places.top = snapshots_.at(parameters.snapshot.sequence).root;
+    parameters.places.top = archive_.rowsOf(snapshot).root;
     parameters.holder = kRestoreKind;
     target_.how = {.width = world_.between(1, 64), .shared_directory_stripes = world_.chance(0.5) ? 1U : 0U};
     target_.before_call = [] {};
@@ -223,10 +239,10 @@ class Site {
                                                [this] { return std::shared_ptr<Target>(&target_, [](Target*) {}); });
                    });
     target_.losePower();
-    compare(target_, snapshots_.at(parameters.snapshot.sequence));
+    compare(target_, archive_.rowsOf(snapshot));
     // Paused walkers wake.
     sleepFor(kLongestFault);
-    compare(target_, snapshots_.at(parameters.snapshot.sequence));
+    compare(target_, archive_.rowsOf(snapshot));
     ++world_.seen["restore"];
   }
 
@@ -237,10 +253,12 @@ class Site {
   std::vector<std::unique_ptr<Source>> sources_;
   MemoryTarget target_;
   uint64_t changes_left_ = 0;
-  std::map<uint64_t, SnapshotRows> snapshots_;  // by sequence
-  std::map<uint64_t, Time> times_;              // likewise, of the forgotten too
-  std::optional<uint64_t> held_;
-  std::set<uint64_t> cut_short_;
+  std::vector<Bytes> excludes_;
+  bool new_excludes_ = false;  // since the last complete night
+  bool copies_ = world_.chance(0.4);
+  bool restores_ = false;
+  Archive archive_;
+  std::vector<SnapshotInfo> snapshots_;  // that are not forgotten, oldest first
   Group jobs_;
 };
 

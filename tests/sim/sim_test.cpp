@@ -19,7 +19,7 @@ std::map<std::string, uint64_t> sweep(Workload workload, const char* name, uint6
 }
 
 TEST(Simulator, TheEngineKeepsEveryAcknowledgedEntry) {
-  const auto seen = sweep(tallyWorkload, "tally", 300);
+  const auto seen = sweep(tallyWorkload, "tally", 400);
   for (const char* event : {"steal", "takeover", "two shards at once", "refused commit", "late request", "lost write",
                             "fill the disk", "time without a driver"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
@@ -47,9 +47,9 @@ TEST(Simulator, ALostJobHasASuccessorInTimeOnASaturatedStore) {
 }
 
 TEST(Simulator, NightsKeepThePromises) {
-  const auto seen = sweep(nightsWorkload, "nights", 60);
+  const auto seen = sweep(nightsWorkload, "nights", 120);
   for (const char* event : {"steal", "takeover", "snapshot", "aborted run", "restore", "forgotten", "objects pruned",
-                            "packs rewritten", "false absence", "full run", "short night", "forget beside a restore"}) {
+                            "packs rewritten", "false absence", "full run", "short night", "forget beside a restore", "excludes", "new excludes", "upgrade", "first copy", "later copy", "drill"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }

@@ -5,6 +5,7 @@
 namespace sheaf::sim {
 
 Trial simulate(Workload workload, uint64_t seed, Plant plant, bool tracing) {
+  oldRelease();
   World world(seed, plant, tracing);
   std::string failure;
   try {

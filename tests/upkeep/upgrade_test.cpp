@@ -5,6 +5,7 @@
 #include "base/retry.h"
 #include "repository/config.h"
 #include "repository/sealed_object.h"
+#include "support/old_repository.h"
 #include "upkeep/site.h"
 #include "upkeep/writing.h"
 
@@ -13,28 +14,9 @@ namespace {
 
 using testing::HasSubstr;
 
-// A fixture's objects and ledger keys, in memory.
-struct OldRepository {
-  explicit OldRepository(const std::string& name) {
-    runFibers([&] {
-      const RepositoryAccess access =
-          unlockRepository(std::filesystem::path(SHEAF_FIXTURES) / name / "repository", [] { return "correct horse"; });
-      key = access.key;
-      Repository fixture(access);
-      for (const std::string& object : listKeys(fixture.store(), "")) objects[object] = fixture.store().get(object);
-      values = fixture.ledger().list("");
-    });
-  }
-
-  MasterKey key;
-  std::map<std::string, Bytes> objects;
-  std::map<std::string, Ledger::Value> values;
-};
-
 struct Copy {
   explicit Copy(const OldRepository& old) : repository(store, ledger, old.key) {
-    for (const auto& [key, bytes] : old.objects) store.put(key, bytes);
-    for (const auto& [key, value] : old.values) ledger.swap(key, Ledger::kAbsent, value.bytes);
+    old.copyTo(store, ledger);
   }
 
   void abortAll() {
