@@ -50,3 +50,6 @@ The aim was 8 to the metadata servers and 3 to the data servers. It is missed: 1
 Inheriting the layout also keeps the stripe counts of a progressive layout, which Lustre lowers when it is set directly. The reads in the last row are skipped where the staging
 directory has nothing to pass on. What is left is a time, an owner, a sync and a rename, and none can go. Creating the file under its owner's `setfsuid` would save 3 and 1,
 but root would then act as each user, in a staging directory that all of them can write to. Even so the best sequence took 8.1 and 3.7, with no sync.
+
+Since then a file gets its name by `link` and `unlink`, which cannot replace a user's. The calls of a restore were counted with `strace` on the mock, for 200 and for 400 files, in 0.3.0
+and now: that is the only difference, and it is one call more. So the test's limit is 16, where it was 15 for the 14.8 above. That has not been run on Lustre.

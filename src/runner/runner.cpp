@@ -76,13 +76,17 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
   Estimator estimator;
   Instant moved_at = now();
   bool troubled = false;
+  std::optional<Instant> warned_at;  // if no word of progress has followed
   Supervisor jobs(std::move(launches), [&, show = caller.watchRun(run)](const Notice& notice) {
     if (notice.kind == Notice::kProgress || notice.kind == Notice::kCheckpoint) {
       estimator.observe(notice.phase, notice.counters);
       if (takeCounts(seen, notice)) moved_at = now();
     }
-    if (notice.kind == Notice::kProgress) troubled = notice.troubled;
-    troubled |= notice.kind == Notice::kWarning;
+    if (notice.kind == Notice::kProgress) {
+      troubled = notice.troubled;
+      warned_at.reset();
+    }
+    if (notice.kind == Notice::kWarning && !warned_at) warned_at = now();
     show(notice, estimator.outlook());
   });
   const Interruption interruption;
@@ -97,7 +101,9 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
     helpers.spawn([&] {
       const Duration left = options.stop_at.empty() ? Duration::max() : timeUntil(options.stop_at);
       const Duration patience = std::clamp(left / 4, kLeastHoldUp, kMostHoldUp);
-      while (!troubled || now() - moved_at < patience) sleepFor(kHeartbeat);
+      // A job that reaches no lead can only warn. Any other warning is soon followed by the lead's own word.
+      const auto is_troubled = [&] { return troubled || (warned_at && now() - *warned_at >= kLeastHoldUp); };
+      while (!is_troubled() || now() - moved_at < patience) sleepFor(kHeartbeat);
       stopped = "it is held up, so the other sources have their turns first";
       caller.gave_way = true;
       jobs.stop(true);

@@ -48,6 +48,16 @@ TEST(Unproved, OutlivesItsDirectoryButNotItsNight) {
   });
 }
 
+TEST(OutOfReach, IsAFileWhoseLeaseIsNeverGivenUp) {
+  onSite(2, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    filesystem.leased.insert(filesystem.make({kRoot, "share"}, FileType::kRegular));
+    const SnapshotInfo info = site.backUp().info;
+    EXPECT_EQ(std::tuple(info.verdict, info.out_of_reach, info.errors), std::tuple(Verdict::kPartial, 1, 0));
+    filesystem.leased.clear();
+    backUp(site);
+  });
+}
+
 TEST(OutOfReach, MakesEachNightPartialUntilItIsRead) {
   for (const bool logged : {false, true}) {
     onSite(2, {.logged = logged}, [](MemorySite& site, MemoryFilesystem& filesystem) {

@@ -119,6 +119,7 @@ class MemoryFilesystem {
   std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
   uint64_t failures = 0;
   std::set<ObjectId> on_tape;
+  std::set<ObjectId> leased;  // by a holder who never gives way
   // Directories with a mount on them. As on Linux, their ids still lead to what is covered.
   std::set<ObjectId> covered;
   // If set, they get the changes of each record, and make a source's log, in the place of `logs`.

@@ -103,6 +103,8 @@ class MemorySource : public Source {
       capture.settled = wallClock().seconds - attributes.ctime.seconds > young;
     }
     if (filesystem.on_tape.contains(handle.id) && request.known_version != object->version) return {Outcome::kOffline};
+    if (filesystem.leased.contains(handle.id) && request.read_limit > 0 && request.known_version != object->version)
+      return {Outcome::kBusy, EWOULDBLOCK};
     if (outcome.ok() && attributes.type == FileType::kRegular && attributes.size <= request.read_limit &&
         request.known_version != object->version && !(request.skip_linked && attributes.links > 1)) {
       capture.contents = MemoryFilesystem::contents(handle.id, object->version, attributes.size);

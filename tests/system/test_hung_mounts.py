@@ -1,5 +1,6 @@
 """A mount whose server does not answer holds up only those who cannot do without it."""
 
+import contextlib
 import os
 import signal
 
@@ -94,9 +95,11 @@ def test_a_source_with_a_dead_server_gives_way_to_the_others(repo, simfs_up, tmp
 def test_a_source_that_is_only_slow_after_a_warning_does_not_give_way(repo, tmp_path):
     write(tmp_path / "projects/large", os.urandom(3 * MIB))
     night = repo.start("backup", *ONE, *configure(tmp_path, tmp_path / "projects"), "--max-rate", 1, "--stop-at", "16s")
-    night.wait_for("progress", lambda line: line["phase"] == "walk")
+    # By then its counts have stood still for longer than the others wait.
+    wait_until(lambda: not night.running() or any(line["seconds"] > 6 for line in night.lines("progress")), "6 s")
     for walker in night.pids("walker"):
-        os.kill(walker, signal.SIGKILL)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(walker, signal.SIGKILL)
     result = night.wait(code=None)
     assert "held up" not in result.stdout + result.stderr
     assert [line["source"] for line in result.lines("summary")].count("projects") == 1

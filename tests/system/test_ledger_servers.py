@@ -72,7 +72,7 @@ def test_a_narrow_user_compacts_only_an_etcd_that_is_not_shared(etcd, key):
         oldest = run("etcdctl", "--endpoints", etcd.urls[0], "--user", "root:secret", "get", "--rev", 2, key, code=None)
         return "has been compacted" in oldest.stderr
     # It gives a compaction only a second, and otherwise tries again at the next round revision.
-    rounds = range(5, 25 if key.startswith("sheaf/") else 7)
+    rounds = range(5, 25)
     assert any(is_compacted_at(1024 * number) for number in rounds) == key.startswith("sheaf/")
 
 

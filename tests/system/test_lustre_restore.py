@@ -147,4 +147,4 @@ def test_a_restore_commits_each_server_and_costs_few_requests(repo, folder):
     metadata, data = requests("mdc.*"), requests("osc.*-osc-[^M]*")
     print(metadata, data)
     assert metadata["mds_sync"] >= 2 and data["ost_sync"] >= files
-    assert metadata["req_waittime"] <= 18 * files and data["req_waittime"] <= 5.1 * files
+    assert metadata["req_waittime"] <= 16 * files and data["req_waittime"] <= 5.1 * files

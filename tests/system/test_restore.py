@@ -10,6 +10,8 @@ import pytest
 from mounts import Local, needs_root
 from programs import simfs
 from sample_tree import MIB, ODD_NAME, assert_same, make_many, make_tree, paths_below
+from test_joiners import machine
+from trees import write
 
 IN_PROCESS_AND_WITH_JOBS = pytest.mark.parametrize("jobs", [(), ("--jobs", 2, "--walkers", 2)], ids=["local", "jobs"])
 
@@ -26,8 +28,12 @@ def remarks(result):
 
 
 def contents_of(folder):
-    """Of its files: a hold that has come and gone leaves its traces in directories."""
-    return {path: path.stat().st_mtime_ns for path in folder.rglob("*") if not path.is_dir()}
+    """Every name, with its time. A hold that has come and gone has moved those of its directories, and each writer
+    leaves an empty folder for its drafts, which a later one sweeps."""
+    def had_a_hold(path):
+        return path.is_dir() and {"snapshots", "~drafts"} & set(path.relative_to(folder).parts)
+    paths = (path for path in folder.rglob("*") if not (path.is_dir() and path.parent.name == "~drafts"))
+    return {path: None if had_a_hold(path) else path.stat().st_mtime_ns for path in paths}
 
 
 @IN_PROCESS_AND_WITH_JOBS
@@ -41,6 +47,16 @@ def test_a_restore_equals_the_source_and_leaves_the_store_as_it_was(repo, source
     assert (tmp_path / "out" / "sparse").stat().st_blocks * 512 < MIB
     assert contents_of(repo.path) == before
     assert not list((repo.folder / "cache").rglob("segments/*/*"))
+
+
+@needs_root
+@IN_PROCESS_AND_WITH_JOBS
+def test_a_restore_needs_no_write_to_the_store(repo, source, tmp_path, jobs):
+    repo.prefix = machine(f"mount --bind -o ro {repo.path} {repo.path}")
+    order = write(tmp_path / "order", b"docs")
+    for name, options in (("whole", ()), ("in order", ("--in-order", order))):
+        repo("restore", "latest", tmp_path / name, *jobs, *options)
+        assert_same(source, tmp_path / name)
 
 
 def test_paths_come_from_options_and_from_files_as_users_save_them(repo, source, tmp_path):
