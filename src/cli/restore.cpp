@@ -21,6 +21,7 @@ namespace {
 constexpr uint64_t kMostPathsSized = 200;
 // Each has stages and staging areas of its own.
 constexpr uint64_t kMostPathsInOrder = 1000;
+constexpr std::string_view kHoldReason = "being restored to ";
 constexpr int kMostAttempts = 3;
 constexpr Duration kPatienceWithTwin = 30s;
 
@@ -192,6 +193,19 @@ std::optional<SnapshotInfo> beingRestored(Repository& repository, const RestoreP
   return std::nullopt;
 }
 
+// By its run, or on another machine by its hold. One that was given up has neither.
+bool isAnotherOpenAt(Repository& repository, const std::string& target, const EarlierRun& earlier) {
+  std::vector<std::string> targets = earlier.others;
+  for (const Listed& listed : readListing(repository)) {
+    for (const Hold& hold : readHolds(repository, listed)) {
+      if (hold.reason.starts_with(kHoldReason)) targets.push_back(hold.reason.substr(kHoldReason.size()));
+    }
+  }
+  return std::ranges::any_of(targets, [own = normalPath(target)](const std::string& other) {
+    return pathWithin(own, normalPath(other)) || pathWithin(normalPath(other), own);
+  });
+}
+
 void findInSnapshot(Session& session, const RestoreOptions& options, Request& request) {
   RestoreParameters& parameters = request.parameters;
   const RestoreWishes& wishes = parameters.wishes;
@@ -349,6 +363,10 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
     if (parameters.selective) request.paths.forEach([&](ByteView path) { selection.add(path); });
     run.start = selection.startStage();
     run.start.counters = handed_over;
+    parameters.beside_another =
+        parameters.selective && isAnotherOpenAt(repository, parameters.target.location, request.earlier);
+    if (parameters.beside_another)
+      warn("another restore is open there. The directories that it has yet to finish stay closed to their users");
     prepareTarget(repository, *target, parameters);
     warnIfTooSmall(*target, parameters);
     run.parameters = encode(parameters);
@@ -371,7 +389,8 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   parameters.may_keep = may_keep;
   scratch.limit(options.limits);
   if (!request.small)
-    holdForRun(repository, parameters.snapshot, parameters.holder, "being restored to " + parameters.target.location);
+    holdForRun(repository, parameters.snapshot, parameters.holder,
+               std::string(kHoldReason) + parameters.target.location);
   if (const auto& earlier = request.earlier.parameters; earlier && earlier->holder != parameters.holder) {
     releaseForRun(repository, earlier->holder);
   }

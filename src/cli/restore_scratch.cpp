@@ -31,8 +31,13 @@ EarlierRun findEarlierRun(Session& session, const RunnerOptions& options, const 
   }
   Runner runner(session, looking);
   const std::optional<Run> run = findRun(runner.workspace(), name);
-  if (!run) return {};
-  EarlierRun earlier{run->live(), run->state == Run::kAborted};
+  EarlierRun earlier{run && run->live(), run && run->state == Run::kAborted};
+  for (const Run& other : listRuns(runner.workspace())) {
+    if (other.kind != kRestoreKind || other.name == name || !other.live() || other.revision != kRunRevision) continue;
+    tolerate(Fault::kNotFound, [&] {
+      earlier.others.push_back(decode<RestoreParameters>(loadParameters(runner.workspace(), other)).target.location);
+    });
+  }
   if (earlier.open && run->revision == kRunRevision) {
     // Opening it tells what is wrong with one that has lost them.
     tolerate(Fault::kNotFound, [&] {

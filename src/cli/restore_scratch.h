@@ -13,6 +13,7 @@ struct EarlierRun {
   bool open = false;
   bool aborted = false;
   std::optional<RestoreParameters> parameters;  // of an open one that this release can take up
+  std::vector<std::string> others;              // the targets of other restores that are open in that scratch
 };
 // It makes no scratch where the user has named none.
 EarlierRun findEarlierRun(Session& session, const RunnerOptions& options, const std::string& name);

@@ -77,7 +77,7 @@ DirectoryFacts factsOf(TargetObject& directory, const Attributes& found, Origin 
   const RestoreRecord& record = parameters.record;
   DirectoryFacts facts{parameters.own_user, whole, /*on_record=*/false, record.isRecent(found)};
   if (!hasUnfinishedMode(found)) return facts;
-  if (!whole) {
+  if (!whole && parameters.beside_another) {
     const Bytes own = parameters.staging.mark();
     facts.anothers = markOf(directory.attributes()).value_or(own) != own;
     if (facts.anothers) return facts;

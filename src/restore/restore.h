@@ -41,6 +41,7 @@ struct RestoreParameters {
   Bytes filesystem;                 // the target's
   std::string holder;               // names its hold on the snapshot (repository/holds.h)
   bool repeated = false;            // `overwrite` is overruled (spareWhatIsHandedOver())
+  bool beside_another = false;      // another restore is open in the same place
 };
 
 inline Overwrite ruleIn(const TargetDirectory& directory, const RestoreParameters& parameters) {

@@ -76,12 +76,14 @@ Vantage::Access accessTo(const std::string& path, bool local) {
   return access;
 }
 
-std::optional<std::string> compareAccess(const Vantage::Filesystem& begun, const Vantage::Filesystem& own) {
+std::optional<std::string> compareAccess(const Vantage::Filesystem& begun, const Vantage::Filesystem& own,
+                                         bool at_home) {
   if (!begun.access || !own.access || begun.access->dead) return std::nullopt;
   bool denied = begun.access->may_write == true && own.access->may_write == false;
   for (const auto& [place, here] : own.witnesses) {
     const Witness& there = begun.witnesses.at(place);
-    if (here.ctime != there.ctime) continue;
+    // On sshfs a chown moves no ctime, and the run's own machine must not be turned away for one.
+    if (at_home || here.ctime != there.ctime) continue;
     denied |= there.readable && !here.readable;
     if (here.user == there.user && here.group == there.group) continue;
     return fmt::format("this mount shows the owner {}:{} where the run began on one that shows {}:{}", here.user,
@@ -149,6 +151,11 @@ bool isSameMachine(const Vantage::Machine& one, const Vantage::Machine& other, b
   return one.host == other.host && one.installation == other.installation;
 }
 
+bool isAtHome(const Vantage::Machine& opener, const Vantage::Machine& here, bool resumes) {
+  return isSameMachine(opener, here, resumes) &&
+         (resumes || opener.boot != here.boot || opener.mount_namespace == here.mount_namespace);
+}
+
 }  // namespace
 
 Vantage vantageOn(const std::string& directory) {
@@ -214,11 +221,13 @@ std::optional<std::string> compareRights(const Vantage& opener, const Vantage& h
   for (const uint32_t group : begun.groups) {
     if (!own.groups.contains(group)) return fmt::format("the run began in group {}, and this process is not", group);
   }
-  if (auto difference = compareAccess(opener.root, here.root)) return difference;
+  const bool at_home = isAtHome(opener.machine, here.machine, how.resumes);
+  if (auto difference = compareAccess(opener.root, here.root, at_home)) return difference;
   for (const auto& [place, mount] : opener.mounts) {
     const auto same = here.mounts.find(place);
     if (same == here.mounts.end()) continue;
-    if (const auto difference = compareAccess(mount, same->second)) return fmt::format("{}: {}", place, *difference);
+    if (const auto difference = compareAccess(mount, same->second, at_home))
+      return fmt::format("{}: {}", place, *difference);
   }
   if (how.writes && own.largest_file < begun.largest_file) return "the run began with a higher `ulimit -f`";
   return std::nullopt;
@@ -229,8 +238,7 @@ std::optional<std::string> compareMounts(const Vantage& opener, const Vantage& h
   const bool same_boot = opener.machine.boot == here.machine.boot;
   const bool same_machine = isSameMachine(opener.machine, here.machine, how.resumes);
   // There, a new mount is only a change of the tree, and a disk that is mounted again may have a new number.
-  const bool at_home =
-      same_machine && (how.resumes || !same_boot || opener.machine.mount_namespace == here.machine.mount_namespace);
+  const bool at_home = isAtHome(opener.machine, here.machine, how.resumes);
   const auto compare = [&](const std::string& path, const Vantage::Filesystem& begun, const Vantage::Filesystem& own,
                            bool by_name) -> std::optional<std::string> {
     if (begun.device != 0 && !same_boot && !same_machine) {

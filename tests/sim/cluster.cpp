@@ -103,7 +103,8 @@ Cluster::Cluster(World& world)
   }
 }
 
-bool Cluster::runProcess(Servers& servers, Node machine, const char* role, const std::function<void(Repository&, Workspace&)>& body) {
+bool Cluster::runProcess(Servers& servers, Node machine, const char* role,
+                         const std::function<void(Repository&, Workspace&)>& body) {
   while (now() < down_until_[machine]) sleepFor(down_until_[machine] - now());
   bool finished = false;
   SimProcess process(world, machine, fmt::format("{}{}.{}", role, machine, ++processes_));
@@ -123,10 +124,12 @@ bool Cluster::runProcess(Servers& servers, Node machine, const char* role, const
 }
 
 void Cluster::commandIn(Servers& servers, const std::function<void(Repository&, Workspace&)>& body) {
-  while (!runProcess(servers, static_cast<Node>(world.below(machines)), "command", body)) sleepFor(world.spread(10ms, 1s));
+  while (!runProcess(servers, static_cast<Node>(world.below(machines)), "command", body))
+    sleepFor(world.spread(10ms, 1s));
 }
 
-Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, const Bytes& parameters, MakeProgram make) {
+Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, const Bytes& parameters,
+                     MakeProgram make) {
   const auto drive = std::make_shared<Drive>(servers, std::move(make));
   Run& run = drive->run;
   commandIn(servers, [&](Repository& repository, Workspace& workspace) {
@@ -156,7 +159,8 @@ void Cluster::keepJob(Node machine, Drive& drive) {
         ended = runJob(workspace, repository, drive);
       } catch (const Error& error) {
         // What a run has left may be cleaned up under a job that has yet to hear of its end.
-        if (const Run latest = findRun(drive.servers.records, drive.run.name).value(); latest.id == drive.run.id && latest.live())
+        if (const Run latest = findRun(drive.servers.records, drive.run.name).value();
+            latest.id == drive.run.id && latest.live())
           throw;
         world.trace("fails after the end of its run: {}", error.what());
       }

@@ -61,7 +61,8 @@ class Cluster : public Servers {
   struct Drive;
 
   // False if the process was killed, or met an error that a fault explains.
-  bool runProcess(Servers& servers, Node machine, const char* role, const std::function<void(Repository&, Workspace&)>& body);
+  bool runProcess(Servers& servers, Node machine, const char* role,
+                  const std::function<void(Repository&, Workspace&)>& body);
   void commandIn(Servers& servers, const std::function<void(Repository&, Workspace&)>& body);
   void keepJob(Node machine, Drive& drive);
   std::optional<Run> runJob(Workspace& workspace, Repository& repository, Drive& drive);

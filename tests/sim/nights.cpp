@@ -82,7 +82,8 @@ class Site {
     Forgetting forgetting{.kept = world_.chance(0.7) ? world_.between(1, 2) : kUnlimited};
     const size_t earlier = snapshots_.size();
     const bool with_upkeep = earlier > 0 && world_.chance(0.6);
-    const auto due = earlier > 0 && copies_ && world_.chance(0.6) ? archive_.holdForCopy() : std::vector<SnapshotInfo>();
+    const auto due =
+        earlier > 0 && copies_ && world_.chance(0.6) ? archive_.holdForCopy() : std::vector<SnapshotInfo>();
     std::optional<SnapshotInfo> drilled;
     if (earlier > 0 && world_.chance(0.15)) drilled = world_.pick(snapshots_);
     if (drilled) holdForRun(cluster_.truth, *drilled, "drill", "");
@@ -113,8 +114,9 @@ class Site {
 
   void keepUp(uint64_t kept) {
     sleepFor(world_.spread(1ms, 10s));
-    cluster_.command(
-        [&](Repository& repository, Workspace&) { forget(repository, {.policy = {{kept}}, .source = kName, .force = true}); });
+    cluster_.command([&](Repository& repository, Workspace&) {
+      forget(repository, {.policy = {{kept}}, .source = kName, .force = true});
+    });
     const PruneParameters parameters{.most_unused_percent = world_.pick(std::array{0U, 15U})};
     const Run run = cluster_.drive(jobs_, kPruneKind, encode(parameters), makePruneAmongFalseAnswers(world_));
     const auto result = decode<PruneResult>(run.result);

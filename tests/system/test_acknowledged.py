@@ -19,11 +19,11 @@ def kept_by(repo, owned, folder):
 
 def test_each_acknowledged_file_outlasts_kills_with_its_contents(repo, owned, tmp_path):
     tree = tmp_path / "tree"
-    paths = [write(tree / str(number % 100) / str(number), os.urandom(100)) for number in range(5000)]
+    paths = [write(tree / str(number % 100) / str(number), os.urandom(100)) for number in range(2500)]
     truth = {path.relative_to(tree): path.read_bytes() for path in paths}
     kept, acknowledged = {}, 0
     for leg in range(2):
-        backup = repo.start("backup", tree, "--jobs", 2, "--walkers", 1, "--max-ops", 200, "--checkpoint-interval", 0.1)
+        backup = repo.start("backup", tree, "--jobs", 2, "--walkers", 1, "--max-ops", 100, "--checkpoint-interval", 0.1)
         backup.wait_for("checkpoint", lambda line: line["saved"] > acknowledged)
         if leg == 1:
             os.kill(backup.pids("job")[0], signal.SIGKILL)

@@ -257,3 +257,12 @@ def test_a_machine_whose_crossed_mount_has_died_spoils_no_file(repo, owned, tmp_
         assert repo(*backup, *ONE, "--json").summary["files"] == 500
     finally:
         run("umount", "--lazy", point)
+
+
+@needs_root
+def test_a_chown_that_moves_no_ctime_does_not_turn_the_runs_own_machine_away(repo, owned):
+    mount = owned(Quirky, "old-pages")
+    fill(mount.shown / "a", 3)
+    stop_early(repo, "backup", mount.path)
+    run("chown", "-R", "1043:1043", mount.shown)
+    assert repo.backup(mount.path, *ONE)["files"] == 3

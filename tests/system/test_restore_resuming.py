@@ -174,3 +174,13 @@ def test_a_target_that_is_full_at_the_start_asks_for_the_same_command(repo, sour
     run("mount", "-o", "remount,nr_inodes=2", out)
     (out / "last").touch()
     assert "same command" in repo("restore", "latest", out / "new", code=4).stderr
+
+
+def test_the_way_that_a_given_up_restore_has_made_is_finished(repo, source, out):
+    give_room(out, 2)
+    repo("restore", "latest", out, "--path", "a/deep", "--max-ops", 100000, *JOBS, code=4)
+    repo("abort")
+    give_room(out, 64)
+    repo("restore", "latest", out, "--path", "a/deep", "--overwrite", "if-changed")
+    assert_same(source / "a", out / "a")
+    assert (out / "a").stat().st_mode == (source / "a").stat().st_mode

@@ -15,9 +15,7 @@ namespace {
 using testing::HasSubstr;
 
 struct Copy {
-  explicit Copy(const OldRepository& old) : repository(store, ledger, old.key) {
-    old.copyTo(store, ledger);
-  }
+  explicit Copy(const OldRepository& old) : repository(store, ledger, old.key) { old.copyTo(store, ledger); }
 
   void abortAll() {
     for (const Run& run : listRuns(workspace)) abortRun(workspace, run.name);
