@@ -7,7 +7,10 @@ unmounted, `copy` made a new repository beneath the mount point.
 
 **Fix.** The account's cache keeps it too. If neither can be written, a new copy needs `init`.
 
-**What is left.** A place that no note names cannot be told from a new one: in the first copy after the upgrade from 0.3.0, or
-with a read-only origin and a cache that has been emptied.
+**Where no note names the place**: in the first copy after the upgrade from 0.3.0, or with a read-only origin and a cache that has been emptied. There
+the place itself is the evidence. If the way to it ends at an empty directory that is no mount, or at a dead link, a new copy needs `init`.
 
-**Test.** `test_a_copy_that_only_reads_its_origin_fills_no_mount_point`.
+**What is left.** A mount point that holds stray files, or that vanishes with its disk, looks in every respect like the parent of a new place. To refuse those too would
+refuse every first copy of an upgraded repository.
+
+**Tests.** `test_a_copy_that_only_reads_its_origin_fills_no_mount_point`, and `test_a_copy_that_an_older_release_may_have_made…`, whose last case is expected to fail.

@@ -10,7 +10,11 @@ other writer. A tombstone without it counts for prune only once the snapshot's e
 finished `forget`. Until then prune keeps the data, says so and exits 3, and only `forget ID` finishes the removal.
 
 **What did not work, and what is left.** Letting an entry outweigh every tombstone would bring a pruned snapshot back
-after a late write or a repair. A forged tombstone still hides its snapshot from readers until it is deleted. Whoever
-may delete or overwrite can destroy data directly.
+after a late write or a repair. Whoever may delete or overwrite can destroy data directly.
 
-**Tests.** `PruneProof.ATombstoneThatForgetDidNotWriteFreesNothing`.
+**It still hid its snapshot** from readers, copies and holds, since only prune asked for the proof. Now the listing itself does
+(`repository/tombstones.cpp`). A `forget` of 0.3.0 that was killed between its tombstone and the entries is undone by that; it had
+reported nothing, and the next one repeats it. A tombstone under another source with a living snapshot's id also had `check` pass over that snapshot's damage.
+Release 0.3.0 still believes every tombstone.
+
+**Tests.** `PruneProof.ATombstoneThatForgetDidNotWriteFreesNothing`, and the two on tombstones in `test_mending.py`.

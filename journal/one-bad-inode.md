@@ -10,7 +10,10 @@ that fails it is damaged: its twin folder is believed if that shows anything, an
 list both folders of snapshots first, since a snapshot or a hold may show in only one.
 
 **What did not work, and what is left.** `check` still failed on a bad folder of packs, in the listing that tells whether the
-repository is small. The kernel lets nobody remove or replace such a file, so a prune or a repair that must do so fails until `fsck` has
-run. A filesystem whose listings give no types makes a bad file look like a bad folder.
+repository is small. A filesystem whose listings give no types makes a bad file look like a bad folder.
 
-**Tests.** `test_one_unreadable_inode_is_damage_of_its_object`, and the two on folders in `test_failing_stores.py`.
+**The kernel lets nobody remove or replace such a file.** So a prune or a `forget` that met it failed, and a tester of stores showed that one
+in a segment or in the reserve stopped every backup, at the seal's attempt to mend it. Such a removal or write is now damage of that key alone: the rest
+of the batch goes, prune exits with 3, and the seal and the repair name it and go on.
+
+**Tests.** `test_an_inode_that_cannot_be_…`, `test_one_unreadable_inode_is_damage_of_its_object`, and the two on folders in `test_failing_stores.py`.

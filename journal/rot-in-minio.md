@@ -13,7 +13,7 @@ objects are read meanwhile.
 
 **What did not work, and what is left.** The first version expected `SlowDownRead` at the bad block, but MinIO sends the status
 before it reads, and then no byte. The config alone is no witness: it may lie on another erasure set, or in SeaweedFS on
-another volume server. So a server without the health path is still waited for. An erasure set that has lost its quorum was
+another volume server. [A later entry](objects-that-keep-failing.md) has other servers. An erasure set that has lost its quorum was
 tried only as a scripted answer.
 
 **Tests.** `UnreadableObjects.*`, `test_a_pack_that_rots_in_minio_is_named_and_stored_again`.

@@ -34,3 +34,23 @@ its first number. Copies that 0.3.0 made have none. And only snapshots of the sa
 good: now the later snapshots of each source with an overlapping root count too. What those lack closes nothing, since a source that excludes an
 inner one would otherwise close all of it. A tester of that fix locked users out with two machines' disks at one path: the other source must now
 show the same filesystem, or the same directory by its id.
+
+## What later snapshots cannot show
+
+Testers of the tools and of the fixes found these. Each is now for the owner alone, or heeds the other source.
+
+| The user could still read | Cause |
+|---|---|
+| What was closed and excluded on one day, or lay outside a narrowed root | It was taken for deleted |
+| What was closed in a directory that a short night left pending | Pending notes were exempt |
+| What was closed on a night whose entry cannot be read | The index left that snapshot out |
+| An old root, after the source was widened to a closed directory | Only the directories above the newest root counted |
+| In a copy by 0.3.0, what went on a night that it left out | It has no first numbers. A copied snapshot is known by having no timeline. |
+| What a view, a crossed mount or a bind mount showed as closed under another source | Identities differ, or the paths did not overlap |
+
+**Cost.** After a short night, others cannot read what it has not looked at. Two machines whose views have one path close each other's namesakes.
+
+**What is left.** Where ids differ between two sources, only the path connects a file with itself, so one that is renamed as well as closed stays readable in the other source's snapshots.
+To close all that a source lacks would close whatever it excludes.
+
+**Tests:** `tests/system/test_shared_mount.py`.

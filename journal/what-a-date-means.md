@@ -11,3 +11,9 @@
 | A view that was days old counted as a fresh backup | Only a log gave the contents a time | A view's making does too |
 
 **Tests:** `tests/system/test_dates.py`.
+
+## Contents from after the date
+
+A tester of the core restored "Wednesday morning" and got files that were overwritten on Wednesday afternoon. A snapshot's time is that of its oldest contents, and a run that is resumed, or a
+look of several nights, reads on for days. Now a snapshot of a live tree counts only if its run had ended by then. At first a look in a later view was known by having its predecessor's time,
+but retention removes that one, as a tester of the fix showed; so the snapshot itself notes it.

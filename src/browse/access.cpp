@@ -239,7 +239,7 @@ Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, co
     const ObjectRecord record = seen.snapshot->requireRecord(seen.id);
     add_self(record.attributes);
     if (seen.snapshot != snapshot) addWaysIfMoved(guards, places, seen);
-    if (isKept(seen, record) || wentUnseen(seen, later) || directoryWentUnseen(seen, later)) {
+    if (later.lack_newest || isKept(seen, record) || wentUnseen(seen, later) || directoryWentUnseen(seen, later)) {
       add_self(forOwnerAlone(record.attributes));
     }
     if (seen.next == later.count) return guards;

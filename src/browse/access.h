@@ -45,6 +45,7 @@ struct LaterSnapshots {
   size_t count = 0;
   std::function<std::shared_ptr<SnapshotReader>(size_t)> open;
   SavedRuns& runs;
+  bool lack_newest = false;  // that one cannot be read
 };
 
 // None that would change nothing.

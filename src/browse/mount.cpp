@@ -302,14 +302,16 @@ class SnapshotTree {
       if (!same_trees_.contains(ids)) tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, compare); });
       return same_trees_[ids];
     });
+    const bool lack_newest = index_.lacksNewestOf(own.info.source);
     std::pair newest(later.empty() ? "" : later.back().id, later.size());
+    if (lack_newest) newest.first += '?';
     for (const std::vector<SnapshotInfo>& other : others) {
       newest.first += other.back().id;
       newest.second += other.size();
     }
     if (!object.guards || object.guarded_by != newest) {
-      const auto opening = [this](const std::vector<SnapshotInfo>& infos) {
-        return LaterSnapshots{infos.size(), [this, &infos](size_t i) { return openSnapshot(infos[i]); }, runs_};
+      const auto opening = [&](const std::vector<SnapshotInfo>& infos) {
+        return LaterSnapshots{infos.size(), [this, &infos](size_t i) { return openSnapshot(infos[i]); }, runs_, lack_newest};
       };
       Guards guards = guardsOf(object.snapshot, object.id, object.record.attributes, opening(later));
       for (const std::vector<SnapshotInfo>& other : others)

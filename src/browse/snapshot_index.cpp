@@ -39,9 +39,19 @@ std::vector<std::vector<SnapshotInfo>> SnapshotIndex::afterInOtherSources(
   return all;
 }
 
+bool SnapshotIndex::lacksNewestOf(const std::string& source) {
+  const std::map<uint64_t, SnapshotInfo>& known = by_source_[source];
+  return !known.empty() && known.rbegin()->first < highest_[source];
+}
+
 void SnapshotIndex::refresh() {
+  const std::vector<Listed> listing = repository_.listing();
   const std::vector<SnapshotInfo> snapshots =
-      repository_.snapshots([](const Error& error) { fmt::print(stderr, "{}\n", error.what()); });
+      repository_.describe(listing, [](const Error& error) { fmt::print(stderr, "{}\n", error.what()); });
+  highest_.clear();
+  for (const Listed& listed : listing) {
+    if (!listed.forgotten()) highest_[listed.source] = listed.sequence;
+  }
   refreshed_ = now();
   directories_ = {{"", {{"ids", {}}, {"sources", {}}}}};
   by_source_.clear();

@@ -39,6 +39,8 @@ class SnapshotIndex {
   // Of one at another path, `is_same_tree` is asked with its newest.
   std::vector<std::vector<SnapshotInfo>> afterInOtherSources(
       const SnapshotInfo& snapshot, const std::function<bool(const SnapshotInfo&)>& is_same_tree);
+  // Whether its entry could not be read, at the last look.
+  bool lacksNewestOf(const std::string& source);
 
  private:
   void refresh();
@@ -47,6 +49,7 @@ class SnapshotIndex {
   TimeFormat format_time_;
   std::string only_source_;
   std::map<std::string, std::map<uint64_t, SnapshotInfo>> by_source_;  // and by sequence
+  std::map<std::string, uint64_t> highest_;  // the sequence of each source that is listed
   std::map<Bytes, Listing> directories_;
   std::optional<Instant> refreshed_;
 };

@@ -69,13 +69,6 @@ std::set<std::string> Session::sourceNames() {
   return names;
 }
 
-std::set<std::string> Session::sourcesInUse() {
-  const std::set<std::string> all = sourceNames();
-  std::set<std::string> listed = all;
-  std::erase_if(listed, [&](const std::string& name) { return !configured_paths.contains(name); });
-  return listed.empty() ? all : listed;
-}
-
 std::string Session::configurationPlace() const {
   return fmt::format("{}:{}", hostName(), std::filesystem::absolute(config_file).lexically_normal().string());
 }

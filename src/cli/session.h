@@ -45,8 +45,6 @@ class Session : public Caller {
   // directory cannot change what is removed. The source need not have a snapshot.
   std::string sourceToRemoveFrom(const std::string& text);
   std::set<std::string> sourceNames();
-  // Those of them that the configuration lists, or all if it lists none that has a snapshot.
-  std::set<std::string> sourcesInUse();
   // The configuration file, as HOST:PATH.
   std::string configurationPlace() const;
   // The name under which `backup` saves the configuration's source; empty without one.

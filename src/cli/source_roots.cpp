@@ -45,10 +45,20 @@ SourceRoots::SourceRoots(Repository& repository, std::span<const SnapshotInfo> s
       if (above == location) break;
       if (!pathWithin(normalPath(location), normalPath(above))) continue;
       const Bytes path = normalPath(location.substr(above.size()));
-      if (isPartOf(repository, *info, *wider, path)) roots_[location] = path;
+      if (isPartOf(repository, *info, *wider, path)) roots_.insert({{location, path}, {above, ""}});
       break;
     }
   }
+  // Any other change of place is a move, which keeps the root.
+  const auto handOn = [&](const auto& series) {
+    std::optional<Bytes> last;
+    for (const SnapshotInfo& info : series) {
+      if (last) roots_.try_emplace(info.location, *last);
+      if (roots_.contains(info.location)) last = roots_.at(info.location);
+    }
+  };
+  handOn(snapshots);
+  handOn(newest_first);
   if (holder != newest_first.end()) path_ = normalPath(joinPath(rootOf(*holder), belowSource(*holder, typed).value()));
 }
 

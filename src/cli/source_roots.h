@@ -22,7 +22,7 @@ class SourceRoots {
   std::optional<Bytes> topIn(const SnapshotInfo& info) const;
 
  private:
-  std::map<std::string, Bytes> roots_;  // by location, unless they are empty
+  std::map<std::string, Bytes> roots_;  // by location; none if it has only moved
   Bytes path_;                          // the typed one, as a common path
 };
 

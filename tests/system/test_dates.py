@@ -31,15 +31,16 @@ def test_a_backdated_run_takes_as_long_as_it_takes(repo, tmp_path):
 
 
 def test_a_time_picks_no_snapshot_whose_run_went_on_after_it(repo, tmp_path):
+    """With --cross-mounts there is no log, so the snapshot has the time of its run's start."""
     files = [write(tmp_path / "tree" / str(number), b"sound") for number in range(100)]
-    repo.backup(tmp_path / "tree")
-    stopped = repo.start("backup", tmp_path / "tree", "--full", "--max-ops", 1)
+    repo.backup(tmp_path / "tree", "--cross-mounts")
+    stopped = repo.start("backup", tmp_path / "tree", "--cross-mounts", "--full", "--max-ops", 1)
     stopped.wait_for("progress")
     stopped.kill()
     moment = int(time.time()) + 1
     wait_until(lambda: time.time() >= moment + 1, "the next second")
     for file in files:
         write(file, b"ruined")
-    repo.backup(tmp_path / "tree", "--full", "--max-ops", 0)
+    repo.backup(tmp_path / "tree", "--cross-mounts", "--full", "--max-ops", 0)
     dumped = repo("dump", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment)), "99")
     assert dumped.out == b"sound" and "is passed over" in dumped.stderr

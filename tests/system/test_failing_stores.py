@@ -164,3 +164,12 @@ def test_a_copy_that_only_reads_its_origin_fills_no_mount_point(owned, repo, tre
     assert not place.exists()
     owned(Sheaf, place)("init")
     repo(*command)
+
+
+def test_a_name_that_is_taken_may_be_told_as_sshfs_does(repo, tree):
+    """A repair links a draft to the damaged object's key first."""
+    repo.backup(tree, *SMALL)
+    key = files_in(repo.path / "keys")[0]
+    flip(key)
+    repo.prefix = ["strace", "-f", "-o", "/dev/null", "-P", key.parent, "-e", "inject=linkat:error=EPERM"]
+    assert "repaired: keys/" in repo("check", "--repair", *SMALL).stdout

@@ -9,7 +9,7 @@ from mounts import Bound, Local, needs_root
 from programs import run
 from test_dump_and_mount import needs_fuse, readable_by, reads
 from test_long_looks import published_short_night
-from trees import write
+from trees import flip, write
 
 pytestmark = [needs_fuse, needs_root]
 public, mount = test_dump_and_mount.public, test_dump_and_mount.mount
@@ -62,6 +62,15 @@ def test_a_short_night_leaves_nothing_open_that_it_has_not_looked_at(repo, publi
     assert not readable_by(5001, old, [f"{folder.name}/closed" for folder in folders])
 
 
+def test_a_newest_snapshot_that_cannot_be_read_opens_nothing(repo, public, mount):
+    source = make_open(public / "source")
+    first = repo.backup(source)["snapshot"]
+    (source / "closed").chmod(0o600)
+    for entry in repo.path.glob(f"**/snapshots/*/*{repo.backup(source)['snapshot']}*"):
+        flip(entry)
+    assert readable_in(mount("--allow-other") / "ids" / first) == []
+
+
 def test_a_copy_that_may_lack_a_night_closes_what_has_gone(repo, public, mount, tmp_path):
     """Release 0.3.0 copied neither a snapshot's first number nor its run's timeline."""
     source = make_open(public / "source")
@@ -89,6 +98,15 @@ def test_the_same_tree_at_another_path_counts(public, repo, owned, mount):
     (public / "elsewhere").mkdir()
     owned(Bound, source, public / "elsewhere")
     repo.backup(public / "elsewhere")
+    assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: another source follows a file by its path")
+def test_a_file_that_an_outer_source_sees_renamed_and_closed_is_closed(repo, public, mount):
+    inner = make_open(make_open(public / "source") / "inner")
+    first = repo.backup(inner)["snapshot"]
+    (inner / "closed").rename(inner / "renamed").chmod(0o600)
+    repo.backup(inner.parent)
     assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
 
 

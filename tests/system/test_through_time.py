@@ -265,3 +265,12 @@ def test_a_view_that_lies_in_its_tree_is_no_narrowed_root(repo, owned):
     repo.backup(home / "views/1", "--name", "home", *ONE_JOB)
     assert repo("dump", "latest", home / "file").out == b"other"
     assert repo.json("explain", home / "file")[0]["state"] == "saved" and not repo.json("find", "--deleted")
+
+
+def test_a_root_that_has_moved_and_is_then_widened_keeps_its_history(repo, tmp_path):
+    home = write(tmp_path / "old/home/file", b"x").parent
+    snapshots = [repo.backup(home, "--name", "home", *ONE_JOB)["snapshot"]]
+    data = home.parent.rename(tmp_path / "data")
+    for root in (data / "home", data):
+        snapshots.append(repo.backup(root, "--name", "home", "--accept-new-filesystem", *ONE_JOB)["snapshot"])
+    assert [line["snapshots"] for line in repo.json("versions", data / "home/file")] == [snapshots]

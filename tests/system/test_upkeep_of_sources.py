@@ -43,6 +43,11 @@ def test_a_drill_of_the_latest_takes_each_source(repo, site):
     assert [(line["source"], line["verdict"]) for line in drills] == [("home", "failed"), ("lab", "passed")]
 
 
+def test_a_drill_fails_for_a_source_that_was_never_saved(repo, site):
+    repo("forget", "--source", "lab", "--all")
+    assert "no snapshot of lab" in repo("verify", "latest", *site, code=1).stderr
+
+
 def test_explain_of_a_relative_path_asks_each_source(repo, site):
     def answers(path):
         return [(line["source"], line["state"]) for line in repo.json("explain", path, *site)]
