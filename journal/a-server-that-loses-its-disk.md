@@ -11,9 +11,10 @@ Users may also rename or remove all that a root has. A mount point cannot change
 
 **Cost.** On such sources, one more lookup for each name that has gone.
 
-## Two leads of the same kind
+## Others of the same kind
 
 - **A bind mount of a directory that had been deleted** could be opened, and then every call looked like an outage, so the backup waited for ever. It is now refused, as a source that does not exist is.
+- **An ext4 that had shut down** was blamed on its files. The probe asked for the root's default ACL, which the kernel answers from a cache. It now asks for another xattr.
 - **Going from views back to the live tree** was refused as another filesystem, though the other way was known. One rule now serves both (`kinshipAcross`).
 
 **Tests:** `tests/system/test_lost_roots.py`; `test_the_live_tree_goes_on_from_its_snapshot_but_not_from_that_of_another`, `test_a_tree_without_lasting_ids_goes_on_from_its_view`.

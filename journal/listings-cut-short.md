@@ -24,7 +24,14 @@ came from a listing: a night from a log or a list, or one that was cut short, ca
 
 **Dropped.** ext4's `errors_count` in sysfs: the kernel raises it from a work queue, so the first damaged listing, which is the one that matters, can end before it moves.
 
-**Left, and why.** If the directory has also changed, and every lookup says ENOENT, each call answers as it would after a true deletion. Names that were never saved leave nothing to compare with.
+**Left, and why.** If the directory has also changed, and every lookup says ENOENT, each call answers as it would after a true deletion. Names that were never saved leave nothing to compare with. `test_a_damaged_directory_that_has_changed_and_denies_its_names_loses_no_file` is expected to fail.
+
+**New directories on sshfs**, found by a later tester, had no saved name to ask for.
+
+- One that cannot be searched lists nothing. An empty listing of FUSE is now followed by a lookup of any name, and EACCES makes it `unlisted` (`test_a_new_directory_that_lists_nothing_since_it_cannot_be_searched_is_listed`).
+- After a reconnect sshfs goes on with its old handle, which the new server has given to another directory. So a listing can end early or be another's, and is then cached. The first pass, which outlasts that cache,
+  now lists every directory again, and such a run has one more pass (`CachedListings.*`). That costs each night there 21 s and a second listing. Two drops would have to hit one directory. A lock for one listing at a time would have been as
+  good only against Sheaf's own listings.
 
 **Costs.** One lookup for each saved name that has gone, and an open and a status for its directory. What lies below a removed directory costs nothing. After an `fsck` that has moved
 files to `lost+found`, nights are `partial` until the directory is changed or touched.

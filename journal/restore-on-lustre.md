@@ -25,8 +25,17 @@ each FID's server. Each process stages a file in a directory that is laid out li
 A directory that came back on other metadata servers, or with a default on other data servers, had no remark. It is now `inexact` with the cause `servers`, as a file is
 (`test_a_directory_that_comes_back_on_another_metadata_server_is_remarked`, on a mock). That covers one that was being migrated.
 
-The project of a symlink or a special file is still not saved. Root could read it, but only an ioctl on the parent sets it, and what a rename out of the staging directory then does to it could not be tried without a
-real Lustre. A remark alone might be false for every symlink in a project. It has a test that is expected to fail.
+## What only the parent tells
+
+Two things were lost with no remark. Lustre's source has a way to each through the object's directory (`posix/lustre_children.h`). Both were tried only on a mock.
+
+- **The project of a symlink or a special file** is read from `trusted.projid`, or with `LL_IOC_PROJECT`, which also sets it. `mdd_link` refuses a file in a directory that passes on another project, so there it keeps
+  the directory's and is `inexact`. A saved 0 is not compared, since all earlier snapshots and other filesystems have that. Test: `test_the_project_of_a_symlink_comes_back_or_is_remarked`.
+- **A default layout that equals the root's**, as a plain user. A directory without one shows the root's, but `IOC_MDC_GETFILESTRIPE` on its parent answers ENODATA. That costs a plain user three more requests for most directories.
+  Test: `test_a_plain_user_saves_a_default_layout_that_equals_the_roots`.
+
+**Left: the metadata server of a file is not saved.** It could be, at no request. But a file stays on its server when it is renamed, so at the source many lie apart from their names, and a restore puts each with its name.
+Nearly every restore would then be `inexact`, and the only way to quiet that, `--any-servers`, gives up the data servers too. It was not built, and has a test that is expected to fail.
 
 ## Mirrors
 

@@ -13,6 +13,11 @@
 **An excuse that stays.** With fanotify a file may be missing if its former name is listed. Without that excuse 1 of 5,000 seeds fails, number 288. There the file has two links at the cut: one in the tree, and one in a directory that comes into the
 tree only later. The first is then replaced, and the kernel's merging hides whose name that was. So among the snapshot's directories it is a file that was replaced during the run, and it is listed as such. Opening it by its id would show that it lives,
 but not where, and so would every file that was moved out of the tree. The next night has it.
+The excuse took any touched file that had ever had a listed name. It now takes only one that a rename replaced under that very name, and none of whose links stayed in the tree throughout.
+
+**The test of a power cut** gave a data server 3 s of latency and killed the run at its first saved file. That file was the slow one itself, so the kill raced the catch-up. Now the slow server takes days, and a new file beside the renamed one is the sign.
+
+**`test_odd_sources.py`** was read against that of release 0.3.0. Its changes ask for exact exit codes and remarks, or follow the rule that an unknown filesystem's file is young for a day. One check of 0.3.0 was loose, and is exact now: a locked directory is all that is listed.
 
 **Not reproduced.** Earlier branches met `torn` tiny files in `test_a_rescan_under_churn`. 16 runs of it, 48 judged rescans, at a load of about 100 on 32 cores, found none.
 

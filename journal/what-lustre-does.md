@@ -11,6 +11,4 @@ A young one is read twice, and again on the next night.
 **A directory's `fsync` does nothing** from 2.16 on, so a store or a ledger there acknowledged names that were not committed. The restore's barrier, a volatile file on each metadata server,
 is now in `base/lustre_commits.cpp`, and the store uses it too. Each sync of a folder then costs a create, a `chmod` and a sync on every metadata server.
 
-**Left:** some layouts still come back different without a remark: metadata placement, project ids of special files, and some defaults.
-
 No real Lustre was run. **Tests:** `test_a_mirrored_file_has_one_version_for_all_clients` and `test_a_store_on_lustre_has_every_metadata_server_commit_its_names`.

@@ -25,8 +25,8 @@ class LayoutFormat {
   virtual bool owns(ByteView xattr) const = 0;
   // Whether a directory without a default shows that of the mount's root.
   virtual bool showsRootDefault() const { return false; }
-  // Takes that out of a directory's layout.
-  virtual void dropInherited(Layout& /*layout*/, const Layout& /*root*/) const {}
+  // Takes that out of a directory's layout, unless it is its own.
+  virtual void dropInherited(const Node& /*directory*/, Layout& /*layout*/, const Layout& /*root*/) const {}
 };
 
 const LayoutFormat& cephLayouts();

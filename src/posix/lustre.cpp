@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/codec.h"
+#include "posix/lustre_children.h"
 #include "posix/lustre_directories.h"
 #include "posix/lustre_hints.h"
 #include "posix/lustre_mirrors.h"
@@ -202,7 +203,7 @@ std::optional<uint32_t> mirroredGeneration(const Node& file) {
   return header.further_mirrors > 0 ? std::optional(uint32_t{header.generation}) : std::nullopt;
 }
 
-// Only root is shown whether a directory's default is its own. The xattr hides its first server, and the ioctl does
+// Root is shown whether a directory's default is its own. The xattr hides its first server, and the ioctl does
 // not.
 std::optional<Bytes> LustreLayouts::ownDefault(const Node& directory) const {
   if (!prefix_.empty()) return directory.xattr(lov_.c_str());
@@ -235,9 +236,11 @@ bool LustreLayouts::read(const Node& node, FileType type, Layout& layout) const 
   return online;
 }
 
-void LustreLayouts::dropInherited(Layout& layout, const Layout& root) const {
+void LustreLayouts::dropInherited(const Node& directory, Layout& layout, const Layout& root) const {
   const ByteView of_files = lustre::afterStriping(layout.native);
   if (layout.extents != root.extents || of_files != lustre::afterStriping(root.native)) return;
+  if (layout.extents.empty() && of_files.empty()) return;
+  if (prefix_.empty() && lustre::hasOwnDefault(directory)) return;
   layout.extents.clear();
   layout.native.resize(layout.native.size() - of_files.size());
 }

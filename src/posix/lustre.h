@@ -19,7 +19,7 @@ class LustreLayouts : public LayoutFormat {
   void completeCopies(const Node& path) const override;
   bool owns(ByteView xattr) const override;
   bool showsRootDefault() const override { return ::geteuid() != 0; }
-  void dropInherited(Layout& layout, const Layout& root) const override;
+  void dropInherited(const Node& directory, Layout& layout, const Layout& root) const override;
 
  private:
   std::optional<Bytes> ownDefault(const Node& directory) const;

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "posix/layouts.h"
+#include "posix/lustre_children.h"
 #include "posix/lustre_hints.h"
 
 namespace sheaf::posix {
@@ -192,7 +193,10 @@ bool Volume::readExtras(const Node& node, Attributes& attributes, int* lacks) co
     *lacks = error;
   }
   if (attributes.type == FileType::kSymlink) attributes.link_target = node.linkTarget();
-  if (attributes.type != FileType::kRegular && attributes.type != FileType::kDirectory) return true;
+  if (attributes.type != FileType::kRegular && attributes.type != FileType::kDirectory) {
+    if (lustre) attributes.project = lustre::projectOfSpecial(node);
+    return true;
+  }
   if (traits_.projects) attributes.project = projectOf(node, attributes.type);
   return readLayout(node, attributes.type, attributes.layout);
 }
@@ -213,7 +217,7 @@ bool Volume::readLayout(const Node& node, FileType type, Layout& layout) const {
   // Saving what a directory only inherits would pin it there.
   if (type == FileType::kDirectory && traits_.layouts->showsRootDefault() &&
       node.status(AT_STATX_DONT_SYNC).stx_ino != root_inode_) {
-    traits_.layouts->dropInherited(layout, root_default_);
+    traits_.layouts->dropInherited(node, layout, root_default_);
   }
   return online;
 }

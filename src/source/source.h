@@ -69,6 +69,8 @@ struct Capture {
   Duration stale_for{};
   // Of a directory: no name comes or goes there without a new ctime.
   bool dates_names = false;
+  // The change log may leave its next change out, so a run that follows the log has the next one look again.
+  bool watched = false;
 };
 
 struct EntryCapture {

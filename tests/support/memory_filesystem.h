@@ -55,6 +55,8 @@ class MemoryFilesystem {
     std::string_view identity = "memory";
     bool all_recent = false;        // as simfs has it for two days: versions are exact, but no file counts as settled
     int64_t young_seconds = 0;      // if set, a directory counts as settled only once its ctime is that old
+    Duration stale_for{};           // as a source says of its cache
+    int empty_listing = 0;          // the page with this number, counted from 1, ends its listing with no error
     bool tells_open_files = false;  // when a reader asks, as simfs does
   };
 

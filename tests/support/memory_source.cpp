@@ -85,6 +85,7 @@ class MemorySource : public Source {
               .trust = {Trust::Ids::kOpenable,
                         filesystem.options.all_recent ? Trust::Versions::kExact : Trust::Versions::kTimes},
               .lists_ids = filesystem.options.lists_ids,
+              .listings_may_be_short = filesystem.options.stale_for > 0s,
               .width = filesystem.options.width},
         log_(filesystem.open_other_log ? filesystem.open_other_log() : std::make_unique<MemoryLog>(filesystem)) {}
 
@@ -98,6 +99,7 @@ class MemorySource : public Source {
     if (object == nullptr) return outcome;
     capture = {handle, object->attributes, object->version};
     const Attributes& attributes = capture.attributes;
+    capture.stale_for = filesystem.options.stale_for;
     capture.settled = !filesystem.options.all_recent || attributes.type != FileType::kRegular;
     if (const int64_t young = filesystem.options.young_seconds; young > 0 && attributes.type == FileType::kDirectory) {
       capture.settled = wallClock().seconds - attributes.ctime.seconds > young;
@@ -172,6 +174,7 @@ class MemoryDirectory : public Directory {
         rest[own] = {name, source_.filesystem.find(id)->attributes.type, source_.filesystem.currentId(id), kCookieEnd};
     }
     page = {};
+    if (int& left = source_.filesystem.options.empty_listing; left > 0 && --left == 0) return {};
     for (auto& [own, entry] : rest) {
       if (!page.entries.empty()) page.entries.back().next_cookie = own;
       if (page.entries.size() == std::min(most, source_.filesystem.options.page_entries)) {

@@ -195,6 +195,7 @@ void Oracle::observe(const Change& change) {
   if (change.from) forgetLeavers(change.id);
   if (change.from) {
     const MemoryFilesystem::Object* holder = filesystem_.find(filesystem_.at(*change.from));
+    if (holder != nullptr && !change.to) replaced_.insert({*change.from, change.id});
     // A log that has swaps must say that it hides victims.
     const bool swapped = change.to && !filesystem_.options.hides_victims;
     if (holder == nullptr || swapped || holder->attributes.type == FileType::kDirectory) filled_.erase(*change.from);
@@ -294,11 +295,12 @@ std::string Oracle::checkNames(const SnapshotRows& rows) const {
     }
   }
   for (const auto& [id, places] : always_) {
-    // Where the log hides that a file lost a name, that name may be all that is listed.
+    // Where the log hides that a file was replaced, and none of its links stayed inside throughout, the name that it
+    // lost may be all that is listed.
     const auto names_it = [&, id = id](const Note& note) {
-      return note.reason == Note::kSlipped && had_.contains({note.place, id});
+      return note.reason == Note::kSlipped && replaced_.contains({note.place, id});
     };
-    const bool may_be_hidden = filesystem_.options.hides_victims && touched_.contains(id);
+    const bool may_be_hidden = filesystem_.options.hides_victims && lasting_.at(id).empty();
     if (!rows.backlinks.contains(id) && may_be_hidden && std::ranges::any_of(rows.notes, names_it)) continue;
     if (!rows.backlinks.contains(id)) return about(id, "is missing");
     const ObjectRecord& record = rows.records.at(id);

@@ -66,7 +66,8 @@ class Oracle {
   std::map<ObjectId, std::set<Place>> always_;
   // The same, with the present name of each link that was inside at every moment, renamed or not.
   std::map<ObjectId, std::set<Place>> lasting_;
-  std::set<std::pair<Place, ObjectId>> had_;  // names at any moment, anywhere
+  std::set<std::pair<Place, ObjectId>> had_;       // names at any moment, anywhere
+  std::set<std::pair<Place, ObjectId>> replaced_;  // those that a rename gave to another
   std::set<ObjectId> touched_;
   std::set<Place> filled_;                                  // names inside that have held a file at every moment
   std::map<ObjectId, std::set<std::set<Place>>> together_;  // the names of each moment at which it had several

@@ -20,16 +20,15 @@ def make_wide(directory):
     wait_until(lambda: time.time() > directory.stat().st_ctime + 0.1, "a tick of the clock")
 
 
-@pytest.mark.parametrize("prefix", [[], BY_PATHS])
-def test_a_directory_whose_ctime_stands_loses_no_file(repo, owned, prefix):
+def back_up_and_damage(repo, disk, change=lambda directory: None):
     """The names of a bad block are not listed, and a lookup of most of them says that there is no such file."""
-    disk = owned(Local, "ext4")
-    tree, repo.prefix = disk.path / "tree", prefix
+    tree = disk.path / "tree"
     run("umount", disk.path)
     run("mkfs.ext4", "-qF", "-b", 4096, "-O", "^metadata_csum", disk.image)
     disk.mount()
     make_wide(tree / "wide")
     repo.backup(tree, *FEW)
+    change(tree / "wide")
     run("umount", disk.path)
     # The length of the first entry in one of the directory's blocks.
     with open(disk.image, "r+b") as image:
@@ -37,6 +36,13 @@ def test_a_directory_whose_ctime_stands_loses_no_file(repo, owned, prefix):
         image.write(b"\x55")
     disk.mount()
     assert len(os.listdir(tree / "wide")) < FILES
+    return tree
+
+
+@pytest.mark.parametrize("prefix", [[], BY_PATHS])
+def test_a_directory_whose_ctime_stands_loses_no_file(repo, owned, prefix):
+    disk, repo.prefix = owned(Local, "ext4"), prefix
+    tree = back_up_and_damage(repo, disk)
     for _ in range(2):
         assert repo.backup(tree, *FEW, code=3)["files"] == FILES
         assert listed(repo) == {b"wide"}
@@ -46,6 +52,17 @@ def test_a_directory_whose_ctime_stands_loses_no_file(repo, owned, prefix):
     disk.mount()
     os.utime(tree / "wide")
     assert repo.backup(tree, *FEW)["files"] == len(os.listdir(tree / "wide"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: damage that looks like deletions")
+def test_a_damaged_directory_that_has_changed_and_denies_its_names_loses_no_file(repo, owned):
+    def change(directory):
+        # The lookup of the damaged entry itself would fail, which shows the damage.
+        for number in range(0, FILES, 2):
+            (directory / f"f{number}").unlink()
+
+    tree = back_up_and_damage(repo, owned(Local, "ext4"), change)
+    assert repo.backup(tree, *FEW, code=None)["files"] >= FILES // 2
 
 
 def test_a_name_that_a_lookup_finds_stays(repo, owned):
@@ -67,6 +84,14 @@ def test_a_directory_that_lists_nothing_since_it_cannot_be_searched_keeps_its_fi
     repo.backup(mock.path, *FEW)
     (mock.shown / "shut").chmod(0o644)
     assert repo.backup(mock.path, *FEW, code=3)["files"] == 3
+    assert listed(repo) == {b"shut"}
+
+
+def test_a_new_directory_that_lists_nothing_since_it_cannot_be_searched_is_listed(repo, owned):
+    mock = owned(Quirky, "needs-search")
+    fill(mock.shown / "shut").chmod(0o644)
+    (mock.shown / "empty").mkdir()
+    repo.backup(mock.path, *FEW, code=3)
     assert listed(repo) == {b"shut"}
 
 

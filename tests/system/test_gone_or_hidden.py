@@ -193,6 +193,8 @@ def test_a_listing_that_sshfs_cached_before_the_run_is_not_believed(repo, owned)
     write(mock.shown / "new")
     repo.backup(mock.path, *FEW)
     assert repo.paths() == [b"new", b"old"]
+    repo("restore", "latest", repo.folder / "copy", *FEW)
+    assert (repo.folder / "copy").stat().st_mtime_ns == mock.shown.stat().st_mtime_ns
 
 
 @pytest.mark.parametrize("crossed", [False, True])

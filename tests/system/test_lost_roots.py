@@ -1,15 +1,17 @@
 """A source whose root is still mounted, and no longer shows what it did."""
 
+import fcntl
 import os
 
 import pytest
 
 from mounts import Local, needs_root, unmount
 from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at
-from programs import run
+from programs import run, wait_until
 from trees import write
 
 pytestmark = needs_root
+SHUT_DOWN = 0x8004587D
 LONG_AGO = (10**9, 10**9)
 
 
@@ -73,3 +75,16 @@ def test_a_mount_of_a_directory_that_has_been_deleted_is_refused(repo, owned):
         assert "has been deleted" in repo.start("backup", source, *FEW).wait(1, 60).stderr
     finally:
         unmount(source)
+
+
+def test_an_ext4_that_shuts_down_is_not_blamed_on_its_files(repo, owned):
+    disk = owned(Local, "ext4")
+    for name in "abc":
+        fill(disk.path / name)
+    run("sync", "-f", disk.path)
+    with held_at(disk.path / "b", repo, disk.path) as backup, open(disk.path / "a/f0", "rb") as file:
+        fcntl.ioctl(file, SHUT_DOWN, bytes(4))
+    wait_until(lambda: "cannot reach the source" in backup.err.read_text() or not backup.running(), "the outage")
+    assert backup.running()
+    backup.kill()
+    assert repo("snapshots", "--json").lines("snapshot") == []

@@ -14,7 +14,7 @@ from programs import BIN, run
 from trees import MIB, write
 
 pytestmark = needs_root
-CREATE, MKDIR, UNLINK, RENAME, OPEN, CLOSE = 1, 2, 6, 8, 10, 11
+CREATE, MKDIR, UNLINK, RENAME, OPEN, CLOSE, CTIME = 1, 2, 6, 8, 10, 11, 18
 FOR_WRITING, HAS_SOURCE, RECORD_BYTES = 2, 0x2000, 256
 
 
@@ -141,14 +141,19 @@ def test_an_old_file_that_is_written_and_stays_open_is_saved(repo, lustre):
     assert saved(repo, "results") == b"today"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: Lustre logs no change of an access ACL")
-def test_an_access_acl_that_changes_with_no_record_is_saved(repo, lustre, tmp_path):
-    file = write(lustre.path / "results", b"text")
-    lustre.night(days_old=5)
-    run("setfacl", "-m", "user:1234:r", file)
-    lustre.night()
+@pytest.mark.parametrize("name", ["results", "one"])
+@pytest.mark.parametrize("days_old, logged", [(5, True), (0, False), pytest.param(5, False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: until its log is cleared, Lustre drops a second ACL"))])
+def test_a_new_access_acl_is_saved(repo, lustre, tmp_path, name, days_old, logged):
+    """Only its new ctime is logged, unless the object has had a record since the log was last cleared."""
+    write(lustre.path / "results", b"text")
+    lustre.night(days_old=days_old)
+    run("setfacl", "-m", "user:1234:r", lustre.path / name)
+    if logged:
+        lustre.record(CTIME, fid(lustre.path / name))
+    assert lustre.night()["mode"] == "log"
     repo("restore", "latest", tmp_path / "copy", *FEW, code=None)
-    assert "user:1234:r" in run("getfacl", "-n", tmp_path / "copy/results").stdout
+    assert "user:1234:r" in run("getfacl", "-n", tmp_path / "copy" / name).stdout
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a client cannot see who else uses a user")
@@ -171,14 +176,37 @@ def test_a_directory_that_comes_back_on_another_metadata_server_is_remarked(repo
     assert [(line["kind"], line["cause"]) for line in restored.lines("remark")] == remarks
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a special file's project is not saved")
-def test_the_project_of_a_symlink_comes_back_or_is_remarked(repo, lustre):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a file's metadata server is not saved")
+def test_a_file_that_comes_back_on_another_metadata_server_is_remarked(repo, lustre):
+    file = write(lustre.path / "on-second/directory", b"text")
+    repo.backup(file.parent, *FEW)
+    assert repo("restore", "latest", lustre.path / "copy", *FEW, "--json", code=None,
+                env={"LUSTRE_SYNCS": "/dev/null"}).lines("remark")
+
+
+@pytest.mark.parametrize("own, above, user, restored", [
+    (7, 0, {}, 7), (7, 0, {"LUSTRE_PLAIN": "1"}, 7), (8, 8, {}, 8), (7, 8, {}, 8),
+    pytest.param(0, 8, {}, 8, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="known issue: a symlink with no project takes its directory's"))])
+def test_the_project_of_a_symlink_comes_back_or_is_remarked(repo, lustre, own, above, user, restored):
     (lustre.path / "one/link").symlink_to("target")
-    os.setxattr(lustre.path / "one/link", "trusted.projid", b"7", follow_symlinks=False)
-    repo.backup(lustre.path / "one", *FEW)
-    restored = repo("restore", "latest", lustre.path / "copy", *FEW, "--json", code=None,
-                    env={"LUSTRE_SYNCS": "/dev/null"})
-    assert restored.lines("remark") or os.listxattr(lustre.path / "copy/link", follow_symlinks=False)
+    (lustre.path / "copy").mkdir()
+    for name, project in (("one/link", own), ("one", above), ("copy", above)):
+        os.setxattr(lustre.path / name, "trusted.projid", b"%d" % project, follow_symlinks=False)
+    repo.backup(lustre.path / "one", *FEW, env=user)
+    remarks = repo("restore", "latest", lustre.path / "copy", *FEW, "--json", code=0 if restored == own else 3,
+                   env={"LUSTRE_SYNCS": "/dev/null"}).lines("remark")
+    assert [line["cause"].split()[0] for line in remarks] == ["project"] * (restored != own)
+    assert int(os.getxattr(lustre.path / "copy/link", "trusted.projid", follow_symlinks=False)) == restored
+
+
+def test_a_plain_user_saves_a_default_layout_that_equals_the_roots(repo, lustre):
+    for directory in (lustre.path, lustre.path / "one"):
+        os.setxattr(directory, "user.lov", struct.pack("II16xIHH", 0x0BD10BD0, 1, 3 * MIB, 2, 0xffff))
+    repo.backup(lustre.path, *FEW, env={"LUSTRE_PLAIN": "1"})
+    rows = [line.split("\t") for line in repo("ls", "latest", "--by-id").stdout.splitlines()]
+    layouts = {row[1]: row[16] for row in rows if row[0] == "o"}
+    assert [row[3] for row in rows if row[0] == "n" and str(3 * MIB) in layouts[row[1]]] == ["one"]
 
 
 def mirrored_layout():

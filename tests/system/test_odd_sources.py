@@ -287,7 +287,7 @@ def test_a_locked_directory_keeps_its_last_version(repo, owned, version):
     for _ in range(2):
         assert repo.backup(tree, *FEW, code=3)["out_of_reach"] == 1
         assert repo.paths() == [b"home", b"home/below", b"home/below/paper"]
-        assert saved(repo, "home/below/paper", 3) == b"one" and b"home" in listed(repo)
+        assert saved(repo, "home/below/paper", 3) == b"one" and listed(repo) == {b"home"}
     disk.unlock()
     write(disk.home / "below/paper", b"two")
     repo.backup(tree, *FEW)

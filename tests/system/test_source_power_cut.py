@@ -6,7 +6,7 @@ from mounts import SimfsMount, needs_root
 from odd_sources import FEW
 from programs import simfs
 from simfs_tools import LAYOUT
-from trees import write
+from trees import MIB, write
 
 pytestmark = needs_root
 
@@ -19,10 +19,14 @@ def test_a_change_that_the_walk_has_seen_and_a_power_cut_undoes_leaves_the_snaps
         os.setxattr(mount.path / name, LAYOUT, b"extent=eof:1048576:1::%d" % server)
         write(mount.path / name / "file", b"text")
     repo.backup(cluster, *FEW)
-    simfs("set", cluster, "--server", "oss1", "--oss-latency-us", 3_000_000)
+    # Its checkpoint tells that the walk has listed this directory.
+    write(mount.path / "quick/new", b"text")
+    # The walk would take days, so the kill comes before the catch-up.
+    write(mount.path / "slow/new", os.urandom(8 * MIB))
+    simfs("set", cluster, "--server", "oss1", "--oss-rate", 1)
     durable = {journal: journal.stat().st_size for journal in cluster.folder.glob("*/journal")}
     (mount.path / "quick/file").rename(mount.path / "quick/undone")
-    backup = repo.start("backup", cluster, *FEW, "--full", "--checkpoint-interval", 0.2)
+    backup = repo.start("backup", cluster, *FEW, "--rescan", "--checkpoint-interval", 0.2)
     backup.wait_for("checkpoint", lambda line: line["saved"] > 0)
     backup.kill()
     mount.stop()
@@ -30,6 +34,6 @@ def test_a_change_that_the_walk_has_seen_and_a_power_cut_undoes_leaves_the_snaps
     for journal, size in durable.items():
         os.truncate(journal, size)
     simfs("up", cluster.folder)
-    simfs("set", cluster, "--oss-latency-us", 100)
-    repo.backup(cluster, *FEW, "--full")
-    assert repo.paths() == [b"quick", b"quick/file", b"slow", b"slow/file"]
+    simfs("set", cluster, "--oss-rate", 0)
+    repo.backup(cluster, *FEW, "--rescan")
+    assert repo.paths() == [b"quick", b"quick/file", b"quick/new", b"slow", b"slow/file", b"slow/new"]

@@ -125,6 +125,17 @@ def test_a_change_that_leaves_no_trace_in_the_status_is_saved(repo, owned):
     assert saved(repo, "file") == b"new"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a stalled writer looks like an idle one")
+def test_half_of_an_update_whose_writer_stalls_is_not_saved(repo, owned):
+    file = write(owned(Local, "ext4").path / "tree/file", b"o" * 2 * PAGE)
+    repo.backup(file.parent, *FEW)
+    with open(file, "r+b", buffering=0) as writer:
+        writer.write(b"n" * PAGE)
+        repo.backup(file.parent, *FEW, code=None)
+        writer.write(b"n" * PAGE)
+    assert len(set(saved(repo, "file", None))) == 1
+
+
 def test_a_second_reading_counts_against_the_cap(repo, owned):
     tree = owned(Local, "tmpfs").path
     for number in range(12):

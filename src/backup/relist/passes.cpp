@@ -45,7 +45,9 @@ void endJudging(Planner& run) { run.state.relist.alarm = run.added(kAlarmsCounte
 bool passesAreOver(Planner& run) {
   const RelistState& state = run.state.relist;
   if (state.proved || (state.pass > 1 && leftTreeUnproved(run))) return true;
-  return state.pass >= (state.alarm || state.hopeful ? kMostPasses : kPasses);
+  // Through a cache, one pass goes to listing everything again.
+  const uint32_t usual = kPasses + (counter(run.stage.counters, kCachedCounter) > 0 ? 1 : 0);
+  return state.pass >= (state.alarm || state.hopeful ? kMostPasses : usual);
 }
 
 void planPass(Planner& run) {

@@ -41,8 +41,11 @@ void noteVisit(Walk& walk, DirectoryVisit visit, Step& step) {
   const bool in_pass = !visit.node.policy.replace_names;
   if (in_pass && visit.node.policy.visit_known) forgetVisits(walk, id, step);
   visit.settled = isSettled(walk, visit);
-  step.put(kVisitsTable, visitKey(visit), encode(visit));
   if (visit.stamp && (in_pass || !visit.settled)) noteUnrest(visit.node, Unrest::kYoung, step);
+  // After a reconnect, sshfs can end a listing early or give another directory's, and caches that. So a pass makes a
+  // second one, whose visit has no age.
+  if (visit.stale_seconds > 0) visit.settled = false;
+  step.put(kVisitsTable, visitKey(visit), encode(visit));
   noteCache(visit, step);
   noteCaught(walk, id, step);
   step.count(kChangesCounter);

@@ -291,6 +291,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
     putNote(step, {.reason = Note::kLacksAttributes, .id = id, .error = capture.lacks});
     revisitNextRun(id, file.type, step);
   }
+  if (capture.watched && walk.state.logged) revisitNextRun(id, file.type, step);
   if (capture.restless) putNote(step, {.reason = Note::kWrittenInView, .id = id});
   if (capture.lost_mount) putNote(step, {.reason = Note::kHidden, .id = id});
   const ObjectAction action = decideObject(file, outcome, capture, previous);

@@ -88,6 +88,7 @@ void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureR
     readAttributes(tree, found, capture);
   }
   capture.version = version.number;
+  capture.watched = version.watched;
   const Traits& traits = found.parts->traits();
   // Lustre makes up a device number, and Storage Scale a device's name.
   const bool on_disk = traits.known && !traits.image && found.status.stx_dev_major != 0 &&
@@ -150,6 +151,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   copyStatus(found.status, attributes);
   capture.version = version.number ^ mark;
   capture.settled = version.settled;
+  capture.watched = version.watched;
   if (attributes.type != FileType::kRegular || known == version.number) return {};
   if (!online) refuse(Outcome::kOffline);
   requireReadable(found);

@@ -132,6 +132,7 @@ class PosixDirectory : public Directory {
       listing_.list(cookie, most, page);
       // The key may have been taken away since the directory was opened.
       if (isLocked(found_.node, found_.status)) refuse(Outcome::kHidden, ENOKEY);
+      if (cookie == 0 && page.entries.empty()) requireSearchable();
     });
     if (found_.handle.id == tree_->root().handle.id) source_.requireLandmarks(*tree_);
     if (found_.parts->identity->trust() == Trust::Ids::kByPath) {
@@ -171,6 +172,13 @@ class PosixDirectory : public Directory {
   }
 
  private:
+  // sshfs leaves out each name whose status it cannot get. Any name shows whether that is so.
+  void requireSearchable() const {
+    const Traits& traits = found_.parts->traits();
+    if (traits.known || traits.handles != Traits::kFuse) return;
+    if (!found_.node.open("any", O_PATH) && errno == EACCES) refuseErrno();
+  }
+
   // A new file with the old one's inode number would have a later ctime.
   bool hasVersion(const Bytes& name, uint64_t version) {
     const Parts& parts = *found_.parts;
@@ -267,6 +275,7 @@ Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directo
 
 Outcome PosixSource::capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) {
   const TreePointer tree = connection_.tree();
+  outlastCache(tree->parts().traits());
   const auto find = [&] { return tree->find(handle, openedAs(*tree, type, request)); };
   return ofListed(outlastLease([&] { return captureFrom(*tree, Pace::kCapped, find, request, capture); }));
 }

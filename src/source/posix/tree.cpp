@@ -358,8 +358,8 @@ void Tree::probeFully() const {
   struct statfs about;
   checked(::fstatfs(root_.node.fd(), &about));
   const Node own = checked(openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return root_.node.open(".", flags); }));
-  // An ext4 that has shut down still shows what it has cached, but no xattr.
-  if (own_->traits().local) own.xattr(kDefaultAcl);
+  // An ext4 that has shut down still shows what it has cached, ACLs too, but no other xattr.
+  if (own_->traits().local) own.xattr("user.any");
 }
 
 }  // namespace sheaf::posix

@@ -36,7 +36,13 @@ class DataVersions : public TimeVersions {
   Comparison compare(const Status& /*status*/, uint64_t /*known*/) const override { return kUnknown; }
 
   Version of(const Node& node, Status& status, Moment moment, std::optional<uint64_t> known) const override {
-    if (!S_ISREG(status.stx_mode) || node.pathOnly()) return TimeVersions::of(node, status, moment, known);
+    if (!S_ISREG(status.stx_mode) || node.pathOnly()) {
+      Version version = TimeVersions::of(node, status, moment, known);
+      // A new time or access ACL gets no record if the object has had one since the log was last cleared.
+      version.watched =
+          traits_.handles == Traits::kLustre && ageOf(timeOf(status.stx_ctime), moment.wall) <= kMayBeOpen;
+      return version;
+    }
     if (!traits_.coherent) writeBack(node);
     const std::optional<uint64_t> data = dataVersion(node);
     if (!data || generationIfMirrored(node)) return byTimes(node, status, moment);

@@ -8,6 +8,7 @@
 
 #include "model/native_layout.h"
 #include "posix/layouts.h"
+#include "posix/lustre_children.h"
 #include "target/xattrs.h"
 
 namespace sheaf::posix {
@@ -43,7 +44,7 @@ class Applier {
 
   void setLayoutAndProject(const TargetOptions& options) {
     Attributes& now = result_.attributes;
-    if (wanted_.type != FileType::kRegular && wanted_.type != FileType::kDirectory) return;
+    if (wanted_.type != FileType::kRegular && wanted_.type != FileType::kDirectory) return setProjectOfSpecial();
     volume_.readLayout(node_, wanted_.type, now.layout);
     if (wanted_.type == FileType::kDirectory && !hasDefaults(now.layout, wanted_.layout)) {
       note(requestLayout(node_, volume_, wanted_, options));
@@ -131,6 +132,13 @@ class Applier {
   }
 
  private:
+  // One that was saved without a project keeps its directory's.
+  void setProjectOfSpecial() {
+    if (volume_.traits().handles != Traits::kLustre || wanted_.project == 0) return;
+    uint32_t& now = result_.attributes.project = lustre::projectOfSpecial(node_);
+    if (now != wanted_.project && note(lustre::setProjectOfSpecial(node_, wanted_.project)) == 0) now = wanted_.project;
+  }
+
   bool isBookkeeping(ByteView name) const {
     const LayoutFormat* layouts = volume_.traits().layouts;
     return (layouts != nullptr && layouts->owns(name)) || name.starts_with("trusted.SGI_ACL_");

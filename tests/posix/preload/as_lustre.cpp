@@ -6,12 +6,15 @@
 //   trusted.lmv        a directory has two stripes, whose FIDs have the versions 1 and 2, and cannot be opened
 //   trusted.encrypted  a directory is encrypted
 //   trusted.lov        a file's layout. Its data version then differs from process to process, as that of a mirror may.
+//   trusted.projid     a project. A directory passes its own on.
+//   user.lov           a directory's default. With LUSTRE_PLAIN the user is not root, and is shown the root's for none.
 // With LUSTRE_DAYS_OLD, every ctime is so much older. LUSTRE_BORN is every time of birth.
 // There are two metadata servers, and only a path that ends in "on-second/directory" lies on the second.
 // With LUSTRE_SYNCS, that file gets the path of each volatile file that is synced.
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -97,6 +100,43 @@ int tellDataVersion(int fd, uint64_t* version) {
   return 0;
 }
 
+std::string childOf(int directory, const char* name) { return pathOf(directory) / name; }
+
+uint32_t projectOf(const std::string& path) {
+  char text[16] = {};
+  return ::lgetxattr(path.c_str(), "trusted.projid", text, sizeof text - 1) > 0 ? std::stoul(text) : 0;
+}
+
+int setProject(const std::string& path, uint32_t project) {
+  const std::string text = std::to_string(project);
+  return ::lsetxattr(path.c_str(), "trusted.projid", text.data(), text.size(), 0);
+}
+
+int serveProject(int directory, uint32_t* request) {
+  const std::string path = childOf(directory, reinterpret_cast<char*>(request + 4));
+  return request[0] == 1 ? setProject(path, request[1]) : (request[1] = projectOf(path), 0);
+}
+
+int tellProject(int fd, fsxattr& answer) {
+  answer = {.fsx_projid = projectOf(pathOf(fd))};
+  if (answer.fsx_projid != 0 && fs::is_directory(pathOf(fd))) answer.fsx_xflags = FS_XFLAG_PROJINHERIT;
+  return 0;
+}
+
+int inheritProject(int result, int directory, const char* name) {
+  const uint32_t project = result == 0 && isMock(directory) ? projectOf(pathOf(directory)) : 0;
+  return project != 0 ? setProject(childOf(directory, name), project) : result;
+}
+
+bool isPlainUser() { return std::getenv("LUSTRE_PLAIN") != nullptr; }
+
+// As a plain user is shown it.
+ssize_t tellDefault(fs::path path, void* value, size_t room) {
+  if (const ssize_t size = ::lgetxattr(path.c_str(), "user.lov", value, room); size >= 0) return size;
+  while (path.filename() != "mount" && path.has_relative_path()) path = path.parent_path();
+  return ::lgetxattr(path.c_str(), "user.lov", value, room);
+}
+
 }  // namespace
 
 extern "C" {
@@ -131,7 +171,25 @@ int statx(int fd, const char* name, int flags, unsigned mask, struct statx* stat
   return 0;
 }
 
+int mkdirat(int directory, const char* name, mode_t mode) noexcept {
+  return inheritProject(REAL(mkdirat)(directory, name, mode), directory, name);
+}
+
+int symlinkat(const char* target, int directory, const char* name) noexcept {
+  return inheritProject(REAL(symlinkat)(target, directory, name), directory, name);
+}
+
+uid_t geteuid() noexcept { return isPlainUser() ? 1000 : REAL(geteuid)(); }
+
+ssize_t getxattr(const char* path, const char* name, void* value, size_t room) noexcept {
+  if (isPlainUser() && std::string_view(name).starts_with("trusted.")) return errno = ENODATA, -1;
+  std::error_code none;
+  if (isPlainUser() && std::strcmp(name, "lustre.lov") == 0) return tellDefault(fs::canonical(path, none), value, room);
+  return REAL(getxattr)(path, name, value, room);
+}
+
 ssize_t fgetxattr(int fd, const char* name, void* value, size_t room) noexcept {
+  if (isPlainUser()) return ::getxattr(("/proc/self/fd/" + std::to_string(fd)).c_str(), name, value, room);
   return REAL(fgetxattr)(fd, std::strcmp(name, "lustre.lov") == 0 ? "trusted.lov" : name, value, room);
 }
 
@@ -147,6 +205,12 @@ int ioctl(int fd, unsigned long request, ...) noexcept {
     return *static_cast<int*>(argument) = pathOf(fd).native().ends_with("/on-second/directory") ? 1 : 0, 0;
   if (number == 218) return tellDataVersion(fd, static_cast<uint64_t*>(argument));
   if (number == 241 && has(fd, "trusted.lmv")) return tellStripes(fd, static_cast<uint32_t*>(argument));
+  if (number == 253) return serveProject(fd, static_cast<uint32_t*>(argument));
+  if (request == FS_IOC_FSGETXATTR && isMock(fd)) return tellProject(fd, *static_cast<fsxattr*>(argument));
+  if (request == FS_IOC_FSSETXATTR && isMock(fd))
+    return setProject(pathOf(fd), static_cast<fsxattr*>(argument)->fsx_projid);
+  if (request == _IOWR('i', 21, void*) && isMock(fd))
+    return ::lgetxattr(childOf(fd, static_cast<char*>(argument)).c_str(), "user.lov", argument, 4096) < 0 ? -1 : 0;
   return REAL(ioctl)(fd, request, argument);
 }
 
