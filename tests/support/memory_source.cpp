@@ -174,7 +174,8 @@ class MemoryDirectory : public Directory {
         rest[own] = {name, source_.filesystem.find(id)->attributes.type, source_.filesystem.currentId(id), kCookieEnd};
     }
     page = {};
-    if (int& left = source_.filesystem.options.empty_listing; left > 0 && --left == 0) return {};
+    int& left = source_.filesystem.options.empty_listing;
+    if (std::exchange(left, std::max(left - 1, 0)) == 1) return {};
     for (auto& [own, entry] : rest) {
       if (!page.entries.empty()) page.entries.back().next_cookie = own;
       if (page.entries.size() == std::min(most, source_.filesystem.options.page_entries)) {
