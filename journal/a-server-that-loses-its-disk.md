@@ -14,6 +14,7 @@ Users may also rename or remove all that a root has. A mount point cannot change
 ## Others of the same kind
 
 - **A bind mount of a directory that had been deleted** could be opened, and then every call looked like an outage, so the backup waited for ever. It is now refused, as a source that does not exist is.
+- **A crossed mount** of that kind was saved empty, also between two nights. A top that has become empty now keeps its last version and is listed, as a mount that has gone does.
 - **An ext4 that had shut down** was blamed on its files. The probe asked for the root's default ACL, which the kernel answers from a cache. It now asks for another xattr.
 - **Going from views back to the live tree** was refused as another filesystem, though the other way was known. One rule now serves both (`kinshipAcross`).
 

@@ -15,6 +15,9 @@ tree only later. The first is then replaced, and the kernel's merging hides whos
 but not where, and so would every file that was moved out of the tree. The next night has it.
 The excuse took any touched file that had ever had a listed name. It now takes only one that a rename replaced under that very name, and none of whose links stayed in the tree throughout.
 
+**Lustre seed 3018227** failed since the oracle took a night for quiet in which a cache tag was closed after writing. The log then cannot tell when the file became a tag, so the directory is rightly kept for one more night.
+The oracle now counts that close as a change.
+
 **The test of a power cut** gave a data server 3 s of latency and killed the run at its first saved file. That file was the slow one itself, so the kill raced the catch-up. Now the slow server takes days, and a new file beside the renamed one is the sign.
 
 **`test_odd_sources.py`** was read against that of release 0.3.0. Its changes ask for exact exit codes and remarks, or follow the rule that an unknown filesystem's file is young for a day. One check of 0.3.0 was loose, and is exact now: a locked directory is all that is listed.

@@ -91,11 +91,11 @@ TEST(Churn, RareSeedOfFanotify) {
   EXPECT_EQ(runTrial(97893, Hazards::kFanotify, ChurnRule::kNone, tally), "");
 }
 
-// In the first three an object was stored as name~id, and the next night had no record of it. In the last a successor
-// was left without a name by new cuts.
+// In the first three an object was stored as name~id, and the next night had no record of it. In the fourth a successor
+// was left without a name by new cuts. In the last a cache tag was closed in a night with no other change.
 TEST(Churn, RareSeedsOfLustre) {
   Counters tally;
-  for (const uint64_t seed : {30691, 38433, 42019, 78412})
+  for (const uint64_t seed : {30691, 38433, 42019, 78412, 3018227})
     EXPECT_EQ(runTrial(seed, Hazards::kLustre, ChurnRule::kNone, tally), "");
 }
 

@@ -148,6 +148,7 @@ void MemoryFilesystem::openForWriting(ObjectId id) {
 
 void MemoryFilesystem::close(ObjectId id) {
   --objects_.at(id).writers;
+  if (objects_.at(id).attributes.size == kTagBytes) ++tags_closed;
   record(serverOf(id), {Change::kClosedAfterWriting, id});
 }
 

@@ -120,6 +120,7 @@ class MemoryFilesystem {
   // Whether a call on this object fails with EIO.
   std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
   uint64_t failures = 0;
+  uint64_t tags_closed = 0;  // after writing
   std::set<ObjectId> on_tape;
   // Directories with a mount on them. As on Linux, their ids still lead to what is covered.
   std::set<ObjectId> covered;

@@ -262,8 +262,9 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
   for (const auto& [id, record] : rows.records) {
     if (broken.empty()) broken = checkObject(rows, id, complete, opens_by_id);
   }
-  // A directory whose cache tag cannot be read is rightly kept.
-  const bool quiet = changes_ == 0 && (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
+  // A directory is rightly kept if its cache tag cannot be read, or if the log says that it may just have been written.
+  const bool quiet = changes_ == 0 && filesystem_.tags_closed == tags_closed_before_ &&
+                     (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
   return broken.empty() && complete && quiet ? checkEqual(rows) : broken;
 }
 

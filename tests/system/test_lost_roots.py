@@ -5,8 +5,8 @@ import os
 
 import pytest
 
-from mounts import Local, needs_root, unmount
-from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at
+from mounts import Bound, Local, needs_root, unmount
+from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at, listed
 from programs import run, wait_until
 from trees import write
 
@@ -52,6 +52,22 @@ def test_a_disk_that_the_server_loses_during_a_run_is_not_taken_for_deletions(re
     served.attach()
     assert repo.backup(served.path, *FEW)["verdict"] == "complete"
     assert_restores_as(repo, served.disk)
+
+
+def test_a_crossed_mount_whose_server_has_lost_its_disk_keeps_its_files(repo, owned):
+    tree, served, empty = owned(Local, "tmpfs").path, owned(Served), owned(Quirky)
+    for name, mount in (("served", served), ("empty", empty)):
+        (tree / name).mkdir()
+        owned(Bound, mount.path, tree / name)
+    repo.backup(tree, "--cross-mounts", *FEW)
+    before = repo.paths()
+    served.detach()
+    for _ in range(2):
+        repo.backup(tree, "--cross-mounts", *FEW)
+        assert (repo.paths(), listed(repo)) == (before, {b"served"})
+    served.attach()
+    repo.backup(tree, "--cross-mounts", *FEW)
+    assert_restores_as(repo, tree)
 
 
 def test_users_may_take_all_of_the_roots_names_away_during_a_run(repo, owned):
