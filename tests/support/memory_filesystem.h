@@ -122,6 +122,7 @@ class MemoryFilesystem {
   uint64_t failures = 0;
   uint64_t tags_closed = 0;  // after writing
   std::set<ObjectId> on_tape;
+  std::set<ObjectId> leased;  // by a holder who never gives way
   // Directories with a mount on them. As on Linux, their ids still lead to what is covered.
   std::set<ObjectId> covered;
   // If set, they get the changes of each record, and make a source's log, in the place of `logs`.
