@@ -198,6 +198,7 @@ void Oracle::observe(const Change& change) {
   if (change.from) forgetLeavers(change.id);
   if (change.from) {
     const MemoryFilesystem::Object* holder = filesystem_.find(filesystem_.at(*change.from));
+    if (holder != nullptr && !change.to) replaced_.insert({*change.from, change.id});
     // A log that has swaps must say that it hides victims.
     const bool swapped = change.to && !filesystem_.options.hides_victims;
     if (holder == nullptr || swapped || holder->attributes.type == FileType::kDirectory) filled_.erase(*change.from);
@@ -261,8 +262,9 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
   for (const auto& [id, record] : rows.records) {
     if (broken.empty()) broken = checkObject(rows, id, complete, opens_by_id);
   }
-  // A directory whose cache tag cannot be read is rightly kept.
-  const bool quiet = changes_ == 0 && (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
+  // A directory is rightly kept if its cache tag cannot be read, or if the log says that it may just have been written.
+  const bool quiet = changes_ == 0 && filesystem_.tags_closed == tags_closed_before_ &&
+                     (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
   return broken.empty() && complete && quiet ? checkEqual(rows) : broken;
 }
 
@@ -297,11 +299,12 @@ std::string Oracle::checkNames(const SnapshotRows& rows) const {
     }
   }
   for (const auto& [id, places] : always_) {
-    // Where the log hides that a file lost a name, that name may be all that is listed.
+    // Where the log hides that a file was replaced, and none of its links stayed inside throughout, the name that it
+    // lost may be all that is listed.
     const auto names_it = [&, id = id](const Note& note) {
-      return note.reason == Note::kSlipped && had_.contains({note.place, id});
+      return note.reason == Note::kSlipped && replaced_.contains({note.place, id});
     };
-    const bool may_be_hidden = filesystem_.options.hides_victims && touched_.contains(id);
+    const bool may_be_hidden = filesystem_.options.hides_victims && lasting_.at(id).empty();
     if (!rows.backlinks.contains(id) && may_be_hidden && std::ranges::any_of(rows.notes, names_it)) continue;
     if (!rows.backlinks.contains(id)) return about(id, "is missing");
     const ObjectRecord& record = rows.records.at(id);
