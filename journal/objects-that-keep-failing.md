@@ -17,4 +17,4 @@ A full SeaweedFS, which says `InternalError` to each upload and takes empty obje
 **What is left.** Any limit is shorter than some outage, so contents whose disk is away for longer are named as damaged and stored again. The next `check` finds them sound.
 Each process waits by itself: with a manifest that always failed, a restore took over eight minutes.
 
-**Tests.** `UnreadableObjects.*`, in virtual time. The whole wait of two minutes, the walker's excuse and the full SeaweedFS take too long for CI, and were tried by hand.
+**Tests.** `UnreadableObjects.*`, in virtual time. `test_a_server_that_keeps_failing…` waits the two minutes out.

@@ -50,7 +50,7 @@ Testers of the tools and of the fixes found these. Each is now for the owner alo
 
 **Cost.** After a short night, others cannot read what it has not looked at. Two machines whose views have one path close each other's namesakes.
 
-**What is left.** Where ids differ between two sources, only the path connects a file with itself, so one that is renamed as well as closed stays readable in the other source's snapshots.
+**What is left.** Where ids differ between two sources, as in a crossed mount, only the path connects a file with itself, so one that is renamed as well as closed stays readable in the other source's snapshots.
 To close all that a source lacks would close whatever it excludes.
 
 **Tests:** `tests/system/test_shared_mount.py`.

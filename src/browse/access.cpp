@@ -170,14 +170,20 @@ void addSelf(Guards& guards, const Attributes& saved, const Attributes& self) {
     guards.selves.push_back(self);
 }
 
+enum class Likeness : uint8_t { kNone, kByPath, kById };
+
 // Two machines can each have a disk of their own at one path. But a view has other identities than its live tree, and
 // a mount other ids in a source that crosses into it, so those prove nothing. `inner` has its root at `path` in
 // `outer`.
-bool mayHoldSameFiles(SnapshotReader& outer, ByteView path, SnapshotReader& inner, SavedRuns& runs) {
-  const bool any_view = isOfView(outer.snapshot()) || isOfView(inner.snapshot());
-  if (path.empty()) return any_view || runs.haveSameRoot(outer.snapshot(), inner.snapshot());
+Likeness likenessOf(SnapshotReader& outer, ByteView path, SnapshotReader& inner, SavedRuns& runs) {
   const std::optional<SnapshotEntry> entry = outer.find(path);
-  return entry && (entry->id == inner.root() || any_view || runs.crossesMounts(outer.snapshot()));
+  if (!entry) return Likeness::kNone;
+  if (path.empty() ? isSameTree(outer.snapshot(), inner.snapshot(), runs) : entry->id == inner.root())
+    return Likeness::kById;
+  const bool may_be_one =
+      isOfView(outer.snapshot()) || isOfView(inner.snapshot()) ||
+      (path.empty() ? runs.haveSameRoot(outer.snapshot(), inner.snapshot()) : runs.crossesMounts(outer.snapshot()));
+  return may_be_one ? Likeness::kByPath : Likeness::kNone;
 }
 
 }  // namespace
@@ -263,13 +269,11 @@ void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader
   const bool same_tree = isSameTree(snapshot->snapshot(), latest->snapshot(), later.runs);
   const Bytes own_top = normalPath(snapshot->snapshot().info.location);
   const Bytes top = same_tree ? own_top : normalPath(latest->snapshot().info.location);
-  const bool same_files =
-      pathWithin(own_top, top)
-          ? mayHoldSameFiles(*latest, normalPath(own_top.substr(top.size())), *snapshot, later.runs)
-          : mayHoldSameFiles(*snapshot, normalPath(top.substr(own_top.size())), *latest, later.runs);
-  if (!same_files) return;
-  // Ids need not mean the same under another root.
-  if (same_tree) {
+  const Likeness likeness = pathWithin(own_top, top)
+                                ? likenessOf(*latest, normalPath(own_top.substr(top.size())), *snapshot, later.runs)
+                                : likenessOf(*snapshot, normalPath(top.substr(own_top.size())), *latest, later.runs);
+  if (likeness == Likeness::kNone) return;
+  if (likeness == Likeness::kById) {
     const Sighting seen = lastSighting({snapshot, 0, id}, later);
     addSelf(guards, saved, seen.snapshot->requireRecord(id).attributes);
     if (seen.snapshot != snapshot) addWaysIfMoved(guards, placesOf(*snapshot, id, kMostNames), seen);

@@ -311,7 +311,8 @@ class SnapshotTree {
     }
     if (!object.guards || object.guarded_by != newest) {
       const auto opening = [&](const std::vector<SnapshotInfo>& infos) {
-        return LaterSnapshots{infos.size(), [this, &infos](size_t i) { return openSnapshot(infos[i]); }, runs_, lack_newest};
+        return LaterSnapshots{infos.size(), [this, &infos](size_t i) { return openSnapshot(infos[i]); }, runs_,
+                              lack_newest};
       };
       Guards guards = guardsOf(object.snapshot, object.id, object.record.attributes, opening(later));
       for (const std::vector<SnapshotInfo>& other : others)

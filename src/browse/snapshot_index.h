@@ -49,7 +49,7 @@ class SnapshotIndex {
   TimeFormat format_time_;
   std::string only_source_;
   std::map<std::string, std::map<uint64_t, SnapshotInfo>> by_source_;  // and by sequence
-  std::map<std::string, uint64_t> highest_;  // the sequence of each source that is listed
+  std::map<std::string, uint64_t> highest_;                            // the sequence of each source that is listed
   std::map<Bytes, Listing> directories_;
   std::optional<Instant> refreshed_;
 };

@@ -10,7 +10,7 @@ import test_s3_servers
 from mounts import Bound, Local, needs_root, unmount
 from programs import Sheaf, run, wait_until
 from test_mending import SMALL, assert_restores, files_in
-from trees import assert_identical, flip, write
+from trees import flip, write
 
 tree = test_mending.tree
 proxy = test_s3_servers.proxy
@@ -32,18 +32,26 @@ def test_a_pack_that_rots_in_minio_is_named_and_stored_again(owned, minio, tree,
     assert_restores(repo, tree)
 
 
-def test_an_object_that_a_server_keeps_failing_is_waited_for_with_a_limit(owned, minio, proxy, tree, tmp_path):
-    """The limit of two minutes itself is in the unit tests."""
-    repo = owned(Sheaf, test_s3_servers.through(proxy), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
-    repo("init", "--ledger", tmp_path / "ledger")
-    repo.backup(tree, *SMALL)
-    proxy.spoil_path = lambda _, path: (403, "AccessDenied") if path.startswith("/minio/") else (
-        (500, "InternalError") if ".bundle" in path else None)
-    restore = repo.start("restore", "latest", tmp_path / "out", *SMALL)
-    wait_until(lambda: any(path.startswith("/minio/") for _, path, _ in proxy.requests), "a look at the server")
+def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_not_waited_for_without_end(owned, minio, proxy, tree, tmp_path):
+    """Both take two minutes, so they run side by side."""
+    env = {**minio.env, "SHEAF_S3_LISTING_LAG": "0"}
+    rotten, full = (owned(Sheaf, f"{test_s3_servers.through(proxy)}/{name}", env) for name in ("rotten", "full"))
+    rotten("init", "--ledger", tmp_path / "ledger")
+    full("init", "--ledger", tmp_path / "other-ledger")
+    rotten.backup(tree, *SMALL)
+
+    def spoil(method, path):
+        if path.startswith("/minio/"):
+            return 403, "AccessDenied"
+        fails = "/rotten/packs/" in path if method == "GET" else "/full/packs/" in path and "partNumber" in path
+        return (500, "InternalError") if fails else None
+    proxy.spoil_path = spoil
+    backup = full.start("backup", tree, *SMALL)
+    assert "keeps failing to read" in rotten("restore", "latest", tmp_path / "part", *SMALL, code=3).stderr
+    assert "most likely full" in backup.wait(4).stderr
     proxy.spoil_path = lambda *_: None
-    restore.wait()
-    assert_identical(tree, tmp_path / "out")
+    assert_restores(rotten, tree)
+    full.backup(tree, *SMALL)
 
 
 def spoil_inode(disk, path):

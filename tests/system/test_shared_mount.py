@@ -101,12 +101,14 @@ def test_the_same_tree_at_another_path_counts(public, repo, owned, mount):
     assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: another source follows a file by its path")
-def test_a_file_that_an_outer_source_sees_renamed_and_closed_is_closed(repo, public, mount):
-    inner = make_open(make_open(public / "source") / "inner")
+@pytest.mark.parametrize("crossed", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: a source with other ids follows a file by its path"))])
+def test_a_file_that_an_outer_source_sees_renamed_and_closed_is_closed(public, repo, owned, mount, crossed):
+    outer = make_open(public / "source")
+    inner = make_open(owned(Local, "ext4", outer / "inner").path if crossed else outer / "inner")
     first = repo.backup(inner)["snapshot"]
     (inner / "closed").rename(inner / "renamed").chmod(0o600)
-    repo.backup(inner.parent)
+    repo.backup(outer, "--cross-mounts")
     assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
 
 
