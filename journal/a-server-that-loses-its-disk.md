@@ -9,7 +9,11 @@ If none is left, the command fails and the run stays open. A check before the se
 
 Users may also rename or remove all that a root has. A mount point cannot change while it is covered, so the two differ: the run goes on if the root's mtime is later than its start, and the filesystem has the size that it had.
 
-**Cost.** On such sources, one more lookup for each name that has gone.
+**What a tester of the fix found.** A disk that was away for 2 to 8 s still dropped files: sshfs answered for the noted name from its cache, or had it again after the wait, and the first ENOENT was then believed.
+Now the filesystem's size is asked too, which no cache answers, and a call is repeated after any doubt. Any call that finds nothing is repeated once, since the disk may be back by the time of the question.
+The size may differ by a tenth: that of ZFS moves with every write, and a rename of the root's only name was refused. These were checked on sshfs itself, and have no test here.
+
+**Cost.** On such sources, about five more requests for each name that has gone.
 
 ## Others of the same kind
 

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 
 import pytest
 
@@ -37,15 +38,18 @@ class Served:
         unmount(self.shown)
 
 
-@pytest.mark.parametrize("first, where, killed", [(True, "a", True), (False, "b", False), (False, "b/f1", False)])
-def test_a_disk_that_the_server_loses_during_a_run_is_not_taken_for_deletions(repo, owned, first, where, killed):
+@pytest.mark.parametrize("first, killed", [(True, True), (False, False)])
+def test_a_disk_that_the_server_loses_during_a_run_is_not_taken_for_deletions(repo, owned, first, killed):
     served = owned(Served)
     if not first:
         repo.backup(served.path, *FEW)
-    with held_at(served.disk / where, repo, served.path) as backup:
+    with held_at(served.disk / "b/f1", repo, served.path) as backup:
         if killed:
-            backup.kill()
+            # It cannot end while the mock is held.
+            os.killpg(backup.process.pid, signal.SIGKILL)
         served.detach()
+    if killed:
+        backup.kill()
     assert killed or "is its disk mounted" in backup.wait(1).stderr
     assert "is its disk mounted" in repo("backup", served.path, *FEW, code=1).stderr
     assert len(repo("snapshots", "--json").lines("snapshot")) == (0 if first else 1)

@@ -50,7 +50,7 @@ std::shared_ptr<const Tree> Connection::tree() {
   return tree_;
 }
 
-void Connection::requireWell(const Tree& tree, Outcome outcome) {
+bool Connection::requireWell(const Tree& tree, Outcome outcome) {
   const Outcome probe = dispatcher_.run([&] { outcome.gone() ? tree.probe() : tree.probeFully(); });
   if (probe.ok()) return requireLandmarks(tree);
   if (is_view_ && probe.error == ENOENT) failView("deleted");
@@ -70,30 +70,36 @@ void Connection::expect(ByteView landmarks) {
   if (landmarks_->names.empty()) landmarks_.reset();
 }
 
-void Connection::requireLandmarks(const Tree& tree) {
+bool Connection::requireLandmarks(const Tree& tree) {
   const Node& root = tree.root().node;
   const Traits& traits = tree.parts().traits();
-  for (bool waited = traits.stale_for == 0s; const std::shared_ptr<const Landmarks> expected = landmarks_;
-       waited = true) {
+  for (bool waited = false; const std::shared_ptr<const Landmarks> expected = landmarks_; waited = true) {
     std::optional<size_t> found = last_landmark_;
+    bool steady = false;
     Bytes renewed;
+    // A name or a time may come from the cache, until that has been outlasted.
+    const bool fresh = waited || traits.stale_for == 0s;
     const Outcome outcome = dispatcher_.run([&] {
       found = expected->findIn(root, *found);
-      if (!found && expected->wereRemovedFrom(root)) renewed = encode(Landmarks::of(root, traits));
+      steady = found && expected->fitsSizeOf(root);
+      if (!steady && fresh && (found || expected->wereRemovedFrom(root))) renewed = encode(Landmarks::of(root, traits));
     });
     if (!outcome.ok()) failOutage(std::generic_category().message(outcome.error));
     last_landmark_ = found.value_or(0);
-    if (found) return;
-    if (!renewed.empty()) return expect(renewed);
-    if (waited) {
+    if (steady) return !waited;
+    if (!renewed.empty()) {
+      expect(renewed);
+      return false;
+    }
+    if (fresh) {
       fail(Fault::kFailed,
-           "{} has lost the names that it had when the run began: is its disk mounted, also on its server? Then the "
-           "same command goes on. If it has really been replaced, give the run up with `sheaf abort`",
+           "{} has lost the names that it had when the run began: is its disk mounted, also on its server? If it has "
+           "really been replaced, run `sheaf abort`, and then give --accept-new-filesystem",
            options_.location);
     }
-    // The root's time may be from before they were removed.
     sleepFor(traits.stale_for);
   }
+  return true;
 }
 
 void Connection::confirmView() {

@@ -21,8 +21,8 @@ class Connection {
   // As those of Source. What cannot be listed has no landmarks.
   Bytes landmarks();
   void expect(ByteView landmarks);
-  // Throws if the root has lost them.
-  void requireLandmarks(const Tree& tree);
+  // Throws if the root has lost them. False if they were in doubt, and with them what the source has just answered.
+  bool requireLandmarks(const Tree& tree);
   size_t width() const { return dispatcher_.width(); }
 
   bool local() const { return dispatcher_.local(); }
@@ -33,8 +33,10 @@ class Connection {
     for (int tries = 1;; ++tries) {
       const Outcome outcome = dispatcher_.run(call);
       if (outcome.code != Outcome::kFailed && !outcome.gone()) return outcome;
-      requireWell(tree, outcome);
-      if (outcome.gone() || !mayPass(outcome.error) || tries == kTries) return outcome;
+      if (!requireWell(tree, outcome)) continue;
+      // A server's disk may have come back just after the call.
+      if (outcome.gone() && landmarks_ && tries == 1) continue;
+      if (outcome.gone() || !mayPass(outcome.error) || tries >= kTries) return outcome;
     }
   }
 
@@ -44,7 +46,8 @@ class Connection {
   static constexpr int kTries = 3;
   static bool mayPass(int error) { return error != EACCES && error != EPERM; }
 
-  void requireWell(const Tree& tree, Outcome outcome);
+  // Returns as requireLandmarks() does.
+  bool requireWell(const Tree& tree, Outcome outcome);
   [[noreturn]] void failView(std::string_view what) const;
   [[noreturn]] void failOutage(std::string_view cause) const;
 

@@ -38,9 +38,14 @@ std::optional<size_t> Landmarks::findIn(const Node& root, size_t first) const {
   return std::nullopt;
 }
 
+bool Landmarks::fitsSizeOf(const Node& root) const {
+  const uint64_t now = blocksOf(root);
+  return std::max(now, blocks) - std::min(now, blocks) <= blocks / 10;
+}
+
 // A mount point cannot change while it is covered, so its time is from before the run.
 bool Landmarks::wereRemovedFrom(const Node& root) const {
-  return timeOf(root.status(AT_STATX_FORCE_SYNC).stx_mtime) >= taken && blocksOf(root) == blocks;
+  return timeOf(root.status(AT_STATX_FORCE_SYNC).stx_mtime) >= taken && fitsSizeOf(root);
 }
 
 }  // namespace sheaf::posix

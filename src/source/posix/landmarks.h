@@ -19,7 +19,9 @@ struct Landmarks {
 
   // The index of a name that the root still has, or that cannot be looked up. It tries `first` before the others.
   std::optional<size_t> findIn(const Node& root, size_t first) const;
-  // Whether users have taken the names away: the root has changed since, on a filesystem of the same size.
+  // Whether its filesystem has about the size that it had. No cache answers that, and ZFS's moves with every write.
+  bool fitsSizeOf(const Node& root) const;
+  // Whether users have taken the names away: the root has changed since, on a filesystem of that size.
   bool wereRemovedFrom(const Node& root) const;
 };
 

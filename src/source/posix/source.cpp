@@ -86,7 +86,7 @@ class PosixSource : public Source {
   void outlastCache(const Traits& traits) const {
     if (traits.stale_for > 0s && now() < opened_ + traits.stale_for) sleepFor(opened_ + traits.stale_for - now());
   }
-  void requireLandmarks(const Tree& tree) { connection_.requireLandmarks(tree); }
+  bool requireLandmarks(const Tree& tree) { return connection_.requireLandmarks(tree); }
   // For the outcome of a call on something that a listing has shown.
   Outcome ofListed(Outcome outcome) const {
     return outcome.gone() && info_.trust.frozen() ? Outcome{Outcome::kFailed, ENOENT} : outcome;
@@ -134,7 +134,10 @@ class PosixDirectory : public Directory {
       if (isLocked(found_.node, found_.status)) refuse(Outcome::kHidden, ENOKEY);
       if (cookie == 0 && page.entries.empty()) requireSearchable();
     });
-    if (found_.handle.id == tree_->root().handle.id) source_.requireLandmarks(*tree_);
+    if (found_.handle.id == tree_->root().handle.id && !source_.requireLandmarks(*tree_)) {
+      page = {};
+      return {Outcome::kFailed, EIO};
+    }
     if (found_.parts->identity->trust() == Trust::Ids::kByPath) {
       for (DirectoryEntry& entry : page.entries) entry.number = 0;
     }
