@@ -16,4 +16,11 @@ directory has gone moves to the root. A restore remarks once on each tree that w
 code: scripts know 3 as `partial`. `SuccessExitStatus=3`: it would hide unreadable files. Counting such nights exactly as complete ones: an unproved
 night would then take a month's place from a complete one, so both stay.
 
+**A locked directory in which nothing has changed** is `partial` too, though its last version is then the present one. Two testers' scripts, for links
+that were replaced by cipher text and for a directory that was moved out of a vault, demand exit 0 there, and so fail. A tester who had no part in
+the change ran copies that accept exit 3, and all their other checks passed. That tester also showed that the scripts do not contradict the rule:
+without the key, root still sees each file's inode number and ctime, so a design could prove the directory unchanged. It would have to walk names that
+are cipher text and match them by id, and let young files settle before the lock comes. That was not attempted. The verdict errs on the safe side, and its
+cost is that a site with one logged-out encrypted home is `partial` every night.
+
 **Tests.** `tests/backup/unproved_test.cpp`, `Retention.CountsNightsThatAreOnlyUnproved`, `tests/system/test_never_complete.py`, `test_alerts.py`.
