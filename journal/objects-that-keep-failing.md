@@ -12,7 +12,7 @@ A full SeaweedFS, which says `InternalError` to each upload and takes empty obje
 
 - The unit tests passed, and a real restore still never ended: its walker was replaced as stuck after 50 s, and the next began the wait anew. A walker now says that it is in a wait with a limit.
 - A tester of the fix took a manifest and its twin away for four minutes. `forget` then dropped the last snapshot of a filesystem, and after a `check` the next night
-  started without its base and lost the kept files. So without proof the second of two twins is `kUnreadable`, which stops the command.
+  started without its base and lost the kept files. So without proof the second of two twins is `kUnreadable`, which stops the command. Format 1 has no twins, so a policy also keeps a snapshot whose manifest it cannot read.
 
 **What is left.** Any limit is shorter than some outage, so contents whose disk is away for longer are named as damaged and stored again. The next `check` finds them sound.
 Each process waits by itself: with a manifest that always failed, a restore took over eight minutes.

@@ -18,12 +18,10 @@ bool isPartOf(Repository& repository, const SnapshotInfo& inner, const SnapshotI
     SegmentCache cache(repository.store(), repository.sealer());
     SnapshotReader whole(cache, repository.load(wider));
     const Snapshot part = repository.load(inner);
-    if (inner.proof == Proof::kFrozen) {
-      const std::optional<SnapshotEntry> entry = whole.find(path);
-      is_part = entry && entry->id == part.root && part.root != whole.root();
-    } else {
-      is_part = decode<BackupResume>(part.resume).identity != decode<BackupResume>(whole.snapshot().resume).identity;
-    }
+    const std::optional<SnapshotEntry> entry = whole.find(path);
+    const auto identityOf = [](const Snapshot& snapshot) { return decode<BackupResume>(snapshot.resume).identity; };
+    is_part = entry && (inner.proof == Proof::kFrozen ? entry->id == part.root && part.root != whole.root()
+                                                      : identityOf(part) != identityOf(whole.snapshot()));
   };
   tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, compare); });
   return is_part;
@@ -45,7 +43,10 @@ SourceRoots::SourceRoots(Repository& repository, std::span<const SnapshotInfo> s
       if (above == location) break;
       if (!pathWithin(normalPath(location), normalPath(above))) continue;
       const Bytes path = normalPath(location.substr(above.size()));
-      if (isPartOf(repository, *info, *wider, path)) roots_.insert({{location, path}, {above, ""}});
+      // A directory may have gone since, so the first that follows is asked, if there is one.
+      const auto follows = [&, &inner = *info, &place = above](const SnapshotInfo& other) { return other.location == place && other.sequence > inner.sequence; };
+      const auto next = std::ranges::find_if(snapshots, follows);
+      if (isPartOf(repository, *info, next != snapshots.end() ? *next : *wider, path)) roots_.insert({{location, path}, {above, ""}});
       break;
     }
   }

@@ -32,7 +32,7 @@ def test_a_pack_that_rots_in_minio_is_named_and_stored_again(owned, minio, tree,
     assert_restores(repo, tree)
 
 
-def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_not_waited_for_without_end(owned, minio, proxy, tree, tmp_path):
+def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, minio, proxy, tree, tmp_path):
     """Both take two minutes, so they run side by side."""
     env = {**minio.env, "SHEAF_S3_LISTING_LAG": "0"}
     rotten, full = (owned(Sheaf, f"{test_s3_servers.through(proxy)}/{name}", env) for name in ("rotten", "full"))

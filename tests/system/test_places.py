@@ -103,8 +103,9 @@ def test_a_clone_of_the_disk_keeps_off_the_ledger(owned, tree, tmp_path):
     repo("backup", tree, *SMALL, code=1)
 
 
-@pytest.mark.parametrize("place", ["disk", "disk/copy", "link/copy", pytest.param("littered/copy", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: a mount point with stray files looks like a new place"))])
+@pytest.mark.parametrize("place", ["disk", "disk/copy", "link/copy", pytest.param(
+    "littered/copy", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="known issue: a mount point with stray files looks new"))])
 def test_a_copy_that_an_older_release_may_have_made_is_not_made_anew_beneath_a_mount_point(owned, tmp_path, place):
     origin = owned(Sheaf, shutil.copytree(FIXTURES / "release-0.3.0/repository", tmp_path / "origin"))
     (tmp_path / "disk").mkdir()

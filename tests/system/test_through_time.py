@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from mounts import Local, needs_root
-from programs import run, wait_until
+from programs import run
 from trees import MIB, write
 
 FILES, DIRECTORIES = ["a", "b"], ["d", "e", "f"]
@@ -47,15 +47,14 @@ def change(tree, chance, number):
 
 def short_night(repo, tree, chance, *options):
     """The id of an incomplete snapshot. The file that this adds is too large for it, and calls may be few too."""
-    calls = itertools.chain([chance.choice([40, 80, 0])], itertools.repeat(0))
     large = write(tree / "large", os.urandom(32 * MIB))
-
-    def night():
-        caps = ("--max-ops", next(calls), "--max-rate", "1M", "--stop-at", "3s")
-        return repo("backup", tree, *options, *ONE_JOB, *caps, "--json", code=4).summary["snapshot"]
-    snapshot = wait_until(night, "a snapshot")
-    large.unlink()
-    return snapshot
+    # A night can be too short for any snapshot.
+    for calls, seconds in ((chance.choice([40, 80, 0]), 3), (0, 6), (0, 12), (0, 24), (0, 48)):
+        caps = ("--max-ops", calls, "--max-rate", "256K", "--stop-at", f"{seconds}s")
+        if snapshot := repo("backup", tree, *options, *ONE_JOB, *caps, "--json", code=4).summary["snapshot"]:
+            large.unlink()
+            return snapshot
+    raise AssertionError("no night has made a snapshot")
 
 
 def saved_in(repo, snapshot):
@@ -254,15 +253,16 @@ def test_a_root_that_is_widened_or_narrowed_keeps_its_history(repo, tmp_path, ro
 
 
 @needs_root
-def test_a_view_that_lies_in_its_tree_is_no_narrowed_root(repo, owned):
+@pytest.mark.parametrize("options", [["-r"], []])
+def test_a_view_that_lies_in_its_tree_is_no_narrowed_root(repo, owned, options):
     home = owned(Local, "btrfs").path / "home"
     run("btrfs", "subvolume", "create", home)
     write(home / "file", b"one")
     (home / "views").mkdir()
     repo.backup(home, "--name", "home", *ONE_JOB)
     write(home / "file", b"other")
-    run("btrfs", "subvolume", "snapshot", "-r", home, home / "views/1")
-    repo.backup(home / "views/1", "--name", "home", *ONE_JOB)
+    run("btrfs", "subvolume", "snapshot", *options, home, home / "views/1")
+    repo.backup(home / "views/1", "--name", "home", "--accept-new-filesystem", *ONE_JOB)
     assert repo("dump", "latest", home / "file").out == b"other"
     assert repo.json("explain", home / "file")[0]["state"] == "saved" and not repo.json("find", "--deleted")
 

@@ -199,5 +199,18 @@ TEST(Forget, ASourceCanBeRemovedAndItsNameUsedAgain) {
   });
 }
 
+TEST(Forget, NoPolicyDropsASnapshotWhoseFilesystemIsUnknown) {
+  simulate(1, [] {
+    Site site;
+    const SnapshotInfo first = site.repository.findSnapshot(site.publish());
+    site.publish();
+    site.flipWithTwin(first.manifest, 30);
+    EXPECT_EQ(forget(site.repository, {.policy = {{1}}}).problems.size(), 1);
+    EXPECT_EQ(site.repository.snapshots().size(), 2);
+    forget(site.repository, {.names = {first.id}});
+    EXPECT_EQ(site.repository.snapshots().size(), 1);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -80,19 +80,27 @@ bool isSameFilesystem(ByteView identity, ByteView other) {
 }
 
 // When a source's filesystem is replaced, as after a disaster, no later snapshot stands in for the old one's last.
-void keepLastOfEachFilesystem(Repository& repository, std::vector<Decision>& decisions) {
+void keepLastOfEachFilesystem(Repository& repository, std::vector<Decision>& decisions, ForgetReport& report) {
+  std::map<size_t, std::string> damage;
   std::map<size_t, std::optional<Bytes>> identities;
   const auto identityOf = [&](size_t i) {
     const auto [place, unread] = identities.try_emplace(i);
     const auto read = [&, &identity = place->second] {
       identity = decode<BackupResume>(repository.load(decisions[i].info).resume).identity;
     };
-    if (unread) damageIn([&] { tolerate(Fault::kNotFound, read); });
+    if (const auto met = unread ? damageIn([&] { tolerate(Fault::kNotFound, read); }) : std::nullopt) damage[i] = *met;
     return place->second;
   };
   const auto isComplete = [&](size_t i) { return decisions[i].info.verdict == Verdict::kComplete; };
   for (size_t i = 0; i < decisions.size(); ++i) {
-    if (!decisions[i].reasons.empty() || !identityOf(i)) continue;
+    if (!decisions[i].reasons.empty()) continue;
+    if (!identityOf(i)) {
+      // Its disk may only be away.
+      if (!damage.contains(i)) continue;
+      decisions[i].reasons.emplace_back("unreadable");
+      report.problems.push_back(fmt::format("snapshot {0} stays, since it may be the last of its filesystem: {1}. `sheaf forget {0}` gives it up", decisions[i].info.id, damage[i]));
+      continue;
+    }
     bool followed = false;
     for (size_t later = i + 1; later < decisions.size() && !followed; ++later) {
       followed = (isComplete(later) || !isComplete(i)) && identityOf(later) &&
@@ -134,7 +142,7 @@ void decideByPolicy(Repository& repository, const std::vector<Listed>& listing,
       const Listed& listed = *std::ranges::find(listing, infos[i].id, &Listed::id);
       if (!listed.holds.empty()) decisions.back().reasons.push_back(describeHolds(repository, listed));
     }
-    keepLastOfEachFilesystem(repository, decisions);
+    keepLastOfEachFilesystem(repository, decisions, report);
     guardAgainstFall(repository.store(), decisions, options, report);
     report.decisions.insert(report.decisions.end(), decisions.begin(), decisions.end());
   }
