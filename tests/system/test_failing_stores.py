@@ -10,7 +10,7 @@ import test_s3_servers
 from mounts import Bound, Local, needs_root, unmount
 from programs import Sheaf, run, wait_until
 from test_mending import SMALL, assert_restores, files_in
-from trees import flip, write
+from trees import assert_identical, flip, write
 
 tree = test_mending.tree
 proxy = test_s3_servers.proxy
@@ -30,6 +30,20 @@ def test_a_pack_that_rots_in_minio_is_named_and_stored_again(owned, minio, tree,
     assert 10 <= len(whole) < 20
     repo.backup(tree, *SMALL)
     assert_restores(repo, tree)
+
+
+def test_an_object_that_a_server_keeps_failing_is_waited_for_with_a_limit(owned, minio, proxy, tree, tmp_path):
+    """The limit of two minutes itself is in the unit tests."""
+    repo = owned(Sheaf, test_s3_servers.through(proxy), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
+    repo("init", "--ledger", tmp_path / "ledger")
+    repo.backup(tree, *SMALL)
+    proxy.spoil_path = lambda _, path: (403, "AccessDenied") if path.startswith("/minio/") else (
+        (500, "InternalError") if ".bundle" in path else None)
+    restore = repo.start("restore", "latest", tmp_path / "out", *SMALL)
+    wait_until(lambda: any(path.startswith("/minio/") for _, path, _ in proxy.requests), "a look at the server")
+    proxy.spoil_path = lambda *_: None
+    restore.wait()
+    assert_identical(tree, tmp_path / "out")
 
 
 def spoil_inode(disk, path):
@@ -62,6 +76,15 @@ def test_one_unreadable_inode_is_damage_of_its_object(on_disk, disk, tree, folde
     printed = on_disk("check", *SMALL, code=1).stdout
     assert bad.name in printed and "Checked" in printed
     on_disk.backup(tree, *SMALL)
+    assert_restores(on_disk, tree)
+
+
+@needs_root
+@pytest.mark.parametrize("folder", ["segments", "twin/segments", "reserve-files"])
+def test_an_inode_that_cannot_be_replaced_stops_no_backup_or_repair(on_disk, disk, tree, folder):
+    spoil_inode(disk, files_in(on_disk.path / folder)[0])
+    on_disk.backup(tree, *SMALL)
+    assert "Checked" in on_disk("check", "--repair", *SMALL, code=int("segments" in folder)).stdout
     assert_restores(on_disk, tree)
 
 
@@ -132,6 +155,8 @@ def test_a_copy_that_only_reads_its_origin_fills_no_mount_point(owned, repo, tre
     if has_cache:
         repo(*command)
         shutil.rmtree(place)
+        assert "is its disk mounted?" in repo(*command, code=1).stderr
+        repo.env["XDG_CACHE_HOME"] = str(tmp_path / "emptied-cache")
     else:
         write(tmp_path / "no-cache", b"")
         repo.env["XDG_CACHE_HOME"] = str(tmp_path / "no-cache")

@@ -1,8 +1,8 @@
 #pragma once
 
-// MinIO checks what it reads, and never hands out bytes that have rotted. It breaks the answer off, or says what it
-// also says while too few of its drives are up. So a read is damaged only if every endpoint keeps failing it in that
-// way, while each of them serves the config and says that it has drives enough.
+// A server says the same of an object that is lost as of one whose disk is away. MinIO, which never hands out bytes
+// that have rotted, also says it while too few of its drives are up. So a read is damaged only if every endpoint keeps
+// failing it while each serves the config. How long that must last depends on what the server tells of its drives.
 
 #include <functional>
 #include <map>
@@ -23,18 +23,30 @@ class UnreadableObjects {
 
   explicit UnreadableObjects(Server server) : server_(std::move(server)) {}
 
-  // Whether a failed read is worth examine().
-  bool isSuspect(const HttpResponse& response) const;
-  // Throws Error(kDamaged) if those bytes cannot be read, which takes half a minute the first time for each object.
-  // It returns if they can, or if the store is unwell. Without `last`, they reach to the object's end.
+  // Whether a failed read is worth examine() once it has been repeated in vain.
+  static bool mayBeOfObject(const HttpResponse& response);
+  // Whether it is worth that at once.
+  bool isSuspect(const std::string& key, const HttpResponse& response) const;
+  // Throws Error(kDamaged) if those bytes cannot be read, which takes half a minute or more the first time for each
+  // object. It returns if they can, or if the store is unwell. Without `last`, they reach to the object's end.
+  // Of a twin whose object has failed too, it throws kUnreadable unless the server shows that all its drives are up.
   void examine(const std::string& key, uint64_t first, std::optional<uint64_t> last);
 
  private:
+  struct Verdict {
+    Instant time;  // when it was last reached
+    bool certain = false;
+  };
+
+  [[noreturn]] void giveUp(const std::string& key, bool certain, const std::string& message);
+  std::optional<HttpResponse> failureAtEach(const std::string& key, uint64_t& first,
+                                            std::optional<uint64_t> last) const;
+  Duration patience() const;
   bool isWellAfter(Instant moment);
   bool isWell(size_t endpoint) const;
 
   Server server_;
-  std::map<std::string, Instant> damaged_;  // when each was last found so
+  std::map<std::string, Verdict> damaged_;
   Budget looking_{1};
   std::optional<Instant> well_at_;
   std::optional<Instant> unwell_at_;
