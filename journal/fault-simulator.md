@@ -44,3 +44,14 @@ a tree some minutes newer without the fix. The fix was checked on the tree that 
 last snapshot had. In 2 of 12,000 seeds one from the log dropped the live name of a file with hard links. `ShortNightNames.*` draws only such nights, and showed it in about
 one seed of 70. The fix for the links of cut rescans was made at the same time, and the code that has it passes 4,000 of those seeds. The simulator's own first 37 failures
 were its oracle's, which counted short nights towards `--keep-last`.
+
+## The copy, the upgrade, drills and excludes
+
+`nights` now draws these beside the backups, forget and prune. The copy has a store and a ledger of its own, under the same faults. The upgrade starts from the repository that
+0.2.0 really wrote, whose snapshots must then outlast every prune and copy. Excludes also change between nights. A drill does not compare with the source, which it could open only by name.
+
+The oracle for retention had let any short night go but the newest, and any stay for ever. `tests/sim/retention.cpp` now says of each snapshot whether it must stay, must go, or may do either since
+a clock fell back or the newest was published meanwhile. The seeds in CI rose from 300 to 400 for `tally`, so that 300 still have a driver, and from 60 to 120 for `nights`.
+
+The fault records can hold only the counts that a run prints. `test_acknowledged.py` checks the entries behind them: after each crash a copy of the repository publishes the open run
+without its source, and must have as many files as were acknowledged, with their bytes, and all that it had after the crash before.

@@ -75,3 +75,5 @@ For `mkdir` alone there were two more ways, and neither was built:
 |---|---|
 | A path that leads through a link in the staging area to `/proc/self/fd` | A network client answers that lookup from its cache, sshfs may follow the link on the server, and Lustre makes directories by an ioctl. It would fence only local disks, which have no other machines. |
 | Removing the directory again, after a look that shows the walker to be late | The pause may fall after a `mkdir` that was in time, and the removal would then take a restored directory. |
+
+`RestoreInto.ACallThatIsUnderWayAtTheEndMakesNoDirectory` pauses a task in each of its calls, and is expected to fail. It replaces a system test that hit the moment only by chance.

@@ -27,3 +27,8 @@ The fixes after 0.3.0 changed what a run's parameters, tables and tasks mean, an
 it is refused, and left as it is. The message names the way that keeps its work and takes no night: 0.3.0's own `sheaf abort --keep` publishes what
 it has saved, and the next run builds on that. That was tried by hand: a run of 0.3.0 that had saved 400 files outlived this release's `backup`, `join`,
 `abort --keep`, `prune`, `check` and `rebuild-ledger`, and 0.3.0 then published all 400.
+
+Publishing such a run with this release was looked at again, and not built. Its parameters, its state, the tasks in its checkpoints and its working tables have all changed since, so it would take a
+second copy of 0.3.0's closing. Reading only its committed rows will not do: which directories are listed in part is known only to the tasks, and a snapshot
+that took those for whole would lose names for good. So `test_its_open_run_is_refused_and_keeps_all_that_it_has` guards what it has saved, and
+`test_what_its_open_run_has_saved_can_be_published` is expected to fail.

@@ -1,5 +1,7 @@
 // Restores into targets that hold something, lose something, or cannot hold everything.
 
+#include <gtest/gtest-spi.h>
+
 #include "restore/scene.h"
 
 namespace sheaf {
@@ -249,6 +251,36 @@ TEST(RestoreInto, ATaskThatWakesAfterTheEndMakesNoDirectory) {
                         program.repeatLate("directories");
                       };
                     });
+}
+
+// A known issue, so this is expected to fail. The task is paused in each of its first calls in turn.
+TEST(RestoreInto, ACallThatIsUnderWayAtTheEndMakesNoDirectory) {
+  size_t late_directories = 0;
+  for (int paused_call = 1; paused_call <= 5; ++paused_call) {
+    simulate([&] {
+      Scene scene;
+      scene.make(kRoot, "d", FileType::kDirectory);
+      scene.backUp();
+      Signal ended;
+      Group late;
+      int calls = 0;
+      scene.before_stage = [&](Repeating& program, const std::string& name) {
+        if (name == "checking") {
+          scene.target->before_call = [&] { ++calls == paused_call ? ended.wait() : void(); };
+          late.spawn([&] { program.repeatLate("directories"); });
+          sleepFor(1s);
+          calls = paused_call;
+        }
+        if (name != "end") return;
+        scene.target->erase(MemoryTarget::kRoot, "d");
+        ended.notifyAll();
+        late.wait();
+      };
+      scene.restore();
+      late_directories += scene.namesIn().size();
+    });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_directories, 0), "late_directories");
 }
 
 TEST(RestoreOver, AFileThatALateTaskReplacesGetsItsLinksAgain) {

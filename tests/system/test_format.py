@@ -123,3 +123,24 @@ def test_its_pending_work_and_holds_are_understood(sheaf, expected, tmp_path):
     sheaf("restore", short["id"], tmp_path / "short", code=3)
     assert [path.read_text() for path in (tmp_path / "short").iterdir()] == ["saved\n"]
     assert len(sheaf.json("key", "list", env={"SHEAF_PASSWORD": SECOND_PASSWORD})) == 2
+
+
+@pytest.mark.parametrize("expected", FORMAT_2_RELEASES, indirect=True)
+def test_its_open_run_is_refused_and_keeps_all_that_it_has(sheaf, expected):
+    [run] = sheaf("status", "--json", code=None).lines("status")
+
+    def stored():
+        return {path: path.read_bytes() for path in sheaf.path.rglob("*") if run["run"] in str(path) and path.is_file()}
+    before = stored()
+    for command in (("backup", sheaf.folder, "--name", "open"), ("join",), ("abort", "--keep")):
+        assert "0.3.0" in sheaf(*command, code=1).stderr
+    sheaf("prune")
+    assert before and stored() == before
+    assert sheaf("status", "--json", code=None).lines("status")[0]["run"] == run["run"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only 0.3.0 can publish its own open run")
+@pytest.mark.parametrize("expected", FORMAT_2_RELEASES, indirect=True)
+def test_what_its_open_run_has_saved_can_be_published(sheaf, expected):
+    sheaf("abort", "--keep", code=None)
+    assert "open" in [line["source"] for line in sheaf.json("snapshots")]

@@ -102,8 +102,8 @@ def test_one_command_starts_a_cluster(needs_minio, needs_etcd):
 def test_a_lead_whose_own_address_is_closed_to_it_uses_the_loopback_or_says_so(repo, tmp_path, listen, code):
     (tmp_path / "tree").mkdir()
     script = ("ip link set lo up; ip link add near type veth peer name far; ip address add 10.9.9.1/24 dev near;"
-              "ip link set near up; ip link set far up; hostname 10.9.9.1;"
-              "ip rule add pref 2 lookup local; ip rule del pref 0; ip rule add pref 1 to 10.9.9.1 ipproto tcp prohibit")
+              "ip link set near up; ip link set far up; hostname 10.9.9.1; ip rule add pref 2 lookup local;"
+              "ip rule del pref 0; ip rule add pref 1 to 10.9.9.1 ipproto tcp prohibit")
     repo.prefix = ["unshare", "--net", "--uts", "sh", "-ec", f'{script}; exec "$@"', "sh"]
     result = repo("backup", tmp_path / "tree", "--jobs", 1, "--walkers", 1, "--listen", listen, code=code, timeout=120)
     assert ("cannot reach its own port" in result.stderr) == (code != 0)

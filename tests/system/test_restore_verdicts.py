@@ -1,14 +1,12 @@
 """A restore exits 0 only if the target is as the source was at the snapshot's time."""
 
-import contextlib
 import os
 import shutil
-import signal
 
 import pytest
 
 from mounts import AS_NOBODY, NOBODY, Local, needs_root
-from programs import Sheaf, run, wait_until
+from programs import Sheaf, run
 from trees import write
 
 
@@ -62,27 +60,6 @@ def test_an_id_map_that_would_lose_its_pairs_is_refused(repo, tmp_path, text):
     repo.backup(write(tmp_path / "source/file").parent)
     repo("restore", "latest", tmp_path / "out", "--map-uid", write(tmp_path / "map", text), code=2)
     assert not (tmp_path / "out").exists()
-
-
-@pytest.mark.xfail(strict=False, reason="known issue: a walker that wakes after the end can make a directory again")
-def test_a_walker_that_wakes_after_the_end_makes_no_directory(repo, tmp_path):
-    """It shows only if the pause falls among the walker's directories, which it nearly always does."""
-    source, out = tmp_path / "source", tmp_path / "out"
-    for number in range(10_000):
-        (source / "lab" / str(number)).mkdir(parents=True)
-    repo.backup(source)
-    command = ("restore", "latest", out, "--jobs", 1, "--walkers", 1)
-    late = repo.start(*command)
-    wait_until(lambda: (out / "lab").exists() and os.listdir(out / "lab"), "a first directory")
-    late.signal_all(signal.SIGSTOP)
-    repo(*command)
-    for directory in (out / "lab").iterdir():
-        directory.rmdir()
-    for walker in late.pids("walker"):
-        os.kill(walker, signal.SIGCONT)
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: os.listdir(out / "lab"), "a late directory", 5)
-    assert os.listdir(out / "lab") == []
 
 
 def test_an_empty_file_that_is_no_link_any_more_is_kept(repo, tmp_path):
