@@ -324,6 +324,25 @@ Exit conclude(Session& session, Target& target, const RestoreParameters& paramet
   return summary.exit;
 }
 
+// For a restore in order that has ended without its command. That may be long ago, and this a call for a new one. It
+// changes nothing, since it cannot tell, but it is complete only if the target is.
+Exit concludeLate(Session& session, Target& target, const RestoreParameters& parameters, const std::string& asked,
+                  Counters counters) {
+  Repository& repository = session.repository();
+  warn("this restore has ended meanwhile, so the target is only compared. The same command again is a new restore");
+  std::vector<RestoreRemark> remarks;
+  if (asked != parameters.snapshot.id) {
+    remarks.push_back({RestoreRemark::kFailed, {{}, "."}, fmt::format("snapshot {} has come since", asked)});
+  } else if (isComplete(parameters, counters) && pathsGoneSince(repository, target, parameters).empty()) {
+    if (const std::optional<PlannedAction> action = firstDifference(repository, parameters, target))
+      remarks.push_back({RestoreRemark::kFailed, {{}, action->path}, "it has changed since, and others may have"});
+  }
+  printRemarks(session, parameters, remarks);
+  counters[std::string(remarkName(RestoreRemark::kFailed))] += remarks.size();
+  endSeries(repository, parameters);
+  return conclude(session, target, parameters, {.counters = counters});
+}
+
 // Also a small restore, and one whose target has failed as a whole, can be resumed.
 RunReport drive(ScratchRun& scratch, Target& target) {
   RunReport report;
@@ -349,6 +368,7 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   const std::unique_ptr<Target> target = openTarget(parameters.target, attributesOfNewRoot(repository, parameters));
   identifyTarget(*target, parameters);
   const bool was_begun = recordInTarget(*target, parameters).has_value();
+  const std::string asked = parameters.snapshot.id;
   const Counters handed_over = takeUp(session, options, *target, request);
   spareWhatIsHandedOver(repository, parameters);
   // The same command may be at work on other machines, each with a disk of its own at that path.
@@ -381,10 +401,8 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   try {
     parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare, works_in}));
   } catch (const AllHandedOver&) {
-    warn("this restore has handed everything over meanwhile. The same command again brings what has gone since");
     releaseForRun(repository, parameters.holder);
-    endSeries(repository, parameters);
-    return conclude(session, *target, parameters, {.counters = handed_over});
+    return concludeLate(session, *target, parameters, asked, handed_over);
   }
   parameters.may_keep = may_keep;
   scratch.limit(options.limits);

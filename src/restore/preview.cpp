@@ -238,4 +238,19 @@ void previewRestore(Repository& repository, SnapshotReader& snapshot, const Rest
   }
 }
 
+std::optional<PlannedAction> firstDifference(Repository& repository, const RestoreParameters& parameters,
+                                             Target& target) {
+  SegmentCache cache(repository.store(), repository.sealer());
+  SnapshotReader snapshot(cache, repository.load(parameters.snapshot));
+  try {
+    previewRestore(repository, snapshot, parameters, &target, {}, [&](const PlannedAction& action) {
+      const bool is_meant = action.kind == PlannedAction::kKeep && parameters.may_keep;
+      if (action.kind != PlannedAction::kNothing && !is_meant) throw PlannedAction(action);
+    });
+  } catch (const PlannedAction& action) {
+    return action;
+  }
+  return std::nullopt;
+}
+
 }  // namespace sheaf

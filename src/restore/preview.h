@@ -27,5 +27,8 @@ struct PlannedAction {
 // `target` is null if it does not exist yet. With no `paths`, everything is selected.
 void previewRestore(Repository& repository, SnapshotReader& snapshot, const RestoreParameters& parameters,
                     Target* target, std::vector<Bytes> paths, const std::function<void(const PlannedAction&)>& visit);
+// The first thing that a whole restore would change or remark on, if any.
+std::optional<PlannedAction> firstDifference(Repository& repository, const RestoreParameters& parameters,
+                                             Target& target);
 
 }  // namespace sheaf

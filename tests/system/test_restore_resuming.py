@@ -73,13 +73,29 @@ def test_a_restore_in_order_starts_anew_if_its_finished_paths_are_gone(repo, sou
     assert_same(source, out)
 
 
-@pytest.mark.parametrize("doomed, named", [("a", "a"), ("a/deep", "a"), ("c", ".")])
-def test_a_receipt_does_not_vouch_for_a_path_that_is_gone(repo, source, out, tmp_path, doomed, named):
-    """`join` has ended the restore, so the same command first tells of that one, and then begins another."""
+def end_by_join(repo, out, tmp_path):
     give_room(out, 2)
     repo(*in_order(tmp_path, out), code=4)
     give_room(out, 64)
-    repo("join", "--scratch", tmp_path / "scratch", "--jobs", 1, "--walkers", 2)
+    repo("join", "--scratch", tmp_path / "scratch", *JOBS)
+
+
+@pytest.mark.parametrize("since", ["nothing", "damage", "backup"])
+def test_a_restore_that_join_has_ended_is_complete_only_while_the_target_is(repo, source, out, tmp_path, since):
+    end_by_join(repo, out, tmp_path)
+    if since == "damage":
+        write(out / "b/deep/0", b"ruined")
+    if since == "backup":
+        write(source / "new", b"x")
+        repo.backup(source, "--name", "source")
+    result = repo(*in_order(tmp_path, out), code=0 if since == "nothing" else 3)
+    assert [line["path"] for line in result.lines("remark")] == {"damage": ["b/deep/0"], "backup": ["."]}.get(since, [])
+
+
+@pytest.mark.parametrize("doomed, named", [("a", "a"), ("a/deep", "a"), ("c", ".")])
+def test_a_receipt_does_not_vouch_for_a_path_that_is_gone(repo, source, out, tmp_path, doomed, named):
+    """`join` has ended the restore, so the same command first tells of that one, and then begins another."""
+    end_by_join(repo, out, tmp_path)
     shutil.rmtree(out / doomed)
     result = repo(*in_order(tmp_path, out), code=3)
     assert [(line["kind"], line["path"]) for line in result.lines("remark")] == [("failed", named)]
