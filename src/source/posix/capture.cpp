@@ -51,8 +51,17 @@ bool showsNothing(Found& found) {
   return found.unreadable != 0 || isEmpty(found.node);
 }
 
+// A server that has lost its disk, or an overlay its lower one, shows an empty top under the same id.
+bool mayBeBare(Found& found, ObjectId known) {
+  const bool is_top = S_ISDIR(found.status.stx_mode) && (found.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  if (!is_top || !isForeign(known) || known != found.handle.id) return false;
+  const Parts& parts = *found.parts;
+  if (parts.identity->trust() != Trust::Ids::kByPath && parts.traits().handles != Traits::kOverlay) return false;
+  return showsNothing(found) && found.unreadable == 0;
+}
+
 void noticeOtherMount(const Tree& tree, Found& found, const CaptureRequest& request, Capture& capture) {
-  capture.lost_mount = hasOtherMount(tree, found, request.known_id);
+  capture.lost_mount = hasOtherMount(tree, found, request.known_id) || mayBeBare(found, request.known_id);
   if (!capture.lost_mount) return;
   const MountMarks* then = request.known_mounts;
   if ((then != nullptr && tree.crossings().hasChangedAt(found.trail.path, *then)) || showsNothing(found))
@@ -96,6 +105,7 @@ void takeDirectory(const Tree& tree, Found& found, Moment moment, const CaptureR
     readAttributes(tree, found, capture);
   }
   capture.version = version.number;
+  capture.watched = version.watched;
   const Traits& traits = found.parts->traits();
   // Lustre makes up a device number, and Storage Scale a device's name.
   const bool on_disk = traits.known && !traits.image && found.status.stx_dev_major != 0 &&
@@ -164,6 +174,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   copyStatus(found.status, attributes);
   capture.version = version.number ^ mark;
   capture.settled = version.settled;
+  capture.watched = version.watched;
   if (attributes.type != FileType::kRegular || known == version.number) return {};
   if (!online) refuse(Outcome::kOffline);
   requireReadable(found);
