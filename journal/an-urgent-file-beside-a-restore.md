@@ -13,6 +13,6 @@ instead would not tell whose a directory is: a task that runs twice meets its ow
 The first fix did so whether or not the other restore was still open, and a tester found the way left closed for good after `abort`. Now the other must have an open run in
 the same scratch, or a hold that names the target.
 
-**What it costs.** The file's users cannot reach it before the whole restore has finished those directories. Restore it elsewhere for them.
+**What it costs.** The file's users cannot reach it before the whole restore has finished those directories, so they are `inexact`. Restore it elsewhere for them.
 
 **Tests.** `test_one_urgent_file_leaves_the_directories_of_an_open_restore_unfinished`, `test_the_way_that_a_given_up_restore_has_made_is_finished`.

@@ -7,10 +7,9 @@
 #include "cli/exclude_advice.h"
 #include "cli/id_map.h"
 #include "cli/path_list.h"
-#include "cli/restore_output.h"
+#include "cli/restore_ending.h"
 #include "cli/restore_scratch.h"
 #include "cli/runner_options.h"
-#include "cli/verdicts.h"
 #include "repository/holds.h"
 #include "repository/listing.h"
 #include "runner/scratch_run.h"
@@ -306,43 +305,6 @@ Counters takeUp(Session& session, const RestoreOptions& options, Target& target,
   return handed_over;
 }
 
-Exit conclude(Session& session, Target& target, const RestoreParameters& parameters, RestoreSummary summary) {
-  if (summary.exit == Exit::kComplete && counter(summary.counters, kOverQuota) > 0) {
-    warn("a quota of the target has refused some names; once it is raised, the same command restores them");
-    summary.exit = Exit::kIncomplete;
-  }
-  if (summary.exit == Exit::kComplete) {
-    const std::vector<RestoreRemark> gone = pathsGoneSince(session.repository(), target, parameters);
-    printRemarks(session, parameters, gone);
-    summary.counters[std::string(remarkName(RestoreRemark::kFailed))] += gone.size();
-  }
-  if (!parameters.wishes.order.empty() && !session.quiet) {
-    for (const Receipt& receipt : receiptsOf(session.repository(), parameters)) printReceipt(session, receipt);
-  }
-  if (summary.exit == Exit::kComplete && !isComplete(parameters, summary.counters)) summary.exit = Exit::kPartial;
-  printSummary(session, parameters, summary);
-  return summary.exit;
-}
-
-// For a restore in order that has ended without its command. That may be long ago, and this a call for a new one. It
-// changes nothing, since it cannot tell, but it is complete only if the target is.
-Exit concludeLate(Session& session, Target& target, const RestoreParameters& parameters, const std::string& asked,
-                  Counters counters) {
-  Repository& repository = session.repository();
-  warn("this restore has ended meanwhile, so the target is only compared. The same command again is a new restore");
-  std::vector<RestoreRemark> remarks;
-  if (asked != parameters.snapshot.id) {
-    remarks.push_back({RestoreRemark::kFailed, {{}, "."}, fmt::format("snapshot {} has come since", asked)});
-  } else if (isComplete(parameters, counters) && pathsGoneSince(repository, target, parameters).empty()) {
-    if (const std::optional<PlannedAction> action = firstDifference(repository, parameters, target))
-      remarks.push_back({RestoreRemark::kFailed, {{}, action->path}, "it has changed since, and others may have"});
-  }
-  printRemarks(session, parameters, remarks);
-  counters[std::string(remarkName(RestoreRemark::kFailed))] += remarks.size();
-  endSeries(repository, parameters);
-  return conclude(session, target, parameters, {.counters = counters});
-}
-
 // Also a small restore, and one whose target has failed as a whole, can be resumed.
 RunReport drive(ScratchRun& scratch, Target& target) {
   RunReport report;
@@ -385,8 +347,6 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
     run.start.counters = handed_over;
     parameters.beside_another =
         parameters.selective && isAnotherOpenAt(repository, parameters.target.location, request.earlier);
-    if (parameters.beside_another)
-      warn("another restore is open there. The directories that it has yet to finish stay closed to their users");
     prepareTarget(repository, *target, parameters);
     warnIfTooSmall(*target, parameters);
     run.parameters = encode(parameters);
@@ -434,8 +394,8 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
     warn(fmt::format("the snapshot is {}: `sheaf skipped {}` lists what it lacks",
                      verdictName(parameters.snapshot.verdict), parameters.snapshot.id));
   }
-  return conclude(session, *target, parameters,
-                  {report.exit, report.run.counters, counter(report.counters, "files_written"), report.seconds});
+  return concludeRestore(session, *target, parameters,
+                         {report.exit, report.run.counters, counter(report.counters, "files_written"), report.seconds});
 }
 
 Exit restore(Session& session, const RestoreOptions& options) {
@@ -491,12 +451,5 @@ const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](
 });
 
 }  // namespace
-
-Exit tellOfRestore(Session& session, SegmentCache& scratch, const RunReport& report) {
-  const auto parameters = decode<RestoreParameters>(report.run.parameters);
-  printRemarks(session, parameters, scratch, report.run.result);
-  return conclude(session, *openTarget(parameters.target), parameters,
-                  {report.exit, report.run.counters, counter(report.counters, "files_written"), report.seconds});
-}
 
 }  // namespace sheaf

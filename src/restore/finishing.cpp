@@ -59,6 +59,9 @@ void finish(Context& context, const MadeDirectory& made, Step& step) {
     const auto acl = std::ranges::find_if(closed, is_acl);
     if (acl != closed.end()) std::ranges::replace_if(found.xattrs, is_acl, *acl);
   }
+  if (!task.whole && context.parameters.beside_another && hasUnfinishedMode(directory->status()) &&
+      isMarked(directory->attributes()))
+    remark(step, {RestoreRemark::kInexact, task.place, "mode: another restore is open, and has yet to finish it"});
   if (!task.whole) return;
   // A restore was cut off just before it took its mark away.
   const auto is_mark = [](const Xattr& xattr) { return xattr.name == kUnfinishedMark; };

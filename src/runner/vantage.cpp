@@ -26,6 +26,7 @@ using posix::Mount;
 constexpr uint32_t kReadsAll = CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH);
 constexpr uint32_t kFileCapabilities = kReadsAll | CAP_TO_MASK(CAP_CHOWN) | CAP_TO_MASK(CAP_FOWNER) |
                                        CAP_TO_MASK(CAP_FSETID) | CAP_TO_MASK(CAP_MKNOD) | CAP_TO_MASK(CAP_SETFCAP);
+constexpr uint32_t kNobody = 65534;
 constexpr size_t kAskedAtOnce = 16;
 constexpr Duration kPatienceWithMount = 3s;
 
@@ -76,16 +77,20 @@ Vantage::Access accessTo(const std::string& path, bool local) {
   return access;
 }
 
-std::optional<std::string> compareAccess(const Vantage::Filesystem& begun, const Vantage::Filesystem& own,
-                                         bool at_home) {
+std::optional<std::string> compareAccess(const Vantage::Filesystem& begun, const Vantage::Filesystem& own) {
   if (!begun.access || !own.access || begun.access->dead) return std::nullopt;
   bool denied = begun.access->may_write == true && own.access->may_write == false;
   for (const auto& [place, here] : own.witnesses) {
     const Witness& there = begun.witnesses.at(place);
-    // On sshfs a chown moves no ctime, and the run's own machine must not be turned away for one.
-    if (at_home || here.ctime != there.ctime) continue;
-    denied |= there.readable && !here.readable;
-    if (here.user == there.user && here.group == there.group) continue;
+    if (here.ctime != there.ctime) continue;
+    if (here.user == there.user && here.group == there.group) {
+      denied |= here.mode == there.mode && there.readable && !here.readable;
+      continue;
+    }
+    // A FUSE client may show the mtime as the ctime, which a chown does not move.
+    const bool is_unmapped =
+        (here.user == kNobody && there.user != kNobody) || (here.group == kNobody && there.group != kNobody);
+    if (begun.name.starts_with("fuse") && !is_unmapped) continue;
     return fmt::format("this mount shows the owner {}:{} where the run began on one that shows {}:{}", here.user,
                        here.group, there.user, there.group);
   }
@@ -221,13 +226,11 @@ std::optional<std::string> compareRights(const Vantage& opener, const Vantage& h
   for (const uint32_t group : begun.groups) {
     if (!own.groups.contains(group)) return fmt::format("the run began in group {}, and this process is not", group);
   }
-  const bool at_home = isAtHome(opener.machine, here.machine, how.resumes);
-  if (auto difference = compareAccess(opener.root, here.root, at_home)) return difference;
+  if (auto difference = compareAccess(opener.root, here.root)) return difference;
   for (const auto& [place, mount] : opener.mounts) {
     const auto same = here.mounts.find(place);
     if (same == here.mounts.end()) continue;
-    if (const auto difference = compareAccess(mount, same->second, at_home))
-      return fmt::format("{}: {}", place, *difference);
+    if (const auto difference = compareAccess(mount, same->second)) return fmt::format("{}: {}", place, *difference);
   }
   if (how.writes && own.largest_file < begun.largest_file) return "the run began with a higher `ulimit -f`";
   return std::nullopt;

@@ -16,16 +16,11 @@ constexpr size_t kMostLooks = 128;
 constexpr size_t kMostLooksInDirectory = 16;
 constexpr Duration kLongestSearch = 1s;
 
-struct Sighting {
-  Witness witness;
-  mode_t mode = 0;
-};
-
-std::optional<Sighting> lookAt(const std::string& path) {
+std::optional<Witness> lookAt(const std::string& path) {
   struct stat status{};
   if (::fstatat(AT_FDCWD, path.c_str(), &status, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT) != 0) return std::nullopt;
   const Time ctime{status.st_ctim.tv_sec, static_cast<uint32_t>(status.st_ctim.tv_nsec)};
-  return Sighting{{ctime, status.st_uid, status.st_gid}, status.st_mode};
+  return Witness{ctime, status.st_uid, status.st_gid, status.st_mode};
 }
 
 bool mayRead(const std::string& path) { return ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0; }
@@ -61,9 +56,9 @@ Witnesses pickWitnesses(const std::string& top) {
     const Bytes place = std::move(left.front());
     left.pop_front();
     const std::string path = place.empty() ? root : root / place;
-    std::optional<Sighting> seen = place.empty() || !mount_points.contains(path) ? lookAt(path) : std::nullopt;
+    std::optional<Witness> seen = place.empty() || !mount_points.contains(path) ? lookAt(path) : std::nullopt;
     if (!seen || S_ISLNK(seen->mode)) continue;
-    Witness& witness = seen->witness;
+    Witness& witness = *seen;
     if (kinds.emplace(witness.user, witness.group, (seen->mode & S_IROTH) != 0).second) {
       witness.readable = mayRead(path);
       picked[place] = witness;
@@ -80,10 +75,10 @@ Witnesses lookAgain(const std::string& top, const Witnesses& picked) {
     const std::string path = top + '/' + place;
     // In this order a change in between shows in the time.
     const bool denied = !mayRead(path) && errno == EACCES;
-    std::optional<Sighting> seen = lookAt(path);
+    std::optional<Witness> seen = lookAt(path);
     if (!seen) continue;
-    seen->witness.readable = !denied;
-    found[place] = seen->witness;
+    seen->readable = !denied;
+    found[place] = *seen;
   }
   return found;
 }

@@ -14,6 +14,7 @@ struct Witness {
   Time ctime;
   uint32_t user = 0;
   uint32_t group = 0;
+  uint32_t mode = 0;
   bool readable = false;
 };
 using Witnesses = std::map<Bytes, Witness>;  // by their paths from the top

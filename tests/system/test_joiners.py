@@ -260,9 +260,17 @@ def test_a_machine_whose_crossed_mount_has_died_spoils_no_file(repo, owned, tmp_
 
 
 @needs_root
-def test_a_chown_that_moves_no_ctime_does_not_turn_the_runs_own_machine_away(repo, owned):
+def test_a_resume_tells_a_chown_that_moves_no_ctime_from_a_mount_that_maps_no_owner(repo, owned):
     mount = owned(Quirky, "old-pages")
     fill(mount.shown / "a", 3)
     stop_early(repo, "backup", mount.path)
     run("chown", "-R", "1043:1043", mount.shown)
-    assert repo.backup(mount.path, *ONE)["files"] == 3
+    mount.stop()
+    mount.quirks = ("old-pages", "nobody")
+    mount.mount()
+    assert "the owner 65534" in repo("backup", mount.path, *ONE, code=1).stderr
+    mount.stop()
+    mount.quirks = ("old-pages",)
+    mount.mount()
+    resumed = repo("backup", mount.path, *ONE)
+    assert "resuming" in resumed.stderr and repo.json("snapshots")[-1]["files"] == 3

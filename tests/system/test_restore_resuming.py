@@ -168,7 +168,8 @@ def test_one_urgent_file_leaves_the_directories_of_an_open_restore_unfinished(re
     repo("restore", "latest", out, *JOBS, code=4)
     give_room(out, 64)
     urgent = next(path for path in (source / "c").rglob("*") if path.is_file()).relative_to(source)
-    repo("restore", "latest", out, "--path", urgent)
+    remarks = repo("restore", "latest", out, "--path", urgent, "--json", code=3).lines("remark")
+    assert sorted(line["path"] for line in remarks if line["kind"] == "inexact") == ["", "c", "c/deep"]
     assert (out / urgent).read_bytes() == (source / urgent).read_bytes()
     repo("restore", "latest", out, *JOBS)
     assert_same(source, out)
