@@ -33,7 +33,8 @@ std::optional<Place> LastPlaces::placeFor(ObjectId id, FileType type) {
     // Where deletions are not proved, most such files are those that editors have saved over.
     const bool proves_deletions = walk_.state.mode == BackupMode::kLog ||
                                   (!keepsPlace(walk_.state) && canRescanById(walk_.source.info(), walk_.filter));
-    if (holder->excluded || (type != FileType::kDirectory && !proves_deletions)) return std::nullopt;
+    const bool moved_over = keepsPlace(walk_.state) && walk_.base().record(holder->id);
+    if (holder->excluded || (type != FileType::kDirectory && !proves_deletions && !moved_over)) return std::nullopt;
   }
   return placeWithIdSuffix(walk_.catalog, place, id);
 }

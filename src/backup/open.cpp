@@ -17,6 +17,7 @@ namespace {
 
 // After so many, the log is not worth trusting.
 constexpr uint32_t kMostRestartsWithLog = 3;
+constexpr const char* kMissedName = "the rolling rescan found a name that had changed with no record of it";
 
 std::optional<std::string> reasonToWalk(const BackupParameters& parameters, const BackupResume& resume) {
   if (parameters.rescan) return "--rescan was given";
@@ -116,6 +117,8 @@ void openBackupRun(Planner& run) {
   const std::optional<std::string> no_log =
       uses_log && !state.closing.goes_on ? openLogs(context, state) : std::nullopt;
   if (state.logged && !no_log && !parameters.changes && goesOnFromLog(run, resume, may_go_on)) reason.reset();
+  if (state.logged && no_log) countGap(run, resume, may_go_on);
+  if (lookOf(base).missed_name) reason = kMissedName;
   if (!reason) reason = no_log;
   const BackupMode following = parameters.changes ? BackupMode::kList : BackupMode::kLog;
   state.mode = full ? BackupMode::kFull : reason ? BackupMode::kRescan : following;
@@ -152,9 +155,7 @@ void startOver(Planner& run, const std::string& reason) {
   startFromBase(run);
 }
 
-void startOverAfterMiss(Planner& run) {
-  startOver(run, "the rolling rescan found a name that had changed with no record of it");
-}
+void startOverAfterMiss(Planner& run) { startOver(run, kMissedName); }
 
 void startOverAfterGap(Planner& run) {
   const CatchUpState& catch_up = run.state.catch_up;

@@ -168,7 +168,8 @@ const Row kStages[] = {
   {.id = "catch-up/files",      .shown = "settling", .due = has<kUnsettledFiles>,
                                 .reads = {kCatalog, kClaims, kLateMarks}, .drains = {kUnsettledFiles},
                                 .plan = planSettlingFiles, .repeats = true},
-  {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying,
+  {.id = "catch-up/end",        .shown = "seal", .plan = endCatchUp, .chores = kReadingAndTidying},
+  {.id = "catch-up/keep",       .shown = "seal", .due = lostMovesOfWalk, .reads = {kCatalog}, .plan = planKeeping,
                                 .jumps = {{nullptr, "reread"}}},
 
   // With a list of changes: the walk starts from each of its paths (docs/change-lists.md).

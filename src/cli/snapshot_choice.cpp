@@ -76,7 +76,7 @@ SnapshotInfo lastBefore(Session& session, const std::string& date, const std::st
   for (const SnapshotInfo& info :
        snapshotsOf(session, newest.source, {}, [](const Error& error) { warn(error.what()); })) {
     // One that was imported with --time may be older than those before it.
-    if (info.time() < limit && (!found || info.time() >= found->time())) found = info;
+    if (info.newestTime() < limit && (!found || info.newestTime() >= found->newestTime())) found = info;
   }
   if (!found) fail(Fault::kNotFound, "{} has no snapshot from {} or before", newest.source, date);
   return *found;

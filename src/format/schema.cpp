@@ -142,6 +142,7 @@ struct Schema<SnapshotInfo> {
     visit(optional(23), &SnapshotInfo::supersedes);
     visit(optional(24), &SnapshotInfo::unproved);
     visit(optional(25), &SnapshotInfo::out_of_reach);
+    visit(optional(26), &SnapshotInfo::newest_time);
   }
 };
 

@@ -56,9 +56,13 @@ struct SnapshotInfo {
   // The notes that make it partial without being among `errors`.
   uint64_t unproved = 0;
   uint64_t out_of_reach = 0;
+  // If it goes on with an earlier night's rescan, time() is that night's, and this is its own.
+  std::optional<Time> newest_time;
 
   // The time of its contents, which ages and policies go by.
   Time time() const { return contents_time.value_or(started); }
+  // The same for what it has read last.
+  Time newestTime() const { return newest_time.value_or(time()); }
   // Its run ended, and nothing failed. A site that is busy or has files on tape may never do better.
   bool isErrorFree() const {
     return verdict == Verdict::kComplete ||

@@ -48,6 +48,7 @@ struct Tree {
 
 struct Weather {
   uint64_t calls_for_a_level = 5;  // of the deepest path, so that a night can follow it
+  bool gaps = false;               // in the log: during some nights, and in half of the seasons every day for good
 };
 
 class Season {
@@ -67,14 +68,16 @@ class Season {
       stormyDay();
       night(churn_percent);
     }
-    site_.parameters.full = site_.parameters.rescan = false;
+    site_.parameters.full = site_.parameters.rescan = stormy_ = false;
     filesystem_.options.all_recent = false;
     sleepFor(1h);
     const Time still = wallClock();
+    const bool daily_gaps = weather_.gaps && random_() % 2 == 0;
     // A look that is under way, another, what is owed, and a --full; each costs some calls for every name.
     const uint64_t bound = 10 + 40 * Tree(filesystem_).names.size() / calls_;
     for (uint64_t number = 0; !testing::Test::HasFailure(); ++number) {
       SCOPED_TRACE(testing::Message() << "still night " << number);
+      if (daily_gaps) loseLog();
       ASSERT_LT(number, bound) << "it is not complete in time";
       const SnapshotInfo info = night(0);
       if (info.verdict == Verdict::kComplete && info.time() >= still) break;
@@ -85,10 +88,7 @@ class Season {
   void stormyDay() {
     // No log shows a file that is opened before its reader is registered.
     change(filesystem_, random_() % 8 == 0 || !last_ ? kGrowingMix : kEvenMix, random_() % 3 == 0 ? 0 : random_() % 40);
-    if (filesystem_.options.logged && random_() % 4 == 0) {
-      filesystem_.dropReaders(0);
-      if (filesystem_.options.persistent) left_.clear();  // the look begins anew
-    }
+    if (filesystem_.options.logged && random_() % 4 == 0) loseLog();
     site_.parameters.full = random_() % 12 == 0;
     site_.parameters.rescan = random_() % 12 == 0;
     if (random_() % 6 == 0) sleepFor(72h);
@@ -98,6 +98,11 @@ class Season {
       reportDamage(site_.repository, site_.parameters.name, [&] { return std::exchange(damaged, std::nullopt); });
     }
     if (random_() % 6 == 0) prune();
+  }
+
+  void loseLog() {
+    filesystem_.dropReaders(0);
+    if (filesystem_.options.persistent) left_.clear();  // the look may begin anew
   }
 
   void prune() {
@@ -115,8 +120,10 @@ class Season {
     const Oracle oracle(filesystem_);
     const uint64_t calls = calls_ + weather_.calls_for_a_level * evening.depth;
     Night night(site_, {.begin = calls, .hurry = calls + 20});
+    uint64_t until_gap = stormy_ && weather_.gaps ? 1 + random_() % (2 * calls) : 0;
     const SnapshotInfo info = night.run([&] {
       sleepFor(1s);
+      if (until_gap > 0 && --until_gap == 0) loseLog();
       if (random_() % 100 < churn_percent) filesystem_.change({3, 2, 4, 1, 3, 2, 1});
     });
     const Snapshot snapshot = site_.repository.load(info);
@@ -198,6 +205,7 @@ class Season {
   std::optional<SnapshotRows> last_;
   std::set<Bytes> left_;
   int idle_ = 0;
+  bool stormy_ = true;
 };
 
 void runSeason(uint64_t seed, const Weather& weather) {
@@ -208,6 +216,14 @@ void runSeason(uint64_t seed, const Weather& weather) {
 TEST(EqualNights, LoseNothingGainAndEndComplete) {
   for (const uint64_t seed : seeds(120)) {
     runSeason(seed, {});
+    if (HasFailure()) break;
+  }
+}
+
+TEST(EqualNights, AmongGapsInTheLog) {
+  // The first half of the kinds have a log.
+  for (const uint64_t seed : seeds(45)) {
+    runSeason(seed / 3 * 6 + seed % 3, {.gaps = true});
     if (HasFailure()) break;
   }
 }

@@ -2,6 +2,7 @@
 
 #include "backup/closing/look.h"
 #include "backup/night.h"
+#include "backup/relist/kept.h"
 #include "repository/damage.h"
 
 namespace sheaf {
@@ -64,6 +65,45 @@ TEST(LongLook, KeepsADirectoryThatMovesBehindIt) {
   });
 }
 
+TEST(LongLook, KeepsAFileThatMovesBehindIt) {
+  for (const Trust::Ids ids : {Trust::Ids::kStable, Trust::Ids::kOpenable}) {
+    for (const bool directory_goes : {false, true}) {
+      onSite(1, kNoLog, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        mount(site, ids);
+        const auto [behind, ahead] = beginLongLook(site, filesystem);
+        const ObjectId project = filesystem.at(ahead);
+        const ObjectId file = filesystem.at({project, "0"});
+        sleepFor(1h);
+        ASSERT_TRUE(filesystem.rename({project, "0"}, {behind, "moved"}));
+        filesystem.remove({project, "1"});
+        if (directory_goes) filesystem.remove(ahead);
+        const SnapshotInfo info = nextNight(site, kAmple);
+        EXPECT_EQ(info.verdict, Verdict::kPartial);
+        EXPECT_TRUE(SnapshotRows(site.repository, info).contents.contains(file));
+        EXPECT_EQ(info.files, ids == Trust::Ids::kOpenable ? 119 : 120) << "only an id tells that the other is deleted";
+        EXPECT_EQ(counter(backUp(site).counters, "files_read"), 0);
+      });
+    }
+  }
+}
+
+TEST(LongLook, ThatIsNeverProvedStillDropsWhatIsGone) {
+  onSite(1, kNoLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Trust::Ids::kStable);
+    const auto [behind, ahead] = beginLongLook(site, filesystem);
+    for (const char* name : {"0", "1"}) filesystem.remove({filesystem.at(ahead), name});
+    filesystem.remove(ahead);
+    filesystem.remove({ahead.parent, "0"});
+    SnapshotInfo info;
+    for (uint32_t looks = 0; looks <= kMostKeptNights; looks += info.pending == 0) {
+      for (const auto& [name, id] : filesystem.find(kRoot)->children) filesystem.chgrp(id);
+      info = nextNight(site, 400);
+      ASSERT_NE(info.verdict, Verdict::kComplete);
+    }
+    EXPECT_EQ(info.files, 117);
+  });
+}
+
 TEST(LongLook, ReadsDamagedFilesBehindIt) {
   onSite(1, kNoLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
     std::optional damaged = filesystem.at({beginLongLook(site, filesystem).first, "0"});
@@ -74,18 +114,19 @@ TEST(LongLook, ReadsDamagedFilesBehindIt) {
   });
 }
 
-TEST(LongLook, FindsTheFileThatHasReplacedALinkOfAPendingOne) {
+TEST(LongLook, FindsTheFileThatHasTakenTheNameOfAPendingOne) {
   // Whichever of the two directories is walked first.
   for (const char* replaced : {"d", "e"}) {
     forEachCut([&](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
       const ObjectId directory = makeFiles(filesystem, {kRoot, replaced}, 1);
-      const ObjectId pending = filesystem.make({directory, "name"}, FileType::kRegular, true);
-      filesystem.link(pending, {makeFiles(filesystem, {kRoot, *replaced == 'd' ? "e" : "d"}, 0), "link"});
+      filesystem.make({directory, "name"}, FileType::kRegular, true);
+      const ObjectId other = makeFiles(filesystem, {kRoot, *replaced == 'd' ? "e" : "d"}, 0);
       Night first(site, {.begin = kAmple});
       first.run([&] {
         if (first.row == "walk/later") first.closeNow();
       });
       const ObjectId file = filesystem.at({directory, "0"});
+      filesystem.rename({directory, "name"}, {other, "moved"});
       filesystem.rename({directory, "0"}, {directory, "name"});
       site.parameters.excludes = {"what begins a new look"};
       return expectCompleteLook(site, calls, {replaced, "name"}, file);

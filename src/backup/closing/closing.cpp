@@ -8,6 +8,7 @@
 #include "backup/relist/tasks.h"
 #include "backup/reread.h"
 #include "backup/rolling/rolling.h"
+#include "backup/tidy.h"
 
 namespace sheaf {
 namespace {
@@ -101,8 +102,16 @@ bool isClosing(const Planner& run) { return windDownOf(run.stage.counters) != Wi
 
 bool gapStartsOver(Planner& run) {
   if (run.state.closing.blind || !foundGap(run)) return false;
-  run.state.closing.blind = run.context.source.gone() || isClosing(run);
+  // Later, starting over would give up what the run has saved, and the night might end before it is back there.
+  const bool loses_nothing = run.cursor.row == "catch-up/read" && run.state.catch_up.retakes == 0;
+  run.state.closing.blind =
+      run.context.source.gone() || isClosing(run) || (run.state.closing.has_deadline && !loses_nothing);
   return !run.state.closing.blind;
+}
+
+bool lostMovesOfWalk(Planner& run) {
+  return run.state.closing.blind && run.state.base && run.state.mode != BackupMode::kLog &&
+         counter(run.stage.counters, kDroppedObjectsCounter) > 0;
 }
 
 bool cutRescanShort(const Planner& run) {

@@ -39,8 +39,11 @@ class Closer {
 
 // For the table of stages.
 
-// A gap makes a run start over, unless it is closing. It then goes on without the log, and the next run rescans.
+// A gap makes a run start over, unless it is closing, or has a deadline and has begun to catch up. It then goes on
+// without the log, and the next run rescans.
 bool gapStartsOver(Planner& run);
+// What a rescan has dropped may have moved behind it, which only the log would have told.
+bool lostMovesOfWalk(Planner& run);
 bool cutRescanShort(const Planner& run);
 // Whether it began to close before it had come to the end of what is owed.
 bool leftWork(const Planner& run);

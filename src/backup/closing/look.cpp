@@ -20,7 +20,11 @@ constexpr std::string_view kChangedCounter = "look_changed";
 constexpr int64_t kShareOfStillTree = 8;
 // A server's clock may be this far behind.
 constexpr int64_t kSlackSeconds = 10;
+// After so many gaps in one rescan, a lasting log is no help to it.
+constexpr uint32_t kMostGaps = 2;
 constexpr size_t kMostPlacesTried = 16;
+// The lead checks them by itself.
+constexpr size_t kMostNamesGivenBack = 1 << 18;
 constexpr size_t kRowsPerCopy = 16384;
 // More in one directory are a drop, which waits with what is owed.
 constexpr size_t kNewNamesAtOnce = 64;
@@ -236,9 +240,23 @@ void findSlipped(Walk& walk, const KeyRange& range, Step& step) {
   }
 }
 
-// The passes and the catch-up put in what has happened since the look began.
+// The passes and the catch-up put in what has happened since the look began. The catch-up also takes away each name
+// whose lookup was cut, and gives it back.
 bool hasFollowedChanges(const Planner& run) {
-  return !newerThan(tableOf(run.stage.tables, kNamesTable), run.state.closing.walk_stamp).empty();
+  const Table written = newerThan(tableOf(run.stage.tables, kNamesTable), run.state.closing.walk_stamp);
+  if (written.empty() || !run.state.logged) return !written.empty();
+  TableReader names(run.cache, written);
+  TableReader before(run.cache, tableOf(run.context.base(run.state).tables, kNamesTable));
+  TableReader notes(run.cache, tonightsNotes(run.stage.tables, run.state));
+  size_t count = 0;
+  for (Cursor rows = names.scan({}, Deletions::kShow); rows.row(); rows.next()) {
+    const Row& row = *rows.row();
+    if (++count > kMostNamesGivenBack) return true;
+    if (row.stamp <= run.state.closing.walk_stamp) continue;
+    const Note cut{.reason = Note::kLookupFailed, .place = parseNameKey(row.key)};
+    if (row.deleted || before.get(row.key) != row.value || !notes.get(noteKey(cut))) return true;
+  }
+  return false;
 }
 
 bool isRestless(const Planner& run) {
@@ -255,7 +273,20 @@ void openLook(Planner& run, bool may_go_on) {
   ClosingState& closing = run.state.closing;
   const Look last = lookOf(run.context.base(run.state));
   closing.goes_on = may_go_on && last.open;
-  if (closing.goes_on) closing.look = last;
+  if (!closing.goes_on) return;
+  closing.look = last;
+  // Nothing will read its records, and they must not fill the servers meanwhile.
+  ChangeLog* log = run.context.source.changeLog();
+  const std::string& reader = run.context.parameters.reader;
+  for (size_t each = log != nullptr && log->persistent() ? log->logs().size() : 0; each-- > 0;) {
+    if (const std::optional<LogPosition> end = log->end(reader, each)) log->clear(reader, each, end->index);
+  }
+}
+
+void countGap(Planner& run, const BackupResume& resume, bool may_go_on) {
+  const uint32_t before = lookOf(run.context.base(run.state)).gaps;
+  // The look after one that has done without the log tries it again.
+  if (may_go_on && resume.rescan_cut_short && before < kMostGaps) run.state.closing.look.gaps = before + 1;
 }
 
 bool goesOnFromLog(Planner& run, const BackupResume& resume, bool may_go_on) {
@@ -264,6 +295,7 @@ bool goesOnFromLog(Planner& run, const BackupResume& resume, bool may_go_on) {
   TableReader unseen(run.cache, tableOf(run.context.base(run.state).tables, kUnseenTable));
   closing.marks_all = !lookOf(run.context.base(run.state)).marked;
   closing.look.marked = closing.marks_all || unseen.scan({}).row() != nullptr;
+  if (closing.look.marked) closing.look.gaps = lookOf(run.context.base(run.state)).gaps;
   return closing.look.marked || !run.context.parameters.rescan;
 }
 
@@ -272,7 +304,9 @@ void beginLook(Planner& run) {
   const BackupParameters& parameters = run.context.parameters;
   state.closing.goes_on = state.closing.marks_all = false;
   const Time began = state.closing.source.made.value_or(parameters.started);
-  state.closing.look = {.began = began, .date = parameters.date.value_or(began), .stamp = state.base_stamp};
+  const uint32_t gaps = state.closing.look.gaps + state.closing.look.marked;
+  state.closing.look = {
+      .began = began, .date = parameters.date.value_or(began), .stamp = state.base_stamp, .gaps = gaps};
   const std::optional<Time>& made = state.closing.source.made;
   state.closing.look.undated =
       made ? !parameters.view.path.empty() && *made == parameters.view.made : state.closing.source.trust.frozen();
@@ -281,7 +315,8 @@ void beginLook(Planner& run) {
 
 bool keepsPlace(const BackupState& state) {
   const bool walks = state.mode == BackupMode::kFull || state.mode == BackupMode::kRescan;
-  return walks && state.closing.has_deadline && state.walksOverRows() && !(state.logged && state.catch_up.persistent);
+  const bool log_keeps_it = state.logged && state.catch_up.persistent && state.closing.look.gaps < kMostGaps;
+  return walks && state.closing.has_deadline && state.walksOverRows() && !log_keeps_it;
 }
 
 bool goesOn(Planner& run) { return run.state.closing.goes_on; }
@@ -297,6 +332,7 @@ void endLooking(Planner& run) {
 
 bool isWorthAnotherLook(const BackupState& state, Duration left) {
   const Look& look = state.closing.look;
+  if (state.closing.blind) return true;
   if (!state.closing.goes_on || state.result.pending > 0) return false;
   // The passes can take as long as the walk.
   return state.result.verdict != Verdict::kComplete || look.found_changes ||
@@ -346,9 +382,14 @@ void addLookTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(ClosingTask::kTakeDirectory, walk, takeDirectory, +salvage);
 }
 
-void describeLook(Planner& run, SnapshotInfo& info, BackupResume& resume, Look& look) {
+void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& look) {
   const ClosingState& closing = run.state.closing;
-  if (closing.goes_on) info.contents_time = closing.look.date;
+  SnapshotInfo& info = snapshot.info;
+  snapshot.facts.trust.all_xattrs &= !closing.look.lacked_rights;
+  if (closing.goes_on) {
+    info.newest_time = info.time();
+    info.contents_time = closing.look.date;
+  }
   // What it has dropped may have moved behind it.
   if (closing.goes_on && isRestless(run) && counter(run.stage.counters, kDroppedObjectsCounter) > 0)
     info.supersedes = false;
@@ -357,6 +398,7 @@ void describeLook(Planner& run, SnapshotInfo& info, BackupResume& resume, Look& 
   resume.rescan_cut_short |= look.marked;
   if (!keepsPlace(run.state)) return;
   look.restless = isRestless(run);
+  look.lacked_rights |= !run.context.source.info().trust.all_xattrs;
   const bool looked_at_all = !run.has(kUnlookedTable);
   look.was_cut |= !looked_at_all;
   if (looked_at_all) look.worked_ms += millisecondsBetween(closing.look_ended, run.context.services.clock());
@@ -365,6 +407,15 @@ void describeLook(Planner& run, SnapshotInfo& info, BackupResume& resume, Look& 
   const bool nearly_done = closing.goes_on && look.was_cut && 2 * info.pending <= run.state.base->pending;
   look.open = isClosing(run) && (!looked_at_all || nearly_done || look.worked_ms < share * look.spent_ms);
   resume.rescan_cut_short |= closing.goes_on || !looked_at_all;
+}
+
+void carryKeptCounts(Planner& run, const Look& next) {
+  if (!keepsPlace(run.state) || !run.state.base) return;
+  Table earlier = tableOf(run.context.base(run.state).tables, kKeptTable);
+  // What earlier looks kept has now been found, dropped, or kept again.
+  if (!next.open && !leftNamesPending(run.stage.counters, run.state))
+    earlier = run.state.closing.goes_on ? newerThan(earlier, run.state.closing.look.stamp) : Table{};
+  addTables(run.stage.tables, {{kKeptTable, earlier}});
 }
 
 void selectEntries(Walk& walk, const Node& directory, std::vector<Entry>& entries, Step& step) {

@@ -23,13 +23,16 @@ void openLook(Planner& run, bool may_go_on);
 Look lookOf(const Snapshot& snapshot);
 // Once that has been followed by opening the logs, and they continue. True if the run follows them.
 bool goesOnFromLog(Planner& run, const BackupResume& resume, bool may_go_on);
+// If they do not. A rescan that gaps keep sending back to the root keeps its place as if there were no lasting log.
+void countGap(Planner& run, const BackupResume& resume, bool may_go_on);
 // For a run that starts at the root.
 void beginLook(Planner& run);
 // Whether the walk writes down what it has left.
 bool keepsPlace(const BackupState& state);
 
 // Whether a run that has ended a look of several nights should be followed at once by another, for the changes since it
-// began. Not if the tree seems to be still, and that run would be cut short.
+// began. Not if the tree seems to be still, and that run would be cut short. One that has lost its log is followed
+// by a rescan.
 bool isWorthAnotherLook(const BackupState& state, Duration left);
 
 // For the table of stages.
@@ -47,7 +50,9 @@ bool mayLeaveLookUnproved(Planner& run);
 void planMarkingLook(Planner& run);
 void addLookTasks(TaskKinds& kinds, Walk& walk);
 // Once the audit has passed.
-void describeLook(Planner& run, SnapshotInfo& info, BackupResume& resume, Look& look);
+void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& look);
+// The whole look counts as one night for what is kept unproved (backup/relist/kept.h).
+void carryKeptCounts(Planner& run, const Look& next);
 
 // For the walk.
 // Takes the entries out of a listing that are not this task's: see Node::Takes.

@@ -50,7 +50,8 @@ void describePending(Planner& run, Snapshot& snapshot, BackupResume& resume) {
   info.pending_bytes = ByteSum{swept(kPendingBytes), swept(kPendingBytesHigh)}.value();
   if (run.state.closing.blind) resume.logs.clear();
   Look look;
-  describeLook(run, info, resume, look);
+  describeLook(run, snapshot, resume, look);
+  carryKeptCounts(run, look);
   if (info.pending == 0) return;
   snapshot.facts.look = encode(look);
   info.verdict = Verdict::kIncomplete;

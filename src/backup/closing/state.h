@@ -17,9 +17,12 @@ struct Look {
   bool restless = false;  // some directory had changed between its beginning and its turn
   bool was_cut = false;   // a night has ended before all that was saved had been looked at
   bool found_changes = false;
-  bool undated = false;   // it began on a view that may be older than `began`
-  int64_t spent_ms = 0;   // on that
-  int64_t worked_ms = 0;  // on what is owed, since then
+  bool undated = false;        // it began on a view that may be older than `began`
+  int64_t spent_ms = 0;        // on that
+  int64_t worked_ms = 0;       // on what is owed, since then
+  bool lacked_rights = false;  // one of its nights was not shown all xattrs
+  uint32_t gaps = 0;           // in a lasting log, that have made it begin anew
+  bool missed_name = false;    // the night before it has ended for a change that the log lacked
 };
 
 struct ClosingState {

@@ -11,6 +11,9 @@ enum class KeepingTask : uint8_t { kFind = kFirstKeepingKind, kFindLost, kEntrie
 
 constexpr size_t kChunksPerTask = 16384;
 
+// Nothing has looked for what moved behind the walk.
+bool hadNoPasses(const Walk& walk) { return walk.state.closing.goes_on || walk.state.closing.blind; }
+
 uint32_t nightsKept(Walk& walk, ObjectId directory) {
   const std::optional<Bytes> row = walk.table(inputOf(kKeptTable)).get(idKey(directory));
   return row ? decode<uint32_t>(*row) : 0;
@@ -75,30 +78,54 @@ void runEntries(Walk& walk, const NamesTask& task, Step& step) {
 }
 
 // Where ids can be opened, one that lives in the tree has been found by now (strays.cpp), unless no pass has run.
-bool mayBeHiding(Walk& walk, ObjectId directory) {
+bool mayBeHiding(Walk& walk, ObjectId id, FileType type) {
   if (!walk.source.info().trust.opensById()) return true;
-  DirectoryVisit met;
-  const Outcome outcome = meet(walk, {{directory}}, met);
-  return (!outcome.ok() || walk.state.closing.goes_on) && outcome.code != Outcome::kDeleted;
+  Capture now;
+  const Outcome outcome = walk.source.capture({id}, type, {.status_only = true}, now);
+  return (!outcome.ok() || hadNoPasses(walk)) && outcome.code != Outcome::kDeleted;
+}
+
+// Where such a run keeps an object whose directory is known to be deleted. Else its last place.
+Place placeAboveDeleted(Walk& walk, ObjectId id, FileType type, const Place& last) {
+  const auto is_dropped = [&](const Place& place) { return !walk.catalog.record(place.parent); };
+  if (!hadNoPasses(walk) || !is_dropped(last) || !mayBeHiding(walk, id, type)) return last;
+  Place place = last;
+  for (; is_dropped(place); place.parent = walk.base().places(place.parent, 1).at(0).parent) {
+    if (mayBeHiding(walk, place.parent, FileType::kDirectory)) return last;
+  }
+  return placeWithIdSuffix(walk.catalog, place, id);
+}
+
+// Once only: the next look comes to wherever it has gone. Most files whose name a new one has were saved over.
+void keepMovedFile(Walk& walk, ObjectId id, const Place& place, const std::optional<NameRow>& holder, Step& step) {
+  const ObjectRecord record = *walk.base().record(id);
+  const bool saved_over = holder && !walk.source.info().trust.opensById() && !walk.base().record(holder->id);
+  if (saved_over || nightsKept(walk, id) > 0 || !mayBeHiding(walk, id, record.attributes.type)) return;
+  step.put(kKeptTable, idKey(id), encode(uint32_t{1}));
+  putNote(step, {.reason = Note::kUnproved, .id = id, .error = ENOENT});
+  keepFile(walk, id, record, holder ? placeWithIdSuffix(walk.catalog, place, id) : place, step);
 }
 
 void keepIfTop(Walk& walk, ObjectId id, Step& step) {
   const std::vector<Place> before = walk.base().places(id, 1);
   if (before.empty()) return;
-  const Place& place = before[0];
+  const FileType type = walk.base().record(id)->attributes.type;
+  const Place place = placeAboveDeleted(walk, id, type, before[0]);
   const std::optional<ObjectRecord> above = walk.catalog.record(place.parent);
   const std::optional<Bytes> path = above ? walk.catalog.path(place.parent) : std::nullopt;
   if (!path || above->attributes.type != FileType::kDirectory) return;
   const Node parent{{place.parent}, {}, walk.filter.stateAt(*path)};
   const std::optional<NameRow> holder = walk.catalog.name(place);
-  if ((holder && holder->excluded) || walk.filter.match(parent, place.name, FileType::kDirectory, id)) return;
-  if (!mayBeHiding(walk, id)) return;
+  if ((holder && holder->excluded) || walk.filter.match(parent, place.name, type, id)) return;
+  if (type != FileType::kDirectory) return keepMovedFile(walk, id, place, holder, step);
+  if (!mayBeHiding(walk, id, type)) return;
   keepDirectory(walk, id, holder ? placeWithIdSuffix(walk.catalog, place, id) : place,
                 walk.filter.rules().descend(parent.rules, place.name), true, step);
 }
 
 void runFind(Walk& walk, const KeyRange& range, Step& step) {
-  const std::vector<ObjectId> dropped = droppedDirectories(walk, range, KeepingTask::kFind, step);
+  const std::vector<ObjectId> dropped =
+      droppedObjects(walk, range, KeepingTask::kFind, /*files_too=*/hadNoPasses(walk), step);
   parallelFor(dropped.size(), kRelistConcurrency, [&](size_t i) { keepIfTop(walk, dropped[i], step); });
 }
 

@@ -3,6 +3,9 @@
 // On a night that is not proved, a directory of the last snapshot that no listing showed may only have been hiding. It
 // is put back as it was, less what has been seen elsewhere, and listed. After a few such nights it counts as removed,
 // or a site that is never proved would never lose a tree.
+//
+// A look of several nights (backup/closing/look.h) counts as one night. It has no passes, so it keeps files too. So
+// does a rescan that has lost its log.
 
 #include "backup/walk/plan.h"
 

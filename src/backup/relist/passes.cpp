@@ -165,7 +165,7 @@ void planOverChangedObjects(Planner& run, AnyKind kind) {
                  overChangedObjects(kind, run.width), run.stage.tasks);
 }
 
-std::vector<ObjectId> droppedDirectories(Walk& walk, const KeyRange& range, AnyKind kind, Step& step) {
+std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step) {
   TableReader changed(walk.cache, newerThan(tableOf(walk.tables, kObjectsTable), walk.state.base_stamp));
   if (spawnPartitions(changed, range, overChangedObjects(kind, walk.source.info().width), step)) return {};
   std::vector<ObjectId> dropped;
@@ -175,7 +175,8 @@ std::vector<ObjectId> droppedDirectories(Walk& walk, const KeyRange& range, AnyK
     if (!row.deleted || parseObjectKey(row.key).part != ObjectPart::kRecord) continue;
     before.seek(row.key);
     if (!before.row() || before.row()->key != row.key) continue;
-    if (decodeRecord(before.row()->value).attributes.type == FileType::kDirectory) dropped.push_back(keyId(row.key));
+    if (files_too || decodeRecord(before.row()->value).attributes.type == FileType::kDirectory)
+      dropped.push_back(keyId(row.key));
   }
   return dropped;
 }

@@ -67,7 +67,7 @@ void takeStray(Walk& walk, const Node& parent, ObjectId id, Step& step) {
 }  // namespace
 
 void runFindStrays(Walk& walk, const KeyRange& range, Step& step) {
-  const std::vector<ObjectId> dropped = droppedDirectories(walk, range, RelistTask::kFindStrays, step);
+  const std::vector<ObjectId> dropped = droppedObjects(walk, range, RelistTask::kFindStrays, /*files_too=*/false, step);
   parallelFor(dropped.size(), kRelistConcurrency, [&](size_t i) { noteIfInside(walk, dropped[i], step); });
 }
 

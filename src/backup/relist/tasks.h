@@ -59,7 +59,7 @@ Outcome meet(Walk& walk, const Node& directory, DirectoryVisit& met);
 bool provesListing(std::span<const DirectoryVisit> visits, const DirectoryVisit& met);
 bool goesByPath(const Walk& walk, const DirectoryVisit& visit);
 // The directories of the last snapshot that the run has dropped, unless the range must be divided first.
-std::vector<ObjectId> droppedDirectories(Walk& walk, const KeyRange& range, AnyKind kind, Step& step);
+std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step);
 void planOverChangedObjects(Planner& run, AnyKind kind);
 
 struct Found {

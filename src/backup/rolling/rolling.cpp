@@ -132,9 +132,11 @@ void planJudgingShare(Planner& run) { run.partition(inputOf(kDifferencesTable), 
 
 bool missedAName(Planner& run) {
   if (run.added(kMissedNamesCounter) == 0) return false;
-  // To start over now would publish less than the run has. As after a gap, the next run rescans.
-  run.state.closing.blind |= isClosing(run);
-  return !isClosing(run);
+  // To start over now could publish less than the run has. As after a gap, the next run rescans.
+  ClosingState& closing = run.state.closing;
+  closing.look.missed_name = closing.has_deadline || isClosing(run);
+  closing.blind |= closing.look.missed_name;
+  return !closing.look.missed_name;
 }
 
 Turns turnsAfter(const BackupState& state) {
