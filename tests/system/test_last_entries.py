@@ -4,9 +4,10 @@ import shutil
 
 import pytest
 
-from mounts import Local, needs_root, unmount
+from mounts import Bound, Local, needs_root
 from odd_sources import FEW, assert_restores_as, fill, held_at, listed, saved
-from programs import run
+from programs import run, wait_until
+from sample_tree import make_many
 from trees import write
 
 pytestmark = needs_root
@@ -38,8 +39,6 @@ def test_a_directory_that_a_copy_replaces_and_that_is_closed(repo, owned, mode):
     assert_restores_as(repo, tree)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="known issue: an unreadable file whose links replace several saved files has no copy")
 def test_an_unreadable_file_whose_links_replace_two_files(repo, owned):
     tree = owned(Local, "ext4").path / "tree"
     repo.prefix = PLAIN
@@ -50,8 +49,29 @@ def test_an_unreadable_file_whose_links_replace_two_files(repo, owned):
         (tree / name).unlink()
     write(tree / "a", b"new").chmod(0)
     (tree / "b").hardlink_to(tree / "a")
-    repo.backup(tree, *FEW, code=3)
-    assert [saved(repo, name, code=3) for name in "ab"] == [b"a", b"b"]
+    for _ in range(2):
+        repo.backup(tree, *FEW, code=3)
+        assert [saved(repo, name, code=3) for name in "ab"] == [b"a", b"b"]
+    (tree / "a").chmod(0o644)
+    repo.backup(tree, *FEW)
+    assert_restores_as(repo, tree)
+
+
+@pytest.mark.parametrize("options", [[], ["--cross-mounts"]])
+def test_short_nights_on_a_new_filesystem_keep_what_was_saved(repo, owned, options):
+    old, new = (owned(Local, "tmpfs").path / "tree" for _ in range(2))
+    make_many(old, 20, 50)
+    options = ("--name", "tree", *options, *FEW)
+    repo.backup(old, *options)
+    before = repo.paths()
+    shutil.copytree(old, new)
+    # The cap allows far fewer calls than the tree has files.
+    short = ("backup", new, *options, "--accept-new-filesystem", "--json", "--max-ops", 20, "--stop-at", "5s")
+    wait_until(lambda: repo(*short, code=4).summary["snapshot"], "a snapshot")
+    assert repo.paths() == before
+    repo("check", "--read-data")
+    assert repo.backup(new, *options, "--max-ops", 0)["skipped"] == 0
+    assert_restores_as(repo, new)
 
 
 def by_view(home):
@@ -75,21 +95,27 @@ def test_a_subvolume_that_the_first_view_leaves_out(repo, owned):
     assert_restores_as(repo, home)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="known issue: a mount that is away on the first night from a view loses its kept copy")
 def test_a_mount_that_is_away_on_the_first_night_from_a_view(repo, owned):
     home = owned(Local, "btrfs").path / "home"
     run("btrfs", "subvolume", "create", home)
+    disk, other = fill(owned(Local, "tmpfs").path / "a/b").parent, owned(Local, "tmpfs", home / "other").path
     (home / "disk").mkdir()
-    run("mount", "-t", "tmpfs", "none", home / "disk")
-    try:
-        fill(home / "disk")
-        repo.backup(home, "--cross-mounts", *FEW)
-    finally:
-        unmount(home / "disk")
-    before = repo.paths()
-    repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
-    assert repo.paths() == before
+    away = [owned(Bound, disk, home / "disk"), owned(Bound, disk / "b/f0", write(home / "file"))]
+    emptied = write(other / "emptied/file")
+    repo.backup(home, "--cross-mounts", *FEW)
+    for mount in away:
+        mount.stop()
+    emptied.unlink()
+    before = [path for path in repo.paths() if path != b"other/emptied/file"]
+    for _ in range(2):
+        repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
+        assert (repo.paths(), listed(repo), saved(repo, "file", 3)) == (before, {b"disk", b"file"}, b"b 0")
+    repo("check", "--read-data")
+    owned(Bound, fill(disk), home / "disk")
+    owned(Bound, disk / "f0", home / "file")
+    for _ in range(2):  # the first lists them once more, since their ids are new
+        repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
+    assert_restores_as(repo, home)
 
 
 def test_a_run_that_was_given_a_time_goes_on_only_with_that(repo, owned):

@@ -116,6 +116,8 @@ void keepIfTop(Walk& walk, ObjectId id, Step& step) {
   if (!path || above->attributes.type != FileType::kDirectory) return;
   const Node parent{{place.parent}, {}, walk.filter.stateAt(*path)};
   const std::optional<NameRow> holder = walk.catalog.name(place);
+  // A stand-in is only for its path.
+  if (isStandIn(id) && (holder || place != before[0])) return;
   if ((holder && holder->excluded) || walk.filter.match(parent, place.name, type, id)) return;
   if (type != FileType::kDirectory) return keepMovedFile(walk, id, place, holder, step);
   if (!mayBeHiding(walk, id, type)) return;
