@@ -117,7 +117,7 @@ void openBackupRun(Planner& run) {
   const std::optional<std::string> no_log =
       uses_log && !state.closing.goes_on ? openLogs(context, state) : std::nullopt;
   if (state.logged && !no_log && !parameters.changes && goesOnFromLog(run, resume, may_go_on)) reason.reset();
-  if (state.logged && no_log) countGap(run, resume, may_go_on);
+  if (state.logged && no_log && may_go_on) countGap(run, resume);
   if (lookOf(base).missed_name) reason = kMissedName;
   if (!reason) reason = no_log;
   const BackupMode following = parameters.changes ? BackupMode::kList : BackupMode::kLog;

@@ -37,6 +37,15 @@ bool expectCompleteLook(MemorySite& site, uint64_t calls, const std::vector<Byte
   return enough;
 }
 
+// The next night begins a new look.
+void leaveLargeFilesPending(MemorySite& site) {
+  Night night(site, {.begin = kAmple});
+  night.run([&] {
+    if (night.row == "walk/later") night.closeNow();
+  });
+  site.parameters.excludes = {"other rules"};
+}
+
 // Forty saved directories, and the first night of a look at them. Returns one that it has passed, and one ahead of it.
 std::pair<ObjectId, Place> beginLongLook(MemorySite& site, MemoryFilesystem& filesystem) {
   for (int directory = 0; directory < 40; ++directory)
@@ -115,23 +124,16 @@ TEST(LongLook, ReadsDamagedFilesBehindIt) {
 }
 
 TEST(LongLook, FindsTheFileThatHasTakenTheNameOfAPendingOne) {
-  // Whichever of the two directories is walked first.
-  for (const char* replaced : {"d", "e"}) {
-    forEachCut([&](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
-      const ObjectId directory = makeFiles(filesystem, {kRoot, replaced}, 1);
-      filesystem.make({directory, "name"}, FileType::kRegular, true);
-      const ObjectId other = makeFiles(filesystem, {kRoot, *replaced == 'd' ? "e" : "d"}, 0);
-      Night first(site, {.begin = kAmple});
-      first.run([&] {
-        if (first.row == "walk/later") first.closeNow();
-      });
-      const ObjectId file = filesystem.at({directory, "0"});
-      filesystem.rename({directory, "name"}, {other, "moved"});
-      filesystem.rename({directory, "0"}, {directory, "name"});
-      site.parameters.excludes = {"what begins a new look"};
-      return expectCompleteLook(site, calls, {replaced, "name"}, file);
-    });
-  }
+  forEachCut([](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
+    const ObjectId walked_last = makeFiles(filesystem, {kRoot, "last"}, 0);
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 1);
+    filesystem.make({directory, "name"}, FileType::kRegular, true);
+    leaveLargeFilesPending(site);
+    const ObjectId file = filesystem.at({directory, "0"});
+    filesystem.rename({directory, "name"}, {walked_last, "moved"});
+    filesystem.rename({directory, "0"}, {directory, "name"});
+    return expectCompleteLook(site, calls, {"d", "name"}, file);
+  });
 }
 
 TEST(LongLook, FindsWhatHasTheNameOfADirectoryThatHasMoved) {
@@ -174,6 +176,18 @@ TEST(LongLook, ProvesAStillTreeThatHasLostADirectory) {
     filesystem.rename({kRoot, "leaves"}, {MemoryFilesystem::kTop, "away"});
     expectCompleteLook(site, calls, {"d"}, directory);
     return calls == 60;
+  });
+}
+
+TEST(LongLook, ProvesAStillTreeThatHasLostAPendingFile) {
+  forEachCut([](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 3);
+    const ObjectId file = filesystem.make({kRoot, "leaves"}, FileType::kRegular, true);
+    backUp(site);
+    filesystem.write(file);
+    leaveLargeFilesPending(site);
+    filesystem.remove({kRoot, "leaves"});
+    return expectCompleteLook(site, calls, {"d"}, directory);
   });
 }
 

@@ -278,14 +278,17 @@ void openLook(Planner& run, bool may_go_on) {
   ChangeLog* log = run.context.source.changeLog();
   const std::string& reader = run.context.parameters.reader;
   for (size_t each = log != nullptr && log->persistent() ? log->logs().size() : 0; each-- > 0;) {
-    if (const std::optional<LogPosition> end = log->end(reader, each)) log->clear(reader, each, end->index);
+    const std::optional<LogPosition> end = log->end(reader, each);
+    if (end) log->clear(reader, each, end->index);
+    closing.look.lost_reader |= !end;
   }
 }
 
-void countGap(Planner& run, const BackupResume& resume, bool may_go_on) {
-  const uint32_t before = lookOf(run.context.base(run.state)).gaps;
-  // The look after one that has done without the log tries it again.
-  if (may_go_on && resume.rescan_cut_short && before < kMostGaps) run.state.closing.look.gaps = before + 1;
+void countGap(Planner& run, const BackupResume& resume) {
+  const Look last = lookOf(run.context.base(run.state));
+  // Nights that did without the log have no place in it. If it has kept their reader, it gets another try.
+  const bool has_recovered = last.gaps >= kMostGaps && resume.logs.empty() && !last.lost_reader;
+  if (run.state.base->pending > 0 && !has_recovered) run.state.closing.look.gaps = last.gaps + 1;
 }
 
 bool goesOnFromLog(Planner& run, const BackupResume& resume, bool may_go_on) {
@@ -397,6 +400,7 @@ void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& 
   resume.rescan_cut_short |= look.marked;
   if (!keepsPlace(run.state)) return;
   look.restless = isRestless(run);
+  look.lost_reader |= closing.blind;
   look.lacked_rights |= !run.context.source.info().trust.all_xattrs;
   const bool looked_at_all = !run.has(kUnlookedTable);
   look.was_cut |= !looked_at_all;
@@ -508,14 +512,17 @@ void leaveFile(Walk& walk, const FileTask& file, const Attributes& attributes, c
 bool locateFile(Walk& walk, FileTask& file, Step& step) {
   const ObjectId id = file.node.handle.id;
   PathFinder finder(walk, PathFinder::kRemembering);
+  // If the look has seen all its names gone, to miss it is no news.
+  bool has_path = false;
   for (const Place& place : walk.catalog.places(id, kMostPlacesTried)) {
+    has_path |= walk.catalog.path(place.parent).has_value();
     if (std::optional<Handle> handle = finder.find(id, place)) {
       file.node.handle = std::move(*handle);
       file.unlocated = false;
       return true;
     }
   }
-  if (walk.source.allows(ClosingSource::Calls::kAll)) lose(walk, id, step);
+  if (has_path && walk.source.allows(ClosingSource::Calls::kAll)) lose(walk, id, step);
   return false;
 }
 

@@ -23,8 +23,8 @@ void openLook(Planner& run, bool may_go_on);
 Look lookOf(const Snapshot& snapshot);
 // Once that has been followed by opening the logs, and they continue. True if the run follows them.
 bool goesOnFromLog(Planner& run, const BackupResume& resume, bool may_go_on);
-// If they do not. A rescan that gaps keep sending back to the root keeps its place as if there were no lasting log.
-void countGap(Planner& run, const BackupResume& resume, bool may_go_on);
+// If they do not. Nights that gaps keep sending back to the root do as if there were no lasting log.
+void countGap(Planner& run, const BackupResume& resume);
 // For a run that starts at the root.
 void beginLook(Planner& run);
 // Whether the walk writes down what it has left.
