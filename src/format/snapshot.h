@@ -56,7 +56,7 @@ struct SnapshotInfo {
   // The notes that make it partial without being among `errors`.
   uint64_t unproved = 0;
   uint64_t out_of_reach = 0;
-  // If it goes on with an earlier night's rescan, time() is that night's, and this is its own --time.
+  // If it goes on with an earlier night's rescan, time() is that night's, and this is its own.
   std::optional<Time> newest_time;
 
   // The time of its contents, which ages and policies go by.

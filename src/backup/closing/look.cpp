@@ -389,7 +389,7 @@ void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& 
   SnapshotInfo& info = snapshot.info;
   snapshot.facts.trust.all_xattrs &= !closing.look.lacked_rights;
   if (closing.goes_on) {
-    info.newest_time = run.context.parameters.date;
+    info.newest_time = info.time();
     info.contents_time = closing.look.date;
   }
   // What it has dropped may have moved behind it.
