@@ -11,6 +11,7 @@
 #include "cli/browsing.h"
 #include "cli/criteria.h"
 #include "cli/output.h"
+#include "cli/source_roots.h"
 
 namespace sheaf {
 namespace {
@@ -24,8 +25,6 @@ bool isDate(ByteView text) {
   return text.size() >= kDateBytes && text.find_first_not_of("0123456789") == 4 && text[4] == '-' && text[7] == '-';
 }
 
-bool isAbsolute(ByteView typed) { return typed.starts_with('/') || typed.starts_with("simfs://"); }
-
 // A time of day has colons too, so after a date only ":/" starts a path.
 std::pair<std::string, Bytes> splitName(const std::string& name) {
   const size_t colon = isIdOrLatest(name.substr(0, name.find(':'))) ? name.find(':') : name.find(":/");
@@ -34,6 +33,8 @@ std::pair<std::string, Bytes> splitName(const std::string& name) {
 
 std::optional<Bytes> below(ByteView location, ByteView path) {
   if (location.ends_with('/')) location.remove_suffix(1);
+  Bytes tidy;
+  if (!path.starts_with(location) && path.starts_with('/')) path = tidy = '/' + normalPath(path);
   if (!path.starts_with(location)) return std::nullopt;
   path.remove_prefix(location.size());
   return path.empty() || path.starts_with('/') ? std::optional(normalPath(path)) : std::nullopt;
@@ -62,21 +63,48 @@ std::set<std::string> sourcesMeantBy(Session& session, ByteView typed) {
   return configured.empty() ? all : configured;
 }
 
-// The first instant after a day, or after a second. A zone may follow either.
-Time endOf(std::string date) {
+// A zone may follow a day or a second.
+bool isBareDay(const std::string& date) {
   const size_t rest = date.find_first_not_of(' ', kDateBytes);
-  if (rest == std::string::npos || rest == date.find_first_of("Z+-", kDateBytes)) date.insert(kDateBytes, " 23:59:59");
+  return rest == std::string::npos || rest == date.find_first_of("Z+-", kDateBytes);
+}
+
+// The first instant after it.
+Time endOf(std::string date) {
+  if (isBareDay(date)) date.insert(kDateBytes, " 23:59:59");
   return {parsePastTime(date).seconds + 1};
+}
+
+// A run reads a live tree up to its end, which is days after its time if it was resumed, or has gone on with a look.
+// One that goes on in a later view has the time of the snapshot before it.
+bool mayBeLater(Repository& repository, const SnapshotInfo& info, bool has_time_of_last, Time limit) {
+  if (info.finished < limit) return false;
+  RunFacts facts;
+  tolerate(Fault::kDamaged, [&] { facts = repository.load(info).facts; });
+  // Format 1 does not tell whether it was dated by --time.
+  if (facts.release.empty() || facts.configuration.contains("time")) return false;
+  return has_time_of_last || (info.proof != Proof::kFrozen && facts.view.empty());
 }
 
 SnapshotInfo lastBefore(Session& session, const std::string& date, const std::string& source) {
   const Time limit = endOf(date);
+  // A day's night ends in the next morning.
+  const Time last_reading{limit.seconds + (isBareDay(date) ? kNightSeconds : 0)};
   const SnapshotInfo newest = session.findSnapshot("latest", source);
   std::optional<SnapshotInfo> found;
+  std::optional<SnapshotInfo> passed;
+  std::optional<Time> last;
   for (const SnapshotInfo& info :
        snapshotsOf(session, newest.source, {}, [](const Error& error) { warn(error.what()); })) {
+    const bool has_time_of_last = std::exchange(last, info.time()) == info.time();
     // One that was imported with --time may be older than those before it.
-    if (info.time() < limit && (!found || info.time() >= found->time())) found = info;
+    if (info.time() >= limit || (found && info.time() < found->time())) continue;
+    const bool is_named = !isBareDay(date) && info.time().seconds + 1 == limit.seconds && !has_time_of_last;
+    (!is_named && mayBeLater(session.repository(), info, has_time_of_last, last_reading) ? passed : found) = info;
+  }
+  if (passed && (!found || passed->sequence > found->sequence)) {
+    warn(fmt::format("snapshot {} is passed over: its run ended at {}, so it may have later contents", passed->id,
+                     formatTime(passed->finished)));
   }
   if (!found) fail(Fault::kNotFound, "{} has no snapshot from {} or before", newest.source, date);
   return *found;
@@ -89,7 +117,11 @@ SnapshotInfo findIn(Session& session, const std::string& which, const std::strin
 // As pathIn(), also by the places that the source has had at other times.
 Bytes pathInSource(Session& session, const SnapshotInfo& snapshot, ByteView typed, ByteView top = {}) {
   if (!isAbsolute(typed) || belowSource(snapshot, typed)) return pathIn(snapshot, typed, top);
-  return pathThroughTime(snapshotsOf(session, snapshot.source, {}, [](const Error& /*damage*/) {}), typed, top);
+  const auto all = snapshotsOf(session, snapshot.source, {}, [](const Error& /*damage*/) {});
+  const std::optional<Bytes> path = SourceRoots(session.repository(), all, typed, top).pathIn(snapshot);
+  if (path) return *path;
+  fail(Fault::kNotFound, "{} lies outside of snapshot {}, which is of {}", shownPath(typed), snapshot.id,
+       shownPath(snapshot.location));
 }
 
 bool hasEntries(SnapshotReader& snapshot, ObjectId directory) {
@@ -138,6 +170,8 @@ SnapshotInfo findAmong(Session& session, const std::string& which, const std::se
 
 }  // namespace
 
+bool isAbsolute(ByteView typed) { return typed.starts_with('/') || typed.starts_with("simfs://"); }
+
 bool looksLikeSnapshot(const std::string& text) {
   return isIdOrLatest(text) || (isDate(text) && !std::filesystem::exists(text));
 }
@@ -160,13 +194,6 @@ std::optional<Bytes> belowSource(const SnapshotInfo& snapshot, ByteView typed) {
 Bytes pathIn(const SnapshotInfo& snapshot, ByteView typed, ByteView top) {
   const std::optional<Bytes> path = belowSource(snapshot, typed);
   return path ? *path : normalPath(joinPath(top, typed));
-}
-
-Bytes pathThroughTime(std::span<const SnapshotInfo> snapshots, ByteView typed, ByteView top) {
-  for (const SnapshotInfo& info : snapshots | std::views::reverse) {
-    if (std::optional<Bytes> path = belowSource(info, typed)) return std::move(*path);
-  }
-  return normalPath(joinPath(top, typed));
 }
 
 std::vector<SnapshotInfo> snapshotsOf(Session& session, const std::string& source, ByteView typed,
