@@ -22,7 +22,7 @@ struct Look {
   int64_t worked_ms = 0;       // on what is owed, since then
   bool lacked_rights = false;  // one of its nights was not shown all xattrs
   uint32_t gaps = 0;           // in a lasting log, that have made it begin anew
-  bool lost_reader = false;  // of that log, again
+  bool lost_reader = false;    // of that log, again
   bool missed_name = false;    // the night before it has ended for a change that the log lacked
 };
 
