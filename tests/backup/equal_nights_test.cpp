@@ -120,10 +120,11 @@ class Season {
     const Oracle oracle(filesystem_);
     const uint64_t calls = calls_ + weather_.calls_for_a_level * evening.depth;
     Night night(site_, {.begin = calls, .hurry = calls + 20});
-    uint64_t until_gap = stormy_ && weather_.gaps ? 1 + random_() % (2 * calls) : 0;
+    const uint64_t gap = stormy_ && weather_.gaps ? 1 + random_() % (2 * calls) : 0;
+    uint64_t made = 0;
     const SnapshotInfo info = night.run([&] {
       sleepFor(1s);
-      if (until_gap > 0 && --until_gap == 0) loseLog();
+      if (++made == gap) loseLog();
       if (random_() % 100 < churn_percent) filesystem_.change({3, 2, 4, 1, 3, 2, 1});
     });
     const Snapshot snapshot = site_.repository.load(info);

@@ -10,9 +10,9 @@ constexpr MemoryFilesystem::Options kLog{.page_entries = 64, .width = 1};
 
 TEST(Gaps, ARescanEndsThoughEachDayHasOne) {
   onSite(1, kLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
-    std::vector<ObjectId> files;
+    std::set<ObjectId> files;
     for (int directory = 0; directory < 40; ++directory)
-      files.push_back(filesystem.at({makeFiles(filesystem, {kRoot, std::to_string(directory)}, 3), "0"}));
+      files.insert(filesystem.at({makeFiles(filesystem, {kRoot, std::to_string(directory)}, 3), "0"}));
     backUp(site);
     for (const ObjectId id : files) filesystem.write(id);
     SnapshotInfo info;
