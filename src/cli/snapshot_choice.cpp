@@ -76,14 +76,13 @@ Time endOf(std::string date) {
 }
 
 // A run reads a live tree up to its end, which is days after its time if it was resumed, or has gone on with a look.
-// One that goes on in a later view has the time of the snapshot before it.
-bool mayBeLater(Repository& repository, const SnapshotInfo& info, bool has_time_of_last, Time limit) {
+bool mayBeLater(Repository& repository, const SnapshotInfo& info, Time limit) {
   if (info.finished < limit) return false;
   RunFacts facts;
   tolerate(Fault::kDamaged, [&] { facts = repository.load(info).facts; });
   // Format 1 does not tell whether it was dated by --time.
   if (facts.release.empty() || facts.configuration.contains("time")) return false;
-  return has_time_of_last || (info.proof != Proof::kFrozen && facts.view.empty());
+  return info.proof != Proof::kFrozen && facts.view.empty();
 }
 
 SnapshotInfo lastBefore(Session& session, const std::string& date, const std::string& source) {
@@ -93,14 +92,14 @@ SnapshotInfo lastBefore(Session& session, const std::string& date, const std::st
   const SnapshotInfo newest = session.findSnapshot("latest", source);
   std::optional<SnapshotInfo> found;
   std::optional<SnapshotInfo> passed;
-  std::optional<Time> last;
   for (const SnapshotInfo& info :
        snapshotsOf(session, newest.source, {}, [](const Error& error) { warn(error.what()); })) {
-    const bool has_time_of_last = std::exchange(last, info.time()) == info.time();
     // One that was imported with --time may be older than those before it.
     if (info.time() >= limit || (found && info.time() < found->time())) continue;
-    const bool is_named = !isBareDay(date) && info.time().seconds + 1 == limit.seconds && !has_time_of_last;
-    (!is_named && mayBeLater(session.repository(), info, has_time_of_last, last_reading) ? passed : found) = info;
+    const bool is_named = !isBareDay(date) && info.time().seconds + 1 == limit.seconds && !info.newest_time;
+    const bool is_later =
+        info.newest_time >= limit || (!is_named && mayBeLater(session.repository(), info, last_reading));
+    (is_later ? passed : found) = info;
   }
   if (passed && (!found || passed->sequence > found->sequence)) {
     warn(fmt::format("snapshot {} is passed over: its run ended at {}, so it may have later contents", passed->id,

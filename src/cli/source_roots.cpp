@@ -44,9 +44,12 @@ SourceRoots::SourceRoots(Repository& repository, std::span<const SnapshotInfo> s
       if (!pathWithin(normalPath(location), normalPath(above))) continue;
       const Bytes path = normalPath(location.substr(above.size()));
       // A directory may have gone since, so the first that follows is asked, if there is one.
-      const auto follows = [&, &inner = *info, &place = above](const SnapshotInfo& other) { return other.location == place && other.sequence > inner.sequence; };
+      const auto follows = [&, &inner = *info, &place = above](const SnapshotInfo& other) {
+        return other.location == place && other.sequence > inner.sequence;
+      };
       const auto next = std::ranges::find_if(snapshots, follows);
-      if (isPartOf(repository, *info, next != snapshots.end() ? *next : *wider, path)) roots_.insert({{location, path}, {above, ""}});
+      if (isPartOf(repository, *info, next != snapshots.end() ? *next : *wider, path))
+        roots_.insert({{location, path}, {above, ""}});
       break;
     }
   }

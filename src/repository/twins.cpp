@@ -53,8 +53,13 @@ void readEither(Store& store, const std::string& key, const std::function<void(B
   try {
     return parse(store.get(key));
   } catch (const Error& error) {
-    if (!hasTwin(key) || (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound)) throw;
-    if (!tolerate(Fault::kNotFound, [&] { parse(store.get(twinKey(key))); })) throw;
+    const bool may_be_sound = error.fault() == Fault::kUnreadable;
+    if (!hasTwin(key) || (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound && !may_be_sound))
+      throw;
+    bool read = false;
+    const auto readTwin = [&] { read = tolerate(Fault::kNotFound, [&] { parse(store.get(twinKey(key))); }); };
+    may_be_sound ? void(tolerate(Fault::kDamaged, readTwin)) : readTwin();
+    if (!read) throw;
   }
   warnOfTwin(key);
 }
@@ -65,8 +70,15 @@ void warnOfTwin(const std::string& key) {
 
 void completePair(Store& store, const std::string& key, uint64_t size) {
   const std::string twin = twinKey(key);
-  const bool has_first = isWhole(store, key, size);
-  const bool has_twin = isWhole(store, twin, size);
+  bool has_first = false;
+  bool has_twin = false;
+  try {
+    has_first = isWhole(store, key, size);
+    has_twin = isWhole(store, twin, size);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnreadable || !(has_first || isWhole(store, twin, size))) throw;
+    return warnUser(error.what());
+  }
   if (!has_first && !has_twin) fail(Fault::kNotFound, "{} is missing", key);
   if (has_first == has_twin) return;
   const Bytes bytes = store.get(has_first ? key : twin);

@@ -21,7 +21,7 @@ void putWithTwin(Store& store, const std::string& key, ByteView bytes);
 // If some are beyond removing, the others go before it throws Error(kDamaged).
 void removeWithTwins(Store& store, const std::vector<std::string>& keys);
 // Gives `parse` the object, or its twin if that is missing or `parse` finds it damaged. If both fail, it throws
-// Error(kDamaged) rather than kNotFound.
+// Error(kUnreadable) rather than kDamaged, and that rather than kNotFound.
 void readEither(Store& store, const std::string& key, const std::function<void(ByteView)>& parse);
 void warnOfTwin(const std::string& key);
 

@@ -28,7 +28,7 @@ auto orFromTwin(SegmentCache::State& cache, const Segment& segment, Range place,
   try {
     return reading(segment, read);
   } catch (const Error& error) {
-    if (error.fault() != Fault::kDamaged || cache.copy != Copy::kEither) throw;
+    if ((error.fault() != Fault::kDamaged && error.fault() != Fault::kUnreadable) || cache.copy != Copy::kEither) throw;
     std::optional<decltype(read())> result;
     const auto readTwin = [&] {
       result = open(cache.store.getRange(twinKey(segment.object), place.offset, place.size));

@@ -13,6 +13,7 @@ HttpResponse refusal(long status, std::string_view code, std::string_view messag
   return {status, fmt::format("<Error><Code>{}</Code><Message>{}</Message></Error>", code, message)};
 }
 
+const std::string kPack = "packs/a";
 const HttpResponse kServed{200, R"({"Disks":[{"state":"ok"},{"state":"ok"}]})"};
 const HttpResponse kNoQuorum = refusal(503, "SlowDownRead");
 
@@ -27,7 +28,7 @@ UnreadableObjects over(const Spoil& spoil) {
   return UnreadableObjects({2, read, get});
 }
 
-std::optional<Duration> damagedAfter(UnreadableObjects objects, const std::string& key = "a") {
+std::optional<Duration> damagedAfter(UnreadableObjects objects, const std::string& key = kPack) {
   const WarningListener quiet([](const std::string&) {});
   std::optional<Duration> taken;
   runFibers(*makeVirtualDriver(1), [&] {
@@ -37,27 +38,29 @@ std::optional<Duration> damagedAfter(UnreadableObjects objects, const std::strin
   return taken;
 }
 
-bool isDamaged(const Spoil& spoil, const std::string& key = "a") { return damagedAfter(over(spoil), key).has_value(); }
+bool isDamaged(const Spoil& spoil, const std::string& key = kPack) {
+  return damagedAfter(over(spoil), key).has_value();
+}
 
 Spoil only(const std::string& key, const HttpResponse& answer) {
   return [=](size_t, const std::string& what, uint64_t) { return what == key ? answer : kServed; };
 }
 
 TEST(UnreadableObjects, OneObjectThatCannotBeDecodedIsDamaged) {
-  EXPECT_TRUE(isDamaged(only("a", kNoQuorum)));
-  EXPECT_TRUE(isDamaged(only("a", refusal(500, "InternalError", "cause(xlMetaV2.Load version(3), CRC mismatch)"))));
+  EXPECT_TRUE(isDamaged(only(kPack, kNoQuorum)));
+  EXPECT_TRUE(isDamaged(only(kPack, refusal(500, "InternalError", "cause(xlMetaV2.Load version(3), CRC mismatch)"))));
   EXPECT_TRUE(isDamaged(only("config", kNoQuorum), "config"));
   EXPECT_TRUE(isDamaged([](size_t, const std::string& what, uint64_t first) {
-    return what == "a" ? HttpResponse{.cut_after = 500 - first} : kServed;
+    return what == kPack ? HttpResponse{.cut_after = 500 - first} : kServed;
   }));
 }
 
 TEST(UnreadableObjects, OnlyTheFirstVerdictOnAnObjectTakesLong) {
   runFibers(*makeVirtualDriver(1), [] {
-    UnreadableObjects objects = over(only("a", kNoQuorum));
+    UnreadableObjects objects = over(only(kPack, kNoQuorum));
     const Instant began = now();
     for (int read = 0; read < 100; ++read)
-      EXPECT_EQ(faultOf([&] { objects.examine("a", read, 999); }), Fault::kDamaged);
+      EXPECT_EQ(faultOf([&] { objects.examine(kPack, read, 999); }), Fault::kDamaged);
     EXPECT_GE(now() - began, 30s);
     EXPECT_LT(now() - began, 40s);
   });
@@ -66,7 +69,7 @@ TEST(UnreadableObjects, OnlyTheFirstVerdictOnAnObjectTakesLong) {
 TEST(UnreadableObjects, AnOverloadOrABadNetworkIsNoDamage) {
   for (const HttpResponse& answer : {refusal(503, "SlowDown"), refusal(429, "TooManyRequests"),
                                      HttpResponse{.unsent = true}, HttpResponse{.cut_after = 100}}) {
-    EXPECT_FALSE(isDamaged(only("a", answer))) << answer.body;
+    EXPECT_FALSE(isDamaged(only(kPack, answer))) << answer.body;
   }
   for (const HttpResponse& answer : {refusal(502, ""), refusal(504, ""), HttpResponse{}}) {
     const auto read = [&](size_t, const std::string&, const std::string& range) {
@@ -82,7 +85,7 @@ TEST(UnreadableObjects, AServerThatTellsNothingOfItsDrivesIsWaitedForForTwoMinut
                                        refusal(502, ""), kNoQuorum, HttpResponse{}, HttpResponse{.cut_after = 0}}) {
       const std::optional<Duration> taken = damagedAfter(over([&](size_t, const std::string& what, uint64_t) {
         if (what.starts_with(unknown)) return refusal(403, "AccessDenied");
-        return what == "a" ? answer : kServed;
+        return what == kPack ? answer : kServed;
       }));
       ASSERT_TRUE(taken) << answer.body;
       EXPECT_GE(*taken, 120s);
@@ -91,7 +94,7 @@ TEST(UnreadableObjects, AServerThatTellsNothingOfItsDrivesIsWaitedForForTwoMinut
   }
 }
 
-TEST(UnreadableObjects, BothTwinsAreDamagedOnlyOnProof) {
+TEST(UnreadableObjects, OnlyContentsAreDamagedWithoutProof) {
   const WarningListener quiet([](const std::string&) {});
   for (const bool tells : {false, true}) {
     runFibers(*makeVirtualDriver(1), [&] {
@@ -99,9 +102,20 @@ TEST(UnreadableObjects, BothTwinsAreDamagedOnlyOnProof) {
         if (what.starts_with("/minio/") && !tells) return refusal(403, "AccessDenied");
         return what.ends_with("/a") ? kNoQuorum : kServed;
       });
-      EXPECT_EQ(faultOf([&] { objects.examine("manifests/a", 0, 999); }), Fault::kDamaged);
-      EXPECT_EQ(faultOf([&] { objects.examine("twin/manifests/a", 0, 999); }), tells ? Fault::kDamaged : Fault::kUnreadable);
+      EXPECT_EQ(faultOf([&] { objects.examine(kPack, 0, 999); }), Fault::kDamaged);
+      EXPECT_EQ(faultOf([&] { objects.examine("manifests/a", 0, 999); }), tells ? Fault::kDamaged : Fault::kUnreadable);
     });
+  }
+}
+
+TEST(UnreadableObjects, AVagueErrorIsWaitedForAsLongThoughAllDrivesAreUp) {
+  for (const Duration lasts : {110s, 130s}) {
+    std::optional<Instant> began;
+    const bool damaged = isDamaged([&](size_t, const std::string& what, uint64_t) {
+      if (!began) began = now();
+      return what == kPack && now() - *began < lasts ? refusal(500, "InternalError") : kServed;
+    });
+    EXPECT_EQ(damaged, lasts > 120s);
   }
 }
 
@@ -113,7 +127,7 @@ TEST(UnreadableObjects, ADriveThatIsAwayIsWaitedForForHalfAnHour) {
       if (now() - *began >= away) return kServed;
       if (what.starts_with("/minio/admin/"))
         return HttpResponse{200, R"({"Disks":[{"state":"ok"},{"state":"offline"}]})"};
-      return what == "a" ? kNoQuorum : kServed;
+      return what == kPack ? kNoQuorum : kServed;
     });
     EXPECT_EQ(damaged, away > 30min);
   }
@@ -125,16 +139,16 @@ TEST(UnreadableObjects, AnOutageIsNoDamage) {
   for (const long status : {503, 0}) {
     EXPECT_FALSE(isDamaged([&](size_t, const std::string& what, uint64_t) {
       if (what.starts_with("/minio/health/")) return HttpResponse{status};
-      return what == "a" ? HttpResponse{.cut_after = 0} : kServed;
+      return what == kPack ? HttpResponse{.cut_after = 0} : kServed;
     }));
   }
   // A member is down, or is alone in failing the object.
   EXPECT_FALSE(isDamaged([](size_t endpoint, const std::string& what, uint64_t) {
     if (endpoint == 1) return HttpResponse{};
-    return what == "a" ? kNoQuorum : kServed;
+    return what == kPack ? kNoQuorum : kServed;
   }));
   EXPECT_FALSE(isDamaged([](size_t endpoint, const std::string& what, uint64_t) {
-    return endpoint == 0 && what == "a" ? kNoQuorum : kServed;
+    return endpoint == 0 && what == kPack ? kNoQuorum : kServed;
   }));
 }
 
@@ -143,7 +157,7 @@ TEST(UnreadableObjects, AFailureThatPassesOrSpreadsIsNoDamage) {
     std::optional<Instant> began;
     EXPECT_FALSE(isDamaged([&](size_t, const std::string& what, uint64_t) {
       if (!began) began = now();
-      const bool fails = now() - *began < 25s ? what == "a" : spreads;
+      const bool fails = now() - *began < 25s ? what == kPack : spreads;
       return fails ? kNoQuorum : kServed;
     }));
   }

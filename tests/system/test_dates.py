@@ -30,17 +30,18 @@ def test_a_backdated_run_takes_as_long_as_it_takes(repo, tmp_path):
     assert metrics["sheaf_last_snapshot_duration_seconds"] < 86400 < metrics["sheaf_last_complete_snapshot_age_seconds"]
 
 
-def test_a_time_picks_no_snapshot_whose_run_went_on_after_it(repo, tmp_path):
+@pytest.mark.parametrize("options", [[], ["--cross-mounts"]])
+def test_a_time_picks_no_snapshot_whose_run_went_on_after_it(repo, tmp_path, options):
     """With --cross-mounts there is no log, so the snapshot has the time of its run's start."""
     files = [write(tmp_path / "tree" / str(number), b"sound") for number in range(100)]
-    repo.backup(tmp_path / "tree", "--cross-mounts")
-    stopped = repo.start("backup", tmp_path / "tree", "--cross-mounts", "--full", "--max-ops", 1)
+    repo.backup(tmp_path / "tree", *options)
+    stopped = repo.start("backup", tmp_path / "tree", *options, "--full", "--max-ops", 1)
     stopped.wait_for("progress")
     stopped.kill()
     moment = int(time.time()) + 1
     wait_until(lambda: time.time() >= moment + 1, "the next second")
     for file in files:
         write(file, b"ruined")
-    repo.backup(tmp_path / "tree", "--cross-mounts", "--full", "--max-ops", 0)
+    repo.backup(tmp_path / "tree", *options, "--full", "--max-ops", 0)
     dumped = repo("dump", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment)), "99")
-    assert dumped.out == b"sound" and "is passed over" in dumped.stderr
+    assert dumped.out == b"sound" and (not options or "is passed over" in dumped.stderr)

@@ -13,7 +13,7 @@ import pytest
 
 from mounts import Local, needs_root
 from programs import Background, run, wait_until
-from test_through_time import ONE_JOB, change, listing, short_night
+from test_through_time import ONE_JOB, change, incomplete_snapshots, listing, short_night
 from trees import MIB, allocated, assert_identical, make_rich_tree, write, write_sparse
 
 needs_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs FUSE")
@@ -353,7 +353,7 @@ def test_a_shared_mount_agrees_with_what_the_kernel_allowed(repo, public, mount,
             if not (pins / str(inode)).exists():
                 os.link(tree / path, pins / str(inode))
         if night == 3:
-            cut = short_night(repo, tree, chance)
+            short_night(repo, tree, chance)
             continue
         snapshot = repo.backup(tree, *ONE_JOB, "--max-ops", 0, "--max-rate", 0)["snapshot"]
         nights[snapshot] = files, readable_by(5001, tree, files)
@@ -371,6 +371,7 @@ def test_a_shared_mount_agrees_with_what_the_kernel_allowed(repo, public, mount,
     assert readable_by(5001, ids / newest, present) == open_now
     # A short night has some files as they were before, so only their ids tell which they are.
     closed_ids = {line["id"] for line in repo.json("ls", "-R", newest) if present.get(line["path"]) in closed_now}
+    cut = incomplete_snapshots(repo)[0]
     of_cut = {line["path"]: line["id"] for line in repo.json("ls", "-R", cut, code=None) if line["kind"] == "file"}
     shown = readable_by(5001, ids / cut, of_cut)
     assert "still" in shown and [path for path in shown if of_cut[path] in closed_ids] == []

@@ -46,15 +46,20 @@ def change(tree, chance, number):
 
 
 def short_night(repo, tree, chance, *options):
-    """The id of an incomplete snapshot. The file that this adds is too large for it, and calls may be few too."""
+    """Makes an incomplete snapshot. The file that this adds is too large for it, and calls may be few too."""
     large = write(tree / "large", os.urandom(32 * MIB))
     # A night can be too short for any snapshot.
-    for calls, seconds in ((chance.choice([40, 80, 0]), 3), (0, 6), (0, 12), (0, 24), (0, 48)):
-        caps = ("--max-ops", calls, "--max-rate", "256K", "--stop-at", f"{seconds}s")
-        if snapshot := repo("backup", tree, *options, *ONE_JOB, *caps, "--json", code=4).summary["snapshot"]:
-            large.unlink()
-            return snapshot
+    for calls, seconds in ((chance.choice([40, 80, 0]), 5), (0, 10), (0, 20), (0, 40), (0, 80)):
+        repo("backup", tree, *options, *ONE_JOB, "--max-ops", calls, "--max-rate", "256K", "--stop-at", f"{seconds}s",
+             code=4)
+        if incomplete_snapshots(repo):
+            return large.unlink()
     raise AssertionError("no night has made a snapshot")
+
+
+def incomplete_snapshots(repo):
+    """A run that had no time to close leaves its snapshot to the next command."""
+    return [line["id"] for line in repo.json("snapshots") if line["verdict"] == "incomplete"]
 
 
 def saved_in(repo, snapshot):
@@ -77,21 +82,20 @@ def test_searches_through_time_agree_with_whole_listings(repo, tmp_path, seed):
         for path in chance.sample(sorted(listing(tree)), 2):
             (tree / path).chmod(chance.choice([0o700, 0o750, 0o755]))
         if night == short:
-            cut = short_night(repo, tree, chance, "--name", "home")
-            nights[cut] = saved_in(repo, cut)
+            short_night(repo, tree, chance, "--name", "home")
             continue
         snapshot = repo.backup(tree, "--name", "home", *ONE_JOB, "--max-ops", 0, "--max-rate", 0)["snapshot"]
         nights[snapshot] = {path: (data if data is None else len(data), (tree / path).stat().st_mode & 0o7777)
                             for path, data in listing(tree).items()}
         assert saved_in(repo, snapshot) == nights[snapshot]
-    for snapshot in chance.sample([each for each in list(nights)[1:-1] if each != cut], 2):
-        repo("forget", snapshot)
-        del nights[snapshot]
+    repo("forget", *chance.sample(list(nights)[1:-1], 2))
+    cut = incomplete_snapshots(repo)
+    nights = {line["id"]: nights.get(line["id"]) or saved_in(repo, line["id"]) for line in repo.json("snapshots")}
     last = {path: snapshot for snapshot, paths in nights.items() for path in paths}
     present = listing(tree)
 
     for before, after in itertools.pairwise(nights):
-        lines = repo.json("diff", before, after, code=None if cut in (before, after) else 0)[:-1]
+        lines = repo.json("diff", before, after, code=None if {before, after} & set(cut) else 0)[:-1]
         named = {path for line in lines for path in (line["path"], line.get("from"))}
         old, new = nights[before], nights[after]
         # Of a directory that has moved, come or gone, its own name is enough.

@@ -1,5 +1,6 @@
 // The loss of any one object that holds no contents.
 
+#include "base/retry.h"
 #include "base/warnings.h"
 #include "repository/config.h"
 #include "repository/damage.h"
@@ -110,6 +111,46 @@ TEST(Twins, AListOfDamagedFilesBearsTheLossOfAnyOneObject) {
         ASSERT_TRUE(site.store.get(key) == bytes) << key;
       }
     }
+  });
+}
+
+// Whichever of a pair the store cannot read, and whether or not the other is there.
+TEST(Twins, NothingIsDroppedOnAReadThatWasGivenUp) {
+  const WarningListener quiet([](const std::string&) {});
+  simulate(1, [] {
+    Site site;
+    fill(site);
+    ObjectId reported{3, 1};
+    reportDamage(site.repository, "home", [&] { return reported.low-- > 0 ? std::optional(reported) : std::nullopt; });
+    std::set<std::string> away;
+    site.store.before = [&](std::string_view call, const std::string& key) {
+      if (call.starts_with("get") && away.contains(key)) fail(Fault::kUnreadable, "{} is away", key);
+    };
+    const std::vector<std::string> keys = listKeys(site.store, "");
+    const auto upkeep = [&] {
+      site.keepLast(2);
+      site.prune(100);
+      site.repository.rebuildHeads();
+      site.expectAllRestore();
+      EXPECT_EQ(site.repository.snapshots().size(), 2);
+      EXPECT_EQ(rowCount(site.repository.damagedFiles("home")), 1);
+      checkAll(site, check::Repair::kNo);
+    };
+    size_t stops = 0;
+    for (const std::string& key : keys) {
+      if (!hasTwin(key)) continue;
+      SCOPED_TRACE(key);
+      away = {key};
+      upkeep();
+      const Bytes twin = site.store.get(twinKey(key));
+      site.store.remove({twinKey(key)});
+      stops += tolerate(Fault::kUnreadable, upkeep) ? 0 : 1;
+      site.store.put(twinKey(key), twin);
+      away = {key, twinKey(key)};
+      stops += tolerate(Fault::kUnreadable, upkeep) ? 0 : 1;
+      ASSERT_THAT(listKeys(site.store, ""), testing::IsSupersetOf(keys));
+    }
+    EXPECT_GT(stops, 10);
   });
 }
 

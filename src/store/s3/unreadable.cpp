@@ -76,17 +76,15 @@ void UnreadableObjects::examine(const std::string& key, uint64_t first, std::opt
   }
 }
 
-// Damage of contents or of one twin costs only work. But on that of both twins a snapshot is given up, or a backup starts
-// anew without the files that its base had kept. That takes proof.
+// On damage of contents, files are named and stored again, and nothing is dropped. On that of a record or a catalog, a
+// snapshot may be given up, or a backup start anew without the files that its base had kept. That takes proof.
 void UnreadableObjects::giveUp(const std::string& key, bool certain, const std::string& message) {
   Verdict& verdict = damaged_[key];
   verdict = {now(), certain || verdict.certain};
   if (verdict.certain) fail(Fault::kDamaged, "{}", message);
-  constexpr std::string_view kTwin = "twin/";
-  if (key.starts_with(kTwin) && damaged_.contains(key.substr(kTwin.size()))) {
-    fail(Fault::kUnreadable, "{}, and its twin too. Is one of its disks away? If both are lost for good, delete them", message);
-  }
-  fail(Fault::kDamaged, "{}; is one of its disks away?", message);
+  if (key.starts_with("packs/") || key.starts_with("moved/"))
+    fail(Fault::kDamaged, "{}; is one of its disks away?", message);
+  fail(Fault::kUnreadable, "{}; is one of its disks away? If it is lost for good, delete it", message);
 }
 
 // Nothing unless every endpoint fails. It moves `first` past what could be read.

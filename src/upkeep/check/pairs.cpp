@@ -10,8 +10,19 @@ namespace {
 PairState checkPair(Store& store, const std::string& key,
                     const std::function<std::optional<std::string>(Copy)>& damageOf, Repair repair) {
   const std::string twin = twinKey(key);
-  const std::optional<std::string> first = damageOf(Copy::kFirst);
-  const std::optional<std::string> second = damageOf(Copy::kTwin);
+  std::exception_ptr unreadable;
+  const auto look = [&](Copy copy) -> std::optional<std::string> {
+    try {
+      return damageOf(copy);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kUnreadable) throw;
+      unreadable = std::current_exception();
+      return error.what();
+    }
+  };
+  const std::optional<std::string> first = look(Copy::kFirst);
+  const std::optional<std::string> second = look(Copy::kTwin);
+  if (first && second && unreadable) std::rethrow_exception(unreadable);
   if (first && second) return {PairState::kLost, *first};
   if (!first && !second) return {};
   const bool never_had_twin = second && second->ends_with(" is missing");
@@ -30,7 +41,7 @@ PairState checkPair(Store& store, const std::string& key,
     store.remove({twin});
     return {};
   }
-  if (const auto still = damageOf(first ? Copy::kFirst : Copy::kTwin))
+  if (const auto still = look(first ? Copy::kFirst : Copy::kTwin))
     return {PairState::kHalfLost, *still + ", also after it was written again"};
   return {PairState::kMended, never_had_twin ? "" : first ? *first : *second};
 }

@@ -98,7 +98,9 @@ void keepLastOfEachFilesystem(Repository& repository, std::vector<Decision>& dec
       // Its disk may only be away.
       if (!damage.contains(i)) continue;
       decisions[i].reasons.emplace_back("unreadable");
-      report.problems.push_back(fmt::format("snapshot {0} stays, since it may be the last of its filesystem: {1}. `sheaf forget {0}` gives it up", decisions[i].info.id, damage[i]));
+      report.problems.push_back(fmt::format(
+          "snapshot {0} stays, since it may be the last of its filesystem: {1}. `sheaf forget {0}` gives it up",
+          decisions[i].info.id, damage[i]));
       continue;
     }
     bool followed = false;
