@@ -17,3 +17,7 @@
 A tester of the core restored "Wednesday morning" and got files that were overwritten on Wednesday afternoon. A snapshot's time is that of its oldest contents, and a run that is resumed, or a
 look of several nights, reads on for days. Now a snapshot of a live tree counts only if its run had ended by then. At first a look in a later view was known by having its predecessor's time,
 but retention removes that one, as a tester of the fix showed; so the snapshot itself notes it.
+
+Retention had the same fault: `--keep-daily` filed a look's last night under the day of its first, and forgot that day's own snapshot. It now goes by each night's own time.
+
+**Tests:** `test_a_time_picks_no_snapshot_whose_run_went_on_after_it`, `Retention.TheLastNightOfALook…`.

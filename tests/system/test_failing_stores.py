@@ -47,8 +47,8 @@ def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, 
         return (500, "InternalError") if fails else None
     proxy.spoil_path = spoil
     backup = full.start("backup", tree, *SMALL)
-    assert "keeps failing to read" in rotten("restore", "latest", tmp_path / "part", *SMALL, code=3).stderr
-    assert "most likely full" in backup.wait(4).stderr
+    assert "keeps failing to read" in rotten.start("restore", "latest", tmp_path / "part", *SMALL).wait(3, 500).stderr
+    assert "most likely full" in backup.wait(4, 500).stderr
     proxy.spoil_path = lambda *_: None
     assert_restores(rotten, tree)
     full.backup(tree, *SMALL)

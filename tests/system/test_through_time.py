@@ -3,6 +3,7 @@
 import itertools
 import os
 import random
+import signal
 import tarfile
 from pathlib import Path
 
@@ -46,19 +47,17 @@ def change(tree, chance, number):
 
 
 def short_night(repo, tree, chance, *options):
-    """Makes an incomplete snapshot. The file that this adds is too large for it, and calls may be few too."""
-    large = write(tree / "large", os.urandom(32 * MIB))
-    # A night can be too short for any snapshot.
-    for calls, seconds in ((chance.choice([40, 80, 0]), 5), (0, 10), (0, 20), (0, 40), (0, 80)):
-        repo("backup", tree, *options, *ONE_JOB, "--max-ops", calls, "--max-rate", "256K", "--stop-at", f"{seconds}s",
-             code=4)
-        if incomplete_snapshots(repo):
-            return large.unlink()
-    raise AssertionError("no night has made a snapshot")
+    """Makes an incomplete snapshot, of a run that is cut once it has read something. The large file holds it up."""
+    large = write(tree / "large", os.urandom(64 * MIB))
+    night = repo.start("backup", tree, *options, *ONE_JOB, "--max-ops", chance.choice([40, 80, 0]), "--max-rate", "1M")
+    night.wait_for("progress", lambda line: line["bytes_read"] > 0)
+    night.process.send_signal(signal.SIGINT)
+    night.wait(4)
+    large.unlink()
+    assert repo.json("abort", "--keep")[-1]["verdict"] == "incomplete"
 
 
 def incomplete_snapshots(repo):
-    """A run that had no time to close leaves its snapshot to the next command."""
     return [line["id"] for line in repo.json("snapshots") if line["verdict"] == "incomplete"]
 
 
@@ -88,8 +87,10 @@ def test_searches_through_time_agree_with_whole_listings(repo, tmp_path, seed):
         nights[snapshot] = {path: (data if data is None else len(data), (tree / path).stat().st_mode & 0o7777)
                             for path, data in listing(tree).items()}
         assert saved_in(repo, snapshot) == nights[snapshot]
-    repo("forget", *chance.sample(list(nights)[1:-1], 2))
+    forgotten = chance.sample(list(nights)[1:-1], 2)
+    repo("forget", *forgotten)
     cut = incomplete_snapshots(repo)
+    assert {line["id"] for line in repo.json("snapshots")} == set(nights) - set(forgotten) | set(cut)
     nights = {line["id"]: nights.get(line["id"]) or saved_in(repo, line["id"]) for line in repo.json("snapshots")}
     last = {path: snapshot for snapshot, paths in nights.items() for path in paths}
     present = listing(tree)

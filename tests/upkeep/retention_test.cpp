@@ -123,6 +123,14 @@ TEST(Forget, TheNewestCompleteSnapshotStaysEvenIfItIsNamed) {
   });
 }
 
+TEST(Retention, TheLastNightOfALookDoesNotTakeTheDayOfItsFirst) {
+  const std::vector<SnapshotInfo> snapshots{
+      {.id = "monday", .started = {kStart - kDay}, .verdict = Verdict::kComplete},
+      {.id = "tuesday", .started = {kStart}, .verdict = Verdict::kComplete},
+      {.id = "wednesday", .started = {kStart + kDay}, .verdict = Verdict::kComplete, .contents_time = Time{kStart + 1}, .newest_time = Time{kStart + kDay}}};
+  EXPECT_THAT(applyPolicy(count(Period::kDay, 3), snapshots, {kStart + 9 * kDay})[1], testing::ElementsAre("daily"));
+}
+
 TEST(Retention, NoRunOfOtherNightsCostsTheNewestCompleteOne) {
   constexpr std::string_view kVerdicts = "cpuis";
   for (size_t number = 0; number < 3125; ++number) {

@@ -20,11 +20,14 @@ std::tm localTime(int64_t seconds) {
   return parts;
 }
 
+// A night that has gone on with an earlier one's look has later contents, so it cannot stand for that one's period.
+Time timeOf(const SnapshotInfo& info) { return info.newest_time.value_or(info.time()); }
+
 // Equal for the snapshots of one period.
 std::string periodOf(Period period, const SnapshotInfo& info) {
   if (period == Period::kEach) return info.id;
   constexpr std::array kFormats = {"", "%Y %j %H %z", "%Y %j", "%G %V", "%Y %m", "%Y"};
-  const std::tm parts = localTime(info.time().seconds);
+  const std::tm parts = localTime(timeOf(info).seconds);
   std::array<char, 64> text{};
   return {text.data(), std::strftime(text.data(), text.size(), kFormats.at(static_cast<size_t>(period)), &parts)};
 }
@@ -59,7 +62,7 @@ class Keeper {
     for (size_t place = 0; place < snapshots_.size(); ++place) {
       if (belongs(place)) places.push_back(place);
     }
-    std::ranges::sort(places, std::greater(), [&](size_t place) { return std::pair(snapshots_[place].time(), place); });
+    std::ranges::sort(places, std::greater(), [&](size_t place) { return std::pair(timeOf(snapshots_[place]), place); });
     return places;
   }
 
@@ -78,7 +81,7 @@ class Keeper {
       last = std::move(current);
       const std::string name = fmt::format("{}{}", oldest ? "oldest " : "", periodName(period));
       const bool has_room = left > 0;
-      const bool young = age != Age{} && snapshots_[place].time() > oldest_within;
+      const bool young = age != Age{} && timeOf(snapshots_[place]) > oldest_within;
       if (has_room) --left;
       if (!(has_room || young) || !wanted(place)) continue;
       kept.insert(place);
@@ -104,7 +107,7 @@ class Keeper {
  private:
   // A snapshot from a clock that ran ahead must not age the others.
   Time newestPast(const std::vector<size_t>& series) const {
-    const auto past = std::ranges::find_if(series, [&](size_t place) { return snapshots_[place].time() <= now_; });
+    const auto past = std::ranges::find_if(series, [&](size_t place) { return timeOf(snapshots_[place]) <= now_; });
     return past == series.end() ? now_ : snapshots_[*past].time();
   }
 
@@ -179,7 +182,7 @@ std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
                                                   const std::vector<SnapshotInfo>& snapshots, Time now) {
   std::vector<std::vector<std::string>> reasons = applyByTime(policy, snapshots, now);
   keepWhatShortNightsLack(snapshots, reasons);
-  const auto later = [](const SnapshotInfo& a, const SnapshotInfo& b) { return a.time() > b.time(); };
+  const auto later = [](const SnapshotInfo& a, const SnapshotInfo& b) { return timeOf(a) > timeOf(b); };
   const auto fell = std::is_sorted_until(snapshots.rbegin(), snapshots.rend(), later).base();
   if (fell == snapshots.begin()) return reasons;
   uint64_t left = policy.counts.at(static_cast<size_t>(Period::kEach));
