@@ -108,7 +108,7 @@ class Keeper {
   // A snapshot from a clock that ran ahead must not age the others.
   Time newestPast(const std::vector<size_t>& series) const {
     const auto past = std::ranges::find_if(series, [&](size_t place) { return timeOf(snapshots_[place]) <= now_; });
-    return past == series.end() ? now_ : snapshots_[*past].time();
+    return past == series.end() ? now_ : timeOf(snapshots_[*past]);
   }
 
   const RetentionPolicy& policy_;
