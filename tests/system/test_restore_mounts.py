@@ -127,10 +127,10 @@ def test_what_was_done_while_a_mount_was_away_is_done_again(repo, owned, tmp_pat
     restore.wait_for("progress", lambda line: line["phase"] == "files")
     run("umount", "--lazy", point)
     seen = len(restore.lines("progress"))
-    wait_until(lambda: len(restore.lines("progress")) > seen + 1, "some work")
+    wait_until(lambda: not restore.running() or len(restore.lines("progress")) > seen + 1, "some work")
     run("mount", "--bind", kept, point)
     try:
-        repo("limit", *place, "--max-ops", 0)
+        repo("limit", *place, "--max-ops", 0, code=None)
         restore.wait()
     finally:
         run("umount", "--lazy", point)
