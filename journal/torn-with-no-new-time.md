@@ -14,8 +14,11 @@ Second readings and hashes count against `--max-rate`, but for hashes in memory:
 **Two earlier tries.** Hashing the whole file after each chunk took the square of its size, and kept a sparse one from being saved in short nights. Doing so only once its atime had moved missed a mapping with `O_NOATIME`.
 A walker now keeps the hashes of the file's pieces, once their whole matches the version, and checks a chunk against its own pieces.
 
-**A server's clock that is over a day behind.** No call tells a reader that clock. A file that has changed since the last run now counts as young by the server's own ctimes alone, whatever ours says. A *new* file cannot be told
-from one on a server that has been idle for so long. Taking both for young would read the newest files of an idle server every night, and all of a tree that was copied in at once. So that stays a known issue.
+**A server's clock that is over a day behind.** No call tells a reader that clock. A file that has changed since the last run now counts as young by the server's own ctimes alone, whatever ours says. So does one that is new since the last snapshot, or that changed after a reading which
+was not settled (`CaptureRequest::last_version`). Each is read on one more night.
+
+What is left is a source's first run, and the nights that finish it. There a server that is days behind answers every call as one that has been idle for so long. To be right in both, a run must take each file for young that is the newest
+so far, and that is all of a tree which was copied in in the order of the walk, or of any tree without true ctimes. The second night would be another full one. `test_a_young_file_of_a_server_that_is_days_behind_is_read_again[0]` is expected to fail.
 
 **Left.** Files that are a day old and unchanged get no pause on an unknown filesystem. A writer that stalls: see [torn copies](torn-copies.md#a-writer-that-stalls-for-longer).
 

@@ -15,3 +15,8 @@
 And where a record named a saved directory that a mount covered, the mount's stand-in replaced it. It now stays, and is listed.
 
 **Tests:** `tests/system/test_gone_or_hidden.py`.
+
+## A bound file that a view never showed
+
+A tester of fixes bound a file over a saved one, with `--cross-mounts` and a view. The shortcut for an unchanged file knew a mount by its id alone, and the view has none there, so the covered file stood for good.
+It now asks for the mounts that the view lacks. **Test:** `test_a_file_that_is_bound_over_a_saved_one_is_seen_from_a_view`.

@@ -33,6 +33,9 @@ struct CaptureRequest {
   uint64_t read_limit = 0;
   // They are not read if the file still has this version, which must have been `settled`.
   std::optional<uint64_t> known_version;
+  // The version that it had when it was last saved, settled or not; 0 if it is new since the last snapshot. A file with
+  // another has changed lately, whatever its server's clock says.
+  std::optional<uint64_t> last_version;
   // They are not read if the file has several links.
   bool skip_linked = false;
   // The caller also has the attributes that go with `known_version`, so the source may answer `unchanged`.

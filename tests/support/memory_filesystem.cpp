@@ -148,7 +148,9 @@ void MemoryFilesystem::openForWriting(ObjectId id) {
 
 void MemoryFilesystem::close(ObjectId id) {
   --objects_.at(id).writers;
-  if (objects_.at(id).attributes.size == kTagBytes) ++tags_closed;
+  for (const Place& place : objects_.at(id).places) {
+    if (place.name == kCacheTagName && isCache(place.parent) && holds(kRoot, place.parent)) ++tags_closed;
+  }
   record(serverOf(id), {Change::kClosedAfterWriting, id});
 }
 

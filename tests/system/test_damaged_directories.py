@@ -20,7 +20,7 @@ def make_wide(directory):
     wait_until(lambda: time.time() > directory.stat().st_ctime + 0.1, "a tick of the clock")
 
 
-def back_up_and_damage(repo, disk, change=lambda directory: None):
+def back_up_and_damage(repo, disk, traceless=False):
     """The names of a bad block are not listed, and a lookup of most of them says that there is no such file."""
     tree = disk.path / "tree"
     run("umount", disk.path)
@@ -28,11 +28,16 @@ def back_up_and_damage(repo, disk, change=lambda directory: None):
     disk.mount()
     make_wide(tree / "wide")
     repo.backup(tree, *FEW)
-    change(tree / "wide")
+    if traceless:
+        os.utime(tree / "wide")
     run("umount", disk.path)
     # The length of the first entry in one of the directory's blocks.
     with open(disk.image, "r+b") as image:
-        image.seek(int(run("debugfs", "-R", "bmap /tree/wide 2", disk.image).stdout) * 4096 + 5)
+        image.seek(int(run("debugfs", "-R", "bmap /tree/wide 2", disk.image).stdout) * 4096)
+        # Without its inode number, not even that entry's own lookup fails.
+        if traceless:
+            image.write(bytes(4))
+        image.seek(1 if traceless else 5, os.SEEK_CUR)
         image.write(b"\x55")
     disk.mount()
     assert len(os.listdir(tree / "wide")) < FILES
@@ -56,13 +61,8 @@ def test_a_directory_whose_ctime_stands_loses_no_file(repo, owned, prefix):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: damage that looks like deletions")
 def test_a_damaged_directory_that_has_changed_and_denies_its_names_loses_no_file(repo, owned):
-    def change(directory):
-        # The lookup of the damaged entry itself would fail, which shows the damage.
-        for number in range(0, FILES, 2):
-            (directory / f"f{number}").unlink()
-
-    tree = back_up_and_damage(repo, owned(Local, "ext4"), change)
-    assert repo.backup(tree, *FEW, code=None)["files"] >= FILES // 2
+    tree = back_up_and_damage(repo, owned(Local, "ext4"), traceless=True)
+    assert repo.backup(tree, *FEW, code=None)["files"] == FILES
 
 
 def test_a_name_that_a_lookup_finds_stays(repo, owned):

@@ -38,12 +38,12 @@ class Served:
         unmount(self.shown)
 
 
-@pytest.mark.parametrize("first, killed", [(True, True), (False, False)])
-def test_a_disk_that_the_server_loses_during_a_run_is_not_taken_for_deletions(repo, owned, first, killed):
+@pytest.mark.parametrize("first, where, killed", [(True, "b/f1", True), (False, "b", False), (False, "b/f1", False)])
+def test_a_disk_that_the_server_loses_during_a_run_is_not_taken_for_deletions(repo, owned, first, where, killed):
     served = owned(Served)
     if not first:
         repo.backup(served.path, *FEW)
-    with held_at(served.disk / "b/f1", repo, served.path) as backup:
+    with held_at(served.disk / where, repo, served.path) as backup:
         if killed:
             # It cannot end while the mock is held.
             os.killpg(backup.process.pid, signal.SIGKILL)

@@ -94,8 +94,8 @@ def test_a_write_in_the_same_second_of_a_slow_server_is_not_missed(repo, owned):
     repo.backup(mock.path, *FEW)
     assert saved(repo, "file") == file.read_bytes()
     os.utime(file, (second - 86400, second - 86400))
-    repo.backup(mock.path, *FEW)
-    assert repo.backup(mock.path, *FEW)["files_read"] == 0
+    # That is a change too, and so counts as young once.
+    assert [repo.backup(mock.path, *FEW)["files_read"] for _ in range(3)] == [1, 1, 0]
 
 
 @pytest.mark.parametrize("size", [100_000, 9 * MIB])

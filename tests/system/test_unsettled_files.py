@@ -145,9 +145,12 @@ def test_a_second_reading_counts_against_the_cap(repo, owned):
     assert time.monotonic() - began > 5
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a server's clock that is over a day behind makes young files old")
-def test_a_young_file_of_a_server_that_is_days_behind_is_read_again(repo, owned):
+@pytest.mark.parametrize("nights_before", [1, pytest.param(0, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: a first run cannot tell a server that is days behind"))])
+def test_a_young_file_of_a_server_that_is_days_behind_is_read_again(repo, owned, nights_before):
     mock = owned(Quirky, "lookup-numbers")
+    for _ in range(nights_before):
+        repo.backup(mock.path, *FEW)
     then = (time.time() - 3 * 86400,) * 2
     for text in (b"old", b"new"):
         # The second is a store into a page that is still dirty, which moves no time.
@@ -156,10 +159,11 @@ def test_a_young_file_of_a_server_that_is_days_behind_is_read_again(repo, owned)
     assert saved(repo, "file") == b"new"
 
 
-def test_a_file_that_has_changed_is_young_however_far_its_server_is_behind(repo, owned):
+@pytest.mark.parametrize("changes", [1, 2])
+def test_a_file_that_has_changed_is_young_however_far_its_server_is_behind(repo, owned, changes):
     mock = owned(Quirky, "lookup-numbers")
     now = time.time()
-    for text, days in ((b"one", 9), (b"two", 3), (b"new", 3)):
+    for text, days in [(b"one", 9), *[(b"one", 5)] * (changes - 1), (b"two", 3), (b"new", 3)]:
         os.utime(write(mock.shown / "file", text), (now - days * 86400,) * 2)
         repo.backup(mock.path, *FEW)
     assert saved(repo, "file") == b"new"

@@ -7,7 +7,7 @@ import pytest
 
 from mounts import Bound, Local, needs_root, unmount
 from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at, listed, saved
-from programs import run
+from programs import BIN, run
 from trees import MIB, settle, write
 
 pytestmark = needs_root
@@ -141,6 +141,15 @@ def test_a_stray_file_beneath_a_mount_does_not_stand_for_it(repo, owned, home):
     assert listed(repo) == {b"project"}
     repo.backup(home, *made_by_command(home), *FEW, "--cross-mounts")
     assert_restores_as(repo, home)
+
+
+def test_a_file_that_is_bound_over_a_saved_one_is_seen_from_a_view(repo, owned, home):
+    repo.env["LD_PRELOAD"] = str(BIN / "old_ctimes.so")
+    repo.backup(home, *made_by_command(home), *FEW, "--cross-mounts")
+    owned(Bound, write(owned(Local, "ext4").path / "file", b"bound"), home / "a/b/f0")
+    for _ in range(2):
+        repo.backup(home, *made_by_command(home), *FEW, "--cross-mounts")
+    assert saved(repo, "a/b/f0") == b"bound"
 
 
 def test_a_dated_snapshot_leaves_out_the_repository_in_its_subvolume(sheaf, home):

@@ -142,7 +142,8 @@ void refreshDirectory(Walk& walk, Node node, Step& step) {
   node.policy = kAddUnknown;
   const std::optional<Previous> previous = walk.previous(node.handle.id);
   Capture capture;
-  const Outcome outcome = walk.source.capture(node.handle, FileType::kDirectory, requestFor(previous, 0), capture);
+  const Outcome outcome =
+      walk.source.capture(node.handle, FileType::kDirectory, requestFor(walk, previous, 0), capture);
   if (outcome.ok()) takeObject(walk, {std::move(node), FileType::kDirectory}, outcome, capture, previous, step);
 }
 

@@ -78,7 +78,7 @@ size_t takeInWaves(Walk& walk, Directory& directory, const BatchTask& batch, Ent
         captures.emplace_back().entry = &listed;
       }
     }
-    directory.captureAll(requestFor(std::nullopt, kInlineFileBytes), captures);
+    directory.captureAll(requestFor(walk, std::nullopt, kInlineFileBytes), captures);
     auto ahead = captures.begin();
     for (const Entry& entry : wave) {
       const bool captured = ahead != captures.end() && ahead->entry == &entry.listed;

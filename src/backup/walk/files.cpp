@@ -31,7 +31,7 @@ void runFile(Walk& walk, FileTask file, Step& step) {
   if (previous && file.reading != FileTask::kIfChanged) previous->reread = true;
   // One that has outgrown its weight comes back as a heavier task.
   const uint64_t limit = std::clamp(2 * file.size, kInlineFileBytes, kChunkBytes);
-  CaptureRequest request = requestFor(previous, limit);
+  CaptureRequest request = requestFor(walk, previous, limit);
   request.skip_linked = !file.alone;
   Capture capture;
   Outcome outcome = captureById(walk, handle, file.type, request, capture);

@@ -126,7 +126,7 @@ Outcome captureAmongMounts(Walk& walk, Directory& directory, const Node& parent,
                            Facts& facts) {
   const Entry& entry = *facts.entry;
   Capture& capture = facts.capture;
-  CaptureRequest request = requestFor(facts.previous, kInlineFileBytes);
+  CaptureRequest request = requestFor(walk, facts.previous, kInlineFileBytes);
   if (!request.known_id) request.known_id = savedAt(walk, parent, entry);
   request.known_mounts = &walk.state.closing.source.mounts;
   const Outcome outcome = captureEntry(directory, request, prefetched, facts);
@@ -197,10 +197,13 @@ void observe(Need need, Walk& walk, Directory& directory, const Node& parent, co
   }
 }
 
-CaptureRequest requestFor(const std::optional<Previous>& previous, uint64_t read_limit) {
+CaptureRequest requestFor(const Walk& walk, const std::optional<Previous>& previous, uint64_t read_limit) {
   CaptureRequest request{.read_limit = read_limit, .skip_linked = true};
+  // What earlier nights have left pending is not new.
+  if (walk.state.base && walk.state.base->pending == 0) request.last_version = 0;
   if (!previous) return request;
   const ObjectRecord& record = previous->record;
+  if (record.data != ObjectRecord::kMissing) request.last_version = record.version;
   if (previous->contents_valid && !previous->reread) request.known_version = record.version;
   if (record.attributes.type != FileType::kDirectory) return request;
   request.known_id = previous->id;

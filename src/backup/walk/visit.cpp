@@ -15,7 +15,7 @@ std::optional<FileType> visitObject(Walk& walk, const Visit& visit, Step& step) 
   if (visit.known) previous->listed = visit.listed;
   file.alone = visit.known != nullptr;
   Capture capture;
-  CaptureRequest request = requestFor(previous, kInlineFileBytes);
+  CaptureRequest request = requestFor(walk, previous, kInlineFileBytes);
   request.skip_linked = !file.alone;
   const Outcome outcome = captureById(walk, file.node.handle, file.type, request, capture);
   if (outcome.gone()) return std::nullopt;

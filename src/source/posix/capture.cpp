@@ -86,6 +86,11 @@ bool readAttributes(const Tree& tree, Found& found, Capture& capture) {
   return type != FileType::kRegular || mayRead(found, laid_out);
 }
 
+bool goesByServersClock(const Parts& parts) {
+  const Traits& traits = parts.traits();
+  return parts.versions->trust() == Trust::Versions::kTimes && !traits.local && !traits.image && !traits.in_memory;
+}
+
 void requireReadable(const Found& file) {
   // Another program holds a lease, which our attempt has asked it to give up.
   if (file.unreadable == EWOULDBLOCK) refuse(Outcome::kBusy, EWOULDBLOCK);
@@ -171,6 +176,10 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   const auto known = request.known_version ? std::optional(*request.known_version ^ mark) : std::nullopt;
   Version version = online ? versions.of(found.node, found.status, moment, known)
                            : versions.ofOffline(found.node, found.status, moment, known);
+  if (!known && online && request.last_version && *request.last_version != (version.number ^ mark) &&
+      attributes.type == FileType::kRegular && goesByServersClock(parts)) {
+    version = versions.of(found.node, found.status, moment, *request.last_version ^ mark);
+  }
   copyStatus(found.status, attributes);
   capture.version = version.number ^ mark;
   capture.settled = version.settled;

@@ -195,6 +195,7 @@ class PosixDirectory : public Directory {
       };
       // The server of something that is mounted there may not answer.
       if (!ask(AT_STATX_DONT_SYNC) || status.stx_mnt_id != found_.status.stx_mnt_id) return;
+      if (tree_->leftOut().isStandIn(status)) return;
       const bool fresh = parts.traits().local || parts.traits().fresh_lookups || ask(AT_STATX_FORCE_SYNC);
       same = fresh && parts.versions->compare(status, version) == Versions::kSame;
     });

@@ -48,6 +48,7 @@ class Tree {
   const Parts& parts() const { return *root_.parts; }
   bool opensById() const { return opens_by_id_; }
   bool crossesMounts() const { return cross_mounts_; }
+  const LeftOut& leftOut() const { return *left_out_; }
   const Crossings& crossings() const { return *crossings_; }
 
   Found find(const Found& directory, const Bytes& name, Opening opening) const;
