@@ -2,6 +2,7 @@
 
 #include "backup/closing/look.h"
 #include "backup/night.h"
+#include "backup/relist/kept.h"
 #include "repository/damage.h"
 
 namespace sheaf {
@@ -36,6 +37,15 @@ bool expectCompleteLook(MemorySite& site, uint64_t calls, const std::vector<Byte
   return enough;
 }
 
+// The next night begins a new look.
+void leaveLargeFilesPending(MemorySite& site) {
+  Night night(site, {.begin = kAmple});
+  night.run([&] {
+    if (night.row == "walk/later") night.closeNow();
+  });
+  site.parameters.excludes = {"other rules"};
+}
+
 // Forty saved directories, and the first night of a look at them. Returns one that it has passed, and one ahead of it.
 std::pair<ObjectId, Place> beginLongLook(MemorySite& site, MemoryFilesystem& filesystem) {
   for (int directory = 0; directory < 40; ++directory)
@@ -64,6 +74,45 @@ TEST(LongLook, KeepsADirectoryThatMovesBehindIt) {
   });
 }
 
+TEST(LongLook, KeepsAFileThatMovesBehindIt) {
+  for (const Trust::Ids ids : {Trust::Ids::kStable, Trust::Ids::kOpenable}) {
+    for (const bool directory_goes : {false, true}) {
+      onSite(1, kNoLog, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        mount(site, ids);
+        const auto [behind, ahead] = beginLongLook(site, filesystem);
+        const ObjectId project = filesystem.at(ahead);
+        const ObjectId file = filesystem.at({project, "0"});
+        sleepFor(1h);
+        ASSERT_TRUE(filesystem.rename({project, "0"}, {behind, "moved"}));
+        filesystem.remove({project, "1"});
+        if (directory_goes) filesystem.remove(ahead);
+        const SnapshotInfo info = nextNight(site, kAmple);
+        EXPECT_EQ(info.verdict, Verdict::kPartial);
+        EXPECT_TRUE(SnapshotRows(site.repository, info).contents.contains(file));
+        EXPECT_EQ(info.files, ids == Trust::Ids::kOpenable ? 119 : 120) << "only an id tells that the other is deleted";
+        EXPECT_EQ(counter(backUp(site).counters, "files_read"), 0);
+      });
+    }
+  }
+}
+
+TEST(LongLook, ThatIsNeverProvedStillDropsWhatIsGone) {
+  onSite(1, kNoLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Trust::Ids::kStable);
+    const auto [behind, ahead] = beginLongLook(site, filesystem);
+    for (const char* name : {"0", "1"}) filesystem.remove({filesystem.at(ahead), name});
+    filesystem.remove(ahead);
+    filesystem.remove({ahead.parent, "0"});
+    SnapshotInfo info;
+    for (uint32_t looks = 0; looks <= kMostKeptNights; looks += info.pending == 0) {
+      for (const auto& [name, id] : filesystem.find(kRoot)->children) filesystem.chgrp(id);
+      info = nextNight(site, 400);
+      ASSERT_NE(info.verdict, Verdict::kComplete);
+    }
+    EXPECT_EQ(info.files, 117);
+  });
+}
+
 TEST(LongLook, ReadsDamagedFilesBehindIt) {
   onSite(1, kNoLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
     std::optional damaged = filesystem.at({beginLongLook(site, filesystem).first, "0"});
@@ -74,23 +123,17 @@ TEST(LongLook, ReadsDamagedFilesBehindIt) {
   });
 }
 
-TEST(LongLook, FindsTheFileThatHasReplacedALinkOfAPendingOne) {
-  // Whichever of the two directories is walked first.
-  for (const char* replaced : {"d", "e"}) {
-    forEachCut([&](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
-      const ObjectId directory = makeFiles(filesystem, {kRoot, replaced}, 1);
-      const ObjectId pending = filesystem.make({directory, "name"}, FileType::kRegular, true);
-      filesystem.link(pending, {makeFiles(filesystem, {kRoot, *replaced == 'd' ? "e" : "d"}, 0), "link"});
-      Night first(site, {.begin = kAmple});
-      first.run([&] {
-        if (first.row == "walk/later") first.closeNow();
-      });
-      const ObjectId file = filesystem.at({directory, "0"});
-      filesystem.rename({directory, "0"}, {directory, "name"});
-      site.parameters.excludes = {"what begins a new look"};
-      return expectCompleteLook(site, calls, {replaced, "name"}, file);
-    });
-  }
+TEST(LongLook, FindsTheFileThatHasTakenTheNameOfAPendingOne) {
+  forEachCut([](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
+    const ObjectId walked_last = makeFiles(filesystem, {kRoot, "last"}, 0);
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 1);
+    filesystem.make({directory, "name"}, FileType::kRegular, true);
+    leaveLargeFilesPending(site);
+    const ObjectId file = filesystem.at({directory, "0"});
+    filesystem.rename({directory, "name"}, {walked_last, "moved"});
+    filesystem.rename({directory, "0"}, {directory, "name"});
+    return expectCompleteLook(site, calls, {"d", "name"}, file);
+  });
 }
 
 TEST(LongLook, FindsWhatHasTheNameOfADirectoryThatHasMoved) {
@@ -133,6 +176,18 @@ TEST(LongLook, ProvesAStillTreeThatHasLostADirectory) {
     filesystem.rename({kRoot, "leaves"}, {MemoryFilesystem::kTop, "away"});
     expectCompleteLook(site, calls, {"d"}, directory);
     return calls == 60;
+  });
+}
+
+TEST(LongLook, ProvesAStillTreeThatHasLostAPendingFile) {
+  forEachCut([](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 3);
+    const ObjectId file = filesystem.make({kRoot, "leaves"}, FileType::kRegular, true);
+    backUp(site);
+    filesystem.write(file);
+    leaveLargeFilesPending(site);
+    filesystem.remove({kRoot, "leaves"});
+    return expectCompleteLook(site, calls, {"d"}, directory);
   });
 }
 
