@@ -53,6 +53,29 @@ class TamperedProgram : public ForwardingProgram {
   uint32_t tampered_ = 0;
 };
 
+// Each name is true or noted, and each that is missing has a note on it or above it.
+void expectNoSilentError(MemorySite& site, const Tree& tree, const SnapshotInfo& info) {
+  const SnapshotRows rows(site.repository, info);
+  std::map<Place, ObjectId> truth{{{kRoot, "big"}, tree.big},
+                                  {{kRoot, "small"}, tree.small},
+                                  {{kRoot, "large"}, tree.large},
+                                  {{tree.small, "0"}, tree.file}};
+  for (int file = 0; file < 3000; ++file) {
+    const Place place{tree.big, std::to_string(file)};
+    truth[place] = site.filesystem.at(place);
+  }
+  const auto isNoted = [&](const Place& place, ObjectId id) {
+    // What has lost its name is listed by its id.
+    return std::ranges::any_of(rows.notes, [&](const Note& note) {
+      return note.place == place || note.id == id || note.place.name == "~" + formatId(id);
+    });
+  };
+  for (const auto& [place, row] : rows.names)
+    EXPECT_TRUE((truth.contains(place) && truth.at(place) == row.id) || isNoted(place, row.id)) << place.name;
+  for (const auto& [place, id] : truth)
+    EXPECT_TRUE(rows.names.contains(place) || isNoted(place, id) || isNoted(place, place.parent)) << place.name;
+}
+
 // How a run ends that is tampered with before every seal. It publishes a sound snapshot or none.
 std::string refusal(MemorySite& site, const Tree& tree, const Tamper& tamper) {
   const size_t snapshots = site.repository.snapshots().size();
@@ -61,6 +84,7 @@ std::string refusal(MemorySite& site, const Tree& tree, const Tamper& tamper) {
     const SnapshotInfo info = TamperedProgram(*site.store, tree, tamper, UINT32_MAX).run(site);
     EXPECT_EQ(oracle.check(site.repository, info), "");
     EXPECT_GE(info.files, 3001);
+    expectNoSilentError(site, tree, info);
     return fmt::format("{}: {}", verdictName(info.verdict), site.repository.load(info).facts.rescan_reason);
   } catch (const Error& error) {
     EXPECT_EQ(error.fault(), Fault::kDamaged);

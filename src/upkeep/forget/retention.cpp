@@ -62,7 +62,8 @@ class Keeper {
     for (size_t place = 0; place < snapshots_.size(); ++place) {
       if (belongs(place)) places.push_back(place);
     }
-    std::ranges::sort(places, std::greater(), [&](size_t place) { return std::pair(timeOf(snapshots_[place]), place); });
+    std::ranges::sort(places, std::greater(),
+                      [&](size_t place) { return std::pair(timeOf(snapshots_[place]), place); });
     return places;
   }
 
