@@ -19,5 +19,6 @@ look of several nights, reads on for days. Now a snapshot of a live tree counts 
 but retention removes that one, as a tester of the fix showed; so the snapshot itself notes it.
 
 Retention had the same fault: `--keep-daily` filed a look's last night under the day of its first, and forgot that day's own snapshot. It now goes by each night's own time.
+A run that was resumed the next day did the same. To file it by its end would misfile what was imported with `--time`, so the period keeps its newest prompt snapshot as well.
 
-**Tests:** `test_a_time_picks_no_snapshot_whose_run_went_on_after_it`, `Retention.TheLastNightOfALook…`.
+**Tests:** `test_a_time_picks_no_snapshot_whose_run_went_on_after_it`, `Retention.TheLastNightOfALook…`, `Retention.ARunThatWasResumed…`.

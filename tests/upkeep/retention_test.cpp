@@ -124,11 +124,23 @@ TEST(Forget, TheNewestCompleteSnapshotStaysEvenIfItIsNamed) {
 }
 
 TEST(Retention, TheLastNightOfALookDoesNotTakeTheDayOfItsFirst) {
+  const std::vector<SnapshotInfo> snapshots{{.id = "monday", .started = {kStart - kDay}, .verdict = Verdict::kComplete},
+                                            {.id = "tuesday", .started = {kStart}, .verdict = Verdict::kComplete},
+                                            {.id = "wednesday",
+                                             .started = {kStart + kDay},
+                                             .verdict = Verdict::kComplete,
+                                             .contents_time = Time{kStart + 1},
+                                             .newest_time = Time{kStart + kDay}}};
+  EXPECT_THAT(applyPolicy(count(Period::kDay, 3), snapshots, {kStart + 9 * kDay})[1], testing::ElementsAre("daily"));
+}
+
+TEST(Retention, ARunThatWasResumedTheNextDayDoesNotTakeTheDayOfItsStart) {
   const std::vector<SnapshotInfo> snapshots{
       {.id = "monday", .started = {kStart - kDay}, .verdict = Verdict::kComplete},
-      {.id = "tuesday", .started = {kStart}, .verdict = Verdict::kComplete},
-      {.id = "wednesday", .started = {kStart + kDay}, .verdict = Verdict::kComplete, .contents_time = Time{kStart + 1}, .newest_time = Time{kStart + kDay}}};
-  EXPECT_THAT(applyPolicy(count(Period::kDay, 3), snapshots, {kStart + 9 * kDay})[1], testing::ElementsAre("daily"));
+      {.id = "tuesday", .started = {kStart}, .finished = {kStart + 1}, .verdict = Verdict::kComplete},
+      {.id = "resumed", .started = {kStart + 2}, .finished = {kStart + kDay}, .verdict = Verdict::kComplete}};
+  EXPECT_THAT(applyPolicy(count(Period::kDay, 3), snapshots, {kStart + 9 * kDay})[1],
+              testing::ElementsAre("prompt daily"));
 }
 
 TEST(Retention, NoRunOfOtherNightsCostsTheNewestCompleteOne) {

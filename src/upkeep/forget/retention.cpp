@@ -12,6 +12,7 @@ namespace sheaf {
 namespace {
 
 constexpr int kMostAgeUnits = 1000000;
+constexpr int64_t kNightSeconds = int64_t{12} * 3600;
 
 std::tm localTime(int64_t seconds) {
   const std::time_t time = seconds;
@@ -92,13 +93,13 @@ class Keeper {
     return kept;
   }
 
-  // A partial snapshot may lack what a complete one has, so it never takes its period away from one.
-  void keepCompleteOf(Period period, const std::set<size_t>& kept, const std::vector<size_t>& complete) {
+  // Each period that is kept also keeps its newest of the `better` ones.
+  void keepAlso(const char* kind, Period period, const std::set<size_t>& kept, const std::vector<size_t>& better) {
     std::set<std::string> periods;
     for (const size_t place : kept) periods.insert(periodOf(period, snapshots_[place]));
-    for (const size_t place : complete) {
+    for (const size_t place : better) {
       if (periods.erase(periodOf(period, snapshots_[place])) > 0 && !kept.contains(place))
-        keep(place, fmt::format("complete {}", periodName(period)));
+        keep(place, fmt::format("{} {}", kind, periodName(period)));
     }
   }
 
@@ -125,10 +126,18 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
   const auto any = [](size_t) { return true; };
   const std::vector<size_t> complete = keeper.series([&](size_t place) { return isComplete(snapshots[place]); });
   const std::vector<size_t> counted = keeper.series([&](size_t place) { return snapshots[place].isErrorFree(); });
+  const std::vector<size_t> prompt = keeper.series([&](size_t place) {
+    const SnapshotInfo& info = snapshots[place];
+    return info.isErrorFree() &&
+           (info.proof == Proof::kFrozen || info.finished.seconds - timeOf(info).seconds <= kNightSeconds);
+  });
   const size_t after_counted = counted.empty() ? 0 : std::ranges::max(counted) + 1;
   for (size_t i = 0; i < kPeriods; ++i) {
     const auto period = static_cast<Period>(i);
-    keeper.keepCompleteOf(period, keeper.apply(period, counted, any), complete);
+    const std::set<size_t> kept = keeper.apply(period, counted, any);
+    // A partial snapshot may lack what a complete one has, and one that was resumed days later has later contents.
+    keeper.keepAlso("complete", period, kept, complete);
+    keeper.keepAlso("prompt", period, kept, prompt);
     std::set<std::string> served;
     for (const size_t place : counted) served.insert(periodOf(period, snapshots[place]));
     keeper.apply(period, keeper.series(any), [&](size_t place) {
