@@ -105,12 +105,16 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
   std::optional<Oracle> watcher;
   std::optional<Untouched> files;
   bool goes_on = false;
+  Time look_began;
   for (int number = 0; number < 6 && !testing::Test::HasFailure(); ++number) {
     SCOPED_TRACE(testing::Message() << "night " << number);
     Night::Plan plan{.begin = random() % 150, .loses_source = random() % 8 == 0};
     plan.hurry = plan.begin + random() % 60;
     const Oracle& oracle = goes_on ? *watcher : watcher.emplace(filesystem);
     Untouched& untouched = goes_on ? *files : files.emplace(filesystem);
+    Untouched tonight(filesystem);
+    sleepFor(1s);
+    if (!goes_on) look_began = wallClock();
     Night night(site, plan);
     const SnapshotInfo info = night.run([&] {
       if (random() % 100 >= churn_percent) return;
@@ -119,14 +123,18 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
       if (!night.opened) mix.hold = 0;
       filesystem.change(mix);
       untouched.look();
+      tonight.look();
     });
+    // Only a snapshot that says that it is of an earlier night is judged so.
+    EXPECT_EQ(info.newest_time.has_value(), goes_on);
+    EXPECT_TRUE(goes_on ? info.time() == look_began : info.time() >= look_began);
     EXPECT_EQ(oracle.check(site.repository, info), "");
     EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::Not(testing::HasSubstr("audit")));
     const SnapshotRows rows(site.repository, info);
     EXPECT_EQ(info.verdict == Verdict::kIncomplete, std::ranges::any_of(rows.notes, &Note::isPending));
     const bool logged = filesystem.options.logged && !goes_on;
     untouched.check(rows, logged);
-    if (before) untouched.checkCopies(*before, rows, info, logged);
+    if (before) tonight.checkCopies(*before, rows, info, logged);
     goes_on = lookOf(site.repository.load(info)).open;
     before = rows;
     incomplete += info.verdict == Verdict::kIncomplete;

@@ -49,6 +49,7 @@ struct Tree {
 struct Weather {
   uint64_t calls_for_a_level = 5;  // of the deepest path, so that a night can follow it
   bool gaps = false;               // in the log: during some nights, and in half of the seasons every day for good
+  bool views = false;              // each night has one, of an unknown age
 };
 
 class Season {
@@ -57,6 +58,7 @@ class Season {
       : site_(site), filesystem_(site.filesystem), random_(filesystem_.random), weather_(weather) {
     if (kind == Kind::kMount) mount(site, Trust::Ids::kStable);
     if (kind == Kind::kMountWithHandles) mount(site, Trust::Ids::kOpenable);
+    if (weather.views) describeAs(site, [](SourceInfo& info) { info.trust.versions = Trust::Versions::kFrozen; });
   }
 
   void run() {
@@ -66,7 +68,7 @@ class Season {
     for (int number = 0; number < kStormyNights && !testing::Test::HasFailure(); ++number) {
       SCOPED_TRACE(testing::Message() << "stormy night " << number);
       stormyDay();
-      night(churn_percent);
+      night(weather_.views ? 0 : churn_percent);
     }
     site_.parameters.full = site_.parameters.rescan = stormy_ = false;
     filesystem_.options.all_recent = false;
@@ -225,6 +227,13 @@ TEST(EqualNights, AmongGapsInTheLog) {
   // The first half of the kinds have a log.
   for (const uint64_t seed : seeds(45)) {
     runSeason(seed / 3 * 6 + seed % 3, {.gaps = true});
+    if (HasFailure()) break;
+  }
+}
+
+TEST(EqualNights, OverPickedViews) {
+  for (const uint64_t seed : seeds(15)) {
+    runSeason(6 * seed + static_cast<uint64_t>(Kind::kNoLog), {.views = true});
     if (HasFailure()) break;
   }
 }

@@ -71,6 +71,15 @@ inline void mount(MemorySite& site, Trust::Ids ids) {
   site.make_source = [ids](MemoryFilesystem& filesystem) { return makeMountedSource(filesystem, ids); };
 }
 
+// The same source, as it describes itself otherwise.
+inline void describeAs(MemorySite& site, const std::function<void(SourceInfo&)>& change) {
+  site.make_source = [change](MemoryFilesystem& filesystem) {
+    std::unique_ptr<Source> source = makeMemorySource(filesystem);
+    change(const_cast<SourceInfo&>(source->info()));
+    return source;
+  };
+}
+
 // Calls `act` once, before the first stage of that row.
 inline void beforeRow(MemorySite& site, std::string_view row, std::function<void()> act) {
   site.before_stage = [row, act = std::move(act)](const Stage& stage) mutable {

@@ -62,6 +62,24 @@ std::pair<ObjectId, Place> beginLongLook(MemorySite& site, MemoryFilesystem& fil
   return {by_pending.at(false), {by_pending.at(true), "project"}};
 }
 
+TEST(LongLook, EachNightPublishesAtItsDeadline) {
+  onSite(1, kNoLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    beginLongLook(site, filesystem);
+    int nights = 0;
+    for (bool pending = true; pending; ++nights) {
+      ASSERT_LT(nights, 8);
+      const Time began{wallClock().seconds + 24h / 1s};
+      const SnapshotInfo info = nextNight(site, 60);
+      EXPECT_LE(wallClock().seconds - began.seconds, 61) << "each call takes a second";
+      EXPECT_EQ(info.files, 120);
+      EXPECT_LT(info.time(), began);
+      EXPECT_GE(info.newest_time, began);
+      pending = info.pending > 0;
+    }
+    EXPECT_GT(nights, 2);
+  });
+}
+
 TEST(LongLook, KeepsADirectoryThatMovesBehindIt) {
   onSite(1, kNoLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const auto [behind, ahead] = beginLongLook(site, filesystem);
@@ -134,6 +152,22 @@ TEST(LongLook, FindsTheFileThatHasTakenTheNameOfAPendingOne) {
     filesystem.rename({directory, "0"}, {directory, "name"});
     return expectCompleteLook(site, calls, {"d", "name"}, file);
   });
+}
+
+TEST(LongLook, FindsTheFileThatHasReplacedALinkOfAPendingOne) {
+  for (const bool link_is_walked_last : {false, true}) {
+    forEachCut([&](MemorySite& site, MemoryFilesystem& filesystem, uint64_t calls) {
+      if (link_is_walked_last) makeFiles(filesystem, {kRoot, "e"}, 0);
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 1);
+      if (!link_is_walked_last) makeFiles(filesystem, {kRoot, "e"}, 0);
+      filesystem.link(filesystem.make({directory, "name"}, FileType::kRegular, true),
+                      {filesystem.at({kRoot, "e"}), "link"});
+      leaveLargeFilesPending(site);
+      const ObjectId file = filesystem.at({directory, "0"});
+      filesystem.rename({directory, "0"}, {directory, "name"});
+      return expectCompleteLook(site, calls, {"d", "name"}, file);
+    });
+  }
 }
 
 TEST(LongLook, FindsWhatHasTheNameOfADirectoryThatHasMoved) {
@@ -223,6 +257,33 @@ TEST(LongLook, AFullRunSavesTheFilesThatHaveChangedBehindIt) {
     EXPECT_EQ(info.verdict, Verdict::kComplete);
     EXPECT_EQ(SnapshotRows(site.repository, info).records.at(file).version, filesystem.find(file)->version);
   });
+}
+
+TEST(LongLook, HasOnlyTheRightsThatAllItsNightsHad) {
+  onSite(1, kNoLog, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    describeAs(site, [](SourceInfo& info) { info.trust.all_xattrs = false; });
+    beginLongLook(site, filesystem);
+    describeAs(site, [](SourceInfo& info) { info.trust.all_xattrs = true; });
+    EXPECT_FALSE(site.repository.load(nextNight(site, kAmple)).facts.trust.all_xattrs);
+    EXPECT_GT(nextNight(site, 200).pending, 0);
+    EXPECT_TRUE(site.repository.load(nextNight(site, kAmple)).facts.trust.all_xattrs);
+  });
+}
+
+// A view that the command only picks may be older than the command. So a change that the next view has, and the first
+// had not, can be older than the look too.
+TEST(LongLook, OverPickedViewsIsProvedByRecordsAlone) {
+  for (const bool moves : {false, true}) {
+    onSite(1, kNoLog, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      describeAs(site, [](SourceInfo& info) { info.trust.versions = Trust::Versions::kFrozen; });
+      const auto [behind, ahead] = beginLongLook(site, filesystem);
+      filesystem.options.clock_lag = 1800;
+      if (moves) filesystem.rename(ahead, {behind, "moved"});
+      const SnapshotInfo info = nextNight(site, kAmple);
+      EXPECT_EQ(info.verdict, moves ? Verdict::kPartial : Verdict::kComplete);
+      EXPECT_EQ(info.files, 120);
+    });
+  }
 }
 
 }  // namespace

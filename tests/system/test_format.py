@@ -43,6 +43,13 @@ def test_it_opens_checks_and_restores(sheaf, expected, tmp_path):
     assert sheaf.json("explain", "never/there")[0]["state"] in ("unknown", "skipped")
 
 
+@pytest.mark.parametrize("expected", ["release-0.3.0"], indirect=True)
+def test_status_shows_what_an_older_release_has_left_pending(sheaf, expected):
+    [short] = [line for line in sheaf.json("snapshots") if line["verdict"] == "incomplete"]
+    [shown] = [line for line in sheaf.json("status") if line["type"] == "pending"]
+    assert (shown["snapshot"], shown["entries"]) == (short["id"], 1)
+
+
 @pytest.mark.parametrize("expected", ["release-0.2.0"], indirect=True)
 def test_a_run_holds_its_snapshot_in_the_old_format_too(sheaf, expected, tmp_path):
     oldest = next(iter(expected))

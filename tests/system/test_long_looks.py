@@ -14,6 +14,7 @@ def short_night(repo, source):
 
 
 def published_short_night(repo, source):
+    """A loaded machine can miss any deadline. LongLook.EachNightPublishesAtItsDeadline has a clock that does not."""
     return wait_until(lambda: (summary := short_night(repo, source))["snapshot"] and summary, "a snapshot")
 
 

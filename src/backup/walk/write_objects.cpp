@@ -213,6 +213,10 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   }
   if (!unfinished) unfinished = file.unfinished;
   const bool directory = file.type == FileType::kDirectory;
+  // The look comes back for its attributes too, and may need this record as it is to prove it still.
+  if (directory && isPostponed(outcome) && previous && !previous->detached && keepsPlace(walk.state) &&
+      walk.state.in("walk"))
+    return enterDirectory(walk, file.node, nullptr, previous, step);
   if (previous && previous->record.data != ObjectRecord::kMissing) {
     if (isPostponed(outcome)) leaveFile(walk, file, attributes, previous->record, step);
     ObjectRecord record = previous->record;
