@@ -7,10 +7,9 @@
 #include "cli/exclude_advice.h"
 #include "cli/id_map.h"
 #include "cli/path_list.h"
-#include "cli/restore_output.h"
+#include "cli/restore_ending.h"
 #include "cli/restore_scratch.h"
 #include "cli/runner_options.h"
-#include "cli/verdicts.h"
 #include "repository/holds.h"
 #include "repository/listing.h"
 #include "runner/scratch_run.h"
@@ -306,24 +305,6 @@ Counters takeUp(Session& session, const RestoreOptions& options, Target& target,
   return handed_over;
 }
 
-Exit conclude(Session& session, Target& target, const RestoreParameters& parameters, RestoreSummary summary) {
-  if (summary.exit == Exit::kComplete && counter(summary.counters, kOverQuota) > 0) {
-    warn("a quota of the target has refused some names; once it is raised, the same command restores them");
-    summary.exit = Exit::kIncomplete;
-  }
-  if (summary.exit == Exit::kComplete) {
-    const std::vector<RestoreRemark> gone = pathsGoneSince(session.repository(), target, parameters);
-    printRemarks(session, parameters, gone);
-    summary.counters[std::string(remarkName(RestoreRemark::kFailed))] += gone.size();
-  }
-  if (!parameters.wishes.order.empty() && !session.quiet) {
-    for (const Receipt& receipt : receiptsOf(session.repository(), parameters)) printReceipt(session, receipt);
-  }
-  if (summary.exit == Exit::kComplete && !isComplete(parameters, summary.counters)) summary.exit = Exit::kPartial;
-  printSummary(session, parameters, summary);
-  return summary.exit;
-}
-
 // Also a small restore, and one whose target has failed as a whole, can be resumed.
 RunReport drive(ScratchRun& scratch, Target& target) {
   RunReport report;
@@ -349,6 +330,7 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   const std::unique_ptr<Target> target = openTarget(parameters.target, attributesOfNewRoot(repository, parameters));
   identifyTarget(*target, parameters);
   const bool was_begun = recordInTarget(*target, parameters).has_value();
+  const std::string asked = parameters.snapshot.id;
   const Counters handed_over = takeUp(session, options, *target, request);
   spareWhatIsHandedOver(repository, parameters);
   // The same command may be at work on other machines, each with a disk of its own at that path.
@@ -365,8 +347,6 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
     run.start.counters = handed_over;
     parameters.beside_another =
         parameters.selective && isAnotherOpenAt(repository, parameters.target.location, request.earlier);
-    if (parameters.beside_another)
-      warn("another restore is open there. The directories that it has yet to finish stay closed to their users");
     prepareTarget(repository, *target, parameters);
     warnIfTooSmall(*target, parameters);
     run.parameters = encode(parameters);
@@ -381,10 +361,8 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   try {
     parameters = decode<RestoreParameters>(scratch.open({name, kRestoreKind, encode(parameters), prepare, works_in}));
   } catch (const AllHandedOver&) {
-    warn("this restore has handed everything over meanwhile. The same command again brings what has gone since");
     releaseForRun(repository, parameters.holder);
-    endSeries(repository, parameters);
-    return conclude(session, *target, parameters, {.counters = handed_over});
+    return concludeLate(session, *target, parameters, asked, handed_over);
   }
   parameters.may_keep = may_keep;
   scratch.limit(options.limits);
@@ -416,8 +394,8 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
     warn(fmt::format("the snapshot is {}: `sheaf skipped {}` lists what it lacks",
                      verdictName(parameters.snapshot.verdict), parameters.snapshot.id));
   }
-  return conclude(session, *target, parameters,
-                  {report.exit, report.run.counters, counter(report.counters, "files_written"), report.seconds});
+  return concludeRestore(session, *target, parameters,
+                         {report.exit, report.run.counters, counter(report.counters, "files_written"), report.seconds});
 }
 
 Exit restore(Session& session, const RestoreOptions& options) {
@@ -473,12 +451,5 @@ const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](
 });
 
 }  // namespace
-
-Exit tellOfRestore(Session& session, SegmentCache& scratch, const RunReport& report) {
-  const auto parameters = decode<RestoreParameters>(report.run.parameters);
-  printRemarks(session, parameters, scratch, report.run.result);
-  return conclude(session, *openTarget(parameters.target), parameters,
-                  {report.exit, report.run.counters, counter(report.counters, "files_written"), report.seconds});
-}
 
 }  // namespace sheaf

@@ -56,6 +56,8 @@ class MemoryFilesystem {
     std::string_view identity = "memory";
     bool all_recent = false;        // as simfs has it for two days: versions are exact, but no file counts as settled
     int64_t young_seconds = 0;      // if set, a directory counts as settled only once its ctime is that old
+    Duration stale_for{};           // as a source says of its cache
+    int empty_listing = 0;          // the page with this number, counted from 1, ends its listing with no error
     bool tells_open_files = false;  // when a reader asks, as simfs does
   };
 
@@ -118,6 +120,7 @@ class MemoryFilesystem {
   // Whether a call on this object fails with EIO.
   std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
   uint64_t failures = 0;
+  uint64_t tags_closed = 0;  // after writing
   std::set<ObjectId> on_tape;
   std::set<ObjectId> leased;  // by a holder who never gives way
   // Directories with a mount on them. As on Linux, their ids still lead to what is covered.

@@ -62,11 +62,13 @@ class Oracle {
   ExcludeRules rules_;
   uint64_t changes_ = 0;
   uint64_t failures_before_ = filesystem_.failures;
+  uint64_t tags_closed_before_ = filesystem_.tags_closed;
   // What was inside at every moment, each with those of its names that were.
   std::map<ObjectId, std::set<Place>> always_;
   // The same, with the present name of each link that was inside at every moment, renamed or not.
   std::map<ObjectId, std::set<Place>> lasting_;
-  std::set<std::pair<Place, ObjectId>> had_;  // names at any moment, anywhere
+  std::set<std::pair<Place, ObjectId>> had_;       // names at any moment, anywhere
+  std::set<std::pair<Place, ObjectId>> replaced_;  // those that a rename gave to another
   std::set<ObjectId> touched_;
   std::set<ObjectId> carried_;  // that have lost a name, or lay below what has
   std::set<Place> filled_;                                  // names inside that have held a file at every moment

@@ -1,15 +1,18 @@
 """A source whose root is still mounted, and no longer shows what it did."""
 
+import fcntl
 import os
+import signal
 
 import pytest
 
-from mounts import Local, needs_root, unmount
-from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at
-from programs import run
+from mounts import Bound, Local, needs_root, unmount
+from odd_sources import FEW, Quirky, assert_restores_as, fill, held_at, listed
+from programs import run, wait_until
 from trees import write
 
 pytestmark = needs_root
+SHUT_DOWN = 0x8004587D
 LONG_AGO = (10**9, 10**9)
 
 
@@ -35,21 +38,40 @@ class Served:
         unmount(self.shown)
 
 
-@pytest.mark.parametrize("first, where, killed", [(True, "a", True), (False, "b", False), (False, "b/f1", False)])
-def test_a_disk_that_the_server_loses_during_a_run_is_not_taken_for_deletions(repo, owned, first, where, killed):
+@pytest.mark.parametrize("first, killed", [(True, True), (False, False)])
+def test_a_disk_that_the_server_loses_during_a_run_is_not_taken_for_deletions(repo, owned, first, killed):
     served = owned(Served)
     if not first:
         repo.backup(served.path, *FEW)
-    with held_at(served.disk / where, repo, served.path) as backup:
+    with held_at(served.disk / "b/f1", repo, served.path) as backup:
         if killed:
-            backup.kill()
+            # It cannot end while the mock is held.
+            os.killpg(backup.process.pid, signal.SIGKILL)
         served.detach()
+    if killed:
+        backup.kill()
     assert killed or "is its disk mounted" in backup.wait(1).stderr
     assert "is its disk mounted" in repo("backup", served.path, *FEW, code=1).stderr
     assert len(repo("snapshots", "--json").lines("snapshot")) == (0 if first else 1)
     served.attach()
     assert repo.backup(served.path, *FEW)["verdict"] == "complete"
     assert_restores_as(repo, served.disk)
+
+
+def test_a_crossed_mount_whose_server_has_lost_its_disk_keeps_its_files(repo, owned):
+    tree, served, empty = owned(Local, "tmpfs").path, owned(Served), owned(Quirky)
+    for name, mount in (("served", served), ("empty", empty)):
+        (tree / name).mkdir()
+        owned(Bound, mount.path, tree / name)
+    repo.backup(tree, "--cross-mounts", *FEW)
+    before = repo.paths()
+    served.detach()
+    for _ in range(2):
+        repo.backup(tree, "--cross-mounts", *FEW)
+        assert (repo.paths(), listed(repo)) == (before, {b"served"})
+    served.attach()
+    repo.backup(tree, "--cross-mounts", *FEW)
+    assert_restores_as(repo, tree)
 
 
 def test_users_may_take_all_of_the_roots_names_away_during_a_run(repo, owned):
@@ -73,3 +95,16 @@ def test_a_mount_of_a_directory_that_has_been_deleted_is_refused(repo, owned):
         assert "has been deleted" in repo.start("backup", source, *FEW).wait(1, 60).stderr
     finally:
         unmount(source)
+
+
+def test_an_ext4_that_shuts_down_is_not_blamed_on_its_files(repo, owned):
+    disk = owned(Local, "ext4")
+    for name in "abc":
+        fill(disk.path / name)
+    run("sync", "-f", disk.path)
+    with held_at(disk.path / "b", repo, disk.path) as backup, open(disk.path / "a/f0", "rb") as file:
+        fcntl.ioctl(file, SHUT_DOWN, bytes(4))
+    wait_until(lambda: "cannot reach the source" in backup.err.read_text() or not backup.running(), "the outage")
+    assert backup.running()
+    backup.kill()
+    assert repo("snapshots", "--json").lines("snapshot") == []
