@@ -241,8 +241,8 @@ TEST(EqualNights, OverPickedViews) {
 // Each of these has failed.
 TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
   for (const uint64_t seed : {808,   1594,  1738,  2002,  2332,  2446,  2770,  4444,  5698,  6094,  6124,  6485,
-                              6611,  6622,  7084,  7348,  7876,  7942,  9430,  9652,  10018, 12791, 13552, 13913,
-                              14200, 14824, 16852, 17861, 18220, 18483, 18748, 18783, 18898, 19174, 19846})
+                              6611,  6622,  7084,  7348,  7876,  7942,  9430,  9652,  10018, 10835, 12791, 13552,
+                              13913, 14200, 14824, 16852, 17861, 18220, 18483, 18748, 18783, 18898, 19174, 19846})
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
   for (const uint64_t seed : {55, 630, 1698, 2640, 5748}) runSeason(seed, {.gaps = true});

@@ -193,6 +193,8 @@ void leaveEntries(Walk& walk, const BatchTask& batch, Step& step) {
 
 void leaveFile(Walk& walk, const FileTask& file, const Attributes& attributes, const ObjectRecord& saved, Step& step) {
   if (!keepsPlace(walk.state) || !walk.state.in("walk") || file.type != FileType::kRegular || file.links > 1) return;
+  // It waits behind what is owed, so to come back for it first would only take that time away.
+  if (waitsForTurn(saved)) return;
   // Reading a young file again is part of the look. If the next look began first, it would ask for the same.
   const bool unchanged = attributes.type != FileType::kUnknown && attributes.ctime == saved.attributes.ctime;
   if (saved.settled || !(unchanged || (isLooking(walk.state) && attributes.type == FileType::kUnknown))) return;
