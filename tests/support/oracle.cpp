@@ -323,7 +323,8 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   const bool skipped = record.old || record.data == ObjectRecord::kMissing;
   if (skipped && !hasNote(rows, id)) return about(id, "is skipped and not listed");
   // Where only a path leads to a file, one that has left the root cannot be read.
-  const bool has_left = !opens_by_id && carried_.contains(id) && placesInside(id).empty() && hasNote(rows, id, Note::kVanished);
+  const bool has_left =
+      !opens_by_id && carried_.contains(id) && placesInside(id).empty() && hasNote(rows, id, Note::kVanished);
   if (skipped && complete && filesystem_.find(id) != nullptr && !has_left &&
       !(touched_.contains(id) && hasNote(rows, id, Note::kBusy))) {
     return about(id, "is skipped though it can be read");

@@ -70,7 +70,7 @@ class Oracle {
   std::set<std::pair<Place, ObjectId>> had_;       // names at any moment, anywhere
   std::set<std::pair<Place, ObjectId>> replaced_;  // those that a rename gave to another
   std::set<ObjectId> touched_;
-  std::set<ObjectId> carried_;  // that have lost a name, or lay below what has
+  std::set<ObjectId> carried_;                              // that have lost a name, or lay below what has
   std::set<Place> filled_;                                  // names inside that have held a file at every moment
   std::map<ObjectId, std::set<std::set<Place>>> together_;  // the names of each moment at which it had several
   std::map<ObjectId, Revisions> oldest_;

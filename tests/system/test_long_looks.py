@@ -15,7 +15,7 @@ def short_night(repo, source):
 
 def published_short_night(repo, source):
     """A loaded machine can miss any deadline. LongLook.EachNightPublishesAtItsDeadline has a clock that does not."""
-    return wait_until(lambda: (summary := short_night(repo, source))["snapshot"] and summary, "a snapshot")
+    return wait_until(lambda: (summary := short_night(repo, source))["snapshot"] and summary, "a snapshot", 300)
 
 
 def test_each_short_night_of_a_long_rescan_has_a_snapshot(repo, tmp_path):
