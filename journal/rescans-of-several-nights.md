@@ -36,6 +36,4 @@ older than the command, so there only records prove a directory still. `LongLook
 
 **Trials.** A first backup of 16,000 files in windows of 5 s, with the dates a day apart and default settings, ended `complete` and restored equal after
 17 nights through `simfs://`, 26 through its mount, and 15 on ext4 as a plain user. `EqualNights` fails at its first seeds before this change.
-Of 19,750 seeds, 30 failed, all without a log. In 24, nights gained too little or nothing, mostly where a handle is a path. In four, a night under churn was
-`complete` with a moved file listed as vanished. In one (18783), an unproved night dropped a file that had left its name and come back. In one (17861), a
-`complete` look lacked a name that another file had taken. These were not all run again after later changes.
+What a long sweep then found is in [what-long-looks-missed.md](what-long-looks-missed.md).
