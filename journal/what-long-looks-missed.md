@@ -10,7 +10,7 @@ Each row's test is in `LongLook`, and was seen to fail without its fix. The seed
 | A file that left its name and came back was dropped (18783) | The name was dropped nights after it was seen gone | The night that drops it asks again (`closing/kept_names.h`) | `KeepsAFileThatComesBack*` |
 | A file that moved behind the look had no copy | Only directories were kept | Files are kept too, once. So is what has left a directory that is deleted, and a file that a saved one has moved over. | `KeepsAFileThatMovesBehindIt` |
 | On a site that is never still, a deleted directory stayed for ever | Each cut night lost the count of nights for which it was kept | The count is carried, and a look counts as one night | `ThatIsNeverProved*` |
-| Nights gained nothing (1738, 2002 and 20 more) | Each task followed its path from the root | A walker remembers the directories that it has found, for one stage and up to 4 MiB | `FollowsADeepPathOnce*` |
+| Nights gained nothing (1738, 2002 and many more) | Each task followed its path from the root | A walker remembers the directories that it has found, for one stage and up to 4 MiB | `FollowsADeepPathOnce*` |
 | A still tree was never proved (1594, 2770) | The passes of a cut night took the names that it kept for changes | A night with names pending makes no passes | `ProvesAStillTreeThatHasLostADirectory` |
 | The same | A pending file whose name the look had seen gone was missed again, and that counted as a change | It does not | `ProvesAStillTreeThatHasLostAPendingFile` |
 | `--full` spent each night on the same files (7084) | They had changed behind the look, and were left to a next night that does not look there | They are saved | `AFullRunSaves*` |
@@ -26,7 +26,7 @@ of the root during the night, on a source where only a path leads to a file. The
 
 **The test was too kind** too. One seed in five had four times as many calls for each level of its tree. With the same for all, three false `complete`s showed.
 
-**Wrong guesses.** That the stalls were all one fault: with paths remembered, four of 4,000 seeds still failed, for two other causes. The first directed test
+**Wrong guesses.** That the stalls were all one fault: with paths remembered, four of 4,000 seeds still failed, for other causes. The first directed test
 of 17861 passed on the old code, since directories are walked in the order of their ids and it had made them in the other.
 
 **Costs.** One lookup for each name that a look has kept. Where ids cannot be opened, a deleted file stays in the snapshots of a busy tree for one more rescan, listed.
