@@ -79,6 +79,7 @@ constexpr TableId kRestlessTable = 52;
 constexpr TableId kRestedTable = 53;
 constexpr TableId kInstantTable = 54;
 constexpr TableId kSweptTable = 55;
+constexpr TableId kWaysTable = 49;
 // What a run with a deadline sets aside (backup/closing/order.h), and the last snapshot's kPendingTable.
 constexpr TableId kNewDirectoriesTable = 56;
 constexpr TableId kOwedTable = 57;

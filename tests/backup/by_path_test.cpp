@@ -21,5 +21,74 @@ TEST(Mounts, WithNoIdsATreeThatTakesAnothersPathIsListedAgain) {
   });
 }
 
+// Two projects that were made in the same second, so that no time tells them apart.
+class Twins {
+ public:
+  explicit Twins(MemorySite& site) : site_(site) {
+    site.make_source = [this](MemoryFilesystem& mounted) { return makeMountedSource(mounted, Ids::kByPath, quirks);
+    };
+    for (const char* name : {"a", "b"}) {
+      const ObjectId below = makeFiles(site.filesystem, {makeFiles(site.filesystem, {kRoot, name}, 0), "below"}, 0);
+      site.filesystem.make({below, name}, FileType::kRegular);
+    }
+    sleepFor(1h);
+  }
+
+  void exchange() { site_.filesystem.exchange({kRoot, "a"}, {kRoot, "b"}); }
+
+  // Whether the snapshot owns up to a doubt, or has each of these names once.
+  bool backsUp(const std::vector<Bytes>& names) {
+    const SnapshotInfo info = site_.backUp().info;
+    const SnapshotRows rows(site_.repository, info);
+    return info.verdict != Verdict::kComplete || std::ranges::all_of(names, [&](const Bytes& name) {
+             const auto is_it = [&](const auto& row) { return row.first.name == name && row.first.parent != kRoot; };
+             return std::ranges::count_if(rows.names, is_it) == 1;
+           });
+  }
+
+  MountQuirks quirks{.coarse = true};
+
+ private:
+  MemorySite& site_;
+};
+
+constexpr MemoryFilesystem::Options kOneCallAtATime{.logged = false, .page_entries = 64, .width = 1, .young_seconds = 2};
+
+TEST(ByPath, TwinsThatChangePlacesWithinTheTickOfTheirParentAreNotStoredAsEachOther) {
+  for (int call = 0; call < 30; ++call) {
+    onSite(call, kOneCallAtATime, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      Twins twins(site);
+      filesystem.make({kRoot, "new"}, FileType::kRegular);
+      filesystem.before_call = [&, calls = 0](std::string_view) mutable {
+        if (calls++ == call) twins.exchange();
+      };
+      EXPECT_TRUE(twins.backsUp({"a", "b"}));
+    });
+  }
+}
+
+// A directory moves into a twin that has been listed. In the last pass the other twin is asked in that one's place.
+TEST(ByPath, ATwinDoesNotVouchForTheOther) {
+  // The order of the walk depends on the names.
+  for (const Bytes top : {"c", "d", "e", "f", "g", "h"}) {
+    for (const Bytes goal : {"a", "b"}) {
+      onSite(1, kOneCallAtATime, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        const Place from{makeFiles(filesystem, {makeFiles(filesystem, {kRoot, top}, 0), "from"}, 0), "moved"};
+        makeFiles(filesystem, from, 1);
+        Twins twins(site);
+        bool awaits_goal = false;
+        beforeRow(site, "relist/pass", [&] { awaits_goal = true; });
+        twins.quirks.before_open = [&](ByteView path) {
+          if (path == '/' + goal && std::exchange(awaits_goal, false)) twins.exchange();
+          if (path != '/' + top || !filesystem.at(from)) return;
+          filesystem.rename(from, {filesystem.at({filesystem.at({kRoot, goal}), "below"}), "moved"});
+          sleepFor(1min);
+        };
+        EXPECT_TRUE(twins.backsUp({"moved"})) << top << goal;
+      });
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -164,6 +164,35 @@ TEST(ChangeList, OnlyWhatItNamesIsLookedAtUntilTheRollingRescanComes) {
   });
 }
 
+// A view has no survey, which on a live tree makes up for what an unproved night got wrong.
+TEST(ChangeList, ANightFromAViewIsExactAfterUnprovedOnes) {
+  int unproved = 0;
+  for (const uint64_t seed : seeds(45)) {
+    const auto ids = static_cast<Ids>(seed % 3);
+    onSite(seed, {.logged = false, .page_entries = 2}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, ids);
+      change(filesystem, {5, 4, 2}, 60);
+      const ChurnMix mix{.create = 1, .mkdir = 1, .rename = 4, .remove = 2};
+      Lister lister(site, /*events=*/true, /*below=*/true);
+      for (int night = 0; night < 3; ++night) {
+        for (int changes = 0; changes < 6; ++changes) lister.change(mix);
+        lister.take();
+        filesystem.before_call = [&](std::string_view) {
+          filesystem.chgrp(kRoot);
+          if (filesystem.random() % 16 == 0) lister.change(mix);
+        };
+        unproved += site.backUp().info.unproved > 0 && night == 2;
+      }
+      filesystem.before_call = [](std::string_view) {};
+      lister.take();
+      site.make_source = [ids](MemoryFilesystem& view) { return makeMountedSource(view, ids, {.frozen = true}); };
+      ASSERT_EQ(storedTree(site, site.backUp().info), liveTree(filesystem));
+    });
+    if (HasFailure()) return;
+  }
+  EXPECT_GT(unproved, 0);
+}
+
 TEST(ChangeList, WhatCouldNotBeReadIsTriedAgainWithoutBeingNamed) {
   onSite(2, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     mount(site, Ids::kStable);
@@ -303,6 +332,18 @@ TEST(ChangeList, WhatItNamesAfterTheViewWasMadeIsLookedAtInTheNextView) {
     filesystem.write(file);
     EXPECT_EQ(storedTree(site, follow(site, "")), liveTree(filesystem));
     follow(site, "look f\n");
+    filesystem.write(file);
+    expectExact(site, follow(site, ""));
+  });
+}
+
+TEST(ChangeList, TheMountsThatAViewLacksAreRescanned) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.view = {.path = "/view", .mounts = {"above/mount"}};
+    site.parameters.cross_mounts = true;
+    const ObjectId top = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "above"}, 0), "mount"}, 0);
+    const ObjectId file = filesystem.at({makeFiles(filesystem, {top, "below"}, 1), "0"});
+    for (int night = 0; night < 3; ++night) follow(site, "");
     filesystem.write(file);
     expectExact(site, follow(site, ""));
   });

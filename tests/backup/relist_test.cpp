@@ -54,7 +54,7 @@ TEST_P(Mounts, OrdinaryWorkIsNoErrorAndEndsCompleteOnceItPauses) {
       };
       for (const double pace : {0.02, 0.2, 1.5}) {
         // Watch allows no errors.
-        backUpWhile(site, GetParam(), pace, work, 600);
+        backUpWhile(site, GetParam(), pace, work);
         EXPECT_EQ(backUpWhile(site, GetParam(), pace, work, 100).info.verdict, Verdict::kComplete);
       }
     });

@@ -7,8 +7,9 @@ namespace {
 
 class MountedSource : public Source {
  public:
-  MountedSource(MemoryFilesystem& filesystem, Trust::Ids ids)
-      : filesystem(filesystem), inner(makeMemorySource(filesystem)), ids(ids), info_(inner->info()) {
+  MountedSource(MemoryFilesystem& filesystem, Trust::Ids ids, const MountQuirks& quirks)
+      : filesystem(filesystem), inner(makeMemorySource(filesystem)), ids(ids), quirks_(quirks), info_(inner->info()) {
+    if (quirks.frozen) info_.trust.versions = Trust::Versions::kFrozen;
     info_.trust.ids = ids;
     info_.lists_ids = false;
   }
@@ -57,6 +58,8 @@ class MountedSource : public Source {
     if (outcome.gone()) return missing();
     capture.handle = handle;
     capture.version |= id.low << 32;
+    if (Attributes& attributes = capture.attributes; quirks_.coarse && attributes.type == FileType::kDirectory)
+      attributes.ctime = attributes.mtime = {attributes.mtime.seconds};
     return outcome;
   }
 
@@ -69,6 +72,7 @@ class MountedSource : public Source {
  private:
   ObjectId open(const Handle& handle) const {
     filesystem.before_call("open");
+    quirks_.before_open(handle.hint);
     if (ids == Trust::Ids::kOpenable) return filesystem.find(handle.id) != nullptr ? handle.id : ObjectId{};
     ObjectId id = MemoryFilesystem::kRoot;
     for (const auto name : std::views::split(handle.hint, '/') | std::views::drop(1)) {
@@ -77,6 +81,7 @@ class MountedSource : public Source {
     return id && handleOf(id, handle.hint).id == handle.id ? id : ObjectId{};
   }
 
+  MountQuirks quirks_;
   SourceInfo info_;
 };
 
@@ -131,8 +136,8 @@ Outcome MountedSource::openDirectory(const Handle& handle, std::unique_ptr<Direc
 
 }  // namespace
 
-std::unique_ptr<Source> makeMountedSource(MemoryFilesystem& filesystem, Trust::Ids ids) {
-  return std::make_unique<MountedSource>(filesystem, ids);
+std::unique_ptr<Source> makeMountedSource(MemoryFilesystem& filesystem, Trust::Ids ids, const MountQuirks& quirks) {
+  return std::make_unique<MountedSource>(filesystem, ids, quirks);
 }
 
 }  // namespace sheaf

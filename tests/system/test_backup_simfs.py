@@ -61,9 +61,12 @@ def test_a_rescan_under_churn(repo, simfs_up, options):
     judged(repo, fs)
     fs.start_churn("--seconds", 600, "--rate", 2000)
     for _ in range(3):
-        summary = judged(repo, fs, "--rescan", code=None)
+        result = repo("backup", fs, *FEW, "--rescan", "--json", code=None)
+        simfs("judge", fs, env=repo.env)
+        summary = result.summary
         unproved = summary["proof"] == "relisting" and summary["unproved"]
-        assert (summary["verdict"], summary["errors"]) == ("partial" if unproved else "complete", 0)
+        assert (summary["verdict"], result.code) == (("partial", 3) if unproved else ("complete", 0))
+        assert summary["errors"] == 0
 
 
 def test_a_killed_walker_disturbs_no_other_process(repo, simfs_up):

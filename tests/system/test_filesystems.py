@@ -148,9 +148,11 @@ def check_runs_under_churn(repo, churn, source, copy, runs):
     churn.start()
     for number in range(runs):
         before = churn.changes.value
-        summary = repo.backup(source, *FEW, *(["--full"] if number % 3 == 0 else []), code=None)
+        result = repo("backup", source, *FEW, *(["--full"] if number % 3 == 0 else []), "--json", code=None)
+        summary = result.summary
         unproved = summary["proof"] == "relisting" and summary["unproved"]
-        assert (summary["verdict"], summary["errors"]) == ("partial" if unproved else "complete", 0)
+        assert (summary["verdict"], result.code) == (("partial", 3) if unproved else ("complete", 0))
+        assert summary["errors"] == 0
         assert churn.changes.value > before
         shutil.rmtree(copy, ignore_errors=True)
         # A local directory takes no layouts, which makes the restore partial.

@@ -13,7 +13,7 @@
 namespace sheaf {
 namespace {
 
-enum class HintTask : uint8_t { kCarry = kFirstListKind, kResolve, kNames, kDirectories };
+enum class HintTask : uint8_t { kCarry = kFirstListKind, kResolve, kNames, kDirectories, kBelow };
 
 constexpr size_t kDirectoriesAtOnce = 4;
 
@@ -55,6 +55,10 @@ void runCarry(Walk& walk, const KeyRange& range, Step& step) {
       if (above) step.put(kHintsTable, hintKey(*above + (above->empty() ? "" : "/") + place.name, hint), {});
     }
   }
+}
+
+void hintBelow(Walk& /*walk*/, const std::vector<Bytes>& paths, Step& step) {
+  for (const Bytes& path : paths) step.put(kHintsTable, hintKey(path, Hint::kBelow), {});
 }
 
 std::pair<ByteView, ByteView> splitOffName(ByteView path) {
@@ -253,6 +257,9 @@ void planCarriedHints(Planner& run) {
     addTables(tables, {{inputOf(kCarriedHintsTable), carried}});
   }
   run.partition(inputOf(kCarriedHintsTable), partitioning(HintTask::kCarry));
+  // These are read live, and a list that compares views knows nothing of them.
+  const BackupParameters& parameters = run.context.parameters;
+  if (parameters.cross_mounts) run.stage.tasks.push_back(makeTask(HintTask::kBelow, parameters.view.mounts));
 }
 
 void planResolvingHints(Planner& run) { run.partition(inputOf(kHintsTable), partitioning(HintTask::kResolve)); }
@@ -265,6 +272,7 @@ void planHintedDirectories(Planner& run) {
 
 void addListTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(HintTask::kCarry, walk, runCarry);
+  kinds.add(HintTask::kBelow, walk, hintBelow);
   kinds.add(HintTask::kResolve, walk, runResolve);
   kinds.add(HintTask::kNames, walk, runNames);
   kinds.add(HintTask::kDirectories, walk, runDirectories);

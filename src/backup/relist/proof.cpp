@@ -98,6 +98,8 @@ void addProofTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(ProofTask::kCheckLosses, walk, runCheckLosses);
   kinds.add(ProofTask::kSurveyRoot, walk, runSurveyRoot);
   kinds.add(ProofTask::kSurvey, walk, runSurvey);
+  kinds.add(ProofTask::kFindWays, walk, runFindWays);
+  kinds.add(ProofTask::kCheckWays, walk, runCheckWays);
   kinds.add(ProofTask::kListRestless, walk, runListRestless);
   kinds.add(ProofTask::kListRoot, walk, runListRoot);
 }

@@ -12,6 +12,7 @@
 // 3. Each directory of that tree must now have been listed whole, and each file that is still in it read (sweep.cpp).
 //
 // Where ids stand for paths, a move can only be told from the listings, so the catalog itself must be that instant's.
+// And the ways to the directories that were asked must have stood since (ways.cpp).
 // Before each pass the run waits for young stamps to settle, so that a still tree is always proved (rest.cpp). It
 // also outlasts a cache that no call gets past, and there only a quiet pass is a proof.
 // A night that follows a list on a live tree starts from the last snapshot's stamps (survey.cpp).
@@ -31,6 +32,10 @@ void planSweep(Planner& run);
 void endSweep(Planner& run);
 void planCheck(Planner& run);
 void endCheck(Planner& run);
+bool owesWays(Planner& run);
+void planFindingWays(Planner& run);
+void planCheckingWays(Planner& run);
+void endCheckingWays(Planner& run);
 bool owesRest(Planner& run);
 void planRest(Planner& run);
 bool endsUnproved(Planner& run);

@@ -17,6 +17,8 @@ enum class ProofTask : uint8_t {
   kCheckLosses,
   kSurveyRoot,
   kSurvey,
+  kFindWays,
+  kCheckWays,
   kListRestless,
   kListRoot,
 };
@@ -67,6 +69,9 @@ void runOutlastCache(Walk& walk, const RootTask& task, Step& step);
 // pin.cpp
 void runPin(Walk& walk, const KeyRange& range, Step& step);
 // sweep.cpp
+void spoil(const Node& directory, Unrest kind, Step& step);
+// What a mount or a lock hides is no part of the tree, and what has failed tonight is listed as an error.
+bool isExcused(Walk& walk, ObjectId id, Outcome outcome);
 void runSweepRoot(Walk& walk, const RootTask& task, Step& step);
 struct SweepTask {
   NamesTask names;
@@ -76,6 +81,9 @@ void runSweep(Walk& walk, const SweepTask& task, Step& step);
 void runTakeIn(Walk& walk, const KeyRange& range, Step& step);
 void runCheckPinned(Walk& walk, const KeyRange& range, Step& step);
 void runCheckLosses(Walk& walk, const KeyRange& range, Step& step);
+// ways.cpp
+void runFindWays(Walk& walk, const KeyRange& range, Step& step);
+void runCheckWays(Walk& walk, const KeyRange& range, Step& step);
 // survey.cpp
 void runSurveyRoot(Walk& walk, const RootTask& task, Step& step);
 struct SurveyTask {

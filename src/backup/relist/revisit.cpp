@@ -40,8 +40,7 @@ void revisit(Walk& walk, const DirectoryVisit& met, const std::vector<DirectoryV
       putNote(step, still_changing);
       noteUnrest(node, Unrest::kChanged, step);
     }
-    const auto was_young = [&](const DirectoryVisit& visit) { return visit.stamp == met.stamp; };
-    if (goesByPath(walk, met) && !std::ranges::all_of(visits, was_young)) node.policy = kPassVisitingAll;
+    if (goesByPath(walk, met)) node.policy = kPassVisitingAll;
     for (const DirectoryVisit& visit : visits) step.erase(kVisitsTable, visitKey(visit));
     return listAgain(walk, std::move(node), met, step);
   }

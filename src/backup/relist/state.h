@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "base/bytes.h"
+
 namespace sheaf {
 
 struct RelistState {
@@ -18,6 +20,7 @@ struct RelistState {
   bool crowded = false;         // there were too many of them
   bool named_restless = false;  // some are listed
   bool surveyed = false;        // a night from a list has asked every directory for its stamp
+  Bytes next_level;             // where the check of the ways goes on
 };
 
 }  // namespace sheaf

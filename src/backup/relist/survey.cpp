@@ -25,7 +25,7 @@ void survey(Walk& walk, Node node, const Bytes& path, Step& step, const std::fun
   if (outcome.code == Outcome::kMountPoint || outcome.code == Outcome::kHidden) return;
   const bool met = outcome.ok() && capture.handle.id == id;
   if (met) node.handle = capture.handle;
-  noteCache(visitOf(node, capture), step);
+  noteMount(visitOf(node, capture), step);
   // A record's stamp was taken before its directory was listed.
   const ObjectRecord last = *walk.base().record(id);
   const DirectoryVisit visit{.node = node,

@@ -15,11 +15,6 @@ std::optional<PinnedDirectory> pinnedAs(Walk& walk, ObjectId id) {
   return row ? std::optional(decode<PinnedDirectory>(*row)) : std::nullopt;
 }
 
-void spoil(const Node& directory, Unrest kind, Step& step) {
-  noteUnrest(directory, kind, step);
-  step.count(kSpoiledCounter);
-}
-
 void noteStill(ObjectId id, Step& step) {
   step.erase(kNotesTable, noteKey({.reason = Note::kStillChanging, .id = id}));
 }
@@ -40,13 +35,6 @@ bool enterIfPinned(Walk& walk, ObjectId id, std::vector<ObjectId> pinned_above, 
   pinned_above.push_back(id);
   enter(walk, pinned->node, std::move(pinned_above), step);
   return true;
-}
-
-// What a mount or a lock hides is no part of the tree, and what has failed tonight is listed as an error.
-bool isExcused(Walk& walk, ObjectId id, Outcome outcome) {
-  if (outcome.code == Outcome::kHidden || outcome.code == Outcome::kMountPoint) return true;
-  const std::optional<ObjectRecord> record = outcome.code == Outcome::kFailed ? walk.catalog.record(id) : std::nullopt;
-  return record && (record->old || !walk.catalog.fullyListed(id));
 }
 
 class Sweep {
@@ -159,6 +147,17 @@ void checkOwedFile(Walk& walk, ObjectId id, Step& step) {
 }
 
 }  // namespace
+
+void spoil(const Node& directory, Unrest kind, Step& step) {
+  noteUnrest(directory, kind, step);
+  step.count(kSpoiledCounter);
+}
+
+bool isExcused(Walk& walk, ObjectId id, Outcome outcome) {
+  if (outcome.code == Outcome::kHidden || outcome.code == Outcome::kMountPoint) return true;
+  const std::optional<ObjectRecord> record = outcome.code == Outcome::kFailed ? walk.catalog.record(id) : std::nullopt;
+  return record && (record->old || !walk.catalog.fullyListed(id));
+}
 
 void runSweepRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
   if (enterIfPinned(walk, walk.catalog.root, {}, step)) return;

@@ -21,7 +21,7 @@ enum class RelistTask : uint8_t {
 };
 
 constexpr uint8_t kFirstProofKind = 224;
-constexpr uint8_t kFirstKeepingKind = 236;
+constexpr uint8_t kFirstKeepingKind = 184;
 
 constexpr std::string_view kAlarmsCounter = "relist_alarms";
 constexpr std::string_view kStraysCounter = "relist_strays";

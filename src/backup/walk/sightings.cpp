@@ -43,12 +43,13 @@ void noteVisit(Walk& walk, DirectoryVisit visit, Step& step) {
   visit.settled = isSettled(walk, visit);
   step.put(kVisitsTable, visitKey(visit), encode(visit));
   if (visit.stamp && (in_pass || !visit.settled)) noteUnrest(visit.node, Unrest::kYoung, step);
-  noteCache(visit, step);
+  noteMount(visit, step);
   noteCaught(walk, id, step);
   step.count(kChangesCounter);
 }
 
-void noteCache(const DirectoryVisit& visit, Step& step) {
+void noteMount(const DirectoryVisit& visit, Step& step) {
+  if (visit.by_path) step.count(kByPathCounter);
   if (visit.stale_seconds == 0) return;
   step.put(kRestedTable, idKey({}), encode(visit.stale_seconds));
   step.count(kCachedCounter);

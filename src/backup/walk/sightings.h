@@ -10,6 +10,8 @@ namespace sheaf {
 constexpr std::string_view kChangesCounter = "relist_changes";
 // The directories that were listed through a cache. kRestedTable has its age under the id zero.
 constexpr std::string_view kCachedCounter = "relist_cached";
+// Those that were met on a mount whose ids stand for paths.
+constexpr std::string_view kByPathCounter = "relist_by_path";
 
 // The times that any later change of a directory's entries would move.
 struct DirectoryStamp {
@@ -65,7 +67,7 @@ DirectoryVisit visitOf(Node node, const Capture& capture);
 bool isSettled(Walk& walk, const DirectoryVisit& visit);
 
 void noteVisit(Walk& walk, DirectoryVisit visit, Step& step);
-void noteCache(const DirectoryVisit& visit, Step& step);
+void noteMount(const DirectoryVisit& visit, Step& step);
 void noteUnrest(const Node& directory, Unrest kind, Step& step);
 // The next pass lists it again, whatever its stamp.
 void voidListing(const Node& directory, Step& step);

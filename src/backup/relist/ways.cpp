@@ -1,0 +1,90 @@
+// Where ids stand for paths, a directory's stamp is asked for by its path, and another directory with equal times may
+// have answered. It has not if each directory above it was still unchanged afterwards. That goes for those too, so they
+// are asked level by level, from the deepest up.
+
+#include "backup/closing/closing.h"
+#include "backup/relist/proof_tasks.h"
+
+namespace sheaf {
+namespace {
+
+// A key of kWaysTable starts with this, and ends with a directory's id.
+Bytes levelKey(uint64_t depth) {
+  Bytes key;
+  Encoder(key).fixed64(UINT64_MAX - depth);
+  return key;
+}
+
+// By the last listings. Zero if they do not have it.
+ObjectId parentOf(Walk& walk, ObjectId id) {
+  for (const Place& place : walk.catalog.places(id, 1)) {
+    if (walk.catalog.name(place) == NameRow{id, FileType::kDirectory}) return place.parent;
+  }
+  return {};
+}
+
+std::optional<uint64_t> depthOf(Walk& walk, ObjectId id) {
+  std::set<ObjectId> passed;
+  for (; id != walk.catalog.root; id = parentOf(walk, id)) {
+    if (!id || !passed.insert(id).second) return std::nullopt;
+  }
+  return passed.size();
+}
+
+void checkWay(Walk& walk, ObjectId id, Step& step) {
+  const std::vector<DirectoryVisit> visits = visitsOf(walk, id);
+  if (visits.empty() || !goesByPath(walk, visits.back())) return;
+  DirectoryVisit met;
+  const Outcome outcome = meet(walk, visits.back().node, met);
+  if (isExcused(walk, id, outcome) || (outcome.ok() && provesListing(visits, met))) return;
+  spoil(visits.back().node, Unrest::kChanged, step);
+}
+
+}  // namespace
+
+bool owesWays(Planner& run) {
+  const bool by_path = run.context.source.info().trust.ids == Trust::Ids::kByPath;
+  return run.state.relist.proved && (by_path || counter(run.stage.counters, kByPathCounter) > 0);
+}
+
+void planFindingWays(Planner& run) {
+  run.stage.tables.erase(kWaysTable);
+  run.state.relist.next_level.clear();
+  run.partition(kVisitsTable, partitioningOf(ProofTask::kFindWays, run.width));
+  run.stage.tasks.push_back(makeTask(ProofTask::kOutlastCache, RootTask{}));
+}
+
+void planCheckingWays(Planner& run) {
+  TableReader ways(run.cache, tableOf(run.stage.tables, kWaysTable));
+  const Cursor rows = ways.scan({run.state.relist.next_level, {}});
+  if (rows.row() == nullptr || run.added(kSpoiledCounter) > 0) return;
+  const Bytes level(rows.row()->key.substr(0, levelKey(0).size()));
+  // No id is all ones.
+  run.state.relist.next_level = level + Bytes(kIdBytes, '\xff');
+  run.stage.tasks.push_back(makeTask(ProofTask::kCheckWays, KeyRange{level, run.state.relist.next_level}));
+}
+
+void endCheckingWays(Planner& run) {
+  if (owesWays(run)) run.state.relist.proved = run.added(kSpoiledCounter) == 0 && !leftTreeUnproved(run);
+}
+
+void runFindWays(Walk& walk, const KeyRange& range, Step& step) {
+  std::set<ObjectId> parents;
+  forEachId(walk, walk.table(kVisitsTable), ProofTask::kFindWays, range, step, [&](ObjectId id, auto rows) {
+    const ObjectId parent = goesByPath(walk, decode<DirectoryVisit>(rows[0].value)) ? parentOf(walk, id) : ObjectId{};
+    const std::optional<uint64_t> depth = parents.insert(parent).second ? depthOf(walk, parent) : std::nullopt;
+    if (depth) step.put(kWaysTable, levelKey(*depth) + idKey(parent), {});
+  });
+}
+
+void runCheckWays(Walk& walk, const KeyRange& range, Step& step) {
+  Partitioning how = partitioningOf(ProofTask::kCheckWays, walk.source.info().width);
+  how.group_bytes = 0;
+  if (spawnPartitions(walk.table(kWaysTable), range, how, step)) return;
+  std::vector<ObjectId> ids;
+  for (Cursor rows = walk.table(kWaysTable).scan(range); rows.row(); rows.next())
+    ids.push_back(keyId(rows.row()->key.substr(levelKey(0).size())));
+  parallelFor(ids.size(), kRelistConcurrency, [&](size_t i) { checkWay(walk, ids[i], step); });
+}
+
+}  // namespace sheaf
