@@ -25,8 +25,7 @@ TEST(Mounts, WithNoIdsATreeThatTakesAnothersPathIsListedAgain) {
 class Twins {
  public:
   explicit Twins(MemorySite& site) : site_(site) {
-    site.make_source = [this](MemoryFilesystem& mounted) { return makeMountedSource(mounted, Ids::kByPath, quirks);
-    };
+    site.make_source = [this](MemoryFilesystem& mounted) { return makeMountedSource(mounted, Ids::kByPath, quirks); };
     for (const char* name : {"a", "b"}) {
       const ObjectId below = makeFiles(site.filesystem, {makeFiles(site.filesystem, {kRoot, name}, 0), "below"}, 0);
       site.filesystem.make({below, name}, FileType::kRegular);
@@ -52,7 +51,8 @@ class Twins {
   MemorySite& site_;
 };
 
-constexpr MemoryFilesystem::Options kOneCallAtATime{.logged = false, .page_entries = 64, .width = 1, .young_seconds = 2};
+constexpr MemoryFilesystem::Options kOneCallAtATime{
+    .logged = false, .page_entries = 64, .width = 1, .young_seconds = 2};
 
 TEST(ByPath, TwinsThatChangePlacesWithinTheTickOfTheirParentAreNotStoredAsEachOther) {
   for (int call = 0; call < 30; ++call) {

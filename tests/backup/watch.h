@@ -165,7 +165,7 @@ class Watch {
 
 // A run during which `step` is called `pace` times for each of the first `calls`, on average.
 inline MemorySite::Night backUpWhile(MemorySite& site, Ids ids, double pace, const std::function<void()>& step,
-                              int calls = INT_MAX) {
+                                     int calls = INT_MAX) {
   Watch watch(site, ids);
   site.filesystem.before_call = [&](std::string_view) {
     yield();
