@@ -15,9 +15,9 @@ unsaved    a file that was only appended to is skipped
 verdict    the verdict does not fit the list, or is `partial` for no reason
 
 Under `complete` no move is an excuse. Only a night that is unproved, or has no log and is cut short, may lack what
-moved, or was carried along, at three moments or more, since each of three passes can then have met a move; but not what
-is in a known directory, if ids can be opened, and not an untouched file that the last snapshot had. With no ids it may
-lack whatever moved at all, or have that twice.
+moved, or was carried along, at three moments or more with a whole pass between the first and the last, since each of
+three passes can then have met a move; but not what is in a known directory, if ids can be opened, and not an untouched
+file that the last snapshot had. With no ids it may lack whatever moved at all, or have that twice.
 
 A line of `sheaf skipped` excuses its own object, or what lies below it, and only what its reason says. What is kept
 from before must be the last snapshot's copy.
@@ -225,15 +225,25 @@ class Judgement:
         kept = any(line["path"] == path and line.get("kept") == "old" for line in self.snapshot.skipped)
         return kept and path in self.last_paths.get(node, ()) and set(self.holders(self.owners[above], name)) != {node}
 
-    def can_hide(self, moments: set[int]) -> bool:
-        return self.unproved and len(moments) >= (1 if self.conditions.ids is Ids.NONE else PASSES)
+    def can_hide(self, node: Node) -> bool:
+        moments = self.night.moves.get(node, set()) | self.night.carried.get(node, set())
+        if not self.unproved or not moments:
+            return False
+        return self.conditions.ids is Ids.NONE or len(moments) >= PASSES and self.fits_a_pass(min(moments), max(moments))
+
+    def fits_a_pass(self, first: int, last: int) -> bool:
+        """A pass asks for each directory that stays put, unless it fails or is cut short."""
+        night = self.night
+        still = (looks for node, looks in night.looks.items() if node in night.always_inside and node not in night.moves)
+        return self.conditions.errors or self.cut_short or all(
+            any(first <= look <= last for look in looks) for looks in still)
 
     def must_be_listed_in_full(self, directory: Node) -> bool:
         if directory not in self.night.always_inside:
             return False
         known = directory in self.paths or directory in self.last_paths
         opened = known and self.conditions.ids is Ids.OPENED and not self.conditions.errors
-        return opened or not self.can_hide(self.night.moves.get(directory, set()))
+        return opened or not self.can_hide(directory)
 
     def moments(self, node: Node) -> set[int]:
         """At which any of its names changed, or any directory that ever held it moved."""
@@ -274,7 +284,7 @@ class Judgement:
                 there += [node for node in owners for place in self.night.places.get(node, ())
                           if place.directory in self.owners[above]]
             if self.owners[above] and not any(node in there for node in owners) and not self.may_be_old(path):
-                if not (self.conditions.ids is Ids.NONE and self.can_hide(self.moments(owners[0]))):
+                if not (self.conditions.ids is Ids.NONE and self.can_hide(owners[0])):
                     yield Fault("misplaced", f"{path} is {self.describe(owners[0])}")
             if "~" in name and not renamed and not self.lies_unseen(path):
                 yield Fault("misplaced", f"{path} is a made-up name, and is not listed")
@@ -337,7 +347,7 @@ class Judgement:
             paths = self.paths.get(node, [])
             certain = [path for path in paths if len(self.owners[path]) == 1 and not self.is_inherited(path, node)]
             if len(certain) > night.most_links.get(node, len(node.places)):
-                if (has_ids or not self.can_hide(self.moments(node))) and not any(map(self.lies_unseen, certain)):
+                if (has_ids or not self.can_hide(node)) and not any(map(self.lies_unseen, certain)):
                     yield Fault("doubled", f"{self.describe(node)} is stored as {certain}")
             if has_ids and node not in night.touched and node.kind != "directory":
                 if len({self.snapshot.entries[path] for path in certain}) > 1 and self.complete:
@@ -347,7 +357,7 @@ class Judgement:
             if not all(place.directory in night.always_inside for place in places):
                 continue
             if node.kind == "directory":
-                if not paths and node in night.always_inside and not self.can_hide(night.moves.get(node, set())):
+                if not paths and node in night.always_inside and not self.can_hide(node):
                     yield Fault("lost", f"{self.describe(node)} is missing")
             elif node in night.touched:
                 yield from self.check_changed_file(node)
@@ -355,7 +365,7 @@ class Judgement:
     def check_changed_file(self, node: Node) -> Iterator[Fault]:
         moments, paths = self.moments(node), self.paths.get(node, [])
         if not paths and not self.is_listed(node):
-            if self.can_hide(moments):
+            if self.can_hide(node):
                 self.tally["files hidden by moves"] += 1
             else:
                 yield Fault("dropped", f"{self.describe(node)} lived throughout")

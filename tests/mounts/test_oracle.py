@@ -1,6 +1,7 @@
 """The oracle passes what is right, and names each fault that is planted in it."""
 
 import collections
+import os
 import random
 import subprocess
 
@@ -98,6 +99,29 @@ def test_what_moves_may_hide(scene, moves, options, kinds):
     scene.move_inner(moves)
     assert scene.kinds(without(scene.look(), "a/inner"), **options, **UNPROVED) == kinds
     assert scene.kinds(without(scene.look(), "a/inner"), **options) == {"lost"}
+
+
+@pytest.mark.parametrize("looks, kinds", [([0, 2, 9], set()), ([0, 8, 9], {"lost"})])
+def test_moves_within_one_pass_hide_nothing(scene, looks, kinds):
+    scene.move_inner(3)
+    scene.tree.night.looks |= {scene.a: [0, 2, 9], scene.b: looks}
+    assert scene.kinds(without(scene.look(), "a/inner"), **UNPROVED) == kinds
+
+
+def test_a_directorys_moves_excuse_only_what_it_carried(scene):
+    scene.move_inner(3)
+    scene.tree.night.moment += 1
+    scene.tree.rename(Place(scene.a, "changed"), Place(scene.inner, "late"))
+    assert scene.kinds(without(scene.look(), "a/inner2/late"), **UNPROVED) == {"dropped"}
+
+
+def test_a_directory_that_is_found_by_its_id_has_its_saved_name_in_its_new_parent(scene):
+    scene.tree.rename(Place(scene.a, "inner"), Place(scene.b, "moved"))
+    for above, kinds in (("b", set()), ("b/..", {"misplaced"})):
+        found = os.path.normpath(f"{above}/inner~1f")
+        entries = {path.replace("b/moved", found): entry for path, entry in scene.look().items()}
+        assert scene.kinds(entries, listed={found: "renamed"}) == kinds
+        assert "misplaced" in scene.kinds(entries)
 
 
 def test_an_unproved_night_keeps_the_last_copy_of_what_may_hide(scene):

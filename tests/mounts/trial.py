@@ -294,6 +294,8 @@ class Run:
     def on_call(self, call: Call) -> int:
         plan, node = self.trial.plan, self.tree.by_inode.get(call.inode)
         self.night.moment += 1
+        if node and node.kind == "directory":
+            self.night.looks[node].append(self.night.moment)
         near = node.children.get(call.name.partition("/")[0], node) if node else None
         while not self.quiet and self.steps < MOST_STEPS and self.chance.random() < plan.steps_per_call:
             self.step(near if self.chance.random() < plan.spite else None)

@@ -98,6 +98,8 @@ class Night:
         self.not_always_filled: set[Place] = set()
         self.touched: set[Node] = set()
         self.moves: dict[Node, set[int]] = collections.defaultdict(set)  # the moments; of a directory, also from above
+        self.carried: dict[Node, set[int]] = collections.defaultdict(set)  # of a file: those of a directory above it
+        self.looks: dict[Node, list[int]] = collections.defaultdict(list)  # of Sheaf's calls on it, where they are seen
         self.most_links: dict[Node, int] = {}
         self.first_version: dict[Node, int] = {}
         self.old_modes: dict[Node, set[int]] = collections.defaultdict(set)
@@ -123,6 +125,8 @@ class Night:
         carried = list(node.directories()) if node.kind == "directory" else [node]
         for each in carried:
             self.moves[each].add(self.moment)
+            for child in each.children.values():
+                self.carried[child].add(self.moment)
         if node.kind == "directory" and self.root not in node.chain():
             self.always_inside.difference_update(carried)
 
