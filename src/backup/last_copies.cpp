@@ -17,7 +17,15 @@ bool hasVanished(Walk& walk, ObjectId id) {
   return skip && (skip->reason == Note::kVanished || skip->reason == Note::kSlipped);
 }
 
-// The names of an unread file that one file of the last snapshot had.
+// Whether `former` leaves its copy to the unread file that has taken its place.
+bool leavesCopy(Walk& walk, Predecessors& predecessors, ObjectId id, ObjectId former, const Place& before) {
+  if (former == id) return true;
+  if (predecessors.hasMoved(former, before) || walk.isDamaged(former)) return false;
+  // A name that is gone itself needs no second copy of a file that its other links keep.
+  return !(walk.state.base && walk.catalog.record(former) && hasVanished(walk, id));
+}
+
+// The names of an unread file that one file of the last snapshot had, or that none had.
 struct Replaced {
   std::vector<Place> places;
   std::optional<ObjectRecord> copy;  // unless it has none, or needs none here
@@ -29,10 +37,9 @@ std::map<ObjectId, Replaced> replacedBy(Walk& walk, Predecessors& predecessors, 
   for (const Place& place : places.size() > kMostLinks ? std::span<const Place>() : places) {
     const Place before{predecessors.directoryFor(place.parent), place.name};
     const ObjectId former = predecessors.fileIn(before.parent, before.name);
-    if (!former) continue;
     Replaced& file = replaced[former];
     file.places.push_back(place);
-    if (file.places.size() == 1 && (former == id || !(predecessors.hasMoved(former, before) || walk.isDamaged(former))))
+    if (former && file.places.size() == 1 && leavesCopy(walk, predecessors, id, former, before))
       file.copy = predecessors.copyOf(former);
   }
   return replaced;
@@ -48,7 +55,7 @@ bool isSameCopy(const ObjectRecord& one, const ObjectRecord& other) {
 
 // The names go to a stand-in, until a later night looks them up again.
 void splitOff(Walk& walk, Predecessors& predecessors, ObjectId id, ObjectId former, Replaced file, Step& step) {
-  const ObjectId stand_in = standInFor(idKey(id) + idKey(former), walk.state.base_stamp);
+  const ObjectId stand_in = standInFor(idKey(id) + idKey(former), walk.state.result.sequence);
   Note note = reasonToSkip(walk.table(kNotesTable), id, walk.state.base_stamp).value();
   note.id = stand_in;
   // No later night could look for a stand-in, so what is pending is its names.
@@ -66,26 +73,25 @@ void splitOff(Walk& walk, Predecessors& predecessors, ObjectId id, ObjectId form
 
 void giveLastCopy(Walk& walk, Predecessors& predecessors, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> unread = walk.catalog.record(id);
-  if (!unread || unread->attributes.type != FileType::kRegular) return;
+  if (!unread || isStandIn(id) || unread->attributes.type != FileType::kRegular) return;
   const bool has_one = unread->old && isCopyOfAnother(*unread);
   if (unread->data != ObjectRecord::kMissing && !has_one) return;
   std::map<ObjectId, Replaced> replaced = replacedBy(walk, predecessors, id);
-  // A name that is gone itself needs no second copy of a file that its other links keep.
-  if (hasVanished(walk, id)) {
-    if (replaced.size() != 1) return;
-    const ObjectId former = replaced.begin()->first;
-    if (former != id && walk.state.base && walk.catalog.record(former)) return;
-  }
   if (replaced.empty()) return;
   // All names of one file show one copy, and none may get that of another path. So it keeps those of one file.
   const auto own = std::ranges::max_element(
-      replaced, {}, [&](const auto& file) { return has_one ? file.first == id : !file.second.copy; });
+      replaced, {}, [&](const auto& file) { return std::pair(has_one && file.first == id, !file.second.copy); });
   std::optional<ObjectRecord>& copy = own->second.copy;
   for (const auto& [former, file] : replaced) {
     if (former == own->first || !file.copy) continue;
     if (!copy || !isSameCopy(*copy, *file.copy)) splitOff(walk, predecessors, id, former, file, step);
   }
-  if (has_one || !copy) return;
+  if (!copy || (has_one && own->first == id)) return;
+  if (has_one && unread->data == ObjectRecord::kChunked) {
+    const KeyRange chunks{chunkKey(id, unread->attempt, 0), chunkKey(id, unread->attempt, UINT64_MAX)};
+    for (Cursor rows = walk.catalog.objects.scan(chunks); rows.row(); rows.next())
+      step.erase(kObjectsTable, rows.row()->key);
+  }
   copy->old = true;
   copy->attributes.links = unread->attributes.links;
   copy->unfinished = unread->unfinished;

@@ -23,8 +23,8 @@ Partitioning finding(size_t width) { return {LastCopyTask::kFindDirectories, 512
 ObjectId idOfCopy(Walk& walk, const Place& before, ObjectId former) {
   if (walk.state.base && isStandIn(former)) return former;
   // By the id of its top, the source notices that a mount is away.
-  const bool may_stay = walk.state.base || isTopOfMount(former, before.parent);
-  return may_stay && !walk.catalog.record(former) ? former : standInFor(idKey(former), walk.state.base_stamp);
+  const bool may_stay = walk.state.base || (!isStandIn(former) && isTopOfMount(former, before.parent));
+  return may_stay && !walk.catalog.record(former) ? former : standInFor(idKey(former), walk.state.result.sequence);
 }
 
 void spawnInheritance(Walk& walk, const Inheritance& task, Step& step) {

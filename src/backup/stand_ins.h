@@ -7,7 +7,7 @@
 
 namespace sheaf {
 
-// Equal for equal arguments. `night` is the run's base_stamp.
+// Equal for equal arguments. `night` is the snapshot's sequence number.
 ObjectId standInFor(ByteView what, uint64_t night);
 bool isStandIn(ObjectId id);
 

@@ -25,8 +25,12 @@ inline bool isTopOfMount(ObjectId id, ObjectId parent) {
   return id.high >> 63 != 0 && id.high >> 32 != parent.high >> 32;
 }
 
-// The mounts that a source crosses: a hash of each one's path, and a hash of what shows there.
-using MountMarks = std::map<uint64_t, uint64_t>;
+// The mounts that a source crosses, by a hash of their path.
+struct MountMark {
+  uint64_t top = 0;  // a hash of what shows there
+  uint32_t count = 0;
+};
+using MountMarks = std::map<uint64_t, MountMark>;
 
 struct CaptureRequest {
   // Contents are read only for a regular file of at most this size; 0 reads none.

@@ -71,6 +71,25 @@ TEST(LastCopy, EachLinkOfAnUnreadableFileHasThatOfItsOwnPath) {
   }
 }
 
+TEST(LastCopy, ALinkKeepsThatOfItsPathWhenTheOthersGo) {
+  for (const char* last : {"0", "1", "large"}) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 0);
+      for (const char* name : {"0", "1", "large"}) filesystem.make({directory, name}, FileType::kRegular, *name != '1');
+      const SnapshotRows before(site.repository, backUp(site).info);
+      const ObjectId fresh = replaceByLinks(filesystem, directory);
+      filesystem.failing = [&](ObjectId id) { return id == fresh; };
+      site.backUp();
+      for (const std::string_view name : {"0", "1", "large"}) {
+        if (name != last) filesystem.remove({directory, Bytes(name)});
+      }
+      site.parameters.rescan = true;
+      SnapshotRows rows(site.repository, site.backUp().info);
+      EXPECT_EQ(rows.contents[rows.at({"d", last})], before.contents.at(before.at({"d", last}))) << last;
+    });
+  }
+}
+
 TEST(LastCopy, SoHasEachLinkOfOneThatShortNightsLeave) {
   for (uint64_t run = 0; run < 120 && !HasFailure(); ++run) {
     onSite(run, {.logged = run % 2 == 0}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
@@ -93,16 +112,20 @@ TEST(LastCopy, SoHasEachLinkOfOneThatShortNightsLeave) {
 }
 
 TEST(LastCopy, NoNameGetsThatOfAnother) {
-  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
-    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 2);
-    backUp(site);
-    filesystem.rename({directory, "1"}, {kRoot, "moved"});
-    const ObjectId fresh = replaceByLinks(filesystem, directory);
-    filesystem.failing = [&](ObjectId id) { return id == fresh; };
-    const SnapshotRows rows(site.repository, backUp(site, Verdict::kPartial).info);
-    EXPECT_TRUE(rows.contents.contains(rows.at({"d", "0"})));
-    EXPECT_FALSE(rows.contents.contains(rows.at({"d", "1"})));
-  });
+  for (const bool moves : {false, true}) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, moves ? 2 : 1);
+      backUp(site);
+      if (moves) filesystem.rename({directory, "1"}, {kRoot, "moved"});
+      const ObjectId fresh = replaceByLinks(filesystem, directory);
+      filesystem.failing = [&](ObjectId id) { return id == fresh; };
+      for (int night = 0; night < 2; ++night) {
+        const SnapshotRows rows(site.repository, backUp(site, Verdict::kPartial).info);
+        EXPECT_TRUE(rows.contents.contains(rows.at({"d", "0"})));
+        for (const char* name : {"1", "large"}) EXPECT_FALSE(rows.contents.contains(rows.at({"d", name}))) << name;
+      }
+    });
+  }
 }
 
 TEST(LastCopy, OnlyAFileThatHasMovedLeavesNoneBehind) {

@@ -86,6 +86,21 @@ TEST(NewFilesystem, ShortNightsKeepEverySavedPathUntilItIsRead) {
   EXPECT_GT(nights_with_stand_ins, 0);
 }
 
+// The files are numbered anew, so that the ids of the second filesystem mean others on the third.
+TEST(NewFilesystem, ASecondMoveGivesNoPathAnothersCopy) {
+  for (uint64_t calls = 0; calls < 40; ++calls) {
+    onSite(calls, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const std::array directories{makeFiles(filesystem, {kRoot, "a"}, 3), makeFiles(filesystem, {kRoot, "b"}, 3)};
+      site.parameters.identity = "earlier";
+      site.parameters.accept_change = true;
+      site.backUp();
+      for (const char* name : {"0", "1", "2"}) filesystem.exchange({directories[0], name}, {directories[1], name});
+      const Files saved = filesOf({site.repository, Night(site, {.begin = calls}).run([] {})});
+      EXPECT_EQ(filesOf({site.repository, Night(site, {.begin = 0}).run([] {})}), saved);
+    });
+  }
+}
+
 // A night must not spend its end on copying all that it has not come to.
 TEST(NewFilesystem, ALaterNightLeavesInheritedSubtreesAsTheyAre) {
   onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {

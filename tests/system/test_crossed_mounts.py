@@ -4,6 +4,7 @@ import pytest
 
 from mounts import Bound, Local, needs_root
 from odd_sources import FEW, assert_restores_as, fill, held_at, listed, saved
+from programs import run
 from trees import write
 
 pytestmark = needs_root
@@ -52,6 +53,20 @@ def test_a_mount_that_goes_during_the_run_makes_it_partial(repo, owned, tree, ni
     owned(Bound, disk, tree / "above/data")
     repo.backup(tree, *CROSS)
     assert_restores_as(repo, tree)
+
+
+@pytest.mark.parametrize("how", ["from another mount", pytest.param("after a rename above", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: a mount that has moved is not missed when it goes"))])
+def test_a_mount_that_was_never_saved_and_goes(repo, owned, tree, how):
+    (tree / "above/project/data").mkdir(parents=True)
+    if how == "from another mount":
+        owned(Local, "tmpfs", tree / "above/project/data")
+    bound = owned(Bound, fill(owned(Local, "tmpfs").path), tree / "above/project/data")
+    with held_at(tree / "above", repo, tree, "--cross-mounts") as backup:
+        if how == "after a rename above":
+            bound.path = (tree / "above/project").rename(tree / "above/renamed") / "data"
+        run("umount", bound.path)
+    backup.wait(3)
 
 
 def test_a_mount_that_comes_with_every_run_is_saved_by_the_second(repo, owned, tree):

@@ -135,10 +135,8 @@ Version takeContents(Found& file, Moment moment, const CaptureRequest& request, 
 Version beginCapture(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, bool may_wait,
                      Capture& capture) {
   // What it has bared must not be taken for what the name holds.
-  if (request.known_mounts != nullptr && (found.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
-      tree.crossings().hasGoneFrom(found.trail.path, *request.known_mounts)) {
+  if (request.known_mounts != nullptr && tree.crossings().hasGoneFrom(found.trail.path, *request.known_mounts))
     refuseErrno(kMountGone);
-  }
   capture.handle = found.handle;
   capture.version = versionOf(found.status);
   Attributes& attributes = capture.attributes;

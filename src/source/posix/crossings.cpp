@@ -17,9 +17,15 @@ uint64_t hashOf(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size())
 void markMountsBelow(ByteView directory, const std::vector<Mount>& mounts, MountMarks& marks) {
   for (const Mount& mount : mounts) {
     const std::optional<ByteView> path = pathBelow(directory, mount.point);
-    if (path && !path->empty())
-      marks[hashOf(*path)] = hashOf(encode(std::vector{mount.type, mount.device, mount.root}));
+    if (!path || path->empty()) continue;
+    MountMark& mark = marks[hashOf(*path)];
+    mark = {hashOf(encode(std::vector{mount.type, mount.device, mount.root})), mark.count + 1};
   }
+}
+
+MountMark markAt(const MountMarks& marks, ByteView path) {
+  const auto found = marks.empty() ? marks.end() : marks.find(hashOf(path));
+  return found != marks.end() ? found->second : MountMark{};
 }
 
 }  // namespace
@@ -127,19 +133,19 @@ MountMarks Crossings::marks() const {
 }
 
 bool Crossings::hasChangedAt(ByteView path, const MountMarks& then) const {
-  const auto mark = [place = hashOf(path)](const MountMarks& marks) {
-    return marks.contains(place) ? std::optional(marks.at(place)) : std::nullopt;
-  };
   const std::lock_guard lock(mutex_);
   refresh();
-  return mark(marks_) != mark(then);
+  return markAt(marks_, path).top != markAt(then, path).top;
 }
 
+// A disk that is mounted again may have another name, and another machine may have no automounter beneath.
 bool Crossings::hasGoneFrom(ByteView path, const MountMarks& then) const {
-  if (then.empty() || !then.contains(hashOf(path))) return false;
+  const MountMark before = markAt(then, path);
+  if (before.count == 0) return false;
   const std::lock_guard lock(mutex_);
   refresh();
-  return !marks_.contains(hashOf(path));
+  const MountMark now = markAt(marks_, path);
+  return now.count < before.count && now.top != before.top;
 }
 
 }  // namespace sheaf::posix
