@@ -9,11 +9,17 @@ If none is left, the command fails and the run stays open. A check before the se
 
 Users may also rename or remove all that a root has. A mount point cannot change while it is covered, so the two differ: the run goes on if the root's mtime is later than its start, and the filesystem has the size that it had.
 
-**Cost.** On such sources, one more lookup for each name that has gone.
+**What a tester of the fix found.** A disk that was away for 2 to 8 s still dropped files: sshfs answered for the noted name from its cache, or had it again after the wait, and the first ENOENT was then believed.
+Now the filesystem's size is asked too, which no cache answers, and a call is repeated after any doubt. Any call that finds nothing is repeated once, since the disk may be back by the time of the question.
+The size may differ by a tenth: that of ZFS moves with every write, and a rename of the root's only name was refused. These were checked on sshfs itself, and have no test here.
 
-## Two leads of the same kind
+**Cost.** On such sources, about five more requests for each name that has gone.
+
+## Others of the same kind
 
 - **A bind mount of a directory that had been deleted** could be opened, and then every call looked like an outage, so the backup waited for ever. It is now refused, as a source that does not exist is.
+- **A crossed mount** of that kind was saved empty, also between two nights. A top that has become empty now keeps its last version and is listed, as a mount that has gone does.
+- **An ext4 that had shut down** was blamed on its files. The probe asked for the root's default ACL, which the kernel answers from a cache. It now asks for another xattr.
 - **Going from views back to the live tree** was refused as another filesystem, though the other way was known. One rule now serves both (`kinshipAcross`).
 
 **Tests:** `tests/system/test_lost_roots.py`; `test_the_live_tree_goes_on_from_its_snapshot_but_not_from_that_of_another`, `test_a_tree_without_lasting_ids_goes_on_from_its_view`.

@@ -56,7 +56,10 @@ bool Predecessors::hasMoved(ObjectId id, const Place& former) {
   // Without a base, the ids of the two snapshots have nothing to do with each other.
   if (!walk_.state.base || isStandIn(id)) return false;
   return std::ranges::any_of(walk_.catalog.places(id, kMostLinks), [&](const Place& place) {
-    return place == former || !last_.objects.get(backlinkKey(id, place.parent, place.name));
+    if (place == former) return true;
+    // A link that the last snapshot had split off is no new one.
+    return !last_.objects.get(backlinkKey(id, place.parent, place.name)) &&
+           !isStandIn(last_.name(place).value_or(NameRow{}).id);
   });
 }
 

@@ -90,6 +90,23 @@ TEST(LastCopy, ALinkKeepsThatOfItsPathWhenTheOthersGo) {
   }
 }
 
+TEST(LastCopy, ALinkThatAnotherUnreadableFileReplacesKeepsThatOfItsPath) {
+  for (const char* name : {"0", "1", "large"}) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 2);
+      filesystem.make({directory, "large"}, FileType::kRegular, true);
+      const SnapshotRows before(site.repository, backUp(site).info);
+      std::set failing{replaceByLinks(filesystem, directory)};
+      filesystem.failing = [&](ObjectId id) { return failing.contains(id); };
+      site.backUp();
+      failing.insert(filesystem.make({kTop, "next"}, FileType::kRegular));
+      filesystem.rename({kTop, "next"}, {directory, name});
+      SnapshotRows rows(site.repository, site.backUp().info);
+      EXPECT_EQ(rows.contents[rows.at({"d", name})], before.contents.at(before.at({"d", name}))) << name;
+    });
+  }
+}
+
 TEST(LastCopy, SoHasEachLinkOfOneThatShortNightsLeave) {
   for (uint64_t run = 0; run < 120 && !HasFailure(); ++run) {
     onSite(run, {.logged = run % 2 == 0}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
@@ -105,7 +122,8 @@ TEST(LastCopy, SoHasEachLinkOfOneThatShortNightsLeave) {
           const Contents& last = info.pending == 0 ? now : before.contents.at(before.at({"d", name}));
           EXPECT_THAT(rows.contents[rows.at({"d", name})], testing::AnyOf(now, last)) << name << " after " << calls;
         }
-        EXPECT_TRUE(calls < 30 || info.pending + info.errors == 0);
+        // A look of several nights, which began as the tree changed, is unproved.
+        EXPECT_TRUE(calls < 30 || (info.pending + info.errors == 0 && (run % 2 == 1 || info.unproved == 0)));
       }
     });
   }

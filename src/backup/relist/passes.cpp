@@ -45,7 +45,9 @@ void endJudging(Planner& run) { run.state.relist.alarm = run.added(kAlarmsCounte
 bool passesAreOver(Planner& run) {
   const RelistState& state = run.state.relist;
   if (state.proved || (state.pass > 1 && leftTreeUnproved(run))) return true;
-  return state.pass >= (state.alarm || state.hopeful ? kMostPasses : kPasses);
+  // Through a cache, one pass goes to listing everything again.
+  const uint32_t usual = kPasses + (counter(run.stage.counters, kCachedCounter) > 0 ? 1 : 0);
+  return state.pass >= (state.alarm || state.hopeful ? kMostPasses : usual);
 }
 
 void planPass(Planner& run) {
@@ -165,7 +167,7 @@ void planOverChangedObjects(Planner& run, AnyKind kind) {
                  overChangedObjects(kind, run.width), run.stage.tasks);
 }
 
-std::vector<ObjectId> droppedDirectories(Walk& walk, const KeyRange& range, AnyKind kind, Step& step) {
+std::vector<ObjectId> droppedObjects(Walk& walk, const KeyRange& range, AnyKind kind, bool files_too, Step& step) {
   TableReader changed(walk.cache, newerThan(tableOf(walk.tables, kObjectsTable), walk.state.base_stamp));
   if (spawnPartitions(changed, range, overChangedObjects(kind, walk.source.info().width), step)) return {};
   std::vector<ObjectId> dropped;
@@ -175,7 +177,8 @@ std::vector<ObjectId> droppedDirectories(Walk& walk, const KeyRange& range, AnyK
     if (!row.deleted || parseObjectKey(row.key).part != ObjectPart::kRecord) continue;
     before.seek(row.key);
     if (!before.row() || before.row()->key != row.key) continue;
-    if (decodeRecord(before.row()->value).attributes.type == FileType::kDirectory) dropped.push_back(keyId(row.key));
+    if (files_too || decodeRecord(before.row()->value).attributes.type == FileType::kDirectory)
+      dropped.push_back(keyId(row.key));
   }
   return dropped;
 }

@@ -17,6 +17,11 @@ void forgetVisits(Walk& walk, ObjectId id, Step& step) {
   if (walk.has_losses) step.erase(kLossesTable, lossKey(id, LossRow::kOwedListing));
 }
 
+bool wasListedTonight(Walk& walk, ObjectId id) {
+  const Cursor rows = walk.table(kVisitsTable).scan(prefixRange(idKey(id)));
+  return rows.row() != nullptr && !decode<DirectoryVisit>(rows.row()->value).inherited;
+}
+
 }  // namespace
 
 Bytes lossKey(ObjectId id, LossRow row) { return idKey(id) + static_cast<char>(row); }
@@ -41,8 +46,12 @@ void noteVisit(Walk& walk, DirectoryVisit visit, Step& step) {
   const bool in_pass = !visit.node.policy.replace_names;
   if (in_pass && visit.node.policy.visit_known) forgetVisits(walk, id, step);
   visit.settled = isSettled(walk, visit);
-  step.put(kVisitsTable, visitKey(visit), encode(visit));
   if (visit.stamp && (in_pass || !visit.settled)) noteUnrest(visit.node, Unrest::kYoung, step);
+  visit.young = !visit.settled;
+  // After a reconnect, sshfs can end a listing early or give another directory's, and caches that. So a pass makes a
+  // second one.
+  if (visit.stale_seconds > 0 && !(in_pass && wasListedTonight(walk, id))) visit.settled = false;
+  step.put(kVisitsTable, visitKey(visit), encode(visit));
   noteMount(visit, step);
   noteCaught(walk, id, step);
   step.count(kChangesCounter);

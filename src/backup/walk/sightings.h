@@ -29,6 +29,7 @@ struct DirectoryVisit {
   bool by_path = false;                 // its id stands for its path
   bool inherited = false;               // an earlier night's listing, which counts only if tonight has made none
   uint8_t stale_seconds = 0;            // Capture::stale_for
+  bool young = false;                   // it may have changed within the tick of its stamp
 };
 
 // What follows the id in a key of kRestlessTable. The value is the directory's Node.

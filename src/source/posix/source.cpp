@@ -86,7 +86,7 @@ class PosixSource : public Source {
   void outlastCache(const Traits& traits) const {
     if (traits.stale_for > 0s && now() < opened_ + traits.stale_for) sleepFor(opened_ + traits.stale_for - now());
   }
-  void requireLandmarks(const Tree& tree) { connection_.requireLandmarks(tree); }
+  bool requireLandmarks(const Tree& tree) { return connection_.requireLandmarks(tree); }
   // For the outcome of a call on something that a listing has shown.
   Outcome ofListed(Outcome outcome) const {
     return outcome.gone() && info_.trust.frozen() ? Outcome{Outcome::kFailed, ENOENT} : outcome;
@@ -132,8 +132,12 @@ class PosixDirectory : public Directory {
       listing_.list(cookie, most, page);
       // The key may have been taken away since the directory was opened.
       if (isLocked(found_.node, found_.status)) refuse(Outcome::kHidden, ENOKEY);
+      if (cookie == 0 && page.entries.empty()) requireSearchable();
     });
-    if (found_.handle.id == tree_->root().handle.id) source_.requireLandmarks(*tree_);
+    if (found_.handle.id == tree_->root().handle.id && !source_.requireLandmarks(*tree_)) {
+      page = {};
+      return {Outcome::kFailed, EIO};
+    }
     if (found_.parts->identity->trust() == Trust::Ids::kByPath) {
       for (DirectoryEntry& entry : page.entries) entry.number = 0;
     }
@@ -171,6 +175,13 @@ class PosixDirectory : public Directory {
   }
 
  private:
+  // sshfs leaves out each name whose status it cannot get. Any name shows whether that is so.
+  void requireSearchable() const {
+    const Traits& traits = found_.parts->traits();
+    if (traits.known || traits.handles != Traits::kFuse) return;
+    if (!found_.node.open("any", O_PATH) && errno == EACCES) refuseErrno();
+  }
+
   // A new file with the old one's inode number would have a later ctime.
   bool hasVersion(const Bytes& name, uint64_t version) {
     const Parts& parts = *found_.parts;
@@ -184,6 +195,7 @@ class PosixDirectory : public Directory {
       };
       // The server of something that is mounted there may not answer.
       if (!ask(AT_STATX_DONT_SYNC) || status.stx_mnt_id != found_.status.stx_mnt_id) return;
+      if (tree_->isLeftOut(status)) return;
       const bool fresh = parts.traits().local || parts.traits().fresh_lookups || ask(AT_STATX_FORCE_SYNC);
       same = fresh && parts.versions->compare(status, version) == Versions::kSame;
     });
@@ -268,6 +280,7 @@ Outcome PosixSource::openDirectory(const Handle& handle, std::unique_ptr<Directo
 
 Outcome PosixSource::capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) {
   const TreePointer tree = connection_.tree();
+  outlastCache(tree->parts().traits());
   const auto find = [&] { return tree->find(handle, openedAs(*tree, type, request)); };
   return ofListed(outlastLease([&] { return captureFrom(*tree, Pace::kCapped, find, request, capture); }));
 }

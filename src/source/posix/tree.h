@@ -48,6 +48,8 @@ class Tree {
   const Parts& parts() const { return *root_.parts; }
   bool opensById() const { return opens_by_id_; }
   bool crossesMounts() const { return cross_mounts_; }
+  // Whether the live source has a mount on this entry of a view.
+  bool isLeftOut(const Status& status) const { return left_out_->isStandIn(status); }
   const Crossings& crossings() const { return *crossings_; }
 
   Found find(const Found& directory, const Bytes& name, Opening opening) const;
