@@ -7,4 +7,4 @@ If the owed file had been renamed, and met under its new name meanwhile, it had 
 
 **Fix.** A name whose inode number is another's is not set aside. The later listing also takes an owed name whose file has been met or read since.
 
-**Test.** Those two seeds, which failed 2 of 8 runs before and none of 36 after. There is no directed test.
+**Test.** Those two seeds, which failed 2 of 8 runs before and none of 36 after. `SetAside.ANameIsLookedAtThoughItsOwedFileTurnsUpElsewhere` is the directed one.

@@ -11,7 +11,12 @@
 | A name that is saved over during a listing, under `complete` | Only in an unproved night |
 | The loss of the last copy behind an error, if the file was written | Only if it moved, or its name had another holder |
 | `partial` for any error, if a directory had moved | Only as `unproved`, and never on a still tree |
+| Any three moves in an unproved night, also within one pass | Only if Sheaf asked for every still directory between the first and the last, as a whole pass does |
+| A file, by the moves of any directory that ever held it | Only by those that carried it |
 
-**Still excused.** In an unproved night, three moves count though they may fall within one pass: the oracle does not see the passes. Under churn it follows bytes and modes only.
+**Still excused.** Where calls fail, the run is cut short, or the users go by the clock, the oracle sees no passes, and three moves count. Under churn it follows bytes and modes only.
+
+**A false alarm.** Seed 700092 was once `misplaced`: a directory that was found by its id had its saved name, with the id added, in its new parent. That is as documented, and the
+oracle of that build did not know it yet. A test now has both sides.
 
 **Tests.** `tests/mounts/test_oracle.py` plants each of these.

@@ -16,8 +16,7 @@ have exceeded its count of links, and the audit's repair would have cut it again
 **What went wrong on the way.** A name that could not be looked up first got its copy as if it were current, so `dump` exited 0. It is marked old now. And
 the second night from a view emptied the subvolume again, since the walk kept what a mount hides only if the ids differed.
 
-**Left open.** A crossed mount that is *away* on the first night from a view leaves an ordinary empty directory and no note, so nothing inherits. Only the
-source can tell from the saved id that this was a mount, and a run without a base does not ask it.
+A crossed mount that is *away* on that night leaves an ordinary empty directory: see [crossed-mounts-that-come-and-go.md](crossed-mounts-that-come-and-go.md).
 
 **Cost.** A few lookups for each directory that is noted that night, and for each entry that is inherited.
 
