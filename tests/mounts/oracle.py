@@ -229,12 +229,14 @@ class Judgement:
         moments = self.night.moves.get(node, set()) | self.night.carried.get(node, set())
         if not self.unproved or not moments:
             return False
-        return self.conditions.ids is Ids.NONE or len(moments) >= PASSES and self.fits_a_pass(min(moments), max(moments))
+        if self.conditions.ids is Ids.NONE:
+            return True
+        return len(moments) >= PASSES and self.fits_a_pass(min(moments), max(moments))
 
     def fits_a_pass(self, first: int, last: int) -> bool:
         """A pass asks for each directory that stays put, unless it fails or is cut short."""
         night = self.night
-        still = (looks for node, looks in night.looks.items() if node in night.always_inside and node not in night.moves)
+        still = (night.looks[node] for node in night.always_inside - night.moves.keys() if node in night.looks)
         return self.conditions.errors or self.cut_short or all(
             any(first <= look <= last for look in looks) for looks in still)
 

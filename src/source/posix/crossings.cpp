@@ -19,7 +19,10 @@ void markMountsBelow(ByteView directory, const std::vector<Mount>& mounts, Mount
     const std::optional<ByteView> path = pathBelow(directory, mount.point);
     if (!path || path->empty()) continue;
     MountMark& mark = marks[hashOf(*path)];
-    mark = {hashOf(encode(std::vector{mount.type, mount.device, mount.root})), mark.count + 1};
+    // One tmpfs has the name of every other.
+    const bool nameless = traitsOf(mount.type).local && !mount.device.starts_with('/');
+    const std::string device = nameless ? std::to_string(mount.number) : mount.device;
+    mark = {hashOf(encode(std::vector{mount.type, device, mount.root})), mark.count + 1};
   }
 }
 
