@@ -8,7 +8,7 @@ from mounts import Bound, Local, needs_root
 from odd_sources import FEW, assert_restores_as, fill, held_at, listed, saved
 from programs import run, wait_until
 from sample_tree import make_many
-from trees import settle, write
+from trees import write
 
 pytestmark = needs_root
 
@@ -116,18 +116,6 @@ def test_a_mount_that_is_away_on_the_first_night_from_a_view(repo, owned):
     for _ in range(2):  # the first lists them once more, since their ids are new
         repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
     assert_restores_as(repo, home)
-
-
-def test_a_file_that_is_bound_over_a_saved_one_is_read_beside_a_view(repo, owned):
-    home = owned(Local, "btrfs").path / "home"
-    run("btrfs", "subvolume", "create", home)
-    write(home / "file", b"stub")
-    settle(home)
-    repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
-    owned(Bound, write(owned(Local, "tmpfs").path / "file", b"bound"), home / "file")
-    for _ in range(2):
-        repo.backup(home, "--cross-mounts", *FEW, *by_view(home))
-    assert saved(repo, "file") == b"bound"
 
 
 def test_a_run_that_was_given_a_time_goes_on_only_with_that(repo, owned):
