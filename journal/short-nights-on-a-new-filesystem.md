@@ -23,6 +23,8 @@ paths got other files' bytes. The seed is the snapshot's number now.
 
 **Cost.** The first night's closing copies the catalog of all that is pending, at a few lookups an entry. That is not timed.
 
-**Left.** A first night that starts over, as after a failed audit, forgets the former snapshot. If it is then cut short, it inherits nothing.
+A first night that started over after a gap in the log forgot the former snapshot, and with it all last copies. It keeps those tables now.
+
+**Left.** After a failed audit no directory inherits, on any night: what a repair has taken out must stay out.
 
 **Tests.** `NewFilesystem.*`, `test_short_nights_on_a_new_filesystem_keep_what_was_saved`.

@@ -28,7 +28,8 @@ std::optional<std::string> reasonToWalk(const BackupParameters& parameters, cons
 
 void startFromBase(Planner& run) {
   std::erase_if(run.stage.tables, [](const auto& table) {
-    return table.first != kReusableTable && table.first != kDamagedTable && table.first != kPackPlacesTable;
+    const std::array kept{kReusableTable, kDamagedTable, kPackPlacesTable, kFormerNamesTable, kFormerObjectsTable};
+    return std::ranges::count(kept, table.first) == 0;
   });
   // Even a rescan needs the notes, for what lies below a directory that it cannot list.
   for (const TableId id : {kNamesTable, kObjectsTable, kNotesTable}) {
@@ -138,13 +139,12 @@ void openBackupRun(Planner& run) {
   const Snapshot former = context.repository.load(*head);
   state.former = {former.root};
   tables[kFormerNamesTable] = tableOf(former.tables, kNamesTable);
-  tables[kReusableTable] = tableOf(former.tables, kObjectsTable);
+  tables[kReusableTable] = tables[kFormerObjectsTable] = tableOf(former.tables, kObjectsTable);
 }
 
 void startOver(Planner& run, const std::string& reason) {
   BackupState& state = run.state;
-  if (state.former) run.stage.tables.erase(kReusableTable);
-  state.former.reset();
+  if (state.former && std::exchange(state.former->is_reusable, false)) run.stage.tables.erase(kReusableTable);
   // The rows cannot be trusted, but the contents that they refer to need not be read again.
   // A walk that was cut short has not taken over all of the walk before.
   Table& reusable = run.stage.tables[kReusableTable];

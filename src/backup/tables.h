@@ -59,8 +59,9 @@ constexpr TableId kUnsettledTable = 36;
 // What the last stages of the passes hand on (backup/relist/strays.cpp, settle.cpp).
 constexpr TableId kStraysTable = 37;
 constexpr TableId kNameClaimsTable = 38;
-// The names of BackupState::former.
+// The catalog of BackupState::former.
 constexpr TableId kFormerNamesTable = 39;
+constexpr TableId kFormerObjectsTable = 48;
 // What the rolling rescan has found to differ from the catalog (NameDifference).
 constexpr TableId kDifferencesTable = 40;
 // A list of changes, on its way from paths to tasks (backup/list/following.cpp).

@@ -101,6 +101,26 @@ TEST(NewFilesystem, ASecondMoveGivesNoPathAnothersCopy) {
   }
 }
 
+TEST(NewFilesystem, ARunThatStartsOverStillHasTheLastCopies) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 2);
+    const ObjectId bad = filesystem.make({kRoot, "bad"}, FileType::kRegular, true);
+    const Bytes identity = std::exchange(site.parameters.identity, "earlier");
+    const Files saved = filesOf({site.repository, site.backUp().info});
+    site.parameters.identity = identity;
+    site.parameters.accept_change = true;
+    filesystem.failing = [&](ObjectId id) { return id == closed || id == bad; };
+    site.before_stage = [&](const Stage& stage) {
+      const auto state = decode<BackupState>(stage.state);
+      if (state.restarts > 0) return;
+      state.in("catch-up/objects") ? filesystem.dropReaders(0) : filesystem.chgrp(kRoot);
+    };
+    const SnapshotInfo info = site.backUp().info;
+    EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::HasSubstr("gap"));
+    EXPECT_EQ(filesOf({site.repository, info}), saved);
+  });
+}
+
 // A night must not spend its end on copying all that it has not come to.
 TEST(NewFilesystem, ALaterNightLeavesInheritedSubtreesAsTheyAre) {
   onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [](MemorySite& site, MemoryFilesystem& filesystem) {

@@ -7,9 +7,10 @@
 namespace sheaf {
 
 // The last snapshot, in a run that does not build on it, since ids have come to mean something else. Its names are
-// kFormerNamesTable and its objects kReusableTable.
+// kFormerNamesTable and its objects kFormerObjectsTable.
 struct FormerSnapshot {
   ObjectId root;
+  bool is_reusable = true;  // kReusableTable has its objects, as it does until the run starts over
 };
 
 // See backup/reread.h.

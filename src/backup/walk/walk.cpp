@@ -51,7 +51,7 @@ CatalogView& Walk::last() {
   if (!state.former) return base();
   if (former_) return *former_;
   const Tables former{{kNamesTable, tableOf(tables, kFormerNamesTable)},
-                      {kObjectsTable, tableOf(tables, kReusableTable)}};
+                      {kObjectsTable, tableOf(tables, kFormerObjectsTable)}};
   return former_.emplace(cache, former, state.former->root);
 }
 
@@ -74,7 +74,7 @@ ObjectId Walk::formerAt(const Node& parent, ByteView name, const std::optional<N
   }
   const bool matches = row && !row->excluded && row->type == now.type;
   // After a gap in the log, kReusableTable is not the last snapshot's.
-  return matches && (state.former || (state.base && state.restarts == 0)) ? row->id : ObjectId{};
+  return matches && (reuses_former_ || (state.base && state.restarts == 0)) ? row->id : ObjectId{};
 }
 
 std::optional<Previous> Walk::matchByPath(const Node& node) {

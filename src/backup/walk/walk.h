@@ -105,7 +105,8 @@ class Walk {
   bool owesReading(ObjectId id, const ObjectRecord& record);
 
   BackupContext& context_;
-  const bool has_reusable_ = hasRows(tables, kReusableTable) && !state.former;  // by id
+  const bool reuses_former_ = state.former && state.former->is_reusable;
+  const bool has_reusable_ = hasRows(tables, kReusableTable) && !reuses_former_;  // by id
   const bool has_unseen_ = hasRows(tables, kUnseenTable);
   const bool has_damage_ = hasRows(tables, kDamagedTable);
   std::map<TableId, TableReader> readers_;
