@@ -18,7 +18,8 @@ The size may differ by a tenth: that of ZFS moves with every write, and a rename
 ## Others of the same kind
 
 - **A bind mount of a directory that had been deleted** could be opened, and then every call looked like an outage, so the backup waited for ever. It is now refused, as a source that does not exist is.
-- **A crossed mount** of that kind was saved empty, also between two nights. A top that has become empty now keeps its last version and is listed, as a mount that has gone does.
+- **A crossed mount** of that kind was saved empty, also between two nights. A top that has become empty now keeps its last version and is listed, as a mount that has gone does. A tester of that fix lost files when the disk went
+  in the middle of the walk. An absence below such a top is now an error if the top is empty, or if its filesystem has changed its size by over a tenth.
 - **An ext4 that had shut down** was blamed on its files. The probe asked for the root's default ACL, which the kernel answers from a cache. It now asks for another xattr.
 - **Going from views back to the live tree** was refused as another filesystem, though the other way was known. One rule now serves both (`kinshipAcross`).
 

@@ -74,6 +74,20 @@ def test_a_crossed_mount_whose_server_has_lost_its_disk_keeps_its_files(repo, ow
     assert_restores_as(repo, tree)
 
 
+def test_a_crossed_mount_whose_server_loses_its_disk_in_the_walk_keeps_its_files(repo, owned):
+    tree, served = owned(Local, "tmpfs").path, owned(Served)
+    (tree / "served").mkdir()
+    owned(Bound, served.path, tree / "served")
+    for number in range(100):
+        fill(served.disk / f"wide{number}/below", 1)
+    repo.backup(tree, "--cross-mounts", *FEW)
+    before = repo.paths()
+    with held_at(served.disk / "b/f1", repo, tree, "--cross-mounts") as backup:
+        served.detach()
+    backup.wait(None)
+    assert repo.paths() == before
+
+
 def test_users_may_take_all_of_the_roots_names_away_during_a_run(repo, owned):
     served = owned(Served)
     repo.backup(served.path, *FEW)

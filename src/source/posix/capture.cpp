@@ -51,13 +51,10 @@ bool showsNothing(Found& found) {
   return found.unreadable != 0 || isEmpty(found.node);
 }
 
-// A server that has lost its disk, or an overlay its lower one, shows an empty top under the same id.
 bool mayBeBare(Found& found, ObjectId known) {
   const bool is_top = S_ISDIR(found.status.stx_mode) && (found.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
   if (!is_top || !isForeign(known) || known != found.handle.id) return false;
-  const Parts& parts = *found.parts;
-  if (parts.identity->trust() != Trust::Ids::kByPath && parts.traits().handles != Traits::kOverlay) return false;
-  return showsNothing(found) && found.unreadable == 0;
+  return found.parts->canTurnBare() && showsNothing(found) && found.unreadable == 0;
 }
 
 void noticeOtherMount(const Tree& tree, Found& found, const CaptureRequest& request, Capture& capture) {

@@ -20,6 +20,8 @@ uint64_t blocksOf(const Node& root) {
 
 }  // namespace
 
+Landmarks Landmarks::sizeOf(const Node& root) { return {.blocks = blocksOf(root)}; }
+
 Landmarks Landmarks::of(const Node& root, const Traits& traits) {
   Landmarks landmarks{.blocks = blocksOf(root), .taken = wallClock()};
   landmarks.taken.seconds -= kCoarsestTickSeconds + std::chrono::ceil<std::chrono::seconds>(traits.stale_for).count();

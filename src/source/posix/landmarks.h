@@ -16,6 +16,7 @@ struct Landmarks {
   Time taken;                // no later than the root had them
 
   static Landmarks of(const Node& root, const Traits& traits);
+  static Landmarks sizeOf(const Node& root);
 
   // The index of a name that the root still has, or that cannot be looked up. It tries `first` before the others.
   std::optional<size_t> findIn(const Node& root, size_t first) const;

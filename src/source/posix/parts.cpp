@@ -1,5 +1,6 @@
 #include "source/posix/parts.h"
 
+#include "posix/dispatcher.h"
 #include "posix/listing.h"
 #include "posix/rights.h"
 #include "source/changes/fanotify.h"
@@ -78,7 +79,19 @@ Parts::Parts(const Node& node, const Mount& mount, uint64_t name, bool recall)
     : volume(node, mount, traitsOf(mount.type), name),
       recall(recall),
       identity(chooseIdentity(volume, node, nullptr)),
-      versions(chooseVersions(volume, nullptr, std::nullopt)) {}
+      versions(chooseVersions(volume, nullptr, std::nullopt)) {
+  if (canTurnBare()) std::ignore = Dispatcher::guarded([&] { landmarks = Landmarks::sizeOf(node); });
+}
+
+bool Parts::canTurnBare() const {
+  return identity->trust() == Trust::Ids::kByPath || traits().handles == Traits::kOverlay;
+}
+
+bool Parts::hasTurnedBare() const {
+  if (!landmarks) return false;
+  const Node top(::open(volume.mount().point.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH);
+  return top && top.mountId() == volume.mount().id && (!landmarks->fitsSizeOf(top) || isEmpty(top));
+}
 
 std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root) {
   if (parts.identity->trust() != Trust::Ids::kOpenable) return nullptr;

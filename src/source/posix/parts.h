@@ -2,6 +2,7 @@
 
 // Which parts each mount gets. A part is strong only where the filesystem is known to honour it and a probe agrees.
 
+#include "source/posix/landmarks.h"
 #include "source/posix/views.h"
 
 namespace sheaf::posix {
@@ -17,11 +18,17 @@ struct Parts {
 
   const Traits& traits() const { return volume.traits(); }
 
+  // Whether its server or its lower layer can lose a disk with no error, and then shows an empty top under the same id.
+  bool canTurnBare() const;
+  // Of a crossed mount: whether that has happened. It blocks.
+  bool hasTurnedBare() const;
+
   Volume volume;
   bool recall;
   std::optional<ViewFacts> view;
   std::unique_ptr<Identity> identity;
   std::unique_ptr<Versions> versions;
+  std::optional<Landmarks> landmarks;  // of a crossed mount that can turn bare: only its size
 };
 
 // The change log of the source's own filesystem, or null. Both arguments must outlive it.

@@ -217,6 +217,12 @@ class PosixDirectory : public Directory {
   // Once another machine has removed this directory, every call on it is stale. So is one on a directory that its
   // server cannot read, but then its name still leads to it.
   Outcome unlessGone(Outcome outcome) {
+    if (outcome.gone() && found_.parts->landmarks) {
+      const Outcome asked = source_.run(*tree_, pace_, [&] {
+        if (found_.parts->hasTurnedBare()) refuseErrno(kMountGone);
+      });
+      if (asked.code == Outcome::kFailed) return asked;
+    }
     if (outcome.code != Outcome::kFailed || (outcome.error != ESTALE && outcome.error != ENOENT)) return outcome;
     const bool gone = source_.run(*tree_, pace_, [&] { tree_->find(found_.handle, FileType::kUnknown); }).gone();
     return gone ? Outcome{Outcome::kAbsent} : outcome;

@@ -245,6 +245,7 @@ Found Tree::follow(const Node& start, const Trail& trail, ObjectId id, Opening o
   }
   if (found.trail.path == trail.path && found.handle.id == id) return found;
   if (trail.volume == 0) refuse(Outcome::kAbsent);
+  if (found.parts != nullptr && found.parts->hasTurnedBare()) refuseErrno(kMountGone);
   // Where the way ends before the object's mount, that has moved with a directory above it, unless it is covered.
   const bool hidden = found.trail.path.size() >= trail.mount_end
                           ? found.trail.volume != trail.volume
