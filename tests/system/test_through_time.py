@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from mounts import Local, needs_root
-from programs import run, wait_until
+from programs import run
 from trees import MIB, write
 
 FILES, DIRECTORIES = ["a", "b"], ["d", "e", "f"]
@@ -46,16 +46,20 @@ def change(tree, chance, number):
 
 
 def short_night(repo, tree, chance, *options):
-    """The id of an incomplete snapshot. The file that this adds is too large for it, and calls may be few too."""
-    calls = itertools.chain([chance.choice([40, 80, 0])], itertools.repeat(0))
+    """Makes an incomplete snapshot. The file that this adds is too large for it, and calls may be few too."""
     large = write(tree / "large", os.urandom(32 * MIB))
+    # A night can be too short for any snapshot.
+    for calls, seconds in ((chance.choice([40, 80, 0]), 5), (0, 10), (0, 20), (0, 40), (0, 80)):
+        repo("backup", tree, *options, *ONE_JOB, "--max-ops", calls, "--max-rate", "256K", "--stop-at", f"{seconds}s",
+             code=4)
+        if incomplete_snapshots(repo):
+            return large.unlink()
+    raise AssertionError("no night has made a snapshot")
 
-    def night():
-        caps = ("--max-ops", next(calls), "--max-rate", "1M", "--stop-at", "3s")
-        return repo("backup", tree, *options, *ONE_JOB, *caps, "--json", code=4).summary["snapshot"]
-    snapshot = wait_until(night, "a snapshot")
-    large.unlink()
-    return snapshot
+
+def incomplete_snapshots(repo):
+    """A run that had no time to close leaves its snapshot to the next command."""
+    return [line["id"] for line in repo.json("snapshots") if line["verdict"] == "incomplete"]
 
 
 def saved_in(repo, snapshot):
@@ -78,21 +82,20 @@ def test_searches_through_time_agree_with_whole_listings(repo, tmp_path, seed):
         for path in chance.sample(sorted(listing(tree)), 2):
             (tree / path).chmod(chance.choice([0o700, 0o750, 0o755]))
         if night == short:
-            cut = short_night(repo, tree, chance, "--name", "home")
-            nights[cut] = saved_in(repo, cut)
+            short_night(repo, tree, chance, "--name", "home")
             continue
         snapshot = repo.backup(tree, "--name", "home", *ONE_JOB, "--max-ops", 0, "--max-rate", 0)["snapshot"]
         nights[snapshot] = {path: (data if data is None else len(data), (tree / path).stat().st_mode & 0o7777)
                             for path, data in listing(tree).items()}
         assert saved_in(repo, snapshot) == nights[snapshot]
-    for snapshot in chance.sample([each for each in list(nights)[1:-1] if each != cut], 2):
-        repo("forget", snapshot)
-        del nights[snapshot]
+    repo("forget", *chance.sample(list(nights)[1:-1], 2))
+    cut = incomplete_snapshots(repo)
+    nights = {line["id"]: nights.get(line["id"]) or saved_in(repo, line["id"]) for line in repo.json("snapshots")}
     last = {path: snapshot for snapshot, paths in nights.items() for path in paths}
     present = listing(tree)
 
     for before, after in itertools.pairwise(nights):
-        lines = repo.json("diff", before, after, code=None if cut in (before, after) else 0)[:-1]
+        lines = repo.json("diff", before, after, code=None if {before, after} & set(cut) else 0)[:-1]
         named = {path for line in lines for path in (line["path"], line.get("from"))}
         old, new = nights[before], nights[after]
         # Of a directory that has moved, come or gone, its own name is enough.
@@ -254,14 +257,24 @@ def test_a_root_that_is_widened_or_narrowed_keeps_its_history(repo, tmp_path, ro
 
 
 @needs_root
-def test_a_view_that_lies_in_its_tree_is_no_narrowed_root(repo, owned):
+@pytest.mark.parametrize("options", [["-r"], []])
+def test_a_view_that_lies_in_its_tree_is_no_narrowed_root(repo, owned, options):
     home = owned(Local, "btrfs").path / "home"
     run("btrfs", "subvolume", "create", home)
     write(home / "file", b"one")
     (home / "views").mkdir()
     repo.backup(home, "--name", "home", *ONE_JOB)
     write(home / "file", b"other")
-    run("btrfs", "subvolume", "snapshot", "-r", home, home / "views/1")
-    repo.backup(home / "views/1", "--name", "home", *ONE_JOB)
+    run("btrfs", "subvolume", "snapshot", *options, home, home / "views/1")
+    repo.backup(home / "views/1", "--name", "home", "--accept-new-filesystem", *ONE_JOB)
     assert repo("dump", "latest", home / "file").out == b"other"
     assert repo.json("explain", home / "file")[0]["state"] == "saved" and not repo.json("find", "--deleted")
+
+
+def test_a_root_that_has_moved_and_is_then_widened_keeps_its_history(repo, tmp_path):
+    home = write(tmp_path / "old/home/file", b"x").parent
+    snapshots = [repo.backup(home, "--name", "home", *ONE_JOB)["snapshot"]]
+    data = home.parent.rename(tmp_path / "data")
+    for root in (data / "home", data):
+        snapshots.append(repo.backup(root, "--name", "home", "--accept-new-filesystem", *ONE_JOB)["snapshot"])
+    assert [line["snapshots"] for line in repo.json("versions", data / "home/file")] == [snapshots]
