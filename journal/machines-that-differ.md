@@ -35,7 +35,8 @@ that time is not compared.
 probe for root squash asked for the right to write, which tells nothing on a read-only mount or a root of mode 1777. So the opener now picks up to 16 witnesses among 128 entries
 near the top, with different owners and modes. One whose ctime is the same must have the same owner, and be as readable. That is a sample: a mapping that differs for one user deep in
 the tree is not noticed, and only reading each entry on two machines could notice it. On sshfs a `chown` moves no ctime, and a tester lost a night to that.
-Sparing the run's own machine was wrong too, since it may have been mounted anew. So on FUSE only an owner that has become nobody counts.
+Sparing the run's own machine was wrong too, since it may have been mounted anew. So on FUSE only an owner that has become nobody counts, or two that have changed.
+A tree of one user that another mount shows as another's cannot be told there from a `chown -R`.
 
 **A mount that has died** stays in the table, and one joiner's `ENOTCONN` was charged to the files. A joiner now asks its lower mounts before each report, and reports
 nothing while one fails that worked for the opener. If it fails everywhere, the driving machine does the work alone, and lists what it cannot read.

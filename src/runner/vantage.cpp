@@ -80,6 +80,7 @@ Vantage::Access accessTo(const std::string& path, bool local) {
 std::optional<std::string> compareAccess(const Vantage::Filesystem& begun, const Vantage::Filesystem& own) {
   if (!begun.access || !own.access || begun.access->dead) return std::nullopt;
   bool denied = begun.access->may_write == true && own.access->may_write == false;
+  std::set<uint32_t> replaced_users;
   for (const auto& [place, here] : own.witnesses) {
     const Witness& there = begun.witnesses.at(place);
     if (here.ctime != there.ctime) continue;
@@ -87,10 +88,11 @@ std::optional<std::string> compareAccess(const Vantage::Filesystem& begun, const
       denied |= here.mode == there.mode && there.readable && !here.readable;
       continue;
     }
-    // A FUSE client may show the mtime as the ctime, which a chown does not move.
+    // A FUSE client may show the mtime as the ctime, which a chown does not move. One of those is likely, two are not.
     const bool is_unmapped =
         (here.user == kNobody && there.user != kNobody) || (here.group == kNobody && there.group != kNobody);
-    if (begun.name.starts_with("fuse") && !is_unmapped) continue;
+    if (here.user != there.user) replaced_users.insert(there.user);
+    if (begun.name.starts_with("fuse") && !is_unmapped && replaced_users.size() < 2) continue;
     return fmt::format("this mount shows the owner {}:{} where the run began on one that shows {}:{}", here.user,
                        here.group, there.user, there.group);
   }

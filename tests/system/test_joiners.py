@@ -274,3 +274,15 @@ def test_a_resume_tells_a_chown_that_moves_no_ctime_from_a_mount_that_maps_no_ow
     mount.mount()
     resumed = repo("backup", mount.path, *ONE)
     assert "resuming" in resumed.stderr and repo.json("snapshots")[-1]["files"] == 3
+
+
+@needs_root
+def test_a_mount_that_shows_several_owners_as_one_resumes_nothing(repo, owned):
+    """With times that never move, a chown beneath the mount stands for another mapping."""
+    mount = owned(Quirky, "old-pages")
+    for user in (1042, 1043):
+        fill(mount.shown / str(user), 1)
+        run("chown", "-R", user, mount.shown / str(user))
+    stop_early(repo, "backup", mount.path)
+    run("chown", "-R", 0, mount.shown)
+    assert "shows the owner" in repo("backup", mount.path, *ONE, code=1).stderr
