@@ -49,6 +49,7 @@ struct Tree {
 struct Weather {
   uint64_t calls_for_a_level = 5;  // of the deepest path, so that a night can follow it
   bool gaps = false;               // in the log: during some nights, and in half of the seasons every day for good
+  bool views = false;              // each night has one, of an unknown age
 };
 
 class Season {
@@ -57,6 +58,7 @@ class Season {
       : site_(site), filesystem_(site.filesystem), random_(filesystem_.random), weather_(weather) {
     if (kind == Kind::kMount) mount(site, Trust::Ids::kStable);
     if (kind == Kind::kMountWithHandles) mount(site, Trust::Ids::kOpenable);
+    if (weather.views) describeAs(site, [](SourceInfo& info) { info.trust.versions = Trust::Versions::kFrozen; });
   }
 
   void run() {
@@ -66,7 +68,7 @@ class Season {
     for (int number = 0; number < kStormyNights && !testing::Test::HasFailure(); ++number) {
       SCOPED_TRACE(testing::Message() << "stormy night " << number);
       stormyDay();
-      night(churn_percent);
+      night(weather_.views ? 0 : churn_percent);
     }
     site_.parameters.full = site_.parameters.rescan = stormy_ = false;
     filesystem_.options.all_recent = false;
@@ -229,11 +231,18 @@ TEST(EqualNights, AmongGapsInTheLog) {
   }
 }
 
+TEST(EqualNights, OverPickedViews) {
+  for (const uint64_t seed : seeds(15)) {
+    runSeason(6 * seed + static_cast<uint64_t>(Kind::kNoLog), {.views = true});
+    if (HasFailure()) break;
+  }
+}
+
 // Each of these has failed.
 TEST(EqualNights, WithSeedsThatHaveFoundFaults) {
   for (const uint64_t seed : {808,   1594,  1738,  2002,  2332,  2446,  2770,  4444,  5698,  6094,  6124,  6485,
-                              6611,  6622,  7084,  7348,  7876,  7942,  9430,  9652,  10018, 12791, 13552, 13913,
-                              14200, 14824, 16852, 17861, 18220, 18483, 18748, 18783, 18898, 19174, 19846})
+                              6611,  6622,  7084,  7348,  7876,  7942,  9430,  9652,  10018, 10835, 12791, 13552,
+                              13913, 14200, 14824, 16852, 17861, 18220, 18483, 18748, 18783, 18898, 19174, 19846})
     runSeason(seed, {});
   for (const uint64_t seed : {3880, 4000, 6970, 18730, 19240}) runSeason(seed, {.calls_for_a_level = 20});
   for (const uint64_t seed : {55, 630, 1698, 2640, 5748}) runSeason(seed, {.gaps = true});
