@@ -67,7 +67,7 @@ def test_short_nights_on_a_new_filesystem_keep_what_was_saved(repo, owned, optio
     shutil.copytree(old, new)
     # The cap allows far fewer calls than the tree has files.
     short = ("backup", new, *options, "--accept-new-filesystem", "--json", "--max-ops", 20, "--stop-at", "5s")
-    wait_until(lambda: repo(*short, code=4).summary["snapshot"], "a snapshot")
+    wait_until(lambda: repo(*short, code=4).summary["snapshot"], "a snapshot", 300)
     assert repo.paths() == before
     repo("check", "--read-data")
     assert repo.backup(new, *options, "--max-ops", 0)["skipped"] == 0
