@@ -62,7 +62,8 @@ class Keeper {
     for (size_t place = 0; place < snapshots_.size(); ++place) {
       if (belongs(place)) places.push_back(place);
     }
-    std::ranges::sort(places, std::greater(), [&](size_t place) { return std::pair(timeOf(snapshots_[place]), place); });
+    std::ranges::sort(places, std::greater(),
+                      [&](size_t place) { return std::pair(timeOf(snapshots_[place]), place); });
     return places;
   }
 
@@ -108,7 +109,7 @@ class Keeper {
   // A snapshot from a clock that ran ahead must not age the others.
   Time newestPast(const std::vector<size_t>& series) const {
     const auto past = std::ranges::find_if(series, [&](size_t place) { return timeOf(snapshots_[place]) <= now_; });
-    return past == series.end() ? now_ : snapshots_[*past].time();
+    return past == series.end() ? now_ : timeOf(snapshots_[*past]);
   }
 
   const RetentionPolicy& policy_;
