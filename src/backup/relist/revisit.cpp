@@ -8,11 +8,6 @@
 namespace sheaf {
 namespace {
 
-// For a directory that the run has kept from the last snapshot unseen, and that has now come into view. Also for one
-// that has changed where there are no ids: other files, or another tree with equal stamps, may have its paths by now.
-constexpr Policy kPassVisitingAll{
-    .visit_known = true, .enter_known = true, .remove_missing = true, .replace_names = false};
-
 void spawnNames(Walk& walk, RelistTask kind, const Node& directory, Step& step) {
   step.spawn(makeTask(kind, NamesTask{directory, prefixRange(idKey(directory.handle.id))}, walk.weighRequests(2)));
 }
@@ -40,8 +35,13 @@ void revisit(Walk& walk, const DirectoryVisit& met, const std::vector<DirectoryV
       putNote(step, still_changing);
       noteUnrest(node, Unrest::kChanged, step);
     }
-    const auto was_young = [&](const DirectoryVisit& visit) { return visit.stamp == met.stamp; };
-    if (goesByPath(walk, met) && !std::ranges::all_of(visits, was_young)) node.policy = kPassVisitingAll;
+    const auto is_equal = [&](const DirectoryVisit& visit) { return visit.stamp == met.stamp; };
+    if (goesByPath(walk, met) && !std::ranges::all_of(visits, is_equal)) {
+      node.policy = kPassVisitingAll;
+    } else if (goesByPath(walk, met)) {
+      // Subdirectories with equal times may have changed places within its tick.
+      node.policy.renews_below = std::ranges::any_of(visits, &DirectoryVisit::young);
+    }
     for (const DirectoryVisit& visit : visits) step.erase(kVisitsTable, visitKey(visit));
     return listAgain(walk, std::move(node), met, step);
   }

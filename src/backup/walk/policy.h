@@ -16,6 +16,7 @@ struct Policy {
   bool rescan_moved = false;  // a directory that is new, or has a new name, is rescanned with all below it
   bool only_compare = false;  // names that differ are reported and not mended, and so are objects that had changed
   bool by_numbers = false;    // with `skip_held`, an inode number is enough to show that, as in a pass
+  bool renews_below = false;  // in a pass, a subdirectory that the catalog has is taken under kPassVisitingAll
 
   bool operator==(const Policy&) const = default;
 };
@@ -33,6 +34,10 @@ constexpr Policy kAddNew{.catalog_empty = true};
 constexpr Policy kFillIn{.remove_missing = true};
 // A pass where there is no log. It adds what the walk missed, and drops nothing.
 constexpr Policy kPass{.enter_known = true, .remove_missing = true, .replace_names = false, .skip_held = true};
+// For a directory that the run has kept from the last snapshot unseen, and that has now come into view. Also for one
+// that has changed where there are no ids: other files, or another tree with equal stamps, may have its paths by now.
+constexpr Policy kPassVisitingAll{
+    .visit_known = true, .enter_known = true, .remove_missing = true, .replace_names = false};
 // The names of a list of changes, and then the directories among them.
 constexpr Policy kLookAt{.visit_known = true, .remove_missing = true, .rescan_moved = true};
 constexpr Policy kListAgain{.visit_known = true, .remove_missing = true, .skip_held = true, .rescan_moved = true};
