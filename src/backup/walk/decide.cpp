@@ -100,7 +100,9 @@ Next afterCapture(const Policy& policy, const Facts& facts) {
   }
   const bool in_pass = !policy.replace_names;
   if (in_pass && !policy.visit_known && isCatalogued(facts) && facts.type == FileType::kDirectory) {
-    return Decision{isCurrent(facts) ? Name::kPutKnown : Name::kPut, outcome.ok() ? Object::kRevisit : Object::kNone};
+    const Name name = isCurrent(facts) ? Name::kPutKnown : Name::kPut;
+    if (outcome.ok() && policy.renews_below) return Decision{name, Object::kTake, {}, false, kPassVisitingAll};
+    return Decision{name, outcome.ok() ? Object::kRevisit : Object::kNone};
   }
   if (policy.visit_known || !isCurrent(facts)) {
     return Decision{isCurrent(facts) && in_pass ? Name::kPutKnown : Name::kPut, Object::kTake};
