@@ -1,8 +1,11 @@
 #include "backup/last_places.h"
 
+#include <set>
+
 #include "backup/closing/closing.h"
 #include "backup/closing/look.h"
 #include "backup/last_entries.h"
+#include "backup/predecessors.h"
 #include "backup/walk/unseen.h"
 
 namespace sheaf {
@@ -12,8 +15,10 @@ LastPlaces::LastPlaces(Walk& walk, const Stage& stage)
 
 bool LastPlaces::mayLive(ObjectId id, const ObjectRecord& record) {
   if (record.data == ObjectRecord::kMissing) return record.unfinished.has_value();
-  if (!record.old || !walk_.source.info().trust.opensById()) return true;
-  const std::optional<Note> skip = reasonToSkip(walk_.table(kNotesTable), id, walk_.state.base_stamp);
+  // Only tonight's asking by its id proves it deleted. A look asks by path, and what it keeps has such a note too.
+  if (!record.old || !walk_.source.info().trust.opensById() || keepsPlace(walk_.state)) return true;
+  TableReader notes(walk_.cache, tonightsNotes(walk_.tables, walk_.state));
+  const std::optional<Note> skip = reasonToSkip(notes, id, walk_.state.base_stamp);
   return !skip || skip->reason != Note::kVanished;
 }
 
@@ -26,18 +31,43 @@ bool LastPlaces::mayKeepEntries(ObjectId directory) {
 std::optional<Place> LastPlaces::placeFor(ObjectId id, FileType type) {
   const std::vector<Place> before = walk_.base().places(id, 1);
   if (before.empty()) return std::nullopt;
-  Place place = before[0];
-  while (!walk_.catalog.path(place.parent)) place.parent = walk_.base().places(place.parent, 1).at(0).parent;
-  if (place.parent == before[0].parent) {
-    const std::optional<NameRow> holder = walk_.catalog.name(place);
-    if (!holder) return place;
-    // Where deletions are not proved, most such files are those that editors have saved over.
-    const bool proves_deletions = walk_.state.mode == BackupMode::kLog ||
-                                  (!keepsPlace(walk_.state) && canRescanById(walk_.source.info(), walk_.filter));
-    const bool moved_over = keepsPlace(walk_.state) && walk_.base().record(holder->id);
-    if (holder->excluded || (type != FileType::kDirectory && !proves_deletions && !moved_over)) return std::nullopt;
-  }
+  const Place& place = before[0];
+  const std::optional<NameRow> holder = walk_.catalog.name(place);
+  if (!holder) return place;
+  // Where deletions are not proved, most such files are those that editors have saved over.
+  const bool proves_deletions = walk_.state.mode == BackupMode::kLog ||
+                                (!keepsPlace(walk_.state) && canRescanById(walk_.source.info(), walk_.filter));
+  const bool moved_over = keepsPlace(walk_.state) && walk_.base().record(holder->id);
+  if (holder->excluded || (type != FileType::kDirectory && !proves_deletions && !moved_over)) return std::nullopt;
   return placeWithIdSuffix(walk_.catalog, place, id);
+}
+
+// These rows outlast any that the same stage erases.
+void LastPlaces::keepWayTo(ObjectId directory, Step& step) {
+  for (std::set<ObjectId> passed; !walk_.catalog.path(directory) && passed.insert(directory).second;) {
+    if (const std::vector<Place> named = walk_.catalog.places(directory, 1); !named.empty()) {
+      directory = named[0].parent;
+      continue;
+    }
+    const std::optional<ObjectRecord> saved = walk_.base().record(directory);
+    // One that is new tonight is dropped, and what it holds then comes here by itself.
+    if (!saved) return;
+    const ObjectRecord record{.attributes = saved->attributes, .settled = false};
+    step.put(kObjectsTable, recordKey(directory), encodeRecord(record));
+    putUnlisted(step, directory, kPostponed.error);
+    Place place = walk_.base().places(directory, 1).at(0);
+    if (walk_.catalog.name(place)) place = placeWithIdSuffix(walk_.catalog, place, directory);
+    give(place, {directory, FileType::kDirectory}, step);
+    directory = place.parent;
+  }
+}
+
+void LastPlaces::give(const Place& place, const NameRow& row, Step& step) {
+  putName(step, place, row);
+  list(place, step);
+  if (keepsPlace(walk_.state)) step.put(kKeptNamesTable, nameKey(place.parent, place.name), {});
+  // It may have changed before the log began, and the look may not come to it under this name.
+  if (walk_.state.closing.look.marked) step.put(kUnseenTable, keptKey(row.id), {});
 }
 
 void LastPlaces::list(const Place& place, Step& step) const {
@@ -50,11 +80,8 @@ bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
   if (wasInherited(walk_, id, type)) return passOnToHeir(walk_, id, type, step);
   const std::optional<Place> place = mayLive(id, record) ? placeFor(id, type) : std::nullopt;
   if (!place) return false;
-  putName(step, *place, {id, type});
-  list(*place, step);
-  if (keepsPlace(walk_.state)) step.put(kKeptNamesTable, nameKey(place->parent, place->name), {});
-  // It may have changed before the log began, and the look may not come to it under this name.
-  if (walk_.state.closing.look.marked) step.put(kUnseenTable, keptKey(id), {});
+  give(*place, {id, type}, step);
+  keepWayTo(place->parent, step);
   return true;
 }
 

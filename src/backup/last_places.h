@@ -23,6 +23,9 @@ class LastPlaces {
  private:
   bool mayLive(ObjectId id, const ObjectRecord& record);
   std::optional<Place> placeFor(ObjectId id, FileType type);
+  // The directories above it stay too, even if they are deleted: they say who may read it.
+  void keepWayTo(ObjectId directory, Step& step);
+  void give(const Place& place, const NameRow& row, Step& step);
 
   Walk& walk_;
   const bool leaves_pending_;

@@ -151,22 +151,29 @@ void closeAtRandom(MemorySite& site, MemoryFilesystem& filesystem, uint64_t& inc
   backUp(site);
 }
 
-TEST(Closing, EachUntouchedFileIsThereOrPendingAndTheLastNightIsExact) {
-  const char* wanted = std::getenv("SHEAF_SEEDS");
-  const char* first = std::getenv("SHEAF_FIRST_SEED");
-  const uint64_t start = first ? std::stoull(first) : 0;
+// Returns how many of its nights were incomplete.
+uint64_t runSeed(uint64_t seed) {
+  const MemoryFilesystem::Options options{.large_share = 0.15,
+                                          .logged = seed % 4 != 0,
+                                          .persistent = seed % 4 != 1 || seed % 8 == 1,
+                                          .page_entries = 1 + seed % 3,
+                                          .all_recent = seed % 5 == 0};
   uint64_t incomplete = 0;
-  for (uint64_t seed = start; seed < start + (wanted ? std::stoull(wanted) : 300) && !HasFailure(); ++seed) {
-    const MemoryFilesystem::Options options{.large_share = 0.15,
-                                            .logged = seed % 4 != 0,
-                                            .persistent = seed % 4 != 1 || seed % 8 == 1,
-                                            .page_entries = 1 + seed % 3,
-                                            .all_recent = seed % 5 == 0};
-    onSite(seed, options,
-           [&](MemorySite& site, MemoryFilesystem& filesystem) { closeAtRandom(site, filesystem, incomplete); });
+  onSite(seed, options,
+         [&](MemorySite& site, MemoryFilesystem& filesystem) { closeAtRandom(site, filesystem, incomplete); });
+  return incomplete;
+}
+
+TEST(Closing, EachUntouchedFileIsThereOrPendingAndTheLastNightIsExact) {
+  uint64_t incomplete = 0;
+  for (const uint64_t seed : seeds(300)) {
+    incomplete += runSeed(seed);
+    if (HasFailure()) break;
   }
   EXPECT_GT(incomplete, 0);
 }
+
+TEST(Closing, WithSeedsThatHaveFoundFaults) { runSeed(605); }
 
 TEST(Closing, ShortNightsAddUpAndReadNothingTwice) {
   for (const bool logged : {true, false}) {

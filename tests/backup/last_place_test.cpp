@@ -101,6 +101,9 @@ TEST(LastPlace, WhatMovesBelowAPendingDirectoryIsKeptAndNotReadAgain) {
         const SnapshotRows rows(site.repository, info);
         EXPECT_EQ(rows.contents.at(before.at({"loose", "0"})), before.contents.at(before.at({"loose", "0"})));
         EXPECT_TRUE(rows.contents.contains(filesystem.at({tree, "2"})));
+        // No other directory has guarded it.
+        const ObjectId parent = rows.backlinks.at(tree).begin()->parent;
+        EXPECT_TRUE(parent == old_home || parent == new_home);
         kept += rows.at({"loose", "0"}) && !rows.at({"new", "deep", "0"});
         if (logged) EXPECT_FALSE(rows.at({"loose", "1"})) << "the log proves it deleted";
         EXPECT_EQ(counter(backUp(site).counters, "files_read"), 0);

@@ -107,7 +107,8 @@ TEST(LongLook, KeepsAFileThatMovesBehindIt) {
         const SnapshotInfo info = nextNight(site, kAmple);
         EXPECT_EQ(info.verdict, Verdict::kPartial);
         EXPECT_TRUE(SnapshotRows(site.repository, info).contents.contains(file));
-        EXPECT_EQ(info.files, ids == Trust::Ids::kOpenable ? 119 : 120) << "only an id tells that the other is deleted";
+        EXPECT_EQ(info.files, ids == Trust::Ids::kOpenable && !directory_goes ? 119 : 120);
+        EXPECT_TRUE(SnapshotRows(site.repository, info).backlinks.at(file).contains({project, "0"}));
         EXPECT_EQ(counter(backUp(site).counters, "files_read"), 0);
       });
     }

@@ -85,17 +85,6 @@ bool mayBeHiding(Walk& walk, ObjectId id, FileType type) {
   return (!outcome.ok() || hadNoPasses(walk)) && outcome.code != Outcome::kDeleted;
 }
 
-// Where such a run keeps an object whose directory is known to be deleted. Else its last place.
-Place placeAboveDeleted(Walk& walk, ObjectId id, FileType type, const Place& last) {
-  const auto is_dropped = [&](const Place& place) { return !walk.catalog.record(place.parent); };
-  if (!hadNoPasses(walk) || !is_dropped(last) || !mayBeHiding(walk, id, type)) return last;
-  Place place = last;
-  for (; is_dropped(place); place.parent = walk.base().places(place.parent, 1).at(0).parent) {
-    if (mayBeHiding(walk, place.parent, FileType::kDirectory)) return last;
-  }
-  return placeWithIdSuffix(walk.catalog, place, id);
-}
-
 // Once only: the next look comes to wherever it has gone. Most files whose name a new one has were saved over.
 void keepMovedFile(Walk& walk, ObjectId id, const Place& place, const std::optional<NameRow>& holder, Step& step) {
   const ObjectRecord record = *walk.base().record(id);
@@ -110,17 +99,19 @@ void keepIfTop(Walk& walk, ObjectId id, Step& step) {
   const std::vector<Place> before = walk.base().places(id, 1);
   if (before.empty()) return;
   const FileType type = walk.base().record(id)->attributes.type;
-  const Place place = placeAboveDeleted(walk, id, type, before[0]);
+  const Place& place = before[0];
   const std::optional<ObjectRecord> above = walk.catalog.record(place.parent);
   const std::optional<Bytes> path = above ? walk.catalog.path(place.parent) : std::nullopt;
   if (!path || above->attributes.type != FileType::kDirectory) return;
   const Node parent{{place.parent}, {}, walk.filter.stateAt(*path)};
   const std::optional<NameRow> holder = walk.catalog.name(place);
   // A stand-in is only for its path.
-  if (isStandIn(id) && (holder || place != before[0])) return;
+  if (holder && isStandIn(id)) return;
   if ((holder && holder->excluded) || walk.filter.match(parent, place.name, type, id)) return;
   if (type != FileType::kDirectory) return keepMovedFile(walk, id, place, holder, step);
-  if (!mayBeHiding(walk, id, type)) return;
+  // What has left one that is deleted needs its place, and its guard.
+  const bool had_entries = walk.base().names.scan(prefixRange(idKey(id))).row() != nullptr;
+  if (!(hadNoPasses(walk) && had_entries) && !mayBeHiding(walk, id, type)) return;
   keepDirectory(walk, id, holder ? placeWithIdSuffix(walk.catalog, place, id) : place,
                 walk.filter.rules().descend(parent.rules, place.name), true, step);
 }

@@ -262,7 +262,8 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
                   Step& step) {
   const ObjectId id = file.node.handle.id;
   Attributes& attributes = capture.attributes;
-  if (previous && previous->kept) forgetKept(walk, id, step);
+  // In a new directory nobody asks for its record.
+  if (!previous || previous->kept) forgetKept(walk, id, step);
   // The look has passed it, so the next night would only find the same.
   if (file.reading == FileTask::kSpare && walk.state.closing.goes_on && outcome.ok() &&
       !hasSameContents(capture, previous))
