@@ -42,24 +42,28 @@ std::optional<Place> LastPlaces::placeFor(ObjectId id, FileType type) {
   return placeWithIdSuffix(walk_.catalog, place, id);
 }
 
-// These rows outlast any that the same stage erases.
-void LastPlaces::keepWayTo(ObjectId directory, Step& step) {
-  for (std::set<ObjectId> passed; !walk_.catalog.path(directory) && passed.insert(directory).second;) {
-    if (const std::vector<Place> named = walk_.catalog.places(directory, 1); !named.empty()) {
-      directory = named[0].parent;
-      continue;
+std::optional<std::vector<ObjectId>> LastPlaces::namelessAbove(ObjectId id, ObjectId directory) {
+  std::vector<ObjectId> nameless;
+  for (std::set<ObjectId> passed{id}; !walk_.catalog.path(directory);) {
+    std::vector<Place> places = walk_.catalog.places(directory, 2);
+    if (places.empty()) {
+      nameless.push_back(directory);
+      places = walk_.base().places(directory, 1);
     }
-    const std::optional<ObjectRecord> saved = walk_.base().record(directory);
-    // One that is new tonight is dropped, and what it holds then comes here by itself.
-    if (!saved) return;
-    const ObjectRecord record{.attributes = saved->attributes, .settled = false};
-    step.put(kObjectsTable, recordKey(directory), encodeRecord(record));
-    putUnlisted(step, directory, kPostponed.error);
-    Place place = walk_.base().places(directory, 1).at(0);
-    if (walk_.catalog.name(place)) place = placeWithIdSuffix(walk_.catalog, place, directory);
-    give(place, {directory, FileType::kDirectory}, step);
-    directory = place.parent;
+    if (places.size() != 1 || !passed.insert(directory).second) return std::nullopt;
+    directory = places[0].parent;
   }
+  return nameless;
+}
+
+// These rows outlast any that the same stage erases.
+void LastPlaces::keepAsPending(ObjectId directory, Step& step) {
+  const ObjectRecord record{.attributes = walk_.base().record(directory)->attributes, .settled = false};
+  step.put(kObjectsTable, recordKey(directory), encodeRecord(record));
+  putUnlisted(step, directory, kPostponed.error);
+  Place place = walk_.base().places(directory, 1).at(0);
+  if (walk_.catalog.name(place)) place = placeWithIdSuffix(walk_.catalog, place, directory);
+  give(place, {directory, FileType::kDirectory}, step);
 }
 
 void LastPlaces::give(const Place& place, const NameRow& row, Step& step) {
@@ -78,10 +82,16 @@ void LastPlaces::list(const Place& place, Step& step) const {
 bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
   const FileType type = record.attributes.type;
   if (wasInherited(walk_, id, type)) return passOnToHeir(walk_, id, type, step);
-  const std::optional<Place> place = mayLive(id, record) ? placeFor(id, type) : std::nullopt;
+  std::optional<Place> place = mayLive(id, record) ? placeFor(id, type) : std::nullopt;
   if (!place) return false;
+  if (const std::optional<std::vector<ObjectId>> nameless = namelessAbove(id, place->parent)) {
+    // They stay even if they are deleted, since they say who may read it.
+    for (const ObjectId directory : *nameless) keepAsPending(directory, step);
+  } else {
+    while (!walk_.catalog.path(place->parent)) place->parent = walk_.base().places(place->parent, 1).at(0).parent;
+    place = placeWithIdSuffix(walk_.catalog, {place->parent, walk_.base().places(id, 1).at(0).name}, id);
+  }
   give(*place, {id, type}, step);
-  keepWayTo(place->parent, step);
   return true;
 }
 

@@ -23,8 +23,10 @@ class LastPlaces {
  private:
   bool mayLive(ObjectId id, const ObjectRecord& record);
   std::optional<Place> placeFor(ObjectId id, FileType type);
-  // The directories above it stay too, even if they are deleted: they say who may read it.
-  void keepWayTo(ObjectId directory, Step& step);
+  // Those on the way up from `directory` that have lost their names. Nothing if their last places lead to no root, as
+  // when one has moved into another.
+  std::optional<std::vector<ObjectId>> namelessAbove(ObjectId id, ObjectId directory);
+  void keepAsPending(ObjectId directory, Step& step);
   void give(const Place& place, const NameRow& row, Step& step);
 
   Walk& walk_;

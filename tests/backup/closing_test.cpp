@@ -173,7 +173,9 @@ TEST(Closing, EachUntouchedFileIsThereOrPendingAndTheLastNightIsExact) {
   EXPECT_GT(incomplete, 0);
 }
 
-TEST(Closing, WithSeedsThatHaveFoundFaults) { runSeed(605); }
+TEST(Closing, WithSeedsThatHaveFoundFaults) {
+  for (const uint64_t seed : {575, 605, 2160, 4074, 6430, 7060}) runSeed(seed);
+}
 
 TEST(Closing, ShortNightsAddUpAndReadNothingTwice) {
   for (const bool logged : {true, false}) {

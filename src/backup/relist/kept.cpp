@@ -85,12 +85,14 @@ bool mayBeHiding(Walk& walk, ObjectId id, FileType type) {
   return (!outcome.ok() || hadNoPasses(walk)) && outcome.code != Outcome::kDeleted;
 }
 
-// Once only: the next look comes to wherever it has gone. Most files whose name a new one has were saved over.
+// Where no id tells that it lives, it is kept only once, and not if a new file has its name: most such are deleted.
 void keepMovedFile(Walk& walk, ObjectId id, const Place& place, const std::optional<NameRow>& holder, Step& step) {
   const ObjectRecord record = *walk.base().record(id);
-  const bool saved_over = holder && !walk.source.info().trust.opensById() && !walk.base().record(holder->id);
-  if (saved_over || nightsKept(walk, id) > 0 || !mayBeHiding(walk, id, record.attributes.type)) return;
-  step.put(kKeptTable, idKey(id), encode(uint32_t{1}));
+  const bool can_ask = walk.source.info().trust.opensById();
+  const uint32_t nights = nightsKept(walk, id);
+  const bool saved_over = holder && !can_ask && !walk.base().record(holder->id);
+  if (saved_over || nights >= (can_ask ? kMostKeptNights : 1) || !mayBeHiding(walk, id, record.attributes.type)) return;
+  step.put(kKeptTable, idKey(id), encode(nights + 1));
   putNote(step, {.reason = Note::kUnproved, .id = id, .error = ENOENT});
   keepFile(walk, id, record, holder ? placeWithIdSuffix(walk.catalog, place, id) : place, step);
 }
@@ -136,7 +138,7 @@ void runFindLost(Walk& walk, const KeyRange& range, Step& step) {
 
 bool mayKeepSubtrees(Planner& run) {
   // A walk by id drops what is deleted, and a run that has closed in it could not ask again.
-  const bool cannot_ask = cutRescanShort(run) && run.context.source.info().trust.opensById();
+  const bool cannot_ask = cutRescanShort(run) && !keepsPlace(run.state) && run.context.source.info().trust.opensById();
   return run.state.base && !run.state.relist.proved && !cannot_ask && !closesAfterStillLook(run);
 }
 
