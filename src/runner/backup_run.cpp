@@ -43,6 +43,10 @@ void reportStoredSnapshot(Repository& repository, const BackupParameters& parame
     // It was never published, is forgotten already, or cannot be asked for. The report is then all that is known.
     return;
   }
+  try {
+    if (run.state != Run::kClosed) state.rescan_reason = repository.load(state.result).facts.rescan_reason;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is published all the same
+  }
   run.state = Run::kClosed;
   run.result = encode(state);
   report.failure.clear();

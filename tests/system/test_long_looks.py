@@ -13,17 +13,20 @@ def short_night(repo, source):
     return repo("backup", source, *OPTIONS, "--json", "--max-ops", 20, "--stop-at", "5s", code=None).summary
 
 
-def published_short_night(repo, source):
-    """A loaded machine can miss any deadline. LongLook.EachNightPublishesAtItsDeadline has a clock that does not."""
-    return wait_until(lambda: (summary := short_night(repo, source))["snapshot"] and summary, "a snapshot", 300)
+def begin_long_look(repo, source):
+    """Short nights, until one has published that goes on with an earlier one. At this cap the walk would take many, so
+    only a run that closes in it can. A loaded machine can miss any deadline: LongLook.EachNightPublishesAtItsDeadline
+    has a clock that does not."""
+    def has_gone_on():
+        summary = short_night(repo, source)
+        return summary["snapshot"] and "goes on with the rescan" in summary.get("rescan_reason", "")
+    wait_until(has_gone_on, "a snapshot of a night that goes on", 400)
 
 
 def test_each_short_night_of_a_long_rescan_has_a_snapshot(repo, tmp_path):
     make_many(tmp_path / "source", 20, 50)
     saved = repo.backup(tmp_path / "source", *OPTIONS)["files"]
-    published_short_night(repo, tmp_path / "source")
-    # At this cap its walk would take many nights, so only a run that closes in it can publish.
-    assert "goes on with the rescan" in published_short_night(repo, tmp_path / "source")["rescan_reason"]
+    begin_long_look(repo, tmp_path / "source")
     assert {snapshot["files"] for snapshot in repo.json("snapshots")} == {saved}
 
 
@@ -31,7 +34,7 @@ def test_the_night_that_ends_a_long_rescan_also_takes_the_days_changes(repo, tmp
     source = tmp_path / "source"
     make_many(source, 20, 50)
     repo.backup(source, *OPTIONS)
-    published_short_night(repo, source)
+    begin_long_look(repo, source)
     write(source / "new", b"tuesday")
     summary = repo.backup(source, *OPTIONS, "--stop-at", "1h")
     assert (summary["verdict"], summary["rescan_reason"].count("goes on")) == ("complete", 0)

@@ -1,0 +1,14 @@
+# A cut night moved files out of their private directory
+
+**Found by** a tester of short nights: a user sorted the files of a 0700 directory into a new tree and removed it. The night was cut before it came to them, and
+had them as `name~id` in the 0755 parent, where a restore let everybody read them.
+
+**Cause.** An object that keeps its last place climbed to the first directory that still had a path.
+
+**Fix** (`backup/last_places.cpp`). The directories on the way that have lost their names stay too, as pending, with their saved attributes.
+
+**What failed.** Giving every directory on the way its last name marked names as seen gone that still stood, and a later night dropped them (seed 16618 of
+`EqualNights`). And last places can form a cycle, if one of those directories has moved into another (seeds 575, 4074 and 6430 of `Closing`). There the
+object still climbs: no tree has all of them in their last places.
+
+**Test:** `LastPlace.WhatMovesBelowAPendingDirectoryIsKeptAndNotReadAgain`.
