@@ -1,5 +1,7 @@
 // Short nights after a source has moved to a filesystem with other ids.
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/night.h"
 #include "backup/stand_ins.h"
 #include "catalog/view.h"
@@ -118,6 +120,31 @@ TEST(NewFilesystem, ARunThatStartsOverStillHasTheLastCopies) {
     const SnapshotInfo info = site.backUp().info;
     EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::HasSubstr("gap"));
     EXPECT_EQ(filesOf({site.repository, info}), saved);
+  });
+}
+
+class FailingOneAudit : public ForwardingProgram {
+  void advance(Stage& stage) override {
+    auto state = stage.state.empty() ? BackupState{} : decode<BackupState>(stage.state);
+    if (state.in("seal/audit") && state.failed_seals == 0) {
+      state.seal_failure = "its audit was made to fail";
+      stage.state = encode(state);
+    }
+    backup->advance(stage);
+  }
+};
+
+// A known issue, so this is expected to fail.
+TEST(NewFilesystem, ADirectoryInheritsAfterAFailedAudit) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 2);
+    site.parameters.identity = "earlier";
+    site.backUp();
+    site.parameters.accept_change = true;
+    filesystem.failing = [&](ObjectId id) { return id == closed; };
+    const SnapshotInfo info = FailingOneAudit().run(site);
+    EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::HasSubstr("audit"));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(info.files, 2), "info.files");
   });
 }
 
