@@ -73,8 +73,8 @@ void captureKnown(CatchUpTools& tools, const DirtyObject& object, Step& step) {
               {},
               tools.state.traits.logs_opens && !(object.changes.flags & ObjectChanges::kRevisited),
               object.listed};
-  const bool may_list = !object.listed || record.old;
-  if (type == FileType::kDirectory && may_list && tools.rules_depend_on_path) {
+  const auto may_list = [&] { return !object.listed || record.old || tools.walk.hasUnseenEntries(object.id); };
+  if (type == FileType::kDirectory && tools.rules_depend_on_path && may_list()) {
     if (const std::set<Bytes> states = tools.ancestry.states(object.id); !states.empty()) visit.rules = *states.begin();
   }
   // Whether a tag counts depends on the directory's owner.
