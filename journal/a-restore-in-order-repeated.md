@@ -19,7 +19,5 @@ each listed path still had one file. It did the same when `latest` had moved on.
 The first fix let that one command exit 0 without a look, and a tester used it at the next incident. It now compares the target, as a dry run does, up to the first
 difference (`test_a_restore_that_join_has_ended_is_complete_only_while_the_target_is`).
 
-If the snapshot of an unfinished series had been forgotten, the command failed for good. It now starts anew. And a target that was full from the start gave exit 1, not 4.
-
-**Tests.** `test_a_restore_in_order_whose_snapshot_is_forgotten_starts_anew`, `test_a_target_that_is_full_at_the_start_asks_for_the_same_command`, `test_a_restore_that_has_ended_is_done_anew_by_the_same_command`, `test_a_repeated_restore_replaces_no_work_of_its_users_but_another_snapshot_does`
+**Tests.** `test_a_restore_that_has_ended_is_done_anew_by_the_same_command`, `test_a_repeated_restore_replaces_no_work_of_its_users_but_another_snapshot_does`
 and `test_a_receipt_does_not_vouch_for_a_path_that_is_gone`.

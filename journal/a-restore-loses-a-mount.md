@@ -11,8 +11,4 @@
 Comparing all mounts would stop a restore into `/` whenever a user's or a container's mount went away. So the command notes which mounts get
 anything, by the snapshot and the chosen paths, and the others may go.
 
-**A mount that came back in time.** A tester unmounted one for a fraction of a second, and the files of that moment were `failed`: the mounts were compared only before
-a report, and agreed again by then. A walker now looks at its mount table every 10 ms, and one that has seen a difference reports nothing more. Mount ids would not do, since the kernel uses them again, and holding each mount open would make `umount` fail.
-A gap of 50 ms is still missed now and then. Its files are `failed`, and the same command brings them.
-
 **Tests.** `test_restore_mounts.py`, and `test_a_machine_whose_mount_shows_less_takes_no_work`.

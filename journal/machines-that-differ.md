@@ -27,18 +27,4 @@ for ever, so the second command now publishes what is saved and goes on. The sam
 another machine. The first fix left out the server's name, and a tester saved 1,200 files from the wrong one. Now a
 crossed mount's server must have the same name on every machine, and a restore's joiner also looks for the staging area.
 
-**Lower mounts' xattrs.** A tester's joiner had a crossed mount that showed none, and saved half of the files without them: only the root's mount was asked for
-its kinds of xattrs, and for root squash. Now each server's mount that the run works in is asked, on a thread that is left behind after 3 s. One that does not answer in
-that time is not compared.
-
-**Owners, and squash on a read-only mount.** A client whose NFSv4 domain is wrong shows all owners as nobody, and its share of a `complete` snapshot had them so. The
-probe for root squash asked for the right to write, which tells nothing on a read-only mount or a root of mode 1777. So the opener now picks up to 16 witnesses among 128 entries
-near the top, with different owners and modes. One whose ctime is the same must have the same owner, and be as readable. That is a sample: a mapping that differs for one user deep in
-the tree is not noticed, and only reading each entry on two machines could notice it. On sshfs a `chown` moves no ctime, and a tester lost a night to that.
-Sparing the run's own machine was wrong too, since it may have been mounted anew. So on FUSE only an owner that has become nobody counts, or two that have changed.
-A tree of one user that another mount shows as another's cannot be told there from a `chown -R`.
-
-**A mount that has died** stays in the table, and one joiner's `ENOTCONN` was charged to the files. A joiner now asks its lower mounts before each report, and reports
-nothing while one fails that worked for the opener. If it fails everywhere, the driving machine does the work alone, and lists what it cannot read.
-
 **Tests.** `test_joiners.py`.

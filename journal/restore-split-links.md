@@ -17,18 +17,3 @@ bytes, was not built.
 **Cost.** A lookup for each other name, until one is right.
 
 **Tests.** `test_inode_numbers_of_an_unknown_filesystem_are_not_believed`, `RestoreInto.PathsInOrderShareTheirFilesHoweverManyNamesThoseHave` and `RestoreOver.PathsInOrderStillShareAFileThatIsReplaced`; `test_a_plain_user_restores_in_order_whatever_the_permissions`.
-
-## The first path of a restore in order
-
-A tester lost only the first listed path of a tree, and its linked files came back as separate ones, with exit 0. The first wave had nothing handed over, and so
-took itself for a restore of every name. It now looks for the others too. And where the target holds several copies, a later wave links to the one that was handed
-over, since only that one is sure to stay. `test_names_in_several_listed_paths_end_as_one_file` shows both.
-
-## Two more silent splits
-
-| How it showed, to a tester | The cause | The fix |
-|---|---|---|
-| A plain user's restore in order split a large file that its owner may not read, or called its own file `kept` | Only for a small one did "this restore has just closed it" count as equal | For a large one too |
-| `restore latest:one tree/one` brought a lost name back as a file of its own | Names outside the top were passed over, and a single file searched for none | A single file in place is linked within its directory. Names outside the target cannot be reached, so in place that is `inexact`. |
-
-`test_a_plain_user_restores_in_order_whatever_the_permissions` and `test_a_part_that_is_restored_in_place_links_its_names_or_says_so` show them.
