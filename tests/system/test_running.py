@@ -67,7 +67,10 @@ def test_interrupted_run_resumes_without_reading_saved_files_again(repo, source)
 def test_stop_at_closes_the_run_on_joined_machines_too(repo, source):
     helper = repo.start("join", "--wait", *SMALL)
     assert repo.backup(source, *SMALL, "--max-ops", 500, "--stop-at", "4s", code=4)["verdict"] == "incomplete"
-    assert helper.wait().lines("left")[0]["finished"]
+    joined = helper.wait(None)
+    assert joined.lines("left")[0]["finished"]
+    # If the job of `backup` starts too late to take part, `join` ends the run, and reports the verdict too.
+    assert (joined.code, [line["verdict"] for line in joined.lines("summary")]) in ((0, []), (4, ["incomplete"]))
     assert [snapshot["verdict"] for snapshot in repo.json("snapshots")] == ["incomplete"]
     assert repo.backup(source, *SMALL, "--max-ops", 0)["files"] == FILES
 
