@@ -55,3 +55,6 @@ a clock fell back or the newest was published meanwhile. The seeds in CI rose fr
 
 The fault records can hold only the counts that a run prints. `test_acknowledged.py` checks the entries behind them: after each crash a copy of the repository publishes the open run
 without its source, and must have as many files as were acknowledged, with their bytes, and all that it had after the crash before.
+
+Sweeps of new seeds: 4,000 each of `tally` and `nights` before these changes, and 40,000 of `nights` after. One failed, 9223412, by the oracle's fault: after the upgrade it took
+another source's snapshot for the last night's. With `keepWhatShortNightsLack` taken out, 1 of the first 1,000 seeds fails.

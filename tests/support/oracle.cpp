@@ -74,7 +74,9 @@ std::string checkInheritedCopies(Repository& repository, const SnapshotInfo& inf
     if (!isInherited(id, record)) continue;
     if (!last) {
       const std::vector<SnapshotInfo> all = repository.snapshots();
-      const auto before = std::ranges::find(all, info.sequence - 1, &SnapshotInfo::sequence);
+      const auto before = std::ranges::find_if(all, [&](const SnapshotInfo& other) {
+        return other.source == info.source && other.sequence + 1 == info.sequence;
+      });
       if (before == all.end()) return about(id, "has a copy from no snapshot");
       last.emplace(repository, *before);
     }
