@@ -84,8 +84,9 @@ def test_a_crossed_mount_whose_server_loses_its_disk_in_the_walk_keeps_its_files
     before = repo.paths()
     with held_at(served.disk / "b/f1", repo, tree, "--cross-mounts") as backup:
         served.detach()
-    backup.wait(None)
-    assert repo.paths() == before
+    assert backup.wait(None).summary["verdict"] in ("complete", "partial")
+    assert len(repo.json("snapshots")) == 2 and repo.paths() == before
+    assert any(path.startswith(b"served") for path in listed(repo))
 
 
 def test_users_may_take_all_of_the_roots_names_away_during_a_run(repo, owned):
