@@ -1,8 +1,11 @@
 #include "backup/last_places.h"
 
+#include <set>
+
 #include "backup/closing/closing.h"
 #include "backup/closing/look.h"
 #include "backup/last_entries.h"
+#include "backup/predecessors.h"
 #include "backup/walk/unseen.h"
 
 namespace sheaf {
@@ -12,8 +15,10 @@ LastPlaces::LastPlaces(Walk& walk, const Stage& stage)
 
 bool LastPlaces::mayLive(ObjectId id, const ObjectRecord& record) {
   if (record.data == ObjectRecord::kMissing) return record.unfinished.has_value();
-  if (!record.old || !walk_.source.info().trust.opensById()) return true;
-  const std::optional<Note> skip = reasonToSkip(walk_.table(kNotesTable), id, walk_.state.base_stamp);
+  // Only tonight's asking by its id proves it deleted. A look asks by path, and what it keeps has such a note too.
+  if (!record.old || !walk_.source.info().trust.opensById() || keepsPlace(walk_.state)) return true;
+  TableReader notes(walk_.cache, tonightsNotes(walk_.tables, walk_.state));
+  const std::optional<Note> skip = reasonToSkip(notes, id, walk_.state.base_stamp);
   return !skip || skip->reason != Note::kVanished;
 }
 
@@ -26,18 +31,47 @@ bool LastPlaces::mayKeepEntries(ObjectId directory) {
 std::optional<Place> LastPlaces::placeFor(ObjectId id, FileType type) {
   const std::vector<Place> before = walk_.base().places(id, 1);
   if (before.empty()) return std::nullopt;
-  Place place = before[0];
-  while (!walk_.catalog.path(place.parent)) place.parent = walk_.base().places(place.parent, 1).at(0).parent;
-  if (place.parent == before[0].parent) {
-    const std::optional<NameRow> holder = walk_.catalog.name(place);
-    if (!holder) return place;
-    // Where deletions are not proved, most such files are those that editors have saved over.
-    const bool proves_deletions = walk_.state.mode == BackupMode::kLog ||
-                                  (!keepsPlace(walk_.state) && canRescanById(walk_.source.info(), walk_.filter));
-    const bool moved_over = keepsPlace(walk_.state) && walk_.base().record(holder->id);
-    if (holder->excluded || (type != FileType::kDirectory && !proves_deletions && !moved_over)) return std::nullopt;
-  }
+  const Place& place = before[0];
+  const std::optional<NameRow> holder = walk_.catalog.name(place);
+  if (!holder) return place;
+  // Where deletions are not proved, most such files are those that editors have saved over.
+  const bool proves_deletions = walk_.state.mode == BackupMode::kLog ||
+                                (!keepsPlace(walk_.state) && canRescanById(walk_.source.info(), walk_.filter));
+  const bool moved_over = keepsPlace(walk_.state) && walk_.base().record(holder->id);
+  if (holder->excluded || (type != FileType::kDirectory && !proves_deletions && !moved_over)) return std::nullopt;
   return placeWithIdSuffix(walk_.catalog, place, id);
+}
+
+std::optional<std::vector<ObjectId>> LastPlaces::namelessAbove(ObjectId id, ObjectId directory) {
+  std::vector<ObjectId> nameless;
+  for (std::set<ObjectId> passed{id}; !walk_.catalog.path(directory);) {
+    std::vector<Place> places = walk_.catalog.places(directory, 2);
+    if (places.empty()) {
+      nameless.push_back(directory);
+      places = walk_.base().places(directory, 1);
+    }
+    if (places.size() != 1 || !passed.insert(directory).second) return std::nullopt;
+    directory = places[0].parent;
+  }
+  return nameless;
+}
+
+// These rows outlast any that the same stage erases.
+void LastPlaces::keepAsPending(ObjectId directory, Step& step) {
+  const ObjectRecord record{.attributes = walk_.base().record(directory)->attributes, .settled = false};
+  step.put(kObjectsTable, recordKey(directory), encodeRecord(record));
+  putUnlisted(step, directory, kPostponed.error);
+  Place place = walk_.base().places(directory, 1).at(0);
+  if (walk_.catalog.name(place)) place = placeWithIdSuffix(walk_.catalog, place, directory);
+  give(place, {directory, FileType::kDirectory}, step);
+}
+
+void LastPlaces::give(const Place& place, const NameRow& row, Step& step) {
+  putName(step, place, row);
+  list(place, step);
+  if (keepsPlace(walk_.state)) step.put(kKeptNamesTable, nameKey(place.parent, place.name), {});
+  // It may have changed before the log began, and the look may not come to it under this name.
+  if (walk_.state.closing.look.marked) step.put(kUnseenTable, keptKey(row.id), {});
 }
 
 void LastPlaces::list(const Place& place, Step& step) const {
@@ -48,13 +82,16 @@ void LastPlaces::list(const Place& place, Step& step) const {
 bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
   const FileType type = record.attributes.type;
   if (wasInherited(walk_, id, type)) return passOnToHeir(walk_, id, type, step);
-  const std::optional<Place> place = mayLive(id, record) ? placeFor(id, type) : std::nullopt;
+  std::optional<Place> place = mayLive(id, record) ? placeFor(id, type) : std::nullopt;
   if (!place) return false;
-  putName(step, *place, {id, type});
-  list(*place, step);
-  if (keepsPlace(walk_.state)) step.put(kKeptNamesTable, nameKey(place->parent, place->name), {});
-  // It may have changed before the log began, and the look may not come to it under this name.
-  if (walk_.state.closing.look.marked) step.put(kUnseenTable, keptKey(id), {});
+  if (const std::optional<std::vector<ObjectId>> nameless = namelessAbove(id, place->parent)) {
+    // They stay even if they are deleted, since they say who may read it.
+    for (const ObjectId directory : *nameless) keepAsPending(directory, step);
+  } else {
+    while (!walk_.catalog.path(place->parent)) place->parent = walk_.base().places(place->parent, 1).at(0).parent;
+    place = placeWithIdSuffix(walk_.catalog, {place->parent, walk_.base().places(id, 1).at(0).name}, id);
+  }
+  give(*place, {id, type}, step);
   return true;
 }
 

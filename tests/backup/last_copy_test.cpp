@@ -71,6 +71,42 @@ TEST(LastCopy, EachLinkOfAnUnreadableFileHasThatOfItsOwnPath) {
   }
 }
 
+TEST(LastCopy, ALinkKeepsThatOfItsPathWhenTheOthersGo) {
+  for (const char* last : {"0", "1", "large"}) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 0);
+      for (const char* name : {"0", "1", "large"}) filesystem.make({directory, name}, FileType::kRegular, *name != '1');
+      const SnapshotRows before(site.repository, backUp(site).info);
+      const ObjectId fresh = replaceByLinks(filesystem, directory);
+      filesystem.failing = [&](ObjectId id) { return id == fresh; };
+      site.backUp();
+      for (const std::string_view name : {"0", "1", "large"}) {
+        if (name != last) filesystem.remove({directory, Bytes(name)});
+      }
+      site.parameters.rescan = true;
+      SnapshotRows rows(site.repository, site.backUp().info);
+      EXPECT_EQ(rows.contents[rows.at({"d", last})], before.contents.at(before.at({"d", last}))) << last;
+    });
+  }
+}
+
+TEST(LastCopy, ALinkThatAnotherUnreadableFileReplacesKeepsThatOfItsPath) {
+  for (const char* name : {"0", "1", "large"}) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 2);
+      filesystem.make({directory, "large"}, FileType::kRegular, true);
+      const SnapshotRows before(site.repository, backUp(site).info);
+      std::set failing{replaceByLinks(filesystem, directory)};
+      filesystem.failing = [&](ObjectId id) { return failing.contains(id); };
+      site.backUp();
+      failing.insert(filesystem.make({kTop, "next"}, FileType::kRegular));
+      filesystem.rename({kTop, "next"}, {directory, name});
+      SnapshotRows rows(site.repository, site.backUp().info);
+      EXPECT_EQ(rows.contents[rows.at({"d", name})], before.contents.at(before.at({"d", name}))) << name;
+    });
+  }
+}
+
 TEST(LastCopy, SoHasEachLinkOfOneThatShortNightsLeave) {
   for (uint64_t run = 0; run < 120 && !HasFailure(); ++run) {
     onSite(run, {.logged = run % 2 == 0}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
@@ -86,23 +122,28 @@ TEST(LastCopy, SoHasEachLinkOfOneThatShortNightsLeave) {
           const Contents& last = info.pending == 0 ? now : before.contents.at(before.at({"d", name}));
           EXPECT_THAT(rows.contents[rows.at({"d", name})], testing::AnyOf(now, last)) << name << " after " << calls;
         }
-        EXPECT_TRUE(calls < 30 || info.pending + info.errors == 0);
+        // A look of several nights, which began as the tree changed, is unproved.
+        EXPECT_TRUE(calls < 30 || (info.pending + info.errors == 0 && (run % 2 == 1 || info.unproved == 0)));
       }
     });
   }
 }
 
 TEST(LastCopy, NoNameGetsThatOfAnother) {
-  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
-    const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 2);
-    backUp(site);
-    filesystem.rename({directory, "1"}, {kRoot, "moved"});
-    const ObjectId fresh = replaceByLinks(filesystem, directory);
-    filesystem.failing = [&](ObjectId id) { return id == fresh; };
-    const SnapshotRows rows(site.repository, backUp(site, Verdict::kPartial).info);
-    EXPECT_TRUE(rows.contents.contains(rows.at({"d", "0"})));
-    EXPECT_FALSE(rows.contents.contains(rows.at({"d", "1"})));
-  });
+  for (const bool moves : {false, true}) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, moves ? 2 : 1);
+      backUp(site);
+      if (moves) filesystem.rename({directory, "1"}, {kRoot, "moved"});
+      const ObjectId fresh = replaceByLinks(filesystem, directory);
+      filesystem.failing = [&](ObjectId id) { return id == fresh; };
+      for (int night = 0; night < 2; ++night) {
+        const SnapshotRows rows(site.repository, backUp(site, Verdict::kPartial).info);
+        EXPECT_TRUE(rows.contents.contains(rows.at({"d", "0"})));
+        for (const char* name : {"1", "large"}) EXPECT_FALSE(rows.contents.contains(rows.at({"d", name}))) << name;
+      }
+    });
+  }
 }
 
 TEST(LastCopy, OnlyAFileThatHasMovedLeavesNoneBehind) {

@@ -1,5 +1,7 @@
 // Short nights after a source has moved to a filesystem with other ids.
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/night.h"
 #include "backup/stand_ins.h"
 #include "catalog/view.h"
@@ -84,6 +86,66 @@ TEST(NewFilesystem, ShortNightsKeepEverySavedPathUntilItIsRead) {
     if (HasFailure()) return;
   }
   EXPECT_GT(nights_with_stand_ins, 0);
+}
+
+// The files are numbered anew, so that the ids of the second filesystem mean others on the third.
+TEST(NewFilesystem, ASecondMoveGivesNoPathAnothersCopy) {
+  for (uint64_t calls = 0; calls < 40; ++calls) {
+    onSite(calls, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const std::array directories{makeFiles(filesystem, {kRoot, "a"}, 3), makeFiles(filesystem, {kRoot, "b"}, 3)};
+      site.parameters.identity = "earlier";
+      site.parameters.accept_change = true;
+      site.backUp();
+      for (const char* name : {"0", "1", "2"}) filesystem.exchange({directories[0], name}, {directories[1], name});
+      const Files saved = filesOf({site.repository, Night(site, {.begin = calls}).run([] {})});
+      EXPECT_EQ(filesOf({site.repository, Night(site, {.begin = 0}).run([] {})}), saved);
+    });
+  }
+}
+
+TEST(NewFilesystem, ARunThatStartsOverStillHasTheLastCopies) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 2);
+    const ObjectId bad = filesystem.make({kRoot, "bad"}, FileType::kRegular, true);
+    const Bytes identity = std::exchange(site.parameters.identity, "earlier");
+    const Files saved = filesOf({site.repository, site.backUp().info});
+    site.parameters.identity = identity;
+    site.parameters.accept_change = true;
+    filesystem.failing = [&](ObjectId id) { return id == closed || id == bad; };
+    site.before_stage = [&](const Stage& stage) {
+      const auto state = decode<BackupState>(stage.state);
+      if (state.restarts > 0) return;
+      state.in("catch-up/objects") ? filesystem.dropReaders(0) : filesystem.chgrp(kRoot);
+    };
+    const SnapshotInfo info = site.backUp().info;
+    EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::HasSubstr("gap"));
+    EXPECT_EQ(filesOf({site.repository, info}), saved);
+  });
+}
+
+class FailingOneAudit : public ForwardingProgram {
+  void advance(Stage& stage) override {
+    auto state = stage.state.empty() ? BackupState{} : decode<BackupState>(stage.state);
+    if (state.in("seal/audit") && state.failed_seals == 0) {
+      state.seal_failure = "its audit was made to fail";
+      stage.state = encode(state);
+    }
+    backup->advance(stage);
+  }
+};
+
+// A known issue, so this is expected to fail.
+TEST(NewFilesystem, ADirectoryInheritsAfterAFailedAudit) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 2);
+    site.parameters.identity = "earlier";
+    site.backUp();
+    site.parameters.accept_change = true;
+    filesystem.failing = [&](ObjectId id) { return id == closed; };
+    const SnapshotInfo info = FailingOneAudit().run(site);
+    EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::HasSubstr("audit"));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(info.files, 2), "info.files");
+  });
 }
 
 // A night must not spend its end on copying all that it has not come to.

@@ -74,7 +74,9 @@ std::string checkInheritedCopies(Repository& repository, const SnapshotInfo& inf
     if (!isInherited(id, record)) continue;
     if (!last) {
       const std::vector<SnapshotInfo> all = repository.snapshots();
-      const auto before = std::ranges::find(all, info.sequence - 1, &SnapshotInfo::sequence);
+      const auto before = std::ranges::find_if(all, [&](const SnapshotInfo& other) {
+        return other.source == info.source && other.sequence + 1 == info.sequence;
+      });
       if (before == all.end()) return about(id, "has a copy from no snapshot");
       last.emplace(repository, *before);
     }
@@ -210,6 +212,7 @@ void Oracle::forgetLeavers(ObjectId moved) {
   for (std::vector<ObjectId> open{moved}; !open.empty();) {
     const ObjectId id = open.back();
     open.pop_back();
+    carried_.insert(id);
     const MemoryFilesystem::Object* object = filesystem_.find(id);
     if (object != nullptr) {
       for (const auto& [name, child] : object->children) open.push_back(child);
@@ -322,7 +325,8 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
   const bool skipped = record.old || record.data == ObjectRecord::kMissing;
   if (skipped && !hasNote(rows, id)) return about(id, "is skipped and not listed");
   // Where only a path leads to a file, one that has left the root cannot be read.
-  const bool has_left = !opens_by_id && placesInside(id).empty() && hasNote(rows, id, Note::kVanished);
+  const bool has_left =
+      !opens_by_id && carried_.contains(id) && placesInside(id).empty() && hasNote(rows, id, Note::kVanished);
   if (skipped && complete && filesystem_.find(id) != nullptr && !has_left &&
       !(touched_.contains(id) && hasNote(rows, id, Note::kBusy))) {
     return about(id, "is skipped though it can be read");

@@ -213,6 +213,10 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   }
   if (!unfinished) unfinished = file.unfinished;
   const bool directory = file.type == FileType::kDirectory;
+  // The look comes back for its attributes too, and may need this record as it is to prove it still.
+  if (directory && isPostponed(outcome) && previous && !previous->detached && keepsPlace(walk.state) &&
+      walk.state.in("walk"))
+    return enterDirectory(walk, file.node, nullptr, previous, step);
   if (previous && previous->record.data != ObjectRecord::kMissing) {
     if (isPostponed(outcome)) leaveFile(walk, file, attributes, previous->record, step);
     ObjectRecord record = previous->record;
@@ -258,7 +262,8 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
                   Step& step) {
   const ObjectId id = file.node.handle.id;
   Attributes& attributes = capture.attributes;
-  if (previous && previous->kept) forgetKept(walk, id, step);
+  // In a new directory nobody asks for its record.
+  if (!previous || previous->kept) forgetKept(walk, id, step);
   // The look has passed it, so the next night would only find the same.
   if (file.reading == FileTask::kSpare && walk.state.closing.goes_on && outcome.ok() &&
       !hasSameContents(capture, previous))

@@ -51,13 +51,10 @@ bool showsNothing(Found& found) {
   return found.unreadable != 0 || isEmpty(found.node);
 }
 
-// A server that has lost its disk, or an overlay its lower one, shows an empty top under the same id.
 bool mayBeBare(Found& found, ObjectId known) {
   const bool is_top = S_ISDIR(found.status.stx_mode) && (found.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
   if (!is_top || !isForeign(known) || known != found.handle.id) return false;
-  const Parts& parts = *found.parts;
-  if (parts.identity->trust() != Trust::Ids::kByPath && parts.traits().handles != Traits::kOverlay) return false;
-  return showsNothing(found) && found.unreadable == 0;
+  return found.parts->canTurnBare() && showsNothing(found) && found.unreadable == 0;
 }
 
 void noticeOtherMount(const Tree& tree, Found& found, const CaptureRequest& request, Capture& capture) {
@@ -150,10 +147,8 @@ Version takeContents(Found& file, Moment moment, const CaptureRequest& request, 
 Version beginCapture(const Tree& tree, Found& found, Moment moment, const CaptureRequest& request, bool may_wait,
                      Capture& capture) {
   // What it has bared must not be taken for what the name holds.
-  if (request.known_mounts != nullptr && (found.status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
-      tree.crossings().hasGoneFrom(found.trail.path, *request.known_mounts)) {
+  if (request.known_mounts != nullptr && tree.crossings().hasGoneFrom(found.trail.path, *request.known_mounts))
     refuseErrno(kMountGone);
-  }
   capture.handle = found.handle;
   capture.version = versionOf(found.status);
   Attributes& attributes = capture.attributes;
