@@ -1,26 +1,61 @@
 # What the fixes since 0.3.0 cost the main job
 
-Release 0.3.0 (36bb3a4) against 5be8783, which has nearly all of the fixes. Both were built with `./dev build`, and ran in turn, three times each, on an idle machine of 32 cores. No run was left out.
+Release 0.3.0 (36bb3a4) against 3883f87. Both were built with `./dev build`, and ran in turn, three times each with no warm-up, on an idle virtual machine of 32 AMD EPYC cores that shared its host. No run was left out.
+
+Restores take 17 to 18% longer, a night from the log 7 to 8% longer, and a full run of 17 million tiny files has a rate 7% lower. In each of these, every run with the fixes was slower than every run of 0.3.0.
+The ranges of the other backups overlap, so three runs do not settle those.
 
 **Method.** Default settings, and a new encrypted repository in a directory on ext4. Each time is that of the whole command, after a `sync`.
 
 - simfs: `simfs up --files 1000000 --sizes tiny`; a full backup; `simfs churn --seconds 2 --rate 5000` and a night from the log; a night with `--rescan`; a restore to an empty simfs.
 - `/usr/share`, with 67,719 names and 950 MiB, read into the cache first: a full backup, a second night with no changes, and a restore to the same ext4.
 
-Every command exited 0, and `diff -r` found each copy of `/usr/share` equal. The results on simfs were not judged here.
+Every command exited 0, and `diff -r --no-dereference` found each copy of `/usr/share` equal. The results on simfs were not judged here.
 
-| Seconds | 0.3.0 | With the fixes | Ratio of the medians |
+| Seconds | 0.3.0 | 3883f87 | Ratio of the medians |
 |---|---|---|---|
-| simfs, full | 3.63, 3.72, 3.68 | 3.82, 3.90, 3.62 | 1.04 |
-| simfs, night from the log | 0.88, 0.88, 0.84 | 0.89, 0.89, 0.93 | 1.01 |
-| simfs, rescan | 2.05, 2.16, 2.04 | 2.01, 2.01, 2.00 | 0.98 |
-| simfs, restore | 6.39, 6.31, 6.39 | 6.94, 7.25, 6.86 | 1.09 |
-| `/usr/share`, full | 1.62, 1.63, 1.61 | 1.71, 1.71, 1.71 | 1.06 |
-| `/usr/share`, second night | 0.60, 0.66, 0.60 | 0.67, 0.68, 0.62 | 1.10 |
-| `/usr/share`, restore | 2.19, 2.20, 2.15 | 2.47, 2.53, 2.38 | 1.13 |
-| CPU of the whole sequence, with simfs's servers and the set-up | 163, 163, 160 | 173, 180, 175 | 1.07 |
+| simfs, full | 3.65, 3.77, 3.67 | 3.71, 3.72, 3.70 | 1.01 |
+| simfs, night from the log | 0.80, 0.85, 0.84 | 0.93, 0.91, 0.89 | 1.07 |
+| simfs, rescan | 1.98, 2.07, 2.05 | 2.02, 2.04, 2.04 | 0.99 |
+| simfs, restore | 6.26, 6.24, 6.35 | 7.40, 7.34, 7.51 | 1.18 |
+| `/usr/share`, full | 1.47, 1.59, 1.58 | 1.61, 1.58, 1.61 | 1.02 |
+| `/usr/share`, second night | 0.57, 0.62, 0.58 | 0.60, 0.62, 0.64 | 1.07 |
+| `/usr/share`, restore | 2.19, 2.05, 2.01 | 2.40, 2.34, 2.53 | 1.17 |
+| CPU of the whole sequence, with simfs's servers and the set-up, from `/proc/stat` | 128, 128, 129 | 142, 141, 143 | 1.11 |
 
-Restores cost a tenth more. The likely causes are the [sync before names are given](restore-and-lost-writes.md) and the [mark on each directory](restore-among-live-files.md); they were not timed apart.
-The ranges of the full backup of simfs and of the second night of `/usr/share` overlap, so three runs do not settle those.
+The likely causes for restores are the [sync before names are given](restore-and-lost-writes.md) and the [mark on each directory](restore-among-live-files.md). No cause was timed apart, for restores or for backups.
 
-**Not measured:** S3, a disk with slow flushes, files young enough to be read twice, a source that changes during the run, and the first nights on a repository that 0.3.0 wrote.
+**The headline figures.** After that sequence, each run went on with three benchmarks of [Performance](../docs/performance.md), once each, as `bench/run.py NAME --scale S --no-judge`. Every backup was `complete` by Sheaf's own audit.
+
+| Benchmark | Figure | 0.3.0 | 3883f87 | Ratio of the medians |
+|---|---|---|---|---|
+| `rate_tiny --scale 0.85` | Million files a second | 1.366, 1.300, 1.353 | 1.274, 1.255, 1.238 | 0.93 |
+| | CPU s a GB | 111, 115, 112 | 116, 119, 119 | 1.06 |
+| `rate_real --scale 0.6` | GB/s | 3.92, 4.80, 4.98 | 4.29, 4.89, 4.54 | 0.95 |
+| | CPU s a GB | 5.27, 3.42, 3.46 | 4.30, 3.37, 3.43 | 0.99 |
+| `full --scale 0.5` | The full run, s | 9.83, 10.0, 10.0 | 10.1, 10.0, 10.3 | 1.01 |
+| | A night with no change, s | 0.43, 0.44, 0.52 | 0.45, 0.40, 0.45 | 1.02 |
+| | A night with 1% changed, s | 1.13, 1.19, 1.20 | 1.27, 1.28, 1.30 | 1.08 |
+| | A night with the group of 5% changed, s | 1.25, 1.39, 1.43 | 1.28, 1.23, 1.35 | 0.92 |
+| | A rescan, s | 7.17, 6.76, 7.01 | 7.35, 6.63, 7.06 | 1.01 |
+
+The first `rate_real` of each build was its slowest, and took the most CPU. Its spread is wider than the difference between the builds.
+
+**Not measured:** S3, a disk with slow flushes, files young enough to be read twice, a source that changes during the run, the first nights on a repository that 0.3.0 wrote, restores of large files, the other benchmarks, and commits after 3883f87.
+
+## The earlier comparison
+
+The same sequence, on another such machine, with 0.3.0 against 5be8783, which has fewer of the fixes. Median (range) of three runs.
+
+| Seconds | 0.3.0 | 5be8783 | Ratio of the medians |
+|---|---|---|---|
+| simfs, full | 3.68 (3.63–3.72) | 3.82 (3.62–3.90) | 1.04 |
+| simfs, night from the log | 0.88 (0.84–0.88) | 0.89 (0.89–0.93) | 1.01 |
+| simfs, rescan | 2.05 (2.04–2.16) | 2.01 (2.00–2.01) | 0.98 |
+| simfs, restore | 6.39 (6.31–6.39) | 6.94 (6.86–7.25) | 1.09 |
+| `/usr/share`, full | 1.62 (1.61–1.63) | 1.71 (1.71–1.71) | 1.06 |
+| `/usr/share`, second night | 0.60 (0.60–0.66) | 0.67 (0.62–0.68) | 1.10 |
+| `/usr/share`, restore | 2.19 (2.15–2.20) | 2.47 (2.38–2.53) | 1.13 |
+| CPU of the whole sequence | 163 (160–163) | 175 (173–180) | 1.07 |
+
+5be8783 and 3883f87 did not take turns on one machine, so only their ratios to 0.3.0 can be compared.
