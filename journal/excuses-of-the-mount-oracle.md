@@ -19,4 +19,7 @@
 **A false alarm.** Seed 700092 was once `misplaced`: a directory that was found by its id had its saved name, with the id added, in its new parent. That is as documented, and the
 oracle of that build did not know it yet. A test now has both sides.
 
+Seed 40 was once faulted for `unproved` lines in a snapshot with a log. That came from `abort --keep`, which closes without the log and so keeps what it has not found. Such lines
+are now allowed there, if the snapshot is `incomplete` and each has an earlier version.
+
 **Tests.** `tests/mounts/test_oracle.py` plants each of these.

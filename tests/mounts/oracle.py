@@ -265,7 +265,9 @@ class Judgement:
         unproved = [line for line in errors if line["reason"] == "unproved"]
         if verdict == "partial" and not self.conditions.errors and errors != unproved:
             yield Fault("verdict", f"partial, with errors though nothing failed: {errors[:2]}")
-        if unproved and (self.logged or not (self.night.changes or self.conditions.errors)):
+        # A run that closes without its log cannot tell a move from a removal, and keeps what it has not found.
+        only_keeps = self.cut_short and all(line.get("kept") == "old" for line in unproved)
+        if unproved and (self.logged and not only_keeps or not (self.night.changes or self.conditions.errors)):
             yield Fault("verdict", f"unproved, though nothing can have hidden: {unproved[:2]}")
         if overdue := [node for node, nights in self.kept.items() if nights > KEPT_NIGHTS]:
             yield Fault("misplaced", f"kept for more than {KEPT_NIGHTS} nights: {overdue}")

@@ -147,6 +147,16 @@ def test_a_removed_tree_is_kept_only_if_listed_and_not_for_ever(scene):
         scene.last = scene.judge(entries, **kept)
 
 
+def test_with_a_log_only_a_run_that_was_cut_short_keeps_what_it_has_not_found(scene):
+    before = scene.look()
+    scene.next_night()
+    scene.move_inner(1)
+    kept = {"proof": "log", "listed": {"a/inner": "unproved"}}
+    assert scene.kinds(before, verdict="incomplete", old=["a/inner"], **kept) == set()
+    assert scene.kinds(before, verdict="incomplete", **kept) == {"verdict"}
+    assert scene.kinds(before, verdict="partial", old=["a/inner"], **kept) == {"verdict"}
+
+
 def test_a_still_tree_is_never_unproved(scene):
     assert scene.kinds(scene.look(), **UNPROVED) == {"verdict"}
 
