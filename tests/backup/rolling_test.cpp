@@ -8,6 +8,13 @@ namespace {
 constexpr int64_t kHour = 3600;
 constexpr Duration kWeek = 168h;
 
+// Such is the state from which a summary is printed if the run has published, and its record was not seen closed.
+TEST(Turns, AStateThatWasRebuiltFromItsSnapshotKnowsOfNoLook) {
+  for (const BackupMode mode : {BackupMode::kLog, BackupMode::kList}) {
+    EXPECT_EQ(turnsAfter(BackupState{.mode = mode}).oldestLook(), std::nullopt);
+  }
+}
+
 TEST(Turns, NoLookGrowsOlderThanThePeriod) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     std::mt19937_64 random(seed);

@@ -29,7 +29,7 @@ struct Turns {
 
   static Turns allAt(Time time) { return {.looks = {{kCircle, time}}, .moved = time}; }
   std::optional<Time> oldestLook() const {
-    return looks[0].time == Time{} ? std::nullopt : std::optional(looks[0].time);
+    return looks.empty() || looks[0].time == Time{} ? std::nullopt : std::optional(looks[0].time);
   }
   // So long that no look is older than `period` by the next run. It may be empty.
   Arc due(Duration period, Time now) const;
