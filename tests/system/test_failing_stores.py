@@ -43,7 +43,7 @@ def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, 
     def spoil(method, path):
         if path.startswith("/minio/"):
             return 403, "AccessDenied"
-        fails = "/rotten/packs/" in path if method == "GET" else "/full/packs/" in path or "/markers/" in path
+        fails = "/rotten/packs/" in path if method == "GET" else "/full/packs/" in path and "partNumber" in path
         return (500, "InternalError") if fails else None
     proxy.spoil_path = spoil
     backup = full.start("backup", tree, *SMALL)
