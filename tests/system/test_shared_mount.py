@@ -6,9 +6,9 @@ import pytest
 
 import test_dump_and_mount
 from mounts import Bound, Local, needs_root
-from programs import run
+from programs import run, wait_until
 from test_dump_and_mount import needs_fuse, readable_by, reads
-from test_long_looks import published_short_night
+from test_long_looks import short_night
 from trees import flip, write
 
 pytestmark = [needs_fuse, needs_root]
@@ -57,7 +57,7 @@ def test_a_short_night_leaves_nothing_open_that_it_has_not_looked_at(repo, publi
     first = repo.backup(public / "source")["snapshot"]
     for folder in folders:
         (folder / "closed").chmod(0o600)
-    published_short_night(repo, public / "source")
+    wait_until(lambda: short_night(repo, public / "source")["snapshot"], "a snapshot", 300)
     old = mount("--allow-other") / "ids" / first
     assert not readable_by(5001, old, [f"{folder.name}/closed" for folder in folders])
 
