@@ -6,7 +6,6 @@
 
 **Fix.** Other objects that answer are evidence enough to stop waiting, but not to give anything up. `/minio/admin/v3/storageinfo` names
 the drives that are away, if the keys may ask. The wait is 30 s with all drives up, 30 minutes with one away, and 2 minutes without word.
-A full SeaweedFS, which says `InternalError` to each upload and takes empty objects, ends a run with exit code 4 after 90 s.
 
 **What went wrong on the way.**
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from mounts import Local, SimfsMount, needs_root, unmount
-from programs import run
+from programs import run, wait_until
 from trees import make_stub, write
 
 RULES = Path(__file__).resolve().parents[2] / "packaging/examples/alerts.yml"
@@ -18,18 +18,20 @@ STEP_SECONDS, STEPS = 240, 9 * 360
 
 @pytest.fixture
 def expect(tmp_path):
-    """expect(metrics, ALERT...) requires just those to fire after nine days in which all stays as the text has it."""
+    """expect(metrics, ALERT...) requires just those to fire after nine days in which all stays as the text has it.
+
+    Times keep their ages, but for those that are the same in an `earlier` text: they grow old."""
     if shutil.which("promtool") is None:
         pytest.skip("promtool is not on PATH: it is in Debian's prometheus")
 
-    def check(text, *alerts):
+    def check(text, *alerts, earlier=""):
         series = []
         for line in text.splitlines():
             name, _, value = line.rpartition(" ")
             if name.startswith("sheaf_"):
                 start, step = float(value), 0
                 if "_timestamp_seconds" in name:
-                    start, step = start - time.time(), STEP_SECONDS
+                    start, step = start - time.time(), 0 if line in earlier.splitlines() else STEP_SECONDS
                 series.append({"series": name, "values": f"{start:.0f}+{step}x{STEPS}"})
         query = {"expr": 'group by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "9d",
                  "exp_samples": [{"labels": f'{{alertname="{alert}"}}', "value": 1} for alert in alerts]}
@@ -75,6 +77,28 @@ def test_a_configured_source_that_was_never_saved_fires(sheaf, expect, tmp_path)
 def test_old_contents_and_a_check_that_never_ran_fire(repo, expect, tmp_path):
     repo.backup(write(tmp_path / "home/file", b"x").parent, "--time", "2d")
     expect(repo("metrics").stdout, "SheafNoCompleteSnapshot", "SheafNeverChecked")
+
+
+@needs_root
+@pytest.mark.parametrize("tonight", ["live", "the same view", "gone"])
+def test_a_view_that_is_not_renewed_and_a_source_that_has_gone_fire(repo, owned, expect, tonight):
+    disk = owned(Local, "btrfs").path
+    run("btrfs", "subvolume", "create", disk / "home")
+    write(disk / "home/file", b"x")
+    run("btrfs", "subvolume", "snapshot", "-r", disk / "home", disk / "view")
+    source = disk / ("view" if tonight == "the same view" else "home")
+
+    def night(code=0):
+        repo("backup", source, "--name", "home", code=code)
+        repo("check")
+        return repo("metrics").stdout
+    earlier, then = night(), time.time()
+    wait_until(lambda: time.time() > then + 1, "the next second")
+    if tonight == "gone":
+        source.rename(disk / "away")
+    later = night(code=int(tonight == "gone"))
+    alerts = {"live": [], "the same view": ["SheafNoCompleteSnapshot"], "gone": ["SheafNoCompleteSnapshot"]}
+    expect(later, *alerts[tonight], earlier=earlier)
 
 
 @needs_root
