@@ -20,5 +20,8 @@ but retention removes that one, as a tester of the fix showed; so the snapshot i
 
 Retention had the same fault: `--keep-daily` filed a look's last night under the day of its first, and forgot that day's own snapshot. It now goes by each night's own time.
 A run that was resumed the next day did the same. To file it by its end would misfile what was imported with `--time`, so the period keeps its newest prompt snapshot as well.
+That left a run that was stopped at 23:59 and resumed at 00:01, which is prompt. To file it under the day of its resumption would cost a site with one run a night
+the only snapshot of that night. To keep each period's newest that ended within it would double the weeklies and monthlies of every site whose nights cross midnight.
+So the newest of the same day that had ended by midnight stays beside it. That also covers a run that was only slow or paused, and snapshots of earlier releases.
 
-**Tests:** `test_a_time_picks_no_snapshot_whose_run_went_on_after_it`, `Retention.TheLastNightOfALook…`, `Retention.ARunThatWasResumed…`.
+**Tests:** `test_a_time_picks_no_snapshot_whose_run_went_on_after_it`, `Retention.TheLastNightOfALook…`, `Retention.ARunThatWasResumed…`, `Retention.ARunThatReadOn…`.

@@ -24,13 +24,16 @@ std::tm localTime(int64_t seconds) {
 // A night that has gone on with an earlier one's look has later contents, so it cannot stand for that one's period.
 Time timeOf(const SnapshotInfo& info) { return info.newest_time.value_or(info.time()); }
 
-// Equal for the snapshots of one period.
-std::string periodOf(Period period, const SnapshotInfo& info) {
-  if (period == Period::kEach) return info.id;
+std::string periodOf(Period period, Time time) {
   constexpr std::array kFormats = {"", "%Y %j %H %z", "%Y %j", "%G %V", "%Y %m", "%Y"};
-  const std::tm parts = localTime(timeOf(info).seconds);
+  const std::tm parts = localTime(time.seconds);
   std::array<char, 64> text{};
   return {text.data(), std::strftime(text.data(), text.size(), kFormats.at(static_cast<size_t>(period)), &parts)};
+}
+
+// Equal for the snapshots of one period.
+std::string periodOf(Period period, const SnapshotInfo& info) {
+  return period == Period::kEach ? info.id : periodOf(period, timeOf(info));
 }
 
 // A month before 31 March is the last of February.
@@ -93,12 +96,15 @@ class Keeper {
     return kept;
   }
 
-  // Each period that is kept also keeps its newest of the `better` ones.
-  void keepAlso(const char* kind, Period period, const std::set<size_t>& kept, const std::vector<size_t>& better) {
-    std::set<std::string> periods;
-    for (const size_t place : kept) periods.insert(periodOf(period, snapshots_[place]));
+  // Each that is kept for a `period`, and is none of the `better` ones, keeps the newest of those in its `span`.
+  void keepAlso(const char* kind, Period period, Period span, const std::set<size_t>& kept,
+                const std::vector<size_t>& better) {
+    std::set<size_t> worse = kept;
+    for (const size_t place : better) worse.erase(place);
+    std::set<std::string> spans;
+    for (const size_t place : worse) spans.insert(periodOf(span, snapshots_[place]));
     for (const size_t place : better) {
-      if (periods.erase(periodOf(period, snapshots_[place])) > 0 && !kept.contains(place))
+      if (spans.erase(periodOf(span, snapshots_[place])) > 0 && !kept.contains(place))
         keep(place, fmt::format("{} {}", kind, periodName(period)));
     }
   }
@@ -131,13 +137,20 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
     return info.isErrorFree() &&
            (info.proof == Proof::kFrozen || info.finished.seconds - timeOf(info).seconds <= kNightSeconds);
   });
+  const std::vector<size_t> same_day = keeper.series([&](size_t place) {
+    const SnapshotInfo& info = snapshots[place];
+    return info.isErrorFree() &&
+           (info.proof == Proof::kFrozen || periodOf(Period::kDay, info.finished) == periodOf(Period::kDay, info));
+  });
   const size_t after_counted = counted.empty() ? 0 : std::ranges::max(counted) + 1;
   for (size_t i = 0; i < kPeriods; ++i) {
     const auto period = static_cast<Period>(i);
     const std::set<size_t> kept = keeper.apply(period, counted, any);
     // A partial snapshot may lack what a complete one has, and one that was resumed days later has later contents.
-    keeper.keepAlso("complete", period, kept, complete);
-    keeper.keepAlso("prompt", period, kept, prompt);
+    keeper.keepAlso("complete", period, period, kept, complete);
+    keeper.keepAlso("prompt", period, period, kept, prompt);
+    // So has one that read on after midnight. Most nights do, so only one of its own day stays beside it.
+    keeper.keepAlso("same-day", period, std::min(period, Period::kDay), kept, same_day);
     std::set<std::string> served;
     for (const size_t place : counted) served.insert(periodOf(period, snapshots[place]));
     keeper.apply(period, keeper.series(any), [&](size_t place) {
