@@ -1,15 +1,22 @@
 # A full SeaweedFS was waited for without end
 
-**Found by** a tester of sources, who filled its disk during a backup.
+**Found by** a tester of sources, who filled its disk during a backup; and again by CI, where the first fix's test hung once.
 
 **Cause.** It says only `InternalError`, which counts as an outage.
 
-**Fix.** If uploads get that answer for 90 s while reads are answered, the run stops with exit code 4, and names a full store as the likely cause.
+**Fix.** `RefusedWrites` adds up the time for which one step of the uploads into one folder gets that answer while reads are answered. At 90 s the run stops with
+exit code 4, and names a full store as the likely cause. The same clock serves the `SlowDownWrite` of a full MinIO.
 
-**A wrong guess.** At first only parts counted, and an empty object was the witness. That passed behind a proxy, and in two of about eight runs on the real server:
-when its own metadata no longer fits, it refuses to begin an upload, and takes no empty object either.
+**What failed.**
 
-**Test.** `test_a_server_that_keeps_failing…`.
+| Attempt | Why it went on waiting |
+|---|---|
+| Only parts counted, and an empty object was the witness | When its own metadata no longer fits, SeaweedFS begins no upload and takes no empty object. Two of about eight runs on the real server ended. |
+| Every step counted, on one clock that any write of at least the refused size set back | A request that begins an upload has no size. On a busy disk the copy of the change log is written every few seconds, and each of those writes set the clock back. That was the hang in CI, where other tests keep the disk busy: beside other work, 30 of 30 such backups still ran after 7 minutes. |
 
-**Open again.** The part of this fix for a server that begins no upload was undone: with it, the test's backup had not ended after ten minutes in one run of CI. The cause was not traced,
-and may lie in the part that stays. A real full SeaweedFS can therefore still be waited for without end.
+In both, the witness also had to win a turn from the repeats of the refused writes, and a long pause set the clock back. Now the witness is a single try, and only a
+like write that succeeds sets the clock back. An outage merely stops it.
+
+On the real server 6 of 6 runs now end. Behind a proxy that refuses beginnings, parts, completions or all writes, 20 of 20 ended, after 98 to 156 s.
+
+**Tests.** `RefusedWritesTest.*`, and `test_a_server_that_keeps_failing…`.

@@ -12,6 +12,18 @@ namespace {
 constexpr std::array kTwinned{"config",    "keys/",        "ledgers/", "snapshots/",   "manifests/",
                               "segments/", "pack-tables/", "damage/",  "damage-rows/", "receipts/"};
 
+// Whether the twin could be given to `parse` at once. If not, only waiting can tell what is lost.
+bool readTwinOfStuck(Store& store, const std::string& key, const std::function<void(ByteView)>& parse) {
+  bool read = false;
+  const auto readTwin = [&] {
+    const std::optional<Bytes> bytes = store.getUnlessStuck(twinKey(key));
+    if (bytes) parse(*bytes);
+    read = bytes.has_value();
+  };
+  tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, readTwin); });
+  return read;
+}
+
 }  // namespace
 
 bool isWhole(Store& store, const std::string& key, uint64_t size) {
@@ -51,7 +63,9 @@ void removeWithTwins(Store& store, const std::vector<std::string>& keys) {
 
 void readEither(Store& store, const std::string& key, const std::function<void(ByteView)>& parse) {
   try {
-    return parse(store.get(key));
+    if (!hasTwin(key)) return parse(store.get(key));
+    if (const std::optional<Bytes> bytes = store.getUnlessStuck(key)) return parse(*bytes);
+    if (!readTwinOfStuck(store, key, parse)) return parse(store.get(key));
   } catch (const Error& error) {
     const bool may_be_sound = error.fault() == Fault::kUnreadable;
     if (!hasTwin(key) || (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound && !may_be_sound))

@@ -66,6 +66,18 @@ TEST(UnreadableObjects, OnlyTheFirstVerdictOnAnObjectTakesLong) {
   });
 }
 
+TEST(UnreadableObjects, AReadWithoutPatienceLeavesAtOnceAndProvesNothing) {
+  const WarningListener quiet([](const std::string&) {});
+  runFibers(*makeVirtualDriver(1), [] {
+    UnreadableObjects objects = over(only(kPack, kNoQuorum));
+    const Instant began = now();
+    EXPECT_EQ(faultOf([&] { objects.examine(kPack, 0, 999, UnreadableObjects::Patience::kNone); }), Fault::kUnreadable);
+    EXPECT_LT(now() - began, 1s);
+    EXPECT_EQ(faultOf([&] { objects.examine(kPack, 0, 999); }), Fault::kDamaged);
+    EXPECT_GE(now() - began, 30s);
+  });
+}
+
 TEST(UnreadableObjects, AnOverloadOrABadNetworkIsNoDamage) {
   for (const HttpResponse& answer : {refusal(503, "SlowDown"), refusal(429, "TooManyRequests"),
                                      HttpResponse{.unsent = true}, HttpResponse{.cut_after = 100}}) {

@@ -10,7 +10,7 @@ import test_s3_servers
 from mounts import Bound, Local, needs_root, unmount
 from programs import Sheaf, run, wait_until
 from test_mending import SMALL, assert_restores, files_in
-from trees import flip, write
+from trees import assert_identical, flip, write
 
 tree = test_mending.tree
 proxy = test_s3_servers.proxy
@@ -43,7 +43,7 @@ def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, 
     def spoil(method, path):
         if path.startswith("/minio/"):
             return 403, "AccessDenied"
-        fails = "/rotten/packs/" in path if method == "GET" else "/full/packs/" in path and "partNumber" in path
+        fails = "/rotten/packs/" in path if method == "GET" else "/full/packs/" in path or "/markers/" in path
         return (500, "InternalError") if fails else None
     proxy.spoil_path = spoil
     backup = full.start("backup", tree, *SMALL)
@@ -52,6 +52,16 @@ def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, 
     proxy.spoil_path = lambda *_: None
     assert_restores(rotten, tree)
     full.backup(tree, *SMALL)
+
+
+def test_a_manifest_that_keeps_failing_is_not_waited_for_if_its_twin_is_sound(owned, minio, proxy, tree, tmp_path):
+    repo = owned(Sheaf, test_s3_servers.through(proxy), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
+    repo("init", "--ledger", tmp_path / "ledger")
+    repo.backup(tree, *SMALL)
+    proxy.spoil_path = lambda _, path: (503, "SlowDownRead") if "/sheaf/manifests/" in path else None
+    warnings = repo("restore", "latest", tmp_path / "out", *SMALL).stderr
+    assert "its twin was read" in warnings and "waiting for" not in warnings
+    assert_identical(tree, tmp_path / "out")
 
 
 def spoil_inode(disk, path):
@@ -122,6 +132,30 @@ def test_a_folder_that_cannot_be_listed_stops_deletions_but_no_restore(on_disk, 
     for command in (["prune"], ["forget", "--keep-last", 1]):
         assert f"{on_disk.path / folder}" in on_disk(*command, code=1).stderr
     assert len(on_disk.json("snapshots")) == 2
+
+
+@needs_root
+@pytest.mark.parametrize("folder", ["~drafts", "ledger/*/~drafts"])
+def test_an_unreadable_folder_of_drafts_stops_no_backup(on_disk, disk, tree, folder):
+    spoil_inode(disk, next(on_disk.path.glob(folder)))
+    write(tree / "new", b"new")
+    assert "run `fsck`" in on_disk("backup", tree, *SMALL).stderr
+    on_disk("forget", "--keep-last", 1, "--prune")
+    on_disk("check", *SMALL)
+    assert_restores(on_disk, tree)
+
+
+@needs_root
+@pytest.mark.parametrize("part", ["heads", "heads/*@", "heads/*@/*", "runs/*@/*"])
+def test_an_unreadable_inode_of_the_ledger_fails_a_check_and_has_a_way_on(on_disk, disk, tree, tmp_path, part):
+    spoil_inode(disk, min(on_disk.path.glob(f"ledger/*/{part}")))
+    remedy = "`sheaf rebuild-ledger --ledger NEW`"
+    assert remedy in on_disk("check", *SMALL, code=1).stdout
+    assert remedy in on_disk("backup", tree, *SMALL, code=1).stderr
+    on_disk("rebuild-ledger", "--ledger", tmp_path / "ledger")
+    on_disk.backup(tree, *SMALL)
+    on_disk("check", *SMALL)
+    assert_restores(on_disk, tree)
 
 
 @needs_root

@@ -46,10 +46,12 @@ bool UnreadableObjects::mayBeOfObject(const HttpResponse& response) {
 
 bool UnreadableObjects::isSuspect(const std::string& key, const HttpResponse& response) const {
   if (unwell_at_ && now() - *unwell_at_ < kRest) return false;
-  return response.cut_after || S3Error(response).cannotDecode() || (damaged_.contains(key) && mayBeOfObject(response));
+  const bool is_known = damaged_.contains(key) || stuck_.contains(key);
+  return response.cut_after || S3Error(response).cannotDecode() || (is_known && mayBeOfObject(response));
 }
 
-void UnreadableObjects::examine(const std::string& key, uint64_t first, std::optional<uint64_t> last) {
+void UnreadableObjects::examine(const std::string& key, uint64_t first, std::optional<uint64_t> last, Patience waits) {
+  std::erase_if(stuck_, [](const auto& entry) { return now() - entry.second > kDamageRemembered; });
   std::erase_if(damaged_, [](const auto& entry) { return now() - entry.second.time > kDamageRemembered; });
   const Instant began = now();
   if (!isWellAfter(began - kPauseBetweenTries)) return;
@@ -70,6 +72,10 @@ void UnreadableObjects::examine(const std::string& key, uint64_t first, std::opt
     };
     if (damaged_.contains(key) || (failures >= kLeastFailures && now() - began >= limit)) {
       giveUp(key, limit == kPatienceWithAllDrives, tell());
+    }
+    if (waits == Patience::kNone) {
+      stuck_[key] = now();
+      fail(Fault::kUnreadable, "{}", tell());
     }
     if (asks) warnUser(fmt::format("{}; waiting for up to {} s", tell(), limit / 1s));
     sleepFor(kPauseBetweenTries);

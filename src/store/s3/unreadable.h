@@ -21,6 +21,8 @@ class UnreadableObjects {
     std::function<HttpResponse(size_t endpoint, const std::string& target)> get;
   };
 
+  enum class Patience : uint8_t { kFull, kNone };
+
   explicit UnreadableObjects(Server server) : server_(std::move(server)) {}
 
   // Whether a failed read is worth examine() once it has been repeated in vain.
@@ -30,7 +32,8 @@ class UnreadableObjects {
   // Throws Error(kDamaged) if those bytes cannot be read, which takes half a minute or more the first time for each
   // object. It returns if they can, or if the store is unwell. Without `last`, they reach to the object's end.
   // Of anything but contents it throws kUnreadable, unless the server shows that all its drives are up.
-  void examine(const std::string& key, uint64_t first, std::optional<uint64_t> last);
+  // Without patience it throws that too, where it would begin to wait, and reaches no verdict.
+  void examine(const std::string& key, uint64_t first, std::optional<uint64_t> last, Patience waits = Patience::kFull);
 
  private:
   struct Verdict {
@@ -47,6 +50,7 @@ class UnreadableObjects {
 
   Server server_;
   std::map<std::string, Verdict> damaged_;
+  std::map<std::string, Instant> stuck_;  // when it was last left without patience
   Budget looking_{1};
   std::optional<Instant> well_at_;
   std::optional<Instant> unwell_at_;

@@ -11,6 +11,7 @@
 #include "repository/keys.h"
 #include "repository/sealed_object.h"
 #include "store/listing_lag.h"
+#include "store/paths.h"
 #include "upkeep/copy/copy.h"
 #include "upkeep/scratch.h"
 
@@ -173,8 +174,10 @@ class RecordCheck {
   }
 
   // Snapshots are whole without the ledger, so one that is lost, stale or out of reach is only a warning.
+  // One on a bad medium is damage.
   void checkLedger() {
     try {
+      repository_.ledger().list("");
       bool sound = checkLedgerFolder("heads/", "`sheaf rebuild-ledger` mends it");
       sound &= checkLedgerFolder("runs/", "`sheaf rebuild-ledger` mends it, and gives the run up");
       checkLedgerFolder("limits/", "the next backup replaces it");
@@ -188,6 +191,8 @@ class RecordCheck {
       }
       checkListed(heads);
     } catch (const Error& error) {
+      const auto* of_file = dynamic_cast<const FileError*>(&error);
+      if (of_file != nullptr && isBadMedium(*of_file)) return problem(error.what(), "until then backups may fail");
       warning(error.what(), "until then no backup can run");
     }
   }
