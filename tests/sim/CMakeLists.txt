@@ -9,4 +9,5 @@ target_link_libraries(simulate PRIVATE sheaf_sim)
 
 add_executable(sim_test sim_test.cpp)
 target_link_libraries(sim_test PRIVATE GTest::gmock_main sheaf_sim)
-add_test(NAME sim COMMAND sim_test)
+# So many leave the longest case, the nights, a shard of its own.
+add_shards(sim 7)
