@@ -115,6 +115,8 @@ struct Note {
     return reason == kOffline || (reason == kHidden && error == ENOKEY) || (reason == kBusy && error == EWOULDBLOCK);
   }
   bool keepsUnseenTree() const { return reason == kUnproved && error == ENOENT; }
+  // A crossed mount came to this name during the run, over what may never have been saved.
+  bool wasCovered() const { return reason == kHidden && !id && is_error.value_or(false); }
   // Whether it makes a snapshot partial.
   bool isError() const {
     return !isPending() && is_error.value_or(reason == kUnreadable || reason == kUnlisted || reason == kLookupFailed ||

@@ -68,8 +68,10 @@ void remarkOnDirectory(Context& context, const DirectoryTask& directory, JoinCur
 // What could not be looked up has no name in the catalog, or keeps the one that it had.
 void remarkOnName(Context& context, const DirectoryTask& directory, const Note& note, Step& step) {
   const Bytes key = nameKey(directory.id, note.place.name);
-  if (!leavesNameOpen(note) || context.scope.leavesOut(directory.state, key, {})) return;
+  if (!(leavesNameOpen(note) || note.wasCovered()) || context.scope.leavesOut(directory.state, key, {})) return;
   if (!directory.whole && !context.table(kChosen).get(key)) return;
+  if (note.wasCovered())
+    return remark(step, {RestoreRemark::kMissing, note.place, "perhaps what a mount covered during the run"});
   if (!context.snapshot.lookUp(directory.id, note.place.name))
     return remark(step, {RestoreRemark::kMissing, note.place});
   if (leavesTreeStale(note) && !note.isPending())

@@ -25,12 +25,14 @@ inline bool isTopOfMount(ObjectId id, ObjectId parent) {
   return id.high >> 63 != 0 && id.high >> 32 != parent.high >> 32;
 }
 
-// The mounts that a source crosses, by a hash of their path.
+// The mounts at one place.
 struct MountMark {
   uint64_t top = 0;  // a hash of what shows there
   uint32_t count = 0;
+  uint64_t holder = 0;  // a hash of the directory that has the place, which no rename changes
 };
-using MountMarks = std::map<uint64_t, MountMark>;
+// Those that a source crosses, by a hash of their last name, and then by one of their path.
+using MountMarks = std::map<uint64_t, std::map<uint64_t, MountMark>>;
 
 struct CaptureRequest {
   // Contents are read only for a regular file of at most this size; 0 reads none.
@@ -76,6 +78,8 @@ struct Capture {
   // This name showed another filesystem last time (`known_id`). If it has no entries or bytes now, the outcome is
   // kHidden.
   bool lost_mount = false;
+  // A mount has come here since `known_mounts`, and may cover files. This is also set if the outcome is kHidden.
+  bool newly_covers = false;
   // With kMountPoint: the directory that the mount covers, if the source can look beneath it.
   ObjectId covered;
   // With `needs_second_read`: for so long the file must stand still between the two readings.

@@ -2,8 +2,8 @@
 
 import pytest
 
-from mounts import Bound, Local, needs_root
-from odd_sources import FEW, assert_restores_as, fill, held_at, listed, saved
+from mounts import Bound, Local, Overlay, needs_root
+from odd_sources import BY_PATHS, FEW, assert_restores_as, fill, held_at, listed, saved
 from programs import run
 from trees import write
 
@@ -29,9 +29,9 @@ def test_a_mount_with_files_that_comes_during_the_run(repo, owned, tree, when):
         if when == "between two commands":
             backup.kill()
         owned(Bound, disk, tree / "above/data")
-    summary = repo.backup(tree, *CROSS) if when == "between two commands" else backup.wait().summary
-    assert (summary["verdict"], repo.paths()) == ("complete", before)
-    assert when == "after the walk" or listed(repo) == {b"above/data"}
+    summary = repo.backup(tree, *CROSS, code=3) if when == "between two commands" else backup.wait(3).summary
+    assert (summary["verdict"], repo.paths()) == ("partial", before)
+    assert b"above/data" in listed(repo) if when == "after the walk" else listed(repo) == {b"above/data"}
     for names in ({b"above/data"}, set()):
         repo.backup(tree, *CROSS)
         assert listed(repo) == names
@@ -55,18 +55,68 @@ def test_a_mount_that_goes_during_the_run_makes_it_partial(repo, owned, tree, ni
     assert_restores_as(repo, tree)
 
 
-@pytest.mark.parametrize("how", ["from another mount", pytest.param("after a rename above", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: a mount that has moved is not missed when it goes"))])
+@pytest.mark.parametrize("how", ["from another mount", "after a rename above", "after a rename on an overlay"])
 def test_a_mount_that_was_never_saved_and_goes(repo, owned, tree, how):
-    (tree / "above/project/data").mkdir(parents=True)
+    place = tree / "above/project/data"
+    if how == "after a rename on an overlay":
+        (tree / "above").mkdir(parents=True)
+        owned(Bound, owned(Overlay, tree.parent / "layers").path, tree / "above")
+    place.mkdir(parents=True)
+    fill(tree / "data", 1)
     if how == "from another mount":
-        owned(Local, "tmpfs", tree / "above/project/data")
-    bound = owned(Bound, fill(owned(Local, "tmpfs").path), tree / "above/project/data")
+        owned(Local, "tmpfs", place)
+    bound = owned(Bound, fill(owned(Local, "tmpfs").path), place)
     with held_at(tree / "above", repo, tree, "--cross-mounts") as backup:
-        if how == "after a rename above":
-            bound.path = (tree / "above/project").rename(tree / "above/renamed") / "data"
-        run("umount", bound.path)
+        if how != "from another mount":
+            bound.path = place = place.parent.rename(tree / "above/renamed") / "data"
+        run("umount", place)
     backup.wait(3)
+    assert listed(repo) == {bytes(place.relative_to(tree))} and b"data/f0" in repo.paths()
+
+
+def test_mounts_that_move_or_go_with_their_directories_fail_no_namesake(repo, owned, tree):
+    fill(tree / "above/plain/data", 1)
+    mounts = {}
+    for name in ("moves", "goes"):
+        place = fill(tree / "above" / name / "data", 1)
+        mounts[name] = owned(Bound, fill(owned(Local, "tmpfs").path), place)
+    with held_at(tree / "above", repo, tree, "--cross-mounts") as backup:
+        mounts["moves"].path = (tree / "above/moves").rename(tree / "above/moved") / "data"
+        run("umount", mounts["goes"].path)
+        (tree / "above/goes/data").rename(tree / "above/left")
+    assert backup.wait().summary["files"] == 5
+
+
+@pytest.mark.parametrize("covered", ["files", "a file", "a mount", "nothing", "itself"])
+def test_a_mount_that_comes_over_what_was_never_saved(repo, owned, tree, covered):
+    place, other = tree / "above/data", owned(Local, "tmpfs").path
+    if covered == "a file":
+        write(place, b"text")
+        other = write(other / "file", b"other")
+    else:
+        place.mkdir(parents=True)
+    if covered == "a mount":
+        owned(Local, "tmpfs", place)
+    if covered not in ("a file", "nothing"):
+        fill(place)
+    with held_at(tree / "above", repo, tree, "--cross-mounts") as backup:
+        owned(Bound, place if covered == "itself" else other, place)
+    code = 0 if covered in ("nothing", "itself") else 3
+    backup.wait(code)
+    assert listed(repo) == ({b"above/data"} if code else set())
+    assert ("covered by a mount" in repo("skipped", "latest").stdout) == bool(code)
+    repo("restore", "latest", repo.folder / "copy", *FEW, code=code)
+    repo.backup(tree, *CROSS)
+
+
+def test_a_new_file_that_is_covered_between_its_listing_and_its_reading(repo, owned, tree):
+    file = write(tree / "data/large", bytes(9 << 20))
+    repo.prefix = BY_PATHS
+    with held_at(file, repo, tree, "--cross-mounts") as backup:
+        owned(Local, "tmpfs", tree / "data")
+    backup.wait(3)
+    errors = {line["path"] for line in repo("skipped", "latest", "--json").lines("skipped") if line["error"]}
+    assert "data/large" in errors
 
 
 def test_a_mount_that_comes_with_every_run_is_saved_by_the_second(repo, owned, tree):
@@ -76,7 +126,7 @@ def test_a_mount_that_comes_with_every_run_is_saved_by_the_second(repo, owned, t
     for files in (1, 3):
         with held_at(tree / "above", repo, tree, "--cross-mounts") as backup:
             automount = owned(Bound, disk, tree / "above/data")
-        assert backup.wait().summary["files"] == files
+        assert backup.wait(3).summary["files"] == files
         automount.stop()
 
 

@@ -78,7 +78,7 @@ def test_a_mount_that_arrives_during_the_run_hides_what_it_covers(repo, owned, t
     repo.backup(tree, *options, *FEW)
     with held_at(tree / "data", repo, tree, *options) as backup:
         owned(Local, "tmpfs", tree / "data")
-    backup.wait()
+    backup.wait(3 if options else 0)
     assert files(repo) == [f"data/project/f{number}" for number in range(3)]
     assert listed(repo)
 

@@ -168,6 +168,7 @@ class Pin {
       const CaptureRequest status{
           .status_only = true, .known_id = known, .known_mounts = &walk_.state.closing.source.mounts};
       const Outcome outcome = directory.capture(listed, status, capture);
+      failed_ |= capture.newly_covers;
       if (outcome.code == Outcome::kMountPoint || outcome.code == Outcome::kHidden) return true;
       entry.type = capture.attributes.type;
       // Whatever else ails a file is for its reading to meet.

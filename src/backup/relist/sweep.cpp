@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "backup/relist/proof_tasks.h"
+#include "backup/walk/write.h"
 
 namespace sheaf {
 namespace {
@@ -88,6 +89,7 @@ class Sweep {
         .status_only = true, .known_id = entry.id, .known_mounts = &walk_.state.closing.source.mounts};
     const Outcome outcome = directory_ ? directory_->capture({entry.name, entry.type}, status, capture)
                                        : walk_.source.capture(node.handle, entry.type, status, capture);
+    if (capture.newly_covers) listNewlyCovered({parent_.handle.id, entry.name}, step_);
     if (isExcused(walk_, entry.id, outcome)) return;
     if (!outcome.ok() || capture.handle.id != entry.id) return spoil(parent_, Unrest::kDoubted, step_);
     if (directory_) node.handle = capture.handle;

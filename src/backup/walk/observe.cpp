@@ -130,6 +130,7 @@ Outcome captureAmongMounts(Walk& walk, Directory& directory, const Node& parent,
   if (!request.known_id) request.known_id = savedAt(walk, parent, entry);
   request.known_mounts = &walk.state.closing.source.mounts;
   const Outcome outcome = captureEntry(directory, request, prefetched, facts);
+  facts.newly_covers = capture.newly_covers;
   if (capture.lost_mount) return weighLostMount(walk, directory, parent, request.known_id, outcome, facts);
   if (!capture.covered || (entry.held && hasEntries(walk.catalog, entry.held->id))) return outcome;
   // Nothing was saved under this name, so nothing is hidden there, unless it has been renamed to it.

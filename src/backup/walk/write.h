@@ -22,6 +22,8 @@ struct NameDifference {
 };
 // For a directory that is left out since it has the name of a restore's. It is listed night after night.
 void listRestoreStaging(const Walk& walk, const Place& place, Step& step);
+// An error of this night: nothing shows that what a new crossed mount covers there was saved as it is.
+void listNewlyCovered(const Place& place, Step& step);
 // Has a directory that a list of changes names listed in a later stage.
 void listAgainLater(Node directory, Step& step);
 // An entry of which not even the id or the type could be learnt.

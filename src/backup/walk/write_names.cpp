@@ -121,6 +121,8 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
       listRestoreStaging(walk, {parent.handle.id, facts.entry->listed.name}, step);
     if (rule && *rule < kCountedRules) step.count(ruleCounter(*rule));
   }
+  if (facts.newly_covers && facts.excluded == Facts::kIncluded)
+    listNewlyCovered({parent.handle.id, facts.entry->listed.name}, step);
   if (decision.note == Note::kHidden) {
     putNote(step, {.reason = Note::kHidden, .id = parent.handle.id});
   } else if (decision.note) {
@@ -148,6 +150,10 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
 void listRestoreStaging(const Walk& walk, const Place& place, Step& step) {
   putNote(step, {.reason = Note::kHidden, .place = place});
   if (walk.state.logged) carryPlace(step, place);
+}
+
+void listNewlyCovered(const Place& place, Step& step) {
+  putNote(step, {.reason = Note::kHidden, .place = place, .is_error = true});
 }
 
 void listAgainLater(Node directory, Step& step) {

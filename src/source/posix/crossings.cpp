@@ -1,11 +1,14 @@
 #include "source/posix/crossings.h"
 
+#include <sys/mount.h>
 #include <sys/sysmacros.h>
 #include <xxhash.h>
 
 #include <algorithm>
 
 #include "base/codec.h"
+#include "posix/dispatcher.h"
+#include "posix/listing.h"
 #include "source/identity/filesystem.h"
 
 namespace sheaf::posix {
@@ -13,12 +16,14 @@ namespace {
 
 uint64_t hashOf(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+uint64_t hashOfName(ByteView path) { return hashOf(splitPath(path).second); }
+
 // Of several at one path, the last is on top.
 void markMountsBelow(ByteView directory, const std::vector<Mount>& mounts, MountMarks& marks) {
   for (const Mount& mount : mounts) {
     const std::optional<ByteView> path = pathBelow(directory, mount.point);
     if (!path || path->empty()) continue;
-    MountMark& mark = marks[hashOf(*path)];
+    MountMark& mark = marks[hashOfName(*path)][hashOf(*path)];
     // One tmpfs has the name of every other.
     const bool nameless = traitsOf(mount.type).local && !mount.device.starts_with('/');
     const std::string device = nameless ? std::to_string(mount.number) : mount.device;
@@ -26,9 +31,64 @@ void markMountsBelow(ByteView directory, const std::vector<Mount>& mounts, Mount
   }
 }
 
+using Namesakes = MountMarks::mapped_type;
+
+const Namesakes& namesakesOf(const MountMarks& marks, ByteView path) {
+  static const Namesakes none;
+  const auto found = marks.empty() ? marks.end() : marks.find(hashOfName(path));
+  return found != marks.end() ? found->second : none;
+}
+
 MountMark markAt(const MountMarks& marks, ByteView path) {
-  const auto found = marks.empty() ? marks.end() : marks.find(hashOf(path));
-  return found != marks.end() ? found->second : MountMark{};
+  const Namesakes& namesakes = namesakesOf(marks, path);
+  const auto found = namesakes.find(hashOf(path));
+  return found != namesakes.end() ? found->second : MountMark{};
+}
+
+// At how many places with the last name of `path` that top shows.
+size_t countOf(uint64_t top, const MountMarks& marks, ByteView path) {
+  return std::ranges::count_if(namesakesOf(marks, path), [&](const auto& each) { return each.second.top == top; });
+}
+
+// A disk that is mounted again may have another name, and another machine may have no automounter beneath.
+bool lacksMountOf(const MountMark& fewer, const MountMark& more) {
+  return fewer.count < more.count && fewer.top != more.top;
+}
+
+bool hasLastingNumbers(const Traits& traits) { return traits.known && traits.handles != Traits::kOverlay; }
+
+Node openAbsolute(ByteView path) {
+  const Node top = checked(Node(::open("/", O_PATH | O_CLOEXEC), O_PATH));
+  return checked(top.openBeneath(path.substr(path.empty() ? 0 : 1), O_PATH));
+}
+
+// An automounter's mounts cover nothing, and nor do those that the kernel makes for a server's other filesystems.
+bool comesByItself(const Mount& mount, const Mount& beneath) {
+  const Traits& traits = traitsOf(beneath.type);
+  return beneath.type == "autofs" || (beneath.type == mount.type && traits.known && !traits.local && !traits.image);
+}
+
+// Only root can look, through a private copy of the mount beneath.
+bool mayCoverFiles(const Status& top) {
+  const std::vector<Mount> mounts = listMounts();
+  const auto mount = std::ranges::find(mounts, top.stx_mnt_id, &Mount::id);
+  if (mount == mounts.end()) return true;
+  const auto beneath = std::ranges::find(mounts, mount->parent, &Mount::id);
+  if (beneath != mounts.end() && comesByItself(*mount, *beneath)) return false;
+  if (beneath != mounts.end() && beneath->point == mount->point) return true;
+  bool covers = true;
+  std::ignore = Dispatcher::guarded([&] {
+    const auto [above, name] = splitPath(mount->point);
+    const int flags = AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC;
+    const Node copy = checked(Node(::open_tree(openAbsolute(above).fd(), "", flags), O_PATH));
+    const Node covered = checked(copy.open(Bytes(name).c_str(), O_PATH));
+    const Status status = covered.status();
+    const auto place = [](const Status& of) { return std::tuple(of.stx_dev_major, of.stx_dev_minor, of.stx_ino); };
+    const auto list = [&](int how) { return covered.reopen(how); };
+    covers = place(status) != place(top) &&
+             (S_ISDIR(status.stx_mode) ? !isEmpty(checked(openQuietly(O_RDONLY, list))) : status.stx_size > 0);
+  });
+  return covers;
 }
 
 }  // namespace
@@ -63,6 +123,13 @@ void Crossings::readTable() const {
     root_path_ = root_.realPath();
     const std::vector<Bytes> points = pointsBelow(root_path_, mounts);
     points_ = {points.begin(), points.end()};
+    unsteady_.clear();
+    for (const Mount& mount : mounts) {
+      const Traits& traits = traitsOf(mount.type);
+      const ByteView path = pathBelow(root_path_, mount.point).value_or("");
+      const bool is_own = mount.id == root_mount_;
+      if ((is_own || !path.empty()) && !(hasLastingNumbers(traits) && (is_own || traits.local))) unsteady_.emplace(path);
+    }
     marks_.clear();
     markMountsBelow(root_path_, mounts, marks_);
     if (!live_path_.empty()) markMountsBelow(live_path_, mounts, marks_);
@@ -94,8 +161,7 @@ const Parts& Crossings::partsOf(const Node& node, const Status& status, const Id
     refuseErrno(kMountGone);
   }
   // Its name must not depend on which of its objects was met first: a symlink cannot be asked.
-  const Node top =
-      checked(checked(Node(::open("/", O_PATH | O_CLOEXEC), O_PATH)).openBeneath(mount.point.substr(1), O_PATH));
+  const Node top = openAbsolute(mount.point);
   if (top.mountId() != mount.id) refuse(Outcome::kHidden);
   const Bytes path = pathOf(mount.point);
   const auto [above, name] = splitPath(path);
@@ -129,10 +195,36 @@ std::set<Bytes, std::less<>> Crossings::points() const {
   return points_;
 }
 
+// Below an unsteady mount's top, all directories count as one.
+uint64_t Crossings::holderOf(ByteView path) const {
+  const ByteView directory = splitPath(path).first;
+  ByteView steady = directory;
+  Bytes way;
+  std::unique_lock lock(mutex_);
+  for (ByteView at = directory; !at.empty(); at = splitPath(at).first) {
+    if (!unsteady_.contains(at)) continue;
+    way += encode(at == steady) + encode(splitPath(at).second);
+    steady = splitPath(at).first;
+  }
+  if (unsteady_.contains("")) return hashOf(way + encode(steady.empty()));
+  lock.unlock();
+  std::ignore = Dispatcher::guarded([&] {
+    const Node holder = checked(root_.openBeneath(steady, O_PATH));
+    Status status;
+    checked(::statx(holder.fd(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status));
+    way += encode(status.stx_ino) + encode((status.stx_mask & STATX_BTIME) != 0 ? timeOf(status.stx_btime) : Time{});
+  });
+  return hashOf(way);
+}
+
 MountMarks Crossings::marks() const {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   refresh();
-  return marks_;
+  MountMarks marks = marks_;
+  const std::set<Bytes, std::less<>> points = points_;
+  lock.unlock();
+  for (const Bytes& point : points) marks.at(hashOfName(point)).at(hashOf(point)).holder = holderOf(point);
+  return marks;
 }
 
 bool Crossings::hasChangedAt(ByteView path, const MountMarks& then) const {
@@ -141,14 +233,33 @@ bool Crossings::hasChangedAt(ByteView path, const MountMarks& then) const {
   return markAt(marks_, path).top != markAt(then, path).top;
 }
 
-// A disk that is mounted again may have another name, and another machine may have no automounter beneath.
 bool Crossings::hasGoneFrom(ByteView path, const MountMarks& then) const {
-  const MountMark before = markAt(then, path);
-  if (before.count == 0) return false;
-  const std::lock_guard lock(mutex_);
+  const Namesakes& namesakes = namesakesOf(then, path);
+  if (namesakes.empty()) return false;
+  std::unique_lock lock(mutex_);
   refresh();
   const MountMark now = markAt(marks_, path);
-  return now.count < before.count && now.top != before.top;
+  if (lacksMountOf(now, markAt(then, path))) return true;
+  // By what shows: how many fewer there are of that name, wherever they are now.
+  std::map<uint64_t, int64_t> missing;
+  for (const auto& [place, mark] : namesakes) ++missing[mark.top];
+  for (const auto& [place, mark] : namesakesOf(marks_, path)) --missing[mark.top];
+  lock.unlock();
+  std::set<uint64_t> holders;
+  for (const auto& [place, mark] : namesakes) {
+    if (missing[mark.top] > 0 && lacksMountOf(now, mark)) holders.insert(mark.holder);
+  }
+  return !holders.empty() && holders.contains(holderOf(path));
+}
+
+bool Crossings::newlyCovers(ByteView path, const Status& top, const MountMarks& then) const {
+  std::unique_lock lock(mutex_);
+  refresh();
+  const MountMark now = markAt(marks_, path);
+  if (!lacksMountOf(markAt(then, path), now) || countOf(now.top, marks_, path) <= countOf(now.top, then, path))
+    return false;
+  lock.unlock();
+  return mayCoverFiles(top);
 }
 
 }  // namespace sheaf::posix

@@ -16,6 +16,8 @@ std::vector<Bytes> pointsBelow(ByteView directory, const std::vector<Mount>& mou
 
 // A crossed mount that goes during a run is an error: its files are untouched, and cannot be read.
 constexpr int kMountGone = ENODEV;
+// So is one that comes between a file's listing and its reading.
+constexpr int kMountCame = EXDEV;
 
 // Calls block, throw Refusal, and may come from several threads.
 class Crossings {
@@ -38,12 +40,18 @@ class Crossings {
   MountMarks marks() const;
   // Whether another mount shows at that path, or none, than when those marks were taken.
   bool hasChangedAt(ByteView path, const MountMarks& then) const;
+  // These two also know a place after a directory above it has been renamed.
   bool hasGoneFrom(ByteView path, const MountMarks& then) const;
+  // Whether the mount whose top has that path and status has come since then, and may cover files.
+  bool newlyCovers(ByteView path, const Status& top, const MountMarks& then) const;
 
   // Refuses once the root's mount has been unmounted lazily. It still answers then, but has lost the mounts below it.
   void requireAttached() const;
 
  private:
+  // MountMark::holder. It asks no mount that can hang.
+  uint64_t holderOf(ByteView path) const;
+
   // These need the lock.
   void refresh() const;
   void readTable() const;
@@ -57,7 +65,9 @@ class Crossings {
   mutable std::mutex mutex_;
   mutable std::string root_path_;
   mutable std::set<Bytes, std::less<>> points_;
-  mutable MountMarks marks_;
+  // Those that can hang, or whose inode numbers do not last. The root's is among them if its numbers do not.
+  mutable std::set<Bytes, std::less<>> unsteady_;
+  mutable MountMarks marks_;  // without their holders
   mutable std::map<dev_t, Pulse> pulses_;
   mutable bool attached_ = false;  // in a chroot the table may never show the root's mount
   mutable bool torn_off_ = false;

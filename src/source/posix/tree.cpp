@@ -252,6 +252,7 @@ Found Tree::follow(const Node& start, const Trail& trail, ObjectId id, Opening o
                           : crossings_->points().contains(trail.path.substr(0, trail.mount_end));
   if (hidden && cross_mounts_ && found.trail.path.size() >= trail.mount_end && found.trail.mount_end < trail.mount_end)
     refuseErrno(kMountGone);
+  if (hidden && cross_mounts_ && opening.type == FileType::kRegular) refuseErrno(kMountCame);
   refuse(hidden ? Outcome::kHidden : Outcome::kAbsent);
 }
 
