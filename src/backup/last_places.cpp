@@ -1,14 +1,21 @@
 #include "backup/last_places.h"
 
+#include <algorithm>
 #include <set>
 
 #include "backup/closing/closing.h"
 #include "backup/closing/look.h"
 #include "backup/last_entries.h"
 #include "backup/predecessors.h"
+#include "backup/tidy.h"
 #include "backup/walk/unseen.h"
 
 namespace sheaf {
+namespace {
+
+constexpr size_t kMostPlaces = 1024;
+
+}  // namespace
 
 LastPlaces::LastPlaces(Walk& walk, const Stage& stage)
     : walk_(walk), leaves_pending_(walk.state.base && leftNamesPending(stage.counters, walk.state)) {}
@@ -42,18 +49,35 @@ std::optional<Place> LastPlaces::placeFor(ObjectId id, FileType type) {
   return placeWithIdSuffix(walk_.catalog, place, id);
 }
 
-std::optional<std::vector<ObjectId>> LastPlaces::namelessAbove(ObjectId id, ObjectId directory) {
-  std::vector<ObjectId> nameless;
+LastPlaces::Way LastPlaces::wayUp(ObjectId id, ObjectId directory) {
+  Way way;
   for (std::set<ObjectId> passed{id}; !walk_.catalog.path(directory);) {
-    std::vector<Place> places = walk_.catalog.places(directory, 2);
+    const std::vector<Place> before = walk_.base().places(directory, 1);
+    std::vector<Place> places = walk_.catalog.places(directory, kMostPlaces);
     if (places.empty()) {
-      nameless.push_back(directory);
-      places = walk_.base().places(directory, 1);
+      way.nameless.push_back(directory);
+      places = before;
     }
-    if (places.size() != 1 || !passed.insert(directory).second) return std::nullopt;
+    const auto all_in = [&](ObjectId parent) { return std::ranges::count(places, parent, &Place::parent) == ssize(places); };
+    if (!before.empty() && !all_in(before[0].parent)) way.last_moved = directory;
+    way.reaches_root = !places.empty() && all_in(places[0].parent) && passed.insert(directory).second;
+    if (!way.reaches_root) break;
     directory = places[0].parent;
   }
-  return nameless;
+  return way;
+}
+
+// It then gets its last place, and the next run looks for it at the new one.
+void LastPlaces::undoMove(ObjectId directory, Step& step) {
+  const ObjectId home = walk_.base().places(directory, 1).at(0).parent;
+  for (const Place& place : walk_.catalog.places(directory, kMostPlaces)) {
+    if (place.parent == home) continue;
+    step.erase(kObjectsTable, backlinkKey(directory, place.parent, place.name));
+    const std::optional<NameRow> row = walk_.catalog.name(place);
+    if (row && row->id == directory) eraseName(step, place, *row);
+    list(place, step);
+  }
+  dropIfNameless(step, directory);
 }
 
 // These rows outlast any that the same stage erases.
@@ -82,15 +106,17 @@ void LastPlaces::list(const Place& place, Step& step) const {
 bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
   const FileType type = record.attributes.type;
   if (wasInherited(walk_, id, type)) return passOnToHeir(walk_, id, type, step);
-  std::optional<Place> place = mayLive(id, record) ? placeFor(id, type) : std::nullopt;
+  const std::optional<Place> place = mayLive(id, record) ? placeFor(id, type) : std::nullopt;
   if (!place) return false;
-  if (const std::optional<std::vector<ObjectId>> nameless = namelessAbove(id, place->parent)) {
-    // They stay even if they are deleted, since they say who may read it.
-    for (const ObjectId directory : *nameless) keepAsPending(directory, step);
-  } else {
-    while (!walk_.catalog.path(place->parent)) place->parent = walk_.base().places(place->parent, 1).at(0).parent;
-    place = placeWithIdSuffix(walk_.catalog, {place->parent, walk_.base().places(id, 1).at(0).name}, id);
+  const Way way = wayUp(id, place->parent);
+  // The last snapshot is a tree, so some move is the cause. The next round tries again without it.
+  if (!way.reaches_root) {
+    undoMove(way.last_moved, step);
+    dropIfNameless(step, id);
+    return true;
   }
+  // They stay even if they are deleted, since they say who may read it.
+  for (const ObjectId directory : way.nameless) keepAsPending(directory, step);
   give(*place, {id, type}, step);
   return true;
 }

@@ -23,9 +23,14 @@ class LastPlaces {
  private:
   bool mayLive(ObjectId id, const ObjectRecord& record);
   std::optional<Place> placeFor(ObjectId id, FileType type);
-  // Those on the way up from `directory` that have lost their names. Nothing if their last places lead to no root, as
-  // when one has moved into another.
-  std::optional<std::vector<ObjectId>> namelessAbove(ObjectId id, ObjectId directory);
+  // The way up from `directory`, through the last places of those that have lost their names.
+  struct Way {
+    std::vector<ObjectId> nameless;
+    bool reaches_root = true;  // it may not, as when one of them has moved into another
+    ObjectId last_moved;       // the last on it that has a name in another directory than before
+  };
+  Way wayUp(ObjectId id, ObjectId directory);
+  void undoMove(ObjectId directory, Step& step);
   void keepAsPending(ObjectId directory, Step& step);
   void give(const Place& place, const NameRow& row, Step& step);
 

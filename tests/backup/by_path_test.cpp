@@ -90,5 +90,19 @@ TEST(ByPath, ATwinDoesNotVouchForTheOther) {
   }
 }
 
+// An answer for a directory may be as old as the cache, and must still be later than those for all below it.
+TEST(ByPath, ACacheIsOutlastedBetweenTheLevelsOfTheLastCheck) {
+  onSite(1, {.logged = false, .stale_for = 21s}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    Twins twins(site);
+    makeFiles(filesystem, {filesystem.at({filesystem.at({kRoot, "a"}), "below"}), "deepest"}, 1);
+    sleepFor(1h);
+    std::map<Bytes, Instant> last_asked;
+    twins.quirks.before_open = [&](ByteView path) { last_asked[Bytes(path)] = now(); };
+    EXPECT_EQ(site.backUp().info.verdict, Verdict::kComplete);
+    EXPECT_GE(last_asked.at("/a") - last_asked.at("/a/below"), 21s);
+    EXPECT_GE(last_asked.at("") - last_asked.at("/a"), 21s);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -107,6 +107,26 @@ TEST_P(KeptSubtrees, LackWhatIsExcludedOrSeenElsewhere) {
   });
 }
 
+TEST_P(KeptSubtrees, HaveTheLinksThatAFileHasNotBeenSeenToLose) {
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId tree = makeFiles(filesystem, {kRoot, "tree"}, 2);
+    const ObjectId other = makeFiles(filesystem, {kRoot, "other"}, 0);
+    filesystem.link(filesystem.at({tree, "0"}), {kRoot, "0"});
+    filesystem.link(filesystem.at({tree, "0"}), {other, "0"});
+    filesystem.link(filesystem.at({tree, "1"}), {kRoot, "1"});
+    mount(site, GetParam());
+    site.backUp();
+    filesystem.rename({tree, "1"}, {kRoot, "moved"});
+    for (const char* name : {"tree", "other"}) filesystem.rename({kRoot, name}, {MemoryFilesystem::kTop, name});
+    for (int night = 0; night < 2; ++night) {
+      const SnapshotRows rows = backUpUnproved(site);
+      for (const char* name : {"tree", "other"}) EXPECT_TRUE(rows.contents.contains(rows.at({name, "0"})));
+      EXPECT_EQ(static_cast<bool>(rows.at({"tree", "1"})), GetParam() == Ids::kByPath);
+    }
+    EXPECT_EQ(SnapshotRows(site.repository, site.backUp().info).names.size(), 3);
+  });
+}
+
 TEST(Mounts, ADirectoryOfTheLastSnapshotThatDodgesEveryListingIsFoundByItsId) {
   for (const bool excluded : {false, true}) {
     onSite(2, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {

@@ -113,6 +113,40 @@ TEST(LastPlace, WhatMovesBelowAPendingDirectoryIsKeptAndNotReadAgain) {
   }
 }
 
+TEST(LastPlace, DirectoriesThatHaveMovedIntoOneAnotherStillGuardWhatIsKept) {
+  int kept = 0;
+  for (const bool logged : {true, false}) {
+    Verdict verdict = Verdict::kIncomplete;
+    for (uint64_t calls = 0; verdict == Verdict::kIncomplete && !HasFailure(); ++calls) {
+      onSite(calls, {.logged = logged}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        const ObjectId guard = makeFiles(filesystem, {kRoot, "guard"}, 0);
+        const ObjectId inner = makeFiles(filesystem, {guard, "inner"}, 2);
+        const std::vector files{filesystem.at({inner, "0"}), filesystem.at({inner, "1"})};
+        sleepFor(1h);
+        backUp(site);
+        const ObjectId new_home = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "new"}, 0), "deep"}, 0);
+        filesystem.rename({inner, "0"}, {new_home, "0"});
+        filesystem.rename({guard, "inner"}, {new_home, "inner"});
+        filesystem.rename({kRoot, "guard"}, {inner, "guard"});
+
+        const SnapshotInfo info = Night(site, {.begin = calls}).run([] {});
+        verdict = info.verdict;
+        const SnapshotRows rows(site.repository, info);
+        for (ObjectId above : files) {
+          ASSERT_TRUE(rows.contents.contains(above));
+          while (above != kRoot && above != guard && above != new_home) above = rows.backlinks.at(above).begin()->parent;
+          EXPECT_NE(above, kRoot) << logged << ' ' << calls;
+          kept += above == guard;
+        }
+        const SnapshotRows next(site.repository, backUp(site).info);
+        EXPECT_EQ(next.at({"new", "deep", "inner", "guard"}), guard);
+        EXPECT_EQ(next.names.size(), 6);
+      });
+    }
+  }
+  EXPECT_GT(kept, 0);
+}
+
 TEST(LastPlace, PendingWorkBehindAnErrorIsAnErrorOfARunThatHadTheTime) {
   int behind = 0;
   for (uint64_t calls = 0; calls < 20; ++calls) {

@@ -108,6 +108,7 @@ class MemoryFilesystem {
   ObjectId at(const Place& place) const;
   const std::map<ObjectId, Object>& objects() const { return objects_; }
   bool isCache(ObjectId directory) const;
+  bool holds(ObjectId directory, ObjectId id) const;
   size_t serverOf(ObjectId id) const { return id.low % logs.size(); }
   // What a file of this size holds in a version. Every span names the file and the version.
   static Contents contents(ObjectId id, uint64_t version, uint64_t size);
@@ -120,7 +121,7 @@ class MemoryFilesystem {
   // Whether a call on this object fails with EIO.
   std::function<bool(ObjectId)> failing = [](ObjectId) { return false; };
   uint64_t failures = 0;
-  uint64_t tags_closed = 0;  // after writing, below the root
+  std::vector<ObjectId> tags_closed;  // their directories, for each close after writing below the root
   std::set<ObjectId> on_tape;
   std::set<ObjectId> leased;  // by a holder who never gives way
   // Directories with a mount on them. As on Linux, their ids still lead to what is covered.
@@ -135,7 +136,6 @@ class MemoryFilesystem {
   void record(size_t server, const Change& change);
   void move(size_t server, Change change);
   void touch(ObjectId id, bool modified);
-  bool holds(ObjectId directory, ObjectId id) const;
   void closeAll();
 
   std::map<ObjectId, Object> objects_;

@@ -265,8 +265,8 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
   for (const auto& [id, record] : rows.records) {
     if (broken.empty()) broken = checkObject(rows, id, complete, opens_by_id);
   }
-  // A directory is rightly kept if its cache tag cannot be read, or if the log says that it may just have been written.
-  const bool quiet = changes_ == 0 && filesystem_.tags_closed == tags_closed_before_ &&
+  // A directory is rightly kept if its cache tag cannot be read.
+  const bool quiet = changes_ == 0 &&
                      (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
   return broken.empty() && complete && quiet ? checkEqual(rows) : broken;
 }
@@ -352,7 +352,17 @@ std::string Oracle::checkObject(const SnapshotRows& rows, ObjectId id, bool comp
 }
 
 std::string Oracle::checkEqual(const SnapshotRows& rows) const {
-  if (rows.backlinks != always_) return "a quiet run's names differ from the filesystem's";
+  // Where the log says that a cache tag may just have been written, true names below its directory may be there too.
+  const std::span closed = std::span(filesystem_.tags_closed).subspan(tags_closed_before_);
+  auto names = rows.backlinks;
+  for (auto& [id, places] : names) {
+    std::erase_if(places, [&, id = id](const Place& place) {
+      if ((always_.contains(id) && always_.at(id).contains(place)) || filesystem_.at(place) != id) return false;
+      return std::ranges::any_of(closed, [&](ObjectId top) { return filesystem_.holds(top, place.parent); });
+    });
+  }
+  std::erase_if(names, [&](const auto& each) { return each.second.empty() && !always_.contains(each.first); });
+  if (names != always_) return "a quiet run's names differ from the filesystem's";
   for (const auto& [id, record] : rows.records) {
     if (record.attributes != filesystem_.find(id)->attributes) return about(id, "has other attributes in a quiet run");
   }

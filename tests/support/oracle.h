@@ -62,7 +62,7 @@ class Oracle {
   ExcludeRules rules_;
   uint64_t changes_ = 0;
   uint64_t failures_before_ = filesystem_.failures;
-  uint64_t tags_closed_before_ = filesystem_.tags_closed;
+  size_t tags_closed_before_ = filesystem_.tags_closed.size();
   // What was inside at every moment, each with those of its names that were.
   std::map<ObjectId, std::set<Place>> always_;
   // The same, with the present name of each link that was inside at every moment, renamed or not.

@@ -165,3 +165,29 @@ def test_what_a_mount_hides_outlasts_a_full_run_and_goes_once_it_is_excluded(rep
     repo.backup(tree, *CROSS, "--exclude", "/data")
     repo.backup(tree, *CROSS)
     assert (repo.paths(), listed(repo)) == ([b"data"], set())
+
+
+@pytest.mark.parametrize("old_parent", ["removed", "renamed", "renamed with the mount"])
+def test_a_mount_that_is_away_while_its_parent_is_replaced_by_a_copy(repo, owned, tree, old_parent):
+    parent = tree / "above/project"
+    (parent / "data").mkdir(parents=True)
+    run("cp", "-a", parent, tree / "copy")
+    disk = fill(owned(Local, "tmpfs").path / "below", 1).parent
+    bound = owned(Bound, disk, parent / "data")
+    repo.backup(tree, *CROSS)
+    if old_parent != "renamed with the mount":
+        bound.stop()
+    bound.path = parent.rename(tree / "old") / "data"
+    (tree / "copy").rename(parent)
+    if old_parent == "removed":
+        run("rm", "-r", tree / "old")
+    home = b"above/project/data" if old_parent == "removed" else b"old/data"
+    for _ in range(2):
+        repo.backup(tree, *CROSS)
+        assert [path for path in repo.paths() if b"f0" in path] == [home + b"/below/f0"]
+        assert b"above/project/data" in repo.paths()
+    assert listed(repo) == (set() if old_parent == "renamed with the mount" else {home})
+    if old_parent == "removed":
+        owned(Bound, disk, parent / "data")
+        repo.backup(tree, *CROSS)
+        assert_restores_as(repo, tree)

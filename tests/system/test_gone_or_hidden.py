@@ -177,6 +177,24 @@ def test_a_locked_directory_that_was_never_saved_is_not_called_kept(repo, owned)
     assert "home: is locked" in said and "kept" not in said
 
 
+class NotComplete(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=NotComplete, reason="known issue: nothing below a lock is proved unchanged")
+def test_a_locked_directory_in_which_nothing_has_changed(repo, owned):
+    disk = owned(Encrypted, 2)
+    (disk.home / "link").symlink_to("f0")
+    (disk.home / "empty").touch()
+    repo.backup(disk.home.parent, *FEW)
+    before = repo.paths()
+    disk.lock()
+    verdict = repo.backup(disk.home.parent, *FEW, code=None)["verdict"]
+    assert repo.paths() == before and listed(repo) <= {b"home"}
+    if verdict != "complete":
+        raise NotComplete
+
+
 def test_a_name_that_the_kernel_remembers_and_the_server_has_lost_is_gone(repo, owned, tmp_path):
     mock = owned(Quirky, "old-names")
     fill(mock.shown, 2)

@@ -1,5 +1,8 @@
 #include "backup/relist/kept.h"
 
+#include <algorithm>
+#include <set>
+
 #include "backup/closing/closing.h"
 #include "backup/closing/look.h"
 #include "backup/relist/tasks.h"
@@ -10,6 +13,7 @@ namespace {
 enum class KeepingTask : uint8_t { kFind = kFirstKeepingKind, kFindLost, kEntries, kChunks };
 
 constexpr size_t kChunksPerTask = 16384;
+constexpr size_t kMostLinks = 4096;
 
 // Nothing has looked for what moved behind the walk.
 bool hadNoPasses(const Walk& walk) { return walk.state.closing.goes_on || walk.state.closing.blind; }
@@ -59,6 +63,23 @@ void keepDirectory(Walk& walk, ObjectId id, const Place& place, Bytes rules, boo
   putName(step, place, {id, FileType::kDirectory});
 }
 
+// Whether a file that the run has met elsewhere may still have this old name. Its links that were not met go to its old
+// names in one order for all tasks, so that it never gets too many: first those whose directory has not been listed.
+bool mayStillBeLinked(Walk& walk, ObjectId id, const ObjectRecord& record, const Place& place) {
+  const size_t links = record.attributes.links;
+  if (record.attributes.type == FileType::kDirectory || links < 2) return false;
+  const std::vector<Place> met = walk.catalog.places(id, kMostLinks);
+  if (met.size() >= std::min(links, kMostLinks)) return false;
+  const std::set<Place> has(met.begin(), met.end());
+  std::vector<Place> lost = walk.base().places(id, kMostLinks);
+  std::erase_if(lost, [&](const Place& each) { return has.contains(each); });
+  if (lost.size() > links - met.size()) {
+    std::ranges::stable_partition(lost, [&](const Place& each) { return !walk.catalog.fullyListed(each.parent); });
+    lost.resize(links - met.size());
+  }
+  return std::ranges::count(lost, place) > 0;
+}
+
 void runEntries(Walk& walk, const NamesTask& task, Step& step) {
   std::vector<std::pair<Place, NameRow>> names;
   takeSomeNames(walk, walk.base().names, task, KeepingTask::kEntries, step, [&](const Row& row) {
@@ -69,9 +90,12 @@ void runEntries(Walk& walk, const NamesTask& task, Step& step) {
   parallelFor(names.size(), kRelistConcurrency, [&](size_t i) {
     const auto& [place, row] = names[i];
     if (row.excluded || walk.filter.match(task.directory, place.name, row.type, row.id)) return;
-    if (walk.catalog.record(row.id)) return;
     // What a directory that is still there has lost is kept only if its name is free, and a subdirectory by itself.
     if (stays && (row.type == FileType::kDirectory || walk.catalog.name(place))) return;
+    if (const std::optional<ObjectRecord> met = walk.catalog.record(row.id)) {
+      if (met->attributes.type == row.type && mayStillBeLinked(walk, row.id, *met, place)) putName(step, place, row);
+      return;
+    }
     if (row.type != FileType::kDirectory) return keepFile(walk, row.id, *walk.base().record(row.id), place, step);
     keepDirectory(walk, row.id, place, walk.filter.rules().descend(task.directory.rules, place.name), false, step);
   });

@@ -99,6 +99,7 @@ void addProofTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(ProofTask::kSurveyRoot, walk, runSurveyRoot);
   kinds.add(ProofTask::kSurvey, walk, runSurvey);
   kinds.add(ProofTask::kFindWays, walk, runFindWays);
+  kinds.add(ProofTask::kCheckLevel, walk, runCheckLevel);
   kinds.add(ProofTask::kCheckWays, walk, runCheckWays);
   kinds.add(ProofTask::kListRestless, walk, runListRestless);
   kinds.add(ProofTask::kListRoot, walk, runListRoot);

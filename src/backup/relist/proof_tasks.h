@@ -18,6 +18,7 @@ enum class ProofTask : uint8_t {
   kSurveyRoot,
   kSurvey,
   kFindWays,
+  kCheckLevel,
   kCheckWays,
   kListRestless,
   kListRoot,
@@ -83,6 +84,7 @@ void runCheckPinned(Walk& walk, const KeyRange& range, Step& step);
 void runCheckLosses(Walk& walk, const KeyRange& range, Step& step);
 // ways.cpp
 void runFindWays(Walk& walk, const KeyRange& range, Step& step);
+void runCheckLevel(Walk& walk, const KeyRange& range, Step& step);
 void runCheckWays(Walk& walk, const KeyRange& range, Step& step);
 // survey.cpp
 void runSurveyRoot(Walk& walk, const RootTask& task, Step& step);

@@ -1,6 +1,7 @@
 // Where ids stand for paths, a directory's stamp is asked for by its path, and another directory with equal times may
 // have answered. It has not if each directory above it was still unchanged afterwards. That goes for those too, so they
-// are asked level by level, from the deepest up.
+// are asked level by level, from the deepest up. An answer from a cache may be older than those for the level below, so
+// the cache is outlasted before each.
 
 #include "backup/closing/closing.h"
 #include "backup/relist/proof_tasks.h"
@@ -51,7 +52,6 @@ void planFindingWays(Planner& run) {
   run.stage.tables.erase(kWaysTable);
   run.state.relist.next_level.clear();
   run.partition(kVisitsTable, partitioningOf(ProofTask::kFindWays, run.width));
-  run.stage.tasks.push_back(makeTask(ProofTask::kOutlastCache, RootTask{}));
 }
 
 void planCheckingWays(Planner& run) {
@@ -61,7 +61,7 @@ void planCheckingWays(Planner& run) {
   const Bytes level(rows.row()->key.substr(0, levelKey(0).size()));
   // No id is all ones.
   run.state.relist.next_level = level + Bytes(kIdBytes, '\xff');
-  run.stage.tasks.push_back(makeTask(ProofTask::kCheckWays, KeyRange{level, run.state.relist.next_level}));
+  run.stage.tasks.push_back(makeTask(ProofTask::kCheckLevel, KeyRange{level, run.state.relist.next_level}));
 }
 
 void endCheckingWays(Planner& run) {
@@ -75,6 +75,11 @@ void runFindWays(Walk& walk, const KeyRange& range, Step& step) {
     const std::optional<uint64_t> depth = parents.insert(parent).second ? depthOf(walk, parent) : std::nullopt;
     if (depth) step.put(kWaysTable, levelKey(*depth) + idKey(parent), {});
   });
+}
+
+void runCheckLevel(Walk& walk, const KeyRange& range, Step& step) {
+  runOutlastCache(walk, {}, step);
+  step.spawn(makeTask(ProofTask::kCheckWays, range));
 }
 
 void runCheckWays(Walk& walk, const KeyRange& range, Step& step) {

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "backup/predecessors.h"
+
 namespace sheaf {
 namespace {
 
@@ -96,12 +98,18 @@ bool coversSaved(Walk& walk, const Facts& facts) {
   return held->type != FileType::kDirectory || hasEntries(walk.catalog, held->id);
 }
 
+// Whether the directory has taken the path of one that the run may yet meet elsewhere, with all its entries.
+bool replacesLivingId(const Walk& walk, const Node& directory) {
+  return directory.former && !walk.state.former && !isStandIn(directory.former);
+}
+
 // By this the source notices a mount that has come or gone. Where all ids are new, only a mount's top still tells.
 ObjectId savedAt(Walk& walk, const Node& parent, const Entry& entry) {
   if (!entry.isUnheld()) return entry.held->excluded ? ObjectId{} : entry.held->id;
-  if (!walk.crosses_mounts || !parent.former || !(walk.state.former || isStandIn(parent.former))) return {};
+  if (!walk.crosses_mounts || !parent.former) return {};
   const std::optional<NameRow> row = walk.last().name({parent.former, entry.listed.name});
   if (!row || row->excluded || row->id == mountPointId(parent.former, entry.listed.name)) return {};
+  if (replacesLivingId(walk, parent) && row->type != FileType::kDirectory) return {};
   return !isStandIn(row->id) && isTopOfMount(row->id, parent.former) ? row->id : ObjectId{};
 }
 
@@ -111,13 +119,20 @@ Outcome weighLostMount(Walk& walk, Directory& directory, const Node& parent, Obj
   const Entry& entry = *facts.entry;
   Capture& capture = facts.capture;
   const bool held = entry.held && entry.held->id == saved && hasEntriesOrBytes(walk.catalog, saved);
-  if (!held && !hasEntriesOrBytes(walk.last(), saved)) return directory.capture(entry.listed, {}, capture = {});
+  // A pass meets the id that is made up below.
+  const bool is_heir = walk.state.base && isTopOfMount(saved, parent.handle.id) && !walk.last().record(saved);
+  const ObjectId last = is_heir ? Predecessors(walk).directoryFor(saved) : saved;
+  if (!held && !hasEntriesOrBytes(walk.last(), last)) return directory.capture(entry.listed, {}, capture = {});
   // What an automounter mounts comes during every run.
   if (outcome.code == Outcome::kHidden && walk.last().record(saved).value_or(ObjectRecord{}).old)
     outcome = directory.capture(entry.listed, {.known_id = saved}, capture = {});
   if (held) return outcome;
   // It gets its last version before the seal (backup/last_entries.h). A mount that is there may only have new ids.
-  if (outcome.code == Outcome::kHidden) capture.handle = {saved};
+  if (outcome.code == Outcome::kHidden) {
+    capture.handle = {saved};
+    if (entry.isUnheld() && replacesLivingId(walk, parent))
+      capture.handle.id.low = mountPointId(parent.handle.id, entry.listed.name).low;
+  }
   capture.lost_mount &= !isTopOfMount(capture.handle.id, parent.handle.id);
   return outcome;
 }
