@@ -17,10 +17,12 @@ What an automounter mounts comes during every run. So a mount that comes hides o
 would fail a disk that is mounted again under a new name, so the path must also have fewer mounts than it had.
 `--full` does not drop what a mount hides, though it once did: a weekly `--full` would then lose a disk that is away that night. Excluding the path for one night does.
 
-**Left open.** The marks are by path. If a directory above a mount is renamed during the run, and the mount then goes before it has ever been saved, nothing misses it.
-Marks by the last name alone would fail unrelated directories of that name, and marks by the parent's id need a call on every mount's parent, which can hang.
+Three more have entries of their own: [after a rename](a-mount-gone-after-a-rename.md), [over new files](a-mount-over-new-files.md), and [below a replaced parent](a-mount-below-a-replaced-parent.md).
 
-**Cost.** A host whose crossed mounts go during a run sees `partial` where it saw `complete`. Sixteen bytes of the run's state for each mount, or so.
+**A crossed overlay or sshfs that users have really emptied** keeps its deleted files, listed as `hidden`, until it has an entry again or is excluded for a night. That stays. It looks exactly like a lost disk: the
+top's new time proves nothing, since an overlay shows that of its upper layer, and a server may have made its mount point anew. The wrong guess the other way would drop a last copy.
+
+**Cost.** A host whose crossed mounts go during a run sees `partial` where it saw `complete`. Forty bytes of the run's state for each mount, or so.
 
 **Tests.** `test_crossed_mounts.py`, `test_last_entries.py`, `ChangeList.TheMountsThatAViewLacksAreRescanned`.
 

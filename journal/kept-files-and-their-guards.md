@@ -8,7 +8,8 @@ had them as `name~id` in the 0755 parent, where a restore let everybody read the
 **Fix** (`backup/last_places.cpp`). The directories on the way that have lost their names stay too, as pending, with their saved attributes.
 
 **What failed.** Giving every directory on the way its last name marked names as seen gone that still stood, and a later night dropped them (seed 16618 of
-`EqualNights`). And last places can form a cycle, if one of those directories has moved into another (seeds 575, 4074 and 6430 of `Closing`). There the
-object still climbs: no tree has all of them in their last places.
+`EqualNights`). And last places can form a cycle, if one of those directories has moved into another (seeds 575, 4074 and 6430 of `Closing`). At first the
+object still climbed there, and lost its guards. Now the move that closes the cycle is undone: that directory gives up its new name, which is listed and looked up the next night, and the object waits for the next round of tidying.
+The last snapshot is a tree, so each cycle has such a move, and the rounds end.
 
-**Test:** `LastPlace.WhatMovesBelowAPendingDirectoryIsKeptAndNotReadAgain`.
+**Tests:** `LastPlace.WhatMovesBelowAPendingDirectoryIsKeptAndNotReadAgain`, `LastPlace.DirectoriesThatHaveMovedIntoOneAnotherStillGuardWhatIsKept`.

@@ -20,7 +20,14 @@ night would then take a month's place from a complete one, so both stay.
 that were replaced by cipher text and for a directory that was moved out of a vault, demand exit 0 there, and so fail. A tester who had no part in
 the change ran copies that accept exit 3, and all their other checks passed. That tester also showed that the scripts do not contradict the rule:
 without the key, root still sees each file's inode number and ctime, so a design could prove the directory unchanged. It would have to walk names that
-are cipher text and match them by id, and let young files settle before the lock comes. That was not attempted. The verdict errs on the safe side, and its
+are cipher text and match them by id, and let young files settle before the lock comes. The verdict errs on the safe side, and its
 cost is that a site with one logged-out encrypted home is `partial` every night.
+
+**Why a status does not prove those two scripts' files.** They are saved milliseconds after they were written, with dirty pages. A write that is under way, or a store through a mapping, can then change them with no new time, so their records are
+unsettled and the next night must read them again. Take two histories: in one nothing happens before the lock, and in the other such a store lands. Without the key both show the same names, numbers, sizes and times, and no byte can be read.
+So no second night can say `complete` for the first without lying in the second. Only a first night that waits for each young file to settle and be written back could, and every night would pay for that.
+
+For settled files a proof is possible, and is not built: a walk of cipher-text names that matches them by id, in the source, the passes, the catch-up and the restore's remarks. It would not help a home that was in use just before the last night
+that could read it. `test_a_locked_directory_in_which_nothing_has_changed` expects the failure.
 
 **Tests.** `tests/backup/unproved_test.cpp`, `Retention.CountsNightsThatAreOnlyUnproved`, `tests/system/test_never_complete.py`, `test_alerts.py`.

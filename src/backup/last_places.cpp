@@ -58,7 +58,9 @@ LastPlaces::Way LastPlaces::wayUp(ObjectId id, ObjectId directory) {
       way.nameless.push_back(directory);
       places = before;
     }
-    const auto all_in = [&](ObjectId parent) { return std::ranges::count(places, parent, &Place::parent) == ssize(places); };
+    const auto all_in = [&](ObjectId parent) {
+      return std::ranges::count(places, parent, &Place::parent) == ssize(places);
+    };
     if (!before.empty() && !all_in(before[0].parent)) way.last_moved = directory;
     way.reaches_root = !places.empty() && all_in(places[0].parent) && passed.insert(directory).second;
     if (!way.reaches_root) break;

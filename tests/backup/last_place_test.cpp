@@ -134,7 +134,8 @@ TEST(LastPlace, DirectoriesThatHaveMovedIntoOneAnotherStillGuardWhatIsKept) {
         const SnapshotRows rows(site.repository, info);
         for (ObjectId above : files) {
           ASSERT_TRUE(rows.contents.contains(above));
-          while (above != kRoot && above != guard && above != new_home) above = rows.backlinks.at(above).begin()->parent;
+          while (above != kRoot && above != guard && above != new_home)
+            above = rows.backlinks.at(above).begin()->parent;
           EXPECT_NE(above, kRoot) << logged << ' ' << calls;
           kept += above == guard;
         }

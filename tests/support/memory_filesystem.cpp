@@ -149,7 +149,8 @@ void MemoryFilesystem::openForWriting(ObjectId id) {
 void MemoryFilesystem::close(ObjectId id) {
   --objects_.at(id).writers;
   for (const Place& place : objects_.at(id).places) {
-    if (place.name == kCacheTagName && isCache(place.parent) && holds(kRoot, place.parent)) tags_closed.push_back(place.parent);
+    if (place.name == kCacheTagName && isCache(place.parent) && holds(kRoot, place.parent))
+      tags_closed.push_back(place.parent);
   }
   record(serverOf(id), {Change::kClosedAfterWriting, id});
 }

@@ -266,8 +266,7 @@ std::string Oracle::check(Repository& repository, const SnapshotInfo& info) cons
     if (broken.empty()) broken = checkObject(rows, id, complete, opens_by_id);
   }
   // A directory is rightly kept if its cache tag cannot be read.
-  const bool quiet = changes_ == 0 &&
-                     (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
+  const bool quiet = changes_ == 0 && (filesystem_.options.tag_share == 0 || filesystem_.failures == failures_before_);
   return broken.empty() && complete && quiet ? checkEqual(rows) : broken;
 }
 

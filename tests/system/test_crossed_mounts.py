@@ -171,12 +171,12 @@ def test_what_a_mount_hides_outlasts_a_full_run_and_goes_once_it_is_excluded(rep
 def test_a_mount_that_is_away_while_its_parent_is_replaced_by_a_copy(repo, owned, tree, old_parent):
     parent = tree / "above/project"
     (parent / "data").mkdir(parents=True)
-    run("cp", "-a", parent, tree / "copy")
     disk = fill(owned(Local, "tmpfs").path / "below", 1).parent
     bound = owned(Bound, disk, parent / "data")
     repo.backup(tree, *CROSS)
     if old_parent != "renamed with the mount":
         bound.stop()
+    (tree / "copy/data").mkdir(parents=True)
     bound.path = parent.rename(tree / "old") / "data"
     (tree / "copy").rename(parent)
     if old_parent == "removed":
@@ -189,5 +189,7 @@ def test_a_mount_that_is_away_while_its_parent_is_replaced_by_a_copy(repo, owned
     assert listed(repo) == (set() if old_parent == "renamed with the mount" else {home})
     if old_parent == "removed":
         owned(Bound, disk, parent / "data")
-        repo.backup(tree, *CROSS)
+        # Its ids go by its parent's, so for one night it is listed as another filesystem.
+        for _ in range(2):
+            repo.backup(tree, *CROSS)
         assert_restores_as(repo, tree)

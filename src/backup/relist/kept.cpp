@@ -74,7 +74,7 @@ bool mayStillBeLinked(Walk& walk, ObjectId id, const ObjectRecord& record, const
   std::vector<Place> lost = walk.base().places(id, kMostLinks);
   std::erase_if(lost, [&](const Place& each) { return has.contains(each); });
   if (lost.size() > links - met.size()) {
-    std::ranges::stable_partition(lost, [&](const Place& each) { return !walk.catalog.fullyListed(each.parent); });
+    std::ranges::partition(lost, [&](const Place& each) { return !walk.catalog.fullyListed(each.parent); });
     lost.resize(links - met.size());
   }
   return std::ranges::count(lost, place) > 0;

@@ -54,7 +54,8 @@ bool showsNothing(Found& found) {
 }
 
 bool mayBeBare(Found& found, ObjectId known) {
-  if (!S_ISDIR(found.status.stx_mode) || !isTop(found.status) || !isForeign(known) || known != found.handle.id) return false;
+  if (!S_ISDIR(found.status.stx_mode) || !isTop(found.status) || !isForeign(known) || known != found.handle.id)
+    return false;
   return found.parts->canTurnBare() && showsNothing(found) && found.unreadable == 0;
 }
 

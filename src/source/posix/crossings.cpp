@@ -128,7 +128,8 @@ void Crossings::readTable() const {
       const Traits& traits = traitsOf(mount.type);
       const ByteView path = pathBelow(root_path_, mount.point).value_or("");
       const bool is_own = mount.id == root_mount_;
-      if ((is_own || !path.empty()) && !(hasLastingNumbers(traits) && (is_own || traits.local))) unsteady_.emplace(path);
+      if ((is_own || !path.empty()) && !(hasLastingNumbers(traits) && (is_own || traits.local)))
+        unsteady_.emplace(path);
     }
     marks_.clear();
     markMountsBelow(root_path_, mounts, marks_);

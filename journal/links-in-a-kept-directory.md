@@ -1,0 +1,12 @@
+# A kept directory lacked the names of linked files
+
+**Found by** a tester's storm of renames. A directory moved behind the walk, and the unproved night kept it. A file in it that had another link elsewhere was not put back under this name.
+
+**Cause** (`backup/relist/kept.cpp`). A file that the run had met anywhere was taken to have moved there.
+
+**Fix.** The name stays if the file has more links than the run has met. If several old names compete for those, all tasks rank them alike, so the audit finds none too many.
+A link that lies outside the source counts too, and then a name stays that has gone. The directory is listed as kept, so that claims nothing.
+
+**Limit.** Only the first 4,096 names of one file are weighed, since each kept name reads them all.
+
+**Test.** `KeptSubtrees.HaveTheLinksThatAFileHasNotBeenSeenToLose`.
