@@ -12,4 +12,6 @@ had them as `name~id` in the 0755 parent, where a restore let everybody read the
 object still climbed there, and lost its guards. Now the move that closes the cycle is undone: that directory gives up its new name, which is listed and looked up the next night, and the object waits for the next round of tidying.
 The last snapshot is a tree, so each cycle has such a move, and the rounds end.
 
-**Tests:** `LastPlace.WhatMovesBelowAPendingDirectoryIsKeptAndNotReadAgain`, `LastPlace.DirectoriesThatHaveMovedIntoOneAnotherStillGuardWhatIsKept`.
+A tester of nights found the climb in plain use too: a private directory had moved, and its old parent was removed. For one round it then has two names, and only the first was followed. Any name that has a path now counts.
+
+**Tests:** `LastPlace.WhatLeavesADirectoryThatHasMovedOutOfARemovedOneStaysInIt`, `LastPlace.WhatMovesBelowAPendingDirectoryIsKeptAndNotReadAgain`, `LastPlace.DirectoriesThatHaveMovedIntoOneAnotherStillGuardWhatIsKept`.

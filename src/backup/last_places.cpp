@@ -54,6 +54,9 @@ LastPlaces::Way LastPlaces::wayUp(ObjectId id, ObjectId directory) {
   for (std::set<ObjectId> passed{id}; !walk_.catalog.path(directory);) {
     const std::vector<Place> before = walk_.base().places(directory, 1);
     std::vector<Place> places = walk_.catalog.places(directory, kMostPlaces);
+    // It has its old name beside the new one while its old parent is being dropped.
+    if (std::ranges::any_of(places, [&](const Place& each) { return walk_.catalog.path(each.parent).has_value(); }))
+      break;
     if (places.empty()) {
       way.nameless.push_back(directory);
       places = before;

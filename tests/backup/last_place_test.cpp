@@ -148,6 +148,34 @@ TEST(LastPlace, DirectoriesThatHaveMovedIntoOneAnotherStillGuardWhatIsKept) {
   EXPECT_GT(kept, 0);
 }
 
+TEST(LastPlace, WhatLeavesADirectoryThatHasMovedOutOfARemovedOneStaysInIt) {
+  int kept = 0;
+  for (const bool logged : {true, false}) {
+    Verdict verdict = Verdict::kIncomplete;
+    for (uint64_t calls = 0; verdict == Verdict::kIncomplete && !HasFailure(); ++calls) {
+      onSite(calls, {.logged = logged}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        const ObjectId old_home = makeFiles(filesystem, {kRoot, "old"}, 0);
+        const ObjectId guard = makeFiles(filesystem, {old_home, "private"}, 1);
+        const ObjectId work = makeFiles(filesystem, {kRoot, "work"}, 0);
+        const ObjectId file = filesystem.at({guard, "0"});
+        sleepFor(1h);
+        backUp(site);
+        filesystem.rename({old_home, "private"}, {work, "private"});
+        filesystem.remove({kRoot, "old"});
+        const ObjectId sorted = makeFiles(filesystem, {makeFiles(filesystem, {guard, "new"}, 0), "deep"}, 0);
+        filesystem.rename({guard, "0"}, {sorted, "0"});
+
+        const SnapshotInfo info = Night(site, {.begin = calls}).run([] {});
+        verdict = info.verdict;
+        const ObjectId parent = SnapshotRows(site.repository, info).backlinks.at(file).begin()->parent;
+        EXPECT_TRUE(parent == guard || parent == sorted) << logged << ' ' << calls;
+        kept += parent == guard;
+      });
+    }
+  }
+  EXPECT_GT(kept, 0);
+}
+
 TEST(LastPlace, PendingWorkBehindAnErrorIsAnErrorOfARunThatHadTheTime) {
   int behind = 0;
   for (uint64_t calls = 0; calls < 20; ++calls) {
