@@ -10,7 +10,9 @@ unmounted, `copy` made a new repository beneath the mount point.
 **Where no note names the place**: in the first copy after the upgrade from 0.3.0, or with a read-only origin and a cache that has been emptied. There
 the place itself is the evidence. If the way to it ends at an empty directory that is no mount, or at a dead link, a new copy needs `init`.
 
-**What is left.** A mount point that holds stray files, or that vanishes with its disk, looks in every respect like the parent of a new place. To refuse those too would
+So it does if the place's parent is missing, as when a mount point vanishes with its disk, or if `/etc/fstab` names a mount above it that is not there.
+
+**What is left.** A mount point that no table names and that holds stray files, or that is the place itself and has vanished, looks in every respect like a new place. To refuse those too would
 refuse every first copy of an upgraded repository.
 
-**Tests.** `test_a_copy_that_only_reads_its_origin_fills_no_mount_point`, and `test_a_copy_that_an_older_release_may_have_made…`, whose last case is expected to fail.
+**Tests.** `test_a_copy_that_only_reads_its_origin_fills_no_mount_point`, `test_a_mount_point_with_stray_files…`, and `test_a_copy_that_an_older_release_may_have_made…`, whose last case is expected to fail.

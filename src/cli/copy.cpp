@@ -1,6 +1,7 @@
 #include "upkeep/copy/copy.h"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -51,17 +52,35 @@ std::unique_ptr<Store> openOwnNotes(Session& session) {
   return takesCopyNotes(*notes) ? std::move(notes) : nullptr;
 }
 
-// As a mount point does without its disk: the way ends at an empty directory that is no mount, or at a dead link.
+bool isMount(const std::filesystem::path& path) {
+  struct statx status{};
+  return statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+bool liesInUnmountedEntryOfFstab(const Location& location) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
+  const std::string place = location.canonical() + '/';
+  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
+    const std::string point = std::filesystem::path(entry->mnt_dir) / "";
+    if (point != "/" && place.starts_with(point) && !isMount(point)) return true;
+  }
+  return false;
+}
+
+// As a mount point does without its disk: the way ends at an empty directory that is no mount, at a dead link, or
+// short of the place's parent; or the system's table says so.
 bool mayBeUnmounted(const std::string& place) {
   const Location location = parseLocation(place);
   if (!location.isPath()) return false;
+  if (liesInUnmountedEntryOfFstab(location)) return true;
   std::filesystem::path path = location.absolute();
+  if (!path.has_filename()) path = path.parent_path();
   std::error_code unknown;
-  while (path.has_relative_path() && !std::filesystem::exists(std::filesystem::symlink_status(path, unknown)))
+  int missing = 0;
+  for (; path.has_relative_path() && !std::filesystem::exists(std::filesystem::symlink_status(path, unknown)); ++missing)
     path = path.parent_path();
-  struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), 0, 0, &status) != 0) return true;
-  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 && std::filesystem::is_empty(path, unknown);
+  if (missing > 1 || !std::filesystem::exists(path, unknown)) return true;
+  return !isMount(path) && std::filesystem::is_empty(path, unknown);
 }
 
 // Releases before 0.4.0 noted no copies, and only they wrote no revision.

@@ -1,5 +1,6 @@
 #include "store/s3/unreadable.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/driver.h"
@@ -76,6 +77,17 @@ TEST(UnreadableObjects, AReadWithoutPatienceLeavesAtOnceAndProvesNothing) {
     EXPECT_EQ(faultOf([&] { objects.examine(kPack, 0, 999); }), Fault::kDamaged);
     EXPECT_GE(now() - began, 30s);
   });
+}
+
+// A known issue, so this is expected to fail. Until the disk is back, every answer is that for a lost object.
+TEST(UnreadableObjects, ADiskThatIsAwayForLongIsNoDamage) {
+  std::optional<Instant> back;
+  const bool damaged = isDamaged([&](size_t, const std::string& what, uint64_t) {
+    if (!back) back = now() + 5min;
+    if (what.starts_with("/minio/")) return refusal(403, "AccessDenied");
+    return what == kPack && now() < *back ? refusal(500, "InternalError") : kServed;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(damaged), "damaged");
 }
 
 TEST(UnreadableObjects, AnOverloadOrABadNetworkIsNoDamage) {

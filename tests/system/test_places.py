@@ -103,7 +103,7 @@ def test_a_clone_of_the_disk_keeps_off_the_ledger(owned, tree, tmp_path):
     repo("backup", tree, *SMALL, code=1)
 
 
-@pytest.mark.parametrize("place", ["disk", "disk/copy", "link/copy", pytest.param(
+@pytest.mark.parametrize("place", ["disk", "disk/copy", "link/copy", "vanished/copy", pytest.param(
     "littered/copy", marks=pytest.mark.xfail(
         strict=True, raises=AssertionError, reason="known issue: a mount point with stray files looks new"))])
 def test_a_copy_that_an_older_release_may_have_made_is_not_made_anew_beneath_a_mount_point(owned, tmp_path, place):
@@ -114,6 +114,22 @@ def test_a_copy_that_an_older_release_may_have_made_is_not_made_anew_beneath_a_m
     assert "is its disk mounted?" in origin("copy", "--to", tmp_path / place, *SMALL, code=1).stderr
     assert not list((tmp_path / "disk").iterdir())
     origin("copy", "--to", tmp_path / "new", *SMALL)
+
+
+@needs_root
+def test_a_mount_point_with_stray_files_is_known_by_the_table_of_filesystems(owned, tmp_path):
+    origin = owned(Sheaf, shutil.copytree(FIXTURES / "release-0.3.0/repository", tmp_path / "origin"))
+    point = write(tmp_path / "littered/stray").parent
+    write(tmp_path / "etc/fstab", f"/dev/root / ext4 defaults 0 0\nLABEL=copy {point} ext4 noauto 0 0\n".encode())
+    origin.prefix = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc && exec "$@"', tmp_path / "etc"]
+    assert "is its disk mounted?" in origin("copy", "--to", point / "copy", *SMALL, code=1).stderr
+    origin("copy", "--to", tmp_path / "littered-not", *SMALL)
+
+
+def test_a_wrong_password_is_told_with_its_repository(repo, tmp_path):
+    repo("copy", "--to", tmp_path / "copy", "--to-password-file", write(tmp_path / "other", b"other"), *SMALL)
+    for command in (["copy", "--to"], ["check", "--repair", "--from"]):
+        assert f"keys (in {tmp_path / 'copy'})" in repo(*command, tmp_path / "copy", *SMALL, code=1).stderr
 
 
 def test_a_copy_of_the_files_keeps_off_the_ledger_inside_its_original(repo, tree, tmp_path):
