@@ -77,7 +77,8 @@ bool mayBeUnmounted(const std::string& place) {
   if (!path.has_filename()) path = path.parent_path();
   std::error_code unknown;
   int missing = 0;
-  for (; path.has_relative_path() && !std::filesystem::exists(std::filesystem::symlink_status(path, unknown)); ++missing)
+  for (; path.has_relative_path() && !std::filesystem::exists(std::filesystem::symlink_status(path, unknown));
+       ++missing)
     path = path.parent_path();
   if (missing > 1 || !std::filesystem::exists(path, unknown)) return true;
   return !isMount(path) && std::filesystem::is_empty(path, unknown);
