@@ -68,5 +68,17 @@ TEST(ShortNights, ADropIntoASavedDirectoryWaitsBehindOtherUsersEdits) {
   });
 }
 
+TEST(ShortNights, OneThatHasDroppedNothingSupersedesItsPredecessor) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    backUp(site);
+    makeFiles(filesystem, {kRoot, "drop"}, 2000);
+    for (int night = 0; night < 2; ++night) {
+      const SnapshotInfo info = Night(site, {.begin = 100}).run([] {});
+      EXPECT_EQ(info.verdict, Verdict::kIncomplete);
+      EXPECT_TRUE(info.supersedes);
+    }
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

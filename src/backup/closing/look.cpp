@@ -6,7 +6,6 @@
 #include "backup/closing/look_entries.h"
 #include "backup/closing/order.h"
 #include "backup/predecessors.h"
-#include "backup/tidy.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/write.h"
 #include "engine/partition.h"
@@ -287,9 +286,6 @@ void describeLook(Planner& run, Snapshot& snapshot, BackupResume& resume, Look& 
     info.newest_time = info.time();
     info.contents_time = closing.look.date;
   }
-  // What it has dropped may have moved behind it.
-  if (closing.goes_on && isRestless(run) && counter(run.stage.counters, kDroppedObjectsCounter) > 0)
-    info.supersedes = false;
   if (info.pending == 0) return;
   look = closing.look;
   resume.rescan_cut_short |= look.marked;
