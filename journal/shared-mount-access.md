@@ -50,7 +50,17 @@ Testers of the tools and of the fixes found these. Each is now for the owner alo
 
 **Cost.** After a short night, others cannot read what it has not looked at. Two machines whose views have one path close each other's namesakes.
 
-**What is left.** Where ids differ between two sources, as in a crossed mount, only the path connects a file with itself, so one that is renamed as well as closed stays readable in the other source's snapshots.
-To close all that a source lacks would close whatever it excludes.
+## A rename that only another source has seen
+
+Where ids differ between two sources, as in a crossed mount or a view, only the path connects a file with itself. One that was renamed as well as closed stayed
+readable in the other source's snapshots. Now what that source finds gone from its path is for the owner alone, unless its rules leave it out, or the directory
+there cannot have held it, as an empty mount point. So is a file whose namesake has another mtime, in a directory that has changed: a new file may have taken the name.
+A later snapshot of the file's own source that still has it settles the doubt.
+
+Writing the test showed one more, with equal ids too: a source's root that was moved into a closed directory was sought only at its old path.
+
+**What lost.** Translating the ids. A crossed mount mixes its name into them, a view may lack generations, and some filesystems have none that last.
+
+**Cost.** If two such sources are both kept up, a deleted file is for its owner alone where the other source saw it go first.
 
 **Tests:** `tests/system/test_shared_mount.py`.

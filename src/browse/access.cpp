@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "browse/posix_acl.h"
@@ -141,7 +142,7 @@ void addWaysIfMoved(Guards& guards, const std::vector<Place>& before, const Sigh
   if (last.id == last.snapshot->root()) return;
   const std::vector<Place> places = placesOf(*last.snapshot, last.id, kMostNames);
   const auto stays = [&](const Place& old) { return std::ranges::count(places, old.parent, &Place::parent) > 0; };
-  if (before.size() < kMostNames && std::ranges::all_of(before, stays)) return;
+  if (!before.empty() && before.size() < kMostNames && std::ranges::all_of(before, stays)) return;
   std::vector<Way> ways;
   for (const Place& place : places) {
     Way& way = ways.emplace_back();
@@ -176,14 +177,60 @@ enum class Likeness : uint8_t { kNone, kByPath, kById };
 // a mount other ids in a source that crosses into it, so those prove nothing. `inner` has its root at `path` in
 // `outer`.
 Likeness likenessOf(SnapshotReader& outer, ByteView path, SnapshotReader& inner, SavedRuns& runs) {
-  const std::optional<SnapshotEntry> entry = outer.find(path);
-  if (!entry) return Likeness::kNone;
-  if (path.empty() ? isSameTree(outer.snapshot(), inner.snapshot(), runs) : entry->id == inner.root())
+  // The inner root may have moved. The roots of two filesystems can have one id.
+  if (path.empty() ? isSameTree(outer.snapshot(), inner.snapshot(), runs)
+                   : inner.root() != outer.root() && outer.record(inner.root()))
     return Likeness::kById;
   const bool may_be_one =
       isOfView(outer.snapshot()) || isOfView(inner.snapshot()) ||
       (path.empty() ? runs.haveSameRoot(outer.snapshot(), inner.snapshot()) : runs.crossesMounts(outer.snapshot()));
   return may_be_one ? Likeness::kByPath : Likeness::kNone;
+}
+
+// Of the other source's snapshots, the last that tells more of the object than its own source does.
+std::shared_ptr<SnapshotReader> lastWitness(const Sighting& last, const LaterSnapshots& own,
+                                            const LaterSnapshots& other) {
+  size_t end = other.count;
+  if (last.next < own.count) {
+    const Time gone = own.open(last.next)->snapshot().info.time();
+    const auto numbers = std::views::iota(size_t{0}, other.count);
+    const auto is_earlier = [&](size_t i) { return other.open(i)->snapshot().info.time() <= gone; };
+    end = std::ranges::partition_point(numbers, is_earlier) - numbers.begin();
+  }
+  std::shared_ptr<SnapshotReader> witness = end > 0 ? other.open(end - 1) : nullptr;
+  return witness && witness->snapshot().info.time() > last.snapshot->snapshot().info.time() ? witness : nullptr;
+}
+
+// Whether the object cannot have been in `directory`, which is then an empty mount point, or of another disk.
+bool neverHeld(SnapshotReader& other, const SnapshotEntry& directory, const Sighting& last, const Attributes& known) {
+  const std::optional<SkippedName> note = firstNoteOn(other, directory.id, {});
+  if (note && note->note.reason == Note::kMountPoint) return true;
+  if (staleNoteAbove(other, directory.id)) return false;
+  const bool is_empty = other.names().scan(prefixRange(idKey(directory.id))).row() == nullptr;
+  return directory.record.attributes.ctime < (is_empty ? last.snapshot->snapshot().info.time() : known.ctime);
+}
+
+// Whether the object may have been renamed, for all that a snapshot with other ids shows at its `path`.
+bool mayHaveLeft(SnapshotReader& other, ByteView path, const Sighting& last, SavedRuns& runs) {
+  const Attributes known = last.snapshot->requireRecord(last.id).attributes;
+  const std::vector<ByteView> names = splitPath(path);
+  SnapshotEntry entry{.id = other.root(), .record = other.requireRecord(other.root())};
+  Time names_changed;
+  for (const ByteView& name : names) {
+    if (!entry.isDirectory()) return true;
+    const Place place{entry.id, Bytes(name)};
+    const std::optional<NameRow> row = other.lookUp(entry.id, name);
+    if (!row) {
+      const FileType type = &name == &names.back() ? known.type : FileType::kDirectory;
+      return !runs.leavesOut(other, place, type) && !neverHeld(other, entry, last, known);
+    }
+    names_changed = entry.record.attributes.ctime;
+    entry = {place, row->id, other.requireRecord(row->id)};
+  }
+  // Another may have taken its name.
+  const std::vector<Place> places = placesOf(*last.snapshot, last.id, 1);
+  return !names.empty() && !places.empty() && entry.record.attributes.mtime != known.mtime &&
+         names_changed != last.snapshot->requireRecord(places[0].parent).attributes.ctime;
 }
 
 }  // namespace
@@ -264,7 +311,7 @@ bool isSameTree(const Snapshot& one, const Snapshot& other, SavedRuns& runs) {
 }
 
 void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id,
-                            const Attributes& saved, const LaterSnapshots& later) {
+                            const Attributes& saved, const LaterSnapshots& own, const LaterSnapshots& later) {
   const std::shared_ptr<SnapshotReader> latest = later.open(later.count - 1);
   const bool same_tree = isSameTree(snapshot->snapshot(), latest->snapshot(), later.runs);
   const Bytes own_top = normalPath(snapshot->snapshot().info.location);
@@ -278,12 +325,25 @@ void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader
     addSelf(guards, saved, seen.snapshot->requireRecord(id).attributes);
     if (seen.snapshot != snapshot) addWaysIfMoved(guards, placesOf(*snapshot, id, kMostNames), seen);
   }
-  const Bytes path = normalPath(joinPath(own_top, snapshot->pathOf(id)));
-  if (!pathWithin(path, top)) return;
-  const Bytes below = normalPath(path.substr(top.size()));
-  if (const auto namesake = latest->find(below)) addSelf(guards, saved, namesake->record.attributes);
-  if (id != snapshot->root() || below.empty()) return;
-  addWayDown(guards, *latest, below);
+  const auto pathThere = [&](SnapshotReader& ours) -> std::optional<Bytes> {
+    const Bytes root = ours.root() == snapshot->root() ? own_top : normalPath(ours.snapshot().info.location);
+    const Bytes path = normalPath(joinPath(root, ours.pathOf(id)));
+    return pathWithin(path, top) ? std::optional(normalPath(path.substr(top.size()))) : std::nullopt;
+  };
+  if (likeness == Likeness::kByPath) {
+    const Sighting last = lastSighting({snapshot, 0, id}, own);
+    const std::shared_ptr<SnapshotReader> witness = lastWitness(last, own, later);
+    if (const std::optional<Bytes> path = witness ? pathThere(*last.snapshot) : std::nullopt) {
+      if (const auto namesake = witness->find(*path)) addSelf(guards, saved, namesake->record.attributes);
+      if (mayHaveLeft(*witness, *path, last, later.runs))
+        addSelf(guards, saved, forOwnerAlone(last.snapshot->requireRecord(id).attributes));
+    }
+  }
+  const std::optional<Bytes> below = pathThere(*snapshot);
+  if (!below) return;
+  if (const auto namesake = latest->find(*below)) addSelf(guards, saved, namesake->record.attributes);
+  if (id != snapshot->root() || below->empty()) return;
+  addWayDown(guards, *latest, *below);
 }
 
 }  // namespace sheaf

@@ -53,9 +53,9 @@ Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, co
                 const LaterSnapshots& later);
 // Whether the roots of two snapshots, at whatever paths, are one directory.
 bool isSameTree(const Snapshot& one, const Snapshot& other, SavedRuns& runs);
-// For the later snapshots of another source that may hold some of the same files. What that lacks may only be excluded
-// there, so it says nothing.
+// For the `later` snapshots of another source that may hold some of the same files; `own` are as for guardsOf(). Where
+// its ids differ, nothing can be followed through a rename, so what may have left its path is for the owner alone.
 void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id,
-                            const Attributes& saved, const LaterSnapshots& later);
+                            const Attributes& saved, const LaterSnapshots& own, const LaterSnapshots& later);
 
 }  // namespace sheaf

@@ -101,15 +101,49 @@ def test_the_same_tree_at_another_path_counts(public, repo, owned, mount):
     assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
 
 
-@pytest.mark.parametrize("crossed", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: a source with other ids follows a file by its path"))])
-def test_a_file_that_an_outer_source_sees_renamed_and_closed_is_closed(public, repo, owned, mount, crossed):
+@pytest.mark.parametrize("crossed", [False, True])
+@pytest.mark.parametrize("then", ["nothing", "another takes its name", "it is deleted"])
+def test_a_file_that_an_outer_source_sees_renamed_and_closed_is_closed(public, repo, owned, mount, crossed, then):
     outer = make_open(public / "source")
     inner = make_open(owned(Local, "ext4", outer / "inner").path if crossed else outer / "inner")
     first = repo.backup(inner)["snapshot"]
     (inner / "closed").rename(inner / "renamed").chmod(0o600)
+    if then == "another takes its name":
+        write(inner / "closed", b"y", 0o644)
     repo.backup(outer, "--cross-mounts")
+    if then == "it is deleted":
+        (inner / "renamed").unlink()
+        repo.backup(inner)
+        repo.backup(outer, "--cross-mounts")
     assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
+
+
+@pytest.mark.parametrize("crossed", [False, True])
+def test_a_root_that_an_outer_source_sees_moved_into_a_closed_directory_is_closed(public, repo, owned, mount, crossed):
+    outer = make_open(public / "source")
+    disk = make_open(owned(Local, "ext4", outer / "disk").path if crossed else outer / "disk")
+    first = repo.backup(make_open(disk / "inner"))["snapshot"]
+    (disk / "private").mkdir(0o700)
+    (disk / "inner").rename(disk / "private/inner")
+    repo.backup(outer, "--cross-mounts")
+    assert readable_in(mount("--allow-other") / "ids" / first) == []
+
+
+@pytest.mark.parametrize("why", ["excluded", "not mounted", "edited", "its own source saw it go"])
+def test_a_source_with_other_ids_closes_nothing_that_is_accounted_for(public, repo, owned, mount, why):
+    outer = make_open(public / "source")
+    disk = owned(Local, "ext4", outer / "inner")
+    first = repo.backup(make_open(disk.path))["snapshot"]
+    if why == "not mounted":
+        disk.stop()
+        (outer / "inner").mkdir(exist_ok=True)
+    elif why == "edited":
+        (disk.path / "closed").write_text("more")
+    elif why != "excluded":
+        (disk.path / "closed").unlink()
+        repo.backup(disk.path)
+    repo.backup(outer, "--cross-mounts", *(["--exclude=closed"] if why == "excluded" else []))
+    assert readable_in(mount("--allow-other") / "ids" / first) == list(NAMES)
 
 
 @pytest.mark.parametrize("crossing_first", [False, True])
