@@ -22,6 +22,7 @@ enum class Fault : uint8_t {
   kExpired,      // the credentials have run out, and no new ones are to be had
   kArchived,     // the object must be recalled before it can be read
   kUnreadable,   // the store has long failed to read it, and cannot tell whether it is lost
+  kAway,         // the directory that a run writes to is not at its path, as when its mount has gone
 };
 
 // An operating error. The message is a sentence fragment for the user that names the cause.

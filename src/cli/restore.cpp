@@ -70,8 +70,8 @@ PathList typedPaths(const RestoreOptions& options) {
   return typed;
 }
 
-Bytes fromTop(const ChosenPath& top, ByteView typed) {
-  const Bytes path = pathIn(top.snapshot, typed, top.path);
+Bytes fromTop(PathsInSource& paths, const ChosenPath& top, ByteView typed) {
+  const Bytes path = paths.find(typed, top.path);
   if (!pathWithin(path, top.path)) fail(Fault::kUsage, "{} is not below {}", shownPath(typed), shownPath(top.path));
   return normalPath(ByteView(path).substr(top.path.size()));
 }
@@ -235,9 +235,10 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
   RestoreWishes& wishes = parameters.wishes;
   checkChoice(session, options, parameters, typed.first());
   wishes.top = top.path;
+  PathsInSource in_source(session, top.snapshot);
   typed.forEach([&](ByteView path) {
-    if (options.order_file.empty()) return request.paths.add(fromTop(top, path));
-    if (wishes.order.emplace_back(fromTop(top, path)).empty()) fail(Fault::kUsage, "the root always comes last");
+    if (options.order_file.empty()) return request.paths.add(fromTop(in_source, top, path));
+    if (wishes.order.emplace_back(fromTop(in_source, top, path)).empty()) fail(Fault::kUsage, "the root always comes last");
   });
   // The same for the same command, even once "latest" has come to mean another snapshot.
   const Bytes command = encode(options.snapshot) + encode(parameters.target) + encode(parameters.overwrite) +

@@ -11,7 +11,6 @@
 #include "cli/browsing.h"
 #include "cli/criteria.h"
 #include "cli/output.h"
-#include "cli/source_roots.h"
 
 namespace sheaf {
 namespace {
@@ -113,16 +112,6 @@ SnapshotInfo findIn(Session& session, const std::string& which, const std::strin
   return isDate(which) ? lastBefore(session, which, source) : session.findSnapshot(which, source);
 }
 
-// As pathIn(), also by the places that the source has had at other times.
-Bytes pathInSource(Session& session, const SnapshotInfo& snapshot, ByteView typed, ByteView top = {}) {
-  if (!isAbsolute(typed) || belowSource(snapshot, typed)) return pathIn(snapshot, typed, top);
-  const auto all = snapshotsOf(session, snapshot.source, {}, [](const Error& /*damage*/) {});
-  const std::optional<Bytes> path = SourceRoots(session.repository(), all, typed, top).pathIn(snapshot);
-  if (path) return *path;
-  fail(Fault::kNotFound, "{} lies outside of snapshot {}, which is of {}", shownPath(typed), snapshot.id,
-       shownPath(snapshot.location));
-}
-
 bool hasEntries(SnapshotReader& snapshot, ObjectId directory) {
   Cursor names = snapshot.names().scan(prefixRange(idKey(directory)));
   while (names.row() != nullptr && decodeName(names.row()->value).excluded) names.next();
@@ -135,7 +124,7 @@ enum class Presence : uint8_t { kAbsent, kListed, kSaved };
 // saved there long ago.
 Presence presenceIn(Session& session, const SnapshotInfo& info, ByteView typed) {
   OpenSnapshot open(session.repository(), info);
-  const std::optional<SnapshotEntry> entry = open.reader.find(pathInSource(session, info, typed));
+  const std::optional<SnapshotEntry> entry = open.reader.find(PathsInSource(session, info).find(typed));
   if (!entry) return Presence::kAbsent;
   const std::optional<SkippedName> note = firstNoteOn(open.reader, entry->id, {});
   const bool is_empty = entry->isDirectory() && !hasEntries(open.reader, entry->id);
@@ -195,6 +184,29 @@ Bytes pathIn(const SnapshotInfo& snapshot, ByteView typed, ByteView top) {
   return path ? *path : normalPath(joinPath(top, typed));
 }
 
+Bytes PathsInSource::find(ByteView typed, ByteView top) {
+  if (!isAbsolute(typed)) return pathIn(snapshot_, typed, top);
+  if (std::optional<Bytes> path = belowSource(snapshot_, typed)) return *path;
+  if (!all_) {
+    all_ = snapshotsOf(session_, snapshot_.source, {}, [](const Error& /*damage*/) {});
+    std::set<std::string> known{snapshot_.location};
+    for (const SnapshotInfo& info : *all_ | std::views::reverse) {
+      if (known.insert(info.location).second) places_.push_back(info);
+    }
+  }
+  for (const SnapshotInfo& place : places_) {
+    const std::optional<Bytes> below = belowSource(place, typed);
+    if (!below) continue;
+    if (!roots_) roots_.emplace(session_.repository(), *all_, "");
+    const Bytes path = normalPath(joinPath(roots_->rootOf(place), *below));
+    const Bytes root = roots_->rootOf(snapshot_);
+    if (pathWithin(path, root)) return normalPath(path.substr(root.size()));
+    fail(Fault::kNotFound, "{} lies outside of snapshot {}, which is of {}", shownPath(typed), snapshot_.id,
+         shownPath(snapshot_.location));
+  }
+  return normalPath(joinPath(top, typed));
+}
+
 std::vector<SnapshotInfo> snapshotsOf(Session& session, const std::string& source, ByteView typed,
                                       const std::function<void(const Error&)>& damaged) {
   const std::set<std::string> names =
@@ -216,12 +228,12 @@ ChosenPath SnapshotChoice::findTop(Session& session, ByteView hint) const {
   if (by_time && snapshot.verdict == Verdict::kIncomplete) {
     warn(fmt::format("snapshot {0} is incomplete: `sheaf skipped {0}` lists what is pending", snapshot.id));
   }
-  return {snapshot, pathInSource(session, snapshot, typed)};
+  return {snapshot, PathsInSource(session, snapshot).find(typed)};
 }
 
 ChosenPath SnapshotChoice::find(Session& session, ByteView typed) const {
   const ChosenPath top = findTop(session, typed);
-  return {top.snapshot, pathInSource(session, top.snapshot, typed, top.path)};
+  return {top.snapshot, PathsInSource(session, top.snapshot).find(typed, top.path)};
 }
 
 SnapshotInfo SnapshotChoice::findWhole(Session& session, ByteView hint) const {

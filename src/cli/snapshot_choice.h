@@ -3,6 +3,7 @@
 // Snapshots and paths as users name them.
 
 #include "cli/command.h"
+#include "cli/source_roots.h"
 
 namespace sheaf {
 
@@ -38,6 +39,21 @@ bool looksLikeSnapshot(const std::string& text);
 std::optional<Bytes> belowSource(const SnapshotInfo& snapshot, ByteView typed);
 // That, or else `typed` as a path from `top`.
 Bytes pathIn(const SnapshotInfo& snapshot, ByteView typed, ByteView top = {});
+
+// As pathIn(), also by the places that the source has had at other times. It reads those once, for any number of paths.
+class PathsInSource {
+ public:
+  PathsInSource(Session& session, SnapshotInfo snapshot) : session_(session), snapshot_(std::move(snapshot)) {}
+  Bytes find(ByteView typed, ByteView top = {});
+
+ private:
+  Session& session_;
+  SnapshotInfo snapshot_;
+  std::optional<std::vector<SnapshotInfo>> all_;
+  std::vector<SnapshotInfo> places_;  // the last snapshot at each other place, the newest first
+  std::optional<SourceRoots> roots_;
+};
+
 // The snapshots of the source of that name or location. Without one, of the sources that hold `typed`, or else all.
 // They are in the order of their sources, and then the oldest first.
 std::vector<SnapshotInfo> snapshotsOf(Session& session, const std::string& source, ByteView typed,

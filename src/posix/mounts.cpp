@@ -49,6 +49,13 @@ Mount mountOf(const Status& status) {
   return {.id = status.stx_mnt_id};
 }
 
+uint64_t uniqueMountIdAt(const std::string& path) {
+  Status status{};
+  const int flags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
+  const bool told = ::statx(AT_FDCWD, path.c_str(), flags, kUniqueMountId, &status) == 0;
+  return told && (status.stx_mask & kUniqueMountId) != 0 ? status.stx_mnt_id : 0;
+}
+
 std::string firstLine(const std::string& path) {
   std::string line;
   std::getline(std::ifstream(path), line);

@@ -6,6 +6,8 @@
 
 namespace sheaf::posix {
 
+constexpr unsigned kUniqueMountId = 0x4000;  // for statx, since Linux 6.8
+
 struct Mount {
   uint64_t id = 0;  // the kernel's, which means nothing to another process, and is used again after an unmount
   std::string point;
@@ -21,6 +23,9 @@ struct Mount {
 
 std::vector<Mount> listMounts();
 Mount mountOf(const Status& status);
+// Of the mount that shows at `path`. Unlike Mount::id it is never used again. Zero before Linux 6.8, and if there is no
+// such path. It does not ask that mount's server.
+uint64_t uniqueMountIdAt(const std::string& path);
 
 // Of a file in /proc or /sys. Empty if there is none.
 std::string firstLine(const std::string& path);

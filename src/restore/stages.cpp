@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/retry.h"
 #include "engine/merge.h"
 #include "repository/holds.h"
 #include "restore/entering.h"
@@ -289,9 +290,10 @@ class RestoreProgram final : public Program {
   }
 
   Target& target() {
-    if (!target_) target_ = open_target_();
-    if (target_->root().id != parameters_.root.handle.id) {
-      fail(Fault::kFailed, "{} is not the directory that this restore began in", parameters_.target.location);
+    if (!target_) tolerate(Fault::kNotFound, [&] { target_ = open_target_(); });
+    if (!target_ || target_->root().id != parameters_.root.handle.id) {
+      fail(Fault::kAway, "{} is not the directory that this restore began in: is it mounted here?",
+           parameters_.target.location);
     }
     return *target_;
   }

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "backup/state.h"
+#include "base/blocking.h"
 #include "browse/source_diff.h"
 #include "exclude/exclude.h"
 #include "posix/mounts.h"
@@ -97,6 +98,19 @@ Vantage askAgain(Vantage earlier, const Field& field) {
   for (auto& [place, mount] : earlier.mounts) mount.idle = !mount.access;
   askLowerMounts(field.directory, earlier);
   return earlier;
+}
+
+// Of the mounts that the run works in, by their paths. What an automounter mounts may come and go.
+std::map<std::string, uint64_t> mountingsOf(const Vantage& opener, const Field& field) {
+  std::map<std::string, uint64_t> mountings;
+  for (const auto& [place, mount] : opener.mounts) {
+    if (!mount.idle && mount.name != "autofs") mountings[field.directory + '/' + place] = 0;
+  }
+  if (mountings.empty()) return {};
+  offload([&] {
+    for (auto& [path, id] : mountings) id = posix::uniqueMountIdAt(path);
+  });
+  return mountings;
 }
 
 enum class Occasion : uint8_t { kInPassing, kReport };
@@ -204,6 +218,7 @@ class ComparingProgram final : public Program {
     const bool asks_again = joins_ && occasion == Occasion::kReport && watched_.crosses;
     if (agreed_ && !asks_again) return;
     const auto opener = decode<Vantage>(watched_.vantage);
+    const auto mountings = watched_.writes ? mountingsOf(opener, watched_) : mountings_;
     Vantage here;
     try {
       here = agreed_ ? askAgain(*agreed_, watched_) : lookLike(opener, watched_);
@@ -217,6 +232,11 @@ class ComparingProgram final : public Program {
     if (const auto difference = joins_ ? compareRights(opener, here, how) : std::nullopt) {
       fail(Fault::kFailed, "{}: go on as the user who began it", *difference);
     }
+    // It may have been away for less time than lies between two looks.
+    for (const auto& [path, id] : std::exchange(mountings_, mountings)) {
+      const uint64_t own = mountings.at(path);
+      if (id != 0 && own != 0 && id != own) fail(Fault::kUnavailable, "{} has been mounted anew", path);
+    }
     agreed_ = std::move(here);
   }
 
@@ -227,6 +247,7 @@ class ComparingProgram final : public Program {
   Field watched_;  // empty unless this process compares all along
   posix::MountWatch mounts_;
   std::optional<Vantage> agreed_;
+  std::map<std::string, uint64_t> mountings_;
   Budget comparing_{1};
 };
 

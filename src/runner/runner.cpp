@@ -6,6 +6,7 @@
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "engine/deadline.h"
+#include "engine/losses.h"
 #include "engine/run_clock.h"
 #include "engine/survey.h"
 #include "runner/backup_run.h"
@@ -25,6 +26,9 @@ constexpr Duration kMostHoldUp = 10min;
 constexpr Duration kOutlookInterval = 10s;
 constexpr Duration kForecastInterval = 5min;
 
+constexpr Duration kLossPatience = 30s;
+constexpr std::string_view kStoppedByDriver = "stopped by the command that drives the run, or at its time";
+
 enum class Role : uint8_t { kDrives, kJoins };
 
 bool isDirectory(const std::string& location) { return !location.empty() && parseLocation(location).isPath(); }
@@ -40,6 +44,21 @@ bool takeCounts(RunSurvey& seen, const Notice& notice) {
   if (std::exchange(seen.phase, notice.phase) != notice.phase) return true;
   for (const auto& [name, amount] : before) seen.counters[name] = std::max(amount, seen.counters[name]);
   return seen.counters != before;
+}
+
+// As after a user or a cleaner has emptied the cache.
+bool hasLostScratch(Workspace& workspace, const Run& run) {
+  if (!workspace.is_scratch) return false;
+  bool lost = false;
+  try {
+    within(kLossPatience, [&] {
+      const std::optional<Run> latest = findRun(workspace, run.name);
+      lost = !latest || (latest->id == run.id && latest->live() && findLoss(workspace, *latest));
+    });
+  } catch (const Error& error) {
+    return isLoss(error);
+  }
+  return lost;
 }
 
 }  // namespace
@@ -172,8 +191,7 @@ RunReport Runner::State::work(const Run& run, Role role) {
   const Instant started = now();
   RunSurvey seen = surveyRun(site.workspace(), run);
   const Counters before = seen.counters;
-  RunReport report{
-      .run = run, .failure = "stopped by the command that drives the run, or at its time", .exit = Exit::kIncomplete};
+  RunReport report{.run = run, .failure = std::string(kStoppedByDriver), .exit = Exit::kIncomplete};
   const JobMessage last = runJobs(run, role, report.failure, seen);
   report.seconds = toSeconds(now() - started);
 
@@ -208,6 +226,11 @@ RunReport Runner::State::work(const Run& run, Role role) {
       });
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the first failure is the one to tell
     }
+  }
+  if (!last.ended && report.exit == Exit::kFailed && hasLostScratch(site.workspace(), run)) {
+    report.failure = fmt::format("the run's checkpoints in {} have been removed or damaged", options.scratch);
+    report.exit = Exit::kIncomplete;
+    report.run.state = Run::kAborted;
   }
   if (is_stuck && report.run.live() && report.failure.find("sheaf abort") == std::string::npos) {
     report.failure += fmt::format(" (if that lasts, `sheaf abort {}{}` gives the run up)", run.name,
@@ -257,8 +280,12 @@ RunReport Runner::drive(const Run& run) {
 }
 
 RunReport Runner::close(const Run& run) {
-  state_->setDeadline(run, /*closes_at_once=*/true);
-  return state_->work(run, Role::kDrives);
+  // The deadline of another command that drives the run stops all jobs, but binds only that command.
+  while (true) {
+    state_->setDeadline(run, /*closes_at_once=*/true);
+    RunReport report = state_->work(run, Role::kDrives);
+    if (report.failure != kStoppedByDriver) return report;
+  }
 }
 
 bool Runner::couldResume(const Run& run) {

@@ -14,7 +14,7 @@ std::string defaultScratch(Caller& caller);
 // Whether a command that met this fault is `incomplete`: repeating it is right, once the cause has been mended.
 inline bool isResumable(Fault fault) {
   return fault == Fault::kNoSpace || fault == Fault::kUnavailable || fault == Fault::kExpired ||
-         fault == Fault::kUnreadable;
+         fault == Fault::kUnreadable || fault == Fault::kAway;
 }
 
 struct RunReport {

@@ -286,3 +286,31 @@ def test_a_mount_that_shows_several_owners_as_one_resumes_nothing(repo, owned):
     stop_early(repo, "backup", mount.path)
     run("chown", "-R", 0, mount.shown)
     assert "shows the owner" in repo("backup", mount.path, *ONE, code=1).stderr
+
+
+@pytest.fixture
+def saved_without_one_user(repo, owned, tmp_path):
+    """A joiner whose mount knows all users but one has done a whole run. That one's file lies beyond the sample."""
+    rich, poor = owned(Quirky), owned(Quirky, "no-1042")
+    poor.stop()
+    poor.shown = rich.shown
+    poor.mount()
+    for directory in range(16):
+        fill(rich.shown / str(directory), 16)
+    fill(rich.shown / "0/a/b", 1)
+    os.chown(rich.shown / "0/a/b/0", 1042, 0)
+    stop_early(repo, "backup", rich.path)
+    repo.start("join", *ONE, prefix=machine(f"mount --bind {poor.path} {rich.path}")).wait()
+    return rich.path
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: owners are compared on a sample")
+def test_a_machine_that_lacks_one_user_saves_no_wrong_owner(repo, saved_without_one_user):
+    assert b"0/a/b/0" in repo("find", "latest", "--owner", 1042).out
+
+
+@needs_root
+def test_the_next_night_on_a_sound_machine_mends_a_wrong_owner(repo, saved_without_one_user):
+    repo.backup(saved_without_one_user, *ONE)
+    assert b"0/a/b/0" in repo("find", "latest", "--owner", 1042).out

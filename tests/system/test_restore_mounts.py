@@ -1,5 +1,6 @@
 """Restores whose machines lose a mount, differ in what they may write, or write to Lustre."""
 
+import contextlib
 import os
 import signal
 
@@ -135,3 +136,40 @@ def test_what_was_done_while_a_mount_was_away_is_done_again(repo, owned, tmp_pat
     finally:
         run("umount", "--lazy", point)
     assert len(list(kept.glob("*/0"))) == FILES and os.listdir(point) == []
+
+
+def test_a_mount_that_was_away_between_two_looks_is_noticed(repo, snapshot, owned, tmp_path):
+    point, place = tmp_path / "out/a/projects", ("--scratch", tmp_path / "scratch")
+    kept = bind(owned, point)
+    try:
+        restore = start_slowly(repo, snapshot, tmp_path / "out", *place, "--overwrite", "always")
+        restore.signal_all(signal.SIGSTOP)
+        run("umount", "--lazy", point)
+        run("mount", "--bind", kept, point)
+        restore.signal_all(signal.SIGCONT)
+        repo("limit", *place, "--max-ops", 0, code=None)
+        said = restore.wait().stderr
+    finally:
+        run("umount", "--lazy", point)
+    assert "has been mounted anew" in said or "was a mount point" in said
+    assert len(os.listdir(kept)) == FILES
+
+
+@pytest.mark.parametrize("below", ["", "out"])
+def test_a_target_that_is_away_as_a_walker_starts_can_be_resumed(repo, snapshot, owned, tmp_path, below):
+    point, place = tmp_path / "disk", ("--scratch", tmp_path / "scratch")
+    kept = bind(owned, point)
+    try:
+        stop_early(repo, "restore", snapshot, point / below, place=place)
+        restore = repo.start("restore", snapshot, point / below, *place, *ONE, "--max-ops", 2)
+        restore.wait_for("progress")
+        walker = wait_until(lambda: restore.pids("walker"), "a walker")[0]
+        run("umount", "--lazy", point)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(walker, signal.SIGKILL)
+        assert "is it mounted here?" in restore.wait(code=4).stderr
+        assert os.listdir(point) == []
+        run("mount", "--bind", kept, point)
+        assert repo("restore", snapshot, point / below, *place, *ONE, "--max-ops", 0, "--json").summary["files"] == 400
+    finally:
+        run("umount", "--lazy", point, code=None)

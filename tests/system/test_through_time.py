@@ -281,9 +281,9 @@ def test_a_root_that_has_moved_and_is_then_widened_keeps_its_history(repo, tmp_p
     assert [line["snapshots"] for line in repo.json("versions", data / "home/file")] == [snapshots]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: --path knows only the snapshot's own place")
 def test_a_restore_takes_a_path_from_where_the_source_lay_before(repo, tmp_path):
     old = write(tmp_path / "old/file", b"x").parent
     repo.backup(old, "--name", "home", *ONE_JOB)
     repo.backup(old.rename(tmp_path / "new"), "--name", "home", *ONE_JOB)
     repo("restore", "latest", tmp_path / "out", "--path", old / "file")
+    assert (tmp_path / "out/file").read_bytes() == b"x"

@@ -91,7 +91,6 @@ bool isOnDisk(const Node& file) {
 // Stands for the bytes of an image for as long as it stays mounted on this machine. Nothing if the kernel does not
 // tell.
 std::optional<uint64_t> mountingOf(const Node& file, const Mount& mount) {
-  constexpr unsigned kUniqueMountId = 0x4000;  // since Linux 6.8
   // Such a device goes with its last mount. Unlike a mount's id, its count is the same in every namespace.
   const std::string device = fmt::format("/sys/dev/block/{}:{}/", major(mount.number), minor(mount.number));
   Bytes name = firstLine(device + "loop/autoclear") == "1" ? firstLine(device + "diskseq") : "";
