@@ -11,3 +11,22 @@ A tree of one user that another mount shows as another's cannot be told there fr
 
 **Test.** `test_a_machine_whose_mount_shows_less_takes_no_work`, `test_a_resume_tells_a_chown_that_moves_no_ctime_from_a_mount_that_maps_no_owner` and
 `test_a_mount_that_shows_several_owners_as_one_resumes_nothing`.
+
+## Why no check can find every such mount
+
+Take a run that is stopped before it reaches a file, and that a joiner finishes alone. The joiner shows the file as 65534's. In one site that is its owner, as root squash
+leaves many. In another it belongs to a user whom only the joiner's mount does not know. Every call that any process of the run makes gets the same answer in both. So whatever saves the first
+site whole saves the second wrongly. Even with a second machine at work, a mount that shows one user as another, real one is found only by looking at every entry from both.
+
+These would narrow it. None was built.
+
+| Option | Why not |
+|---|---|
+| List what a joiner shows as nobody's, as is done in a user namespace | A site with one such file and several machines would be `partial` on almost every night |
+| Hand such a task back, for the machine that began the run | `join` could not finish a run alone, and a joiner would give up whole batches for one file |
+| Compare with the last snapshot: the same ctime, and another owner | It does not tell which of the two is right, so it would turn away the sound machine after a bad night. A first run has nothing to compare with. |
+| Before each report, have the driving command look at one entry of each owner that is new to the walker | The best of them. But every walker would wait for one machine, whose mount may hang, and a thousand walkers with ten thousand owners ask ten million times, outside the caps. After a time limit it is silent again. |
+
+The owner is part of a file's version, so the next rescan that sees the file from a sound machine mends it.
+
+**Tests.** `test_a_machine_that_lacks_one_user_saves_no_wrong_owner` is expected to fail. `test_the_next_night_on_a_sound_machine_mends_a_wrong_owner` passes.
