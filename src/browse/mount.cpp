@@ -316,7 +316,8 @@ class SnapshotTree {
       };
       Guards guards = guardsOf(object.snapshot, object.id, object.record.attributes, opening(later));
       for (const std::vector<SnapshotInfo>& other : others)
-        addGuardsOfOtherSource(guards, object.snapshot, object.id, object.record.attributes, opening(later), opening(other));
+        addGuardsOfOtherSource(guards, object.snapshot, object.id, object.record.attributes, opening(later),
+                               opening(other));
       object.guards = std::make_shared<Guards>(std::move(guards));
       object.guarded_by = newest;
     }

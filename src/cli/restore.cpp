@@ -238,7 +238,8 @@ Request makeRequest(Session& session, const RestoreOptions& options) {
   PathsInSource in_source(session, top.snapshot);
   typed.forEach([&](ByteView path) {
     if (options.order_file.empty()) return request.paths.add(fromTop(in_source, top, path));
-    if (wishes.order.emplace_back(fromTop(in_source, top, path)).empty()) fail(Fault::kUsage, "the root always comes last");
+    if (wishes.order.emplace_back(fromTop(in_source, top, path)).empty())
+      fail(Fault::kUsage, "the root always comes last");
   });
   // The same for the same command, even once "latest" has come to mean another snapshot.
   const Bytes command = encode(options.snapshot) + encode(parameters.target) + encode(parameters.overwrite) +
