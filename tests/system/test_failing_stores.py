@@ -1,6 +1,7 @@
 """Stores that have lost the means to read one object, and what tells of damage."""
 
 import os
+import re
 import shutil
 
 import pytest
@@ -33,25 +34,32 @@ def test_a_pack_that_rots_in_minio_is_named_and_stored_again(owned, minio, tree,
 
 
 def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, minio, proxy, tree, tmp_path):
-    """Both take two minutes, so they run side by side."""
+    """All take two minutes, so they run side by side."""
     env = {**minio.env, "SHEAF_S3_LISTING_LAG": "0"}
-    rotten, full = (owned(Sheaf, f"{test_s3_servers.through(proxy)}/{name}", env) for name in ("rotten", "full"))
-    rotten("init", "--ledger", tmp_path / "ledger")
-    full("init", "--ledger", tmp_path / "other-ledger")
+    repos = {name: owned(Sheaf, f"{test_s3_servers.through(proxy)}/{name}", env)
+             for name in ("rotten", "no-parts", "no-uploads")}
+    for name, repo in repos.items():
+        repo("init", "--ledger", tmp_path / f"ledger-{name}")
+    rotten, *full = repos.values()
     rotten.backup(tree, *SMALL)
 
     def spoil(method, path):
         if path.startswith("/minio/"):
             return 403, "AccessDenied"
-        fails = "/rotten/packs/" in path if method == "GET" else "/full/packs/" in path or "/markers/" in path
+        if method == "GET":
+            fails = "/rotten/packs/" in path
+        else:
+            fails = re.search("/no-parts/packs/.*partNumber|/no-uploads/(packs|markers)/", path)
         return (500, "InternalError") if fails else None
     proxy.spoil_path = spoil
-    backup = full.start("backup", tree, *SMALL)
+    backups = [repo.start("backup", tree, *SMALL) for repo in full]
     assert "keeps failing to read" in rotten.start("restore", "latest", tmp_path / "part", *SMALL).wait(3, 500).stderr
-    assert "most likely full" in backup.wait(4, 500).stderr
+    for backup in backups:
+        assert "most likely full" in backup.wait(4, 500).stderr
     proxy.spoil_path = lambda *_: None
     assert_restores(rotten, tree)
-    full.backup(tree, *SMALL)
+    for repo in full:
+        repo.backup(tree, *SMALL)
 
 
 def test_a_manifest_that_keeps_failing_is_not_waited_for_if_its_twin_is_sound(owned, minio, proxy, tree, tmp_path):

@@ -1,0 +1,9 @@
+# `prune` exited with 3 for good, over damage that no snapshot used
+
+**Found by** a tester of sources, who cut a pack short in MinIO. The damaged files were stored again and the old snapshot forgotten. `check` then passed, but every `prune` said that it had left damage alone.
+
+**Cause.** Other files still lay in the sound part of that pack. Prune read the pack whole, and turned to its single blocks only if there was another copy.
+
+**Fix.** It does so for a pack that is alone too. Each block that it keeps is authenticated, so one that lacks used bytes still stays as it is.
+
+**Test.** `test_prune_keeps_what_is_used_of_a_pack_that_has_lost_the_rest`.
