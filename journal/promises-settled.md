@@ -9,7 +9,7 @@ counts as a known issue, and a test that is named is expected to fail, at least 
 | What the manual said | Outcome | Reason, or test |
 |---|---|---|
 | A restore exits 0 with an `old` file, a `kept` one, or stripes on other servers | mended | `old` and other servers give a remark and exit 3. `kept` under `--overwrite never` or `if-newer` is what was asked for, and keeps its remark. ([entry](restore-verdicts.md)) |
-| "Never silently dropped", against losses under `complete` | known issue | Moving directories, the log's tail, lists and locks are mended. Left, under `complete`: `test_a_mount_that_was_never_saved_and_goes`, `HiddenVictims.*`, and the changes below that no log or status shows. |
+| "Never silently dropped", against losses under `complete` | known issue | Moving directories, the log's tail, lists and locks are mended. Left, under `complete`: `test_a_mount_that_was_never_saved_and_goes`, the last case of `HiddenVictims`, and the changes below that no log or status shows. |
 | An unknown filesystem, and Lustre without a log, are "right" | known issue | A walk without a log now proves one instant, or says `partial`. Left is what a file's status cannot show: `test_a_change_that_leaves_no_trace_in_the_status_is_saved` ([entry](one-instant.md)) |
 | A server's clock may be wrong by any amount, or by a day | known issue | Mended but for a source's first run: `test_a_young_file_of_a_server_that_is_days_behind_is_read_again` ([entry](changes-with-no-trace.md)) |
 | A short night always ends with a snapshot | mended | Each night of a long rescan publishes. ([entry](rescans-of-several-nights.md)) |

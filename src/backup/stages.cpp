@@ -136,7 +136,7 @@ const Row kStages[] = {
                                 .plan = planTakingPassed, .chores = kReading},
   {.id = "catch-up/share",      .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
                                 .chores = kReading, .repeats = true, .finish = endShare},
-  {.id = "catch-up/read late",  .shown = "reading logs", .plan = readLateRecords,
+  {.id = "catch-up/read late",  .shown = "reading logs", .reads = {kEarlyNames}, .plan = readLateRecords,
                                 .jumps = {{gapStartsOver, "open/after a gap"}}},
   {.id = "catch-up/judge share", .shown = "rolling rescan", .due = has<kDifferencesTable>,
                                 .reads = {kLateMarks, kLateWrites}, .drains = {kDifferencesTable},

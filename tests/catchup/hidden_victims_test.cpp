@@ -7,29 +7,78 @@
 namespace sheaf {
 namespace {
 
-// Known issue: the file is neither stored nor listed.
+// How the run learns of the name that is replaced.
+enum class Met { kByTheWalk, kByARecord, kInADirectoryThatCame };
+// How the file stays in the tree.
+enum class Stays { kRulesLetItIn, kTagGoes, kInANewbornDirectory, kNot };
+
+// After the cuts another link of a file comes to count, and the file is saved over. Returns whether it is stored.
+bool storesVictim(Met met, Stays stays) {
+  bool stored = false;
+  const auto test = [&](Scene& scene, MemoryFilesystem& filesystem) {
+    const ObjectId folder = scene.mkdir(met == Met::kInADirectoryThatCame ? kTop : kRoot, "folder");
+    const ObjectId excluded = scene.mkdir(kRoot, "excluded");
+    const ObjectId file = scene.create(met == Met::kByTheWalk ? kRoot : kTop, "draft");
+    if (stays == Stays::kRulesLetItIn || stays == Stays::kTagGoes) filesystem.link(file, {excluded, "link"});
+    if (stays == Stays::kRulesLetItIn) scene.parameters.excludes = {"/excluded/link"};
+    if (stays == Stays::kTagGoes) scene.create(excluded, Bytes(kCacheTagName));
+    std::function<void()> arrive = [&] {
+      if (met == Met::kInADirectoryThatCame) filesystem.rename({kTop, "folder"}, {kRoot, "folder"});
+      if (met == Met::kByARecord) filesystem.rename({kTop, "draft"}, {folder, "file"});
+      if (stays != Stays::kNot) return;
+      filesystem.rename({folder, "file"}, {kTop, "gone"});
+      scene.create(folder, "file");
+    };
+    if (met == Met::kInADirectoryThatCame) filesystem.rename({kTop, "draft"}, {folder, "file"});
+    int step = 0;
+    filesystem.before_call = [&, walked = false](std::string_view call) mutable {
+      walked |= step == 1 && call == "list";
+      if (walked && call == "end" && arrive) std::exchange(arrive, nullptr)();
+    };
+    scene.before_stage = [&](const Stage& stage) {
+      if (step == 0 && stage.name == "walk") {
+        ++step;
+        if (met == Met::kByTheWalk) filesystem.rename({kRoot, "draft"}, {folder, "file"});
+      } else if (step == 1 && stage.name == "refreshing") {
+        ++step;
+        if (stays == Stays::kRulesLetItIn) filesystem.rename({kRoot, "excluded"}, {kRoot, "included"});
+        if (stays == Stays::kTagGoes) filesystem.remove({excluded, Bytes(kCacheTagName)});
+        if (stays == Stays::kInANewbornDirectory) filesystem.link(file, {scene.mkdir(kRoot, "newborn"), "link"});
+        if (stays == Stays::kNot) filesystem.chgrp(file);
+        scene.create(kTop, "other");
+        filesystem.rename({kTop, "other"}, {folder, "file"});
+        filesystem.logs[0].records.rbegin()[1].from.reset();
+      }
+    };
+    stored = scene.rows(BackupMode::kFull).backlinks.contains(file);
+    EXPECT_EQ(step, 2);
+  };
+  play(test,
+       {.servers = 1, .persistent = false, .tag_share = stays == Stays::kTagGoes ? 1. : 0., .hides_victims = true});
+  return stored;
+}
+
 TEST(HiddenVictims, AFileThatIsReplacedJustAfterItsOtherLinkHasBeenLetInIsStored) {
-  play(
-      [](Scene& scene, MemoryFilesystem& filesystem) {
-        const ObjectId file = scene.create(kRoot, "draft");
-        filesystem.link(file, {scene.mkdir(kRoot, "excluded"), "link"});
-        scene.parameters.excludes = {"/excluded/link"};
-        scene.before_stage = [&, step = 0](const Stage& stage) mutable {
-          if (step == 0 && stage.name == "walk") {
-            ++step;
-            filesystem.rename({kRoot, "draft"}, {kRoot, "file"});
-          } else if (step == 1 && stage.name == "refreshing") {
-            ++step;
-            filesystem.rename({kRoot, "excluded"}, {kRoot, "included"});
-            scene.create(kTop, "other");
-            filesystem.rename({kTop, "other"}, {kRoot, "file"});
-            filesystem.logs[0].records.rbegin()[1].from.reset();
-          }
-        };
-        const Scene::Night night = scene.backUp();
-        EXPECT_NONFATAL_FAILURE(EXPECT_EQ(night.broken, ""), "is missing");
-      },
-      {.servers = 1, .persistent = false, .hides_victims = true});
+  for (const Met met : {Met::kByTheWalk, Met::kByARecord, Met::kInADirectoryThatCame}) {
+    EXPECT_TRUE(storesVictim(met, Stays::kRulesLetItIn)) << static_cast<int>(met);
+    EXPECT_TRUE(storesVictim(met, Stays::kTagGoes)) << static_cast<int>(met);
+  }
+}
+
+TEST(HiddenVictims, AFileThatIsLinkedIntoANewDirectoryAndThenReplacedIsStored) {
+  EXPECT_TRUE(storesVictim(Met::kByTheWalk, Stays::kInANewbornDirectory));
+  EXPECT_TRUE(storesVictim(Met::kByARecord, Stays::kInANewbornDirectory));
+}
+
+// Known issue: nothing tells the run that the file had that name.
+TEST(HiddenVictims, AFileThatIsLinkedIntoANewDirectoryAndReplacedInOneThatHasJustComeIsStored) {
+  const bool stored = storesVictim(Met::kInADirectoryThatCame, Stays::kInANewbornDirectory);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stored), "stored");
+}
+
+TEST(HiddenVictims, AFileThatLeftTheTreeBeforeTheCutsDoesNotComeBack) {
+  EXPECT_FALSE(storesVictim(Met::kByTheWalk, Stays::kNot));
+  EXPECT_FALSE(storesVictim(Met::kByARecord, Stays::kNot));
 }
 
 }  // namespace

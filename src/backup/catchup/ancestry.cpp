@@ -36,17 +36,22 @@ ObjectId Ancestry::top(ObjectId directory) {
 }
 
 // A row at a place where it did not arrive late was true at the instant. Otherwise it was at one of its rows, or has
-// left its place since.
+// left its place since. Where the log hides victims its later places count too, since a link that the rules let in
+// there may be the last one of a file that was replaced unseen.
 std::vector<Place> Ancestry::candidates(ObjectId directory) {
   const std::vector<Place> rows = catalog_.places(directory, SIZE_MAX);
   std::vector<Place> sure = rows;
   std::set<Place> possible(rows.begin(), rows.end());
+  std::vector<Place> later;
   for (Cursor marks = late_.scan(prefixRange(idKey(directory))); marks.row(); marks.next()) {
     const LateMark mark = parseLateMark(marks.row()->key, marks.row()->value);
     if (mark.kind == LateMark::kArrived || mark.kind == LateMark::kDoubted) std::erase(sure, mark.place);
     if (mark.kind == LateMark::kDeparted) possible.insert(mark.place);
+    if (mark.kind == LateMark::kFallback) later.push_back(mark.place);
   }
-  return sure.empty() ? std::vector(possible.begin(), possible.end()) : sure;
+  if (!sure.empty()) possible = {sure.begin(), sure.end()};
+  possible.insert(later.begin(), later.end());
+  return {possible.begin(), possible.end()};
 }
 
 std::set<Bytes> Ancestry::statesBelow(const std::set<Bytes>& above, const Place& place) const {

@@ -62,6 +62,23 @@ void carryWriters(Step& step, ObjectId id, int64_t count) {
   step.put(kCarriedWriters, changesKey(id, kWritersBefore), encode(Writers{count, 0}));
 }
 
+void markEarlyName(Step& step, ObjectId id, const Place& place, bool took, Time order) {
+  Bytes key = idKey(id) + placeKey(place);
+  Encoder(key).fixed64(static_cast<uint64_t>(order.seconds));
+  Encoder(key).fixed32(order.nanoseconds);
+  step.put(kEarlyNames, key, encode(took));
+}
+
+std::vector<Place> earlyNamesOf(TableReader& early_names, ObjectId id) {
+  std::vector<Place> held;
+  for (Cursor rows = early_names.scan(prefixRange(idKey(id))); rows.row() != nullptr; rows.next()) {
+    Place place = parsePlaceKey(rows.row()->key.substr(kIdBytes)).first;
+    if (!held.empty() && held.back() == place) held.pop_back();
+    if (decode<bool>(rows.row()->value)) held.push_back(std::move(place));
+  }
+  return held;
+}
+
 void markLate(Step& step, ObjectId id, const LateMark& mark, ByteView origin) {
   Bytes value;
   Encoder(value).fixed64(static_cast<uint64_t>(mark.time.seconds) ^ kSecondsMask);

@@ -42,6 +42,8 @@ enum : TableId {
   kLateMigrations,
   // Rows for kDirtyPlaces, should the cuts be taken again: the names that are marked kDoubted.
   kDoubtedPlaces,
+  // Where the log hides victims: the names that objects took and lost up to the first cut. See markEarlyName().
+  kEarlyNames,
   kEndOfCatchUpTables,
 };
 
@@ -81,6 +83,11 @@ void markObject(Step& step, ObjectId id, uint8_t flags);
 void markWriters(Step& step, ObjectId id, uint32_t log, uint64_t index, const Writers& writers);
 void carryWriters(Step& step, ObjectId id, int64_t count);
 
+// That the object took the name or lost it, by the record at `order` in the one log. Zero is before all records.
+void markEarlyName(Step& step, ObjectId id, const Place& place, bool took, Time order = {});
+// Those that it has not been seen to lose.
+std::vector<Place> earlyNamesOf(TableReader& early_names, ObjectId id);
+
 // The latest of these counts, and within a stage the second.
 inline void markUnnamed(Step& step, ObjectId id) { step.put(kUnnamed, idKey(id), {}); }
 inline void markNamed(Step& step, ObjectId id) { step.put(kUnnamed, idKey(id), "n"); }
@@ -94,7 +101,7 @@ struct LateMark {
     kDoubted,   // the catalog has this name, and looking it up failed
     kKnown,     // an earlier round found it in the catalog
     kUnlinked,  // it departed for no other place
-    kFallback,  // it arrived, by a log that may not show what became of its earlier places
+    kFallback,  // by a log that hides victims: it arrived there, or may have been replaced there
   };
   Kind kind = kNewborn;
   Place place;

@@ -129,7 +129,9 @@ std::vector<Place> rankChoices(const LateObject& object, std::vector<Place> take
   std::ranges::for_each(moves.left(), add);
   std::ranges::partition(taken_back, [&](const Place& place) { return !moves.doubted.contains(place); });
   std::ranges::for_each(taken_back, add);
-  std::ranges::for_each(moves.fallbacks, add);
+  for (const Place& place : moves.fallbacks) {
+    if (!std::ranges::binary_search(object.places, place)) add(place);
+  }
   return choices;
 }
 
@@ -167,7 +169,8 @@ void chooseLinks(CatchUpTools& tools, const LateObject& file, MovedObject& moved
   }
   // If it seems to have had no name at all, the log has not shown it lose one.
   const bool lost_unseen = !tools.state.traits.names_victims && moved.choices.empty() && moved.fixed_parents.empty();
-  moved.held = lost_unseen ? 1 : moved.choices.size();
+  if (lost_unseen) moved.links = 1;
+  moved.held = moved.choices.size();
   moved.choices.insert(moved.choices.end(), not_held.begin(), not_held.end());
   if (moved.looked_up) step.count(kLinksCounter);
 }

@@ -53,6 +53,22 @@ void noteReplacement(const CatchUpTools& tools, const Change& change, const std:
     putNote(step, {.reason = Note::kSlipped, .place = *change.to});
 }
 
+void noteEarlyNames(const Change& change, Time order, Step& step) {
+  if (change.from) markEarlyName(step, change.id, *change.from, false, order);
+  if (change.to) markEarlyName(step, change.id, *change.to, true, order);
+}
+
+// A hidden victim shows only as having changed. It may have been saved over before the refresh looked its name up.
+void noteHiddenVictims(CatchUpTools& tools, const std::vector<ObjectId>& changed, Step& step) {
+  TableReader& early_names = tools.table(kEarlyNames);
+  tools.fanOut(changed.size(), [&](size_t i) {
+    for (const Place& place : earlyNamesOf(early_names, changed[i])) {
+      if (tools.catalog.name(place).value_or(NameRow{}).id != changed[i])
+        markLate(step, changed[i], {LateMark::kFallback, place});
+    }
+  });
+}
+
 void noteMigration(const Change& change, uint8_t uses, Step& step) {
   if (uses & LogRead::kChanges) step.put(kMigrations, idKey(change.id), idKey(change.successor));
   // Up to the further cut, since a dead id means death only once the logs have been read after it.
@@ -81,7 +97,11 @@ void noteWrites(const CatchUpTools& tools, const Change& change, Step& step) {
 
 void noteTags(const CatchUpTools& tools, const Change& change, Step& step) {
   if (!tools.context.parameters.exclude_caches) return;
-  if (change.from && tools.isCacheTag(*change.from)) step.put(kLateTags, idKey(change.from->parent), {});
+  if (change.from && tools.isCacheTag(*change.from)) {
+    step.put(kLateTags, idKey(change.from->parent), {});
+    // What it lets in may be the last link of a hidden victim.
+    if (!tools.state.traits.names_victims) step.put(kMovedDirectories, idKey(change.from->parent), {});
+  }
   if (!change.to || !tools.isCacheTag(*change.to)) return;
   // A walk may have heeded it.
   for (const TableId table : {TableId{kLateTags}, kMovedDirectories}) step.put(table, idKey(change.to->parent), {});
@@ -117,6 +137,8 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
   }
   ChangesById by_object;
   MovesById moves;
+  const bool hides_victims = !tools.state.traits.names_victims;
+  std::set<ObjectId> changed;  // late, and in place
   std::optional<Place> freed;  // by the change before
   Time order{static_cast<int64_t>(stretch.from)};
   const bool whole = Logs(tools.context, tools.state).read(stretch, [&](const std::vector<Change>& changes) {
@@ -124,12 +146,14 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
       if (read.uses & LogRead::kChanges) noteChanges(change, read.uses & LogRead::kWriters, by_object, step);
       ++order.nanoseconds;
       const Time time = tools.state.logs.size() == 1 ? order : change.time;
+      if (hides_victims && (read.uses & LogRead::kWriters)) noteEarlyNames(change, order, step);
       if (read.uses & LogRead::kMoves) {
         noteMoves(change, time, read.uses & LogRead::kBirths, moves, step);
         // It may lose its earlier places unseen, so the new one is its last choice.
-        if (!tools.state.traits.names_victims && change.kind == Change::kOther && change.to) {
+        if (hides_victims && change.kind == Change::kOther && change.to) {
           markLate(step, change.id, {LateMark::kFallback, *change.to});
         }
+        if (hides_victims && !change.from && !change.to) changed.insert(change.id);
         noteReplacement(tools, change, freed, step);
         noteWrites(tools, change, step);
         noteTags(tools, change, step);
@@ -144,6 +168,7 @@ void readLog(CatchUpTools& tools, LogRead read, Step& step) {
     markObject(step, id, sum.flags);
     if (sum.writers.delta != 0 || sum.writers.floor != 0) markWriters(step, id, stretch.log, stretch.from, sum.writers);
   }
+  noteHiddenVictims(tools, {changed.begin(), changed.end()}, step);
   const Bytes origin = encode(stretch.log) + encode(stretch.from);
   for (const auto& [key, mark] : moves) markLate(step, std::get<ObjectId>(key), mark, origin);
   step.count(whole ? kRecordsCounter : kGapsCounter, whole ? stretch.to - stretch.from : 1);
