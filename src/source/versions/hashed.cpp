@@ -82,8 +82,10 @@ bool matches(const Node& file, Span range, const std::vector<Piece>& pieces) {
   return data == 0;
 }
 
-// An overlay does not tell what lies beneath a file, but passes this question on. Disks' filesystems answer it.
-bool isOnDisk(const Node& file) {
+// An overlay does not tell what lies beneath a file, but passes this question on. Disks' filesystems answer it. So does
+// EROFS, but it calls all of its files immutable.
+bool isOnDisk(const Node& file, const Status& status) {
+  if ((status.stx_attributes & STATX_ATTR_IMMUTABLE) != 0) return false;
   fiemap extents{.fm_length = 1};
   return ::ioctl(file.fd(), FS_IOC_FIEMAP, &extents) == 0 || errno != ENOTSUP;
 }
@@ -181,7 +183,8 @@ class HashedVersions : public TimeVersions {
   }
 
   bool isHashed(const Node& node, const Status& status) const {
-    return S_ISREG(status.stx_mode) && !node.pathOnly() && (traits_.handles != Traits::kOverlay || !isOnDisk(node));
+    return S_ISREG(status.stx_mode) && !node.pathOnly() &&
+           (traits_.handles != Traits::kOverlay || !isOnDisk(node, status));
   }
 
   const Mount& mount_;
