@@ -13,6 +13,10 @@ Users may also rename or remove all that a root has. A mount point cannot change
 Now the filesystem's size is asked too, which no cache answers, and a call is repeated after any doubt. Any call that finds nothing is repeated once, since the disk may be back by the time of the question.
 The size may differ by a tenth: that of ZFS moves with every write, and a rename of the root's only name was refused. These were checked on sshfs itself, and have no test here.
 
+**Left.** If users replace all those names and put the root's mtime back, the run is refused. The ctime would not tell either: sshfs has none, and to mount an overlay without its lower layer can move it.
+What remains is a directory with other names and an old time, on a disk of the same size, and so is a mount point with stray files. To go on there would lose every file; to refuse loses one run.
+`test_users_may_replace_all_of_the_roots_names_and_put_its_time_back` expects the failure.
+
 **Cost.** On such sources, about five more requests for each name that has gone.
 
 ## Others of the same kind

@@ -1,1 +1,1 @@
-sheaf_test(runner sheaf_runner)
+sheaf_test(runner sheaf_runner sheaf_test_support)

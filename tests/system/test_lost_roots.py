@@ -99,6 +99,19 @@ def test_users_may_take_all_of_the_roots_names_away_during_a_run(repo, owned):
     assert_restores_as(repo, served.disk)
 
 
+@pytest.mark.xfail(strict=True, raises=PermissionError, reason="known issue: such a root looks like a bare mount point")
+def test_users_may_replace_all_of_the_roots_names_and_put_its_time_back(repo, owned):
+    served = owned(Served)
+    with held_at(served.disk / "b/f1", repo, served.path) as backup:
+        for name in "abc":
+            (served.disk / name).rename(served.disk / name.upper())
+        os.utime(served.disk, LONG_AGO)
+    result = backup.wait(None)
+    if "is its disk mounted" in result.stderr:
+        raise PermissionError(result.stderr)
+    assert_restores_as(repo, served.disk)
+
+
 def test_a_mount_of_a_directory_that_has_been_deleted_is_refused(repo, owned):
     disk = owned(Local, "tmpfs").path
     file, source = write(disk / "origin/file"), disk / "source"
