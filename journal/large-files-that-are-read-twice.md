@@ -1,11 +1,20 @@
-# A large file on sshfs never ends in short nights (open)
+# A large file on sshfs never ended in short nights
 
-**Found by** a tester of short nights: a still file of 12 MiB on a FUSE mount, and nights that read 4 MiB. Each read its start again. It is listed as pending.
+**Found by** a tester of short nights: a still file of 12 MiB on a FUSE mount, and nights that read 4 MiB. Each read its start again.
 
-**Cause.** On an unknown filesystem a second reading must match the first, and `unfinishedOf` (`backup/walk/attempts.cpp`) lets a night go on from another's
-chunks only if a version alone vouches for them.
+**Cause.** On an unknown filesystem a second reading must match the first, and a night went on from another's chunks only if a version alone vouched for them. A young file on any filesystem lost its first night that way.
 
-**No fix was tried**, for lack of time. To let the first reading go on would not do, since the second must fit a night as well. The record of an unfinished file
-needs the reading that it is in, and how far the second has come.
+**Fix** (`backup/walk/attempts.cpp`). Such chunks are taken up too, and each gets a mark once its second reading has matched. A later night reads the gaps, and then confirms what has no mark. If the file has
+only been young, what is read from then on is marked at once.
 
-**Test:** `Unfinished.AFileThatMustBeReadTwiceIsSavedInTheEnd`, which expects the failure.
+- A file can change with no new time just after it was stamped. So marks are made only if the version is settled, or has stood since an earlier night. In the second case the saved file is not settled, and is read once more.
+- sshfs numbers inodes anew at each mount, and half of a version stands for that number. That half is left out here.
+- Release 0.3.0 would go on from such chunks and never read them again. So the stored version is disguised, and it starts afresh. It passes over the marks.
+
+**What lost.** To store how far the second reading has come: sixteen parts are read at once, so little of a night's work is a prefix. A new flag in the record: 0.3.0 would refuse the snapshot.
+
+**Left.** A file of over 256 MiB whose bytes can change with no time at all, as on tmpfs, has a random version. Nothing that one night has seen of it holds for the next.
+
+**Cost.** A second reading writes each chunk's row again.
+
+**Tests:** `Unfinished.*`.

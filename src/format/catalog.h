@@ -37,7 +37,7 @@ struct NameRow {
 struct Unfinished {
   uint64_t attempt = 0;
   uint64_t size = 0;
-  std::optional<uint64_t> version;  // unset if it does not vouch for them
+  std::optional<uint64_t> version;  // disguised if they need a second reading; unset if they are of no one version
   bool operator==(const Unfinished&) const = default;
 };
 
@@ -67,6 +67,7 @@ struct Chunk {
   ContentRef content;       // none for a hole
   std::vector<Span> spans;  // offsets in the file; empty if `content` is the whole part, or nothing
   ContentDigest digest;     // of the spans and the bytes
+  bool proved = false;      // it needs no second reading, should its attempt be left unfinished
 
   bool operator==(const Chunk&) const = default;
   void encodeTo(Encoder& out) const;

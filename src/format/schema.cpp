@@ -44,6 +44,7 @@ struct Schema<Chunk> {
     visit(required(2), &Chunk::content);
     visit(required(3), &Chunk::spans);
     visit(optional(4), &Chunk::digest);
+    visit(optional(5), &Chunk::proved);
   }
 };
 

@@ -61,6 +61,8 @@ struct CaptureRequest {
 struct Capture {
   Handle handle;
   Attributes attributes;
+  // Where the status tells it unasked, as on btrfs, whose ids come again once an image has been put back.
+  Time born;
   // Of a regular file. Equal versions mean equal contents, provided that the first was `settled`.
   uint64_t version = 0;
   // False if the object changed lately or may be open for writing: the next run must look again.
@@ -68,6 +70,8 @@ struct Capture {
   // True if an equal version does not prove that ranges existed together, so that after the last
   // range all must be read again, and match.
   bool needs_second_read = false;
+  // With that: the bits of `version` that an unchanged file keeps when its filesystem is mounted again.
+  uint64_t lasting_bits = UINT64_MAX;
   // If set, all of the file, as it was at one instant together with its size.
   std::optional<Contents> contents;
   // The entry's object still has the known version and attributes. Only the handle and the version are filled.

@@ -1,7 +1,5 @@
 // A large file that takes more than one night.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/night.h"
 #include "repository/sealed_object.h"
 
@@ -25,10 +23,18 @@ uint64_t shortNight(MemorySite& site) {
   return counter(night.counters, "bytes_read");
 }
 
-// As on sshfs, no version proves that the chunks of a file belong together.
-class ReadTwice final : public Source {
+// What a source says of its files, as one on sshfs does.
+struct Doubts {
+  bool second_read = true;  // no version proves that the chunks of a file belong together
+  bool settled = true;
+  uint32_t mounting = 0;             // the low half of each version
+  std::optional<uint64_t> other_at;  // the chunk there reads otherwise than it will later, under the same version
+};
+
+class Doubtful final : public Source {
  public:
-  explicit ReadTwice(MemoryFilesystem& filesystem) : inner_(makeMemorySource(filesystem)) {}
+  Doubtful(MemoryFilesystem& filesystem, const Doubts& doubts)
+      : inner_(makeMemorySource(filesystem)), doubts_(doubts) {}
 
   const SourceInfo& info() const override { return inner_->info(); }
   ChangeLog* changeLog() override { return nullptr; }
@@ -39,28 +45,82 @@ class ReadTwice final : public Source {
   }
   Outcome capture(const Handle& handle, FileType type, const CaptureRequest& request, Capture& capture) override {
     const Outcome outcome = inner_->capture(handle, type, request, capture);
-    capture.needs_second_read = true;
+    if (capture.attributes.type != FileType::kRegular) return outcome;
+    capture.needs_second_read = doubts_.second_read;
+    capture.settled = doubts_.settled;
+    capture.version = capture.version << 32 | doubts_.mounting;
+    capture.lasting_bits = UINT64_MAX << 32;
     return outcome;
   }
   Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
                uint64_t& next_data) override {
-    return inner_->read(handle, version, range, contents, next_data);
+    if (version) *version >>= 32;
+    const Outcome outcome = inner_->read(handle, version, range, contents, next_data);
+    if (outcome.ok() && doubts_.other_at == range.offset) contents.bytes[0] ^= 1;
+    return outcome;
   }
 
  private:
   const std::unique_ptr<Source> inner_;
+  const Doubts doubts_;
 };
 
-// A known issue: both readings must fit into one night.
-TEST(Unfinished, AFileThatMustBeReadTwiceIsSavedInTheEnd) {
-  bool saved = false;
+struct Nights {
+  uint64_t read = 0;
+  bool settled = false;
+};
+
+// Short ones, until the file is saved. `day` says what each night finds.
+Nights saveInShortNights(const std::function<Doubts(uint32_t night)>& day) {
+  Nights nights;
   onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-    site.make_source = [](MemoryFilesystem& each) { return std::make_unique<ReadTwice>(each); };
-    makeHuge(filesystem);
-    for (int night = 0; night < 20 && !saved; ++night) saved = Night(site, {.begin = 20}).run([] {}).pending == 0;
-    backUp(site);
+    const ObjectId huge = makeHuge(filesystem);
+    SnapshotInfo info{.pending = 1};
+    for (uint32_t number = 0; info.pending > 0; ++number) {
+      ASSERT_LT(number, 30);
+      site.make_source = [&](MemoryFilesystem& each) { return std::make_unique<Doubtful>(each, day(number)); };
+      Night night(site, {.begin = 20});
+      info = night.run([] {});
+      nights.read += counter(night.counters, "bytes_read");
+    }
+    const SnapshotRows rows(site.repository, info);
+    EXPECT_TRUE(rows.contents.at(huge) ==
+                MemoryFilesystem::contents(huge, filesystem.find(huge)->version, kChunks * kChunkBytes));
+    EXPECT_TRUE(rows.with_unused_chunks.empty());
+    nights.settled = rows.records.at(huge).settled;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved), "saved");
+  return nights;
+}
+
+TEST(Unfinished, NightsShareBothReadingsOfAFile) {
+  const Nights nights = saveInShortNights([](uint32_t night) { return Doubts{.mounting = night}; });
+  EXPECT_EQ(nights.read, 2 * kBytes);
+  EXPECT_TRUE(nights.settled);
+}
+
+TEST(Unfinished, AFileThatWasYoungInItsSecondReadingIsSavedAndNotSettled) {
+  uint32_t last = 0;
+  const auto young = [&](uint32_t night) {
+    last = night;
+    return Doubts{.settled = false};
+  };
+  EXPECT_EQ(saveInShortNights(young).read, 2 * kBytes);
+  EXPECT_FALSE(saveInShortNights([&](uint32_t night) { return Doubts{.settled = night >= last}; }).settled);
+}
+
+TEST(Unfinished, OnlyWhatWasReadWhileAFileWasYoungIsReadAgain) {
+  const Nights nights = saveInShortNights([](uint32_t night) { return Doubts{night == 0, night > 0}; });
+  EXPECT_GT(nights.read, kBytes);
+  EXPECT_LT(nights.read, kBytes + kBytes / 2);
+  EXPECT_TRUE(nights.settled);
+}
+
+TEST(Unfinished, AChunkThatAnEarlierNightHasReadOtherwiseIsNotKept) {
+  for (const bool always_twice : {false, true}) {
+    saveInShortNights([&](uint32_t night) {
+      return night == 0 ? Doubts{.settled = false, .other_at = 0} : Doubts{.second_read = always_twice};
+    });
+  }
 }
 
 TEST(Unfinished, AnErrorCostsNoChunkThatWasRead) {

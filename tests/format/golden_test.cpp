@@ -107,6 +107,7 @@ TEST(Golden, WhatRelease040Adds) {
 TEST(Golden, Chunk) {
   expectBytes(Chunk{7, kContent, {{8, 6}}, {ContentDigest::kBlake3, "dd"}},
               "0003010705080403010203040506070401020806080a0003010105030264640000");
+  expectBytes(Chunk{.size = 7, .proved = true}, "000301070a010100");
   expectBytes(Chunk{}, "0000");
 }
 

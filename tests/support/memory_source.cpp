@@ -97,7 +97,7 @@ class MemorySource : public Source {
     const MemoryFilesystem::Object* object = nullptr;
     const Outcome outcome = reach("capture", handle.id, object);
     if (object == nullptr) return outcome;
-    capture = {handle, object->attributes, object->version};
+    capture = {.handle = handle, .attributes = object->attributes, .version = object->version};
     const Attributes& attributes = capture.attributes;
     capture.stale_for = filesystem.options.stale_for;
     capture.settled = !filesystem.options.all_recent || attributes.type != FileType::kRegular;

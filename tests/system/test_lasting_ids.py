@@ -224,3 +224,43 @@ def test_a_snapshot_of_another_subvolume_does_not_follow_the_live_tree(repo, own
     repo.backup(top / "home", "--name", "home", *FEW)
     run("btrfs", "subvolume", "snapshot", "-r", top / "other", top / "view")
     assert_refused_until_accepted(repo, top / "view", "--name", "home")
+
+
+def test_an_unreadable_file_gets_no_copy_of_one_that_had_its_id_before_a_rollback(repo, owned, tmp_path):
+    disk = owned(Local, "btrfs", None, "256M")
+    unmount(disk.path)
+    run("cp", "--sparse=always", disk.image, tmp_path / "before")
+    assert disk.mount() is None
+    number = write(disk.path / "first", b"text" * 2 * MIB).stat().st_ino
+    repo.backup(disk.path, *FEW)
+    unmount(disk.path)
+    (tmp_path / "before").replace(disk.image)
+    assert disk.mount() is None
+    second = write(disk.path / "second", b"other")
+    second.chmod(0)
+    assert second.stat().st_ino == number
+    repo.start("backup", disk.path, *FEW, prefix=["setpriv", "--bounding-set=-dac_read_search,-dac_override"]).wait(3)
+    assert listed(repo) == {b"second"} and repo("dump", "latest", "second", code=None).stdout == ""
+    repo("check")
+
+
+def test_an_overlay_sees_other_bytes_in_an_image_whose_files_are_immutable(repo, owned, tmp_path, request):
+    """As with EROFS, which looks like a disk through an overlay. The next image has the same numbers and times."""
+    lower, merged = owned(Local, "ext4", None, "16M"), tmp_path / "merged"
+    merged.mkdir()
+    (tmp_path / "empty").mkdir()
+    request.addfinalizer(lambda: unmount(merged))
+    text = os.urandom(64)
+    run("chattr", "+i", write(lower.path / "file", text))
+    unmount(lower.path)
+    run("debugfs", "-w", "-R", "sif file ctime @1000000000", lower.image)
+    for _ in range(2):
+        old, text = text, os.urandom(64)
+        (tmp_path / "next").write_bytes(lower.image.read_bytes().replace(old, text))
+        (tmp_path / "next").replace(lower.image)
+        run("mount", "-o", "ro", lower.image, lower.path)
+        run("mount", "-t", "overlay", "-o", f"lowerdir={lower.path}:{tmp_path}/empty,xino=off", "overlay", merged)
+        repo.backup(merged, *FEW)
+        assert saved(repo, "file") == text
+        unmount(merged)
+        unmount(lower.path)

@@ -10,6 +10,26 @@ namespace {
 // A file that has grown, and was written this lately, is likely to grow on. A wrong clock only costs a reading.
 constexpr int64_t kLikelyGrowingSeconds = 600;
 
+// What an Unfinished's version says of its chunks. These values are stored, in an exclusive or with that version, so
+// that release 0.3.0 does not go on from chunks that need a second reading.
+enum class Left : uint64_t {
+  kVouchedFor = 0,
+  kToBeProved = 0x2222'2222'2222'2222,
+  kProvedYoung = 0x3333'3333'3333'3333,  // the same, and the file will not count as settled
+};
+
+uint64_t disguised(uint64_t version, uint64_t lasting_bits, Left how) {
+  return how == Left::kVouchedFor ? version : (version & lasting_bits) ^ static_cast<uint64_t>(how);
+}
+
+// Nothing if they are of another version.
+std::optional<Left> howLeft(const Unfinished& left, uint64_t version, uint64_t lasting_bits) {
+  for (const Left how : {Left::kVouchedFor, Left::kToBeProved, Left::kProvedYoung}) {
+    if (left.version == disguised(version, lasting_bits, how)) return how;
+  }
+  return std::nullopt;
+}
+
 Attempt newAttempt(const FileTask& file, ObjectRecord record) {
   record.data = ObjectRecord::kChunked;
   record.attempt = randomNumber();
@@ -30,18 +50,32 @@ void finish(Walk& walk, const Attempt& attempt, Step& step) {
   const ObjectId id = attempt.file.node.handle.id;
   if (attempt.prefix) putNote(step, {.reason = Note::kPrefix, .id = id});
   countSaved(attempt.file, step);
-  putRecord(id, attempt.record, walk.previous(attempt.file.node), step);
+  ObjectRecord record = attempt.record;
+  record.settled &= !attempt.proved_young;
+  putRecord(id, record, walk.previous(attempt.file.node), step);
 }
 
 bool provedByVersion(const Attempt& attempt) { return !attempt.moved && !attempt.needs_second_read; }
 
-// Its rows can be taken up unread only if one version vouches for all of them.
+bool versionVouches(const Walk& walk, const Attempt& attempt) {
+  return attempt.record.settled || walk.source.info().trust.exactVersions();
+}
+
+// Just after a file was stamped it can change with no new time, and so after a chunk has been confirmed.
+bool proofsLast(const Walk& walk, const Attempt& attempt) {
+  return versionVouches(walk, attempt) || attempt.stood_a_night;
+}
+
 Unfinished unfinishedOf(const Walk& walk, const Attempt& attempt) {
   const ObjectRecord& record = attempt.record;
-  const bool vouches = record.settled || walk.source.info().trust.exactVersions();
-  const bool plain =
-      provedByVersion(attempt) && attempt.old_digests_end == 0 && attempt.phase == Attempt::kFirstReading;
-  return {record.attempt, record.attributes.size, vouches && plain ? std::optional(record.version) : std::nullopt};
+  Unfinished left{record.attempt, record.attributes.size};
+  const bool second = attempt.phase == Attempt::kSecondReading;
+  if (attempt.moved || attempt.old_digests_end > 0 || !(second || attempt.phase == Attempt::kFirstReading)) return left;
+  const bool vouches = versionVouches(walk, attempt);
+  Left how = vouches && provedByVersion(attempt) ? Left::kVouchedFor : Left::kToBeProved;
+  if (attempt.proved_young || (second && !vouches && attempt.stood_a_night)) how = Left::kProvedYoung;
+  left.version = disguised(record.version, attempt.lasting_bits, how);
+  return left;
 }
 
 // The first and the last chunk were read again at the instant.
@@ -53,7 +87,8 @@ void confirmOtherChunks(Walk& walk, Attempt attempt, Step& step) {
 }
 
 void readAgain(Walk& walk, Attempt& attempt, Step& step) {
-  RangeTask all = attempt.range(RangeTask::kConfirm, 0, attempt.record.attributes.size);
+  RangeTask all = attempt.range(RangeTask::kConfirmRest, 0, attempt.record.attributes.size);
+  all.proves = proofsLast(walk, attempt);
   all.pause_ms = attempt.pause_ms;
   begin(Attempt::kSecondReading, walk, attempt, all, step);
 }
@@ -84,11 +119,16 @@ RangeTask Attempt::range(RangeTask::Action action, uint64_t from, uint64_t to) c
   return {action, file.node.handle, chunks(), version, record.attributes.size, from, to};
 }
 
+bool canGoOn(const Unfinished& left, const Capture& capture) {
+  return howLeft(left, capture.version, capture.lasting_bits).has_value();
+}
+
 void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const Capture& capture,
                    const std::optional<Previous>& previous, Step& step) {
   Attempt attempt = newAttempt(file, std::move(record));
   attempt.needs_second_read = capture.needs_second_read;
   attempt.pause_ms = capture.pause / 1ms;
+  attempt.lasting_bits = capture.lasting_bits;
   const uint64_t size = attempt.record.attributes.size;
   if (file.grew) {
     attempt.moved = true;
@@ -97,9 +137,19 @@ void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const 
   }
   const bool usable = previous && !previous->detached && !file.attempted;
   const std::optional<Unfinished> left = usable ? previous->record.unfinished : file.unfinished;
-  const bool goes_on = left && left->version == attempt.record.version && left->size == size && !file.grew;
+  const std::optional<Left> how = left && left->size == size && !file.grew
+                                      ? howLeft(*left, attempt.record.version, attempt.lasting_bits)
+                                      : std::nullopt;
+  const bool goes_on = how.has_value();
   if (goes_on) attempt.record.attempt = left->attempt;
   RangeTask ranges = attempt.range(goes_on ? RangeTask::kGoOn : RangeTask::kRead, 0, attempt.record.attributes.size);
+  if (goes_on && how != Left::kVouchedFor) {
+    // If the file has only been young, what is read from now on needs no second reading.
+    ranges.proves = versionVouches(walk, attempt) && provedByVersion(attempt);
+    attempt.needs_second_read = true;
+    attempt.stood_a_night = usable;
+    attempt.proved_young = how == Left::kProvedYoung;
+  }
   if (left && !goes_on && !walk.isDamaged(file.node.handle.id))
     ranges.unfinished = ChunkRows{file.node.handle.id, left->attempt};
   if (previous && previous->record.data == ObjectRecord::kChunked && previous->mayShareContents()) {

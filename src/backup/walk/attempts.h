@@ -6,6 +6,8 @@
 // A file that grows is saved by another proof. Each byte is read once before some instant and once after it, and the
 // size is taken at that instant (growing.h). If the readings agree, the file held those bytes then. A digest from
 // the last snapshot may serve as a first reading. This assumes that no byte changes and changes back between them.
+//
+// Nights can share both readings of a file that stands still. A chunk that has had its second is marked as proved.
 
 #include "backup/walk/ranges.h"
 
@@ -22,13 +24,16 @@ struct Attempt {
   FileTask file;
   ObjectRecord record;  // to be written in the end. All of its size has had a first reading, or is having it.
   Phase phase = kFirstReading;
-  bool needs_second_read = false;  // even if the version stands
-  bool moved = false;              // the version has, since the attempt began
-  uint64_t old_digests_end = 0;    // the chunks before this have not been read tonight
-  uint64_t tail_start = 0;         // the chunks from here on were read twice at the instant
-  uint32_t laps = 0;               // stages that were spent on catching up with the file's end
-  bool prefix = false;             // the file was longer at the instant
-  uint32_t pause_ms = 0;           // between the two readings of a file that stands still
+  bool needs_second_read = false;      // even if the version stands
+  bool moved = false;                  // the version has, since the attempt began
+  uint64_t old_digests_end = 0;        // the chunks before this have not been read tonight
+  uint64_t tail_start = 0;             // the chunks from here on were read twice at the instant
+  uint32_t laps = 0;                   // stages that were spent on catching up with the file's end
+  bool prefix = false;                 // the file was longer at the instant
+  uint32_t pause_ms = 0;               // between the two readings of a file that stands still
+  uint64_t lasting_bits = UINT64_MAX;  // of its version
+  bool stood_a_night = false;          // an earlier night has seen this version
+  bool proved_young = false;           // an earlier night has proved chunks under a version that was not settled
 
   ChunkRows chunks() const { return {file.node.handle.id, record.attempt}; }
   RangeTask range(RangeTask::Action action, uint64_t from, uint64_t to) const;
@@ -48,6 +53,8 @@ struct DeferredFile {
   std::map<uint64_t, Findings> findings;
 };
 
+// Whether the chunks that have been left are of the file as it is now.
+bool canGoOn(const Unfinished& left, const Capture& capture);
 // `record` has the attributes and the version of `capture`, and is written once all chunks are there.
 void readLargeFile(Walk& walk, const FileTask& file, ObjectRecord record, const Capture& capture,
                    const std::optional<Previous>& previous, Step& step);

@@ -87,9 +87,11 @@ void read(Walk& walk, RangeTask task, Step& step) {
   Chunk chunk = storeChunk(walk, reading->range, reading->contents,
                            comparable && !left ? task.previous->find(walk, task.from) : left);
   chunk.size = reading->end - task.from;
+  chunk.proved = task.proves;
   step.put(kObjectsTable, task.chunks.key(task.from), encode(chunk));
   if (reading->hole_end > reading->end) {
-    step.put(kObjectsTable, task.chunks.key(reading->end), encode(Chunk{.size = reading->hole_end - reading->end}));
+    step.put(kObjectsTable, task.chunks.key(reading->end),
+             encode(Chunk{.size = reading->hole_end - reading->end, .proved = task.proves}));
   }
   const uint64_t parts = partsAfter(*reading, task.to);
   task.from = reading->hole_end;
@@ -144,6 +146,7 @@ void copy(Walk& walk, const RangeTask& task, Step& step) {
     if (copied == kChunksPerCopy) return spawnFrom(offset, walk, task, step);
     auto chunk = decode<Chunk>(rows.row()->value);
     chunk.size = std::min(chunk.size, task.to - offset);  // only a hole can reach further
+    chunk.proved = false;
     if (offset == 0 && chunk.size > kChunkBytes) {
       step.put(kObjectsTable, task.chunks.key(kChunkBytes), encode(Chunk{.size = chunk.size - kChunkBytes}));
       chunk.size = kChunkBytes;
@@ -152,18 +155,28 @@ void copy(Walk& walk, const RangeTask& task, Step& step) {
   }
 }
 
-void confirmHole(Walk& walk, RangeTask task, Step& step) {
+// Returns whether one reading has confirmed all of it.
+bool confirmHole(Walk& walk, RangeTask task, Step& step) {
   const std::optional<Reading> reading = readFirstChunk(walk, task, step);
-  if (!reading) return;
+  if (!reading) return false;
   if (!holds(walk, {.size = reading->range.size}, reading->range, reading->contents)) {
-    return spoilAttempt(task.chunks, {Outcome::kBusy}, step);
+    spoilAttempt(task.chunks, {Outcome::kBusy}, step);
+    return false;
   }
   spawnFrom(reading->end, walk, task, step);
+  return reading->end >= task.to;
+}
+
+void markProved(const RangeTask& task, Chunk chunk, Step& step) {
+  chunk.proved = true;
+  if (task.proves) step.put(kObjectsTable, task.chunks.key(task.from), encode(chunk));
 }
 
 // Takes the first row that starts in the range, wherever that row ends.
 void confirm(Walk& walk, RangeTask task, Step& step) {
   Cursor rows = task.chunks.scan(walk, task.from, task.to);
+  for (; task.action == RangeTask::kConfirmRest && rows.row() && decode<Chunk>(rows.row()->value).proved; rows.next())
+    yieldIfBusy();
   if (!rows.row()) return;
   task.from = parseObjectKey(rows.row()->key).second;
   const auto stored = decode<Chunk>(rows.row()->value);
@@ -171,7 +184,7 @@ void confirm(Walk& walk, RangeTask task, Step& step) {
     RangeTask hole = task;
     hole.action = RangeTask::kConfirmHole;
     hole.to = task.from + stored.size;
-    confirmHole(walk, hole, step);
+    if (confirmHole(walk, hole, step)) markProved(task, stored, step);
   } else if (const std::optional<Reading> reading = readFirstChunk(walk, task, step); !reading) {
     return;
   } else if (!holds(walk, stored, reading->range, reading->contents)) {
@@ -179,6 +192,8 @@ void confirm(Walk& walk, RangeTask task, Step& step) {
     reportOutdatedDigest(task.chunks, step);
     step.put(kObjectsTable, task.chunks.key(task.from),
              encode(storeChunk(walk, reading->range, reading->contents, {})));
+  } else {
+    markProved(task, stored, step);
   }
   spawnFrom(task.from + stored.size, walk, task, step);
 }
@@ -199,10 +214,11 @@ void runRange(Walk& walk, RangeTask task, Step& step) {
     case RangeTask::kCopy:
       return copy(walk, task, step);
     case RangeTask::kConfirm:
+    case RangeTask::kConfirmRest:
     case RangeTask::kRefresh:
       return confirm(walk, std::move(task), step);
     case RangeTask::kConfirmHole:
-      return confirmHole(walk, std::move(task), step);
+      confirmHole(walk, std::move(task), step);
   }
 }
 

@@ -14,6 +14,7 @@ struct RangeTask {
     kRefresh,      // the same, but a chunk that differs gets a new row
     kConfirmHole,  // the range lies within one row, which is a hole
     kGoOn,         // with an unfinished attempt: read what has no row, or one whose contents are lost
+    kConfirmRest,  // kConfirm, but for the rows that are proved
   };
   Action action = kRead;
   Handle handle;
@@ -26,6 +27,7 @@ struct RangeTask {
   std::optional<ChunkRows> previous;    // whose contents may serve
   std::optional<ChunkRows> unfinished;  // likewise
   uint32_t pause_ms = 0;                // before its first read
+  bool proves = false;                  // what it reads or confirms is marked as Chunk::proved
 };
 
 void spawnRanges(Walk& walk, const RangeTask& task, Step& step);

@@ -134,6 +134,7 @@ struct FileTask {
   };
   Reading reading = kIfChanged;
   std::optional<Unfinished> unfinished;  // of tonight's attempt that an error has spoiled
+  Time born;                             // as Capture::born
 };
 
 // Some names of one directory.

@@ -5,6 +5,7 @@
 #include "backup/closing/look.h"
 #include "backup/closing/order.h"
 #include "backup/last_places.h"
+#include "backup/predecessors.h"
 #include "backup/reread.h"
 #include "backup/tidy.h"
 #include "backup/walk/chunks.h"
@@ -106,8 +107,15 @@ bool hasOtherType(const Previous& previous, const FileTask& file) {
   return type != file.type && type != FileType::kUnknown && file.type != FileType::kUnknown;
 }
 
+// Or to another file, which was made after the record's last change.
+bool isYoungerThan(const Previous& previous, const FileTask& file) {
+  const ObjectRecord& record = previous.record;
+  return file.type == FileType::kRegular && file.born != Time{} && record.data != ObjectRecord::kMissing &&
+         !isCopyOfAnother(record) && record.attributes.ctime < file.born;
+}
+
 bool isOutdated(const std::optional<Previous>& previous, const Capture& capture) {
-  return previous && previous->record.unfinished && previous->record.unfinished->version != capture.version;
+  return previous && previous->record.unfinished && !canGoOn(*previous->record.unfinished, capture);
 }
 
 // The file keeps its record, and the chunks that have been read.
@@ -207,7 +215,8 @@ void skipObject(Walk& walk, const FileTask& file, Outcome outcome, const Attribu
   std::optional<Previous> previous = walk.previous(id);
   if (file.reading == FileTask::kSpare && (outcome.code != Outcome::kFailed || isPostponed(outcome)))
     return leaveRereading(id, outcome, previous, unfinished, step);
-  if (previous && hasOtherType(*previous, file)) {
+  if (previous && (hasOtherType(*previous, file) || isYoungerThan(*previous, file))) {
+    if (previous->record.data == ObjectRecord::kChunked || previous->record.unfinished) dropUnusedChunks(step, id);
     if (previous->record.attributes.type == FileType::kDirectory) dropEntriesOfFile(step, id);
     previous.reset();
   }
@@ -283,6 +292,7 @@ size_t takeObject(Walk& walk, FileTask file, Outcome outcome, Capture& capture, 
   if (attributes.type != FileType::kUnknown) file.type = attributes.type;
   file.grew = outcome.code == Outcome::kBusy && file.tries > 0 && attributes.size > file.size;
   file.size = attributes.size;
+  file.born = std::max(file.born, capture.born);
   if (attributes.type != FileType::kUnknown) file.links = attributes.links;
   if (!outcome.ok()) ++file.tries;
   const bool owed = file.node.policy == kFillIn && previous && !previous->detached;

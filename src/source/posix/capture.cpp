@@ -134,6 +134,7 @@ Version takeContents(Found& file, Moment moment, const CaptureRequest& request, 
   capture.restless = version.restless && size > 0;
   if (request.read_limit == 0 || size > request.read_limit) {
     capture.needs_second_read = version.second_read;
+    capture.lasting_bits = version.lasting_bits;
     capture.pause = version.pause;
     return request.read_limit == 0 || version.second_read ? Version{} : version;
   }
@@ -160,6 +161,8 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   if (found.parts == nullptr) refuse(Outcome::kMountPoint);
   const Parts& parts = *found.parts;
   capture.by_path = parts.identity->trust() == Trust::Ids::kByPath;
+  if (!capture.by_path && (found.status.stx_mask & STATX_BTIME) != 0)
+    capture.born = std::min(timeOf(found.status.stx_btime), attributes.ctime);
   capture.stale_for = parts.traits().stale_for;
   if (hidesOwner(found.status, parts.volume.mount())) capture.lacks = EOVERFLOW;
   if (attributes.type == FileType::kDirectory) {

@@ -59,6 +59,7 @@ Version TimeVersions::of(const Node& /*node*/, Status& status, Moment moment, st
   if (view_ages_ && !S_ISDIR(status.stx_mode)) view_ages_->judge(status, version);
   // The status that is fetched after the reading may be a cached one.
   version.second_read |= !traits_.known;
+  if (!traits_.known) version.lasting_bits = joinHalves(UINT64_MAX, 0);
   return version;
 }
 

@@ -27,6 +27,7 @@ struct Version {
   Duration stand_still{};    // the `pause` that its age alone asks for, should it be read
   Duration pause{};          // for which the file must stand still, between the copy and the last look
   Duration wait{};           // after which a new look would find it settled, unless it has changed
+  uint64_t lasting_bits = UINT64_MAX;  // as Capture::lasting_bits
 };
 
 // When a view was made.
