@@ -50,6 +50,10 @@ def edit(field: int, value: str, offset: int = 0) -> Callable[[list[Row]], None]
     return change
 
 
+def edit_stand_in(rows: list[Row]) -> None:
+    next(row for row in rows if row[0] == "o" and row[ID].startswith("f" * 10))[MODE] = "7777"
+
+
 LIES = {
     "lose_file": lose_file,
     "lose_all": lose_all,
@@ -60,13 +64,13 @@ LIES = {
     "hide": edit(STATE, "missing"),
     "version": edit(VERSION, "12345"),
     "mode": edit(MODE, "7777"),
+    "stand_in": edit_stand_in,
     "layout": edit(LAYOUT, "0;0;;18446744073709551615:196608:1::0"),
 }
 
 
-def claim_an_unreadable_root(snapshot: str) -> str:
-    root = ask("ls", snapshot, "--by-id").split("\t")[1]
-    excuse = {"type": "skipped", "reason": "unlisted", "error": True, "errno": 5, "id": root, "parent": "0" * 32}
+def claim_an_unreadable(directory: str) -> str:
+    excuse = {"type": "skipped", "reason": "unlisted", "error": True, "errno": 5, "id": directory, "parent": "0" * 32}
     return json.dumps(excuse) + "\n"
 
 
@@ -90,7 +94,11 @@ def main() -> None:
         rows.append(["end", *(str(sum(row[0] == tag for row in rows)) for tag in "on")])
         printed = "".join("\t".join(row) + "\n" for row in rows)
     elif (command, lie) == ("skipped", "excuse"):
-        printed = claim_an_unreadable_root(sys.argv[2])
+        printed = claim_an_unreadable(ask("ls", sys.argv[2], "--by-id").split("\t")[1])
+    elif (command, lie) == ("skipped", "unlisted"):
+        printed += claim_an_unreadable(os.environ["LIE_ABOUT"])
+    elif (command, lie) == ("skipped", "silence"):
+        printed = "".join(line for line in printed.splitlines(True) if os.environ["LIE_ABOUT"] not in line)
     elif (command, lie) == ("snapshots", "proof"):
         printed = printed.replace('"proof":"log"', '"proof":"relisting"')
     elif (command, lie) == ("restore", "bytes"):

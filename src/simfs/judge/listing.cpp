@@ -2,34 +2,50 @@
 #include <set>
 
 #include "base/error.h"
+#include "simfs/judge/inheritance.h"
 #include "simfs/judge/trial.h"
 #include "simfs/survey/threads.h"
 
 namespace sheaf::simfs {
 namespace {
 
+using Charges = std::vector<std::pair<Id, Objection>>;
+
 class ListingCheck {
  public:
-  ListingCheck(const Trial& trial, const LastCopies& last_copies)
-      : trial_(trial), history_(trial.history), last_copies_(last_copies), listed_(history_), parents_(history_) {}
+  ListingCheck(const Trial& trial, const LastCopies& last_copies, bool may_inherit)
+      : trial_(trial),
+        history_(trial.history),
+        last_copies_(last_copies),
+        may_inherit_(may_inherit),
+        listed_(history_),
+        parents_(history_) {}
 
   void check(const Listed& object, Counts& counts) {
     const Id id = object.id.low;
-    const std::optional<uint64_t> number = object.id.high == trial_.filesystem ? history_.numberOf(id) : std::nullopt;
-    if (!number) return trial_.object(id, {"stray", "this filesystem never had such an object"});
-    if (!listed_.add(*number)) return trial_.object(id, {"doubled", "it is listed twice"});
-    if (id != trial_.root) checkNames(object);
-    if (object.state == Listed::kMissing || object.state == Listed::kNoRecord) last_copies_.checkMissing(id, *number);
-    if (object.state != Listed::kOk && !trial_.skipped(id)) {
-      return trial_.object(
-          id, {object.state == Listed::kOld ? "stale" : "lost", "it was not read, and is not listed as skipped"});
+    if (!isStandIn(object.id)) {
+      const auto number = object.id.high == trial_.filesystem ? history_.numberOf(id) : std::nullopt;
+      if (!number) return trial_.object(id, {"stray", "this filesystem never had such an object"});
+      if (!listed_.add(*number)) return trial_.object(id, {"doubled", "it is listed twice"});
+      if (!object.hasContents()) last_copies_.checkMissing(id, *number);
     }
-    if (object.state == Listed::kMissing || object.state == Listed::kNoRecord) return;
-    (object.attributes.type == FileType::kDirectory ? counts.directories : counts.files) += object.names.size();
-    if (trial_.standIn(id, object.attributes)) return;
-    const Window window = object.state == Listed::kOld ? Window{0, trial_.window.to} : trial_.window;
-    if (const auto objection = trial_.examine(object, window, {object.attributes, object.version})) {
-      trial_.object(id, *objection);
+    noteNames(object);
+    if (object.hasContents())
+      (object.attributes.type == FileType::kDirectory ? counts.directories : counts.files) += object.names.size();
+    const Charges charges = chargesAgainst(object, nullptr);
+    if (charges.empty()) return;
+    if (!may_inherit_) return report(charges);
+    const std::scoped_lock lock(mutex_);
+    doubted_.push_back(object);
+  }
+
+  // Those that no history is true of. The sample loses the copies of other files among them.
+  void checkDoubted(const Testimony& testimony, const SnapshotFacts& facts, Sample& sample) const {
+    if (doubted_.empty()) return;
+    const Inheritance inheritance(trial_, testimony, facts, doubted_);
+    for (const Listed& object : doubted_) {
+      report(chargesAgainst(object, &inheritance));
+      if (object.isHeir() && inheritance.hasCopy(object)) sample.erase(object.id.low);
     }
   }
 
@@ -52,30 +68,73 @@ class ListingCheck {
   }
 
  private:
-  void checkNames(const Listed& object) {
+  void report(const Charges& charges) const {
+    for (const auto& [id, objection] : charges) trial_.object(id, objection);
+  }
+
+  Charges chargesAgainst(const Listed& object, const Inheritance* inheritance) const {
+    const Id id = object.id.low;
+    if (isStandIn(object.id)) {
+      const auto inherited = [&](const Place& place) { return inheritance->hasName(object, place); };
+      if (inheritance == nullptr || object.names.empty() || !std::ranges::all_of(object.names, inherited))
+        return {{id, {"stray", "it stands for nothing that the snapshot before had at an unread path"}}};
+      if (object.state == Listed::kOk || trial_.skippedStandIn(object.id)) return {};
+      return {{id, {"stale", "it was not read, and is not listed as skipped"}}};
+    }
+    Charges charges = id != trial_.root ? chargeNames(object, inheritance) : Charges{};
+    if (object.state != Listed::kOk && !trial_.skipped(id)) {
+      charges.push_back(
+          {id, {object.state == Listed::kOld ? "stale" : "lost", "it was not read, and is not listed as skipped"}});
+    } else if (object.hasContents() && !trial_.standIn(id, object.attributes) &&
+               (inheritance == nullptr || !inheritance->hasCopy(object))) {
+      const Window window = object.state == Listed::kOld ? Window{0, trial_.window.to} : trial_.window;
+      if (const auto objection = trial_.examine(object, window, {object.attributes, object.version}))
+        charges.emplace_back(id, *objection);
+    }
+    std::erase_if(charges, [this](const auto& charge) { return trial_.excuses(charge.first, charge.second); });
+    return charges;
+  }
+
+  Charges chargeNames(const Listed& object, const Inheritance* inheritance) const {
     const Id id = object.id.low;
     const Tenures tenures = history_.tenures(id, trial_.window);
-    const bool unmoved = trial_.unmoved(tenures);
-    if (object.names.empty()) trial_.object(id, {"orphan", "it has no name"});
+    Charges charges;
+    if (object.names.empty()) charges.push_back({id, {"orphan", "it has no name"}});
+    size_t own_names = object.names.size();
+    for (const Place& place : object.names) {
+      if (held(id, tenures, place)) continue;
+      if (inheritance != nullptr && inheritance->hasName(object, place)) {
+        --own_names;
+        continue;
+      }
+      const bool once = held(id, history_.tenures(id, {0, trial_.window.to}), place);
+      const char* kind = once ? "stale" : object.names.size() > 1 ? "doubled" : "stray";
+      charges.push_back({id,
+                         {kind, fmt::format("it did not have the name '{}' in <{:x}> during the run", place.name,
+                                            place.parent.low)}});
+    }
+    if (object.names.size() > 1 && !mayHaveNames(object, own_names < object.names.size()))
+      charges.push_back({id, {"doubled", fmt::format("it has {} names", object.names.size())}});
+    if (!trial_.unmoved(tenures) || object.names.size() >= tenures.size()) return charges;
+    for (const Tenure& tenure : tenures) {
+      const Place place{{trial_.filesystem, tenure.parent}, tenure.name};
+      // A link of an unread file may show the last copy of its own path.
+      if (inheritance != nullptr && trial_.skipped(id) && inheritance->isStoodIn(place)) continue;
+      if (std::ranges::count(object.names, place) == 0 && trial_.owed(tenure.parent))
+        charges.push_back({tenure.parent, {"lost", fmt::format("it lacks the link '{}'", tenure.name)}});
+    }
+    return charges;
+  }
+
+  void noteNames(const Listed& object) {
+    const Id id = object.id.low;
+    const Tenures tenures = isStandIn(object.id) ? Tenures{} : history_.tenures(id, trial_.window);
     for (const Place& place : object.names) {
       if (const auto parent = history_.numberOf(place.parent.low)) parents_.add(*parent);
       if (!held(id, tenures, place)) {
-        const bool once = held(id, history_.tenures(id, {0, trial_.window.to}), place);
-        const char* kind = once ? "stale" : object.names.size() > 1 ? "doubled" : "stray";
-        trial_.object(id, {kind, fmt::format("it did not have the name '{}' in <{:x}> during the run", place.name,
-                                             place.parent.low)});
-      } else if (!unmoved) {
+        noteParent(object, place);
+      } else if (!trial_.unmoved(tenures)) {
         noteMove(object, place);
-      }
-    }
-    if (object.names.size() > 1 && !mayHaveNames(object)) {
-      trial_.object(id, {"doubled", fmt::format("it has {} names", object.names.size())});
-    }
-    if (!unmoved || object.names.size() >= tenures.size()) return;
-    for (const Tenure& tenure : tenures) {
-      const Place place{{trial_.filesystem, tenure.parent}, tenure.name};
-      if (std::ranges::count(object.names, place) == 0 && trial_.owed(tenure.parent)) {
-        trial_.object(tenure.parent, {"lost", fmt::format("it lacks the link '{}'", tenure.name)});
       }
     }
   }
@@ -88,8 +147,8 @@ class ListingCheck {
   }
 
   // Only a file with several links may have several names. One that could not be seen may keep those that it had.
-  bool mayHaveNames(const Listed& object) const {
-    const Window window{trial_.unseen(object.id.low) ? 0 : trial_.window.from, trial_.window.to};
+  bool mayHaveNames(const Listed& object, bool inherits) const {
+    const Window window{inherits || trial_.unseen(object.id.low) ? 0 : trial_.window.from, trial_.window.to};
     const Tenures tenures = history_.tenures(object.id.low, window);
     if (object.names.size() > tenures.size() || std::ranges::adjacent_find(object.names) != object.names.end())
       return false;
@@ -99,11 +158,17 @@ class ListingCheck {
 
   // Names that were each true at some time may not fit together.
   void noteMove(const Listed& object, const Place& place) {
+    noteParent(object, place);
     const std::scoped_lock lock(mutex_);
     if (!moved_to_.insert(place).second) {
       trial_.object(object.id.low, {"doubled", fmt::format("another object also has its name '{}'", place.name)});
     }
-    if (object.attributes.type == FileType::kDirectory) parents_of_moved_[object.id.low] = place.parent.low;
+  }
+
+  void noteParent(const Listed& object, const Place& place) {
+    if (object.attributes.type != FileType::kDirectory) return;
+    const std::scoped_lock lock(mutex_);
+    parents_of_moved_[object.id.low] = place.parent.low;
   }
 
   void checkForLoops() {
@@ -128,9 +193,11 @@ class ListingCheck {
   const Trial& trial_;
   const History& history_;
   const LastCopies& last_copies_;
+  const bool may_inherit_;
   Census listed_;
   Census parents_;
   std::mutex mutex_;
+  std::vector<Listed> doubted_;
   std::set<Place> moved_to_;
   absl::flat_hash_map<Id, Id> parents_of_moved_;
 };
@@ -151,7 +218,7 @@ Counts judgeListing(const Trial& trial, const Testimony& testimony, const Snapsh
                     uint64_t end, uint64_t parts, Sample& sample) {
   const std::string& snapshot = facts.id;
   const LastCopies last_copies(trial, testimony, facts);
-  ListingCheck listing(trial, last_copies);
+  ListingCheck listing(trial, last_copies, !facts.predecessor.empty() && !trial.readAll());
   std::vector<ListedRange> ranges(end - first);
   std::atomic<uint64_t> next = first;
   std::atomic<uint64_t> files = 0;
@@ -169,6 +236,7 @@ Counts judgeListing(const Trial& trial, const Testimony& testimony, const Snapsh
   });
   if (ranges[0].root != ObjectId{trial.filesystem, trial.root})
     fail(Fault::kUsage, "snapshot {} is of another directory", snapshot);
+  listing.checkDoubted(testimony, facts, sample);
   listing.checkAbsent(join(ranges, first == 0, end == parts), end - first == parts);
   return {files, directories};
 }

@@ -5,7 +5,6 @@
 #include "base/error.h"
 #include "simfs/judge/trial.h"
 #include "simfs/survey/crew.h"
-#include "simfs/survey/threads.h"
 
 namespace sheaf::simfs {
 namespace {
@@ -28,13 +27,8 @@ class Heirs {
 
   bool contains(Id id) {
     std::call_once(listed_, [this] {
-      std::mutex mutex;
-      runOnThreads(trial_.threads, [&](unsigned part) {
-        testimony_.list(snapshot_, part, trial_.threads, [&](const Listed& object) {
-          if (!object.isHeir() || object.id.high != trial_.filesystem) return;
-          const std::scoped_lock lock(mutex);
-          ids_.insert(object.id.low);
-        });
+      testimony_.listAll(snapshot_, trial_.threads, [&](const Listed& object) {
+        if (object.isHeir() && object.id.high == trial_.filesystem) ids_.insert(object.id.low);
       });
     });
     return ids_.contains(id);

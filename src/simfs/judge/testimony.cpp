@@ -10,6 +10,7 @@
 #include "base/descriptor.h"
 #include "base/error.h"
 #include "model/layout_text.h"
+#include "simfs/survey/threads.h"
 
 namespace sheaf::simfs {
 namespace {
@@ -222,8 +223,9 @@ std::vector<Skip> Testimony::skipped(const std::string& snapshot) const {
   ask({"skipped", snapshot, "--json"}, [&](ByteView text) {
     const json line = json::parse(text);
     if (line.at("type") != "skipped") return;
-    const auto id = [&line](const char* field) { return parseId(line.at(field).get<std::string>()).low; };
-    skips.push_back({line.at("reason"), line.at("error"), line.at("errno"), id("id"), id("parent")});
+    const auto id = [&line](const char* field) { return parseId(line.at(field).get<std::string>()); };
+    skips.push_back({line.at("reason"), line.at("error"), line.at("errno"), id("id").low, id("parent").low,
+                     isStandIn(id("id") ? id("id") : id("parent"))});
   });
   return skips;
 }
@@ -234,6 +236,17 @@ ListedRange Testimony::list(const std::string& snapshot, uint64_t part, uint64_t
   ask({"ls", snapshot, "--by-id", "--part", fmt::format("{}/{}", part + 1, parts)},
       [&](ByteView line) { parser.add(line); });
   return parser.finish();
+}
+
+void Testimony::listAll(const std::string& snapshot, unsigned threads,
+                        const std::function<void(const Listed&)>& visit) const {
+  std::mutex mutex;
+  runOnThreads(threads, [&](unsigned part) {
+    list(snapshot, part, threads, [&](const Listed& object) {
+      const std::scoped_lock lock(mutex);
+      visit(object);
+    });
+  });
 }
 
 }  // namespace sheaf::simfs

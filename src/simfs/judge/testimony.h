@@ -28,11 +28,16 @@ struct Skip {
   int error_number = 0;
   Id id = 0;
   Id parent = 0;
+  bool of_stand_in = false;
 };
+
+// An id that Sheaf has made up for the copy of something, which it keeps at its path.
+inline bool isStandIn(ObjectId id) { return id.high >= UINT64_MAX << 24; }
 
 // An object of `sheaf ls --by-id`, with its names.
 struct Listed {
   enum State : uint8_t { kOk, kOld, kMissing, kNoRecord };
+  static constexpr uint64_t kNoVersion = UINT64_MAX;
   ObjectId id;
   State state = kOk;
   Attributes attributes;
@@ -40,7 +45,8 @@ struct Listed {
   std::vector<Place> names;
 
   // A file that was never read may have, under no version, the copy of one that had its name.
-  bool isHeir() const { return state == kOld && version == UINT64_MAX; }
+  bool isHeir() const { return state == kOld && version == kNoVersion; }
+  bool hasContents() const { return state == kOk || state == kOld; }
 };
 
 // The first line of one part of that listing.
@@ -63,6 +69,8 @@ class Testimony {
   // `part` counts from 0.
   ListedRange list(const std::string& snapshot, uint64_t part, uint64_t parts,
                    const std::function<void(const Listed&)>& visit) const;
+  // The same in `threads` parts side by side. `visit` gets one object at a time.
+  void listAll(const std::string& snapshot, unsigned threads, const std::function<void(const Listed&)>& visit) const;
   // Restores the paths in that file, each ended by a NUL, as far as Sheaf can. What it left tells how far that is.
   void restore(const std::string& snapshot, const std::string& paths_file, const std::string& target) const;
 

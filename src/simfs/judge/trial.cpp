@@ -10,10 +10,19 @@ namespace sheaf::simfs {
 Trial::Trial(const History& history, const Circumstances& circumstances, const std::vector<Skip>& skips,
              Findings& findings)
     : Circumstances(circumstances), history(history), findings(findings) {
-  for (const Skip& skip : skips) weigh(skip);
+  // Whether something is hidden depends on the errors.
+  for (const bool errors : {true, false}) {
+    for (const Skip& skip : skips) {
+      if ((skip.error || skip.reason == "pending") == errors) weigh(skip);
+    }
+  }
 }
 
 void Trial::weigh(const Skip& skip) {
+  if (skip.of_stand_in) {
+    skipped_stand_ins_.insert(skip.id);
+    return;
+  }
   const Id subject = skip.id != 0 ? skip.id : skip.parent;
   if (subject != 0 && !history.numberOf(subject))
     return object(subject, {"stray", "it is listed as skipped, and never existed"});
@@ -27,9 +36,13 @@ void Trial::weigh(const Skip& skip) {
 }
 
 bool Trial::wasTrue(const Skip& skip) const {
-  if (skip.reason == "pending") return true;
-  if (skip.error && skip.error_number == EIO)
-    return history.wasFailing(skip.id, window) || history.wasFailing(skip.parent, window);
+  if (skip.reason == "pending" || (skip.reason == "hidden" && !skip.error && unseen(skip.id))) return true;
+  if (skip.error && skip.error_number == EIO) {
+    if (history.wasFailing(skip.id, window) || history.wasFailing(skip.parent, window)) return true;
+    // A failed listing stands until one succeeds, and none can once the directory is removed.
+    return skip.reason == "unlisted" && history.wasFailing(skip.id, {0, window.to}) &&
+           history.tenures(skip.id, {window.to, window.to}).empty();
+  }
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
   if (skip.reason == "busy" || skip.reason == "prefix") {
@@ -103,9 +116,13 @@ bool Trial::owed(Id id) const {
   });
 }
 
+bool Trial::excuses(Id id, const Objection& objection) const {
+  return (objection.kind == "lost" || objection.kind == "stale") && unseen(id);
+}
+
 void Trial::object(Id id, const Objection& objection, ByteView where) const {
   if (!history.numberOf(id)) return findings.add(objection.kind, fmt::format("<{:x}>", id), objection.detail);
-  if ((objection.kind == "lost" || objection.kind == "stale") && unseen(id)) return;
+  if (excuses(id, objection)) return;
   findings.add(objection.kind, where.empty() ? history.pathOf(id, window) : where,
                fmt::format("{}; id {:016x}{:016x}", objection.detail, filesystem, id));
 }

@@ -51,6 +51,10 @@ class Trial : public Circumstances {
   bool unmoved(const Tenures& tenures) const;
   // Whether the run lists the object as not read, for a reason that may be true.
   bool skipped(Id id) const { return skipped_.contains(id); }
+  // The same for a stand-in, of which there is no truth.
+  bool skippedStandIn(ObjectId id) const { return skipped_stand_ins_.contains(id.low); }
+  // Whether the run lists it, or a name in it, as unreadable or pending.
+  bool failed(Id id) const { return failed_.contains(id); }
   // Whether the run lists the file as saved only in part, since it kept growing.
   bool prefix(Id id) const { return prefixes_.contains(id); }
   // Whether it is a directory that was removed or left pending before it could be read, and is listed so. A snapshot
@@ -63,8 +67,11 @@ class Trial : public Circumstances {
   // once was, or lack it.
   bool unseen(Id id) const;
   bool sawAll() const { return failed_.empty(); }
+  bool readAll() const { return sawAll() && skipped_.empty(); }
 
-  // Records a finding. Below a directory that the run lists as unreadable, nothing is lost or stale.
+  // Below a directory that the run lists as unreadable, nothing is lost or stale.
+  bool excuses(Id id, const Objection& objection) const;
+  // Records a finding, unless it is excused.
   void object(Id id, const Objection& objection, ByteView where = "") const;
   // Calls `visit` with every object that has an id in [from, to] and is not in the census, on several threads.
   void forAbsent(const Census& census, Id from, Id to, const std::function<void(Id, uint64_t number)>& visit) const;
@@ -78,6 +85,7 @@ class Trial : public Circumstances {
   bool stirred(Id directory) const;
 
   absl::flat_hash_set<Id> skipped_;
+  absl::flat_hash_set<Id> skipped_stand_ins_;
   absl::flat_hash_set<Id> renamed_;
   absl::flat_hash_set<Id> prefixes_;
   absl::flat_hash_set<Id> failed_;
@@ -96,7 +104,8 @@ struct SampledFile {
 // The files whose bytes are to be checked, and what the listing says of them.
 using Sample = absl::flat_hash_map<Id, SampledFile>;
 
-// What the snapshot before had a copy of, and has not moved since. No error and no pending work excuses its loss.
+// What the snapshot before had a copy of, and cannot be seen to have left the place of that copy.
+// No error and no pending work excuses its loss.
 class LastCopies {
  public:
   // Lists that snapshot only if the run lists something that it could not read.
@@ -105,9 +114,14 @@ class LastCopies {
   void checkMissing(Id id, uint64_t number) const;
 
  private:
+  // Whether it, or a directory above it, is not where that snapshot has it, and the run could tell.
+  bool mayHaveLeft(Id id, absl::flat_hash_set<Id>& asked) const;
+
   const Trial& trial_;
   Window since_;
   Census saved_;
+  // The names of what that snapshot had only kept at places that it had left.
+  absl::flat_hash_map<Id, std::vector<Place>> kept_at_;
 };
 
 // Checks parts [first, end) of the `parts` of a snapshot's listing. Whether every entry leads to the root is
