@@ -12,6 +12,7 @@
 #include "backup/damage.h"
 #include "backup/last_copies.h"
 #include "backup/list/following.h"
+#include "backup/list/lost_links.h"
 #include "backup/open.h"
 #include "backup/relist/kept.h"
 #include "backup/relist/passes.h"
@@ -186,6 +187,8 @@ const Row kStages[] = {
   {.id = "list/below unlisted", .shown = "walk", .due = leftSubtreesUnseen,
                                 .reads = {kCatalog, kUnlistedTable, kWalkedTable}, .plan = planBelowUnlisted},
   {.id = "list/mend",           .shown = "walk", .due = has<kOrphanTable>, .reads = {kCatalog}, .plan = planMending,
+                                .chores = kReadingAndTidying},
+  {.id = "list/lost links",     .shown = "walk", .reads = {kCatalog}, .plan = planLostLinks,
                                 .chores = kReadingAndTidying},
   {.id = "list/share",          .shown = "rolling rescan", .due = hasShare, .reads = {kCatalog}, .plan = planShare,
                                 .chores = kReadingAndTidying, .repeats = true, .finish = endShare},

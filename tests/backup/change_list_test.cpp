@@ -1,6 +1,9 @@
 // Nights from a list of changes.
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/fixture.h"
+#include "backup/night.h"
 #include "backup/rolling/rolling.h"
 #include "support/mounted_source.h"
 
@@ -334,6 +337,72 @@ TEST(ChangeList, WhatItNamesAfterTheViewWasMadeIsLookedAtInTheNextView) {
     follow(site, "look f\n");
     filesystem.write(file);
     expectExact(site, follow(site, ""));
+  });
+}
+
+// A file with two links, which has been written through `b/link` since the second night.
+ObjectId writeThroughLink(MemorySite& site, Ids ids) {
+  MemoryFilesystem& filesystem = site.filesystem;
+  mount(site, ids);
+  const ObjectId file = filesystem.at({makeFiles(filesystem, {kRoot, "a"}, 1), "0"});
+  const ObjectId directory = makeFiles(filesystem, {kRoot, "b"}, 0);
+  filesystem.link(file, {directory, "link"});
+  sleepFor(1h);
+  for (int night = 0; night < 2; ++night) follow(site, "");
+  filesystem.write(file);
+  return directory;
+}
+
+TEST(ChangeList, AFileIsReadThoughTheLinkThatItNamesHasGone) {
+  for (const Ids ids : {Ids::kStable, Ids::kOpenable}) {
+    for (const std::string_view how : {"removed", "saved over", "removed with its directory"}) {
+      onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        const ObjectId directory = writeThroughLink(site, ids);
+        filesystem.remove({directory, "link"});
+        if (how == "saved over") filesystem.make({directory, "link"}, FileType::kRegular);
+        if (how == "removed with its directory") filesystem.remove({kRoot, "b"});
+        expectExact(site, follow(site, "look b/link\nlook b\n"));
+      });
+    }
+  }
+}
+
+TEST(ChangeList, AFileWhoseNamedLinkHasGoneIsReadOrPendingWhereverTheRunCloses) {
+  Verdict verdict = Verdict::kIncomplete;
+  for (uint64_t calls = 0; verdict == Verdict::kIncomplete && !HasFailure(); ++calls) {
+    onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      filesystem.remove({writeThroughLink(site, Ids::kStable), "link"});
+      site.parameters.changes = parse(site, "from xx\nlook b/link\nend xxx\n");
+      const SnapshotInfo info = Night(site, {.begin = calls}).run([] {});
+      verdict = info.verdict;
+      if (verdict != Verdict::kIncomplete) expectExact(site, info);
+    });
+  }
+}
+
+// A known issue.
+TEST(ChangeList, AFileIsReadThoughTheExcludedLinkThatItNamesCannotBeLookedUp) {
+  onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.excludes = {"/b"};
+    const ObjectId directory = writeThroughLink(site, Ids::kStable);
+    filesystem.failing = [&](ObjectId id) { return id == directory; };
+    const SnapshotInfo info = follow(site, "look b/link\n");
+    const bool stale = storedTree(site, info).at("./a/0") != liveTree(filesystem).at("./a/0");
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stale && info.verdict == Verdict::kComplete), "stale");
+  });
+}
+
+// A known issue.
+TEST(ChangeList, OneIsFollowedAfterANightThatWasCut) {
+  onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Ids::kStable);
+    follow(site, "");
+    makeFiles(filesystem, {kRoot, "drop"}, 50);
+    site.parameters.changes = parse(site, "from x\nbelow drop\nend xx\n");
+    const SnapshotInfo cut = Night(site, {.begin = 20}).run([] {});
+    ASSERT_EQ(std::pair(cut.mode, cut.verdict), std::pair(BackupMode::kList, Verdict::kIncomplete));
+    const BackupMode mode = follow(site, "").mode;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mode, BackupMode::kList), "mode");
   });
 }
 

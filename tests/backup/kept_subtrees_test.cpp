@@ -1,5 +1,7 @@
 // What an unproved night keeps of the last snapshot (backup/relist/kept.h, strays.cpp).
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/night.h"
 #include "backup/watch.h"
 
@@ -124,6 +126,23 @@ TEST_P(KeptSubtrees, HaveTheLinksThatAFileHasNotBeenSeenToLose) {
       EXPECT_EQ(static_cast<bool>(rows.at({"tree", "1"})), GetParam() == Ids::kByPath);
     }
     EXPECT_EQ(SnapshotRows(site.repository, site.backUp().info).names.size(), 3);
+  });
+}
+
+// A known issue.
+TEST(KeptSubtree, StaysIfItHasMovedIntoADirectoryThatCannotBeListed) {
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId file = filesystem.at({makeFiles(filesystem, {kRoot, "project"}, 1), "0"});
+    const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 0);
+    mount(site, Ids::kStable);
+    site.backUp();
+    filesystem.failing = [&](ObjectId id) { return id == closed; };
+    filesystem.rename({kRoot, "project"}, {closed, "project"});
+    sleepFor(1h);
+    const SnapshotInfo info = site.backUp().info;
+    EXPECT_EQ(info.verdict, Verdict::kPartial);
+    const bool kept = SnapshotRows(site.repository, info).contents.contains(file);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
   });
 }
 

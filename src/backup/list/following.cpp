@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "backup/list/lost_links.h"
 #include "backup/relist/tasks.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/observe.h"
@@ -277,6 +278,7 @@ void addListTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(HintTask::kResolve, walk, runResolve);
   kinds.add(HintTask::kNames, walk, runNames);
   kinds.add(HintTask::kDirectories, walk, runDirectories);
+  addLostLinkTasks(kinds, walk);
 }
 
 }  // namespace sheaf

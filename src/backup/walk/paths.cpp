@@ -8,6 +8,11 @@ PathFinder::PathFinder(Walk& walk, Memory memory) : walk_(walk), memory_(memory)
   levels_.push_back({.node = {.handle = walk.source.info().root, .rules = walk.filter.rules().rootState()}});
 }
 
+Outcome PathFinder::noted(Outcome outcome) {
+  if (outcome.code == Outcome::kFailed) failure_ = outcome;
+  return outcome;
+}
+
 Outcome PathFinder::open() {
   Level& level = levels_.back();
   return level.opened ? Outcome{} : walk_.source.openDirectory(level.node.handle, level.opened);
@@ -38,7 +43,7 @@ PathFinder::Stop PathFinder::goTo(ByteView path) {
     if (depth < levels_.size() && levels_[depth].name == name) continue;
     levels_.resize(depth);
     std::optional<Handle> handle;
-    const Outcome outcome = lookUp(name, handle);
+    const Outcome outcome = noted(lookUp(name, handle));
     if (!handle || !walk_.catalog.record(handle->id)) return {name, outcome};
     Node child{std::move(*handle)};
     child.rules = walk_.filter.rules().descend(directory().rules, name);
@@ -54,8 +59,8 @@ std::optional<Handle> PathFinder::findBeyond(ByteView path, FileType& type) {
   Handle handle = directory().handle;
   for (const auto name : std::views::split(path, '/') | std::views::drop(levels_.size() - 1)) {
     std::unique_ptr<Directory> opened;
-    if (!walk_.source.openDirectory(handle, opened).ok()) return std::nullopt;
-    if (!opened->lookUp(ByteView(name.begin(), name.end()), handle, type).ok()) return std::nullopt;
+    if (!noted(walk_.source.openDirectory(handle, opened)).ok()) return std::nullopt;
+    if (!noted(opened->lookUp(ByteView(name.begin(), name.end()), handle, type)).ok()) return std::nullopt;
   }
   return handle;
 }

@@ -22,6 +22,8 @@ class PathFinder {
   std::optional<Handle> findBeyond(ByteView path, FileType& type);
   // The object, if it has the path that the catalog gives that place.
   std::optional<Handle> find(ObjectId id, const Place& place);
+  // The last error that it has met, or kOk.
+  Outcome failure() const { return failure_; }
   // The directory that has been reached.
   const Node& directory() const { return levels_.back().node; }
   // The same with Node::cache set.
@@ -35,6 +37,7 @@ class PathFinder {
     bool tag_known = false;
   };
 
+  Outcome noted(Outcome outcome);
   Outcome open();
   // Leaves `child` unset if it is no directory.
   Outcome lookUp(ByteView name, std::optional<Handle>& child);
@@ -42,6 +45,7 @@ class PathFinder {
   Walk& walk_;
   const Memory memory_;
   std::vector<Level> levels_;
+  Outcome failure_;
 };
 
 }  // namespace sheaf

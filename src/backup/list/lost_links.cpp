@@ -1,0 +1,61 @@
+#include "backup/list/lost_links.h"
+
+#include <algorithm>
+#include <set>
+
+#include "backup/walk/deferred.h"
+#include "backup/walk/paths.h"
+#include "backup/walk/write.h"
+
+namespace sheaf {
+namespace {
+
+// It follows those of following.cpp.
+enum class LostLinkTask : uint8_t { kFind = kFirstListKind + 7 };
+
+constexpr size_t kMostLinks = 65536;
+constexpr size_t kFilesAtOnce = 8;
+
+Partitioning partitioning(size_t width) { return {LostLinkTask::kFind, 2048, kIdBytes, shareOf(width, 8)}; }
+
+void lookAgain(Walk& walk, ObjectId id, Step& step) {
+  const std::optional<ObjectRecord> record = walk.catalog.record(id);
+  if (!record || record->attributes.type == FileType::kDirectory || record->attributes.links < 2) return;
+  FileTask file{{{id}, kAddUnknown}, record->attributes.type};
+  PathFinder finder(walk);
+  for (const Place& place : walk.catalog.places(id, kMostLinks)) {
+    std::optional<Handle> handle = finder.find(id, place);
+    if (!handle) continue;
+    file.node.handle = std::move(*handle);
+    return deferFile(file, step);
+  }
+  if (!finder.failure().ok()) return skipObject(walk, file, finder.failure(), {}, step);
+  // It is hidden, or has moved since the list was made.
+  step.put(kRevisitTable, idKey(id), encode(file.type));
+}
+
+void runFind(Walk& walk, const KeyRange& range, Step& step) {
+  TableReader changed(walk.cache, newerThan(tableOf(walk.tables, kObjectsTable), walk.state.base_stamp));
+  if (spawnPartitions(changed, range, partitioning(walk.source.info().width), step)) return;
+  std::set<ObjectId> unlinked;
+  std::set<ObjectId> written;
+  for (Cursor rows = changed.scan(range, Deletions::kShow); rows.row(); rows.next()) {
+    const ObjectPart part = parseObjectKey(rows.row()->key).part;
+    if (part == ObjectPart::kRecord) written.insert(keyId(rows.row()->key));
+    if (part == ObjectPart::kBacklink && rows.row()->deleted) unlinked.insert(keyId(rows.row()->key));
+  }
+  std::vector<ObjectId> files;
+  std::ranges::set_difference(unlinked, written, std::back_inserter(files));
+  parallelFor(files.size(), kFilesAtOnce, [&](size_t i) { lookAgain(walk, files[i], step); });
+}
+
+}  // namespace
+
+void planLostLinks(Planner& run) {
+  const Table changed = newerThan(run.stage.tables[kObjectsTable], run.state.base_stamp);
+  planPartitions(run.cache, changed, partitioning(run.width), run.stage.tasks);
+}
+
+void addLostLinkTasks(TaskKinds& kinds, Walk& walk) { kinds.add(LostLinkTask::kFind, walk, runFind); }
+
+}  // namespace sheaf

@@ -1,0 +1,15 @@
+#pragma once
+
+// A list may name only one link of a changed file, and that one may have been removed or saved over since. So each file
+// that has lost a name tonight, and has not been saved, is looked at under another.
+
+#include "backup/walk/plan.h"
+
+namespace sheaf {
+
+// A row in the table of stages.
+void planLostLinks(Planner& run);
+
+void addLostLinkTasks(TaskKinds& kinds, Walk& walk);
+
+}  // namespace sheaf
