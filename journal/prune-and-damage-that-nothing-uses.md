@@ -6,4 +6,6 @@
 
 **Fix.** It does so for a pack that is alone too. Each block that it keeps is authenticated, so one that lacks used bytes still stays as it is.
 
-**Test.** `test_prune_keeps_what_is_used_of_a_pack_that_has_lost_the_rest`.
+A pack that is cut short in a directory store did not show it: there the next backup sees the length, and stores all of its files again.
+
+**Test.** `Prune.FreesABundleWhoseDamageLiesOnlyInWhatNothingUses`.

@@ -116,6 +116,27 @@ TEST(Prune, IsSafeBesideBackupsRestoresChecksAndOtherPrunes) {
   }
 }
 
+TEST(Prune, FreesABundleWhoseDamageLiesOnlyInWhatNothingUses) {
+  for (const uint64_t unused : {0, 1}) {
+    simulate(1, [&] {
+      Site site;
+      site.bundled = true;
+      for (const uint64_t file : {0, 1}) site.write(file, 600000);
+      site.publish();
+      const std::string bundle = listKeys(site.store, "packs/").at(0);
+      // So a bad sector shows too: no read that reaches it succeeds.
+      site.store.replace(bundle, site.store.get(bundle).substr(0, 1100000));
+      site.remove(unused);
+      site.publish();
+      site.keepLast(1);
+      const bool is_sound = unused == 1;
+      EXPECT_EQ(decode<PruneResult>(site.prune().state).damage.empty(), is_sound);
+      EXPECT_EQ(listKeys(site.store, "packs/").empty(), is_sound);
+      if (is_sound) site.expectAllRestore();
+    });
+  }
+}
+
 TEST(Prune, FreesWhatIsWhollyDeadWithoutWriting) {
   simulate(1, [] {
     Site site;
