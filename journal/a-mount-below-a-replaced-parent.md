@@ -9,4 +9,6 @@
 **Why not the saved id.** The old parent may only have been renamed, with the mount in it, and the walk cannot know that yet. One id would then be both hidden and read. So the mount point gets a new id of the same mount. If the old one turns up,
 nothing is inherited, and the empty directory is listed for one night.
 
-**Test.** `test_a_mount_that_is_away_while_its_parent_is_replaced_by_a_copy`.
+**What a tester of the fix found.** An empty file at such a path was taken for the mount point, and left out. Only a directory is now.
+
+**Tests.** `test_a_mount_that_is_away_while_its_parent_is_replaced_by_a_copy`, `test_an_empty_file_at_the_former_path_of_a_mount`.

@@ -5,8 +5,10 @@
 **Cause** (`backup/relist/kept.cpp`). A file that the run had met anywhere was taken to have moved there.
 
 **Fix.** The name stays if the file has more links than the run has met. If several old names compete for those, all tasks rank them alike, so the audit finds none too many.
-A link that lies outside the source counts too, and then a name stays that has gone. The directory is listed as kept, so that claims nothing.
+
+**What a tester of the fix found.** A link outside the source counts too. So a file that had moved into a private directory, and got secrets there, had them under its old public name. Only a file that is unchanged gets a name back now.
+One that has changed is under the names that were met.
 
 **Limit.** Only the first 4,096 names of one file are weighed, since each kept name reads them all.
 
-**Test.** `KeptSubtrees.HaveTheLinksThatAFileHasNotBeenSeenToLose`.
+**Tests.** `KeptSubtrees.HaveTheLinksThatAFileHasNotBeenSeenToLose`, `KeptSubtrees.ShowNothingThatALinkedFileHasGotElsewhere`.

@@ -129,6 +129,23 @@ TEST_P(KeptSubtrees, HaveTheLinksThatAFileHasNotBeenSeenToLose) {
   });
 }
 
+TEST_P(KeptSubtrees, ShowNothingThatALinkedFileHasGotElsewhere) {
+  onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId open = makeFiles(filesystem, {kRoot, "open"}, 1);
+    const ObjectId file = filesystem.at({open, "0"});
+    filesystem.link(file, {MemoryFilesystem::kTop, "outside"});
+    mount(site, GetParam());
+    const SnapshotRows first(site.repository, site.backUp().info);
+    filesystem.rename({open, "0"}, {makeFiles(filesystem, {kRoot, "private"}, 0), "0"});
+    filesystem.remove({kRoot, "open"});
+    filesystem.write(file);
+    const SnapshotRows rows = backUpUnproved(site);
+    ASSERT_TRUE(rows.at({"open"}));
+    const ObjectId kept = rows.at({"open", "0"});
+    EXPECT_TRUE(!kept || rows.contents.at(kept) == first.contents.at(kept));
+  });
+}
+
 // A known issue.
 TEST(KeptSubtree, StaysIfItHasMovedIntoADirectoryThatCannotBeListed) {
   onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {

@@ -193,3 +193,13 @@ def test_a_mount_that_is_away_while_its_parent_is_replaced_by_a_copy(repo, owned
         for _ in range(2):
             repo.backup(tree, *CROSS)
         assert_restores_as(repo, tree)
+
+
+def test_an_empty_file_at_the_former_path_of_a_mount(repo, owned, tree):
+    disk = owned(Local, "tmpfs", tree / "project/data")
+    fill(disk.path, 1)
+    repo.backup(tree, *CROSS)
+    disk.path = (tree / "project").rename(tree / "old") / "data"
+    write(tree / "project/data", b"")
+    repo.backup(tree, *CROSS)
+    assert (saved(repo, "project/data"), listed(repo)) == (b"", set())

@@ -68,6 +68,9 @@ void keepDirectory(Walk& walk, ObjectId id, const Place& place, Bytes rules, boo
 bool mayStillBeLinked(Walk& walk, ObjectId id, const ObjectRecord& record, const Place& place) {
   const size_t links = record.attributes.links;
   if (record.attributes.type == FileType::kDirectory || links < 2) return false;
+  // What it has got since may never have been under this name, and its guards.
+  const ObjectRecord before = *walk.base().record(id);
+  if (record.version != before.version || record.attributes.ctime != before.attributes.ctime) return false;
   const std::vector<Place> met = walk.catalog.places(id, kMostLinks);
   if (met.size() >= std::min(links, kMostLinks)) return false;
   const std::set<Place> has(met.begin(), met.end());

@@ -122,7 +122,9 @@ Outcome weighLostMount(Walk& walk, Directory& directory, const Node& parent, Obj
   // A pass meets the id that is made up below.
   const bool is_heir = walk.state.base && isTopOfMount(saved, parent.handle.id) && !walk.last().record(saved);
   const ObjectId last = is_heir ? Predecessors(walk).directoryFor(saved) : saved;
-  if (!held && !hasEntriesOrBytes(walk.last(), last)) return directory.capture(entry.listed, {}, capture = {});
+  const bool by_path = entry.isUnheld() && replacesLivingId(walk, parent);
+  const bool is_no_heir = by_path && capture.attributes.type != FileType::kDirectory;
+  if (is_no_heir || (!held && !hasEntriesOrBytes(walk.last(), last))) return directory.capture(entry.listed, {}, capture = {});
   // What an automounter mounts comes during every run.
   if (outcome.code == Outcome::kHidden && walk.last().record(saved).value_or(ObjectRecord{}).old)
     outcome = directory.capture(entry.listed, {.known_id = saved}, capture = {});
@@ -130,8 +132,7 @@ Outcome weighLostMount(Walk& walk, Directory& directory, const Node& parent, Obj
   // It gets its last version before the seal (backup/last_entries.h). A mount that is there may only have new ids.
   if (outcome.code == Outcome::kHidden) {
     capture.handle = {saved};
-    if (entry.isUnheld() && replacesLivingId(walk, parent))
-      capture.handle.id.low = mountPointId(parent.handle.id, entry.listed.name).low;
+    if (by_path) capture.handle.id.low = mountPointId(parent.handle.id, entry.listed.name).low;
   }
   capture.lost_mount &= !isTopOfMount(capture.handle.id, parent.handle.id);
   return outcome;
