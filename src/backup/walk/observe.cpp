@@ -124,7 +124,8 @@ Outcome weighLostMount(Walk& walk, Directory& directory, const Node& parent, Obj
   const ObjectId last = is_heir ? Predecessors(walk).directoryFor(saved) : saved;
   const bool by_path = entry.isUnheld() && replacesLivingId(walk, parent);
   const bool is_no_heir = by_path && capture.attributes.type != FileType::kDirectory;
-  if (is_no_heir || (!held && !hasEntriesOrBytes(walk.last(), last))) return directory.capture(entry.listed, {}, capture = {});
+  if (is_no_heir || (!held && !hasEntriesOrBytes(walk.last(), last)))
+    return directory.capture(entry.listed, {}, capture = {});
   // What an automounter mounts comes during every run.
   if (outcome.code == Outcome::kHidden && walk.last().record(saved).value_or(ObjectRecord{}).old)
     outcome = directory.capture(entry.listed, {.known_id = saved}, capture = {});
