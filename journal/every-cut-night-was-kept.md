@@ -6,8 +6,12 @@ as "has what the next may lack". Nothing was lost, but the store grew through a 
 **Cause.** The change that brought rescans of several nights gave `SnapshotInfo::supersedes` a second writer, which cleared it, and turned the first from
 `=` into `&=`. The field starts as false, so nothing ever set it. Every test asked only that it be false where something was dropped, and so passed for that reason alone.
 
-**Fix.** One function decides: `mayLackLastCopies` in `closing/pending.cpp`. It is more careful than 0.3.0 in two ways. A night that has dropped something and has
-errors, or is unproved, keeps its predecessor too, since what was dropped may lie behind the error. So does a night with no base, whose pending files have no copies.
+**Fix.** One line of `closing/pending.cpp` decides: a cut night supersedes its predecessor if it has a base and has dropped nothing but what a log shows deleted.
 
-**Tests.** `ShortNights.OneThatHasDroppedNothingSupersedesItsPredecessor` failed before. `EqualNights` and `Closing` check the other direction, which now means
-something: 2,400 new seeds of the first passed.
+**A first fix lost a last copy.** Like 0.3.0, it let a night supersede that had dropped something, as long as no names were pending. A tester of that fix moved
+a large file between two btrfs subvolumes, and renamed one on a FUSE mount with ids by path. Either gives it a new id. The night listed every directory, dropped the old id,
+and was cut with the new one pending and no copy; `forget --keep-last 1` then removed the only copy. So without a log, the nights of a backlog stay if
+files are deleted on each. That costs space, until a night has nothing pending.
+
+**Tests.** `ShortNights.OneThatHasDroppedNothingSupersedesItsPredecessor` failed before the fix, and `ShortNights.AFileThatComesBackPendingUnderANewIdKeepsThePredecessor`
+with the first one. `EqualNights` and `Closing` check that direction too, which now means something.

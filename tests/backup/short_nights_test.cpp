@@ -80,5 +80,20 @@ TEST(ShortNights, OneThatHasDroppedNothingSupersedesItsPredecessor) {
   });
 }
 
+// As when `mv` copies it, or where ids go by path.
+TEST(ShortNights, AFileThatComesBackPendingUnderANewIdKeepsThePredecessor) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    makeLarge(filesystem, {kRoot, "old"}, 200);
+    backUp(site);
+    filesystem.remove({kRoot, "old"});
+    makeLarge(filesystem, {kRoot, "new"}, 200);
+    sleepFor(24h);
+    const SnapshotInfo info = Night(site, {.begin = 100}).run([] {});
+    EXPECT_EQ(info.verdict, Verdict::kIncomplete);
+    EXPECT_FALSE(SnapshotRows(site.repository, info).names.contains({kRoot, "old"}));
+    EXPECT_FALSE(info.supersedes);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

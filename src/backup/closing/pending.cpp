@@ -14,14 +14,6 @@ constexpr std::string_view kPendingSince = "audit_pending_since_";
 constexpr std::string_view kPendingBytes = "audit_pending_bytes";
 constexpr std::string_view kPendingBytesHigh = "audit_pending_bytes_high";
 
-// What the run has dropped may have moved to where it has not looked, or could not.
-bool mayLackLastCopies(Planner& run, const SnapshotInfo& info) {
-  if (!run.state.base) return true;
-  const Counters& counters = run.stage.counters;
-  return counter(counters, kDroppedObjectsCounter) > 0 &&
-         (leftNamesPending(counters, run.state) || goesOnRestless(run) || info.errors + info.unproved > 0);
-}
-
 }  // namespace
 
 PendingTally::PendingTally(BackupContext& context, const Stage& stage)
@@ -57,13 +49,14 @@ void describePending(Planner& run, Snapshot& snapshot, BackupResume& resume) {
   }
   info.pending_bytes = ByteSum{swept(kPendingBytes), swept(kPendingBytesHigh)}.value();
   if (run.state.closing.blind) resume.logs.clear();
-  info.supersedes = info.pending > 0 && !mayLackLastCopies(run, info);
   Look look;
   describeLook(run, snapshot, resume, look);
   carryKeptCounts(run, look);
   if (info.pending == 0) return;
   snapshot.facts.look = encode(look);
   info.verdict = Verdict::kIncomplete;
+  // What it has dropped may have moved to where it has not looked, or be a pending file under a new id.
+  info.supersedes = run.state.base && counter(counters, kDroppedObjectsCounter) == 0;
   resume.rescan_cut_short |= cutRescanShort(run);
   resume.full_goes_on = run.context.parameters.full;
 }
