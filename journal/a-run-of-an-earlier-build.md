@@ -6,4 +6,4 @@
 
 **Fix.** The revision is 3, so such a run is refused with the ways on.
 
-**Test.** `OpenOrResume.RefusesTheRunOfAnotherRevisionByName` shows the refusal. Nothing can show that a change of meaning needed a rise.
+**Test.** `OpenOrResume.RefusesTheRunOfAnotherRevisionByName` shows the refusal. `test_its_open_run_is_understood…` publishes the run that the fixture of 0.4.0 has open, and so fails if its records change without a rise.

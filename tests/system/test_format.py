@@ -13,7 +13,7 @@ from programs import run
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 FORMAT_1_RELEASES = ["release-0.1.0", "release-0.2.0"]
-FORMAT_2_RELEASES = ["release-0.3.0"]
+FORMAT_2_RELEASES = ["release-0.3.0", "release-0.4.0"]
 
 
 @pytest.fixture(params=["format-1", *FORMAT_1_RELEASES, *FORMAT_2_RELEASES])
@@ -43,7 +43,7 @@ def test_it_opens_checks_and_restores(sheaf, expected, tmp_path):
     assert sheaf.json("explain", "never/there")[0]["state"] in ("unknown", "skipped")
 
 
-@pytest.mark.parametrize("expected", ["release-0.3.0"], indirect=True)
+@pytest.mark.parametrize("expected", FORMAT_2_RELEASES, indirect=True)
 def test_status_shows_what_an_older_release_has_left_pending(sheaf, expected):
     [short] = [line for line in sheaf.json("snapshots") if line["verdict"] == "incomplete"]
     [shown] = [line for line in sheaf.json("status") if line["type"] == "pending"]
@@ -132,7 +132,7 @@ def test_its_pending_work_and_holds_are_understood(sheaf, expected, tmp_path):
     assert len(sheaf.json("key", "list", env={"SHEAF_PASSWORD": SECOND_PASSWORD})) == 2
 
 
-@pytest.mark.parametrize("expected", FORMAT_2_RELEASES, indirect=True)
+@pytest.mark.parametrize("expected", ["release-0.3.0"], indirect=True)
 def test_its_open_run_is_refused_and_keeps_all_that_it_has(sheaf, expected):
     [run] = sheaf("status", "--json", code=None).lines("status")
 
@@ -147,7 +147,15 @@ def test_its_open_run_is_refused_and_keeps_all_that_it_has(sheaf, expected):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only 0.3.0 can publish its own open run")
-@pytest.mark.parametrize("expected", FORMAT_2_RELEASES, indirect=True)
+@pytest.mark.parametrize("expected", ["release-0.3.0"], indirect=True)
 def test_what_its_open_run_has_saved_can_be_published(sheaf, expected):
     sheaf("abort", "--keep", code=None)
     assert "open" in [line["source"] for line in sheaf.json("snapshots")]
+
+
+@pytest.mark.parametrize("expected", ["release-0.4.0"], indirect=True)
+def test_its_open_run_is_understood_until_the_revision_of_runs_rises(sheaf, expected):
+    sheaf("abort", "--keep")
+    [kept] = [line for line in sheaf.json("snapshots") if line["source"] == "open"]
+    assert kept["verdict"] == "incomplete" and sheaf.paths(kept["id"])
+    sheaf("check", "--read-data")
