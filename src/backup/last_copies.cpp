@@ -126,7 +126,7 @@ bool mayLackCopies(Planner& run) {
 void planLastCopies(Planner& run) {
   planPartitions(run.cache, tonightsNotes(run.stage.tables, run.state), finding(run.width), run.stage.tasks);
   // What a repair has taken out must stay out.
-  if (run.state.repairs == 0 && run.state.failed_seals == 0) planLastEntries(run);
+  if (run.state.repairs == 0) planLastEntries(run);
 }
 
 void addLastCopyTasks(TaskKinds& kinds, Walk& walk) {

@@ -1,7 +1,5 @@
 // Short nights after a source has moved to a filesystem with other ids.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/night.h"
 #include "backup/stand_ins.h"
 #include "catalog/view.h"
@@ -123,28 +121,57 @@ TEST(NewFilesystem, ARunThatStartsOverStillHasTheLastCopies) {
   });
 }
 
-class FailingOneAudit : public ForwardingProgram {
+class FailingAudits : public ForwardingProgram {
+ public:
+  explicit FailingAudits(uint32_t count) : count_(count) {}
+
+ private:
   void advance(Stage& stage) override {
     auto state = stage.state.empty() ? BackupState{} : decode<BackupState>(stage.state);
-    if (state.in("seal/audit") && state.failed_seals == 0) {
+    if (state.in("seal/audit") && state.failed_seals < count_) {
       state.seal_failure = "its audit was made to fail";
       stage.state = encode(state);
     }
     backup->advance(stage);
   }
+
+  uint32_t count_;
 };
 
-// A known issue, so this is expected to fail.
-TEST(NewFilesystem, ADirectoryInheritsAfterAFailedAudit) {
+TEST(NewFilesystem, ADirectoryInheritsAfterFailedAudits) {
+  for (const uint32_t failures : {1, 2}) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 2);
+      site.parameters.identity = "earlier";
+      const Files saved = filesOf({site.repository, site.backUp().info});
+      site.parameters.accept_change = true;
+      filesystem.failing = [&](ObjectId id) { return id == closed; };
+      const SnapshotInfo info = FailingAudits(failures).run(site);
+      EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::HasSubstr("audit"));
+      EXPECT_EQ(filesOf({site.repository, info}), saved);
+    });
+  }
+}
+
+// The seal fails for the lost copies, and the second try inherits them again.
+TEST(NewFilesystem, ADirectoryInheritsWhatTheStoreStillHas) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
-    const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 2);
-    site.parameters.identity = "earlier";
-    site.backUp();
+    const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 0);
+    filesystem.make({closed, "lost"}, FileType::kRegular, true);
+    const Bytes identity = std::exchange(site.parameters.identity, "earlier");
     site.parameters.accept_change = true;
+    const std::string first = site.backUp().info.id;
+    filesystem.make({closed, "kept"}, FileType::kRegular, true);
+    const Files saved = filesOf({site.repository, site.backUp().info});
+    std::vector<std::string> packs;
+    site.store->list("packs/" + first + "/", [&](const Store::Entry& entry) { packs.push_back(entry.key); });
+    site.store->remove(packs);
+    site.parameters.identity = identity;
     filesystem.failing = [&](ObjectId id) { return id == closed; };
-    const SnapshotInfo info = FailingOneAudit().run(site);
-    EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::HasSubstr("audit"));
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(info.files, 2), "info.files");
+    // The oracle could not read the last snapshot.
+    const SnapshotInfo info = ForwardingProgram().run(site);
+    EXPECT_THAT(site.repository.load(info).facts.rescan_reason, testing::HasSubstr("lost"));
+    EXPECT_EQ(filesOf({site.repository, info}), (Files{{"./closed/kept", saved.at("./closed/kept")}}));
   });
 }
 
