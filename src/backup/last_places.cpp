@@ -88,7 +88,13 @@ void LastPlaces::undoMove(ObjectId directory, Step& step) {
 // These rows outlast any that the same stage erases.
 void LastPlaces::keepAsPending(ObjectId directory, Step& step) {
   const ObjectRecord record{.attributes = walk_.base().record(directory)->attributes, .settled = false};
-  step.put(kObjectsTable, recordKey(directory), encodeRecord(record));
+  const std::optional<ObjectRecord> now = walk_.catalog.record(directory);
+  // Its own turn in this stage may close it too.
+  if (now && mayLive(directory, *now) && mayHoldNews(directory, *now)) {
+    close(directory, record, step);
+  } else {
+    step.put(kObjectsTable, recordKey(directory), encodeRecord(record));
+  }
   putUnlisted(step, directory, kPostponed.error);
   Place place = walk_.base().places(directory, 1).at(0);
   if (walk_.catalog.name(place)) place = placeWithIdSuffix(walk_.catalog, place, directory);
@@ -108,6 +114,32 @@ void LastPlaces::list(const Place& place, Step& step) const {
   if (walk_.state.logged) carryPlace(step, place);
 }
 
+// A run that opens ids reads it, and what lies in it, wherever it is now.
+bool LastPlaces::mayHoldNews(ObjectId id, const ObjectRecord& record) {
+  if (!walk_.source.info().trust.opensById() || keepsPlace(walk_.state)) return false;
+  if (record.attributes.type == FileType::kDirectory) return true;
+  if (record.attributes.type != FileType::kRegular || record.data == ObjectRecord::kMissing) return false;
+  const ObjectRecord last = walk_.base().record(id).value_or(ObjectRecord{});
+  // The mode differs if the night before has closed it.
+  return last.version != record.version || last.attributes.mode != record.attributes.mode;
+}
+
+// The directories that guard it now are not known. The next run reads its true attributes.
+void LastPlaces::close(ObjectId id, ObjectRecord record, Step& step) const {
+  Attributes& attributes = record.attributes;
+  attributes.mode &= ~077U;
+  std::erase_if(attributes.xattrs, [](const Xattr& xattr) {
+    return xattr.name == "system.posix_acl_access" || xattr.name == "system.nfs4_acl";
+  });
+  if (attributes.type == FileType::kDirectory) {
+    record.settled = false;
+  } else if (!std::exchange(record.old, true)) {
+    putNote(step, {.reason = Note::kUnreadable, .id = id, .error = kPostponed.error});
+  }
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  step.put(kRevisitTable, idKey(id), encode(attributes.type));
+}
+
 bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
   const FileType type = record.attributes.type;
   if (wasInherited(walk_, id, type)) return passOnToHeir(walk_, id, type, step);
@@ -123,6 +155,7 @@ bool LastPlaces::keep(ObjectId id, const ObjectRecord& record, Step& step) {
   // They stay even if they are deleted, since they say who may read it.
   for (const ObjectId directory : way.nameless) keepAsPending(directory, step);
   give(*place, {id, type}, step);
+  if (mayHoldNews(id, record)) close(id, record, step);
   return true;
 }
 

@@ -32,6 +32,9 @@ class LastPlaces {
   Way wayUp(ObjectId id, ObjectId directory);
   void undoMove(ObjectId directory, Step& step);
   void keepAsPending(ObjectId directory, Step& step);
+  // Whether it may hold what was written after it had left its last place. Then only its owner may read it there.
+  bool mayHoldNews(ObjectId id, const ObjectRecord& record);
+  void close(ObjectId id, ObjectRecord record, Step& step) const;
   void give(const Place& place, const NameRow& row, Step& step);
 
   Walk& walk_;

@@ -40,25 +40,48 @@ TEST(MovedInACutNight, ADirectoryThatDodgesTheWalkKeepsItsFiles) {
   EXPECT_GT(cut, 0);
 }
 
+// A file and a directory move into a new tree, and are written there. Two nights close after so many calls.
+// Returns how often what was written is open to others at an old place.
+int countOpenings(uint64_t calls, bool hurries, int& kept) {
+  int open = 0;
+  onSite(1, {.logged = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId file = filesystem.make({kRoot, "draft"}, FileType::kRegular);
+    const ObjectId project = makeFiles(filesystem, {kRoot, "project"}, 1);
+    sleepFor(1h);
+    const SnapshotRows before(site.repository, backUp(site).info);
+    ObjectId deep = kRoot;
+    for (int depth = 0; depth < 20; ++depth) deep = makeFiles(filesystem, {deep, "private"}, 0);
+    for (const char* name : {"draft", "project"}) filesystem.rename({kRoot, name}, {deep, name});
+    filesystem.write(file);
+    const ObjectId added = filesystem.make({project, "new"}, FileType::kRegular);
+    sleepFor(1h);
+    for (int night = 0; night < 2; ++night) {
+      const Night::Plan plan{.begin = calls, .hurry = hurries ? calls : UINT64_MAX};
+      const SnapshotRows rows(site.repository, Night(site, plan).run([] {}));
+      const auto is_open = [&](ObjectId id) { return (rows.records.at(id).attributes.mode & 077) != 0; };
+      const bool has_new_draft = rows.at({"draft"}) == file && rows.contents.at(file) != before.contents.at(file);
+      const bool has_new_file = rows.at({"project"}) == project && rows.contents.contains(added);
+      kept += has_new_draft && has_new_file;
+      open += (has_new_draft && is_open(file)) + (has_new_file && is_open(project));
+    }
+    const SnapshotRows last(site.repository, backUp(site).info);
+    for (const ObjectId id : {file, project})
+      EXPECT_EQ(last.records.at(id).attributes.mode, before.records.at(id).attributes.mode) << calls;
+  });
+  return open;
+}
+
+TEST(MovedInACutNight, WhatIsWrittenAtANewPlaceIsClosedAtTheOld) {
+  int kept = 0;
+  for (uint64_t calls = 0; calls < 60; ++calls) EXPECT_EQ(countOpenings(calls, false, kept), 0) << calls;
+  EXPECT_GT(kept, 0);
+}
+
 // A known issue, so this is expected to fail.
-TEST(MovedInACutNight, WhatIsWrittenAtANewPlaceIsNotKeptOpenAtTheOld) {
+TEST(MovedInACutNight, AlsoIfNoTimeIsLeftToLookUpTheOldNames) {
   int kept = 0;
   int open = 0;
-  for (uint64_t calls = 0; calls < 30; ++calls) {
-    onSite(1, {.logged = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-      const ObjectId file = filesystem.make({kRoot, "draft"}, FileType::kRegular);
-      sleepFor(1h);
-      const SnapshotRows before(site.repository, backUp(site).info);
-      const ObjectId deep = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "private"}, 0), "deep"}, 0);
-      filesystem.rename({kRoot, "draft"}, {deep, "draft"});
-      filesystem.write(file);
-      const SnapshotRows rows(site.repository, Night(site, {.begin = calls}).run([] {}));
-      if (rows.at({"draft"}) != file) return;
-      ++kept;
-      open += rows.contents.at(file) != before.contents.at(file) && (rows.records.at(file).attributes.mode & 077) != 0;
-    });
-  }
-  EXPECT_GT(kept, 0);
+  for (uint64_t calls = 0; calls < 60; ++calls) open += countOpenings(calls, true, kept);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open, 0), "open");
 }
 

@@ -64,6 +64,7 @@ LIES = {
     "hide": edit(STATE, "missing"),
     "version": edit(VERSION, "12345"),
     "mode": edit(MODE, "7777"),
+    "closed": edit(MODE, "600"),
     "stand_in": edit_stand_in,
     "layout": edit(LAYOUT, "0;0;;18446744073709551615:196608:1::0"),
 }

@@ -105,6 +105,16 @@ def test_only_a_directory_that_failed_and_is_removed_may_still_be_listed_as_unre
     assert verdicts == [set(), {"excuse"}, {"excuse"}]
 
 
+def test_only_what_was_not_read_may_be_closed_to_others(site):
+    with site.changing() as root:
+        write(root / "file", b"x").chmod(0o644)
+        (root / "closed").mkdir()
+    site.night(directories=["closed"])
+    assert site.caught("closed") == {"attributes"}
+    site.night("--full", files=["file"])
+    assert (site.caught("closed"), site.caught("mode")) == (set(), {"attributes"})
+
+
 def test_each_link_of_an_unread_file_may_have_the_copy_of_its_path(site):
     with site.changing() as root:
         for name in "ab":

@@ -25,6 +25,12 @@ Digest digestOf(const FileReplay& file, uint64_t size) {
   return digest;
 }
 
+Attributes closedToOthers(Attributes attributes) {
+  attributes.mode &= ~077U;
+  std::erase_if(attributes.xattrs, [](const Xattr& xattr) { return xattr.name == kAccessAcl; });
+  return attributes;
+}
+
 class Examination {
  public:
   Examination(const History& history, Id id, Window window, const Claim& claim)
@@ -57,8 +63,11 @@ class Examination {
 
  private:
   bool had(Field field) const {
-    return std::ranges::any_of(states_,
-                               [&](const Attributes& state) { return sameField(field, state, claim_.attributes); });
+    const bool closed = claim_.may_be_closed && (claim_.attributes.mode & 077) == 0;
+    return std::ranges::any_of(states_, [&](const Attributes& state) {
+      return sameField(field, state, claim_.attributes) ||
+             (closed && sameField(field, closedToOthers(state), claim_.attributes));
+    });
   }
 
   // Writes and changes of names move an mtime without a word to the inode.

@@ -15,6 +15,7 @@ struct Claim {
   bool any_servers = false;
   bool prefix = false;  // the file may have been longer
   bool any_version = false;
+  bool may_be_closed = false;  // to all but its owner
 };
 
 struct Objection {

@@ -28,6 +28,7 @@ void Trial::weigh(const Skip& skip) {
     return object(subject, {"stray", "it is listed as skipped, and never existed"});
   if (!wasTrue(skip))
     return object(subject, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
+  has_pending_ |= skip.reason == "pending";
   if (skip.reason == "prefix") prefixes_.insert(skip.id);
   if (skip.reason == "unproved" && skip.error_number == 0) return;
   if (skip.error || skip.reason == "pending") failed_.insert(subject);
@@ -89,6 +90,7 @@ bool Trial::standIn(Id id, const Attributes& claimed) const {
 
 std::optional<Objection> Trial::examine(const Listed& listed, Window when, Claim claim) const {
   const Id id = listed.id.low;
+  claim.may_be_closed = mayBeClosed(id);
   return listed.isHeir() ? examineAsHeir(id, when, claim) : simfs::examine(history, id, when, claim);
 }
 

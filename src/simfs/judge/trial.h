@@ -66,6 +66,8 @@ class Trial : public Circumstances {
   // Whether it is or was at or below something that the run lists as unreadable, so that the snapshot may hold it as it
   // once was, or lack it.
   bool unseen(Id id) const;
+  // Whether a short night may have kept it at a place that it had left, where only its owner may read it.
+  bool mayBeClosed(Id id) const { return (has_pending_ || skipped(id)) && unseen(id); }
   bool sawAll() const { return failed_.empty(); }
   bool readAll() const { return sawAll() && skipped_.empty(); }
 
@@ -89,6 +91,7 @@ class Trial : public Circumstances {
   absl::flat_hash_set<Id> renamed_;
   absl::flat_hash_set<Id> prefixes_;
   absl::flat_hash_set<Id> failed_;
+  bool has_pending_ = false;
 };
 
 struct Counts {

@@ -1,0 +1,19 @@
+# A cut night kept new secrets at an old, public place
+
+**Found by** a tester of short nights. A user moved a public file and a public directory into a new 0700 tree, and then wrote into them. The night was cut before it had
+listed that tree. After a restore, others could read what she had written.
+
+**Cause.** The catch-up reads objects by id before it looks up names. `LastPlaces` then gave the fresh records their old names.
+
+**Fix** (`backup/last_places.cpp`). What is given back a name loses the rights of group and others, and its access ACL: a directory always, since nothing cheap tells
+whether something below it is new, and a file if it has changed. The next run reads the true attributes. Only where ids are opened.
+
+Going back to the last snapshot's record would do for a file, but each cut night would read it again, and a directory would need its whole subtree put back.
+
+**Cost.** A group cannot read a moved project in a restore of such a night.
+
+**Open.** A night that must close at once, or `abort --keep`, may have read the object and not yet looked up its old name. Nothing is given back then, so nothing is closed.
+Closing every name whose lookup is put off was weighed and not built: most of those still stand, and a restore in place would close the live directories.
+
+**Tests.** `MovedInACutNight.WhatIsWrittenAtANewPlaceIsClosedAtTheOld`; `AlsoIfNoTimeIsLeftToLookUpTheOldNames` is expected to fail.
+The judge of simfs accepts such a mode only of what a run lists as not seen (`test_only_what_was_not_read_may_be_closed_to_others`).
