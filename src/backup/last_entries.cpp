@@ -97,8 +97,7 @@ bool hidesWhatWasDropped(Walk& walk, const Note& note, ObjectId id, bool one_nam
 
 // The directory of the last snapshot whose entries are owed to `id`, or zero.
 ObjectId formerOf(Walk& walk, Predecessors& predecessors, const Note& note, ObjectId id, bool one_name) {
-  if (walk.state.base && walk.base().record(id))
-    return hidesWhatWasDropped(walk, note, id, one_name) ? id : ObjectId{};
+  if (walk.state.base && walk.base().record(id)) return hidesWhatWasDropped(walk, note, id, one_name) ? id : ObjectId{};
   const ObjectId former = predecessors.directoryFor(id);
   // One that lives on elsewhere has its entries there.
   if (!former || (walk.state.base && walk.catalog.record(former))) return {};
