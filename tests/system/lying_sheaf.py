@@ -50,8 +50,17 @@ def edit(field: int, value: str, offset: int = 0) -> Callable[[list[Row]], None]
     return change
 
 
+def stand_in(rows: list[Row]) -> int:
+    return next(i for i, row in enumerate(rows) if row[0] == "o" and row[ID].startswith("f" * 10))
+
+
 def edit_stand_in(rows: list[Row]) -> None:
-    next(row for row in rows if row[0] == "o" and row[ID].startswith("f" * 10))[MODE] = "7777"
+    rows[stand_in(rows)][MODE] = "7777"
+
+
+def double_stand_in(rows: list[Row]) -> None:
+    at = stand_in(rows)
+    rows[at:at] = rows[at:at + 2]
 
 
 LIES = {
@@ -66,6 +75,7 @@ LIES = {
     "mode": edit(MODE, "7777"),
     "closed": edit(MODE, "600"),
     "stand_in": edit_stand_in,
+    "double_stand_in": double_stand_in,
     "layout": edit(LAYOUT, "0;0;;18446744073709551615:196608:1::0"),
 }
 
@@ -98,6 +108,8 @@ def main() -> None:
         printed = claim_an_unreadable(ask("ls", sys.argv[2], "--by-id").split("\t")[1])
     elif (command, lie) == ("skipped", "unlisted"):
         printed += claim_an_unreadable(os.environ["LIE_ABOUT"])
+    elif (command, lie) == ("skipped", "pending"):
+        printed = printed.replace('"reason":"unlisted"', '"reason":"pending"')
     elif (command, lie) == ("skipped", "silence"):
         printed = "".join(line for line in printed.splitlines(True) if os.environ["LIE_ABOUT"] not in line)
     elif (command, lie) == ("snapshots", "proof"):

@@ -55,6 +55,8 @@ def test_what_was_kept_at_a_place_that_it_had_left_may_go_once_that_can_be_read(
         assert f"from/{file}" in site.night(directories=["from", "to"])
     assert site.caught("lose_file") == {"lost"}
     assert site.night(directories=["to"]) == {"from", "to"}
+    # A night that had only run out of time would owe it its last place.
+    assert "lost" in site.caught("pending")
     assert f"to/{file}" in site.night()
 
 
@@ -103,6 +105,8 @@ def test_only_a_directory_that_failed_and_is_removed_may_still_be_listed_as_unre
     site.night("--rescan", directories=["closed"])
     verdicts = [site.caught("unlisted", ids[name]) for name in ("removed", "healed", "sound")]
     assert verdicts == [set(), {"excuse"}, {"excuse"}]
+    site.night("--rescan", directories=["closed"])
+    assert site.caught("unlisted", ids["removed"]) == {"excuse"}
 
 
 def test_only_what_was_not_read_may_be_closed_to_others(site):
@@ -125,7 +129,7 @@ def test_each_link_of_an_unread_file_may_have_the_copy_of_its_path(site):
             (root / name).unlink()
         (root / "b").hardlink_to(write(root / "a", b"new"))
     assert site.night(files=["a"]) == {"a", "b"}
-    assert site.caught("stand_in") == {"stray"}
+    assert (site.caught("stand_in"), site.caught("double_stand_in")) == ({"stray"}, {"doubled"})
     site.night()
 
 

@@ -65,6 +65,7 @@ int judge(Options options) {
       .filesystem = client.cluster().filesystem,
       .root = resolveDirectory(url),
       .window = {options.from.value_or(facts.window.from), options.to.value_or(facts.window.to)},
+      .predecessor_began = facts.predecessor_began,
       .proved = facts.proved_by_log || facts.verdict == "complete",
       .threads = options.threads > 0 ? options.threads : wanted_threads};
   Findings findings;

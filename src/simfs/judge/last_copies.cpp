@@ -28,12 +28,16 @@ bool LastCopies::mayHaveLeft(Id id, absl::flat_hash_set<Id>& asked) const {
     return place.parent.high == trial_.filesystem && history.wasFailing(parent, trial_.window) &&
            asked.insert(parent).second && !mayHaveLeft(parent, asked);
   };
+  // Then a short night owes it its last place.
+  const auto is_pending = [&](Id object) {
+    return history.anyAbove(object, trial_.root, since_, [this](Id above) { return trial_.pending(above); });
+  };
   return history.anyAbove(id, trial_.root, since_, [&](Id above) {
     if (above == trial_.root) return false;
     const Tenures tenures = history.tenures(above, since_);
     if (tenures.empty() || !std::ranges::all_of(tenures, stayed)) return true;
     const auto kept = kept_at_.find(above);
-    return kept != kept_at_.end() && std::ranges::none_of(kept->second, still_hidden);
+    return kept != kept_at_.end() && std::ranges::none_of(kept->second, still_hidden) && !is_pending(above);
   });
 }
 

@@ -28,6 +28,8 @@ class ListingCheck {
       if (!number) return trial_.object(id, {"stray", "this filesystem never had such an object"});
       if (!listed_.add(*number)) return trial_.object(id, {"doubled", "it is listed twice"});
       if (!object.hasContents()) last_copies_.checkMissing(id, *number);
+    } else if (const std::scoped_lock lock(mutex_); !stand_ins_.insert(object.id).second) {
+      return trial_.object(id, {"doubled", "it is listed twice"});
     }
     noteNames(object);
     if (object.hasContents())
@@ -198,6 +200,7 @@ class ListingCheck {
   Census parents_;
   std::mutex mutex_;
   std::vector<Listed> doubted_;
+  std::set<ObjectId> stand_ins_;
   std::set<Place> moved_to_;
   absl::flat_hash_map<Id, Id> parents_of_moved_;
 };

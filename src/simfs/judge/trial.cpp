@@ -28,7 +28,7 @@ void Trial::weigh(const Skip& skip) {
     return object(subject, {"stray", "it is listed as skipped, and never existed"});
   if (!wasTrue(skip))
     return object(subject, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
-  has_pending_ |= skip.reason == "pending";
+  if (skip.reason == "pending") pending_.insert(subject);
   if (skip.reason == "prefix") prefixes_.insert(skip.id);
   if (skip.reason == "unproved" && skip.error_number == 0) return;
   if (skip.error || skip.reason == "pending") failed_.insert(subject);
@@ -41,7 +41,8 @@ bool Trial::wasTrue(const Skip& skip) const {
   if (skip.error && skip.error_number == EIO) {
     if (history.wasFailing(skip.id, window) || history.wasFailing(skip.parent, window)) return true;
     // A failed listing stands until one succeeds, and none can once the directory is removed.
-    return skip.reason == "unlisted" && history.wasFailing(skip.id, {0, window.to}) &&
+    const Window lately{predecessor_began, window.to};
+    return skip.reason == "unlisted" && history.wasFailing(skip.id, lately) && !history.tenures(skip.id, lately).empty() &&
            history.tenures(skip.id, {window.to, window.to}).empty();
   }
   // Any other error must be that of a directory which could not be caught standing still.

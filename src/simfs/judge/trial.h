@@ -31,6 +31,7 @@ struct Circumstances {
   uint64_t filesystem = 0;
   Id root = 0;  // of the backup
   Window window;
+  Stamp predecessor_began = 0;
   bool proved = true;  // by a log, or by its verdict
   unsigned threads = 1;
 };
@@ -67,7 +68,9 @@ class Trial : public Circumstances {
   // once was, or lack it.
   bool unseen(Id id) const;
   // Whether a short night may have kept it at a place that it had left, where only its owner may read it.
-  bool mayBeClosed(Id id) const { return (has_pending_ || skipped(id)) && unseen(id); }
+  bool mayBeClosed(Id id) const { return (!pending_.empty() || skipped(id)) && unseen(id); }
+  // Whether the run lists it, or a name in it, as pending.
+  bool pending(Id id) const { return pending_.contains(id); }
   bool sawAll() const { return failed_.empty(); }
   bool readAll() const { return sawAll() && skipped_.empty(); }
 
@@ -91,7 +94,7 @@ class Trial : public Circumstances {
   absl::flat_hash_set<Id> renamed_;
   absl::flat_hash_set<Id> prefixes_;
   absl::flat_hash_set<Id> failed_;
-  bool has_pending_ = false;
+  absl::flat_hash_set<Id> pending_;
 };
 
 struct Counts {
