@@ -109,7 +109,7 @@ def main() -> None:
     elif (command, lie) == ("skipped", "unlisted"):
         printed += claim_an_unreadable(os.environ["LIE_ABOUT"])
     elif (command, lie) == ("skipped", "pending"):
-        printed = printed.replace('"reason":"unlisted"', '"reason":"pending"')
+        printed = printed.replace('"reason":"lookup_failed"', '"reason":"pending"')
     elif (command, lie) == ("skipped", "silence"):
         printed = "".join(line for line in printed.splitlines(True) if os.environ["LIE_ABOUT"] not in line)
     elif (command, lie) == ("snapshots", "proof"):
