@@ -42,8 +42,8 @@ bool Trial::wasTrue(const Skip& skip) const {
     if (history.wasFailing(skip.id, window) || history.wasFailing(skip.parent, window)) return true;
     // A failed listing stands until one succeeds, and none can once the directory is removed.
     const Window lately{predecessor_began, window.to};
-    return skip.reason == "unlisted" && history.wasFailing(skip.id, lately) && !history.tenures(skip.id, lately).empty() &&
-           history.tenures(skip.id, {window.to, window.to}).empty();
+    return skip.reason == "unlisted" && history.wasFailing(skip.id, lately) &&
+           !history.tenures(skip.id, lately).empty() && history.tenures(skip.id, {window.to, window.to}).empty();
   }
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
