@@ -28,6 +28,7 @@ void Trial::weigh(const Skip& skip) {
     return object(subject, {"stray", "it is listed as skipped, and never existed"});
   if (!wasTrue(skip))
     return object(subject, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
+  if (skip.reason == "pending") pending_.insert(subject);
   if (skip.reason == "prefix") prefixes_.insert(skip.id);
   if (skip.reason == "unproved" && skip.error_number == 0) return;
   if (skip.error || skip.reason == "pending") failed_.insert(subject);
@@ -40,8 +41,9 @@ bool Trial::wasTrue(const Skip& skip) const {
   if (skip.error && skip.error_number == EIO) {
     if (history.wasFailing(skip.id, window) || history.wasFailing(skip.parent, window)) return true;
     // A failed listing stands until one succeeds, and none can once the directory is removed.
-    return skip.reason == "unlisted" && history.wasFailing(skip.id, {0, window.to}) &&
-           history.tenures(skip.id, {window.to, window.to}).empty();
+    const Window lately{predecessor_began, window.to};
+    return skip.reason == "unlisted" && history.wasFailing(skip.id, lately) &&
+           !history.tenures(skip.id, lately).empty() && history.tenures(skip.id, {window.to, window.to}).empty();
   }
   // Any other error must be that of a directory which could not be caught standing still.
   if (skip.error || skip.id == 0 || skip.reason == "still_changing") return stirred(skip.id) || stirred(skip.parent);
@@ -89,6 +91,7 @@ bool Trial::standIn(Id id, const Attributes& claimed) const {
 
 std::optional<Objection> Trial::examine(const Listed& listed, Window when, Claim claim) const {
   const Id id = listed.id.low;
+  claim.may_be_closed = mayBeClosed(id);
   return listed.isHeir() ? examineAsHeir(id, when, claim) : simfs::examine(history, id, when, claim);
 }
 

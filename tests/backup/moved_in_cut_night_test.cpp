@@ -1,0 +1,90 @@
+// What a cut night has of things that moved.
+
+#include <gtest/gtest-spi.h>
+
+#include "backup/night.h"
+
+namespace sheaf {
+namespace {
+
+// The walk misses it and drops it. The catch-up meets it as new, and closes after each number of calls.
+TEST(MovedInACutNight, ADirectoryThatDodgesTheWalkKeepsItsFiles) {
+  int cut = 0;
+  Verdict verdict = Verdict::kIncomplete;
+  for (uint64_t calls = 0; verdict == Verdict::kIncomplete; ++calls) {
+    onSite(1, {.logged = true, .persistent = false, .width = 1, .lists_ids = false},
+           [&](MemorySite& site, MemoryFilesystem& filesystem) {
+             const ObjectId deep = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "home"}, 0), "deep"}, 0);
+             const ObjectId project = makeFiles(filesystem, {deep, "project"}, 4);
+             makeFiles(filesystem, {makeFiles(filesystem, {project, "below"}, 3), "further"}, 2);
+             sleepFor(1h);
+             const SnapshotRows before(site.repository, backUp(site).info);
+
+             Night night(site, {.begin = UINT64_MAX - 1});
+             bool moved = false;
+             uint64_t later_calls = 0;
+             filesystem.failing = [&](ObjectId id) {
+               if (id == deep && !std::exchange(moved, true)) filesystem.rename({deep, "project"}, {kRoot, "project"});
+               return false;
+             };
+             const SnapshotInfo info = night.run([&] {
+               if (night.row.starts_with("catch-up") && later_calls++ == calls) night.closeNow();
+             });
+             ASSERT_TRUE(moved);
+             verdict = info.verdict;
+             const SnapshotRows rows(site.repository, info);
+             cut += verdict == Verdict::kIncomplete && rows.at({"project"});
+             EXPECT_TRUE(rows.contents == before.contents) << calls << " calls: " << rows.contents.size() << " files";
+             EXPECT_EQ(backUp(site).info.files, 9);
+           });
+  }
+  EXPECT_GT(cut, 0);
+}
+
+// A file and a directory move into a new tree, and are written there. Two nights close after so many calls.
+// Returns how often what was written is open to others at an old place.
+int countOpenings(uint64_t calls, bool hurries, int& kept) {
+  int open = 0;
+  onSite(1, {.logged = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId file = filesystem.make({kRoot, "draft"}, FileType::kRegular);
+    const ObjectId project = makeFiles(filesystem, {kRoot, "project"}, 1);
+    sleepFor(1h);
+    const SnapshotRows before(site.repository, backUp(site).info);
+    ObjectId deep = kRoot;
+    for (int depth = 0; depth < 20; ++depth) deep = makeFiles(filesystem, {deep, "private"}, 0);
+    for (const char* name : {"draft", "project"}) filesystem.rename({kRoot, name}, {deep, name});
+    filesystem.write(file);
+    const ObjectId added = filesystem.make({project, "new"}, FileType::kRegular);
+    sleepFor(1h);
+    for (int night = 0; night < 2; ++night) {
+      const Night::Plan plan{.begin = calls, .hurry = hurries ? calls : UINT64_MAX};
+      const SnapshotRows rows(site.repository, Night(site, plan).run([] {}));
+      const auto is_open = [&](ObjectId id) { return (rows.records.at(id).attributes.mode & 077) != 0; };
+      const bool has_new_draft = rows.at({"draft"}) == file && rows.contents.at(file) != before.contents.at(file);
+      const bool has_new_file = rows.at({"project"}) == project && rows.contents.contains(added);
+      kept += has_new_draft && has_new_file;
+      open += (has_new_draft && is_open(file)) + (has_new_file && is_open(project));
+    }
+    const SnapshotRows last(site.repository, backUp(site).info);
+    for (const ObjectId id : {file, project})
+      EXPECT_EQ(last.records.at(id).attributes.mode, before.records.at(id).attributes.mode) << calls;
+  });
+  return open;
+}
+
+TEST(MovedInACutNight, WhatIsWrittenAtANewPlaceIsClosedAtTheOld) {
+  int kept = 0;
+  for (uint64_t calls = 0; calls < 60; ++calls) EXPECT_EQ(countOpenings(calls, false, kept), 0) << calls;
+  EXPECT_GT(kept, 0);
+}
+
+// A known issue, so this is expected to fail.
+TEST(MovedInACutNight, AlsoIfNoTimeIsLeftToLookUpTheOldNames) {
+  int kept = 0;
+  int open = 0;
+  for (uint64_t calls = 0; calls < 60; ++calls) open += countOpenings(calls, true, kept);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open, 0), "open");
+}
+
+}  // namespace
+}  // namespace sheaf
