@@ -43,7 +43,7 @@ Exit report(const Session& session, const char* message, Exit exit) {
 bool isIncomplete(const CLI::App& app, Fault fault) {
   if (app.got_subcommand("backup")) return isResumable(fault);
   constexpr std::array kWithRuns{"restore", "check", "verify", "prune", "copy", "join"};
-  return (fault == Fault::kUnavailable || fault == Fault::kUnreadable) &&
+  return (fault == Fault::kUnavailable || fault == Fault::kUnreadable || fault == Fault::kAway) &&
          std::ranges::any_of(kWithRuns, [&](const char* command) { return app.got_subcommand(command); });
 }
 
