@@ -61,6 +61,6 @@ Writing the test showed one more, with equal ids too: a source's root that was m
 
 **What lost.** Translating the ids. A crossed mount mixes its name into them, a view may lack generations, and some filesystems have none that last.
 
-**Cost.** If two such sources are both kept up, a deleted file is for its owner alone where the other source saw it go first.
+**Cost.** If two such sources are both kept up, a deleted file is for its owner alone where the other source saw it go first. So is the old version of one that was edited while a name beside it changed.
 
 **Tests:** `tests/system/test_shared_mount.py`.

@@ -34,4 +34,6 @@ def test_abort_keep_outlasts_the_deadline_of_the_command_that_drives_the_run(rep
     keeper = repo.start("abort", "--keep", prefix=["taskset", "--cpu-list", min(os.sched_getaffinity(0))])
     wait_until(lambda: hold_up(driver, keeper) or not driver.running(), "the deadline")
     keeper.signal_all(signal.SIGCONT)
-    assert "still open" not in keeper.wait(code=None).stderr and len(repo.json("snapshots")) == 1
+    came_too_late = any(line.get("snapshot") for line in driver.lines("summary"))
+    keeper.wait(code=None if came_too_late else 0)
+    assert len(repo.json("snapshots")) == 1

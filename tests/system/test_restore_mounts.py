@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 
 import pytest
@@ -13,6 +14,7 @@ from test_lustre_mock import Mock
 
 pytestmark = needs_root
 FILES = 200
+LINUX = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
 
 
 @pytest.fixture
@@ -138,6 +140,7 @@ def test_what_was_done_while_a_mount_was_away_is_done_again(repo, owned, tmp_pat
     assert len(list(kept.glob("*/0"))) == FILES and os.listdir(point) == []
 
 
+@pytest.mark.skipif(LINUX < (6, 8), reason="mounts have unique ids since Linux 6.8")
 def test_a_mount_that_was_away_between_two_looks_is_noticed(repo, snapshot, owned, tmp_path):
     point, place = tmp_path / "out/a/projects", ("--scratch", tmp_path / "scratch")
     kept = bind(owned, point)
