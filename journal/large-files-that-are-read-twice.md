@@ -15,6 +15,8 @@ only been young, what is read from then on is marked at once.
 
 **Left.** A file of over 256 MiB whose bytes can change with no time at all, as on tmpfs, has a random version. Nothing that one night has seen of it holds for the next.
 
+A tester also saw nights of 5 s gain nothing on sshfs. That is the one wait of 21 s for its cache, and no wait for each directory: a night of 30 s saved 450 files in 60 directories.
+
 **Cost.** A second reading writes each chunk's row again.
 
 **Tests:** `Unfinished.*`.
