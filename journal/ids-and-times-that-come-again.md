@@ -4,6 +4,7 @@ Both were leads of a tester of sources, and repeated at the first try.
 
 **An unreadable new file had another file's bytes as its earlier version.** A btrfs image had been put back. btrfs counts inode numbers and generations up, so the new file had the id of a saved one.
 btrfs tells each file's birth unasked. A record whose ctime is older than that is now taken for another file's, and the new one gets only what the last snapshot had under its name. ext4 and XFS draw their generations by lot.
+The first fix believed any birth. A tester of it lost a renamed file's last copy on an overlay, where a copy-up keeps the id and moves the birth. So it holds on btrfs alone.
 **Test:** `test_an_unreadable_file_gets_no_copy_of_one_that_had_its_id_before_a_rollback`.
 
 **An overlay on a rebuilt EROFS image kept the old bytes, under `complete`.** An overlay's file is hashed unless its layer answers `FIEMAP`, as disks do. EROFS answers it too, and a reproducible image repeats numbers, sizes and times.

@@ -264,3 +264,15 @@ def test_an_overlay_sees_other_bytes_in_an_image_whose_files_are_immutable(repo,
         assert saved(repo, "file") == text
         unmount(merged)
         unmount(lower.path)
+
+
+def test_an_unreadable_file_that_an_overlay_has_copied_up_keeps_its_copy(repo, owned):
+    """It has its id still, and a later birth."""
+    layers = owned(Local, "btrfs", None, "256M").path
+    write(layers / "lower/first", b"text")
+    tree = owned(Overlay, layers).path
+    repo.backup(tree, *FEW)
+    (tree / "first").rename(tree / "second")
+    (tree / "second").chmod(0)
+    repo.start("backup", tree, *FEW, prefix=["setpriv", "--bounding-set=-dac_read_search,-dac_override"]).wait(3)
+    assert repo("dump", "latest", "second", code=None).stdout == "text"
