@@ -11,7 +11,7 @@ Users may also rename or remove all that a root has. A mount point cannot change
 
 **What a tester of the fix found.** A disk that was away for 2 to 8 s still dropped files: sshfs answered for the noted name from its cache, or had it again after the wait, and the first ENOENT was then believed.
 Now the filesystem's size is asked too, which no cache answers, and a call is repeated after any doubt. Any call that finds nothing is repeated once, since the disk may be back by the time of the question.
-The size may differ by a tenth: that of ZFS moves with every write, and a rename of the root's only name was refused. These were checked on sshfs itself. Only the repeated call has a test here.
+The size may differ by a tenth: that of ZFS moves with every write, and a rename of the root's only name was refused. These were checked on sshfs itself. They have no test here: a mock whose name was absent for one call passed without the repeat too, and the rest takes the 21 s of a real cache several times.
 
 **Left.** If users replace all those names and put the root's mtime back, the run is refused. The ctime would not tell either: sshfs has none, and to mount an overlay without its lower layer can move it.
 What remains is a directory with other names and an old time, on a disk of the same size, and so is a mount point with stray files. To go on there would lose every file; to refuse loses one run.

@@ -269,7 +269,8 @@ def test_an_overlay_sees_other_bytes_in_an_image_whose_files_are_immutable(repo,
 def test_an_unreadable_file_that_an_overlay_has_copied_up_keeps_its_copy(repo, owned):
     """It has its id still, and a later birth."""
     layers = owned(Local, "btrfs", None, "256M").path
-    write(layers / "lower/first", b"text")
+    for name in ("first", "stays"):
+        write(layers / "lower" / name, b"text")
     tree = owned(Overlay, layers).path
     repo.backup(tree, *FEW)
     (tree / "first").rename(tree / "second")

@@ -89,15 +89,6 @@ def test_a_crossed_mount_whose_server_loses_its_disk_in_the_walk_keeps_its_files
     assert any(path.startswith(b"served") for path in listed(repo))
 
 
-def test_an_absence_is_not_believed_if_the_disk_is_back_before_it_is_missed(repo, owned):
-    mock = owned(Quirky, "lookup-numbers", "blinks=/b/f1")
-    for name in "abc":
-        fill(mock.shown / name)
-    repo.backup(mock.path, *FEW)
-    assert listed(repo) == set()
-    assert_restores_as(repo, mock.shown)
-
-
 def test_users_may_take_all_of_the_roots_names_away_during_a_run(repo, owned):
     served = owned(Served)
     repo.backup(served.path, *FEW)

@@ -16,7 +16,6 @@
 //   nobody          everything belongs to 65534
 //   no-1042         what belongs to the user 1042 shows as 65534's
 //   squash          access(2) grants only what the mode grants to others
-//   blinks=PATH     that is absent until it has been missed, and the size of the filesystem has then been asked
 //   from=SERVER:    it is mounted from there
 
 #define FUSE_USE_VERSION 31
@@ -44,8 +43,6 @@ constexpr std::chrono::seconds kSshfsCache{20};
 
 std::string folder;  // a path, so that what is mounted there later shows
 std::set<std::string> quirks;
-std::atomic<bool> missed;
-std::atomic<bool> back;
 
 std::vector<std::string> namesIn(const std::string& path) {
   std::vector<std::string> names;
@@ -96,10 +93,6 @@ void putCachedStatus(const char* path, struct stat& status) {
 
 int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (isShut(below(std::filesystem::path(path).parent_path().c_str()))) return -EACCES;
-  if (!back && quirks.contains(std::string("blinks=") + path)) {
-    missed = true;
-    return -ENOENT;
-  }
   if (::fstatat(AT_FDCWD, below(path).c_str(), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
   if (quirks.contains("lookup-numbers")) status->st_ctim = status->st_mtim;
   if (quirks.contains("nobody")) status->st_uid = status->st_gid = 65534;
@@ -170,11 +163,6 @@ int main(int count, char** words) {
   operations.init = start;
   operations.getattr = getStatus;
   if (quirks.contains("squash")) operations.access = squashedAccess;
-  operations.statfs = [](const char*, struct statvfs* about) {
-    if (missed) back = true;
-    *about = {.f_bsize = 512, .f_namemax = 255};  // as libfuse answers by itself
-    return 0;
-  };
   operations.readdir = list;
   operations.open = openFile;
   operations.read = readFile;
