@@ -19,4 +19,4 @@ A tester also saw nights of 5 s gain nothing on sshfs. That is the one wait of 2
 
 **Cost.** A second reading writes each chunk's row again.
 
-**Tests:** `Unfinished.*`.
+**Tests:** `Unfinished.*`; the case that is left expects its failure.

@@ -1,5 +1,7 @@
 // A large file that takes more than one night.
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/night.h"
 #include "repository/sealed_object.h"
 
@@ -29,6 +31,7 @@ struct Doubts {
   bool settled = true;
   uint32_t mounting = 0;             // the low half of each version
   std::optional<uint64_t> other_at;  // the chunk there reads otherwise than it will later, under the same version
+  uint64_t lasting_bits = UINT64_MAX << 32;
 };
 
 class Doubtful final : public Source {
@@ -49,7 +52,7 @@ class Doubtful final : public Source {
     capture.needs_second_read = doubts_.second_read;
     capture.settled = doubts_.settled;
     capture.version = capture.version << 32 | doubts_.mounting;
-    capture.lasting_bits = UINT64_MAX << 32;
+    capture.lasting_bits = doubts_.lasting_bits;
     return outcome;
   }
   Outcome read(const Handle& handle, std::optional<uint64_t> version, Span range, Contents& contents,
@@ -121,6 +124,21 @@ TEST(Unfinished, AChunkThatAnEarlierNightHasReadOtherwiseIsNotKept) {
       return night == 0 ? Doubts{.settled = false, .other_at = 0} : Doubts{.second_read = always_twice};
     });
   }
+}
+
+// A known issue: on tmpfs a very large file has another version each night, so both readings must fit into one.
+TEST(Unfinished, AFileThatNoVersionTellsIsSavedInTheEnd) {
+  bool saved = false;
+  onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    makeHuge(filesystem);
+    for (uint32_t night = 0; night < 30 && !saved; ++night) {
+      site.make_source = [night](MemoryFilesystem& each) {
+        return std::make_unique<Doubtful>(each, Doubts{.mounting = night, .lasting_bits = UINT64_MAX});
+      };
+      saved = Night(site, {.begin = 20}).run([] {}).pending == 0;
+    }
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved), "saved");
 }
 
 TEST(Unfinished, AnErrorCostsNoChunkThatWasRead) {
