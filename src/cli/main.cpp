@@ -83,9 +83,9 @@ Exit worseOf(Exit one, Exit other) {
   return *std::max(std::ranges::find(kOrder, one), std::ranges::find(kOrder, other));
 }
 
-// One source's failure holds up no other. An interrupt or --stop-at ends them all.
+// One source's failure holds up no other. An interrupt ends them all, and --stop-at those of its shift.
 Exit runForEach(Session& session, const std::vector<std::string>& arguments, const Configuration& configuration,
-                const std::vector<const ConfiguredSource*>& sources, bool has_last_turn) {
+                const std::vector<Shift>& shifts, bool has_last_turn) {
   Exit worst = Exit::kComplete;
   const auto takeTurn = [&](const ConfiguredSource* source) {
     CommandLine command_line(session);
@@ -96,19 +96,23 @@ Exit runForEach(Session& session, const std::vector<std::string>& arguments, con
     if (!session.gave_way) worst = worseOf(worst, exit);
   };
   session.turn = Session::Turn::kOneOfSeveral;
-  // One that gives way has a second turn, after all the others.
-  std::vector<const ConfiguredSource*> turns = sources;
-  for (size_t turn = 0; turn < turns.size(); ++turn) {
-    const ConfiguredSource* source = turns[turn];
-    if (session.stop_requested) {
-      warn(fmt::format("{} was not reached", source->name));
-      worst = worseOf(worst, Exit::kIncomplete);
-      continue;
+  for (const auto& [stop_at, sources] : shifts) {
+    if (!Interruption::hasCome() && (stop_at.empty() || timeUntil(stop_at) > 0s)) session.stop_requested = false;
+    HangGuard::stopAt(stop_at);
+    // One that gives way has a second turn, after the others of its shift.
+    std::vector<const ConfiguredSource*> turns = sources;
+    for (size_t turn = 0; turn < turns.size(); ++turn) {
+      const ConfiguredSource* source = turns[turn];
+      if (session.stop_requested) {
+        warn(fmt::format("{} was not reached", source->name));
+        worst = worseOf(worst, Exit::kIncomplete);
+        continue;
+      }
+      if (!session.json && !session.quiet) writeOrLose(stdout, fmt::format("== {}\n", source->name));
+      session.others_wait = turn < sources.size() && turn + 1 < turns.size();
+      takeTurn(source);
+      if (std::exchange(session.gave_way, false)) turns.push_back(source);
     }
-    if (!session.json && !session.quiet) writeOrLose(stdout, fmt::format("== {}\n", source->name));
-    session.others_wait = turn < sources.size() && turn + 1 < turns.size();
-    takeTurn(source);
-    if (std::exchange(session.gave_way, false)) turns.push_back(source);
   }
   session.turn = Session::Turn::kAfterAll;
   if (has_last_turn && !session.stop_requested) takeTurn(nullptr);
@@ -130,12 +134,16 @@ Exit runCommand(const std::vector<std::string>& arguments) {
     Exit exit = Exit::kFailed;
     runFibers([&] {
       const HangGuard guard;
-      std::vector<const ConfiguredSource*> sources = command_line.turns(configuration);
+      const std::vector<const ConfiguredSource*> sources = command_line.turns(configuration);
+      std::vector<Shift> shifts{{"", sources}};
       if (sources.size() > 1 && app.got_subcommand("backup")) {
         command_line.configure(configuration, sources.front());
-        if (!session.options.contains("dry-run")) sources = quickOnesFirst(session, sources);
+        shifts = shiftsOf(session, configuration, sources);
+        if (!session.options.contains("dry-run")) {
+          for (Shift& shift : shifts) shift.sources = quickOnesFirst(session, shift.sources);
+        }
       }
-      exit = sources.size() > 1 ? runForEach(session, arguments, configuration, sources, app.got_subcommand("forget"))
+      exit = sources.size() > 1 ? runForEach(session, arguments, configuration, shifts, app.got_subcommand("forget"))
                                 : command_line.configure(configuration, sources.front())(session);
     });
     return exit;

@@ -1,6 +1,7 @@
 #include "cli/source_order.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/retry.h"
 #include "runner/backup_run.h"
@@ -27,7 +28,28 @@ void takeTurns(Repository& repository, std::vector<const ConfiguredSource*>& sou
   repository.ledger().swap(kFirstTurns, value.version, repository.sealer().seal(kFirstTurns, encode(names)));
 }
 
+std::string stopAtOf(const Session& session, const Configuration& configuration, const ConfiguredSource& source) {
+  if (session.typed_options.contains("stop-at")) return session.typed_options.at("stop-at").front();
+  const std::string own = Configuration{source.settings}.value("backup", "stop-at");
+  return own.empty() ? configuration.value("backup", "stop-at") : own;
+}
+
 }  // namespace
+
+std::vector<Shift> shiftsOf(const Session& session, const Configuration& configuration,
+                            const std::vector<const ConfiguredSource*>& sources) {
+  std::map<Duration, Shift> by_end;
+  for (const ConfiguredSource* source : sources) {
+    const std::string stop_at = stopAtOf(session, configuration, *source);
+    Shift& shift = by_end[stop_at.empty() ? Duration::max() : lengthOfNight(stop_at)];
+    shift.stop_at = stop_at;
+    shift.sources.push_back(source);
+  }
+  std::vector<Shift> shifts;
+  shifts.reserve(by_end.size());
+  for (auto& [end, shift] : by_end) shifts.push_back(std::move(shift));
+  return shifts;
+}
 
 std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
                                                     const std::vector<const ConfiguredSource*>& sources) {

@@ -5,7 +5,17 @@
 
 namespace sheaf {
 
-// The order of a night. A source that has no whole snapshot yet, owes work or has an open run may take all of it. So
+// The sources that have one time to stop.
+struct Shift {
+  std::string stop_at;  // empty if they have none
+  std::vector<const ConfiguredSource*> sources;
+};
+
+// The shifts of a night, the earliest to stop first. `session` must be configured.
+std::vector<Shift> shiftsOf(const Session& session, const Configuration& configuration,
+                            const std::vector<const ConfiguredSource*>& sources);
+
+// The order of a shift. A source that has no whole snapshot yet, owes work or has an open run may take all of it. So
 // the others go before it, and those of its kind go first in turn.
 std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
                                                     const std::vector<const ConfiguredSource*>& sources);

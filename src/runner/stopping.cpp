@@ -45,6 +45,7 @@ HangGuard::HangGuard() {
 }
 
 void HangGuard::stopAt(const std::string& stop_at) {
+  if (stop_at.empty()) return latest_end.store(Instant::max());
   latest_end = std::chrono::steady_clock::now() + timeUntil(stop_at) + kOvertime;
   static std::once_flag started;
   std::call_once(started, [] { std::thread(watchForHang).detach(); });
@@ -63,6 +64,11 @@ Interruption::~Interruption() {
 }
 
 void Interruption::wait() { waitReadable(kEvent.get()); }
+
+bool Interruption::hasCome() {
+  pollfd event{kEvent.get(), POLLIN};
+  return ::poll(&event, 1, 0) > 0;
+}
 
 std::optional<std::string> unlessStopped(Caller& caller, const std::string& stop_at, Duration overtime,
                                          const std::function<void()>& body) {

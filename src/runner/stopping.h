@@ -21,6 +21,7 @@ class Interruption {
   ~Interruption();
 
   static void wait();
+  static bool hasCome();
 
  private:
   void (*on_closed_pipe_)(int);
@@ -32,6 +33,7 @@ class HangGuard {
  public:
   HangGuard();
 
+  // Empty for no such time.
   static void stopAt(const std::string& stop_at);
 
  private:

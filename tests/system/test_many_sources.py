@@ -1,5 +1,7 @@
 """One configuration file with many sources."""
 
+import signal
+
 import pytest
 
 from trees import write
@@ -100,3 +102,35 @@ def test_the_prune_follows_though_a_source_has_no_snapshot(site, saved):
 def test_an_exclude_file_that_is_a_pipe_serves_every_source(site):
     site("backup", "--exclude-file", "/dev/stdin", input=b"c\n")
     assert site("ls", "latest", "--source", "lab").stdout.split() == ["b.log"]
+
+
+def stop_home_at(tmp_path, time):
+    file = tmp_path / "site.toml"
+    file.write_text(file.read_text().replace('name = "home"', f'name = "home"\nstop-at = "{time}"'))
+
+
+@pytest.mark.parametrize("others", [[], ['stop-at = "2h"']])
+def test_a_new_source_that_must_stop_earlier_goes_first(site, tmp_path, others):
+    file = tmp_path / "site.toml"
+    file.write_text(file.read_text().replace("[backup]", "\n".join(["[backup]", *others])))
+    stop_home_at(tmp_path, "1h")
+    site("backup", "lab")
+    assert [line["source"] for line in site("backup", "--json").lines("summary")] == ["home", "lab"]
+
+
+def test_the_time_of_one_source_ends_no_other(site, tmp_path):
+    stop_home_at(tmp_path, "0s")
+    file = tmp_path / "site.toml"
+    file.write_text(file.read_text().replace('name = "home"', 'name = "home"\nmax-ops = 1'))
+    assert "not reached" not in site("backup", code=4).stderr
+    assert "lab" in sources(site)
+
+
+def test_an_interrupt_also_ends_the_sources_that_have_more_time(site, tmp_path):
+    stop_home_at(tmp_path, "1h")
+    for number in range(300):
+        write(tmp_path / "home" / str(number), b"x")
+    backup = site.start("backup", "--max-ops", 1)
+    backup.wait_for("progress")
+    backup.process.send_signal(signal.SIGINT)
+    assert "lab was not reached" in backup.wait(4).stderr
