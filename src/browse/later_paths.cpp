@@ -33,15 +33,27 @@ bool LaterPaths::mayBeLost(ByteView path) const {
   return false;
 }
 
+SnapshotReader& LaterPaths::Reader::open(size_t index) {
+  return opened_.try_emplace(index, cache_, paths_.snapshots_[index]).first->second;
+}
+
+std::optional<SnapshotEntry> LaterPaths::Reader::find(size_t index, ByteView path) {
+  const Bytes& root = paths_.roots_[index];
+  return pathWithin(path, root) ? open(index).find(normalPath(path.substr(root.size()))) : std::nullopt;
+}
+
 bool LaterPaths::Reader::has(ByteView path) {
   const size_t count = paths_.mayBeLost(path) ? paths_.snapshots_.size() : 1;
   for (size_t i = count; i-- > 0;) {
-    const Bytes& root = paths_.roots_[i];
-    if (!pathWithin(path, root)) continue;
-    SnapshotReader& snapshot = opened_.try_emplace(i, cache_, paths_.snapshots_[i]).first->second;
-    if (snapshot.find(normalPath(path.substr(root.size())))) return true;
+    if (find(i, path)) return true;
   }
   return false;
+}
+
+bool LaterPaths::Reader::hasMoved(ObjectId id, ByteView path) {
+  if (!earliest().record(id)) return false;
+  const std::optional<SnapshotEntry> there = find(paths_.snapshots_.size() - 1, path);
+  return !there || there->id != id;
 }
 
 }  // namespace sheaf

@@ -26,8 +26,14 @@ class LaterPaths {
    public:
     Reader(const LaterPaths& paths, SegmentCache& cache) : paths_(paths), cache_(cache) {}
     bool has(ByteView path);
+    // Whether the earliest has that object, but not at that path.
+    bool hasMoved(ObjectId id, ByteView path);
+    SnapshotReader& earliest() { return open(paths_.snapshots_.size() - 1); }
 
    private:
+    SnapshotReader& open(size_t index);
+    std::optional<SnapshotEntry> find(size_t index, ByteView path);
+
     const LaterPaths& paths_;
     SegmentCache& cache_;
     std::map<size_t, SnapshotReader> opened_;

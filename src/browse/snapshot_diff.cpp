@@ -5,6 +5,7 @@
 #include <set>
 
 #include "browse/file_reader.h"
+#include "browse/tree_walk.h"
 
 namespace sheaf {
 namespace {
@@ -181,6 +182,21 @@ void scanLostEntries(const Origin& origin, SegmentCache& divider, const Snapshot
     }
     const std::scoped_lock lock(finishing);
     visitor->finish();
+  });
+}
+
+void walkCarriedEntries(SnapshotReader& before, SnapshotReader& after, ObjectId directory, const Bytes& path,
+                        const std::function<void(const Bytes& path, const SnapshotEntry&)>& visit) {
+  std::optional<Bytes> lost;  // the last entry that has left its own place
+  walkTree(before, directory, path, {}, [&](const Bytes& below, const SnapshotEntry& entry) {
+    if (lost && pathWithin(below, *lost)) return true;
+    const std::optional<NameRow> row = after.lookUp(entry.place.parent, entry.place.name);
+    if (row && row->id == entry.id && shownRecord(after, entry.id)) {
+      visit(below, entry);
+    } else {
+      lost = below;
+    }
+    return true;
   });
 }
 

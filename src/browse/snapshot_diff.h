@@ -22,6 +22,11 @@ void scanLostEntries(const Origin& origin, SegmentCache& divider, const Snapshot
                      const Bytes& path,
                      const std::function<std::unique_ptr<EntryVisitor>(SegmentCache&)>& make_visitor);
 
+// What scanLostEntries() leaves out: the entries below a moved directory, at `path` in `before`, that went along with
+// it.
+void walkCarriedEntries(SnapshotReader& before, SnapshotReader& after, ObjectId directory, const Bytes& path,
+                        const std::function<void(const Bytes& path, const SnapshotEntry&)>& visit);
+
 // One object, as one snapshot has it.
 struct SavedObject {
   SnapshotReader& snapshot;

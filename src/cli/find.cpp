@@ -100,7 +100,8 @@ struct Losses {
 
   const FindOptions& options;
   const SnapshotInfo& last;
-  const Bytes& root;  // as a common path
+  const Snapshot& snapshot;  // that one
+  const Bytes& root;         // as a common path
   const Bytes& top;
   LaterPaths& later;
   std::atomic<bool> has_top = false;
@@ -111,7 +112,7 @@ struct Losses {
 class LostFinder final : public Finder {
  public:
   LostFinder(Losses& losses, SegmentCache& cache)
-      : Finder(losses.options), losses_(losses), later_(losses.later, cache) {}
+      : Finder(losses.options), losses_(losses), cache_(cache), later_(losses.later, cache) {}
 
   // The other tests judge a path only as it was last, which takes knowing of each time that it was lost.
   bool wants(const SnapshotEntry& entry) override { return entry.isDirectory() || hasWantedName(entry); }
@@ -123,11 +124,11 @@ class LostFinder final : public Finder {
     if (path == losses_.top) losses_.has_top = true;
     const Bytes common = joinPath(losses_.root, path);
     losses_.later.noteLost(common);
-    if (!Finder::wants(entry) || later_.has(common)) return;
-    std::unique_lock lock(losses_.mutex);
-    if (losses_.held.size() < Losses::kMostSorted) return void(losses_.held.emplace_back(path, entry));
-    lock.unlock();
-    print(path, entry);
+    showIfLast(path, entry);
+    // A moved directory's old name stands for all that was in it, unless that name is in use again.
+    if (!entry.isDirectory() || !later_.hasMoved(entry.id, common) || !later_.has(common)) return;
+    if (!before_) before_.emplace(cache_, losses_.snapshot);
+    walkCarriedEntries(*before_, later_.earliest(), entry.id, path, std::bind_front(&LostFinder::showIfLast, this));
   }
 
   void print(const Bytes& path, const SnapshotEntry& entry) {
@@ -135,7 +136,17 @@ class LostFinder final : public Finder {
   }
 
  private:
+  void showIfLast(const Bytes& path, const SnapshotEntry& entry) {
+    if (!Finder::wants(entry) || later_.has(joinPath(losses_.root, path))) return;
+    std::unique_lock lock(losses_.mutex);
+    if (losses_.held.size() < Losses::kMostSorted) return void(losses_.held.emplace_back(path, entry));
+    lock.unlock();
+    print(path, entry);
+  }
+
   Losses& losses_;
+  SegmentCache& cache_;
+  std::optional<SnapshotReader> before_;
   LaterPaths::Reader later_;
 };
 
@@ -154,7 +165,7 @@ void findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, 
     const Bytes root = roots.rootOf(info);
     SnapshotReader reader(latest.cache, session.repository().load(info));
     latest.copy.add(reader.snapshot());
-    Losses losses{options, info, root, top, later};
+    Losses losses{options, info, reader.snapshot(), root, top, later};
     scanLostEntries(latest.origin(session), latest.cache, reader.snapshot(), later.earliest(), top,
                     [&](SegmentCache& cache) { return std::make_unique<LostFinder>(losses, cache); });
     LostFinder own(losses, latest.cache);

@@ -287,3 +287,24 @@ def test_a_restore_takes_a_path_from_where_the_source_lay_before(repo, tmp_path)
     repo.backup(old, "--name", "home", *ONE_JOB)
     repo.backup(old.rename(tmp_path / "new"), "--name", "home", *ONE_JOB)
     repo("restore", "latest", tmp_path / "out", "--path", old / "file")
+
+
+def test_a_directory_that_was_moved_aside_and_made_anew_shows_what_it_had(repo, tmp_path):
+    tree = tmp_path / "tree"
+    for name in ("carried", "deleted", "again", "sub/carried", "own/way"):
+        write(tree / "results" / name, b"x")
+    first = repo.backup(tree, *ONE_JOB)["snapshot"]
+    aside = (tree / "results").rename(tree / "aside")
+    (aside / "deleted").unlink()
+    (aside / "own").rename(tree / "own")
+    write(tree / "results/again", b"y")
+    (tree / "results/sub").mkdir()
+    repo.backup(tree, *ONE_JOB)
+
+    def lost(*arguments):
+        lines = [line for line in repo.json("find", *arguments) if line["deleted"]]
+        assert {line["snapshot"] for line in lines} == {first}
+        return [line["path"].removeprefix("results/") for line in lines]
+    assert lost("--deleted") == lost("--all", tree / "results") == ["carried", "deleted", "own", "sub/carried"]
+    assert lost("--deleted", tree / "results/sub") == ["sub/carried"]
+    assert lost("--deleted", "--name", "carried", "--type", "f") == ["carried", "sub/carried"]
