@@ -195,7 +195,8 @@ std::vector<prometheus::MetricFamily> collectMetrics(const std::function<Reposit
     for (const std::string& source : expected) {
       if (!sources.contains(source)) describeSource(gauges, source, {});
     }
-    if (const std::optional<CheckRecord> check = loadCheckRecord(repository)) describeCheck(gauges, *check);
+    if (const std::optional<CheckRecord> check = loadCheckRecord(repository); check && check->finished != Time{})
+      describeCheck(gauges, *check);
     for (const auto& [source, snapshots] : sources) {
       describePending(gauges, repository, snapshots.back());
       if (const std::optional<DrillRecord> drill = loadDrillRecord(repository, source))

@@ -64,6 +64,11 @@ std::optional<CheckRecord> loadCheckRecord(Repository& repository) {
 
 void saveCheckRecord(Repository& repository, const CheckRecord& record) { replaceNotes(repository, kRecords, record); }
 
+void addSuspects(Repository& repository, std::vector<PackId> packs) {
+  putSealed(repository.store(), repository.sealer(), kRecords + randomName(),
+            CheckRecord{.damaged_packs = std::move(packs)});
+}
+
 std::set<PackId> unreadSuspects(Repository& repository, const std::set<PackId>& read) {
   std::set<PackId> unread;
   for (const PackId& pack : loadCheckRecord(repository).value_or(CheckRecord{}).damaged_packs) {

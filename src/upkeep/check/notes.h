@@ -17,9 +17,11 @@ bool tryWriting(const char* what, const std::function<void()>& write);
 uint64_t loadCheckPlace(Repository& repository);
 void saveCheckPlace(Repository& repository, uint64_t place);
 
-// Nothing before the first check.
+// Nothing before the first check, or else only the packs of addSuspects(), with no time.
 std::optional<CheckRecord> loadCheckRecord(Repository& repository);
 void saveCheckRecord(Repository& repository, const CheckRecord& record);
+// For the next check to read, and to mend if it can.
+void addSuspects(Repository& repository, std::vector<PackId> packs);
 
 // The packs that another check has found damaged, and that a run which began with the suspects `read` has not read.
 std::set<PackId> unreadSuspects(Repository& repository, const std::set<PackId>& read);

@@ -18,6 +18,7 @@ namespace {
 constexpr TableId kFailures = kFirstScratchTable;            // path -> why
 constexpr TableId kFailedFiles = kFirstScratchTable + 1;     // id -> (empty)
 constexpr TableId kFailedSegments = kFirstScratchTable + 2;  // key -> (empty)
+constexpr TableId kFailedPacks = kFirstScratchTable + 3;     // encoded id -> (empty)
 constexpr uint64_t kRowsInTask = 16384;
 constexpr size_t kPiecesInTask = 32;
 constexpr size_t kPiecesAtOnce = 8;
@@ -126,10 +127,19 @@ class VerifyWorker final : public Worker {
     return live;
   }
 
-  Bytes readSaved(const Piece& piece, const ObjectRecord& record) {
+  Contents readStored(const FilePiece& stored, Step& step) {
+    try {
+      return readPiece(contents_, stored);
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kDamaged) step.put(kFailedPacks, encode(stored.chunk.content.pack), {});
+      throw;
+    }
+  }
+
+  Bytes readSaved(const Piece& piece, const ObjectRecord& record, Step& step) {
     Bytes saved(piece.range.size, '\0');
     forEachPiece(snapshot_, piece.id, record, piece.range, [&](const FilePiece& stored) {
-      const Contents contents = readPiece(contents_, stored);
+      const Contents contents = readStored(stored, step);
       // Whoever has the master key can seal other bytes under the same name.
       const ContentDigest& digest = record.data == ObjectRecord::kWhole ? record.digest : stored.chunk.digest;
       if (!digest.empty() && !isDigestOf(sealer_, digest, stored.chunk.spans, contents.bytes)) {
@@ -144,7 +154,7 @@ class VerifyWorker final : public Worker {
   void verify(const Piece& piece, const Bytes& path, Step& step) {
     const std::optional<SnapshotEntry> entry = snapshot_.find(path);
     if (!entry || entry->id != piece.id) fail(Fault::kDamaged, "its name does not lead to it");
-    const Bytes saved = readSaved(piece, entry->record);
+    const Bytes saved = readSaved(piece, entry->record, step);
     step.count(kPiecesRead);
     step.count("bytes_read", saved.size());
 
@@ -200,7 +210,7 @@ class Verify final : public Program {
       stage.name = "verify";
       stage.state = encode(share);
       stage.tasks.push_back(makeTask(kDraw, KeyRange(), kPackWeight));
-    } else if (!planMerges(stage, {kFailures, kFailedFiles, kFailedSegments}, kMostScratchDepth)) {
+    } else if (!planMerges(stage, {kFailures, kFailedFiles, kFailedSegments, kFailedPacks}, kMostScratchDepth)) {
       const std::string& id = parameters_.snapshot.id;
       if (hasRows(stage.tables, kFailures) && isForgotten(repository_.store(), id) &&
           forgottenIds(repository_).contains(id))
@@ -216,6 +226,7 @@ class Verify final : public Program {
 
   void conclude(const Stage& last) override {
     if (hasRows(last.tables, kFailures)) tryWriting("the damage", [&] { tellBackups(last); });
+    if (hasRows(last.tables, kFailedPacks)) tryWriting("the damaged packs", [&] { tellChecks(last); });
     const std::optional<DrillRecord> drill =
         drillRecordOf(parameters_.snapshot, services_.cache, last.state, last.counters, services_.clock());
     if (drill) tryWriting("the drill", [&] { saveDrillRecord(repository_, parameters_.snapshot.source, *drill); });
@@ -235,6 +246,15 @@ class Verify final : public Program {
     const auto hasFailed = [&](const Segment& segment) { return failed.get(segment.object).has_value(); };
     return std::ranges::any_of(newest.tables,
                                [&](const auto& table) { return std::ranges::any_of(table.second, hasFailed); });
+  }
+
+  void tellChecks(const Stage& last) {
+    TableReader failed(services_.cache, tableOf(last.tables, kFailedPacks));
+    std::vector<PackId> packs;
+    for (Cursor rows = failed.scan({}); rows.row() != nullptr; rows.next()) {
+      packs.push_back(decode<PackId>(rows.row()->key));
+    }
+    addSuspects(repository_, std::move(packs));
   }
 
   void tellBackups(const Stage& last) {
