@@ -89,6 +89,12 @@ std::vector<const ConfiguredSource*> sourcesMatching(const std::vector<Configure
   return found;
 }
 
+// The file's ledger is that of the file's repository.
+bool namesOtherRepository(const std::vector<Setting>& settings, const std::string& location) {
+  const std::string own = Configuration{settings}.value("", "repo");
+  return !own.empty() && !location.empty() && own != location && resolvedLocation(own) != resolvedLocation(location);
+}
+
 // The settings of one table must go together as the options of one command line must.
 void tryTable(CLI::App& app, const std::vector<Setting>& settings) {
   for (const Setting& setting : settings) setting.findOption(app).clear();
@@ -226,6 +232,7 @@ void CommandLine::apply(const std::vector<Setting>& settings) {
   for (const Setting& setting : settings) {
     if (!setting.command.empty() && setting.command != command_->get_name()) continue;
     if (setting.key == "password-file" && password != nullptr && *password != '\0') continue;
+    if (setting.key == "ledger" && namesOtherRepository(settings, session_.location)) continue;
     CLI::Option& option = setting.findOption(app_);
     if (std::ranges::any_of(option.get_excludes(), isInForce)) continue;
     if (option.count() == 0) {

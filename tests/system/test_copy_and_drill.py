@@ -79,6 +79,32 @@ def test_a_repository_with_backups_of_its_own_is_no_copy(owned, repo, tree, tmp_
     other("check")
 
 
+def test_what_a_drill_has_found_is_mended_from_a_copy(repo, tmp_path):
+    file = write(tmp_path / "one/file", os.urandom(3 << 20))
+    repo.backup(file.parent, *SMALL)
+    repo("copy", "--to", tmp_path / "copy", *SMALL)
+    flip(max(repo.path.glob("packs/*/*"), key=lambda path: path.stat().st_size))
+    repo("verify", "latest", code=1)
+    assert "last_check_" not in repo("metrics").stdout
+    assert repo("check", "--repair", "--from", tmp_path / "copy", "--json").summary["repaired"] > 0
+    assert "last_check_" in repo("metrics").stdout
+    assert repo("dump", "latest", "file").out == file.read_bytes()
+    assert repo("check", "--json").summary["packs_read"] == 0
+
+
+def test_the_configured_ledger_is_not_the_copys(sheaf, tmp_path):
+    origin, ledger, copy = (tmp_path / name for name in ("origin", "ledger", "copy"))
+    file = write(tmp_path / "site.toml", f'repo = "{origin}"\nledger = "{ledger}"'.encode())
+    sheaf.env |= {"SHEAF_REPOSITORY": None, "SHEAF_CONFIG": str(file)}
+    (tmp_path / "link").symlink_to(tmp_path)
+    sheaf("-r", tmp_path / "link/origin/", "init")
+    assert ledger.is_dir()
+    sheaf.backup(write(tmp_path / "one/file", b"x").parent, *SMALL)
+    sheaf("copy", "--to", copy, *SMALL)
+    sheaf("-r", copy, "status")
+    sheaf("-r", copy, "prune")
+
+
 @pytest.mark.parametrize("damage", [flip, os.unlink])
 def test_contents_are_mended_from_a_copy(damage, repo, tree, tmp_path):
     repo.backup(tree, *SMALL)
