@@ -115,8 +115,10 @@ std::optional<BackupResume> resumeOf(Repository& repository, Source& source, con
   } catch (const Error& error) {
     if (error.fault() != Fault::kDamaged && error.fault() != Fault::kNotFound) throw;
     if (parameters.full) return std::nullopt;
-    fail(Fault::kDamaged, "cannot build on snapshot {}: {}. --full makes a backup that needs nothing of it", last.id,
-         error.what());
+    fail(Fault::kDamaged,
+         "cannot build on snapshot {}: {}. If the repository was put back from an older copy, run `sheaf "
+         "rebuild-ledger` with a new --ledger. Otherwise --full makes a backup that needs nothing of it",
+         last.id, error.what());
   }
   if (parameters.accept_change || kinshipWith(repository, source, snapshot, resume.identity) != Kinship::kOther)
     return resume;

@@ -177,6 +177,7 @@ def test_rebuilding_says_that_a_ledger_is_newer_than_its_store(sheaf, tree, tmp_
     sheaf.backup(tree, *SMALL)
     shutil.rmtree(sheaf.path)
     (tmp_path / "older").rename(sheaf.path)
+    assert "with a new --ledger" in sheaf("backup", tree, *SMALL, code=1).stderr
     assert "with a new --ledger" in sheaf("rebuild-ledger", code=3).stderr
     sheaf("rebuild-ledger", "--ledger", tmp_path / "new")
     sheaf.backup(tree, *SMALL)
