@@ -6,4 +6,4 @@
 
 **Fix.** It now names both, and `rebuild-ledger` first, as `forget` and `prune` do. Only the operator knows which has happened.
 
-**Test.** `test_rebuilding_says_that_a_ledger_is_newer_than_its_store` now also asks `backup`, and failed there before.
+**Test.** `test_a_backup_names_the_way_on_for_a_store_that_was_put_back_in_place` failed before. A store that is put back as a new directory was already told apart.

@@ -5,6 +5,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
+#include "base/blocking.h"
 #include "base/error.h"
 #include "base/location.h"
 #include "cli/help.h"
@@ -92,7 +93,12 @@ std::vector<const ConfiguredSource*> sourcesMatching(const std::vector<Configure
 // The file's ledger is that of the file's repository.
 bool namesOtherRepository(const std::vector<Setting>& settings, const std::string& location) {
   const std::string own = Configuration{settings}.value("", "repo");
-  return !own.empty() && !location.empty() && own != location && resolvedLocation(own) != resolvedLocation(location);
+  if (own.empty() || location.empty() || own == location) return false;
+  const std::string wanted = resolvedLocation(location);
+  if (isSpeltAlike(own, wanted)) return false;
+  // A copy is needed most when its origin hangs.
+  constexpr Duration kPatience = 2s;
+  return answerWithin(kPatience, [place = parseLocation(own)] { return place.canonical(); }) != wanted;
 }
 
 // The settings of one table must go together as the options of one command line must.

@@ -96,23 +96,28 @@ Exit runForEach(Session& session, const std::vector<std::string>& arguments, con
     if (!session.gave_way) worst = worseOf(worst, exit);
   };
   session.turn = Session::Turn::kOneOfSeveral;
-  for (const auto& [stop_at, sources] : shifts) {
-    if (!Interruption::hasCome() && (stop_at.empty() || timeUntil(stop_at) > 0s)) session.stop_requested = false;
-    HangGuard::stopAt(stop_at);
-    // One that gives way has a second turn, after the others of its shift.
-    std::vector<const ConfiguredSource*> turns = sources;
-    for (size_t turn = 0; turn < turns.size(); ++turn) {
-      const ConfiguredSource* source = turns[turn];
-      if (session.stop_requested) {
-        warn(fmt::format("{} was not reached", source->name));
-        worst = worseOf(worst, Exit::kIncomplete);
-        continue;
-      }
-      if (!session.json && !session.quiet) writeOrLose(stdout, fmt::format("== {}\n", source->name));
-      session.others_wait = turn < sources.size() && turn + 1 < turns.size();
-      takeTurn(source);
-      if (std::exchange(session.gave_way, false)) turns.push_back(source);
+  // One that gives way has a second turn, after all the others.
+  std::vector<std::pair<const Shift*, const ConfiguredSource*>> turns;
+  for (const Shift& shift : shifts) {
+    for (const ConfiguredSource* source : shift.sources) turns.emplace_back(&shift, source);
+  }
+  const size_t first_turns = turns.size();
+  for (size_t turn = 0; turn < turns.size(); ++turn) {
+    const auto [shift, source] = turns[turn];
+    if (turn == 0 || shift != turns[turn - 1].first) {
+      const bool has_time = shift->stop_at.empty() || timeUntil(shift->stop_at) > 0s;
+      if (has_time && !Interruption::hasCome()) session.stop_requested = false;
+      HangGuard::stopAt(shift->stop_at);
     }
+    if (session.stop_requested) {
+      warn(fmt::format("{} was not reached", source->name));
+      worst = worseOf(worst, Exit::kIncomplete);
+      continue;
+    }
+    if (!session.json && !session.quiet) writeOrLose(stdout, fmt::format("== {}\n", source->name));
+    session.others_wait = turn < first_turns && turn + 1 < turns.size();
+    takeTurn(source);
+    if (std::exchange(session.gave_way, false)) turns.emplace_back(shift, source);
   }
   session.turn = Session::Turn::kAfterAll;
   if (has_last_turn && !session.stop_requested) takeTurn(nullptr);

@@ -92,6 +92,22 @@ def test_a_source_with_a_dead_server_gives_way_to_the_others(repo, simfs_up, tmp
     assert night.lines("summary")[0]["snapshot"] is None
 
 
+def test_a_source_with_a_dead_server_gives_way_to_those_with_a_later_time(repo, simfs_up, tmp_path):
+    projects = simfs_up("--mds", 1, "--oss", 2, "--files", 500, "--sizes", "tiny")
+    option, file = configure(tmp_path, projects)
+    file.write_text(file.read_text().replace('name = "projects"', 'name = "projects"\nstop-at = "60s"'))
+    simfs("down", projects.folder, "oss1")
+    night = repo.start("backup", *ONE, option, file)
+    assert night.wait_for("summary", lambda line: line["source"] == "home")["verdict"] == "complete"
+    assert "held up" in night.out.read_text() + night.err.read_text()
+
+
+def test_another_repository_does_not_wait_for_the_configured_one(repo, hanging, tmp_path):
+    file = write(tmp_path / "sheaf.toml", f'repo = "{hanging.path}/repo"\nledger = "{tmp_path}/ledger"'.encode())
+    hanging.hang()
+    repo("status", "--config", file, timeout=35)
+
+
 def test_a_source_that_is_only_slow_after_a_warning_does_not_give_way(repo, tmp_path):
     write(tmp_path / "projects/large", os.urandom(3 * MIB))
     night = repo.start("backup", *ONE, *configure(tmp_path, tmp_path / "projects"), "--max-rate", 1, "--stop-at", "16s")

@@ -177,10 +177,22 @@ def test_rebuilding_says_that_a_ledger_is_newer_than_its_store(sheaf, tree, tmp_
     sheaf.backup(tree, *SMALL)
     shutil.rmtree(sheaf.path)
     (tmp_path / "older").rename(sheaf.path)
-    assert "with a new --ledger" in sheaf("backup", tree, *SMALL, code=1).stderr
     assert "with a new --ledger" in sheaf("rebuild-ledger", code=3).stderr
     sheaf("rebuild-ledger", "--ledger", tmp_path / "new")
     sheaf.backup(tree, *SMALL)
+
+
+def test_a_backup_names_the_way_on_for_a_store_that_was_put_back_in_place(sheaf, tree, tmp_path):
+    sheaf("init", "--ledger", tmp_path / "ledger")
+    sheaf.backup(tree, *SMALL)
+    older = set(files_in(sheaf.path))
+    sheaf.backup(tree, *SMALL)
+    for path in set(files_in(sheaf.path)) - older:
+        path.unlink()
+    assert "with a new --ledger" in sheaf("backup", tree, *SMALL, code=1).stderr
+    sheaf("rebuild-ledger", "--ledger", tmp_path / "new")
+    sheaf.backup(tree, *SMALL)
+    sheaf("check")
 
 
 @pytest.fixture
