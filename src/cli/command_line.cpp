@@ -5,6 +5,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
+#include "base/blocking.h"
 #include "base/error.h"
 #include "base/location.h"
 #include "cli/help.h"
@@ -87,6 +88,17 @@ std::vector<const ConfiguredSource*> sourcesMatching(const std::vector<Configure
   }
   if (found.empty()) found.push_back(nullptr);
   return found;
+}
+
+// The file's ledger is that of the file's repository.
+bool namesOtherRepository(const std::vector<Setting>& settings, const std::string& location) {
+  const std::string own = Configuration{settings}.value("", "repo");
+  if (own.empty() || location.empty() || own == location) return false;
+  const std::string wanted = resolvedLocation(location);
+  if (isSpeltAlike(own, wanted)) return false;
+  // A copy is needed most when its origin hangs.
+  constexpr Duration kPatience = 2s;
+  return answerWithin(kPatience, [place = parseLocation(own)] { return place.canonical(); }) != wanted;
 }
 
 // The settings of one table must go together as the options of one command line must.
@@ -226,6 +238,7 @@ void CommandLine::apply(const std::vector<Setting>& settings) {
   for (const Setting& setting : settings) {
     if (!setting.command.empty() && setting.command != command_->get_name()) continue;
     if (setting.key == "password-file" && password != nullptr && *password != '\0') continue;
+    if (setting.key == "ledger" && namesOtherRepository(settings, session_.location)) continue;
     CLI::Option& option = setting.findOption(app_);
     if (std::ranges::any_of(option.get_excludes(), isInForce)) continue;
     if (option.count() == 0) {
