@@ -10,7 +10,10 @@ whether something below it is new, and a file if it has changed. The next run re
 
 Going back to the last snapshot's record would do for a file, but each cut night would read it again, and a directory would need its whole subtree put back.
 
-**Cost.** A group cannot read a moved project in a restore of such a night.
+At first a closed file was also marked old. A trial of cut nights on simfs then found such files under both names on the second night, since the count of links in an old record
+proves nothing. It is now only unsettled.
+
+**Cost.** A group cannot read a moved project in a restore of such a night. Without exact versions, a closed file is read once more.
 
 **Open.** A night that must close at once, or `abort --keep`, may have read the object and not yet looked up its old name. Nothing is given back then, so nothing is closed.
 Closing every name whose lookup is put off was weighed and not built: most of those still stand, and a restore in place would close the live directories.

@@ -131,11 +131,7 @@ void LastPlaces::close(ObjectId id, ObjectRecord record, Step& step) const {
   std::erase_if(attributes.xattrs, [](const Xattr& xattr) {
     return xattr.name == "system.posix_acl_access" || xattr.name == "system.nfs4_acl";
   });
-  if (attributes.type == FileType::kDirectory) {
-    record.settled = false;
-  } else if (!std::exchange(record.old, true)) {
-    putNote(step, {.reason = Note::kUnreadable, .id = id, .error = kPostponed.error});
-  }
+  record.settled = false;
   step.put(kObjectsTable, recordKey(id), encodeRecord(record));
   step.put(kRevisitTable, idKey(id), encode(attributes.type));
 }

@@ -62,9 +62,12 @@ int countOpenings(uint64_t calls, bool hurries, int& kept) {
       const auto is_open = [&](ObjectId id) { return (rows.records.at(id).attributes.mode & 077) != 0; };
       const bool has_new_draft = rows.at({"draft"}) == file && rows.contents.at(file) != before.contents.at(file);
       const bool has_new_file = rows.at({"project"}) == project && rows.contents.contains(added);
+      // An old record would wait its turn, with a count of links that proves nothing.
+      if (night == 0 && has_new_draft) EXPECT_FALSE(rows.records.at(file).old);
       kept += has_new_draft && has_new_file;
       open += (has_new_draft && is_open(file)) + (has_new_file && is_open(project));
     }
+    site.parameters.rescan = calls % 2 == 0;
     const SnapshotRows last(site.repository, backUp(site).info);
     for (const ObjectId id : {file, project})
       EXPECT_EQ(last.records.at(id).attributes.mode, before.records.at(id).attributes.mode) << calls;
