@@ -10,7 +10,8 @@ unmounted, `copy` made a new repository beneath the mount point.
 **Where no note names the place**: in the first copy after the upgrade from 0.3.0, or with a read-only origin and a cache that has been emptied. There
 the place itself is the evidence. If the way to it ends at an empty directory that is no mount, or at a dead link, a new copy needs `init`.
 
-So it does if the place's parent is missing, as when a mount point vanishes with its disk, or if `/etc/fstab` names a mount above it that is not there.
+So it does if `/etc/fstab` names a mount above it that is not there. After an upgrade it also does if the place's parent is missing, as when a mount point vanishes with its disk.
+That rule was first given to read-only origins too, where it refused a plain first copy that the cache could note.
 
 **What is left.** A mount point that no table names and that holds stray files, or that is the place itself and has vanished, looks in every respect like a new place. To refuse those too would
 refuse every first copy of an upgraded repository.

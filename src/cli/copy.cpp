@@ -67,21 +67,26 @@ bool liesInUnmountedEntryOfFstab(const Location& location) {
   return false;
 }
 
-// As a mount point does without its disk: the way ends at an empty directory that is no mount, at a dead link, or
-// short of the place's parent; or the system's table says so.
+// As a mount point does without its disk: the way ends at an empty directory that is no mount, or at a dead link; or
+// the system's table says so.
 bool mayBeUnmounted(const std::string& place) {
   const Location location = parseLocation(place);
   if (!location.isPath()) return false;
   if (liesInUnmountedEntryOfFstab(location)) return true;
   std::filesystem::path path = location.absolute();
-  if (!path.has_filename()) path = path.parent_path();
   std::error_code unknown;
-  int missing = 0;
-  for (; path.has_relative_path() && !std::filesystem::exists(std::filesystem::symlink_status(path, unknown));
-       ++missing)
+  while (path.has_relative_path() && !std::filesystem::exists(std::filesystem::symlink_status(path, unknown)))
     path = path.parent_path();
-  if (missing > 1 || !std::filesystem::exists(path, unknown)) return true;
+  if (!std::filesystem::exists(path, unknown)) return true;
   return !isMount(path) && std::filesystem::is_empty(path, unknown);
+}
+
+// As when a mount point has vanished with its disk.
+bool lacksParent(const std::string& place) {
+  const Location location = parseLocation(place);
+  std::error_code unknown;
+  return location.isPath() &&
+         !std::filesystem::exists(std::filesystem::path(location.canonical()).parent_path(), unknown);
 }
 
 // Releases before 0.4.0 noted no copies, and only they wrote no revision.
@@ -104,7 +109,9 @@ void requireNoEarlierCopy(Repository& origin, Store* own_notes, const std::strin
          remedy);
   }
   // A cache may have been emptied.
-  if (mayBeUnmounted(place) && (!origin_notes || hasSnapshotOfOlderRelease(origin)))
+  const bool looks_unmounted = mayBeUnmounted(place);
+  if ((looks_unmounted && !origin_notes) ||
+      ((looks_unmounted || lacksParent(place)) && hasSnapshotOfOlderRelease(origin)))
     fail(Fault::kFailed, "{} holds no copy, and the origin cannot tell whether it did: {}", place, remedy);
 }
 
