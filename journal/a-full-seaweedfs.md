@@ -4,7 +4,7 @@
 
 **Cause.** It says only `InternalError`, which counts as an outage.
 
-**Fix.** `RefusedWrites` adds up the time for which one step of the uploads into one folder gets that answer while reads are answered. At 90 s the run stops with
+**Fix.** `RefusedWrites` adds up the time for which one step of the uploads into one folder gets that answer while the server answers. After 90 s, or 15 minutes if it takes no empty object either, the run stops with
 exit code 4, and names a full store as the likely cause. The same clock serves the `SlowDownWrite` of a full MinIO.
 
 **What failed.**
@@ -17,6 +17,7 @@ exit code 4, and names a full store as the likely cause. The same clock serves t
 In both, the witness also had to win a turn from the repeats of the refused writes, and a long pause set the clock back. Now the witness is a single try, and only a
 like write that succeeds sets the clock back. An outage merely stops it.
 
-On the real server 6 of 6 runs now end. Behind a proxy that refuses beginnings, parts, completions or all writes, 20 of 20 ended, after 98 to 156 s.
+With 90 s for both cases, 6 of 6 runs on the real server ended, and 20 of 20 behind a proxy that refused beginnings, parts, completions or all writes.
+But a tester of the fix showed that an outage of all writes of three minutes then cost the night, so that case has the longer limit.
 
 **Tests.** `RefusedWritesTest.*`, and `test_a_server_that_keeps_failing…`.

@@ -86,11 +86,18 @@ TEST_F(RefusedWritesTest, AnOutageDoesNotCountEvenOnceItHasEnded) {
   answered_.clear();
   int round = 0;
   const Duration taken = until([&] {
-    if (++round == 31) answered_.insert(Witness::kRead);
+    if (++round == 31) answered_ = {Witness::kRead, Witness::kEmptyWrite};
     return refuse(kLargePart, "InternalError", 1min);
   });
   EXPECT_GE(taken, 30min + 90s);
   EXPECT_LT(taken, 35min);
+}
+
+TEST_F(RefusedWritesTest, AStoreThatTakesNoWriteAtAllIsWaitedForLonger) {
+  answered_ = {Witness::kRead};
+  const Duration taken = until([&] { return refuse(kBegin); });
+  EXPECT_GE(taken, 15min);
+  EXPECT_LT(taken, 16min);
 }
 
 TEST_F(RefusedWritesTest, ThrottlingAndOneLongWaitAreNoSign) {

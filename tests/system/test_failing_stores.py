@@ -49,7 +49,7 @@ def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, 
         if method == "GET":
             fails = "/rotten/packs/" in path
         else:
-            fails = re.search("/no-parts/packs/.*partNumber|/no-uploads/(packs|markers)/", path)
+            fails = re.search("/no-parts/packs/.*partNumber|/no-uploads/packs/", path)
         return (500, "InternalError") if fails else None
     proxy.spoil_path = spoil
     backups = [repo.start("backup", tree, *SMALL) for repo in full]

@@ -6,6 +6,8 @@ namespace {
 constexpr size_t kLargeWriteBytes = 128 * kKiB;
 constexpr Duration kFullAfter = 30s;
 constexpr Duration kFullOrAwayAfter = 90s;
+// A server that takes no write at all may be full, but is more often on its way back. Its clock runs so much slower.
+constexpr int kSlowerWithoutAnyWrite = 10;
 // A write may have spent most of its time in a queue, so one refusal is never enough.
 constexpr Duration kMostForOneRefusal = 60s;
 constexpr Duration kLookLasts = 2s;
@@ -31,15 +33,18 @@ HttpResponse RefusedWrites::watch(const std::string& key, const HttpRequest& wri
     const bool is_vague = says(error, "InternalError");
     if (error.fault() != Fault::kUnavailable) throw;
     if (!is_vague && !(write.weight >= kLargeWriteBytes && says(error, "SlowDownWrite"))) throw;
-    const bool answered = isAnswered(is_vague ? Witness::kRead : Witness::kEmptyWrite);
+    const bool takes_empty = isAnswered(Witness::kEmptyWrite);
+    const bool answered = takes_empty || (is_vague && isAnswered(Witness::kRead));
     Streak& streak = streaks_.try_emplace(kind, Streak{.counted_until = is_vague ? began : now()}).first->second;
     streak.weight = std::max(streak.weight, write.weight);
-    if (answered && streak.counted_until)
-      streak.length += std::min(now() - std::max(began, *streak.counted_until), kMostForOneRefusal);
+    if (answered && streak.counted_until) {
+      const Duration refused = std::min(now() - std::max(began, *streak.counted_until), kMostForOneRefusal);
+      streak.length += takes_empty ? refused : refused / kSlowerWithoutAnyWrite;
+    }
     streak.counted_until = answered ? std::optional(now()) : std::nullopt;
     if (!answered || streak.length < (is_vague ? kFullOrAwayAfter : kFullAfter)) throw;
     fail(Fault::kNoSpace, "the S3 store {}: {}",
-         is_vague ? "answers reads but keeps refusing writes, so it is most likely full, or lacks a disk"
+         is_vague ? "answers, but keeps refusing writes, so it is most likely full, or lacks a disk"
                   : "takes only small writes, so it is most likely full",
          error.what());
   }
