@@ -13,5 +13,7 @@ a large file between two btrfs subvolumes, and renamed one on a FUSE mount with 
 and was cut with the new one pending and no copy; `forget --keep-last 1` then removed the only copy. So without a log, the nights of a backlog stay if
 files are deleted on each. That costs space, until a night has nothing pending.
 
+**So did the second.** With ids by path, `mv big big.1; echo new > big` drops no id at all. The same tester showed it. Such a night never supersedes.
+
 **Tests.** `ShortNights.OneThatHasDroppedNothingSupersedesItsPredecessor` failed before the fix, and `ShortNights.AFileThatComesBackPendingUnderANewIdKeepsThePredecessor`
-with the first one. `EqualNights` and `Closing` check that direction too, which now means something.
+with the first one; `ShortNights.WithIdsByPathARotatedFileKeepsThePredecessor` with the second. `EqualNights` and `Closing` check that direction too, which now means something.

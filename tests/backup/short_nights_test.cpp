@@ -95,5 +95,19 @@ TEST(ShortNights, AFileThatComesBackPendingUnderANewIdKeepsThePredecessor) {
   });
 }
 
+TEST(ShortNights, WithIdsByPathARotatedFileKeepsThePredecessor) {
+  onSite(1, {.logged = false}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Trust::Ids::kByPath);
+    makeLarge(filesystem, {kRoot, "log"}, 200);
+    ASSERT_EQ(site.backUp().info.verdict, Verdict::kComplete);
+    filesystem.rename({kRoot, "log"}, {kRoot, "log.1"});
+    filesystem.make({kRoot, "log"}, FileType::kRegular);
+    sleepFor(24h);
+    const SnapshotInfo info = Night(site, {.begin = 100}).run([] {});
+    EXPECT_EQ(info.verdict, Verdict::kIncomplete);
+    EXPECT_FALSE(info.supersedes);
+  });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -5,6 +5,7 @@
 #include "backup/closing/closing.h"
 #include "backup/closing/look.h"
 #include "backup/tidy.h"
+#include "backup/walk/sightings.h"
 
 namespace sheaf {
 namespace {
@@ -56,7 +57,9 @@ void describePending(Planner& run, Snapshot& snapshot, BackupResume& resume) {
   snapshot.facts.look = encode(look);
   info.verdict = Verdict::kIncomplete;
   // What it has dropped may have moved to where it has not looked, or be a pending file under a new id.
-  info.supersedes = run.state.base && counter(counters, kDroppedObjectsCounter) == 0;
+  // Where ids go by path, a new file takes the id of one that has moved, and nothing counts as dropped.
+  const bool by_path = snapshot.facts.trust.ids == Trust::Ids::kByPath || counter(counters, kByPathCounter) > 0;
+  info.supersedes = run.state.base && !by_path && counter(counters, kDroppedObjectsCounter) == 0;
   resume.rescan_cut_short |= cutRescanShort(run);
   resume.full_goes_on = run.context.parameters.full;
 }
