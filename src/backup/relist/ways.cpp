@@ -1,13 +1,16 @@
 // Where ids stand for paths, a directory's stamp is asked for by its path, and another directory with equal times may
 // have answered. It has not if each directory above it was still unchanged afterwards. That goes for those too, so they
 // are asked level by level, from the deepest up. An answer from a cache may be older than those for the level below, so
-// the cache is outlasted before each.
+// the cache is outlasted before the first level, and before each of the top ones.
 
 #include "backup/closing/closing.h"
 #include "backup/relist/proof_tasks.h"
 
 namespace sheaf {
 namespace {
+
+// More would let one user's deep tree cost every night hours.
+constexpr uint64_t kLevelsThatWait = 8;
 
 // A key of kWaysTable starts with this, and ends with a directory's id.
 Bytes levelKey(uint64_t depth) {
@@ -59,9 +62,11 @@ void planCheckingWays(Planner& run) {
   const Cursor rows = ways.scan({run.state.relist.next_level, {}});
   if (rows.row() == nullptr || run.added(kSpoiledCounter) > 0) return;
   const Bytes level(rows.row()->key.substr(0, levelKey(0).size()));
+  const bool waits = run.state.relist.next_level.empty() || level > levelKey(kLevelsThatWait);
+  const ProofTask kind = waits ? ProofTask::kCheckLevel : ProofTask::kCheckWays;
   // No id is all ones.
   run.state.relist.next_level = level + Bytes(kIdBytes, '\xff');
-  run.stage.tasks.push_back(makeTask(ProofTask::kCheckLevel, KeyRange{level, run.state.relist.next_level}));
+  run.stage.tasks.push_back(makeTask(kind, KeyRange{level, run.state.relist.next_level}));
 }
 
 void endCheckingWays(Planner& run) {
