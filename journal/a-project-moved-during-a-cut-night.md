@@ -4,9 +4,13 @@
 
 **Cause.** The project dodged the walk, which dropped it. The catch-up met it as a new directory, and closed before it had read it back.
 
-**Fix** (`backup/last_entries.cpp`). Such a directory inherits from itself, as one with a new id does from its path. It is known by having only rows of tonight. If not even its
-new name was looked up, the old one is pending too, and inherits it there. Not dropping it until the catch-up ends would be wrong: the walk has not seen what changed in it.
+**Open.** No copy is lost, since `forget` keeps the night before.
 
-**Cost.** The inherited files are read again by a later night. A directory that was deleted during the run can stay, as pending, if its name's lookup is put off.
+**What failed.** In `backup/last_entries.cpp`, such a directory inherited from itself, as one with a new id does from its path. If not even its new name was looked up, it was
+inherited at the old one, which was pending too. That passed the test below and the sweeps of short nights. But a tester then deleted deep subtrees before a cut rescan, and the audit
+failed and listed errors that never were. By reading, a pending name can lie in a directory that has since been dropped, and the subtree was inherited there. The change was undone.
+A next try must ask that the root reaches that directory, and should leave out what its id has shown to be deleted.
 
-**Test.** `MovedInACutNight.ADirectoryThatDodgesTheWalkKeepsItsFiles` closes after each number of calls. 33 of those lacked files before.
+Not dropping the directory until the catch-up ends would be wrong: the walk has not seen what changed in it.
+
+**Test.** `MovedInACutNight.ADirectoryThatDodgesTheWalkKeepsItsFiles` is expected to fail. It closes after each number of calls, and 33 of those lack files.

@@ -78,39 +78,16 @@ bool hidesEntries(Walk& walk, const Note& note) {
   return note.reason == Note::kMountPoint || record->old || walk.table(kUnlistedTable).get(idKey(note.id));
 }
 
-bool hasOldRow(const Walk& walk, TableReader& table, const KeyRange& range) {
-  for (Cursor rows = table.scan(range); rows.row(); rows.next()) {
-    if (rows.row()->stamp <= walk.state.base_stamp) return true;
-  }
-  return false;
-}
-
-// A rescan drops a directory that dodges its walk, and the catch-up then meets it as new. Whether the night has closed
-// before it had all of that back. `id` is the directory of the note, and the last snapshot has it.
-bool hidesWhatWasDropped(Walk& walk, const Note& note, ObjectId id, bool one_name) {
-  if (!note.isPending() || !walk.state.logged || walk.state.mode == BackupMode::kLog) return false;
-  if (one_name && walk.base().name(note.place).value_or(NameRow{}).type == FileType::kDirectory) return true;
-  if (id == walk.catalog.root || hasOldRow(walk, walk.catalog.objects, partRange(id, ObjectPart::kBacklink)))
-    return false;
-  return one_name || !hasOldRow(walk, walk.catalog.names, prefixRange(idKey(id)));
-}
-
-// The directory of the last snapshot whose entries are owed to `id`, or zero.
-ObjectId formerOf(Walk& walk, Predecessors& predecessors, const Note& note, ObjectId id, bool one_name) {
-  if (walk.state.base && walk.base().record(id)) return hidesWhatWasDropped(walk, note, id, one_name) ? id : ObjectId{};
-  const ObjectId former = predecessors.directoryFor(id);
-  // One that lives on elsewhere has its entries there.
-  if (!former || (walk.state.base && walk.catalog.record(former))) return {};
-  // What a short night has not come to keeps its last place, if its id may still turn up (backup/last_places.h).
-  return note.isPending() && walk.state.base && !isStandIn(former) ? ObjectId{} : former;
-}
-
 void findHeir(Walk& walk, Predecessors& predecessors, const Note& note, Step& step) {
   if (!hidesEntries(walk, note)) return;
   const bool one_name = note.reason == Note::kLookupFailed;
   const ObjectId id = one_name ? note.place.parent : note.id;
-  const ObjectId former = formerOf(walk, predecessors, note, id, one_name);
-  if (!former) return;
+  if (walk.state.base && walk.base().record(id)) return;
+  const ObjectId former = predecessors.directoryFor(id);
+  // One that lives on elsewhere has its entries there.
+  if (!former || (walk.state.base && walk.catalog.record(former))) return;
+  // What a short night has not come to keeps its last place, if its id may still turn up (backup/last_places.h).
+  if (note.isPending() && walk.state.base && !isStandIn(former)) return;
   const Bytes from = one_name ? nameKey(former, note.place.name) : idKey(former);
   const KeyRange names = one_name ? KeyRange{from, from + '\0'} : prefixRange(from);
   if (walk.last().names.scan(names).row() == nullptr) return;

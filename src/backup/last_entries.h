@@ -3,8 +3,7 @@
 // A directory that cannot be listed keeps the entries that it had. One that is new, or has a new id, had none. So it
 // inherits those that its path had in the last snapshot, with all below them, and they are kept like any that a run has
 // not seen (backup/walk/unseen.h). The same goes for one name of such a directory that cannot be looked up.
-// Where all ids are new, as on another filesystem, so does a directory that a short night has not come to. And so does
-// one that a rescan has dropped since it moved, if the night closes before the catch-up has brought it back.
+// Where all ids are new, as on another filesystem, so does a directory that a short night has not come to.
 
 #include "backup/planner.h"
 #include "backup/walk/walk.h"
