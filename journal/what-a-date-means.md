@@ -25,3 +25,7 @@ the only snapshot of that night. To keep each period's newest that ended within 
 So the newest of the same day that had ended by midnight stays beside it. That also covers a run that was only slow or paused, and snapshots of earlier releases.
 
 **Tests:** `test_a_time_picks_no_snapshot_whose_run_went_on_after_it`, `Retention.TheLastNightOfALook…`, `Retention.ARunThatWasResumed…`, `Retention.ARunThatReadOn…`.
+
+**With a lasting error** the bug was still there, as a tester of that fix showed: one unreadable file makes every night `partial`, and both extra rules looked only at
+snapshots without errors. So `--keep-daily` dropped Sunday's own snapshot for a run that was resumed on Tuesday. The two rules now also serve what is kept in addition, with
+snapshots of any verdict. `Retention.NorDoesItAtASiteWithALastingError` failed before.

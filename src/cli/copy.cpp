@@ -59,10 +59,12 @@ bool isMount(const std::filesystem::path& path) {
 
 bool liesInUnmountedEntryOfFstab(const Location& location) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
-  const std::string place = location.canonical() + '/';
+  // The table may name it through a link. Its entries are not resolved, since that could hang on a dead server.
+  const std::string resolved = location.canonical() + '/';
+  const std::string typed = std::filesystem::path(location.absolute()) / "";
   while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
     const std::string point = std::filesystem::path(entry->mnt_dir) / "";
-    if (point != "/" && place.starts_with(point) && !isMount(point)) return true;
+    if (point != "/" && (resolved.starts_with(point) || typed.starts_with(point)) && !isMount(point)) return true;
   }
   return false;
 }

@@ -117,13 +117,16 @@ def test_a_copy_that_an_older_release_may_have_made_is_not_made_anew_beneath_a_m
 
 
 @needs_root
-def test_a_mount_point_with_stray_files_is_known_by_the_table_of_filesystems(owned, tmp_path):
+@pytest.mark.parametrize("way", ["littered", "link"])
+def test_a_mount_point_with_stray_files_is_known_by_the_table_of_filesystems(owned, tmp_path, way):
     origin = owned(Sheaf, shutil.copytree(FIXTURES / "release-0.3.0/repository", tmp_path / "origin"))
-    point = write(tmp_path / "littered/stray").parent
+    write(tmp_path / "littered/disk/stray")
+    (tmp_path / "link").symlink_to("littered")
+    point = tmp_path / way / "disk"
     write(tmp_path / "etc/fstab", f"/dev/root / ext4 defaults 0 0\nLABEL=copy {point} ext4 noauto 0 0\n".encode())
     origin.prefix = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc && exec "$@"', tmp_path / "etc"]
     assert "is its disk mounted?" in origin("copy", "--to", point / "copy", *SMALL, code=1).stderr
-    origin("copy", "--to", tmp_path / "littered-not", *SMALL)
+    origin("copy", "--to", f"{point}-not", *SMALL)
 
 
 def test_a_wrong_password_is_told_with_its_repository(repo, tmp_path):

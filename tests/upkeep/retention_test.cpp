@@ -143,6 +143,19 @@ TEST(Retention, ARunThatWasResumedTheNextDayDoesNotTakeTheDayOfItsStart) {
               testing::ElementsAre("prompt daily", "same-day daily"));
 }
 
+TEST(Retention, NorDoesItAtASiteWithALastingError) {
+  setenv("TZ", "UTC", 1);
+  tzset();
+  const auto night = [](const char* id, int64_t started, int64_t finished) {
+    return SnapshotInfo{
+        .id = id, .started = {started}, .finished = {finished}, .verdict = Verdict::kPartial, .errors = 1};
+  };
+  const std::vector snapshots{night("monday", kStart - kDay, kStart - kDay), night("tuesday", kStart, kStart + 1),
+                              night("resumed", kStart + 2, kStart + kDay)};
+  EXPECT_THAT(applyPolicy(count(Period::kDay, 2), snapshots, {kStart + 9 * kDay})[1],
+              testing::ElementsAre("prompt daily", "same-day daily"));
+}
+
 TEST(Retention, ARunThatReadOnAfterMidnightDoesNotTakeTheDayOfItsStart) {
   setenv("TZ", "UTC", 1);
   tzset();

@@ -54,6 +54,12 @@ Time before(Time time, const Age& age) {
 
 bool isComplete(const SnapshotInfo& info) { return info.verdict == Verdict::kComplete; }
 
+bool tookOneNight(const SnapshotInfo& info) { return info.finished.seconds - timeOf(info).seconds <= kNightSeconds; }
+
+bool endedOnItsDay(const SnapshotInfo& info) {
+  return periodOf(Period::kDay, info.finished) == periodOf(Period::kDay, info);
+}
+
 // Applies the rules to one series of snapshots after another.
 class Keeper {
  public:
@@ -132,32 +138,34 @@ std::vector<std::vector<std::string>> applyByTime(const RetentionPolicy& policy,
   const auto any = [](size_t) { return true; };
   const std::vector<size_t> complete = keeper.series([&](size_t place) { return isComplete(snapshots[place]); });
   const std::vector<size_t> counted = keeper.series([&](size_t place) { return snapshots[place].isErrorFree(); });
-  const std::vector<size_t> prompt = keeper.series([&](size_t place) {
-    const SnapshotInfo& info = snapshots[place];
-    return info.isErrorFree() &&
-           (info.proof == Proof::kFrozen || info.finished.seconds - timeOf(info).seconds <= kNightSeconds);
-  });
-  const std::vector<size_t> same_day = keeper.series([&](size_t place) {
-    const SnapshotInfo& info = snapshots[place];
-    return info.isErrorFree() &&
-           (info.proof == Proof::kFrozen || periodOf(Period::kDay, info.finished) == periodOf(Period::kDay, info));
-  });
+  const auto keepEarlierContents = [&](Period period, const std::set<size_t>& kept, bool error_free) {
+    const auto those = [&](bool (*ended_in_time)(const SnapshotInfo&)) {
+      return keeper.series([&](size_t place) {
+        const SnapshotInfo& info = snapshots[place];
+        return (!error_free || info.isErrorFree()) && (info.proof == Proof::kFrozen || ended_in_time(info));
+      });
+    };
+    // One that was resumed days later has later contents.
+    keeper.keepAlso("prompt", period, period, kept, those(tookOneNight));
+    // So has one that read on after midnight. Most nights do, so only one of its own day stays beside it.
+    keeper.keepAlso("same-day", period, std::min(period, Period::kDay), kept, those(endedOnItsDay));
+  };
   const size_t after_counted = counted.empty() ? 0 : std::ranges::max(counted) + 1;
   for (size_t i = 0; i < kPeriods; ++i) {
     const auto period = static_cast<Period>(i);
     const std::set<size_t> kept = keeper.apply(period, counted, any);
-    // A partial snapshot may lack what a complete one has, and one that was resumed days later has later contents.
+    // A partial snapshot may lack what a complete one has.
     keeper.keepAlso("complete", period, period, kept, complete);
-    keeper.keepAlso("prompt", period, period, kept, prompt);
-    // So has one that read on after midnight. Most nights do, so only one of its own day stays beside it.
-    keeper.keepAlso("same-day", period, std::min(period, Period::kDay), kept, same_day);
+    keepEarlierContents(period, kept, true);
     std::set<std::string> served;
     for (const size_t place : counted) served.insert(periodOf(period, snapshots[place]));
-    keeper.apply(period, keeper.series(any), [&](size_t place) {
+    std::set<size_t> others = keeper.apply(period, keeper.series(any), [&](size_t place) {
       if (place >= after_counted) return true;
       if (served.contains(periodOf(period, snapshots[place]))) return false;
       return period != Period::kEach || policy.within[i] != Age{};
     });
+    std::erase_if(others, [&](size_t place) { return snapshots[place].isErrorFree(); });
+    keepEarlierContents(period, others, false);
   }
   if (!complete.empty()) keeper.keep(std::ranges::max(complete), "newest complete");
   if (after_counted < snapshots.size() && !counted.empty() && !isComplete(snapshots[after_counted - 1]))
