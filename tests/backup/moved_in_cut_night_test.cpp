@@ -92,5 +92,35 @@ TEST(MovedInACutNight, AlsoIfNoTimeIsLeftToLookUpTheOldNames) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open, 0), "open");
 }
 
+// The postponed lookup is noted on the directory, and follows it to its new place.
+// A known issue, so this is expected to fail.
+TEST(MovedInACutNight, ANewFileAtTheNameOfADirectoryThatHasLeftIsSavedOrListed) {
+  int unlisted = 0;
+  Verdict verdict = Verdict::kIncomplete;
+  for (uint64_t calls = 1; verdict == Verdict::kIncomplete; ++calls) {
+    onSite(1, {.logged = false, .width = 1, .lists_ids = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.make_source = [](MemoryFilesystem& mounted) {
+        std::unique_ptr<Source> view = makeMountedSource(mounted, Trust::Ids::kStable);
+        const_cast<SourceInfo&>(view->info()).trust.versions = Trust::Versions::kFrozen;
+        return view;
+      };
+      const Place name{makeFiles(filesystem, {kRoot, "big"}, 40), "x"};
+      makeFiles(filesystem, name, 1);
+      backUp(site);
+      filesystem.rename(name, {kRoot, "x"});
+      const ObjectId file = filesystem.make(name, FileType::kRegular);
+      sleepFor(24h);
+      const SnapshotInfo info = Night(site, {.begin = calls}).run([] {});
+      verdict = info.verdict;
+      const SnapshotRows rows(site.repository, info);
+      const auto tells = [&](const Note& note) {
+        return note.place == name || note.id == file || note.id == name.parent || note.id == kRoot;
+      };
+      unlisted += !rows.contents.contains(file) && std::ranges::none_of(rows.notes, tells);
+    });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unlisted, 0), "unlisted");
+}
+
 }  // namespace
 }  // namespace sheaf
