@@ -59,3 +59,31 @@ The same sequence, on another such machine, with 0.3.0 against 5be8783, which ha
 | CPU of the whole sequence | 163 (160–163) | 175 (173–180) | 1.07 |
 
 5be8783 and 3883f87 did not take turns on one machine, so only their ratios to 0.3.0 can be compared.
+
+## The comparison with 25c938b
+
+Release 0.3.0 (36bb3a4) against 25c938b. Both were built with `./dev build`, and ran in turn, three times each with no warm-up, on an idle virtual machine of 32 AMD EPYC cores that shared its host. No run was left out. Only the sequence was repeated, not the three benchmarks of the headline figures.
+
+A restore to simfs takes 16% longer, the second night of `/usr/share` 9% longer, and the whole sequence 10% more CPU. In each of these, every run with the fixes was worse than every run of 0.3.0.
+The ranges of the other backups, and of the restore of `/usr/share`, overlap, so three runs do not settle those.
+
+**Method.** The sequence above, on simfs and on `/usr/share` (67,719 names and 950 MiB again). The script was written anew from that description. Each timed command had `--json`, and `/usr/share` had a repository of its own.
+
+Every command exited 0, every backup and restore was `complete` by Sheaf's own audit, and `diff -r --no-dereference` found each copy of `/usr/share` equal. The results on simfs were not judged here.
+
+| Seconds | 0.3.0 | 25c938b | Medians | Ratio of the medians |
+|---|---|---|---|---|
+| simfs, full | 3.586, 3.814, 3.871 | 3.661, 3.857, 3.842 | 3.814, 3.842 | 1.01 |
+| simfs, night from the log | 0.833, 0.906, 0.889 | 0.936, 1.070, 0.884 | 0.889, 0.936 | 1.05 |
+| simfs, rescan | 2.010, 2.116, 2.044 | 2.038, 2.087, 2.053 | 2.044, 2.053 | 1.00 |
+| simfs, restore | 6.168, 6.568, 6.558 | 7.625, 7.669, 7.615 | 6.558, 7.625 | 1.16 |
+| `/usr/share`, full | 1.451, 1.662, 1.856 | 1.721, 1.808, 1.784 | 1.662, 1.784 | 1.07 |
+| `/usr/share`, second night | 0.552, 0.618, 0.628 | 0.649, 0.672, 0.753 | 0.618, 0.672 | 1.09 |
+| `/usr/share`, restore | 1.993, 2.356, 2.445 | 2.446, 2.817, 2.412 | 2.356, 2.446 | 1.04 |
+| CPU of the whole sequence, with simfs's servers and the set-up, from `/proc/stat` | 124, 137, 139 | 146, 156, 151 | 137, 151 | 1.10 |
+
+The runs spread more than those with 3883f87. The first of 0.3.0 was its fastest in every row, and its restores of `/usr/share` span 23%, so that row's 1.04 does not show a gain on the earlier 1.17. In the second run of 25c938b the cores waited 9.4 s for the host's, against 2.0 s at most in the others.
+
+25c938b and 3883f87 did not take turns on one machine, so only their ratios to 0.3.0 can be compared.
+
+**Not measured:** `rate_tiny`, `rate_real` and `full`. The headline figures are still those of 3883f87. Nor was anything else measured that is listed as not measured above, but for the commits up to 25c938b.
