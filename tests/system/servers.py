@@ -8,18 +8,27 @@ from typing import Sequence
 
 from programs import Background, Environment, run, wait_until
 
-# Below the kernel's range for outgoing connections, so that a stopped server's port stays free.
-PORTS = range(12000, 32000)
+# Below the ports of simfs and of outgoing connections, so that one stays free until its server binds it.
+PORTS = range(3000, 8000)
+MOST_CLAIMS = 100
+claims: list[socket.socket] = []
 
 
 def free_port() -> int:
+    """Each port is claimed by the name of an abstract socket, which keeps tests in other processes off it."""
     while True:
         port = random.SystemRandom().choice(PORTS)
+        claim = socket.socket(socket.AF_UNIX)
         with socket.socket() as probe:
             try:
+                claim.bind(f"\0sheaf-test-port-{port}")
                 probe.bind(("127.0.0.1", port))
             except OSError:
+                claim.close()
                 continue
+        claims.append(claim)
+        if len(claims) > MOST_CLAIMS:
+            claims.pop(0).close()
         return port
 
 
