@@ -1,7 +1,6 @@
 // A log that does not tell which file a rename has replaced, as fanotify's may not.
 
-#include <gtest/gtest-spi.h>
-
+#include "backup/catchup/tasks.h"
 #include "catchup/scene.h"
 
 namespace sheaf {
@@ -10,7 +9,7 @@ namespace {
 // How the run learns of the name that is replaced.
 enum class Met { kByTheWalk, kByARecord, kInADirectoryThatCame };
 // How the file stays in the tree.
-enum class Stays { kRulesLetItIn, kTagGoes, kInANewbornDirectory, kNot };
+enum class Stays { kRulesLetItIn, kTagGoes, kInANewbornDirectory, kDeepInItsOwn, kCarriedIn, kLetInThere, kNot };
 
 // After the cuts another link of a file comes to count, and the file is saved over. Returns whether it is stored.
 bool storesVictim(Met met, Stays stays) {
@@ -19,8 +18,10 @@ bool storesVictim(Met met, Stays stays) {
     const ObjectId folder = scene.mkdir(met == Met::kInADirectoryThatCame ? kTop : kRoot, "folder");
     const ObjectId excluded = scene.mkdir(kRoot, "excluded");
     const ObjectId file = scene.create(met == Met::kByTheWalk ? kRoot : kTop, "draft");
-    if (stays == Stays::kRulesLetItIn || stays == Stays::kTagGoes) filesystem.link(file, {excluded, "link"});
-    if (stays == Stays::kRulesLetItIn) scene.parameters.excludes = {"/excluded/link"};
+    const bool by_rule = stays == Stays::kRulesLetItIn || stays == Stays::kLetInThere;
+    if (by_rule || stays == Stays::kTagGoes) filesystem.link(file, {excluded, "link"});
+    if (stays == Stays::kCarriedIn) filesystem.link(file, {scene.mkdir(kTop, "outside"), "link"});
+    if (by_rule) scene.parameters.excludes = {"/excluded/link"};
     if (stays == Stays::kTagGoes) scene.create(excluded, Bytes(kCacheTagName));
     std::function<void()> arrive = [&] {
       if (met == Met::kInADirectoryThatCame) filesystem.rename({kTop, "folder"}, {kRoot, "folder"});
@@ -44,6 +45,9 @@ bool storesVictim(Met met, Stays stays) {
         if (stays == Stays::kRulesLetItIn) filesystem.rename({kRoot, "excluded"}, {kRoot, "included"});
         if (stays == Stays::kTagGoes) filesystem.remove({excluded, Bytes(kCacheTagName)});
         if (stays == Stays::kInANewbornDirectory) filesystem.link(file, {scene.mkdir(kRoot, "newborn"), "link"});
+        if (stays == Stays::kDeepInItsOwn) filesystem.link(file, {scene.mkdir(scene.mkdir(folder, "old"), "1"), "link"});
+        if (stays == Stays::kCarriedIn) filesystem.rename({kTop, "outside"}, {scene.mkdir(kRoot, "newborn"), "in"});
+        if (stays == Stays::kLetInThere) filesystem.rename({kRoot, "excluded"}, {scene.mkdir(kRoot, "newborn"), "in"});
         if (stays == Stays::kNot) filesystem.chgrp(file);
         scene.create(kTop, "other");
         filesystem.rename({kTop, "other"}, {folder, "file"});
@@ -66,14 +70,28 @@ TEST(HiddenVictims, AFileThatIsReplacedJustAfterItsOtherLinkHasBeenLetInIsStored
 }
 
 TEST(HiddenVictims, AFileThatIsLinkedIntoANewDirectoryAndThenReplacedIsStored) {
-  EXPECT_TRUE(storesVictim(Met::kByTheWalk, Stays::kInANewbornDirectory));
-  EXPECT_TRUE(storesVictim(Met::kByARecord, Stays::kInANewbornDirectory));
+  for (const Met met : {Met::kByTheWalk, Met::kByARecord, Met::kInADirectoryThatCame}) {
+    for (const Stays stays : {Stays::kInANewbornDirectory, Stays::kDeepInItsOwn, Stays::kCarriedIn, Stays::kLetInThere})
+      EXPECT_TRUE(storesVictim(met, stays)) << static_cast<int>(met) << ' ' << static_cast<int>(stays);
+  }
 }
 
-// Known issue: nothing tells the run that the file had that name.
-TEST(HiddenVictims, AFileThatIsLinkedIntoANewDirectoryAndReplacedInOneThatHasJustComeIsStored) {
-  const bool stored = storesVictim(Met::kInADirectoryThatCame, Stays::kInANewbornDirectory);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stored), "stored");
+TEST(HiddenVictims, LinksThatKeepComingIntoNewDirectoriesAreListedInTheEndIfThoseAreInTheTree) {
+  for (const Bytes top : {"inside", "excluded", "outside"}) {
+    const auto test = [&](Scene& scene, MemoryFilesystem& filesystem) {
+      const ObjectId parent = scene.mkdir(top == "outside" ? kTop : kRoot, top);
+      std::vector<ObjectId> files = scene.fill(kTop, 100);
+      scene.parameters.excludes = {"excluded"};
+      scene.before_stage = [&](const Stage&) {
+        filesystem.link(files.back(), {scene.mkdir(parent, std::to_string(files.size())), "link"});
+        files.pop_back();
+      };
+      const MemorySite::Night night = scene.night(BackupMode::kFull);
+      EXPECT_EQ(night.retakes, top == "inside" ? kMostRetakesForStranded : 0);
+      EXPECT_EQ(SnapshotRows(scene.repository, night.info).notes.empty(), top != "inside");
+    };
+    play(test, {.servers = 1, .persistent = false, .hides_victims = true});
+  }
 }
 
 TEST(HiddenVictims, AFileThatLeftTheTreeBeforeTheCutsDoesNotComeBack) {

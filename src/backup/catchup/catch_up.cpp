@@ -211,7 +211,11 @@ void endFollowing(Planner& run) {
 
 bool followedAny(Planner& run) { return run.state.catch_up.followed > 0; }
 
-bool needsNewCuts(Planner& run) { return run.added(kLateMigrationsCounter) > 0; }
+bool mayHaveStranded(Planner& run) {
+  return !run.state.catch_up.traits.names_victims && !run.state.closing.blind && run.has(kLateMarks);
+}
+
+bool needsNewCuts(Planner& run) { return run.added(kLateMigrationsCounter) > 0 || run.added(kStrandedCounter) > 0; }
 
 void planNewCuts(Planner& run) {
   CatchUpState& state = run.state.catch_up;

@@ -36,6 +36,7 @@ void endRefreshingObjects(Planner& run);
 void endFollowing(Planner& run);
 // A round that read nothing has left every row older than its cut.
 bool followedAny(Planner& run);
+bool mayHaveStranded(Planner& run);
 bool needsNewCuts(Planner& run);
 // Makes all that has been logged so far early.
 void planNewCuts(Planner& run);

@@ -74,7 +74,11 @@ void follow(CatchUpTools& tools, Departure& departure, Step& step) {
   if (tools.state.follow_rounds >= kMostFollowRounds) return reportUnread(tools, departure, EAGAIN, step);
   step.count(kFollowedCounter);
   const Bytes rules = type == FileType::kRegular ? Bytes() : tools.ruleState(departure.places[0]);
-  if (visitObject(tools.walk, {departure.id, type, nullptr, rules}, step)) return;
+  if (visitObject(tools.walk, {departure.id, type, nullptr, rules}, step)) {
+    // If the cuts are taken again, no record may tell that it has lost its name.
+    if (!tools.state.traits.names_victims) markUnnamed(step, departure.id);
+    return;
+  }
   step.put(kDeadObjects, idKey(departure.id), {});
   // Its last place is where a successor would be, and any place may be its last.
   for (const Place& left : departure.places) {

@@ -26,6 +26,7 @@ enum class CatchUpTask : uint8_t {
   kOfferOldContents,             // a Migration
   kCountLateMigrations,          // kLateMigrations
   kGiveFirstPlaces,              // kUnsettledDirectories
+  kCountStranded,                // kLateMarks
 };
 
 struct LogRead {
@@ -68,6 +69,7 @@ constexpr std::string_view kRecordsCounter = "log_records";
 constexpr std::string_view kGapsCounter = "log_gaps";
 constexpr std::string_view kFollowedCounter = "departures_followed";
 constexpr std::string_view kLateMigrationsCounter = "late_migrations";
+constexpr std::string_view kStrandedCounter = "stranded";
 constexpr std::string_view kLinksCounter = "links_looked_up";
 
 // After so many rounds, what is still unread is reported as an error.
@@ -76,6 +78,8 @@ constexpr uint32_t kMostFollowRounds = 100;
 constexpr uint64_t kMostSettledAtOnce = 16384;
 // After so many, a migration that goes on is reported as an error.
 constexpr uint32_t kMostRetakes = 12;
+// After so many, a newborn directory that an older object needs is listed.
+constexpr uint32_t kMostRetakesForStranded = 3;
 // After so many, a file that has lost every claim gets name~id.
 constexpr uint32_t kMostClaimRounds = 8;
 // After so many, a name that is still wrongly excluded is reported as an error.

@@ -47,6 +47,7 @@ const std::map<CatchUpTask, SliceKind> kSliceKinds = {
     {CatchUpTask::kCountLateMigrations, {kLateMigrations, 0, countLateMigrations}},
     {CatchUpTask::kFindMoved, {kMovedDirectories, kIdBytes, findMoved}},
     {CatchUpTask::kApplyRules, {kNamesTable, 0, applyRules}},
+    {CatchUpTask::kCountStranded, {kLateMarks, kIdBytes, countStranded, countStranded, nullptr, kRankRows}},
     {CatchUpTask::kRankPlaces, {kLateMarks, kIdBytes, rankPlaces, rankPlaces, nullptr, kRankRows}},
     {CatchUpTask::kSettleFiles,
      {inputOf(kUnsettledFiles), 0, settleFiles, settleFiles, &CatalogView::names, kSettleRows}},

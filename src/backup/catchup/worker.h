@@ -119,6 +119,9 @@ void markOldEntries(CatchUpTools& tools, const Migration& task, Step& step);
 void offerOldContents(CatchUpTools& tools, const Migration& task, Step& step);
 void countLateMigrations(CatchUpTools& tools, Rows rows, Step& step);
 
+// stranded.cpp
+void countStranded(CatchUpTools& tools, Rows rows, Step& step);
+
 // rank.cpp
 void rankPlaces(CatchUpTools& tools, Rows rows, Step& step);
 
