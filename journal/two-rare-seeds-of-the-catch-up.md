@@ -14,10 +14,9 @@ So there are two rules, both only for a log that hides victims:
 - The catch-up notes the names that objects took and lost before the first cut, and those that a lookup took from them. If an object changes late, a name that it has lost with no record becomes its last choice of a place.
 - The exclude rules count a directory's late places too, and a tag that goes late lets its directory's names in. This covers a file whose name the run never learnt.
 
-**Left:** neither helps if the replaced name lies in a directory that is first listed after the replacement, and the other link is in a newborn one. No record then ties the file to that name, and it looks like any file that
-comes into a new directory from outside. To walk newborn directories would let a busy job keep the catch-up going for ever.
+Neither helps if the replaced name lies in a directory that is first listed after the replacement, and the other link is in a newborn one. That takes [new cuts](a-last-link-in-a-newborn-directory.md).
 
-**Tests:** `HiddenVictims.*`; the case that is left expects its failure. 45,000 seeds with fanotify's log pass, 20,000 of them with more links, rules and tags than usual.
+**Tests:** `HiddenVictims.*`. 45,000 seeds with fanotify's log pass, 20,000 of them with more links, rules and tags than usual.
 
 **Lustre, seed 3100427: an excluded subtree is in a quiet night's snapshot.** It follows three `partial` nights with errors, migrations and rules that depend on the path.
 A directory that had inherited entries is listed again, though it counts as listed. The catch-up did not expect that listing, and so gave it no path for the rules. A rule with `!` could likewise have been missed, which would leave
