@@ -92,8 +92,7 @@ TEST(MovedInACutNight, AlsoIfNoTimeIsLeftToLookUpTheOldNames) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open, 0), "open");
 }
 
-// The postponed lookup is noted on the directory, and follows it to its new place.
-// A known issue, so this is expected to fail.
+// A note on the directory follows it to its new place.
 TEST(MovedInACutNight, ANewFileAtTheNameOfADirectoryThatHasLeftIsSavedOrListed) {
   int unlisted = 0;
   Verdict verdict = Verdict::kIncomplete;
@@ -119,7 +118,7 @@ TEST(MovedInACutNight, ANewFileAtTheNameOfADirectoryThatHasLeftIsSavedOrListed) 
       unlisted += !rows.contents.contains(file) && std::ranges::none_of(rows.notes, tells);
     });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unlisted, 0), "unlisted");
+  EXPECT_EQ(unlisted, 0);
 }
 
 }  // namespace

@@ -110,6 +110,14 @@ size_t take(Walk& walk, const Node& parent, Facts& facts, const Decision& decisi
   return takeObject(walk, std::move(file), *facts.captured, facts.capture, facts.previous, step);
 }
 
+// If so, a note on the held object does not do for the name: it follows that object to wherever the run meets it.
+bool mayHaveNewHolder(const Walk& walk, const Entry& entry) {
+  const DirectoryEntry& listed = entry.listed;
+  if (listed.id) return listed.id != entry.held->id;
+  if (walk.source.info().trust.ids == Trust::Ids::kByPath) return false;
+  return listed.number == 0 || listed.number != walk.source.numberOf(entry.held->id);
+}
+
 }  // namespace
 
 size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decision, Step& step) {
@@ -187,7 +195,7 @@ void failEntry(Walk& walk, const Node& parent, const Entry& entry, Outcome outco
     failLookup(step, place, held, outcome);
   } else if (unheld && hidden) {
     hideEntries(place.parent, outcome, step);
-  } else if (unheld) {
+  } else if (unheld || (!hidden && mayHaveNewHolder(walk, entry))) {
     putLookupFailed(step, place, outcome.error);
   }
   // Another object may have taken the name.
