@@ -12,7 +12,4 @@
 
 **Tests.** `ChangeList.AFileIsReadThoughTheLinkThatItNamesHasGone`, `ChangeList.AFileWhoseNamedLinkHasGoneIsReadOrPendingWhereverTheRunCloses`.
 
-## Open: the link is excluded, and cannot be looked up
-
-Then nothing tells which file it is, or whether it is a link at all. Only a rescan would find out, or the night could be `partial`. A list that root makes for a plain user's backup names such paths every night,
-so either would end the use of lists there. It was not built. **Test:** `ChangeList.AFileIsReadThoughTheExcludedLinkThatItNamesCannotBeLookedUp`, which expects the failure.
+An excluded link needs more: see [that entry](an-excluded-link-that-tells-no-file.md).

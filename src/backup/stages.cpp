@@ -13,6 +13,7 @@
 #include "backup/last_copies.h"
 #include "backup/list/following.h"
 #include "backup/list/lost_links.h"
+#include "backup/list/unsaved_links.h"
 #include "backup/open.h"
 #include "backup/relist/kept.h"
 #include "backup/relist/passes.h"
@@ -181,8 +182,13 @@ const Row kStages[] = {
                                 .plan = planHintedNames, .chores = kReading},
   {.id = "list/directories",    .shown = "walk", .reads = {kCatalog}, .drains = {kHintedDirectoriesTable},
                                 .plan = planHintedDirectories, .chores = kReading},
+  {.id = "list/unsaved",        .shown = "walk", .due = has<kUnsavedPathsTable>, .reads = {kCatalog},
+                                .drains = {kUnsavedPathsTable}, .plan = planUnsavedPaths, .chores = kReading,
+                                .finish = endUnsavedPaths},
   {.id = "list/survey",         .shown = "walk", .due = owesSurvey, .reads = {kCatalog, kVisitsTable, kWalkedTable},
                                 .plan = planSurvey, .jumps = {{has<kHintsTable>, "list/resolve"}}},
+  {.id = "list/partly saved",   .shown = "walk", .due = listNamesExcluded, .reads = {kCatalog},
+                                .plan = planPartlySavedFiles, .chores = kReading},
   {.id = "list/later",          .shown = "walk", .chores = kPostponedWork},
   {.id = "list/below unlisted", .shown = "walk", .due = leftSubtreesUnseen,
                                 .reads = {kCatalog, kUnlistedTable, kWalkedTable}, .plan = planBelowUnlisted},

@@ -47,6 +47,8 @@ constexpr TableId kDamagedTable = 24;
 constexpr TableId kNextRoundTable = 26;
 // id -> (empty): directories that the rounds so far have listed.
 constexpr TableId kEnteredTable = 28;
+// A path -> (empty): those of a list of changes that may not lead to a saved name (backup/list/unsaved_links.h).
+constexpr TableId kUnsavedPathsTable = 31;
 // id -> encode(ObjectSummary) (backup/summaries.h).
 constexpr TableId kSummaryTable = 32;
 // id -> (empty): directories whose listing failed.
@@ -117,6 +119,8 @@ inline bool isPostponed(Outcome outcome) { return outcome.error == kPostponed.er
 constexpr std::string_view kPendingNamesCounter = "pending_names";
 
 void putLookupFailed(Step& step, const Place& place, int error);
+// For work that a run has closed before, and that could concern any object.
+inline void leaveTreePending(ObjectId root, Step& step) { putNote(step, {.reason = Note::kPending, .id = root}); }
 // Why the object's record is old or missing.
 std::optional<Note> reasonToSkip(TableReader& notes, ObjectId id, uint64_t base_stamp);
 // A free name~id, for an object whose own name is taken or unknown.

@@ -380,16 +380,79 @@ TEST(ChangeList, AFileWhoseNamedLinkHasGoneIsReadOrPendingWhereverTheRunCloses) 
   }
 }
 
-// A known issue.
+void expectFresh(MemorySite& site, const SnapshotInfo& info) {
+  EXPECT_EQ(info.verdict, Verdict::kComplete);
+  EXPECT_EQ(storedTree(site, info).at("./a/0"), liveTree(site.filesystem).at("./a/0"));
+}
+
 TEST(ChangeList, AFileIsReadThoughTheExcludedLinkThatItNamesCannotBeLookedUp) {
-  onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-    site.parameters.excludes = {"/b"};
-    const ObjectId directory = writeThroughLink(site, Ids::kStable);
-    filesystem.failing = [&](ObjectId id) { return id == directory; };
-    const SnapshotInfo info = follow(site, "look b/link\n");
-    const bool stale = storedTree(site, info).at("./a/0") != liveTree(filesystem).at("./a/0");
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stale && info.verdict == Verdict::kComplete), "stale");
-  });
+  for (const bool frozen : {false, true}) {
+    onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.make_source = [=](MemoryFilesystem& tree) { return makeMountedSource(tree, Ids::kStable, {frozen}); };
+      site.parameters.excludes = {"/b"};
+      const ObjectId file = filesystem.at({makeFiles(filesystem, {kRoot, "a"}, 1), "0"});
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "b"}, 0);
+      for (int night = 0; night < 2; ++night) follow(site, "");
+      // No snapshot knows that the file has a second link.
+      filesystem.link(file, {directory, "link"});
+      filesystem.write(file);
+      filesystem.failing = [&](ObjectId id) { return id == directory; };
+      const SnapshotInfo info = follow(site, "look b/link\n");
+      expectFresh(site, info);
+      EXPECT_THAT(site.repository.load(info).facts.rescan_reason, HasSubstr("cannot be looked up"));
+    });
+  }
+}
+
+TEST(ChangeList, AFileIsReadThoughTheExcludedLinkThatItNamesHasGone) {
+  for (const char* pattern : {"/b", "link"}) {
+    for (const std::string_view how : {"removed", "saved over", "removed with its directory"}) {
+      onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        site.parameters.excludes = {pattern};
+        const ObjectId directory = writeThroughLink(site, Ids::kStable);
+        filesystem.remove({directory, "link"});
+        if (how == "saved over") filesystem.make({directory, "link"}, FileType::kRegular);
+        if (how == "removed with its directory") filesystem.remove({kRoot, "b"});
+        const SnapshotInfo info = follow(site, "look b/link\nlook b\n");
+        expectFresh(site, info);
+        EXPECT_EQ(site.repository.load(info).facts.rescan_reason, "");
+      });
+    }
+  }
+}
+
+TEST(ChangeList, AnExcludedLinkCountsBelowWhatIsRescannedOrHasMoved) {
+  for (const char* lines : {"look b\nbelow out\nlook out/link\n", "look b\nlook out\nlook out/link\n"}) {
+    onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Ids::kStable);
+      site.parameters.excludes = {"/out"};
+      const ObjectId file = filesystem.at({makeFiles(filesystem, {kRoot, "a"}, 1), "0"});
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "b"}, 0);
+      for (int night = 0; night < 2; ++night) follow(site, "");
+      filesystem.rename({kRoot, "b"}, {kRoot, "out"});
+      filesystem.link(file, {directory, "link"});
+      filesystem.write(file);
+      expectFresh(site, follow(site, lines));
+    });
+  }
+}
+
+TEST(ChangeList, AFileWhoseExcludedLinkIsNamedIsReadOrPendingWhereverTheRunCloses) {
+  for (const bool gone : {false, true}) {
+    Verdict verdict = Verdict::kIncomplete;
+    for (uint64_t calls = 0; verdict == Verdict::kIncomplete && !HasFailure(); ++calls) {
+      onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        site.parameters.excludes = {"/b"};
+        const ObjectId directory = writeThroughLink(site, Ids::kStable);
+        if (gone) filesystem.remove({directory, "link"});
+        site.make_source = [](MemoryFilesystem& view) { return makeMountedSource(view, Ids::kStable, {true}); };
+        site.parameters.changes = parse(site, "from xx\nlook b/link\nend xxx\n");
+        const SnapshotInfo info = Night(site, {.begin = calls}).run([] {});
+        verdict = info.verdict;
+        expectFresh(site, verdict == Verdict::kIncomplete ? follow(site, "") : info);
+      });
+    }
+  }
 }
 
 // A known issue.

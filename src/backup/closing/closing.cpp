@@ -44,9 +44,7 @@ bool walksTheTree(const BackupState& state) {
   return state.mode != BackupMode::kLog && (state.in("walk/tree") || state.in("walk/damaged"));
 }
 
-void markTree(Walk& walk, bool /*nothing*/, Step& step) {
-  putNote(step, {.reason = Note::kPending, .id = walk.catalog.root});
-}
+void markTree(Walk& walk, bool /*nothing*/, Step& step) { leaveTreePending(walk.catalog.root, step); }
 
 }  // namespace
 

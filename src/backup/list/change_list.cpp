@@ -94,6 +94,12 @@ class ListReader {
 
 Bytes hintKey(ByteView path, Hint hint) { return Bytes(path) + '\0' + static_cast<char>(hint); }
 
+std::pair<ByteView, ByteView> splitOffName(ByteView path) {
+  const size_t slash = path.rfind('/');
+  return slash == ByteView::npos ? std::pair(ByteView(), path)
+                                 : std::pair(path.substr(0, slash), path.substr(slash + 1));
+}
+
 std::string listFolder(const std::string& source) { return fmt::format("parameters/list-{}/", source); }
 
 ChangeList readChangeList(const ReadSome& read, Store& store, Sealer& sealer, const std::string& source) {

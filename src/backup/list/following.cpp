@@ -3,8 +3,8 @@
 #include <set>
 
 #include "backup/list/lost_links.h"
+#include "backup/list/unsaved_links.h"
 #include "backup/relist/tasks.h"
-#include "backup/walk/deferred.h"
 #include "backup/walk/observe.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/write.h"
@@ -62,12 +62,6 @@ void hintBelow(Walk& /*walk*/, const std::vector<Bytes>& paths, Step& step) {
   for (const Bytes& path : paths) step.put(kHintsTable, hintKey(path, Hint::kBelow), {});
 }
 
-std::pair<ByteView, ByteView> splitOffName(ByteView path) {
-  const size_t slash = path.rfind('/');
-  return slash == ByteView::npos ? std::pair(ByteView(), path)
-                                 : std::pair(path.substr(0, slash), path.substr(slash + 1));
-}
-
 // Whether another hint has this directory rescanned anyway.
 bool isCovered(TableReader& hints, ByteView directory) {
   for (;; directory = splitOffName(directory).first) {
@@ -81,15 +75,13 @@ void hintRoot(Walk& walk, Hint hint, Step& step) {
   if (hint == Hint::kLook) listAgainLater(PathFinder(walk).directory(), step);
 }
 
-// A list may name only one link of a file. If the rules leave that one out, the file may still be saved under another.
-void lookBehindRules(Walk& walk, PathFinder& finder, ByteView path, bool stopped, Step& step) {
-  if (!walk.filter.hasRules() || walk.source.info().trust.ids == Trust::Ids::kByPath) return;
-  if (!stopped && !walk.filter.match(finder.directoryWithTag(), splitOffName(path).second, FileType::kRegular, {}))
-    return;
-  FileType type = FileType::kUnknown;
-  std::optional<Handle> found = finder.findBeyond(path, type);
-  if (found && type != FileType::kDirectory && walk.catalog.record(found->id))
-    deferFile({{std::move(*found), kAddUnknown}, type}, step);
+// `directory` has the path's last name. It may be a saved one that has moved to where the rules leave it out.
+bool mayBeLeftOut(Walk& walk, const Node& directory, ByteView path) {
+  if (!walk.filter.hasRules()) return false;
+  const auto [above, name] = splitOffName(path);
+  return walk.filter.match(directory, name, FileType::kRegular, {}) ||
+         walk.catalog.name({directory.handle.id, Bytes(name)}).value_or(NameRow{}).excluded ||
+         walk.catalog.path(directory.handle.id) != above;
 }
 
 // The file may be a cache tag under another name. These hints get a later round.
@@ -129,12 +121,15 @@ void runResolve(Walk& walk, const KeyRange& range, Step& step) {
       continue;
     }
     const auto [above, name] = splitOffName(path);
-    if (uncovered != above && isCovered(hints, above)) continue;
+    if (uncovered != above && isCovered(hints, above)) {
+      askForPathLater(walk, path, step);
+      continue;
+    }
     uncovered = above;
     // What lies in a directory that the catalog lacks is found by a walk of that.
     const PathFinder::Stop stop = finder.goTo(above);
-    if (stop.outcome.ok()) lookBehindRules(walk, finder, path, !stop.name.empty(), step);
     const Node& directory = finder.directoryWithTag();
+    if (!stop.name.empty() || mayBeLeftOut(walk, directory, path)) askForPathLater(walk, path, step);
     // An error on the way may have passed when the name is looked up again.
     const bool below = stop.name.empty() ? hint == Hint::kBelow : !stop.outcome.ok();
     const HintedName hinted{below, directory};
@@ -279,6 +274,7 @@ void addListTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(HintTask::kNames, walk, runNames);
   kinds.add(HintTask::kDirectories, walk, runDirectories);
   addLostLinkTasks(kinds, walk);
+  addUnsavedLinkTasks(kinds, walk);
 }
 
 }  // namespace sheaf

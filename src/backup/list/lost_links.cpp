@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "backup/summaries.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/write.h"
@@ -10,13 +11,14 @@
 namespace sheaf {
 namespace {
 
-// It follows those of following.cpp.
-enum class LostLinkTask : uint8_t { kFind = kFirstListKind + 7 };
+// It follows that of unsaved_links.cpp.
+enum class LostLinkTask : uint8_t { kFindPartlySaved = kFirstListKind + 6, kFind };
 
 constexpr size_t kMostLinks = 65536;
 constexpr size_t kFilesAtOnce = 8;
 
 Partitioning partitioning(size_t width) { return {LostLinkTask::kFind, 2048, kIdBytes, shareOf(width, 8)}; }
+Partitioning scanning(size_t width) { return {LostLinkTask::kFindPartlySaved, 32768, kIdBytes, shareOf(width, 8)}; }
 
 void lookAgain(Walk& walk, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = walk.catalog.record(id);
@@ -49,13 +51,35 @@ void runFind(Walk& walk, const KeyRange& range, Step& step) {
   parallelFor(files.size(), kFilesAtOnce, [&](size_t i) { lookAgain(walk, files[i], step); });
 }
 
+void runFindPartlySaved(Walk& walk, const KeyRange& range, Step& step) {
+  if (!walk.source.allows(ClosingSource::Calls::kAll)) return leaveTreePending(walk.catalog.root, step);
+  if (spawnPartitions(walk.catalog.objects, range, scanning(walk.source.info().width), step)) return;
+  std::vector<ObjectId> files;
+  for (Cursor rows = walk.catalog.objects.scan(range); rows.row();) {
+    const ObjectKey key = parseObjectKey(rows.row()->key);
+    if (key.part != ObjectPart::kRecord || rows.row()->stamp > walk.state.base_stamp) {
+      rows.next();
+      continue;
+    }
+    const ObjectSummary file = readSummary(rows, decodeRecord(rows.row()->value));
+    if (file.type != FileType::kDirectory && !file.places.empty() && file.places.size() < file.links)
+      files.push_back(key.id);
+  }
+  parallelFor(files.size(), kFilesAtOnce, [&](size_t i) { lookAgain(walk, files[i], step); });
+}
+
 }  // namespace
+
+void planPartlySavedFiles(Planner& run) { run.partition(kObjectsTable, scanning(run.width)); }
 
 void planLostLinks(Planner& run) {
   const Table changed = newerThan(run.stage.tables[kObjectsTable], run.state.base_stamp);
   planPartitions(run.cache, changed, partitioning(run.width), run.stage.tasks);
 }
 
-void addLostLinkTasks(TaskKinds& kinds, Walk& walk) { kinds.add(LostLinkTask::kFind, walk, runFind); }
+void addLostLinkTasks(TaskKinds& kinds, Walk& walk) {
+  kinds.add(LostLinkTask::kFindPartlySaved, walk, runFindPartlySaved);
+  kinds.add(LostLinkTask::kFind, walk, runFind);
+}
 
 }  // namespace sheaf

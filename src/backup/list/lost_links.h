@@ -7,7 +7,9 @@
 
 namespace sheaf {
 
-// A row in the table of stages.
+// Rows in the table of stages.
+// The catalog does not know whose an excluded name was. This takes every file that has more links than names.
+void planPartlySavedFiles(Planner& run);
 void planLostLinks(Planner& run);
 
 void addLostLinkTasks(TaskKinds& kinds, Walk& walk);

@@ -1,0 +1,97 @@
+#include "backup/list/unsaved_links.h"
+
+#include <ranges>
+
+#include "backup/walk/deferred.h"
+
+namespace sheaf {
+namespace {
+
+// It follows those of following.cpp.
+enum class UnsavedLinkTask : uint8_t { kAsk = kFirstListKind + 5 };
+
+constexpr std::string_view kExcludedCounter = "list_excluded_paths";
+constexpr std::string_view kUnknownCounter = "list_unknown_links";
+
+Partitioning partitioning() { return {UnsavedLinkTask::kAsk, 256, 0, 2}; }
+
+// A way down the live tree, whatever the catalog has of it. Beyond a name that fails, it follows only the rules.
+struct Way {
+  Node node;
+  FileType type = FileType::kDirectory;
+  Outcome outcome;
+  ObjectId saved;         // what has this path in the last snapshot
+  bool left_out = false;  // now, or then
+  std::unique_ptr<Directory> opened;
+};
+
+void open(Walk& walk, Way& way) {
+  if (way.outcome.ok() && way.type != FileType::kDirectory) way.outcome = {Outcome::kAbsent};
+  if (way.outcome.ok()) way.outcome = walk.source.openDirectory(way.node.handle, way.opened);
+  if (way.outcome.ok() && !way.left_out)
+    way.node.cache = walk.filter.isCache(walk.source, way.node.handle, *way.opened).value_or(false);
+}
+
+Way descend(Walk& walk, const Way& above, ByteView name, FileType expected) {
+  Way way{.outcome = above.outcome};
+  if (way.outcome.ok()) way.outcome = above.opened->lookUp(name, way.node.handle, way.type);
+  // A list may give a name that no file can have.
+  if (way.outcome.error == ENAMETOOLONG) way.outcome = {Outcome::kAbsent};
+  way.node.rules = walk.filter.rules().descend(above.node.rules, name);
+  const NameRow row = above.saved ? walk.base().name({above.saved, Bytes(name)}).value_or(NameRow{}) : NameRow{};
+  if (!row.excluded) way.saved = row.id;
+  way.left_out = above.left_out || row.excluded || walk.filter.match(above.node, name, expected, {});
+  return way;
+}
+
+Way openPath(Walk& walk, ByteView path) {
+  Way way{.node = {.handle = walk.source.info().root, .rules = walk.filter.rules().rootState()},
+          .saved = walk.catalog.root};
+  open(walk, way);
+  for (const auto name : std::views::split(path, '/')) {
+    way = descend(walk, way, ByteView(name.begin(), name.end()), FileType::kDirectory);
+    open(walk, way);
+  }
+  return way;
+}
+
+void runAsk(Walk& walk, const KeyRange& range, Step& step) {
+  if (!walk.source.allows(ClosingSource::Calls::kAll)) return leaveTreePending(walk.catalog.root, step);
+  TableReader& paths = walk.table(inputOf(kUnsavedPathsTable));
+  if (spawnPartitions(paths, range, partitioning(), step)) return;
+  std::optional<Bytes> opened;
+  Way directory;
+  for (Cursor rows = paths.scan(range); rows.row(); rows.next()) {
+    const auto [above, name] = splitOffName(rows.row()->key);
+    if (opened != above) directory = openPath(walk, opened.emplace(above));
+    Way way = descend(walk, directory, name, FileType::kRegular);
+    if (isPostponed(way.outcome)) return leaveTreePending(walk.catalog.root, step);
+    if (way.left_out) step.count(kExcludedCounter);
+    if (way.left_out && way.outcome.code == Outcome::kFailed) {
+      step.count(kUnknownCounter);
+      step.put(kHintsTable, hintKey({}, Hint::kBelow), {});
+    }
+    if (way.outcome.ok() && way.type != FileType::kDirectory && walk.catalog.record(way.node.handle.id))
+      deferFile({{std::move(way.node.handle), kAddUnknown}, way.type}, step);
+  }
+}
+
+}  // namespace
+
+void askForPathLater(const Walk& walk, ByteView path, Step& step) {
+  if (walk.filter.hasRules() && walk.source.info().trust.ids != Trust::Ids::kByPath)
+    step.put(kUnsavedPathsTable, path, {});
+}
+
+void planUnsavedPaths(Planner& run) { run.partition(inputOf(kUnsavedPathsTable), partitioning()); }
+
+void endUnsavedPaths(Planner& run) {
+  if (run.added(kUnknownCounter) > 0)
+    run.state.rescan_reason = "the list of changes names an excluded path that cannot be looked up, and may be a link";
+}
+
+bool listNamesExcluded(Planner& run) { return counter(run.stage.counters, kExcludedCounter) > 0; }
+
+void addUnsavedLinkTasks(TaskKinds& kinds, Walk& walk) { kinds.add(UnsavedLinkTask::kAsk, walk, runAsk); }
+
+}  // namespace sheaf
