@@ -45,7 +45,8 @@ bool storesVictim(Met met, Stays stays) {
         if (stays == Stays::kRulesLetItIn) filesystem.rename({kRoot, "excluded"}, {kRoot, "included"});
         if (stays == Stays::kTagGoes) filesystem.remove({excluded, Bytes(kCacheTagName)});
         if (stays == Stays::kInANewbornDirectory) filesystem.link(file, {scene.mkdir(kRoot, "newborn"), "link"});
-        if (stays == Stays::kDeepInItsOwn) filesystem.link(file, {scene.mkdir(scene.mkdir(folder, "old"), "1"), "link"});
+        if (stays == Stays::kDeepInItsOwn)
+          filesystem.link(file, {scene.mkdir(scene.mkdir(folder, "old"), "1"), "link"});
         if (stays == Stays::kCarriedIn) filesystem.rename({kTop, "outside"}, {scene.mkdir(kRoot, "newborn"), "in"});
         if (stays == Stays::kLetInThere) filesystem.rename({kRoot, "excluded"}, {scene.mkdir(kRoot, "newborn"), "in"});
         if (stays == Stays::kNot) filesystem.chgrp(file);
