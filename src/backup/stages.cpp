@@ -21,6 +21,7 @@
 #include "backup/reread.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal.h"
+#include "backup/survivors.h"
 #include "backup/tidy.h"
 #include "backup/walk/deferred.h"
 #include "backup/walk/plan.h"
@@ -254,6 +255,8 @@ const Row kStages[] = {
   {.id = "seal/look",           .shown = "seal", .due = mayLeaveLookUnproved, .plan = planMarkingLook},
   {.id = "seal/last copies",    .shown = "seal", .due = mayLackCopies, .reads = {kCatalog, kNotesTable},
                                 .plan = planLastCopies},
+  {.id = "seal/survivors",      .shown = "seal", .due = mayHaveSurvivors, .reads = {kCatalog, kNotesTable},
+                                .plan = planSurvivors},
   {.id = "seal/merge",          .shown = "seal", .plan = mergeForSnapshot, .repeats = true},
   {.id = "seal/audit",          .shown = "seal", .drains = {kNotesTable}, .plan = planAudit, .finish = endAudit,
                                 .jumps = {{sealFailed, "open/after the seal"}, {needsRepair, "seal/repair"},

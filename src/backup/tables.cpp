@@ -7,7 +7,7 @@ void putUnlisted(Step& step, ObjectId id, int error) {
   step.put(kRevisitTable, idKey(id), encode(FileType::kDirectory));
   step.put(kUnlistedTable, idKey(id), {});
   putNote(step, {.reason = Note::kUnlisted, .id = id, .error = error});
-  if (error == kPostponed.error) step.count(kPendingNamesCounter);
+  step.count(error == kPostponed.error ? kPendingNamesCounter : kFailedNamesCounter);
 }
 
 void giveUpContents(Step& step, ObjectId id, const ObjectRecord& record) {
@@ -19,7 +19,7 @@ void giveUpContents(Step& step, ObjectId id, const ObjectRecord& record) {
 
 void putLookupFailed(Step& step, const Place& place, int error) {
   putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = error});
-  if (error == kPostponed.error) step.count(kPendingNamesCounter);
+  step.count(error == kPostponed.error ? kPendingNamesCounter : kFailedNamesCounter);
 }
 
 std::optional<Note> reasonToSkip(TableReader& notes, ObjectId id, uint64_t base_stamp) {

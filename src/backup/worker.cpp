@@ -10,6 +10,7 @@
 #include "backup/reread.h"
 #include "backup/rolling/rolling.h"
 #include "backup/seal.h"
+#include "backup/survivors.h"
 #include "backup/tidy.h"
 
 namespace sheaf {
@@ -32,6 +33,7 @@ class BackupWorker final : public Worker {
     addClosingTasks(kinds_, walk_);
     addDamageTasks(kinds_, walk_);
     addLastCopyTasks(kinds_, walk_);
+    addSurvivorTasks(kinds_, walk_);
     addRereadTasks(kinds_, walk_);
     tidier_.addTasks(kinds_);
     if (state_.in("catch-up")) addCatchUpTasks(kinds_, catch_up_.emplace(context, stage, walk_));

@@ -37,11 +37,7 @@ void keepFile(Walk& walk, ObjectId id, ObjectRecord record, const Place& place, 
   // A new row would pass for one that has been read again.
   if (walk.state.reread.until > 0 && record.attributes.type == FileType::kRegular) record.old = true;
   if (record.old) putNote(step, {.reason = Note::kVanished, .id = id});
-  if (record.data == ObjectRecord::kChunked || record.unfinished) {
-    step.spawn(makeTask(KeepingTask::kChunks, partRange(id, ObjectPart::kChunk)));
-  }
-  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
-  putName(step, place, {id, record.attributes.type});
+  putBackFile(id, record, place, step);
 }
 
 // False once its nights are used up. `is_top` unless it is kept along with the directory above it.
@@ -57,10 +53,7 @@ bool keepEntries(Walk& walk, ObjectId id, Bytes rules, bool is_top, Step& step) 
 
 void keepDirectory(Walk& walk, ObjectId id, const Place& place, Bytes rules, bool is_top, Step& step) {
   if (!keepEntries(walk, id, std::move(rules), is_top, step)) return;
-  const ObjectRecord record{.attributes = walk.base().record(id)->attributes, .settled = false};
-  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
-  step.put(kObjectsTable, listedKey(id, 0, kLastCookie), {});
-  putName(step, place, {id, FileType::kDirectory});
+  putBackDirectory(walk, id, place, step);
 }
 
 // Whether a file that the run has met elsewhere may still have this old name. Its links that were not met go to its old
@@ -162,6 +155,21 @@ void runFindLost(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 }  // namespace
+
+void putBackFile(ObjectId id, const ObjectRecord& record, const Place& place, Step& step) {
+  if (record.data == ObjectRecord::kChunked || record.unfinished) {
+    step.spawn(makeTask(KeepingTask::kChunks, partRange(id, ObjectPart::kChunk)));
+  }
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  putName(step, place, {id, record.attributes.type});
+}
+
+void putBackDirectory(Walk& walk, ObjectId id, const Place& place, Step& step) {
+  const ObjectRecord record{.attributes = walk.base().record(id)->attributes, .settled = false};
+  step.put(kObjectsTable, recordKey(id), encodeRecord(record));
+  step.put(kObjectsTable, listedKey(id, 0, kLastCookie), {});
+  putName(step, place, {id, FileType::kDirectory});
+}
 
 bool mayKeepSubtrees(Planner& run) {
   // A walk by id drops what is deleted, and a run that has closed in it could not ask again.

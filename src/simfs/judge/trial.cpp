@@ -30,6 +30,12 @@ void Trial::weigh(const Skip& skip) {
     return object(subject, {"excuse", fmt::format("it is listed as {}, which it was not", skip.reason)});
   if (skip.reason == "pending") pending_.insert(subject);
   if (skip.reason == "prefix") prefixes_.insert(skip.id);
+  if (skip.reason == "hidden" && skip.id != 0 && unseen(skip.id)) {
+    history.anyAbove(skip.id, root, {0, window.to}, [this](Id above) {
+      if (above != root && history.tenures(above, {window.to, window.to}).empty()) guards_.insert(above);
+      return false;
+    });
+  }
   if (skip.reason == "unproved" && skip.error_number == 0) return;
   if (skip.error || skip.reason == "pending") failed_.insert(subject);
   if (skip.id == 0 || skip.reason == "still_changing" || skip.reason == "slipped" || skip.reason == "prefix") return;
@@ -120,6 +126,7 @@ bool Trial::owed(Id id) const {
 }
 
 bool Trial::excuses(Id id, const Objection& objection) const {
+  if (objection.kind == "stale" && guards_.contains(id)) return true;
   return (objection.kind == "lost" || objection.kind == "stale") && unseen(id);
 }
 

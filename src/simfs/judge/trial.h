@@ -95,6 +95,7 @@ class Trial : public Circumstances {
   absl::flat_hash_set<Id> prefixes_;
   absl::flat_hash_set<Id> failed_;
   absl::flat_hash_set<Id> pending_;
+  absl::flat_hash_set<Id> guards_;  // removed directories that once held what is hidden behind an error now
 };
 
 struct Counts {

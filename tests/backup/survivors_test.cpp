@@ -1,0 +1,116 @@
+// What has moved into a directory that cannot be listed (backup/survivors.h).
+
+#include "backup/night.h"
+#include "backup/watch.h"
+
+namespace sheaf {
+namespace {
+
+enum class Way { kLog, kRescanWithLog, kFull, kFanotify, kNoLog };
+
+class Survivors : public testing::TestWithParam<Way> {
+ protected:
+  // `closed` cannot be listed from the first night on, or from the second.
+  void afterFirstNight(const std::function<void(MemorySite&, MemoryFilesystem&, const SnapshotRows&)>& test) {
+    for (const bool always : {false, true}) {
+      MemoryFilesystem::Options options;
+      if (GetParam() == Way::kNoLog) options = kMount;
+      if (GetParam() == Way::kFanotify)
+        options = {.servers = 1, .persistent = false, .lists_ids = false, .hides_ids = true, .hides_victims = true};
+      onSite(1, options, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+        project = makeFiles(filesystem, {kRoot, "project"}, 3);
+        below = makeFiles(filesystem, {project, "below"}, 2);
+        large = filesystem.make({below, "large"}, FileType::kRegular, true);
+        closed = makeFiles(filesystem, {kRoot, "closed"}, 0);
+        if (GetParam() == Way::kNoLog) mount(site, Ids::kOpenable);
+        bool fails = always;
+        filesystem.failing = [&](ObjectId id) { return fails && id == closed; };
+        const SnapshotRows first = night(site, always ? Verdict::kPartial : Verdict::kComplete);
+        fails = true;
+        site.parameters.rescan = GetParam() == Way::kRescanWithLog;
+        site.parameters.full = GetParam() == Way::kFull;
+        test(site, filesystem, first);
+        filesystem.failing = [](ObjectId) { return false; };
+        night(site, Verdict::kComplete);
+      });
+    }
+  }
+
+  static SnapshotRows night(MemorySite& site, Verdict verdict = Verdict::kPartial) {
+    sleepFor(1h);
+    const MemorySite::Night night = site.backUp();
+    EXPECT_EQ(night.broken, "");
+    EXPECT_EQ(night.info.verdict, verdict);
+    return {site.repository, night.info};
+  }
+
+  ObjectId project, below, large, closed;
+};
+INSTANTIATE_TEST_SUITE_P(Ways, Survivors,
+                         testing::Values(Way::kLog, Way::kRescanWithLog, Way::kFull, Way::kFanotify, Way::kNoLog));
+
+TEST_P(Survivors, StayAsTheyWereUntilTheyAreSeenOrDeleted) {
+  afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows& first) {
+    filesystem.rename({kRoot, "project"}, {closed, "project"});
+    for (int number = 0; number < 5; ++number) {
+      filesystem.write(large);
+      filesystem.make({below, fmt::format("secret{}", number)}, FileType::kRegular);
+      const SnapshotRows rows = night(site);
+      EXPECT_EQ(rows.names, first.names);
+      EXPECT_TRUE(rows.contents == first.contents);
+      const auto lists = [&](const Note& note) { return note.id == project && note.reason == Note::kHidden; };
+      EXPECT_TRUE(std::ranges::any_of(rows.notes, lists));
+    }
+    filesystem.remove({below, "0"});
+    filesystem.rename({below, "1"}, {kRoot, "back"});
+    const SnapshotRows rows = night(site);
+    EXPECT_EQ(rows.names.size(), first.names.size() - 1);
+    EXPECT_TRUE(rows.at({"back"}));
+  });
+}
+
+TEST_P(Survivors, KeepTheirRemovedDirectoriesEvenIfTheNameIsTaken) {
+  afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows& first) {
+    filesystem.rename({below, "large"}, {closed, "large"});
+    for (const ObjectId directory : {below, project}) {
+      for (const auto& [name, id] : std::map(filesystem.find(directory)->children)) filesystem.remove({directory, name});
+    }
+    filesystem.remove({kRoot, "project"});
+    makeFiles(filesystem, {kRoot, "project"}, 0);
+    for (int number = 0; number < 2; ++number) {
+      const SnapshotRows rows = night(site);
+      ASSERT_EQ(rows.contents.size(), 1);
+      EXPECT_TRUE(rows.contents.at(large) == first.contents.at(large));
+      EXPECT_EQ(rows.at({"project~" + formatId(project), "below", "large"}), large);
+    }
+    filesystem.remove({closed, "large"});
+    EXPECT_EQ(night(site).names.size(), 2);
+  });
+}
+
+TEST_P(Survivors, LackWhatIsExcludedOrSeenToBeOutside) {
+  afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows&) {
+    filesystem.rename({kRoot, "project"}, {closed, "project"});
+    site.parameters.excludes = {"/project/1"};
+    // Only this source tells a directory's parent.
+    if (GetParam() == Way::kNoLog) filesystem.rename({project, "below"}, {MemoryFilesystem::kTop, "below"});
+    const SnapshotRows rows = night(site);
+    EXPECT_TRUE(rows.at({"project", "0"}));
+    EXPECT_FALSE(rows.at({"project", "1"}));
+    EXPECT_EQ(rows.records.contains(below), GetParam() != Way::kNoLog);
+  });
+}
+
+TEST_P(Survivors, OutlastNightsThatAreCut) {
+  for (uint64_t begin = 1; begin < 40; ++begin) {
+    afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows& first) {
+      filesystem.rename({kRoot, "project"}, {closed, "project"});
+      if (begin % 3 != 0) night(site);
+      Night(site, {.begin = begin, .loses_source = begin % 3 == 1}).run([] {});
+      EXPECT_TRUE(night(site).contents == first.contents) << begin;
+    });
+  }
+}
+
+}  // namespace
+}  // namespace sheaf
