@@ -1,5 +1,6 @@
 // Reads what left a listed directory after the first cut, before the run could see it there.
 
+#include <algorithm>
 #include <set>
 
 #include "backup/catchup/worker.h"
@@ -87,6 +88,14 @@ void follow(CatchUpTools& tools, Departure& departure, Step& step) {
   }
 }
 
+// Whether it is only kept as an earlier night had it, and has no place left but those that settling may give it.
+bool isKeptAdrift(CatchUpTools& tools, ObjectId id, const ObjectRecord& record) {
+  const bool directory = record.attributes.type == FileType::kDirectory;
+  if (!(directory ? tools.walk.hasUnseenEntries(id) : record.old && tools.walk.mayBeKept(id))) return false;
+  return std::ranges::none_of(tools.catalog.places(id, SIZE_MAX),
+                              [&](const Place& place) { return tools.ancestry.reached(place.parent); });
+}
+
 // Returns the batch's objects that departed and are neither known, newborn nor dead.
 std::vector<Departure> joinDepartures(CatchUpTools& tools, Rows rows, Step& step) {
   std::vector<Departure> departures;
@@ -116,7 +125,7 @@ std::vector<Departure> joinDepartures(CatchUpTools& tools, Rows rows, Step& step
         noteSummary(step, departure.id, readSummary(*objects, *record));
         // Its row may no longer lie below the moved ancestor that it will be settled under.
         tools.notePathChanged(departure.id, record->attributes.type, step);
-        if (isUnlooked(tools.walk, departure.id)) unlooked.emplace_back(departure, *record);
+        if (isUnlooked(tools.walk, departure.id) || isKeptAdrift(tools, departure.id, *record)) unlooked.emplace_back(departure, *record);
       }
     }
     if (known) {
