@@ -13,6 +13,4 @@ begins unless an interrupt has come or its own time has passed. The guard agains
 **Tests.** In `test_many_sources.py`, `test_a_new_source_that_must_stop_earlier_goes_first` and `test_the_time_of_one_source_ends_no_other` failed before.
 `test_an_interrupt_also_ends_the_sources_that_have_more_time` guards the other direction.
 
-**Still open.** A tester of this fix let the early source's server stand still for a while. The source gave way, and its second turn came after the later source, and so after its own time: no
-snapshot, exit 4. A turn before the later source was the first design, and let a dead server take the night from sound sources, which is worse. A mend needs the later source to give way in its turn; that has
-not been tried. `test_a_source_that_gives_way_still_ends_its_night_with_a_snapshot` is expected to fail.
+That second turn can come [after the source's own time](a-source-that-gave-way-had-no-snapshot.md).

@@ -15,6 +15,7 @@
 #include "cli/snapshot_output.h"
 #include "cli/source_name.h"
 #include "engine/local_caps.h"
+#include "engine/survey.h"
 #include "runner/backup_run.h"
 #include "runner/backup_view.h"
 #include "runner/deadline.h"
@@ -145,17 +146,37 @@ Exit openAndDrive(Session& session, Options& options, Runner& runner, ViewKeeper
                             source->info().trust);
 }
 
-void leaveView(Session& session, const Options& options, ViewKeeper& views) {
+void leaveView(Session& session, const Options& options, const std::function<void()>& leave) {
   const std::string& stop_at = options.runner.stop_at;
-  if (stop_at.empty()) return views.leave();
+  if (stop_at.empty()) return leave();
   // A view that stays burdens production all day, so its release may take as long again as the night was.
-  if (within(timeUntil(stop_at) + std::max(2 * kOvertime, lengthOfNight(stop_at)), [&] { views.leave(); })) return;
+  if (within(timeUntil(stop_at) + std::max(2 * kOvertime, lengthOfNight(stop_at)), leave)) return;
   session.stop_requested = true;
   warn("there was no time to release the view. The next backup does");
 }
 
+// The source's time has passed, so it gets no call.
+Exit publishWhatIsSaved(Session& session, const Options& options, Runner& runner, ViewKeeper& views) {
+  const BackupParameters& parameters = options.parameters;
+  Workspace& workspace = runner.workspace();
+  const std::optional<Run> run = findRun(workspace, backupRunName(parameters.name));
+  // Its second turn has ended it, or another command has.
+  if (!run || !run->live()) return Exit::kComplete;
+  if (isRunning(workspace, *run) || loadStage(workspace, *run).state.empty()) return Exit::kIncomplete;
+  warn(fmt::format("the time of {} has passed, so its run ends with what it has saved", parameters.name));
+  const RunReport report = closeWithoutSource(session, runner, *run);
+  const BackupState state = stateOf(session, runner, report.run, parameters);
+  const Exit exit = printBackupSummary(session, report, parameters.name, state, state.closing.source.trust);
+  leaveView(session, options, [&] { views.leaveEarlier(); });
+  return exit;
+}
+
 Exit backUpSource(Session& session, Options& options) {
   BackupParameters& parameters = options.parameters;
+  if (session.only_publish_by) {
+    options.runner.stop_at = *session.only_publish_by;
+    HangGuard::stopAt(options.runner.stop_at);
+  }
   parameters.has_deadline = options.runner.winds_down = !options.runner.stop_at.empty();
   const std::string& stop_at = options.runner.stop_at;
   if (!stop_at.empty() && !within(timeUntil(stop_at) + kOvertime, [&] { session.access(); })) {
@@ -164,6 +185,7 @@ Exit backUpSource(Session& session, Options& options) {
   }
   Runner runner(session, options.runner);
   ViewKeeper views(session, runner.workspace(), options.view, parameters);
+  if (session.only_publish_by) return publishWhatIsSaved(session, options, runner, views);
   finishEndingRun(session, runner, parameters);
   if (session.gave_way) return Exit::kIncomplete;
   Exit exit = Exit::kFailed;
@@ -173,7 +195,7 @@ Exit backUpSource(Session& session, Options& options) {
   } catch (const Error&) {
     failure = std::current_exception();
   }
-  leaveView(session, options, views);
+  leaveView(session, options, [&] { views.leave(); });
   if (failure) std::rethrow_exception(failure);
   return exit;
 }

@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/fiber.h"
@@ -105,8 +106,7 @@ Exit runForEach(Session& session, const std::vector<std::string>& arguments, con
   for (size_t turn = 0; turn < turns.size(); ++turn) {
     const auto [shift, source] = turns[turn];
     if (turn == 0 || shift != turns[turn - 1].first) {
-      const bool has_time = shift->stop_at.empty() || timeUntil(shift->stop_at) > 0s;
-      if (has_time && !Interruption::hasCome()) session.stop_requested = false;
+      if (shift->hasTime() && !Interruption::hasCome()) session.stop_requested = false;
       HangGuard::stopAt(shift->stop_at);
     }
     if (session.stop_requested) {
@@ -118,6 +118,14 @@ Exit runForEach(Session& session, const std::vector<std::string>& arguments, con
     session.others_wait = turn < first_turns && turn + 1 < turns.size();
     takeTurn(source);
     if (std::exchange(session.gave_way, false)) turns.emplace_back(shift, source);
+  }
+  // If that came too late, the night still ends with a snapshot.
+  session.others_wait = false;
+  for (const auto& [shift, source] : turns | std::views::drop(first_turns)) {
+    const Shift overtime = overtimeAfter(shifts.back());
+    if (shift->hasTime() || !overtime.hasTime() || Interruption::hasCome()) continue;
+    session.only_publish_by = overtime.stop_at;
+    takeTurn(source);
   }
   session.turn = Session::Turn::kAfterAll;
   if (has_last_turn && !session.stop_requested) takeTurn(nullptr);

@@ -5,6 +5,7 @@
 
 #include "base/retry.h"
 #include "runner/backup_run.h"
+#include "runner/stopping.h"
 #include "upkeep/scratch.h"
 
 namespace sheaf {
@@ -35,6 +36,12 @@ std::string stopAtOf(const Session& session, const Configuration& configuration,
 }
 
 }  // namespace
+
+bool Shift::hasTime() const { return stop_at.empty() || timeUntil(stop_at) > 0s; }
+
+Shift overtimeAfter(const Shift& last) {
+  return {last.stop_at.empty() ? "" : fmt::format("{}s", (lengthOfNight(last.stop_at) + kOvertime) / 1s)};
+}
 
 std::vector<Shift> shiftsOf(const Session& session, const Configuration& configuration,
                             const std::vector<const ConfiguredSource*>& sources) {

@@ -9,7 +9,12 @@ namespace sheaf {
 struct Shift {
   std::string stop_at;  // empty if they have none
   std::vector<const ConfiguredSource*> sources;
+
+  bool hasTime() const;
 };
+
+// The time for what must be done after `last`. It has no sources.
+Shift overtimeAfter(const Shift& last);
 
 // The shifts of a night, the earliest to stop first. `session` must be configured.
 std::vector<Shift> shiftsOf(const Session& session, const Configuration& configuration,

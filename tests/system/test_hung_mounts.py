@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import time
 
 import pytest
 
@@ -102,17 +103,24 @@ def test_a_source_with_a_dead_server_gives_way_to_those_with_a_later_time(repo, 
     assert "held up" in night.out.read_text() + night.err.read_text()
 
 
-# Not strict: on a machine that stalls, the first source can reach its time before it gives way.
-@pytest.mark.xfail(reason="known issue: the second turn can come after a source's own time", strict=False)
 def test_a_source_that_gives_way_still_ends_its_night_with_a_snapshot(repo, simfs_up, tmp_path):
     projects = simfs_up("--mds", 1, "--oss", 2, "--files", 500, "--sizes", "tiny")
     option, file = configure(tmp_path, projects)
-    write(tmp_path / "home/large", os.urandom(60 * MIB))
+    write(tmp_path / "home/large", os.urandom(30 * MIB))
     settings = file.read_text().replace('name = "projects"', 'name = "projects"\nstop-at = "30s"')
-    file.write_text(settings.replace('name = "home"', 'name = "home"\nstop-at = "45s"\nmax-rate = "1M"'))
+    file.write_text(settings.replace('name = "home"', 'name = "home"\nmax-rate = "1"'))
     simfs("down", projects.folder, "oss1")
-    summaries = repo("backup", *ONE, option, file, "--json", code=None).lines("summary")
-    assert any(line["snapshot"] for line in summaries if line["source"] == "projects")
+    night = repo.start("backup", *ONE, option, file)
+    night.wait_for("progress")
+    too_late = time.monotonic() + 30
+    wait_until(lambda: time.monotonic() > too_late, "the end of the first source's time")
+    wait_until(lambda: repo("limit", "backup-home", "--max-rate", 0, code=None).code == 0, "the second source's run")
+    summaries = night.wait(code=4).lines("summary")
+    assert {line["source"]: line["verdict"] for line in summaries if line["snapshot"]} == {
+        "projects": "incomplete", "home": "complete"}
+    simfs("up", projects.folder)
+    summary = repo("backup", "projects", *ONE, option, file, "--stop-at", "1h", "--json").summary
+    assert (summary["verdict"], summary["files"]) == ("complete", 500)
 
 
 def test_another_repository_does_not_wait_for_the_configured_one(repo, hanging, tmp_path):
