@@ -26,6 +26,7 @@ class BackupContext {
   Services& services;
   const BackupParameters parameters;
   const Filter filter{parameters};
+  const Time began = services.clock();
   ChurnRule omitted_rule = ChurnRule::kNone;
 
  private:

@@ -198,6 +198,7 @@ void stageSnapshot(Planner& run) {
   snapshot.facts.missed_changes = counter(stage.counters, kMissedChangesCounter);
   snapshot.facts.revision = kNamesRevision;
   snapshot.facts.lists_objects = true;
+  snapshot.facts.unbroken_since = context.began;
   describeRereads(run, snapshot.facts);
   // What a rescan has not seen has the attributes that the last run could see.
   const bool saw_all = state.mode != BackupMode::kLog && state.mode != BackupMode::kList && !run.has(kUnlistedTable) &&

@@ -74,36 +74,53 @@ Time endOf(std::string date) {
   return {parsePastTime(date).seconds + 1};
 }
 
+// How a snapshot's contents stand to an instant that is after its time.
+enum class Reading : uint8_t {
+  kEnded,
+  kOvernight,  // its run read on, with no break, for less than a night
+  kLater
+};
+
 // A run reads a live tree up to its end, which is days after its time if it was resumed, or has gone on with a look.
-bool mayBeLater(Repository& repository, const SnapshotInfo& info, Time limit) {
-  if (info.finished < limit) return false;
+Reading readingAt(Repository& repository, const SnapshotInfo& info, Time limit) {
+  if (info.newest_time >= limit) return Reading::kLater;
+  if (info.finished < limit) return Reading::kEnded;
   RunFacts facts;
   tolerate(Fault::kDamaged, [&] { facts = repository.load(info).facts; });
   // Format 1 does not tell whether it was dated by --time.
-  if (facts.release.empty() || facts.configuration.contains("time")) return false;
-  return info.proof != Proof::kFrozen && facts.view.empty();
+  if (facts.release.empty() || facts.configuration.contains("time")) return Reading::kEnded;
+  if (info.proof == Proof::kFrozen || !facts.view.empty()) return Reading::kEnded;
+  const bool is_later = facts.unbroken_since >= limit || info.finished.seconds >= limit.seconds + kNightSeconds;
+  return is_later ? Reading::kLater : Reading::kOvernight;
+}
+
+void warnOfLaterContents(const SnapshotInfo& info, const char* fate) {
+  warn(fmt::format("snapshot {} {}: its run ended at {}, so it may have later contents", info.id, fate,
+                   formatTime(info.finished)));
 }
 
 SnapshotInfo lastBefore(Session& session, const std::string& date, const std::string& source) {
   const Time limit = endOf(date);
-  // A day's night ends in the next morning.
-  const Time last_reading{limit.seconds + (isBareDay(date) ? kNightSeconds : 0)};
+  const bool is_day = isBareDay(date);
   const SnapshotInfo newest = session.findSnapshot("latest", source);
   std::optional<SnapshotInfo> found;
   std::optional<SnapshotInfo> passed;
+  std::optional<SnapshotInfo> overnight;
   for (const SnapshotInfo& info :
        snapshotsOf(session, newest.source, {}, [](const Error& error) { warn(error.what()); })) {
     // One that was imported with --time may be older than those before it.
     if (info.time() >= limit || (found && info.time() < found->time())) continue;
-    const bool is_named = !isBareDay(date) && info.time().seconds + 1 == limit.seconds && !info.newest_time;
-    const bool is_later =
-        info.newest_time >= limit || (!is_named && mayBeLater(session.repository(), info, last_reading));
-    (is_later ? passed : found) = info;
+    const bool is_named = !is_day && info.time().seconds + 1 == limit.seconds && !info.newest_time;
+    const Reading reading = is_named ? Reading::kEnded : readingAt(session.repository(), info, limit);
+    (reading == Reading::kEnded ? found : passed) = info;
+    if (is_day && reading == Reading::kOvernight) overnight = info;
   }
-  if (passed && (!found || passed->sequence > found->sequence)) {
-    warn(fmt::format("snapshot {} is passed over: its run ended at {}, so it may have later contents", passed->id,
-                     formatTime(passed->finished)));
+  // Where each night crosses midnight, a day has no other, and retention may have left none for a month before it.
+  if (overnight && (!found || found->time() < std::min(parsePastTime(date), overnight->time()))) {
+    found = overnight;
+    warnOfLaterContents(*found, "stands for that day");
   }
+  if (passed && (!found || passed->sequence > found->sequence)) warnOfLaterContents(*passed, "is passed over");
   if (!found) fail(Fault::kNotFound, "{} has no snapshot from {} or before", newest.source, date);
   return *found;
 }

@@ -112,6 +112,7 @@ struct Schema<RunFacts> {
     visit(optional(19), &RunFacts::first_sequence);
     visit(optional(20), &RunFacts::look);
     visit(optional(21), &RunFacts::log_seen);
+    visit(optional(22), &RunFacts::unbroken_since);
   }
 };
 

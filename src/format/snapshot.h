@@ -95,6 +95,8 @@ struct RunFacts {
   // For the next backup, as Snapshot::resume is. Either may be empty.
   Bytes look;      // a look at the tree that takes several nights
   Bytes log_seen;  // the place in the logs up to which the snapshot may have changes
+  // When its last lead took over: the run has had no break since.
+  std::optional<Time> unbroken_since;
 
   bool operator==(const RunFacts&) const = default;
   void encodeTo(Encoder& out) const;

@@ -100,6 +100,7 @@ TEST(Golden, WhatRelease040Adds) {
   expectBytes(RunFacts{.lists_objects = true}, "0024010100");
   expectBytes(RunFacts{.first_sequence = 4}, "0026010400");
   expectBytes(RunFacts{.look = "l", .log_seen = "s"}, "002802016c2a02017300");
+  expectBytes(RunFacts{.unbroken_since = Time{3, 4}}, "002c0302060400");
   expectBytes(RunFacts{.reread_until = 3, .stores_again = true}, "0020010322010100");
   expectBytes(RunFacts{.late_token = true, .revision = 2}, "001801011a010200");
 }

@@ -45,3 +45,34 @@ def test_a_time_picks_no_snapshot_whose_run_went_on_after_it(repo, tmp_path, opt
     repo.backup(tmp_path / "tree", *options, "--full", "--max-ops", 0)
     dumped = repo("dump", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment)), "99")
     assert dumped.out == b"sound" and (not options or "is passed over" in dumped.stderr)
+
+
+def pass_midnight():
+    """Returns a day, and the environment of a zone in which it has ended just now."""
+    midnight = int(time.time()) + 1
+    wait_until(lambda: time.time() >= midnight, "the next second")
+    return time.strftime("%F", time.gmtime(midnight - 86400)), {"TZ": time.strftime("ZZZ+%T", time.gmtime(midnight))}
+
+
+@pytest.mark.parametrize("has_earlier", [False, True])
+@pytest.mark.parametrize("resumed", [False, True])
+def test_a_run_past_midnight_stands_for_its_day_only_if_unbroken_and_alone(repo, tmp_path, resumed, has_earlier):
+    files = [write(tmp_path / "tree" / str(number), b"sound") for number in range(300)]
+    backup = (tmp_path / "tree", "--cross-mounts", "--full", "--jobs", 1, "--walkers", 1)
+    repo.backup(*backup, *([] if has_earlier else ["--time", "3d"]))
+    night = repo.start("backup", *backup, "--max-ops", 1)
+    night.wait_for("progress", lambda line: line["phase"] == "walk")
+    if resumed:
+        night.kill()
+    day, zone = pass_midnight()
+    for file in files:
+        write(file, b"ruined")
+    if resumed:
+        repo.backup(*backup, "--max-ops", 0)
+    else:
+        repo("limit", "--max-ops", 0)
+        night.wait()
+    earlier, late = (snapshot["id"] for snapshot in repo.json("snapshots"))
+    restored = repo("restore", day, tmp_path / "out", "--json", env=zone)
+    assert restored.summary["snapshot"] == (earlier if resumed or has_earlier else late)
+    assert f"snapshot {late}" in restored.stderr and "may have later contents" in restored.stderr
