@@ -7,6 +7,7 @@
 #include "browse/skipped.h"
 #include "browse/tar.h"
 #include "cli/browsing.h"
+#include "cli/damage_met.h"
 #include "repository/contents.h"
 #include "target/posix/path.h"
 
@@ -73,9 +74,11 @@ class OutputFile {
   uint64_t size_ = 0;
 };
 
+using Write = std::function<void(uint64_t offset, ByteView bytes)>;
+
 // Gives `write` the data in order, and at last nothing at the end.
-void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, const DumpOptions& options,
-            const std::function<void(uint64_t offset, ByteView bytes)>& write) {
+void stream(Session& session, OpenSnapshot& open, const SnapshotEntry& top, const DumpOptions& options,
+            const Write& write) {
   ContentReader contents(session.repository().store(), session.repository().sealer());
   if (!options.tar) {
     streamFile(open.reader, contents, top.id, top.record, write);
@@ -93,6 +96,19 @@ void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, cons
   if (with_layouts == 0) return;
   warn(fmt::format("the layouts or project ids of {} entries are left out: only `sheaf restore` brings those back",
                    with_layouts));
+}
+
+void dumpTo(Session& session, OpenSnapshot& open, const SnapshotEntry& top, const DumpOptions& options,
+            const Write& write) {
+  try {
+    stream(session, open, top, options, write);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kDamaged) throw;
+    DamageMet damage;
+    top.isDirectory() ? damage.addUntraced() : damage.add(open.reader, [&] { return options.path; });
+    damage.tell(session.repository());
+    throw;
+  }
 }
 
 bool differsFromSource(const SkippedName& skipped) {

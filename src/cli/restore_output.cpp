@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include "cli/damage_met.h"
+
 namespace sheaf {
 namespace {
 
@@ -73,11 +75,16 @@ void printEach(Session& session, const RestoreParameters& parameters,
   LinePrinter out;
   std::array<uint64_t, RestoreRemark::kKinds> counts{};
   std::set<std::string_view> advice;
+  DamageMet damage;
+  const auto reader = [&]() -> SnapshotReader& {
+    return (open ? *open : open.emplace(session.repository(), parameters.snapshot)).reader;
+  };
   for_each([&](const RestoreRemark& remark) {
+    const auto find_path = [&] { return remarkPath(reader(), parameters.wishes.top, remark.place); };
     noteAdvice(remark, parameters, advice);
+    if (remark.kind == RestoreRemark::kDamaged) damage.add(reader(), find_path);
     if (++counts.at(remark.kind) > kRemarksShown && !session.json) return;
-    if (!open) open.emplace(session.repository(), parameters.snapshot);
-    const Bytes path = remarkPath(open->reader, parameters.wishes.top, remark.place);
+    const Bytes path = find_path();
     if (!session.json) {
       return warn(fmt::format("{}: {}{}{}", shownPath(path), kRemarkTexts.at(remark.kind),
                               remark.cause.empty() ? "" : ": ", sheaf::quoted(remark.cause)));
@@ -94,6 +101,7 @@ void printEach(Session& session, const RestoreParameters& parameters,
                      remarkName(static_cast<RestoreRemark::Kind>(kind))));
   }
   for (const std::string_view each : advice) warn(std::string(each));
+  damage.tell(session.repository());
 }
 
 }  // namespace

@@ -92,6 +92,33 @@ def test_what_a_drill_has_found_is_mended_from_a_copy(repo, tmp_path):
     assert repo("check", "--json").summary["packs_read"] == 0
 
 
+@pytest.mark.parametrize("size, reader", [
+    (100000, "restore latest"), (40 << 20, "restore latest"), (3 << 20, "restore latest:folder/file"),
+    (3 << 20, "dump latest folder/file --target")])
+def test_what_a_restore_has_met_is_mended_from_a_copy(repo, tmp_path, size, reader):
+    file = write(tmp_path / "one/folder/file", os.urandom(size))
+    repo.backup(tmp_path / "one", *SMALL)
+    repo("copy", "--to", tmp_path / "copy", *SMALL)
+    for pack in repo.path.glob("packs/*/*"):
+        for offset in range(50000, pack.stat().st_size, 10 << 20):
+            flip(pack, offset)
+    failed = repo(*reader.split(), tmp_path / "out", code=1 if reader.startswith("dump") else 3)
+    assert repo("check", "--repair", "--from", tmp_path / "copy", "--json").summary["repaired"] > 0
+    assert "`sheaf check --repair --from COPY`" in failed.stderr
+    assert repo("dump", "latest", "folder/file").out == file.read_bytes()
+    assert repo("check", "--json").summary["packs_read"] == 0
+
+
+def test_what_a_restore_has_met_is_stored_again_after_a_check(repo, tmp_path):
+    file = write(tmp_path / "one/file", os.urandom(3 << 20))
+    repo.backup(file.parent, *SMALL)
+    flip(max(repo.path.glob("packs/*/*"), key=lambda path: path.stat().st_size))
+    repo("restore", "latest", tmp_path / "out", code=3)
+    repo("check", code=1)
+    repo.backup(file.parent, *SMALL)
+    assert repo("dump", "latest", "file").out == file.read_bytes()
+
+
 def test_the_configured_ledger_is_not_the_copys(sheaf, tmp_path):
     origin, ledger, copy = (tmp_path / name for name in ("origin", "ledger", "copy"))
     file = write(tmp_path / "site.toml", f'repo = "{origin}"\nledger = "{ledger}"'.encode())
