@@ -7,4 +7,5 @@ whose range overlapped. Which of them it was is not known. More tests side by si
 
 **Fix.** Servers now take ports below those of simfs, and each is claimed by the name of an abstract socket, which every test process sees.
 
-**Test.** None in the suite. By hand, 30 processes that each drew 90 ports at once got none twice; before the fix they did.
+**Test.** `test_ports.py` has another process draw the very port that this one was given. It fails without the claim.
+By hand, 30 processes that each drew 90 ports at once got none twice; before the fix they did.
