@@ -329,7 +329,7 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
   RestoreParameters& parameters = request.parameters;
   Repository& repository = session.repository();
   const std::string name = parameters.staging.restore;
-  const std::unique_ptr<Target> target = openTarget(parameters.target, attributesOfNewRoot(repository, parameters));
+  std::unique_ptr<Target> target = openTarget(parameters.target, attributesOfNewRoot(repository, parameters));
   identifyTarget(*target, parameters);
   const bool was_begun = recordInTarget(*target, parameters).has_value();
   const std::string asked = parameters.snapshot.id;
@@ -389,6 +389,8 @@ std::optional<Exit> restoreOnce(Session& session, const RestoreOptions& options,
     if (!request.small || was_begun) releaseForRun(repository, parameters.holder);
     printRemarks(session, parameters, scratch.cache(), report.run.result);
     endSeries(repository, parameters);
+    // If it has been mounted anew meanwhile, the root that is open here has lost the mounts below it.
+    if (!parameters.wishes.order.empty()) tolerate(Fault::kNotFound, [&] { target = openTarget(parameters.target); });
   } else {
     warn(report.failure + "; the same command resumes the restore");
   }

@@ -184,15 +184,18 @@ void TaskRunner::startNewest(Group& steps) {
 void TaskRunner::runTask(Running::iterator entry) {
   const size_t weight = output_.weight(entry->held.task);
   const size_t bytes = entry->held.task.state.size();
+  bool begun = false;
   try {
     if (daemon_.setup.isolating) report(entry->held.number);
+    begun = true;
     for (Task& task : output_.run(entry->held.task, entry->held.salvage)) {
       queue_.push_back({{std::exchange(next_number_, next_number_ + 2), std::move(task)}});
     }
     if (entry->reported) finished_.push_back(entry->held.number);
     unreported_ = true;
   } catch (const Error& error) {
-    if (error.fault() != Fault::kUnavailable) failure_ = std::current_exception();
+    // A report that has failed is lost, and no later one could stand for it.
+    if (!begun || error.fault() != Fault::kUnavailable) failure_ = std::current_exception();
     unreachable_ = Failure{error.fault(), error.what()};
     if (deferred_.empty()) retry_at_ = now() + kRetryPause;
     deferred_.push_back(std::move(*entry));

@@ -7,7 +7,6 @@
 #include "browse/source_diff.h"
 #include "exclude/exclude.h"
 #include "posix/mounts.h"
-#include "restore/restore.h"
 #include "runner/vantage.h"
 #include "upkeep/verify/verify.h"
 
@@ -100,12 +99,19 @@ Vantage askAgain(Vantage earlier, const Field& field) {
   return earlier;
 }
 
-// Of the mounts that the run works in, by their paths. What an automounter mounts may come and go.
+// What an automounter mounts may come and go.
+std::set<Bytes> mountsAtWork(const Vantage& opener) {
+  std::set<Bytes> places;
+  for (const auto& [place, mount] : opener.mounts) {
+    if (!mount.idle && mount.name != "autofs") places.insert(place);
+  }
+  return places;
+}
+
+// Of the mounts that the run works in, by their paths.
 std::map<std::string, uint64_t> mountingsOf(const Vantage& opener, const Field& field) {
   std::map<std::string, uint64_t> mountings;
-  for (const auto& [place, mount] : opener.mounts) {
-    if (!mount.idle && mount.name != "autofs") mountings[field.directory + '/' + place] = 0;
-  }
+  for (const Bytes& place : mountsAtWork(opener)) mountings[field.directory + '/' + place] = 0;
   if (mountings.empty()) return {};
   offload([&] {
     for (auto& [path, id] : mountings) id = posix::uniqueMountIdAt(path);
@@ -126,8 +132,12 @@ class ComparingWorker final : public Worker {
   }
 
   size_t width() const override { return worker_->width(); }
-  void run(const Task& task, Step& step) override { worker_->run(task, step); }
-  void salvage(const Task& task, Step& step) override { worker_->salvage(task, step); }
+  void run(const Task& task, Step& step) override {
+    unlessLapsed([&] { worker_->run(task, step); });
+  }
+  void salvage(const Task& task, Step& step) override {
+    unlessLapsed([&] { worker_->salvage(task, step); });
+  }
   void flush(Step& step) override { worker_->flush(step); }
   void sync() override {
     worker_->sync();
@@ -138,6 +148,15 @@ class ComparingWorker final : public Worker {
   Throttle* throttle() override { return worker_->throttle(); }
 
  private:
+  // After a lapse no report leaves. So tasks only end, which makes one due, and another walker gets them again.
+  void unlessLapsed(const std::function<void()>& work) {
+    try {
+      if (!lapse_) work();
+    } catch (const MountAway&) {
+      lapse_ = std::current_exception();
+    }
+  }
+
   void noteLapse(Occasion occasion) {
     try {
       compare_(occasion);
@@ -266,6 +285,12 @@ RunRequest notingVantage(RunRequest request) {
 bool wasBegunByThisUser(const Run& run) {
   const Field field = fieldOf(run.kind, run.parameters);
   return !field.vantage.empty() && decode<Vantage>(field.vantage).rights.user == ::geteuid();
+}
+
+std::unique_ptr<Target> openTargetOfRun(const RestoreParameters& parameters) {
+  std::unique_ptr<Target> target = openTarget(parameters.target);
+  if (!parameters.vantage.empty()) target->expectMounts(mountsAtWork(decode<Vantage>(parameters.vantage)));
+  return target;
 }
 
 ProgramFactory comparingVantage(ProgramFactory factory, bool joins) {

@@ -3,6 +3,7 @@
 #include "backup/program.h"
 #include "browse/source_diff.h"
 #include "restore/restore.h"
+#include "runner/fieldwork.h"
 #include "upkeep/check/check.h"
 #include "upkeep/copy/copy.h"
 #include "upkeep/prune/prune.h"
@@ -14,7 +15,7 @@ namespace {
 std::unique_ptr<Program> makeRestore(Repository& repository, ByteView encoded, Services& services) {
   const auto parameters = decode<RestoreParameters>(encoded);
   return makeRestoreProgram(repository, parameters, services,
-                            [options = parameters.target] { return std::shared_ptr(openTarget(options)); });
+                            [parameters] { return std::shared_ptr(openTargetOfRun(parameters)); });
 }
 
 std::unique_ptr<Program> makeDiff(Repository& repository, ByteView encoded, Services& services) {

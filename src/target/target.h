@@ -7,8 +7,10 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 
+#include "base/error.h"
 #include "base/throttle.h"
 #include "model/attributes.h"
 
@@ -16,6 +18,12 @@ namespace sheaf {
 
 struct TargetError {
   int error = 0;  // an errno
+};
+
+// A mount point that Target::expectMounts() has named is bare.
+class MountAway : public Error {
+ public:
+  explicit MountAway(const std::string& message) : Error(Fault::kUnavailable, message) {}
 };
 
 inline void requireSuccess(int error) {
@@ -119,6 +127,8 @@ class Target {
   virtual Handle root() const = 0;
   // Tells the root from one with the same id on another filesystem, at all times and on all machines. May be empty.
   virtual Bytes filesystem() { return {}; }
+  // From then on no call leads beneath these mount points, which are paths from the root: it throws MountAway.
+  virtual void expectMounts(const std::set<Bytes>& /*points*/) {}
   // Null if the object is not there any more.
   virtual std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) = 0;
   // Makes durable whatever this process has done so far. Once that has failed, or the mount has died, it always throws.

@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -140,6 +141,42 @@ def test_what_was_done_while_a_mount_was_away_is_done_again(repo, owned, tmp_pat
     assert len(list(kept.glob("*/0"))) == FILES and os.listdir(point) == []
 
 
+@pytest.mark.parametrize("crashes", [0, 2])
+def test_nothing_is_made_beneath_a_mount_that_is_away(repo, owned, tmp_path, crashes):
+    """The cap keeps the restore far above the mount until that has gone. After crashes, a walker reports each task."""
+    deep = Path(*"d" * 150)
+    fill(tmp_path / "tree" / deep / "project", 1)
+    for level in deep.parents:
+        (tmp_path / "tree" / level / "passed").mkdir()
+    snapshot = repo.backup(tmp_path / "tree", *ONE)["snapshot"]
+    point, place = tmp_path / "out" / deep, ("--scratch", tmp_path / "scratch")
+    kept = bind(owned, point)
+
+    def walker_at_work():
+        wait_until(next(level / "passed" for level in reversed(point.parents[:len(deep.parts)])
+                        if not (level / "passed").exists()).exists, "the next level")
+        return restore.pids("walker")[0]
+
+    def await_end(walker):
+        wait_until(lambda: walker not in restore.pids("walker"), "the walker's end")
+    try:
+        restore = repo.start("restore", snapshot, tmp_path / "out", *place, *ONE, "--overwrite", "always",
+                             "--max-ops", 40, "--checkpoint-interval", 600)
+        for _ in range(crashes):
+            os.kill(walker := walker_at_work(), signal.SIGUSR1)
+            await_end(walker)
+        walker = walker_at_work()
+        run("umount", "--lazy", point)
+        repo("limit", *place, "--max-ops", 0)
+        await_end(walker)
+        assert os.listdir(point) == []
+        run("mount", "--bind", kept, point)
+        restore.wait()
+    finally:
+        run("umount", "--lazy", point, code=None)
+    assert os.listdir(kept / "project") == ["0"] and os.listdir(point) == []
+
+
 @pytest.mark.skipif(LINUX < (6, 8), reason="mounts have unique ids since Linux 6.8")
 def test_a_mount_that_was_away_between_two_looks_is_noticed(repo, snapshot, owned, tmp_path):
     point, place = tmp_path / "out/a/projects", ("--scratch", tmp_path / "scratch")
@@ -156,6 +193,23 @@ def test_a_mount_that_was_away_between_two_looks_is_noticed(repo, snapshot, owne
         run("umount", "--lazy", point)
     assert "has been mounted anew" in said or "was a mount point" in said
     assert len(os.listdir(kept)) == FILES
+
+
+def test_a_restore_in_order_finds_its_paths_in_a_target_that_was_mounted_anew(repo, snapshot, owned, tmp_path):
+    out, place = tmp_path / "out", ("--scratch", tmp_path / "scratch")
+    kept = {point: bind(owned, point) for point in (out, out / "a")}
+    (tmp_path / "order").write_text("a/projects")
+    try:
+        restore = start_slowly(repo, snapshot, out, *place, "--overwrite", "always", "--in-order", tmp_path / "order")
+        restore.signal_all(signal.SIGSTOP)
+        run("umount", "--lazy", out)
+        for point, disk in kept.items():
+            run("mount", "--bind", disk, point)
+        restore.signal_all(signal.SIGCONT)
+        repo("limit", *place, "--max-ops", 0, code=None)
+        assert restore.wait().summary["files"] == 2 * FILES
+    finally:
+        run("umount", "--lazy", out)
 
 
 @pytest.mark.parametrize("below", ["", "out"])

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <cstdio>
+#include <filesystem>
 
 #include "base/process.h"
 #include "model/native_layout.h"
@@ -272,7 +273,9 @@ class PosixObject final : public TargetObject {
 
  private:
   std::unique_ptr<PosixObject> child(Node node, ByteView name) const {
-    return std::make_unique<PosixObject>(mounts_, std::move(node), joinPath(handle_.hint, name));
+    Bytes path = joinPath(handle_.hint, name);
+    mounts_.requireMounted(node, path);
+    return std::make_unique<PosixObject>(mounts_, std::move(node), std::move(path));
   }
 
   // Opening anything else could set off a device.
@@ -440,6 +443,34 @@ const TargetMounts::Mounted& TargetMounts::of(const Node& node, const Status& st
   // What this process merely finds there may be a dead walker's, and not synced yet.
   if (S_ISDIR(status.stx_mode)) std::ignore = Dispatcher::guarded([&] { mounted.durability->directory(node, {}); });
   return mounted_.emplace(status.stx_mnt_id, std::move(mounted)).first->second;
+}
+
+void TargetMounts::expect(const std::set<Bytes>& points) {
+  points_.insert(points.begin(), points.end());
+  for (const Bytes& point : points) longest_point_ = std::max(longest_point_, point.size());
+}
+
+void TargetMounts::requireMounted(const Node& node, ByteView path) const {
+  if (!points_.contains(path)) return;
+  const Status status = node.status(AT_STATX_DONT_SYNC);
+  if ((status.stx_attributes_mask & ~status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return;
+  throw MountAway(fmt::format("{} was a mount point when the run began: is it mounted here?",
+                              (std::filesystem::path(options.location) / path).native()));
+}
+
+Node TargetMounts::follow(const Node& root, ByteView path, int flags) const {
+  Node top;
+  size_t passed = 0;
+  for (size_t end = 0; end < std::min(path.size(), longest_point_);) {
+    end = std::min(path.find('/', end + 1), path.size());
+    if (!points_.contains(path.substr(0, end))) continue;
+    Node next = (top ? top : root).openBeneath(path.substr(passed, end - passed), end < path.size() ? O_PATH : flags);
+    if (next) requireMounted(next, path.substr(0, end));
+    if (!next || end == path.size()) return next;
+    top = std::move(next);
+    passed = end + 1;
+  }
+  return (top ? top : root).openBeneath(path.substr(passed), flags);
 }
 
 void TargetMounts::syncAll() {

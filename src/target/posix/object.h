@@ -21,9 +21,17 @@ class TargetMounts {
   // It blocks. `traits`, if any, are those of every mount.
   TargetMounts(TargetOptions options, const Node& root, const Traits* traits);
 
-  // These two block, and may come from any thread.
+  // Before any other call: see Target::expectMounts().
+  void expect(const std::set<Bytes>& points);
+  size_t longestPoint() const { return longest_point_; }
+
+  // These block, and may come from any thread.
   const Mounted& of(const Node& node, const Status& status);
   void syncAll();
+  // Throws MountAway if `node` should be the top of a mount, by its path, and is not.
+  void requireMounted(const Node& node, ByteView path) const;
+  // As Node::openBeneath(). It goes on from the top of each expected mount, so none can leave unnoticed in between.
+  Node follow(const Node& root, ByteView path, int flags) const;
 
   // Runs blocking calls that cost about so many requests. A Refusal becomes a TargetError.
   template <typename Call>
@@ -41,6 +49,8 @@ class TargetMounts {
 
  private:
   const Traits* traits_;
+  std::set<Bytes, std::less<>> points_;
+  size_t longest_point_ = 0;
   std::mutex mutex_;
   std::map<uint64_t, Mounted> mounted_;
   Dispatcher dispatcher_;

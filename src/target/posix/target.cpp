@@ -44,6 +44,7 @@ class PosixTarget final : public Target {
 
   Habits habits() const override { return {.width = mounts_.width()}; }
   Handle root() const override { return handle_; }
+  void expectMounts(const std::set<Bytes>& points) override { mounts_.expect(points); }
   Throttle& throttle() override { return mounts_.throttle; }
 
   Bytes filesystem() override {
@@ -70,7 +71,7 @@ class PosixTarget final : public Target {
         if (!same || object->type() != type) object.reset();
       };
       if (handle.hint.size() > 2 * kShortcutBytes) take(openByShortcut(handle.hint));
-      if (!object) take(root_.openBeneath(handle.hint, O_PATH));
+      if (!object) take(mounts_.follow(root_, handle.hint, O_PATH));
     });
     return object;
   }
@@ -91,13 +92,13 @@ class PosixTarget final : public Target {
   // From a directory on the way that is kept open. From the root, a deep tree would cost the square of its depth.
   Node openByShortcut(ByteView path) {
     const size_t cut = path.rfind('/', (path.size() - 1) / kShortcutBytes * kShortcutBytes);
-    if (cut == ByteView::npos) return root_.openBeneath(path, O_PATH);
+    if (cut == ByteView::npos || cut < mounts_.longestPoint()) return mounts_.follow(root_, path, O_PATH);
     std::unique_lock lock(mutex_);
     const auto known = shortcuts_.find(path.substr(0, cut));
     std::shared_ptr<Node> shortcut = known != shortcuts_.end() ? known->second : nullptr;
     lock.unlock();
     if (!shortcut) {
-      Node node = root_.openBeneath(path.substr(0, cut), O_PATH | O_DIRECTORY);
+      Node node = mounts_.follow(root_, path.substr(0, cut), O_PATH | O_DIRECTORY);
       if (!node) return node;
       shortcut = std::make_shared<Node>(std::move(node));
       lock.lock();
