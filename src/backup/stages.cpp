@@ -13,6 +13,7 @@
 #include "backup/last_copies.h"
 #include "backup/list/following.h"
 #include "backup/list/lost_links.h"
+#include "backup/list/unsaved_links.h"
 #include "backup/open.h"
 #include "backup/relist/kept.h"
 #include "backup/relist/passes.h"
@@ -154,6 +155,10 @@ const Row kStages[] = {
   {.id = "catch-up/excludes",   .shown = "excluding", .due = has<kMovedDirectories>,
                                 .reads = {kCatalog, kMovedDirectories}, .plan = planJoin<CatchUpTask::kFindMoved>,
                                 .finish = endExcluding, .jumps = {{has<kDirtyPlaces>, "catch-up/names"}}},
+  {.id = "catch-up/stranded",   .shown = "settling", .due = mayHaveStranded,
+                                .reads = {kCatalog, kLateMarks, kDeadObjects},
+                                .plan = planJoin<CatchUpTask::kCountStranded>,
+                                .jumps = {{needsNewCuts, "catch-up/new cuts"}}},
   {.id = "catch-up/rank",       .shown = "settling", .due = has<kLateMarks>,
                                 .reads = {kCatalog, kLateMarks, kSummaryTable},
                                 .plan = planJoin<CatchUpTask::kRankPlaces>, .finish = endRanking,
@@ -181,8 +186,13 @@ const Row kStages[] = {
                                 .plan = planHintedNames, .chores = kReading},
   {.id = "list/directories",    .shown = "walk", .reads = {kCatalog}, .drains = {kHintedDirectoriesTable},
                                 .plan = planHintedDirectories, .chores = kReading},
+  {.id = "list/unsaved",        .shown = "walk", .due = has<kUnsavedPathsTable>, .reads = {kCatalog},
+                                .drains = {kUnsavedPathsTable}, .plan = planUnsavedPaths, .chores = kReading,
+                                .finish = endUnsavedPaths},
   {.id = "list/survey",         .shown = "walk", .due = owesSurvey, .reads = {kCatalog, kVisitsTable, kWalkedTable},
                                 .plan = planSurvey, .jumps = {{has<kHintsTable>, "list/resolve"}}},
+  {.id = "list/partly saved",   .shown = "walk", .due = listNamesExcluded, .reads = {kCatalog},
+                                .plan = planPartlySavedFiles, .chores = kReading},
   {.id = "list/later",          .shown = "walk", .chores = kPostponedWork},
   {.id = "list/below unlisted", .shown = "walk", .due = leftSubtreesUnseen,
                                 .reads = {kCatalog, kUnlistedTable, kWalkedTable}, .plan = planBelowUnlisted},
