@@ -61,6 +61,7 @@ std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
   }
   if (note.isOutOfReach() && note.reason != Note::kOffline)
     text.meaning = note.reason == Note::kHidden ? "is locked" : "is held by another program's lease";
+  if (note.isNotInView()) text.meaning = "is a subvolume that the view lacks; --cross-mounts reads it live";
   if (note.wasCovered()) text.meaning = "was covered by a mount during the run";
   if (note.keepsUnseenTree()) {
     text.meaning = "was not found, and is kept as it was, since it may only have moved";

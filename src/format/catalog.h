@@ -111,10 +111,11 @@ struct Note {
 
   // Whether it makes a snapshot incomplete.
   bool isPending() const { return reason == kPending || error == kPostponedErrno; }
-  // Nothing is broken, but the present contents are not stored: they are on tape, locked, or under another's lease.
+  // Nothing is broken, but the present contents are not stored: they are on tape, locked, leased, or not in the view.
   bool isOutOfReach() const {
-    return reason == kOffline || (reason == kHidden && error == ENOKEY) || (reason == kBusy && error == EWOULDBLOCK);
+    return reason == kOffline || (reason == kHidden && error == ENOKEY) || (reason == kBusy && error == EWOULDBLOCK) || isNotInView();
   }
+  bool isNotInView() const { return reason == kMountPoint && error == EXDEV; }
   bool keepsUnseenTree() const { return reason == kUnproved && error == ENOENT; }
   // A crossed mount came to this name during the run, over what may never have been saved.
   bool wasCovered() const { return reason == kHidden && !id && is_error.value_or(false); }

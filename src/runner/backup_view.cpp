@@ -188,6 +188,16 @@ void ViewKeeper::releaseAll() {
   }
 }
 
+// Most filesystems do not tell when a snapshot was made, so it is as old as the command that first printed it.
+void ViewKeeper::date(View& view) {
+  if (view.instance.empty()) return;
+  if (std::exchange(record_.last_instance, view.instance) == view.instance) {
+    view.made = std::min(view.made, record_.last_made);
+    warnUser(fmt::format("the view {} is not new, so the snapshot keeps its earlier time", view.path));
+  }
+  record_.last_made = view.made;
+}
+
 View ViewKeeper::make() {
   const std::string& last = record_.last_path;
   std::error_code error;
@@ -214,6 +224,7 @@ View ViewKeeper::make() {
   std::erase_if(record_.views, [&](const ViewRecord::Entry& older) {
     return older.view.path == view.path || older.failed_releases >= kMostReleases;
   });
+  date(view);
   record_.views.push_back({view});
   record_.last_path = view.path;
   save();

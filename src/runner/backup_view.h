@@ -22,6 +22,9 @@ struct ViewRecord {
   // Names the command that makes or releases a view, or has one that no run reads yet. It keeps writing meanwhile.
   uint64_t turn = 0;
   uint64_t writes = 0;
+  // Of the last view, which the command may print again.
+  Bytes last_instance;
+  Time last_made;
 };
 
 class ViewKeeper {
@@ -46,6 +49,7 @@ class ViewKeeper {
   std::string transcriptOf(uint64_t making);
   void learnPaths();
   void releaseAll();
+  void date(View& view);
   View make();
 
   Caller& caller_;

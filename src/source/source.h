@@ -86,6 +86,8 @@ struct Capture {
   bool newly_covers = false;
   // With kMountPoint: the directory that the mount covers, if the source can look beneath it.
   ObjectId covered;
+  // Likewise: it is no mount but a part of the source, with entries, that the view lacks.
+  bool not_in_view = false;
   // With `needs_second_read`: for so long the file must stand still between the two readings.
   Duration pause{};
   // It was written while the view was made, so the view may show no state that it ever had.

@@ -2,6 +2,7 @@
 
 // A view is a filesystem's own snapshot of the source, which a run reads in the source's place.
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,8 @@ struct View {
   std::string live;
   std::vector<Bytes> mounts;
   bool has_entries = false;
+  // Those of `mounts` that are subvolumes of its btrfs, which a snapshot lacks, and whether each has entries.
+  std::map<Bytes, bool> subvolumes;
   bool operator==(const View&) const = default;
 };
 

@@ -32,6 +32,12 @@ def made_by_command(home, flags="-r", before="true"):
             "--release-view", f"btrfs subvolume delete {view}")
 
 
+def mount_copy(disk, copy, view):
+    unmount(view)
+    run("sh", "-c", f"fsfreeze -f {disk.path}; cp --sparse=always {disk.image} {copy}; fsfreeze -u {disk.path}")
+    run("mount", "-o", "ro,noload", copy, view)
+
+
 def test_a_view_that_is_deleted_during_the_run_gives_no_snapshot(repo, home):
     view = snapshot(home, home.parent / "view", "-r")
     with held_at(view / "a", repo, view) as backup:
@@ -88,20 +94,14 @@ def test_a_stopped_run_does_not_go_on_with_another_snapshot_at_the_same_path(rep
     request.addfinalizer(lambda: unmount(view))
     for number in range(60):
         fill(disk.path / f"tree/d{number}", 2)
-
-    def rotate(copy):
-        unmount(view)
-        run("sh", "-c", f"fsfreeze -f {disk.path}; cp --sparse=always {disk.image} {copy}; fsfreeze -u {disk.path}")
-        run("mount", "-o", "ro,noload", copy, view)
-
-    rotate(tmp_path / "monday")
+    mount_copy(disk, tmp_path / "monday", view)
     command = (disk.path / "tree", "--make-view", f"echo {view}/tree", *FEW)
     backup = repo.start("backup", *command, "--max-ops", 20)
     backup.wait_for("checkpoint", lambda line: line["saved"] > 0)
     backup.process.send_signal(signal.SIGINT)
     backup.wait(4)
     run("find", disk.path / "tree", "-type", "f", "-exec", "truncate", "--size=1", "{}", "+")
-    rotate(tmp_path / "tuesday")
+    mount_copy(disk, tmp_path / "tuesday", view)
     assert repo.backup(*command, "--max-ops", 0)["proof"] == "frozen"
     assert_restores_as(repo, disk.path / "tree")
 
@@ -179,3 +179,52 @@ def test_the_subvolumes_of_a_recursive_snapshot_stay_apart(repo, home, flags, fr
     run("btrfs", "property", "set", view, "ro", "true")
     assert (repo.start("backup", view, *FEW).wait(seconds=120).summary["proof"] == "frozen") == frozen
     assert_restores_as(repo, view)
+
+
+def test_a_view_that_is_printed_again_keeps_its_time(repo, owned, tmp_path, request):
+    disk, view = owned(Local, "ext4"), tmp_path / "view"
+    fill(disk.path / "tree")
+    view.mkdir()
+    request.addfinalizer(lambda: unmount(view))
+    for night, fresh in enumerate([True, False, True]):
+        if fresh:
+            mount_copy(disk, tmp_path / f"copy{night}", view)
+        said = repo("backup", disk.path / "tree", "--make-view", f"echo {view}/tree", *FEW).stderr
+        assert ("is not new" not in said) == fresh
+    first, stale, last = (snapshot["time"] for snapshot in repo.json("snapshots"))
+    assert first == stale <= last
+
+
+def test_a_subvolume_that_the_view_lacks_is_out_of_reach_or_crossed(repo, home):
+    for name in ("ann", "ann/inner", "a/bob", "empty"):
+        run("btrfs", "subvolume", "create", home / name)
+        if name != "empty":
+            write(home / name / "file", name.encode())
+    write(home / "ann/large", os.urandom(5 * MIB))
+    summary = repo.backup(home, *made_by_command(home), *FEW, code=3)
+    assert (summary["out_of_reach"], summary["errors"], listed(repo)) == (2, 0, {b"ann", b"a/bob", b"empty"})
+    repo.backup(home, *made_by_command(home), "--exclude", "ann", "--exclude", "bob", *FEW)
+    for text in (b"monday", b"tuesday"):
+        write(home / "ann/inner/file", text)
+        repo.backup(home, *made_by_command(home), "--cross-mounts", *FEW)
+        assert_restores_as(repo, home)
+    repo.backup(home, *made_by_command(home), *FEW, code=3)
+    assert b"ann/inner/file" in repo.paths()
+
+
+def test_a_view_in_a_subvolume_of_the_source_is_not_crossed_into(repo, home):
+    run("btrfs", "subvolume", "create", home / "views")
+    view = home / "views/view"
+    commands = ("--make-view", f"btrfs subvolume snapshot -r {home} {view} && echo {view}",
+                "--release-view", f"btrfs subvolume delete {view}")
+    for options in ((), ("--cross-mounts",)):
+        assert repo.backup(home, *commands, *options, *FEW)["files"] == 3
+
+
+@pytest.mark.parametrize("options", [(), ("--cross-mounts",)])
+def test_the_other_links_of_a_file_that_a_mount_covers_are_saved_from_a_view(repo, owned, home, tmp_path, options):
+    os.link(write(home / "large", os.urandom(5 * MIB)), home / "covered")
+    owned(Bound, write(tmp_path / "other", b"other"), home / "covered")
+    repo.backup(home, *made_by_command(home), *options, *FEW)
+    assert listed(repo) == (set() if options else {b"covered"})
+    assert saved(repo, "large") == (home / "large").read_bytes()

@@ -131,6 +131,8 @@ size_t write(Walk& walk, const Node& parent, Facts& facts, const Decision& decis
   }
   if (facts.newly_covers && facts.excluded == Facts::kIncluded)
     listNewlyCovered({parent.handle.id, facts.entry->listed.name}, step);
+  if (facts.capture.not_in_view && facts.excluded == Facts::kIncluded)
+    putNote(step, {.reason = Note::kMountPoint, .place = {parent.handle.id, facts.entry->listed.name}, .error = EXDEV});
   if (decision.note == Note::kHidden) {
     putNote(step, {.reason = Note::kHidden, .id = parent.handle.id});
   } else if (decision.note) {

@@ -172,7 +172,7 @@ size_t carryOut(ObjectAction action, Walk& walk, FileTask file, Outcome outcome,
       enterDirectory(walk, std::move(file.node), &capture, previous, step);
       return putRecord(id, {.attributes = std::move(capture.attributes), .settled = capture.settled}, previous, step);
     case ObjectAction::kStoreEmpty:
-      putNote(step, {.reason = Note::kMountPoint, .id = id});
+      if (!capture.not_in_view) putNote(step, {.reason = Note::kMountPoint, .id = id});
       spawnListing(walk, {std::move(file.node), ListTask::kNothing}, step);
       return putRecord(id, {.attributes = std::move(capture.attributes), .settled = capture.settled}, previous, step);
     case ObjectAction::kSkip:

@@ -158,6 +158,7 @@ Version beginCapture(const Tree& tree, Found& found, Moment moment, const Captur
   capture.version = versionOf(found.status);
   Attributes& attributes = capture.attributes;
   copyStatus(found.status, attributes);
+  capture.not_in_view = found.parts == nullptr && tree.leftOut().hasFilledSubvolume(found.trail.path);
   if (found.parts == nullptr) refuse(Outcome::kMountPoint);
   const Parts& parts = *found.parts;
   capture.by_path = parts.identity->trust() == Trust::Ids::kByPath;

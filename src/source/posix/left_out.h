@@ -8,7 +8,7 @@
 
 namespace sheaf::posix {
 
-// The mounts below a live source that its view lacks. In their places the view shows what they cover.
+// The mounts and subvolumes below a live source that its view lacks. In their places the view shows what they cover.
 // It does not change once made, so any thread may use it.
 class LeftOut {
  public:
@@ -18,16 +18,19 @@ class LeftOut {
   bool has(ByteView path) const { return paths_.contains(path); }
   // Whether the path leads to one, or into it.
   bool holds(ByteView path) const;
-  // Whether this is what the view shows for one.
+  // Whether this is the object that the view shows for one. A file may have other links.
   bool isStandIn(const Status& status) const {
     return stand_ins_.contains({status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
   }
+  // Whether the path leads to a subvolume that has entries.
+  bool hasFilledSubvolume(const Bytes& path) const { return subvolumes_.contains(path) && subvolumes_.at(path); }
   // The live source's root.
   const Node& live() const;
 
  private:
   std::set<Bytes, std::less<>> paths_;
   std::set<std::tuple<uint32_t, uint32_t, uint64_t>> stand_ins_;
+  std::map<Bytes, bool> subvolumes_;
   Node live_;
 };
 

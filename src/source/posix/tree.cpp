@@ -18,6 +18,8 @@ namespace {
 
 // In a tree that opens by id, a trail starts afresh beyond this, so that handles stay small at any depth.
 constexpr size_t kLongestTrail = kKiB;
+// Names the subvolumes that a view lacks, as a hash names a crossed mount. It is part of their ids.
+constexpr uint64_t kLiveSubvolumes = 0x6c69'7665'7375'6276;
 
 // Whatever keeps an object from being read, it can still be located.
 template <typename Open>
@@ -95,6 +97,10 @@ Tree::Tree(const SourceOptions& options, const Traits* traits) : cross_mounts_(o
   opens_handles_ = !handle.bytes.empty() && openByHandle(node, handle, O_PATH);
   opens_by_id_ = own_->identity->trust() == Trust::Ids::kOpenable;
   if (!opens_by_id_) root_.handle.hint = encode(Hint{});
+  if (cross_mounts_ && !options.view.subvolumes.empty()) {
+    const Node live = checked(left_out_->live().open(".", O_RDONLY | O_DIRECTORY));
+    live_subvolumes_.emplace(live, mountOf(live.status()), kLiveSubvolumes, options.recall);
+  }
   if (opens_by_id_ && own_->traits().local) quiet_mount_ = quietCopy(node);
 }
 
@@ -214,7 +220,7 @@ Found Tree::findByPath(ObjectId id, const Trail& trail, Opening opening) const {
   // No path is followed into a mount that hangs, or that is not to be crossed.
   for (const Bytes& point : crossings_->pointsOnTheWay(trail.path)) {
     Found top{.node = root_.node.openBeneath(point, O_PATH)};
-    if (top.node && partsOf(top) == nullptr && point != trail.path) return follow(root_.node, trail, id, opening);
+    if (top.node && partsOf(top, /*by_name=*/true) == nullptr && point != trail.path) return follow(root_.node, trail, id, opening);
   }
   Node node = openAs(opening, ENOENT, [&](int flags) { return topFor(trail.path).openBeneath(trail.path, flags); });
   if (trail.path.empty()) return describe(checked(std::move(node)), trail, /*by_name=*/false);
@@ -281,7 +287,7 @@ ObjectId Tree::parentOf(const Handle& directory) const {
 // `trail` has the mount that is expected, or that of the object's directory.
 Found Tree::describe(Node node, Trail trail, bool by_name) const {
   Found found{.node = std::move(node), .trail = std::move(trail)};
-  found.parts = partsOf(found);
+  found.parts = partsOf(found, by_name);
   if (S_ISDIR(found.status.stx_mode)) crossings_->requireAttached();
   const uint32_t volume = found.parts != nullptr ? found.parts->volume.number() : 0;
   if (std::exchange(found.trail.volume, volume) != volume) found.trail.mount_end = found.trail.path.size();
@@ -307,7 +313,7 @@ Found Tree::describe(Node node, Trail trail, bool by_name) const {
 }
 
 // Fills the status without asking a server, since this may be a mount whose server is gone.
-const Parts* Tree::partsOf(Found& found) const {
+const Parts* Tree::partsOf(Found& found, bool by_name) const {
   const Outcome outcome = Dispatcher::guarded([&] { found.status = found.node.status(AT_STATX_DONT_SYNC); });
   if (!outcome.ok()) {
     // A user's private FUSE mount refuses even root. It cannot be crossed either.
@@ -316,7 +322,15 @@ const Parts* Tree::partsOf(Found& found) const {
     found.status = {.stx_nlink = 1, .stx_mode = S_IFDIR | S_IRWXU};
     return nullptr;
   }
-  if (left_out_->isStandIn(found.status)) return nullptr;
+  if (left_out_->isStandIn(found.status)) {
+    const bool linked = !S_ISDIR(found.status.stx_mode) && found.status.stx_nlink > 1;
+    if (!linked || (by_name && left_out_->has(crossings_->pathOf(pointOf(found.node))))) return nullptr;
+  }
+  if (live_subvolumes_ && found.status.stx_mnt_id == live_subvolumes_->volume.mount().id &&
+      left_out_->holds(found.trail.path)) {
+    const bool is_view = isOnOneDevice(found.status, root_.status);
+    return is_view || found.status.stx_ino == kBtrfsStubInode ? nullptr : &*live_subvolumes_;
+  }
   // A live mount may have the view's own mounted in it.
   if (cross_mounts_ && found.status.stx_mnt_id == root_.status.stx_mnt_id && left_out_->holds(found.trail.path))
     return nullptr;

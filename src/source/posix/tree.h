@@ -84,13 +84,14 @@ class Tree {
   const Node& topFor(ByteView path) const;
   Found follow(const Node& start, const Trail& trail, ObjectId id, Opening opening) const;
   Found describe(Node node, Trail trail, bool by_name) const;
-  const Parts* partsOf(Found& found) const;
+  const Parts* partsOf(Found& found, bool by_name) const;
 
   bool cross_mounts_;
   bool opens_handles_ = false;
   bool opens_by_id_ = false;
   Found root_;
   std::optional<Parts> own_;
+  std::optional<Parts> live_subvolumes_;  // that the view lacks, if they are crossed
   Node quiet_mount_;
   std::optional<Crossings> crossings_;
   std::optional<LeftOut> left_out_;

@@ -107,7 +107,34 @@ bool holdsMount(const Node& view, ByteView path, const Mount& mount, const std::
   return (S_ISDIR(status.stx_mode) && !Dispatcher::guarded([&] { empty = isEmpty(stand_in); }).ok()) || !empty;
 }
 
+// The view itself does not count, since a subvolume may serve only to hold it.
+bool hasOwnEntries(const Node& directory, const Status& view) {
+  bool found = false;
+  listAll(directory, [&](const DirectoryEntry& entry) {
+    const Node child = directory.open(entry.name.c_str(), O_PATH);
+    found = !child || child.mountId() != directory.mountId() || !isOnOneDevice(child.status(), view);
+    return !found;
+  });
+  return found;
+}
+
+void addLackingSubvolumes(const Node& live, const Node& root, View& view) {
+  if (!subvolumeOf(live) || !subvolumeOf(root)) return;
+  for (const Subvolume& nested : subvolumesBelow(live)) {
+    const Node stub = root.openBeneath(nested.path, O_PATH);
+    if (!stub || stub.mountId() != root.mountId() || stub.status().stx_ino != kBtrfsStubInode) continue;
+    view.mounts.push_back(nested.path);
+    bool& has_entries = view.subvolumes[nested.path] = true;
+    std::ignore = Dispatcher::guarded(
+        [&] { has_entries = hasOwnEntries(checked(live.openBeneath(nested.path, O_PATH)), root.status()); });
+  }
+}
+
 }  // namespace
+
+bool isOnOneDevice(const Status& one, const Status& other) {
+  return one.stx_dev_major == other.stx_dev_major && one.stx_dev_minor == other.stx_dev_minor;
+}
 
 std::optional<ViewFacts> probeView(const Volume& volume, const Node& root, const View& view) {
   if (volume.traits().handles == Traits::kBtrfs) {
@@ -159,6 +186,7 @@ void describeView(View& view, const std::string& source) {
     });
     view.mounts = pointsBelow(view.live, mounts);
     view.has_entries = !isEmpty(live);
+    if (root) addLackingSubvolumes(live, root, view);
   });
 }
 

@@ -10,6 +10,9 @@ namespace sheaf::posix {
 // Where a snapshot's original had a subvolume, btrfs shows an empty directory. All have this number.
 constexpr uint64_t kBtrfsStubInode = 2;
 
+// Each subvolume has a device of its own.
+bool isOnOneDevice(const Status& one, const Status& other);
+
 struct ViewFacts {
   bool frozen = false;  // it shows one instant, and cannot change
   Making making;
