@@ -1,0 +1,13 @@
+# Last night's view was published with tonight's time
+
+**Found by** a tester of sources. A device's view could not be released, and `--make-view` printed its path again. Each night was `complete` with its own time, and had the first night's bytes.
+
+**Cause.** Only btrfs tells when a snapshot was made. Elsewhere the time was that of the command.
+
+**Fix** (`runner/backup_view.cpp`). The ledger's record of views keeps the last one's instance and time. A view with the same instance gets that time, with a warning. So the age of the last complete snapshot grows, as it does on btrfs.
+
+**What lost.** To refuse it: a site may point several runs at one snapshot of its filer, and a filer that uses a handle again would never be backed up.
+
+**Limits.** A view that is old when Sheaf first meets it, or that is not frozen, still gets the command's time.
+
+**Test:** `test_a_view_that_is_printed_again_keeps_its_time`.

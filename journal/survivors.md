@@ -1,0 +1,23 @@
+# What moved into an unreadable directory was dropped, though its id still answered
+
+**Found by** a tester of nights. A saved project moves into a directory that cannot be listed. The `partial` night had no copy of it.
+This is about sources that open by id; [the others](moved-into-an-unreadable-directory.md) cannot ask.
+
+**Cause.** The old name is rightly gone, the new one cannot be seen, and what has no name is dropped.
+
+**Fix** (`backup/survivors.cpp`). If a listing or a lookup has failed, a stage before the seal asks each dropped object by its id. What is not gone, nor seen to lie outside the source, is put back
+as the last snapshot had it, and listed as `hidden`. Its directories come with it even if they are deleted, since they say who may read it. Each night drops it and asks again, so there is no count of nights.
+
+**What lost.**
+
+- To keep tonight's record at the old place, as a short night does: it would show what was written behind the closed directory.
+- The note of an unproved night: the summary would say that directories did not hold still.
+- To go down from the top that was dropped: after `mv project/* closed; rmdir project` the top is dead.
+
+**A regression that a sweep found.** A kept directory that passed through the tree after the cuts got its place and was not read, in a `complete` night (seed 137 of `Churn.KeepsThemAmongHazards`).
+Following departures now reads it.
+
+**Costs.** A night with such an error makes one call for each object that it has dropped. Nothing tells where a file is, so one that has left the source, or has gone to an excluded place, also stays until no listing fails.
+A run that has to close at once cannot ask, and keeps only what the night before kept.
+
+**Tests:** `Survivors.*`. The judge now accepts a removed directory as the place of something that is hidden behind an error.
