@@ -101,9 +101,8 @@ bool Inquiry::mayBeInside(ObjectId id) {
   if (last.attributes.type == FileType::kDirectory) return !liesOutside(id);
   // Nothing tells where a file is, but one that has kept its ctime is in the directories that it was in.
   if (!outcome.ok() || now.attributes.ctime != last.attributes.ctime) return true;
-  return std::ranges::any_of(walk_.base().places(id, SIZE_MAX), [&](const Place& place) {
-    return !liesOutside(place.parent);
-  });
+  return std::ranges::any_of(walk_.base().places(id, SIZE_MAX),
+                             [&](const Place& place) { return !liesOutside(place.parent); });
 }
 
 bool Inquiry::directoryMayBeInside(ObjectId directory) {

@@ -113,7 +113,8 @@ struct Note {
   bool isPending() const { return reason == kPending || error == kPostponedErrno; }
   // Nothing is broken, but the present contents are not stored: they are on tape, locked, leased, or not in the view.
   bool isOutOfReach() const {
-    return reason == kOffline || (reason == kHidden && error == ENOKEY) || (reason == kBusy && error == EWOULDBLOCK) || isNotInView();
+    return reason == kOffline || (reason == kHidden && error == ENOKEY) || (reason == kBusy && error == EWOULDBLOCK) ||
+           isNotInView();
   }
   bool isNotInView() const { return reason == kMountPoint && error == EXDEV; }
   bool keepsUnseenTree() const { return reason == kUnproved && error == ENOENT; }

@@ -73,7 +73,8 @@ TEST_P(Survivors, KeepTheirRemovedDirectoriesEvenIfTheNameIsTaken) {
   afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows& first) {
     filesystem.rename({below, "large"}, {closed, "large"});
     for (const ObjectId directory : {below, project}) {
-      for (const auto& [name, id] : std::map(filesystem.find(directory)->children)) filesystem.remove({directory, name});
+      for (const auto& [name, id] : std::map(filesystem.find(directory)->children))
+        filesystem.remove({directory, name});
     }
     filesystem.remove({kRoot, "project"});
     makeFiles(filesystem, {kRoot, "project"}, 0);

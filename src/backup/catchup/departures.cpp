@@ -125,7 +125,8 @@ std::vector<Departure> joinDepartures(CatchUpTools& tools, Rows rows, Step& step
         noteSummary(step, departure.id, readSummary(*objects, *record));
         // Its row may no longer lie below the moved ancestor that it will be settled under.
         tools.notePathChanged(departure.id, record->attributes.type, step);
-        if (isUnlooked(tools.walk, departure.id) || isKeptAdrift(tools, departure.id, *record)) unlooked.emplace_back(departure, *record);
+        if (isUnlooked(tools.walk, departure.id) || isKeptAdrift(tools, departure.id, *record))
+          unlooked.emplace_back(departure, *record);
       }
     }
     if (known) {

@@ -220,7 +220,8 @@ Found Tree::findByPath(ObjectId id, const Trail& trail, Opening opening) const {
   // No path is followed into a mount that hangs, or that is not to be crossed.
   for (const Bytes& point : crossings_->pointsOnTheWay(trail.path)) {
     Found top{.node = root_.node.openBeneath(point, O_PATH)};
-    if (top.node && partsOf(top, /*by_name=*/true) == nullptr && point != trail.path) return follow(root_.node, trail, id, opening);
+    if (top.node && partsOf(top, /*by_name=*/true) == nullptr && point != trail.path)
+      return follow(root_.node, trail, id, opening);
   }
   Node node = openAs(opening, ENOENT, [&](int flags) { return topFor(trail.path).openBeneath(trail.path, flags); });
   if (trail.path.empty()) return describe(checked(std::move(node)), trail, /*by_name=*/false);
