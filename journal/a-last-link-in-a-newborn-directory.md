@@ -10,9 +10,6 @@ The directory is then old, and is walked like any other. After three such cuts, 
 
 The same loss had three more forms: the new directory lies in the one that is listed late, so that the file is read and then dropped; the link comes inside a directory from outside; or an excluded link is let in by a move into the new directory.
 
-New cuts also give a failed listing more tries. In one of 2,500 seeds with extra errors, a night became `complete` that way with a name that only the last snapshot had, and that the run
-had kept as a hidden victim's last choice. Names that the run has not seen no longer serve for that.
-
 **What lost.**
 
 - To walk newborn directories: a busy job would keep the catch-up going for ever, and settling would need places for them.

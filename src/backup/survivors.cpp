@@ -165,6 +165,7 @@ bool hidesNames(Walk& walk, const Note& note) {
 void runFindError(Walk& walk, bool /*nothing*/, Step& step) {
   TableReader notes(walk.cache, tonightsNotes(walk.tables, walk.state));
   for (Cursor rows = notes.scan({}); rows.row(); rows.next(), yieldIfBusy()) {
+    if (rows.row()->stamp <= walk.state.base_stamp) continue;
     if (hidesNames(walk, decode<Note>(rows.row()->value))) return step.spawn(makeTask(SurvivorTask::kFind, KeyRange{}));
   }
 }

@@ -128,9 +128,7 @@ void refreshName(CatchUpTools& tools, const DirtyPlace& dirty, const Parent& par
   if (dirty.old) eraseName(step, dirty.place, *dirty.old);
   if (dirty.old && !dirty.old->excluded) {
     markUnnamed(step, dirty.old->id);
-    // A name that the run has not seen may have been lost before it began.
-    if (!tools.state.traits.names_victims && !tools.walk.hasUnseenEntries(dirty.place.parent))
-      markEarlyName(step, dirty.old->id, dirty.place, true);
+    if (!tools.state.traits.names_victims) markEarlyName(step, dirty.old->id, dirty.place, true);
     // The record of its move may be nights old, if this lookup has been failing.
     tools.notePathChanged(dirty.old->id, dirty.old->type, step);
   }
