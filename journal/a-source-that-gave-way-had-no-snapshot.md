@@ -7,7 +7,7 @@ ran past its time. Its run stayed open, so nothing that it had saved that night 
 
 **Fix.** After the second turns, each source that gave way and whose time has passed has its open run closed without the source, as by `abort --keep`, and its view released. That makes no call to the
 filesystem, which is what its `stop-at` spares. It may take until 15 s after the night's last `stop-at`. A closing that needs longer is published by the next `backup`, like any that overruns.
-A run that another command has taken up is left alone. Sources that share one time get the same.
+A run that another command has taken up is left alone. Sources that share one time get the same. A run that could not even open its logs, as with a metadata server that is down from the start, has nothing to publish.
 
 **What lost.**
 

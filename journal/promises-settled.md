@@ -1,7 +1,7 @@
 # The manual's contradictions and limits, settled
 
 A reader of 0.3.0's manual found 23 places where it contradicts itself, and 41 where it promises less than a backup system
-should. Each is judged here from the fixes' entries and the present pages, not from a new trial. What is mended only in part
+should. Each has a row here, in that reader's order. It is judged from the present pages, tests and fixes' entries, not from a new trial. What is mended only in part
 counts as a known issue, and a test that is named is expected to fail, at least in one of its cases.
 
 ## Contradictions
@@ -9,7 +9,7 @@ counts as a known issue, and a test that is named is expected to fail, at least 
 | What the manual said | Outcome | Reason, or test |
 |---|---|---|
 | A restore exits 0 with an `old` file, a `kept` one, or stripes on other servers | mended | `old` and other servers give a remark and exit 3. `kept` under `--overwrite never` or `if-newer` is what was asked for, and keeps its remark. ([entry](restore-verdicts.md)) |
-| "Never silently dropped", against losses under `complete` | known issue | Moving directories, the log's tail, lists and locks are mended. Left, under `complete`: `test_a_mount_that_was_never_saved_and_goes`, the last case of `HiddenVictims`, and the changes below that no log or status shows. |
+| "Never silently dropped", against losses under `complete` | known issue | Moving directories, the log's tail, lists, locks, mounts that go and fanotify's hidden victims are mended. Left, under `complete`: the changes below that no log or status shows, and `test_a_damaged_directory_that_has_changed_and_denies_its_names_loses_no_file`. |
 | An unknown filesystem, and Lustre without a log, are "right" | known issue | A walk without a log now proves one instant, or says `partial`. Left is what a file's status cannot show: `test_a_change_that_leaves_no_trace_in_the_status_is_saved` ([entry](one-instant.md)) |
 | A server's clock may be wrong by any amount, or by a day | known issue | Mended but for a source's first run: `test_a_young_file_of_a_server_that_is_days_behind_is_read_again` ([entry](changes-with-no-trace.md)) |
 | A short night always ends with a snapshot | mended | Each night of a long rescan publishes. ([entry](rescans-of-several-nights.md)) |
@@ -39,7 +39,7 @@ counts as a known issue, and a test that is named is expected to fail, at least 
 | Without a log, directories that keep moving hide files under `complete` | mended | `complete` needs one proved instant. Otherwise the night is `partial`, as unproved. ([entry](one-instant.md)) |
 | A record lost at the log's very end | mended | The log must continue from all that the walk has seen. ([entry](undone-changes.md)) |
 | Changes that a log omits wait for the rolling rescan | known issue | Striped and encrypted directories and most ACLs are followed. Left: `test_an_old_file_that_is_written_and_stays_open_is_saved`, `test_a_new_access_acl_is_saved` ([entry](what-lustre-logs.md)) |
-| What a list omits; renames after a list | mended | Lists fit their views, and on a live tree a list night needs the same proof as a rescan. What the site's own list omits waits for the rolling rescan, as it must. ([entry](lists-on-a-live-tree.md)) |
+| What a list omits; renames after a list | mended | Lists fit their views, an excluded link is followed, and on a live tree a list night needs the same proof as a rescan. What the site's own list omits waits for the rolling rescan, as it must. ([entry](lists-on-a-live-tree.md)) |
 | A change with no trace in the status | known issue | tmpfs is hashed now. Only reading everything finds the rest: `test_a_change_that_leaves_no_trace_in_the_status_is_saved` ([entry](changes-with-no-trace.md)) |
 | A file that was open for writing before the log was registered | known issue | As for other writers that the log does not show. ([entry](what-lustre-logs.md)) |
 | Files on tape, below mounts, locked or under a cache tag are absent under `complete` | mended | Tape and locks make the night `partial`. Uncrossed mounts and tags are exclusions, and are listed. ([entry](partial-without-errors.md)) |
@@ -51,7 +51,7 @@ counts as a known issue, and a test that is named is expected to fail, at least 
 | Bytes that change and change back between two readings | no fault | Without a data version no reader can tell, so it stands as an assumption. ([entry](torn-with-no-new-time.md)) |
 | A server's clock that is over a day behind | known issue | As above, in a first run. |
 | Each attribute may be of another instant | no fault | No filesystem gives them all in one call. A view does. |
-| A busy file stays old under `complete` | no fault | It is listed. Sparse and damaged files that need several nights now gain. One that changes throughout has no instant to save. ([entry](unfinished-files.md)) |
+| A busy file stays old under `complete` | known issue | It is listed, and one that changes throughout has no instant to save. Sparse and damaged files that need several nights now gain, but not on tmpfs: `Unfinished.AFileThatNoVersionTellsIsSavedInTheEnd` ([entry](unfinished-files.md)) |
 | Snapshots of 0.2.0 may hold stale copies | mended | The nights after the upgrade read them again. Old snapshots cannot be changed, and the changelog names those not to trust. ([entry](rescan-after-the-upgrade.md)) |
 | Acknowledged work is discarded with a lost ledger | no fault | An open run lives in the ledger, which is assumed to be durable. A ledger that is only unmounted, or replaced, is no longer taken for another. ([entry](unmounted-roots.md)) |
 | Acknowledged work is discarded after a gap, or failed audits | mended | Contents that are stored are not read again after a gap, and a failed audit costs one object. ([entry](failed-audits.md)) |
@@ -60,12 +60,12 @@ counts as a known issue, and a test that is named is expected to fail, at least 
 | Small restores hold nothing; `copy` passes older snapshots over | mended | They hold their snapshot. `copy` names what it passes over, with exit 3. ([entry](holds-of-restores.md)) |
 | Recovery times are aims, and outages are waited for | no fault | No result rests on them. `--stop-at` bounds the waits, hung machines lose their work, and one object's reads have a limit. ([entry](hung-mounts.md)) |
 | `latest` can be `incomplete`, and lack a subtree that moved | mended | It keeps its last place, also on a new filesystem. The README has what is left after a failed audit. ([entry](last-copies.md)) |
-| Some nights have no snapshot | mended | As above. A night whose closing overruns is published by the next command. |
+| Some nights have no snapshot | mended | As above, and a source that [gave way](a-source-that-gave-way-had-no-snapshot.md) publishes too. A night whose closing overruns is published by the next command. A listing cannot be taken up a day later, so the promise asks for a night that is as long as one. |
 | Runs do not resume across releases or views, nor does browsing | known issue | Browsing changes nothing, and a newer view is another instant. An open run of 0.3.0 needs that release: `test_what_its_open_run_has_saved_can_be_published` ([entry](resuming-across-releases.md)) |
 | Only Lustre and simfs have nights from a log | no fault | The others keep no lasting log. |
 | One task's memory grows with late moves | known issue | About half a KiB for each: `tests/catchup/many_moves_test.cpp` ([entry](shapes-that-fill-memory.md)) |
 | A restore exits 0 though the result differs | mended | As above. Bytes are read back by `--in-order`, or by `diff --read-data`. ([entry](restore-verdicts.md)) |
-| atime, ctime, birth time and flags are not restored | no fault | ctime and birth time cannot be set, and the others are not saved. For hard links, see above. |
+| atime, ctime, birth time and flags are not restored | known issue | ctime and birth time cannot be set, and to save the others would be a feature. An owner that has no number is listed. Left are hard links: `test_hard_links_without_lasting_ids_come_back_linked` |
 | Lustre's layouts may differ | known issue | Mirrors and stripes get a remark, and projects and defaults are saved. Left: `test_a_file_that_comes_back_on_another_metadata_server_is_remarked`, `test_the_project_of_a_symlink_comes_back_or_is_remarked` ([entry](what-lustre-does.md)) |
 | Existing directories keep their attributes; huge ones are not checked | mended | Huge ones are checked. Keeping what is there is what `--overwrite` says. ([entry](restore-among-live-files.md)) |
 | A late walker can still write | known issue | `RestoreInto.ACallThatIsUnderWayAtTheEndMakesNoDirectory` ([entry](late-walkers.md)) |
@@ -75,5 +75,5 @@ counts as a known issue, and a test that is named is expected to fail, at least 
 | Write access can delete, forge tombstones or roll back | mended | A forged tombstone hides and frees nothing. No client can stop deletion or a rollback; keep a copy. ([entry](forged-tombstones.md)) |
 | A removed key does not shut out who copied it | no fault | Only a new repository can. Old versions in a bucket are removed, or warned of. ([entry](removed-keys-and-shared-history.md)) |
 | No authentication of metrics; a shared mount lags a revocation | no fault | Documented. Where a mount cannot establish the newest permissions, only the owner may read now. ([entry](shared-mount-access.md)) |
-| Users may wait; a shared etcd is compacted | mended | Sheaf compacts only an etcd whose keys are all its own. The first is a documented choice. ([entry](removed-keys-and-shared-history.md)) |
+| Users may wait; a shared etcd is compacted | mended | Sheaf compacts only an etcd whose keys are all its own. How long users wait is a matter of speed: a cap bounds it, and the README says where `--no-greedy` does not. ([entry](removed-keys-and-shared-history.md)) |
 | The largest scales and several filesystems were not tried | no fault | That is a true account of the trials. |
