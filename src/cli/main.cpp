@@ -107,9 +107,10 @@ Exit runForEach(Session& session, const std::vector<std::string>& arguments, con
     const auto [shift, source] = turns[turn];
     if (turn == 0 || shift != turns[turn - 1].first) {
       if (shift->hasTime() && !Interruption::hasCome()) session.stop_requested = false;
-      HangGuard::stopAt(shift->stop_at);
+      if (turn < first_turns || shift->hasTime()) HangGuard::stopAt(shift->stop_at);
     }
-    if (session.stop_requested) {
+    // A call to a mount that still hangs would now end the command.
+    if (session.stop_requested || (turn >= first_turns && !shift->hasTime())) {
       warn(fmt::format("{} was not reached", source->name));
       worst = worseOf(worst, Exit::kIncomplete);
       continue;

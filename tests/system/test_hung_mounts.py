@@ -118,6 +118,7 @@ def test_a_source_that_gives_way_still_ends_its_night_with_a_snapshot(repo, simf
     summaries = night.wait(code=4).lines("summary")
     assert {line["source"]: line["verdict"] for line in summaries if line["snapshot"]} == {
         "projects": "incomplete", "home": "complete"}
+    assert len(summaries) <= 3, "it had a turn at the source after its time"
     simfs("up", projects.folder)
     summary = repo("backup", "projects", *ONE, option, file, "--stop-at", "1h", "--json").summary
     assert (summary["verdict"], summary["files"]) == ("complete", 500)
