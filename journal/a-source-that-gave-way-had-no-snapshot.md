@@ -9,7 +9,7 @@ ran past its time. Its run stayed open, so nothing that it had saved that night 
 filesystem, which is what its `stop-at` spares. It may take until 15 s after the night's last `stop-at`. A closing that needs longer is published by the next `backup`, like any that overruns.
 A run that another command has taken up is left alone. Sources that share one time get the same. A run that could not even open its logs, as with a metadata server that is down from the start, has nothing to publish.
 
-**A wrong step.** At first a second turn was still taken after its time. With a FUSE server that stayed stopped, its first call hung, and the guard against hung mounts ended the command before the closing.
+**A wrong step.** At first a second turn was still taken after its time. With a FUSE server that stayed stopped, its first call hung, and the guard against hung mounts ended the command before the closing. So did looking up the source's path. Both were tried with such a mount, which takes 70 s and is in no test.
 
 **What lost.**
 

@@ -155,28 +155,29 @@ void leaveView(Session& session, const Options& options, const std::function<voi
   warn("there was no time to release the view. The next backup does");
 }
 
-// The source's time has passed, so it gets no call.
-Exit publishWhatIsSaved(Session& session, const Options& options, Runner& runner, ViewKeeper& views) {
-  const BackupParameters& parameters = options.parameters;
+// The source's time has passed, and it may still hang, so not even its path is looked up.
+Exit publishWhatIsSaved(Session& session, Options options, const std::string& stop_at) {
+  HangGuard::stopAt(stop_at);
+  options.runner.stop_at = stop_at;
+  options.runner.winds_down = !stop_at.empty();
+  Runner runner(session, options.runner);
   Workspace& workspace = runner.workspace();
-  const std::optional<Run> run = findRun(workspace, backupRunName(parameters.name));
+  const std::optional<Run> run = findRun(workspace, backupRunName(options.parameters.name));
   // Its second turn has ended it, or another command has.
   if (!run || !run->live()) return Exit::kComplete;
   if (isRunning(workspace, *run) || loadStage(workspace, *run).state.empty()) return Exit::kIncomplete;
-  warn(fmt::format("the time of {} has passed, so its run ends with what it has saved", parameters.name));
+  const auto begun = decode<BackupParameters>(loadParameters(workspace, *run));
+  warn(fmt::format("the time of {} has passed, so its run ends with what it has saved", begun.name));
   const RunReport report = closeWithoutSource(session, runner, *run);
-  const BackupState state = stateOf(session, runner, report.run, parameters);
-  const Exit exit = printBackupSummary(session, report, parameters.name, state, state.closing.source.trust);
+  const BackupState state = stateOf(session, runner, report.run, begun);
+  const Exit exit = printBackupSummary(session, report, begun.name, state, state.closing.source.trust);
+  ViewKeeper views(session, workspace, options.view, begun);
   leaveView(session, options, [&] { views.leaveEarlier(); });
   return exit;
 }
 
 Exit backUpSource(Session& session, Options& options) {
   BackupParameters& parameters = options.parameters;
-  if (session.only_publish_by) {
-    options.runner.stop_at = *session.only_publish_by;
-    HangGuard::stopAt(options.runner.stop_at);
-  }
   parameters.has_deadline = options.runner.winds_down = !options.runner.stop_at.empty();
   const std::string& stop_at = options.runner.stop_at;
   if (!stop_at.empty() && !within(timeUntil(stop_at) + kOvertime, [&] { session.access(); })) {
@@ -185,7 +186,6 @@ Exit backUpSource(Session& session, Options& options) {
   }
   Runner runner(session, options.runner);
   ViewKeeper views(session, runner.workspace(), options.view, parameters);
-  if (session.only_publish_by) return publishWhatIsSaved(session, options, runner, views);
   finishEndingRun(session, runner, parameters);
   if (session.gave_way) return Exit::kIncomplete;
   Exit exit = Exit::kFailed;
@@ -201,6 +201,7 @@ Exit backUpSource(Session& session, Options& options) {
 }
 
 Exit backUp(Session& session, Options options) {
+  if (session.only_publish_by) return publishWhatIsSaved(session, options, *session.only_publish_by);
   BackupParameters& parameters = options.parameters;
   session.detailed_exit = options.detailed_exit;
   parameters.configuration = session.options;
