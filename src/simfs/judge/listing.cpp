@@ -142,7 +142,8 @@ class ListingCheck {
   }
 
   bool held(Id id, const Tenures& tenures, const Place& place) const {
-    const bool renamed = place.name.find('~') != Bytes::npos && (trial_.renamed().contains(id) || trial_.unseen(id));
+    const bool renamed = place.name.find('~') != Bytes::npos &&
+                         (trial_.renamed().contains(id) || trial_.unseen(id) || trial_.guards(id));
     return place.parent.high == trial_.filesystem && std::ranges::any_of(tenures, [&](const Tenure& tenure) {
              return tenure.parent == place.parent.low && (renamed || tenure.name == place.name);
            });

@@ -126,7 +126,7 @@ bool Trial::owed(Id id) const {
 }
 
 bool Trial::excuses(Id id, const Objection& objection) const {
-  if (objection.kind == "stale" && guards_.contains(id)) return true;
+  if (objection.kind == "stale" && guards(id)) return true;
   return (objection.kind == "lost" || objection.kind == "stale") && unseen(id);
 }
 

@@ -67,6 +67,8 @@ class Trial : public Circumstances {
   // Whether it is or was at or below something that the run lists as unreadable, so that the snapshot may hold it as it
   // once was, or lack it.
   bool unseen(Id id) const;
+  // Whether it is a removed directory that once held what is hidden behind an error now, and so may be kept.
+  bool guards(Id id) const { return guards_.contains(id); }
   // Whether a short night may have kept it at a place that it had left, where only its owner may read it.
   bool mayBeClosed(Id id) const { return (!pending_.empty() || skipped(id)) && unseen(id); }
   // Whether the run lists it, or a name in it, as pending.
@@ -95,7 +97,7 @@ class Trial : public Circumstances {
   absl::flat_hash_set<Id> prefixes_;
   absl::flat_hash_set<Id> failed_;
   absl::flat_hash_set<Id> pending_;
-  absl::flat_hash_set<Id> guards_;  // removed directories that once held what is hidden behind an error now
+  absl::flat_hash_set<Id> guards_;
 };
 
 struct Counts {
