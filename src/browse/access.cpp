@@ -105,6 +105,9 @@ bool isLeftOut(SnapshotReader& next, const Sighting& last, SavedRuns& runs) {
 bool wentUnseen(const Sighting& last, const LaterSnapshots& later) {
   if (last.next == later.count) return false;
   const std::shared_ptr<SnapshotReader> next = later.open(last.next);
+  // What another source has excluded from its first night on is none of its business.
+  if (next->snapshot().info.source != last.snapshot->snapshot().info.source)
+    return later.runs.firstSequence(next->snapshot()) != 1;
   return !followsDirectly(next->snapshot(), last.snapshot->snapshot(), later.runs) ||
          isLeftOut(*next, last, later.runs);
 }
@@ -133,12 +136,27 @@ std::optional<ObjectId> successorIn(SnapshotReader& next, const Sighting& last) 
   for (const Place& place : placesOf(*last.snapshot, last.id, kMostNames)) {
     if (const std::optional<NameRow> row = next.lookUp(place.parent, place.name)) return row->id;
   }
+  const bool is_one_source = next.snapshot().info.source == last.snapshot->snapshot().info.source;
+  if (!is_one_source && next.root() != last.snapshot->root()) return std::nullopt;
   const std::optional<SnapshotEntry> entry = next.find(last.snapshot->pathOf(last.id));
   return entry ? std::optional(entry->id) : std::nullopt;
 }
 
+// Adds a directory and all above it, each as it was seen last.
+void extendUpwards(Way& way, Sighting directory, const LaterSnapshots& later) {
+  // A damaged catalog could lead in a circle.
+  for (std::set<ObjectId> met; met.insert(directory.id).second;) {
+    directory = lastSighting(std::move(directory), later);
+    extend(way, directory.snapshot->requireRecord(directory.id).attributes);
+    const std::vector<Place> up = placesOf(*directory.snapshot, directory.id, 1);
+    if (up.empty()) return;
+    directory.id = up[0].parent;
+  }
+}
+
 // Moving it into a closed directory takes access away too, and so does removing its one name in an open one.
-void addWaysIfMoved(Guards& guards, const std::vector<Place>& before, const Sighting& last) {
+void addWaysIfMoved(Guards& guards, const std::vector<Place>& before, const Sighting& last,
+                    const LaterSnapshots& later) {
   if (last.id == last.snapshot->root()) return;
   const std::vector<Place> places = placesOf(*last.snapshot, last.id, kMostNames);
   const auto stays = [&](const Place& old) { return std::ranges::count(places, old.parent, &Place::parent) > 0; };
@@ -146,14 +164,17 @@ void addWaysIfMoved(Guards& guards, const std::vector<Place>& before, const Sigh
   std::vector<Way> ways;
   for (const Place& place : places) {
     Way& way = ways.emplace_back();
-    // A damaged catalog could lead in a circle.
-    std::set<ObjectId> seen;
-    for (std::vector<Place> up{place}; !up.empty() && seen.insert(up[0].parent).second;
-         up = placesOf(*last.snapshot, up[0].parent, 1)) {
-      extend(way, last.snapshot->requireRecord(up[0].parent).attributes);
-    }
+    const Sighting parent{last.snapshot, last.next, place.parent};
+    extendUpwards(way, parent, {last.next, later.open, later.runs});
+    if (last.next < later.count) extendUpwards(way, parent, later);
   }
   requireOneOf(guards, std::move(ways));
+}
+
+void addWayThrough(Guards& guards, const std::vector<Attributes>& directories) {
+  Way way;
+  for (const Attributes& directory : directories) extend(way, directory);
+  requireOneOf(guards, {way});
 }
 
 // From the root of a snapshot to that of another, which lies at `path` in it.
@@ -169,6 +190,49 @@ void addSelf(Guards& guards, const Attributes& saved, const Attributes& self) {
   const auto alike = [&](const Attributes& other) { return grantsAlike(self, other); };
   if (self.type == saved.type && !alike(saved) && std::ranges::none_of(guards.selves, alike))
     guards.selves.push_back(self);
+}
+
+// Format 1 recorded neither the kind of its ids nor its release.
+bool goesByPaths(const SnapshotReader& snapshot) {
+  const RunFacts& facts = snapshot.snapshot().facts;
+  return facts.trust.ids == Trust::Ids::kByPath && !facts.release.empty();
+}
+
+// Adds what `later` tell of an object, and of each that took its name. Returns the one that the newest has.
+std::optional<Sighting> follow(Guards& guards, Sighting seen, const Attributes& saved, const LaterSnapshots& later) {
+  const std::vector<Place> places =
+      later.count > 0 ? placesOf(*seen.snapshot, seen.id, kMostNames) : std::vector<Place>();
+  for (;;) {
+    seen = lastSighting(std::move(seen), later);
+    const ObjectRecord record = seen.snapshot->requireRecord(seen.id);
+    addSelf(guards, saved, record.attributes);
+    if (seen.next > 0) addWaysIfMoved(guards, places, seen, later);
+    if (later.lack_newest || isKept(seen, record) || wentUnseen(seen, later) || directoryWentUnseen(seen, later)) {
+      addSelf(guards, saved, forOwnerAlone(record.attributes));
+    }
+    if (seen.next == later.count) return seen;
+    const std::shared_ptr<SnapshotReader> next = later.open(seen.next);
+    const std::optional<ObjectId> successor = successorIn(*next, seen);
+    if (!successor) {
+      // Under other ids, a rename looks like a deletion.
+      if (goesByPaths(*next) || !next->record(seen.snapshot->root()))
+        addSelf(guards, saved, forOwnerAlone(record.attributes));
+      return std::nullopt;
+    }
+    seen = {next, seen.next + 1, *successor};
+  }
+}
+
+size_t countUntil(const LaterSnapshots& later, Time time) {
+  const auto numbers = std::views::iota(size_t{0}, later.count);
+  const auto is_earlier = [&](size_t i) { return later.open(i)->snapshot().info.time() <= time; };
+  return std::ranges::partition_point(numbers, is_earlier) - numbers.begin();
+}
+
+LaterSnapshots newerThan(const LaterSnapshots& later, Time time) {
+  const size_t first = countUntil(later, time);
+  return {later.count - first, [&later, first](size_t i) { return later.open(first + i); }, later.runs,
+          later.lack_newest};
 }
 
 enum class Likeness : uint8_t { kNone, kByPath, kById };
@@ -190,13 +254,8 @@ Likeness likenessOf(SnapshotReader& outer, ByteView path, SnapshotReader& inner,
 // Of the other source's snapshots, the last that tells more of the object than its own source does.
 std::shared_ptr<SnapshotReader> lastWitness(const Sighting& last, const LaterSnapshots& own,
                                             const LaterSnapshots& other) {
-  size_t end = other.count;
-  if (last.next < own.count) {
-    const Time gone = own.open(last.next)->snapshot().info.time();
-    const auto numbers = std::views::iota(size_t{0}, other.count);
-    const auto is_earlier = [&](size_t i) { return other.open(i)->snapshot().info.time() <= gone; };
-    end = std::ranges::partition_point(numbers, is_earlier) - numbers.begin();
-  }
+  const size_t end =
+      last.next < own.count ? countUntil(other, own.open(last.next)->snapshot().info.time()) : other.count;
   std::shared_ptr<SnapshotReader> witness = end > 0 ? other.open(end - 1) : nullptr;
   return witness && witness->snapshot().info.time() > last.snapshot->snapshot().info.time() ? witness : nullptr;
 }
@@ -273,35 +332,21 @@ bool Guards::allow(const Credentials& who, uint32_t rights) const {
 Guards guardsOf(const std::shared_ptr<SnapshotReader>& snapshot, ObjectId id, const Attributes& saved,
                 const LaterSnapshots& later) {
   Guards guards;
-  const auto add_self = [&](const Attributes& self) { addSelf(guards, saved, self); };
   const std::shared_ptr<SnapshotReader> latest = later.count > 0 ? later.open(later.count - 1) : snapshot;
   if (id == snapshot->root()) {
     std::vector<Attributes> parents = snapshot->snapshot().facts.parents;
     if (latest != snapshot) std::ranges::copy(latest->snapshot().facts.parents, std::back_inserter(parents));
     // Releases before 0.3 did not record them.
     if (parents.empty()) parents.push_back({.mode = S_IRWXU, .uid = ::geteuid()});
-    Way way;
-    for (const Attributes& parent : parents) extend(way, parent);
-    requireOneOf(guards, {way});
+    addWayThrough(guards, parents);
     if (const Bytes below = pathOfRoot(snapshot->snapshot(), latest->snapshot()); !below.empty())
       addWayDown(guards, *latest, below);
   }
-  const std::vector<Place> places = later.count > 0 ? placesOf(*snapshot, id, kMostNames) : std::vector<Place>();
-  for (Sighting seen{snapshot, 0, id};;) {
-    seen = lastSighting(std::move(seen), later);
-    const ObjectRecord record = seen.snapshot->requireRecord(seen.id);
-    add_self(record.attributes);
-    if (seen.snapshot != snapshot) addWaysIfMoved(guards, places, seen);
-    if (later.lack_newest || isKept(seen, record) || wentUnseen(seen, later) || directoryWentUnseen(seen, later)) {
-      add_self(forOwnerAlone(record.attributes));
-    }
-    if (seen.next == later.count) return guards;
-    const std::shared_ptr<SnapshotReader> next = later.open(seen.next);
-    const std::optional<ObjectId> successor = successorIn(*next, seen);
-    if (!successor) break;
-    seen = {next, seen.next + 1, *successor};
-  }
-  if (const auto namesake = latest->find(snapshot->pathOf(id))) add_self(namesake->record.attributes);
+  const Sighting first{snapshot, 0, id};
+  if (latest != snapshot && goesByPaths(*latest) && mayHaveLeft(*latest, snapshot->pathOf(id), first, later.runs))
+    addSelf(guards, saved, forOwnerAlone(saved));
+  if (follow(guards, first, saved, later)) return guards;
+  if (const auto namesake = latest->find(snapshot->pathOf(id))) addSelf(guards, saved, namesake->record.attributes);
   return guards;
 }
 
@@ -323,23 +368,33 @@ void addGuardsOfOtherSource(Guards& guards, const std::shared_ptr<SnapshotReader
   if (likeness == Likeness::kById) {
     const Sighting seen = lastSighting({snapshot, 0, id}, later);
     addSelf(guards, saved, seen.snapshot->requireRecord(id).attributes);
-    if (seen.snapshot != snapshot) addWaysIfMoved(guards, placesOf(*snapshot, id, kMostNames), seen);
+    if (seen.snapshot != snapshot) addWaysIfMoved(guards, placesOf(*snapshot, id, kMostNames), seen, later);
   }
-  const auto pathThere = [&](SnapshotReader& ours) -> std::optional<Bytes> {
+  const auto pathThere = [&](SnapshotReader& ours, ObjectId object) -> std::optional<Bytes> {
     const Bytes root = ours.root() == snapshot->root() ? own_top : normalPath(ours.snapshot().info.location);
-    const Bytes path = normalPath(joinPath(root, ours.pathOf(id)));
+    const Bytes path = normalPath(joinPath(root, ours.pathOf(object)));
     return pathWithin(path, top) ? std::optional(normalPath(path.substr(top.size()))) : std::nullopt;
   };
+  // The other source goes on where the object's own ends, as when that has been given another name.
+  const LaterSnapshots newer =
+      newerThan(later, (own.count > 0 ? own.open(own.count - 1) : snapshot)->snapshot().info.time());
+  if (newer.count > 0 && id == snapshot->root() && pathWithin(own_top, normalPath(latest->snapshot().info.location)))
+    addWayThrough(guards, latest->snapshot().facts.parents);
+  if (newer.count > 0 && likeness == Likeness::kById) {
+    Guards known;
+    const std::optional<Sighting> last = follow(known, {snapshot, 0, id}, saved, own);
+    if (last && pathThere(*last->snapshot, last->id)) follow(guards, {last->snapshot, 0, last->id}, saved, newer);
+  }
   if (likeness == Likeness::kByPath) {
     const Sighting last = lastSighting({snapshot, 0, id}, own);
     const std::shared_ptr<SnapshotReader> witness = lastWitness(last, own, later);
-    if (const std::optional<Bytes> path = witness ? pathThere(*last.snapshot) : std::nullopt) {
+    if (const std::optional<Bytes> path = witness ? pathThere(*last.snapshot, id) : std::nullopt) {
       if (const auto namesake = witness->find(*path)) addSelf(guards, saved, namesake->record.attributes);
       if (mayHaveLeft(*witness, *path, last, later.runs))
         addSelf(guards, saved, forOwnerAlone(last.snapshot->requireRecord(id).attributes));
     }
   }
-  const std::optional<Bytes> below = pathThere(*snapshot);
+  const std::optional<Bytes> below = pathThere(*snapshot, id);
   if (!below) return;
   if (const auto namesake = latest->find(*below)) addSelf(guards, saved, namesake->record.attributes);
   if (id != snapshot->root() || below->empty()) return;

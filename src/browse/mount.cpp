@@ -307,12 +307,13 @@ class SnapshotTree {
     if (lack_newest) newest.first += '?';
     for (const std::vector<SnapshotInfo>& other : others) {
       newest.first += other.back().id;
+      if (index_.lacksNewestOf(other.back().source)) newest.first += '?';
       newest.second += other.size();
     }
     if (!object.guards || object.guarded_by != newest) {
       const auto opening = [&](const std::vector<SnapshotInfo>& infos) {
         return LaterSnapshots{infos.size(), [this, &infos](size_t i) { return openSnapshot(infos[i]); }, runs_,
-                              lack_newest};
+                              infos.empty() ? lack_newest : index_.lacksNewestOf(infos.back().source)};
       };
       Guards guards = guardsOf(object.snapshot, object.id, object.record.attributes, opening(later));
       for (const std::vector<SnapshotInfo>& other : others)

@@ -57,6 +57,10 @@ Partitioning linksPartitioning() {
       }};
 }
 
+bool isChange(const Difference& difference) {
+  return difference.kind == Difference::kModified || difference.kind == Difference::kAttributes;
+}
+
 class SourceDiffWorker final : public Worker {
  public:
   SourceDiffWorker(SnapshotReader& snapshot, ContentReader& contents, Source& source, bool read_data,
@@ -98,8 +102,8 @@ class SourceDiffWorker final : public Worker {
   static void report(const Difference& difference, Step& step) {
     Bytes key = difference.path;
     // One line for a file whose attributes and contents both differ: the greater value wins.
-    const bool changed = difference.kind == Difference::kModified || difference.kind == Difference::kAttributes;
-    key.append({'\0', static_cast<char>(changed ? Difference::kKinds : Difference::kKinds - difference.kind)});
+    key.append(
+        {'\0', static_cast<char>(isChange(difference) ? Difference::kKinds : Difference::kKinds - difference.kind)});
     step.put(kFound, key, encode(std::pair(difference.kind == Difference::kModified, difference)));
   }
 
@@ -192,7 +196,9 @@ class SourceDiffWorker final : public Worker {
       }
       if (!task.first.starts_with(key.substr(0, kSideAndIdBytes))) task.first = key;
       if (!task.first.starts_with(key.substr(0, kSideAndIdBytes + kIdBytes))) {
-        report(decode<Difference>(cursor.row()->value), step);
+        // A row of this stage would replace the one that the path may have already.
+        const auto link = decode<Difference>(cursor.row()->value);
+        step.put(kFound, link.path + Bytes{'\0', Difference::kKinds + 1}, encode(std::pair(false, link)));
       }
     }
   }
@@ -316,9 +322,18 @@ std::unique_ptr<Program> makeSourceDiffProgram(Repository& repository, const Sou
 
 void forEachDifference(SegmentCache& cache, ByteView result, const std::function<void(const Difference&)>& visit) {
   TableReader found(cache, decode<Table>(result));
+  std::optional<Difference> held;
   for (Cursor cursor = found.scan({}); cursor.row() != nullptr; cursor.next()) {
-    visit(decode<std::pair<bool, Difference>>(cursor.row()->value).second);
+    Difference next = decode<std::pair<bool, Difference>>(cursor.row()->value).second;
+    // Only the row about its links follows a path's change.
+    if (held && isChange(*held) && held->path == next.path) {
+      std::ranges::move(next.detail, std::back_inserter(held->detail));
+      continue;
+    }
+    if (held) visit(*held);
+    held = std::move(next);
   }
+  if (held) visit(*held);
 }
 
 }  // namespace sheaf

@@ -115,6 +115,11 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
     fail(Fault::kUsage, "snapshots {} and {} are not of one directory of one filesystem", first.info.id,
          second.info.id);
   }
+  for (const SnapshotInfo* info : {&first.info, &second.info}) {
+    if (info->verdict == Verdict::kComplete) continue;
+    warn(fmt::format("snapshot {0} is not complete, and what it lacks is not compared: `sheaf skipped {0}` lists it",
+                     info->id));
+  }
   const Table unshared = unsharedObjects(first, second);
   TableReader divided(before.cache, unshared);
   RangeQueue ranges(divided, kLeastRangeRows);

@@ -151,11 +151,14 @@ class LostFinder final : public Finder {
 };
 
 // `snapshots` are one source's. Only the latest is read in full, and of each other what the next has lost.
-void findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, const FindOptions& options) {
+// Returns whether any has the path.
+bool findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, const FindOptions& options) {
   OpenSnapshot latest(session.repository(), snapshots.back());
   const SourceRoots roots(session.repository(), snapshots, options.path);
-  if (const auto top = roots.topIn(snapshots.back()); !options.deleted && top && latest.reader.find(*top)) {
-    scanEntries(latest.origin(session), latest.reader, *top,
+  const std::optional<Bytes> latest_top = roots.topIn(snapshots.back());
+  bool has_path = latest_top && latest.reader.find(*latest_top);
+  if (has_path && !options.deleted) {
+    scanEntries(latest.origin(session), latest.reader, latest_top.value(),
                 [&] { return std::make_unique<LatestFinder>(options, snapshots.back()); });
   }
   LaterPaths later(latest.reader.snapshot(), roots.rootOf(snapshots.back()));
@@ -164,6 +167,7 @@ void findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, 
     const Bytes top = roots.topIn(info).value();
     const Bytes root = roots.rootOf(info);
     SnapshotReader reader(latest.cache, session.repository().load(info));
+    has_path = has_path || reader.find(top);
     latest.copy.add(reader.snapshot());
     Losses losses{options, info, reader.snapshot(), root, top, later};
     scanLostEntries(latest.origin(session), latest.cache, reader.snapshot(), later.earliest(), top,
@@ -179,6 +183,7 @@ void findThroughTime(Session& session, std::span<const SnapshotInfo> snapshots, 
     own.finish();
     later.add(reader.snapshot(), root);
   }
+  return has_path;
 }
 
 Exit findInAll(Session& session, FindOptions options) {
@@ -189,11 +194,15 @@ Exit findInAll(Session& session, FindOptions options) {
     warn(error.what());
     exit = Exit::kPartial;
   });
+  bool has_path = options.path.empty();
   for (auto first = snapshots.begin(); first != snapshots.end();) {
     const auto last =
         std::find_if(first, snapshots.end(), [&](const auto& each) { return each.source != first->source; });
-    findThroughTime(session, {first, last}, options);
+    has_path = findThroughTime(session, {first, last}, options) || has_path;
     first = last;
+  }
+  if (!has_path && exit == Exit::kComplete) {
+    fail(Fault::kNotFound, "no snapshot has {}: `sheaf explain` tells why", shownPath(options.path));
   }
   return exit;
 }

@@ -164,3 +164,33 @@ def test_a_dry_run_makes_no_target(repo, home, tmp_path):
     shown = repo("restore", "latest", tmp_path / "out", "-n", "--path", "bob/mail", "--path", "bob").stdout
     assert shown.split()[:4] == ["create", "bob/", "create", "bob/mail"] and "create: 2" in shown
     assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("search", ["--deleted", "--all"])
+def test_a_search_below_a_path_that_was_never_saved_fails(repo, home, search):
+    for path in (home.parent, home / "nan"):
+        assert "no snapshot has" in repo("find", search, path, code=1).stderr
+    assert "notes.txt" in repo("find", search, home / "ann/thesis/notes.txt").stdout
+
+
+def test_a_rewritten_link_differs_in_its_contents_too(repo, tmp_path):
+    source, names = tmp_path / "source", [f"file{number:02}" for number in range(30)]
+    for name in names:
+        os.link(write(source / name, b"old"), source / f"twin of {name}")
+    repo.backup(source)
+    for name in os.listdir(source):
+        write(source / "new", b"other contents").rename(source / name)
+    lines = [line for line in repo.json("diff", "latest", source) if line["type"] == "difference" and line["path"]]
+    assert [line["change"] for line in lines] == ["modified"] * 2 * len(names)
+    assert sum("link" in line["detail"] for line in lines) == len(names)
+
+
+@needs_root
+def test_a_diff_says_that_a_snapshot_lacks_something(repo, tmp_path):
+    file = write(tmp_path / "source/file", b"one")
+    first = repo.backup(file.parent)["snapshot"]
+    assert repo("diff", first, first).stderr == ""
+    write(file, b"another").chmod(0)
+    without_privilege = ("setpriv", "--bounding-set=-dac_override,-dac_read_search")
+    second = repo.start("backup", file.parent, prefix=without_privilege).wait(code=3).summary["snapshot"]
+    assert f"sheaf skipped {second}" in repo("diff", first, second).stderr

@@ -6,6 +6,7 @@ import pytest
 
 import test_dump_and_mount
 from mounts import Bound, Local, needs_root
+from odd_sources import Quirky
 from programs import run, wait_until
 from test_dump_and_mount import needs_fuse, readable_by, reads
 from test_long_looks import short_night
@@ -171,4 +172,60 @@ def test_a_view_and_its_live_tree_count_for_each_other(public, repo, owned, moun
     first = night(view_first)
     (home / "closed").chmod(0o600)
     night(not view_first)
+    assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
+
+
+@pytest.mark.parametrize("how", ["forgotten", "saved anew", "excluded", "above"])
+def test_a_source_that_is_given_another_name_opens_nothing(repo, public, mount, how):
+    source = make_open(make_open(public / "top") / "source")
+    first = repo.backup(source)["snapshot"]
+    repo.backup(source, "--name", "home")
+    if how == "saved anew":
+        write(source / "new", b"y").rename(source / "closed")
+    (source / "closed").chmod(0o600)
+    if how == "above":
+        source.parent.chmod(0o700)
+    repo.backup(source, "--name", "home", *(["--exclude=closed"] if how == "excluded" else []))
+    (source / "closed").unlink()
+    repo.backup(source, "--name", "home")
+    if how == "forgotten":
+        repo("forget", "--source", "home", "--keep-last", 1, "--force")
+    assert readable_in(mount("--allow-other") / "ids" / first) == ([] if how == "above" else ["unchanged"])
+
+
+@pytest.mark.parametrize("part", [".", "part"])
+def test_a_backup_by_hand_keeps_a_deleted_file_open(repo, public, mount, part):
+    source = make_open(public / "source")
+    make_open(source / "part")
+    first = repo.backup(source)["snapshot"]
+    (source / "part/closed").unlink()
+    repo.backup(source)
+    (source / "closed").unlink()
+    repo.backup(source / part, "--name", "by-hand")
+    old = mount("--allow-other") / "ids" / first
+    assert readable_in(old) == readable_in(old / "part") == list(NAMES)
+
+
+@pytest.mark.parametrize("replaced", [False, True])
+def test_without_lasting_ids_what_moves_into_a_closed_directory_is_closed(repo, public, request, mount, replaced):
+    quirky = Quirky(make_open(public / "quirky"))
+    request.addfinalizer(quirky.stop)
+    real, source = make_open(quirky.shown), quirky.path
+    (real / "private").mkdir(0o700)
+    first = repo.backup(source)["snapshot"]
+    (real / "closed").rename(real / "private/closed")
+    if replaced:
+        write(real / "closed", b"y", 0o644)
+    repo.backup(source)
+    assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
+
+
+def test_the_directory_that_a_file_was_deleted_from_is_closed_later(repo, public, mount):
+    source = make_open(public / "source")
+    other = make_open(source / "other")
+    first = repo.backup(source)["snapshot"]
+    moved = other / "moved"
+    for change in (lambda: (source / "closed").rename(moved), moved.unlink, lambda: other.chmod(0o700)):
+        change()
+        repo.backup(source)
     assert readable_in(mount("--allow-other") / "ids" / first) == ["unchanged"]
