@@ -119,6 +119,24 @@ def test_what_a_restore_has_met_is_stored_again_after_a_check(repo, tmp_path):
     assert repo("dump", "latest", "file").out == file.read_bytes()
 
 
+def test_a_copy_builds_on_no_segment_that_has_rotted_with_its_twin(repo, tmp_path):
+    tree, copy = tmp_path / "one", tmp_path / "copy"
+    for number in range(3000):
+        write(tree / str(number % 10) / os.urandom(20).hex(), b"x")
+    repo.backup(tree, *SMALL)
+    repo("copy", "--to", copy, *SMALL)
+    for segment in [*copy.glob("segments/*/*"), *copy.glob("twin/segments/*/*")]:
+        flip(segment)
+    repo("-r", copy, "check", code=1)
+    write(tree / "new", b"new")
+    repo.backup(tree, *SMALL)
+    repo("copy", "--to", copy, *SMALL)
+    repo("-r", copy, "restore", "latest", tmp_path / "out", *SMALL)
+    assert_identical(tree, tmp_path / "out")
+    repo("-r", copy, "forget", "--keep-last", 1, "--prune")
+    repo("-r", copy, "check")
+
+
 def test_the_configured_ledger_is_not_the_copys(sheaf, tmp_path):
     origin, ledger, copy = (tmp_path / name for name in ("origin", "ledger", "copy"))
     file = write(tmp_path / "site.toml", f'repo = "{origin}"\nledger = "{ledger}"'.encode())

@@ -200,19 +200,17 @@ class CopyProgram final : public Program {
       }
       const Snapshot snapshot = origin_.load(info);
       if (!state.catalogs_anew) wanted.add(place, snapshot);
-      std::map<std::string, Table> kept;
       for (const auto& [id, table] : snapshot.tables) {
         for (const Segment& segment : table) {
           if (segment.object.empty() || !planned.insert(segment.object).second) continue;
           // A copy may have ended in an inlined part, which has no key to be known by.
           if (const Table& found = copies[originOf(segment)]; rowCount(found) == segment.rows) {
-            kept[originOf(segment)] = found;
+            stage.tasks.push_back(makeTask(kKeepSegment, std::pair(segment, found), kPackWeight));
           } else {
             stage.tasks.push_back(makeTask(kCopySegment, segment, kPackWeight));
           }
         }
       }
-      if (!kept.empty()) stage.tasks.push_back(makeTask(kKeepSegments, kept));
     }
     for (const VersionRange& range : wanted.finish()) stage.tasks.push_back(makeTask(kMarkWanted, range, kScanWeight));
     for (const VersionRange& range : present.finish())

@@ -19,7 +19,7 @@ enum TaskKind : uint8_t {
   kMarkWanted,
   kMarkPresent,
   kCopySegment,
-  kKeepSegments,
+  kKeepSegment,
   kPlanPacks,
   kCopyPack,
   kTranslate,

@@ -83,11 +83,10 @@ class CopyWorker final : public Worker {
         return;
       case kCopySegment:
         return copySegment(decode<Segment>(task.state), step);
-      case kKeepSegments:
-        for (const auto& [origin, copies] : decode<std::map<std::string, Table>>(task.state)) {
-          step.put(kSegments, origin, encode(copies));
-        }
-        return;
+      case kKeepSegment: {
+        const auto [segment, copies] = decode<std::pair<Segment, Table>>(task.state);
+        return keepSegment(segment, copies, step);
+      }
       case kPlanPacks:
         return visitPacks(wanted_, task, step, [&](const PackUse& use) { planPack(use, step); });
       case kCopyPack:
@@ -106,6 +105,15 @@ class CopyWorker final : public Worker {
       default:
         Decoder::malformed();
     }
+  }
+
+  // A copy that has rotted would spoil each new snapshot that shares it.
+  void keepSegment(const Segment& segment, const Table& copies, Step& step) {
+    const auto verify = [&] {
+      for (const Segment& part : copies) verifySegment(destination_.store(), destination_.sealer(), part);
+    };
+    if (damageIn(verify)) return copySegment(segment, step);
+    step.put(kSegments, originOf(segment), encode(copies));
   }
 
   // Its blocks are sealed to its key, so its rows are written anew.
