@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <ranges>
 
+#include "base/blocking.h"
+#include "base/location.h"
 #include "base/retry.h"
 #include "browse/skipped.h"
 #include "cli/browsing.h"
@@ -37,6 +39,18 @@ std::optional<Bytes> below(ByteView location, ByteView path) {
   if (!path.starts_with(location)) return std::nullopt;
   path.remove_prefix(location.size());
   return path.empty() || path.starts_with('/') ? std::optional(normalPath(path)) : std::nullopt;
+}
+
+// A source is known by its path without links. Those inside it are saved as links, and are not to be followed.
+std::optional<Bytes> belowByLinks(const std::string& location, const Bytes& typed) {
+  std::filesystem::path above;
+  for (const std::filesystem::path& name : std::filesystem::path(typed)) {
+    std::error_code missing;
+    above /= name;
+    if (std::filesystem::canonical(above, missing) == location) return below(above.native(), typed);
+    if (missing) break;
+  }
+  return std::nullopt;
 }
 
 // Those that were ever backed up from a directory above `typed`, or from itself.
@@ -185,15 +199,16 @@ std::optional<Bytes> belowSource(const SnapshotInfo& snapshot, ByteView typed) {
   if (!isAbsolute(typed)) return std::nullopt;
   std::optional<Bytes> path = below(snapshot.location, typed);
   if (path || !typed.starts_with('/')) return path;
-  // A source is known by its path without links. Those inside it are saved as links, and are not to be followed.
-  std::filesystem::path above;
-  for (const std::filesystem::path& name : std::filesystem::path(typed)) {
-    std::error_code missing;
-    above /= name;
-    if (std::filesystem::canonical(above, missing) == snapshot.location) return below(above.native(), typed);
-    if (missing) break;
-  }
-  return std::nullopt;
+  // A source is often restored just because its server is gone. One wait is enough for a command.
+  static bool hangs = false;
+  if (hangs) return std::nullopt;
+  const auto answer = answerWithin(
+      kLongestLookup, [location = snapshot.location, path = Bytes(typed)] { return belowByLinks(location, path); });
+  hangs = !answer;
+  if (hangs)
+    warn(fmt::format("the way to {} has not answered for {} s, so links in paths are not followed", shownPath(typed),
+                     kLongestLookup / 1s));
+  return answer.value_or(std::nullopt);
 }
 
 Bytes pathIn(const SnapshotInfo& snapshot, ByteView typed, ByteView top) {

@@ -58,6 +58,18 @@ def test_a_source_that_hangs_holds_up_no_other(repo, hanging, tmp_path):
     assert [snapshot["source"] for snapshot in repo.json("snapshots")] == ["home"]
 
 
+def test_a_source_that_hangs_is_restored_by_its_path_and_drilled(repo, hanging, tmp_path):
+    write(hanging.shown / "folder/file", b"saved")
+    configured = configure(tmp_path, hanging.path)
+    repo("backup", *ONE, *configured)
+    hanging.hang()
+    restore = repo.start("restore", f"latest:{hanging.path}/folder/file", tmp_path / "out")
+    drill = repo.start("verify", "latest", *ONE, *configured)
+    assert [line["verdict"] for line in drill.wait(seconds=90).lines("summary")] == ["passed", "passed"]
+    restore.wait(seconds=90)
+    assert (tmp_path / "out").read_bytes() == b"saved"
+
+
 def test_the_hung_view_of_an_open_run_holds_up_no_command(repo, hanging, tmp_path):
     for directory in (hanging.shown, tmp_path / "tree"):
         fill(directory / "a", 20)

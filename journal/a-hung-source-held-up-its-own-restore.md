@@ -1,0 +1,10 @@
+# A hung source held up its own restore
+
+**Found by** a tester of sources, who stopped the server of one of two. `restore`, `dump` and `versions` of an absolute path in it never ended. Nor did `verify latest`, which so drilled no other source.
+
+**Cause.** To learn whether a path leads into another source through a link, each of its prefixes was resolved, with no limit. A drill opened the live source with none.
+
+**Fix.** Both wait 20 s, on a thread that can be left behind. A command then goes by the path's spelling, and a drill compares nothing; both say so.
+Resolving links only if no source matches by spelling would save the wait, but would overlook an inner source that the path reaches through a link.
+
+**Test.** `test_a_source_that_hangs_is_restored_by_its_path_and_drilled` hung before.
