@@ -117,7 +117,7 @@ Exit runForEach(Session& session, const std::vector<std::string>& arguments, con
     }
     if (!session.json && !session.quiet) writeOrLose(stdout, fmt::format("== {}\n", source->name));
     session.others_wait = turn < first_turns && turn + 1 < turns.size();
-    takeTurn(source);
+    timeTurn(session, *shift, *source, [&] { takeTurn(source); });
     if (std::exchange(session.gave_way, false)) turns.emplace_back(shift, source);
   }
   // If that came too late, the night still ends with a snapshot.
@@ -154,7 +154,8 @@ Exit runCommand(const std::vector<std::string>& arguments) {
         command_line.configure(configuration, sources.front());
         shifts = shiftsOf(session, configuration, sources);
         if (!session.options.contains("dry-run")) {
-          for (Shift& shift : shifts) shift.sources = quickOnesFirst(session, shift.sources);
+          for (Shift& shift : shifts)
+            shift = {shift.stop_at, quickOnesFirst(session, shift.sources), /*is_ordered=*/true};
         }
       }
       exit = sources.size() > 1 ? runForEach(session, arguments, configuration, shifts, app.got_subcommand("forget"))

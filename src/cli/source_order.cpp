@@ -13,20 +13,41 @@ namespace {
 
 // In the ledger: the names of the sources that have gone first, the last one last.
 const std::string kFirstTurns = "first-turns";
+// Likewise, those whose last turn has not ended, or has left no time for another.
+const std::string kLongTurns = "long-turns";
+
+std::vector<std::string> namesIn(Repository& repository, const std::string& key, const Ledger::Value& value) {
+  std::vector<std::string> names;
+  tolerate(Fault::kDamaged, [&] { names = decode<decltype(names)>(repository.sealer().open(key, value.bytes)); });
+  return names;
+}
+
+// Only an order is at stake, and a source's own turn tells of any trouble with the ledger.
+void changeNames(Repository& repository, const std::string& key,
+                 const std::function<void(std::vector<std::string>&)>& change) {
+  constexpr Duration kPatience = 10s;
+  try {
+    within(kPatience, [&] {
+      const Ledger::Value value = repository.ledger().get(key);
+      const std::vector<std::string> before = namesIn(repository, key, value);
+      std::vector<std::string> names = before;
+      change(names);
+      if (names != before) repository.ledger().swap(key, value.version, repository.sealer().seal(key, encode(names)));
+    });
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): see above
+  }
+}
 
 void takeTurns(Repository& repository, std::vector<const ConfiguredSource*>& sources) {
-  const Ledger::Value value = repository.ledger().get(kFirstTurns);
-  std::vector<std::string> names;
-  tolerate(Fault::kDamaged,
-           [&] { names = decode<decltype(names)>(repository.sealer().open(kFirstTurns, value.bytes)); });
-  // Their addresses are in the order of the file.
-  std::ranges::sort(sources, {}, [&](const ConfiguredSource* source) {
-    const auto found = std::ranges::find(names, source->name);
-    return std::pair(found == names.end() ? -1 : found - names.begin(), source);
+  changeNames(repository, kFirstTurns, [&](std::vector<std::string>& names) {
+    // Their addresses are in the order of the file.
+    std::ranges::sort(sources, {}, [&](const ConfiguredSource* source) {
+      const auto found = std::ranges::find(names, source->name);
+      return std::pair(found == names.end() ? -1 : found - names.begin(), source);
+    });
+    std::erase(names, sources.front()->name);
+    names.push_back(sources.front()->name);
   });
-  std::erase(names, sources.front()->name);
-  names.push_back(sources.front()->name);
-  repository.ledger().swap(kFirstTurns, value.version, repository.sealer().seal(kFirstTurns, encode(names)));
 }
 
 std::string stopAtOf(const Session& session, const Configuration& configuration, const ConfiguredSource& source) {
@@ -63,6 +84,8 @@ std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
   std::vector<const ConfiguredSource*> quick;
   std::vector<const ConfiguredSource*> slow;
   Repository& repository = session.repository();
+  std::vector<std::string> took_long;
+  changeNames(repository, kLongTurns, [&](const std::vector<std::string>& names) { took_long = names; });
   for (const ConfiguredSource* source : sources) {
     std::optional<SnapshotInfo> head;
     try {
@@ -71,14 +94,28 @@ std::vector<const ConfiguredSource*> quickOnesFirst(Session& session,
       if (!run || !run->live()) head = repository.head(source->name);
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the source's own turn tells it
     }
-    (head && head->verdict != Verdict::kIncomplete ? quick : slow).push_back(source);
+    const bool is_quick =
+        head && head->verdict != Verdict::kIncomplete && std::ranges::count(took_long, source->name) == 0;
+    (is_quick ? quick : slow).push_back(source);
   }
-  try {
-    if (slow.size() > 1) takeTurns(repository, slow);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): likewise
-  }
+  if (slow.size() > 1) takeTurns(repository, slow);
   quick.insert(quick.end(), slow.begin(), slow.end());
   return quick;
+}
+
+void timeTurn(Session& session, const Shift& shift, const ConfiguredSource& source, const std::function<void()>& turn) {
+  if (!shift.is_ordered || shift.sources.size() < 2) return turn();
+  const auto note = [&](bool is_long) {
+    changeNames(session.repository(), kLongTurns, [&](std::vector<std::string>& names) {
+      std::erase(names, source.name);
+      if (is_long) names.push_back(source.name);
+    });
+  };
+  // A little more than a run leaves that works until its closing.
+  const Duration margin = shift.stop_at.empty() ? 0s : std::max<Duration>(timeUntil(shift.stop_at) / 8, 3s);
+  note(true);
+  turn();
+  if (shift.stop_at.empty() || timeUntil(shift.stop_at) > margin) note(false);
 }
 
 }  // namespace sheaf

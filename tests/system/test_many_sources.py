@@ -4,6 +4,7 @@ import signal
 
 import pytest
 
+from programs import wait_until
 from trees import write
 
 
@@ -116,6 +117,23 @@ def test_a_new_source_that_must_stop_earlier_goes_first(site, tmp_path, others):
     stop_home_at(tmp_path, "1h")
     site("backup", "lab")
     assert [line["source"] for line in site("backup", "--json").lines("summary")] == ["home", "lab"]
+
+
+@pytest.mark.parametrize("killed", [False, True])
+def test_a_source_that_took_the_whole_night_with_nothing_pending_goes_last(site, tmp_path, killed):
+    def order():
+        return [line["source"] for line in site("backup", "--json").lines("summary")]
+    site("backup")
+    first, second = order()
+    hangs = ("--changes-command", f"touch {tmp_path}/begun; exec sleep 60")
+    night = site.start("backup", *hangs, "--stop-at", "1h" if killed else "5s")
+    wait_until((tmp_path / "begun").exists, "the command that lists changes")
+    if killed:
+        night.kill()
+    else:
+        night.wait(code=4)
+    assert order() == [second, first]
+    assert order() == [first, second]
 
 
 def test_the_time_of_one_source_ends_no_other(site, tmp_path):
