@@ -88,6 +88,20 @@ void refuseConfirmation(const Setting& setting) {
   fail(Fault::kUsage, "{}: '{}' can cost snapshots, so it counts only on the command line", setting.where, setting.key);
 }
 
+// No shell reads the file.
+void refuseShellHabits(const Setting& setting) {
+  const bool is_command = setting.key.ends_with("-command") || setting.key.ends_with("-view");
+  for (const std::string& value : setting.values) {
+    if (setting.key == "exclude") {
+      if (value.find('\n') != std::string::npos)
+        fail(Fault::kUsage, "{}: 'exclude' takes a list of patterns, not lines; for a newline in a name, write ?",
+             setting.where);
+    } else if (!is_command && value.starts_with("~/")) {
+      fail(Fault::kUsage, "{}: ~ is not a home here; write the whole path", setting.where);
+    }
+  }
+}
+
 Setting makeSetting(const std::string& path, std::string_view command, const toml::key& key, const toml::node& node) {
   Setting setting{std::string(command), std::string(key), {}, fmt::format("{}:{}", path, key.source().begin.line)};
   if (const toml::array* list = node.as_array()) {
@@ -96,6 +110,7 @@ Setting makeSetting(const std::string& path, std::string_view command, const tom
     setting.values.push_back(asText(node, setting));
   }
   refuseConfirmation(setting);
+  refuseShellHabits(setting);
   return setting;
 }
 

@@ -88,6 +88,24 @@ Explanation explainPresent(SnapshotReader& snapshot, const Way& way) {
                     : skippedAs("in_part", "is backed up, but it", *note);
 }
 
+bool wasFoundDamaged(Repository& repository, const std::string& source, ObjectId id) {
+  SegmentCache cache(repository.store(), repository.sealer());
+  bool found = false;
+  const bool read = tolerate(Fault::kDamaged, [&] {
+    TableReader damaged(cache, repository.damagedFiles(source));
+    found = damaged.scan(prefixRange(idKey(id))).row() != nullptr;
+  });
+  if (!read) warn("the list of damaged files cannot be read");
+  return found;
+}
+
+Explanation withDamage(Explanation explanation, bool damaged) {
+  if (!damaged) return explanation;
+  explanation.text += ". But a check has found stored contents of it DAMAGED";
+  explanation.details["damaged"] = true;
+  return explanation;
+}
+
 bool isCache(Repository& repository, SnapshotReader& snapshot, ObjectId directory) {
   const std::optional<NameRow> row = snapshot.lookUp(directory, kCacheTagName);
   if (!row) return false;
@@ -140,6 +158,8 @@ std::optional<Explanation> explainAbsent(Repository& repository, SnapshotReader&
 struct LastSeen {
   SnapshotInfo info;
   bool is_directory = false;
+  ObjectId id;
+  bool damaged = false;
 };
 
 std::optional<LastSeen> lastToHave(Repository& repository, const std::vector<SnapshotInfo>& snapshots,
@@ -154,10 +174,11 @@ std::optional<LastSeen> lastToHave(Repository& repository, const std::vector<Sna
     if (!path || isOutdone()) return;
     const bool read = tolerate(Fault::kDamaged, [&] {
       const std::optional<SnapshotEntry> entry = SnapshotReader(cache, repository.load(info)).find(*path);
-      if (entry && !isOutdone()) last = {info, entry->isDirectory()};
+      if (entry && !isOutdone()) last = {info, entry->isDirectory(), entry->id};
     });
     if (!read) warn(fmt::format("snapshot {} is damaged, so nothing tells whether it has the path", info.id));
   });
+  if (last) last->damaged = wasFoundDamaged(repository, last->info.source, last->id);
   return last;
 }
 
@@ -166,7 +187,7 @@ Explanation withLastSeen(Explanation explanation, const std::optional<LastSeen>&
   explanation.text +=
       fmt::format(". The last snapshot that has it is {}, of {}", seen->info.id, formatTime(seen->info.time()));
   explanation.details["last_snapshot"] = seen->info.id;
-  return explanation;
+  return withDamage(std::move(explanation), seen->damaged);
 }
 
 Explanation explainIn(Session& session, const SnapshotInfo& latest, const ExplainOptions& options) {
@@ -184,7 +205,9 @@ Explanation explainIn(Session& session, const SnapshotInfo& latest, const Explai
   OpenSnapshot open(session.repository(), latest);
   const Rules rules(open.reader.snapshot());
   const Way way = follow(open.reader, rules.compiled, *path);
-  if (way.missing.empty()) return explainPresent(open.reader, way);
+  if (way.missing.empty())
+    return withDamage(explainPresent(open.reader, way),
+                      wasFoundDamaged(session.repository(), latest.source, way.reached));
   const SourceRoots roots = readRoots();
   const std::optional<LastSeen> seen = lastToHave(session.repository(), all, roots);
   const auto holds = [&](const SnapshotInfo& info) { return belowSource(info, options.path).has_value(); };

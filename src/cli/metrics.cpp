@@ -10,6 +10,7 @@
 #include "base/location.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/source_name.h"
 
 namespace sheaf {
 namespace {
@@ -19,11 +20,13 @@ struct Options {
   std::string listen;
 };
 
-std::set<std::string> configuredSources(const Session& session) {
-  std::set<std::string> names;
-  for (const auto& [name, path] : session.configured_paths) names.insert(name);
-  if (const std::string only = session.configuredSourceName(); !only.empty()) names.insert(only);
-  return names;
+ExpectedSources configuredSources(const Session& session) {
+  ExpectedSources sources;
+  for (const auto& [name, path] : session.configured_paths) sources[name] = "";
+  // It may be given a name on the command line.
+  if (const std::string only = session.configuredSourceName(); !only.empty())
+    sources[only] = session.configured_name.empty() ? resolvedLocation(session.configured_source) : "";
+  return sources;
 }
 
 // Asked on the web server's threads.
@@ -51,7 +54,7 @@ class LiveMetrics : public prometheus::Collectable {
 
   RepositoryAccess access_;
   std::string typed_ledger_;
-  std::set<std::string> expected_;
+  ExpectedSources expected_;
 };
 
 void serve(Session& session, const std::string& address) {

@@ -148,7 +148,7 @@ std::vector<Run> describeRuns(Gauges& gauges, Workspace workspace) {
 }  // namespace
 
 std::vector<prometheus::MetricFamily> collectMetrics(const std::function<RepositoryAccess()>& open,
-                                                     const std::set<std::string>& expected,
+                                                     const ExpectedSources& expected,
                                                      const std::function<void(std::string_view)>& warn) {
   Gauges gauges;
   const auto succeeds = [&](const std::function<void()>& collect) {
@@ -192,8 +192,9 @@ std::vector<prometheus::MetricFamily> collectMetrics(const std::function<Reposit
     for (const SnapshotInfo& info : repository.describe(repository.listingUpTo(heads))) {
       sources[info.source].push_back(info);
     }
-    for (const std::string& source : expected) {
-      if (!sources.contains(source)) describeSource(gauges, source, {});
+    for (const auto& [source, location] : expected) {
+      const auto lies_there = [&](const auto& saved) { return saved.second.back().location == location; };
+      if (!sources.contains(source) && std::ranges::none_of(sources, lies_there)) describeSource(gauges, source, {});
     }
     if (const std::optional<CheckRecord> check = loadCheckRecord(repository); check && check->finished != Time{})
       describeCheck(gauges, *check);

@@ -8,10 +8,13 @@
 
 namespace sheaf {
 
-// The repository's metrics as of now (docs/operations.md). `expected` are the sources that should have snapshots.
+// The sources that should have snapshots, by name. Each has its location too, if a source of any name there will do.
+using ExpectedSources = std::map<std::string, std::string>;
+
+// The repository's metrics as of now (docs/operations.md).
 // What cannot be reached, by `open` too, shows in sheaf_up, and goes to `warn`.
 std::vector<prometheus::MetricFamily> collectMetrics(const std::function<RepositoryAccess()>& open,
-                                                     const std::set<std::string>& expected,
+                                                     const ExpectedSources& expected,
                                                      const std::function<void(std::string_view)>& warn);
 
 }  // namespace sheaf

@@ -74,6 +74,14 @@ def test_a_configured_source_that_was_never_saved_fires(sheaf, expect, tmp_path)
     expect(sheaf("metrics", "-c", config).stdout, "SheafNoCompleteSnapshot")
 
 
+def test_a_configured_source_that_is_saved_under_a_typed_name_is_not_missed(repo, tmp_path):
+    home = write(tmp_path / "home/file", b"x").parent
+    config = write(tmp_path / "site.toml", f"[backup]\nsource = '{home}'\n".encode())
+    repo("backup", "-c", config, "--name", "typed")
+    counts = [line for line in repo("metrics", "-c", config).stdout.splitlines() if line.startswith("sheaf_snapshots{")]
+    assert counts == ['sheaf_snapshots{source="typed"} 1']
+
+
 def test_old_contents_and_a_check_that_never_ran_fire(repo, expect, tmp_path):
     repo.backup(write(tmp_path / "home/file", b"x").parent, "--time", "2d")
     expect(repo("metrics").stdout, "SheafNoCompleteSnapshot", "SheafNeverChecked")

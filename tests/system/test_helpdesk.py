@@ -7,7 +7,7 @@ import pytest
 from mounts import needs_root
 from programs import run
 from sample_tree import assert_same, paths_below
-from trees import MIB, write
+from trees import MIB, flip, write
 
 TUESDAY, WEDNESDAY, THURSDAY = "2026-03-03", "2026-03-04", "2026-03-05"
 
@@ -194,3 +194,13 @@ def test_a_diff_says_that_a_snapshot_lacks_something(repo, tmp_path):
     without_privilege = ("setpriv", "--bounding-set=-dac_override,-dac_read_search")
     second = repo.start("backup", file.parent, prefix=without_privilege).wait(code=3).summary["snapshot"]
     assert f"sheaf skipped {second}" in repo("diff", first, second).stderr
+
+
+def test_explain_tells_of_damage_that_a_check_has_found(repo, tmp_path):
+    file = write(tmp_path / "source/file", os.urandom(MIB))
+    repo.backup(file.parent)
+    flip(max((path for path in repo.path.rglob("*") if path.is_file()), key=lambda path: path.stat().st_size))
+    repo("check", "--read-data", code=None)
+    assert repo.json("explain", file)[0]["damaged"]
+    repo.backup(file.parent)
+    assert "damaged" not in repo.json("explain", file)[0]

@@ -1,11 +1,12 @@
 """Repositories and ledgers whose disks are not mounted, and copies that stand in their places."""
 
+import os
 import shutil
 
 import pytest
 
 from mounts import Local, Overlay, needs_root, unmount
-from programs import Sheaf, run, wait_until
+from programs import PASSWORD, Sheaf, run, wait_until
 from test_format import FIXTURES
 from trees import write
 
@@ -181,3 +182,15 @@ def test_a_mirror_does_not_resume_the_reading_of_its_original(repo, tree, tmp_pa
     repo(*command, *SMALL, "--stop-at", "0s", code=4)
     ids = [[line["run"] for line in lines if line["type"] == "status"] for lines in (stopped, repo.json("status"))]
     assert len(ids[0]) == len(ids[1]) == 1 and ids[0] != ids[1]
+
+
+def test_a_store_that_goes_while_a_password_is_checked_is_not_called_replaced(sheaf, tmp_path):
+    sheaf("init", "--no-encryption")
+    os.mkfifo(tmp_path / "password")
+    command = sheaf.start("snapshots", "--password-file", tmp_path / "password", env={"SHEAF_PASSWORD": None})
+    with open(tmp_path / "password", "w") as password:
+        (tmp_path / "repo").rename(tmp_path / "elsewhere")
+        (tmp_path / "repo").mkdir()
+        password.write(PASSWORD)
+    wait_until(lambda: command.err.read_text().endswith("\n"), "a word about the store")
+    assert "mounted" in command.err.read_text()
